@@ -1,0 +1,42 @@
+# A layer is a folder of src/: one static library, with its tests in the folder of the same name in tests/.
+set(touchline_layers touchline_dependencies)
+file(MAKE_DIRECTORY ${CMAKE_BINARY_DIR}/generated)
+
+# Builds tests/NAME/*.cpp into NAME_tests, against the layers declared so far.
+function(touchline_tests name)
+  file(GLOB sources CONFIGURE_DEPENDS tests/${name}/*.cpp)
+  if(NOT sources)
+    return()
+  endif()
+  add_executable(${name}_tests ${sources})
+  target_include_directories(${name}_tests PRIVATE tests)
+  target_compile_definitions(${name}_tests PRIVATE TOUCHLINE_SOURCE_DIR="${CMAKE_SOURCE_DIR}"
+                                                   TOUCHLINE_PROGRAM="${CMAKE_BINARY_DIR}/touchline")
+  target_link_libraries(${name}_tests PRIVATE ${touchline_layers} GTest::gmock_main ${rapidcheck})
+  add_test(NAME ${name} COMMAND ${name}_tests)
+endfunction()
+
+# Compiles src/NAME/*.cpp and *.proto. A layer.cmake in the folder may add to the target touchline_NAME.
+function(touchline_layer name)
+  file(GLOB_RECURSE sources CONFIGURE_DEPENDS src/${name}/*.cpp)
+  file(GLOB protos CONFIGURE_DEPENDS src/${name}/*.proto)
+  foreach(proto ${protos})
+    cmake_path(GET proto STEM stem)
+    set(out ${CMAKE_BINARY_DIR}/generated/${name}/${stem}.pb)
+    add_custom_command(OUTPUT ${out}.cc ${out}.h DEPENDS ${proto}
+      COMMAND protobuf::protoc -I ${CMAKE_SOURCE_DIR}/src --cpp_out=lite:${CMAKE_BINARY_DIR}/generated ${proto})
+    list(APPEND sources ${out}.cc)
+  endforeach()
+  if(NOT sources)
+    return()
+  endif()
+  add_library(touchline_${name} STATIC ${sources})
+  target_link_libraries(touchline_${name} PUBLIC ${touchline_layers})
+  file(GLOB additions CONFIGURE_DEPENDS src/${name}/layer.cmake)
+  if(additions)
+    include(${additions})
+  endif()
+  set(touchline_layers touchline_${name} ${touchline_layers})
+  set(touchline_layers ${touchline_layers} PARENT_SCOPE)
+  touchline_tests(${name})
+endfunction()

@@ -1,0 +1,56 @@
+// An edge's copy of the feed: the matches, and the last five minutes of each.
+#pragma once
+
+#include <deque>
+#include <functional>
+#include <memory>
+#include <optional>
+#include <string_view>
+
+#include "base/types.h"
+#include "feed/feed.pb.h"
+
+namespace touchline::feed {
+
+constexpr millis retention_ms = 300'000;
+
+struct held_seal {
+  seal sealed;
+  millis arrived_ms = 0;  // Unix time at which this site first held the base
+};
+
+/// Its address is stable for the life of the follower.
+struct match {
+  match_info info;
+  /// Consecutive numbers, ending at the newest. Anything before the first is past retention.
+  std::deque<std::shared_ptr<const held_seal>> seals;
+  shared_bytes newest_init;  // null if none has been published
+
+  /// One past the newest.
+  [[nodiscard]] segment_number next() const { return seals.empty() ? 0 : seals.back()->sealed.number() + 1; }
+  [[nodiscard]] std::shared_ptr<const held_seal> find(segment_number number) const {
+    return number < next() && next() - number <= seals.size() ? seals[seals.size() - (next() - number)]
+                                                              : nullptr;
+  }
+};
+
+class follower {
+ public:
+  virtual ~follower() = default;
+
+  /// An origin's heartbeat has come, by any route, in the last 700 ms, and this node holds all that it named.
+  [[nodiscard]] virtual bool current() const = 0;
+
+  [[nodiscard]] virtual const match* find(match_id id) const = 0;
+  [[nodiscard]] virtual const match* find(std::string_view name) const = 0;
+
+  /// A base or an initialisation segment, by hash, if it is in memory. The newest few always are.
+  [[nodiscard]] virtual shared_bytes held(std::string_view hash) const = 0;
+  /// Gets one from a site-mate or an origin. Null if none has it within a second.
+  virtual void fetch(std::string_view hash, std::function<void(shared_bytes)> done) = 0;
+
+  /// Runs when a match appears, gains segments or ends, after the feed has been passed on to the site.
+  virtual void watch(std::function<void(const match&)> on_change) = 0;
+};
+
+}  // namespace touchline::feed

@@ -1,0 +1,87 @@
+// An HTTP/1.1 server made for holding many requests and answering them all at once.
+// It deals with OPTIONS, HEAD, Range, Expect, chunked bodies, CORS under /v1, and every limit.
+#pragma once
+
+#include <cstdint>
+#include <functional>
+#include <memory>
+#include <optional>
+#include <string>
+#include <string_view>
+
+#include "net/loop.h"
+
+namespace touchline::net {
+
+/// HEAD arrives as `get`, with `head_only` set.
+enum class method : std::uint8_t { get, put, post, del, other };
+
+/// Its views are valid during the handler's call only.
+struct request {
+  method verb = method::get;
+  bool head_only = false;
+  std::string_view path;   // not decoded
+  std::string_view query;  // after the '?', not decoded
+  std::string_view body;
+
+  /// Empty if absent. Names compare without case.
+  [[nodiscard]] std::string_view header(std::string_view name) const;
+  /// Percent-decoded.
+  [[nodiscard]] std::optional<std::string> parameter(std::string_view name) const;
+  /// The token of `Authorization: Bearer`, or empty.
+  [[nodiscard]] std::string_view bearer() const;
+};
+
+/// The views are copied only if the socket cannot take them at once.
+struct response {
+  int status = 200;
+  std::string_view content_type;
+  std::string_view headers;  // whole lines, each ending in CRLF
+  std::string_view body;
+  shared_bytes tail;  // follows `body`, and is never copied
+};
+
+class http_server;
+
+/// A cheap, copyable handle on one request that has not been answered. It must not outlive its server.
+/// Answering twice, or after the client has gone, does nothing.
+class exchange {
+ public:
+  /// Whether an answer would still be sent.
+  [[nodiscard]] bool open() const;
+  void respond(const response& answer) const;
+  void json(int status, std::string_view body, std::string_view headers = {}) const;
+  /// RFC 9457. `detail` names the cause and the mend. `expected`, if given, becomes a member of that name.
+  void problem(int status, std::string_view detail, std::string_view headers = {},
+               std::optional<std::uint64_t> expected = std::nullopt) const;
+};
+
+struct http_server_options {
+  std::string listen;  // host:port
+  std::size_t max_connections = 19000;
+  std::size_t max_body_bytes = std::size_t{16} << 10;
+  /// HTTPS if both are set. The files are read again when they change.
+  std::string certificate_file;
+  std::string key_file;
+};
+
+class http_server {
+ public:
+  using handler = std::function<void(const request&, exchange)>;
+
+  /// Throws if it cannot listen.
+  http_server(loop& owner, http_server_options options, handler on_request);
+  ~http_server();
+
+  /// Leaves new requests unread for up to this long, so that a burst of answers goes out first.
+  /// 0 reads again at once.
+  void defer_reading(millis for_ms);
+
+  [[nodiscard]] std::uint16_t port() const;
+
+ private:
+  struct state;
+  std::unique_ptr<state> state_;
+};
+
+}  // namespace touchline::net

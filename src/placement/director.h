@@ -1,0 +1,77 @@
+// Decides which machine serves which viewer: at the join, after a fault, and when the fault has passed.
+#pragma once
+
+#include <functional>
+#include <optional>
+#include <vector>
+
+#include "base/types.h"
+
+namespace touchline::placement {
+
+/// A viewer who holds a place on this machine.
+struct seat {
+  ticket session;
+  combination choice;
+  millis since_ms = 0;     // monotonic
+  bool displaced = false;  // turned up with no place reserved
+  bool movable = false;    // asks at the live edge and stays where a redirect points; a stock player does not
+};
+
+/// How this machine is coping, by its last few segments.
+struct strain {
+  std::uint32_t combinations = 0;  // distinct among its viewers
+  millis write_ms = 0;             // spent writing the last burst
+  millis compose_ms = 0;           // spent compositing it, over the threads that did
+  millis late_ms = 0;              // from the last base arriving to the last viewer answered
+  double plain_share = 0;
+};
+
+/// The machine that a director places viewers on.
+class venue {
+ public:
+  virtual ~venue() = default;
+
+  /// Exact, reservations included.
+  [[nodiscard]] virtual std::uint32_t seated() const = 0;
+  /// Whether it has the feed and could serve a new viewer.
+  [[nodiscard]] virtual bool serving() const = 0;
+  [[nodiscard]] virtual strain measured() const = 0;
+  /// Visits the seats that are not already being moved, until the visitor returns false.
+  virtual void for_each_seat(const std::function<bool(const seat&)>& visit) const = 0;
+
+  /// Holds a place for a viewer who is about to come: from a join, or moved from another machine.
+  virtual void reserve(const ticket& session, combination choice, bool just_joined) = 0;
+  /// The viewer's next request between segments gets a redirect, and its place here is freed.
+  virtual void move(const session_id& session, node_id to) = 0;
+  /// The viewer is no longer displaced: it stays here.
+  virtual void settle(const session_id& session) = 0;
+};
+
+struct placed {
+  ticket session;
+  node_id machine = 0;
+};
+
+class director {
+ public:
+  virtual ~director() = default;
+
+  /// Finds a machine with room, which makes the ticket and reserves the place. Nothing if there is none.
+  /// `done` may run before this returns.
+  virtual void join(match_id match, combination choice, std::function<void(std::optional<placed>)> done) = 0;
+  /// For a refused join, spread out so that the refused do not come back together.
+  virtual int retry_after_s() = 0;
+
+  /// The machine, then fallbacks in the order to try.
+  [[nodiscard]] virtual std::vector<node_id> route(const ticket& session, node_id machine) const = 0;
+
+  /// A viewer has turned up with no place. Nothing means serve it here; else send it on to that machine.
+  virtual std::optional<node_id> turn_away(const ticket& session) = 0;
+  /// Where to send a viewer whom this machine cannot serve rightly just now, if anywhere.
+  virtual std::optional<node_id> alternative(const ticket& session) = 0;
+
+  [[nodiscard]] virtual std::uint32_t capacity() const = 0;
+};
+
+}  // namespace touchline::placement
