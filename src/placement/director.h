@@ -2,10 +2,15 @@
 #pragma once
 
 #include <functional>
+#include <memory>
 #include <optional>
 #include <vector>
 
+#include "base/scheduler.h"
 #include "base/types.h"
+#include "cluster/gossip.h"
+#include "cluster/map_view.h"
+#include "net/transport.h"
 
 namespace touchline::placement {
 
@@ -73,5 +78,16 @@ class director {
 
   [[nodiscard]] virtual std::uint32_t capacity() const = 0;
 };
+
+struct options {
+  std::uint32_t capacity = 0;  // viewers that this machine admits; 0 works out a safe one from the next two
+  unsigned threads = 1;
+  std::uint64_t file_limit = 1024;
+  std::uint64_t seed = 0;  // for jitter only: session ids never come from it
+};
+
+/// Listens on the placement channel and topic. The arguments must outlive it.
+std::unique_ptr<director> make_director(base::scheduler& clock, net::transport& peers, cluster::map_view& map,
+                                        cluster::gossip& notes, venue& machine, options chosen);
 
 }  // namespace touchline::placement
