@@ -1,0 +1,21 @@
+// An edge's whole part in the ledger: it holds leases for its viewers, and keeps shards for other machines.
+#pragma once
+
+#include <memory>
+
+#include "cluster/gossip.h"
+#include "cluster/node_context.h"
+#include "ledger/sessions.h"
+
+namespace touchline::ledger {
+
+class edge_ledger : public sessions, public accounts {
+ public:
+  /// The map has shards, and every one that this machine keeps has recovered and counts toward a majority.
+  [[nodiscard]] virtual bool ready() const = 0;
+};
+
+/// Stores under the node's data directory. Listens on the two ledger channels and the ledger topic.
+std::unique_ptr<edge_ledger> make_edge_ledger(const cluster::node_context& node, cluster::gossip& gossip);
+
+}  // namespace touchline::ledger
