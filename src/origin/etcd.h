@@ -1,0 +1,77 @@
+// The origins' one place of agreement. Every read and write is an etcd transaction, and linearizable.
+// A slow attempt is repeated at another member while it is still in flight, so a transaction may run twice,
+// or run although it is reported unanswered. Guard each write with a condition that the write makes false,
+// and when a condition fails, read what is there: it may be your own write.
+#pragma once
+
+#include <cstdint>
+#include <functional>
+#include <string>
+#include <utility>
+#include <vector>
+
+namespace touchline::origin {
+
+/// etcd's clock: it rises by one with every transaction that writes.
+using revision = std::int64_t;
+
+/// Keys are relative to the cluster's prefix.
+struct key_value {
+  std::string key;
+  std::string value;
+  revision modified = 0;
+};
+
+/// Holds if the key was last written at this revision. 0 means that it does not exist.
+struct unchanged {
+  std::string key;
+  revision modified = 0;
+};
+
+/// The keys in [first, end), or `first` alone if `end` is empty.
+struct key_range {
+  std::string first;
+  std::string end;
+  std::int64_t limit = 0;       // reads only; 0 is no limit
+  revision modified_after = 0;  // reads only: leaves out keys that have not been written since
+
+  /// `prefix` must not be empty or end in the byte 0xff.
+  static key_range under(const std::string& prefix) {
+    key_range range{.first = prefix, .end = prefix};
+    ++range.end.back();
+    return range;
+  }
+};
+
+/// If every condition holds, the writes happen. Either way the reads then see the outcome.
+/// etcd takes at most 128 operations and 1.5 MiB in one.
+struct transaction {
+  std::vector<unchanged> conditions;
+  std::vector<std::pair<std::string, std::string>> puts;
+  std::vector<key_range> erases;
+  std::vector<key_range> reads;
+};
+
+struct outcome {
+  std::string error;  // empty if etcd answered; otherwise nothing below is set
+  bool held = false;  // every condition held
+  revision at = 0;    // what the reads saw, and the `modified` of whatever was written
+  std::vector<std::vector<key_value>> reads;  // one list for each range asked, in order of key
+
+  [[nodiscard]] bool answered() const { return error.empty(); }
+};
+
+class etcd {
+ public:
+  using callback = std::function<void(outcome)>;
+
+  /// Pending callbacks never run.
+  virtual ~etcd() = default;
+
+  /// `done` runs once, never before this returns, and within about 3 s.
+  virtual void run(const transaction& work, callback done) = 0;
+  /// Lets etcd forget values that were overwritten before this revision. It is only advice.
+  virtual void compact(revision before) = 0;
+};
+
+}  // namespace touchline::origin
