@@ -1,0 +1,215 @@
+// Many nodes on one simulated clock and network, so that a seed replays any run.
+//
+// Each node is its own scheduler and transport. Messages on one connection keep their order unless `reorder`
+// is set. A paused node's timers and messages wait for it, as they would in its sockets.
+#pragma once
+
+#include <algorithm>
+#include <deque>
+#include <functional>
+#include <map>
+#include <random>
+#include <set>
+#include <string>
+#include <unordered_map>
+#include <utility>
+#include <vector>
+
+#include "base/scheduler.h"
+#include "net/transport.h"
+
+namespace touchline::testing {
+
+struct network_conditions {
+  double loss = 0;
+  double duplication = 0;
+  millis delay_ms = 1;   // one way
+  millis jitter_ms = 0;  // up to this much more
+  bool reorder = false;
+  std::function<millis(node_id from, node_id to)> distance_ms;  // optional: added one way
+};
+
+class fake_world {
+ public:
+  class node final : public base::scheduler, public net::transport {
+   public:
+    node(fake_world& world, node_id id) : world_(world), id_(id) {}
+
+    [[nodiscard]] millis now_ms() const override { return world_.now_ms_ + monotonic_offset_ms; }
+    [[nodiscard]] millis wall_ms() const override { return world_.now_ms_ + wall_offset_ms; }
+    timer_id after(millis delay_ms, std::function<void()> task) override {
+      const timer_id id = ++last_timer_;
+      timers_.emplace(id, std::move(task));
+      world_.at(world_.now_ms_ + std::max<millis>(delay_ms, 0),
+                [this, id] { run([this, id] { fire(id); }); });
+      return id;
+    }
+    void cancel(timer_id id) override { timers_.erase(id); }
+
+    void send(node_id to, net::channel on, std::string_view bytes) override {
+      ++messages_sent;
+      bytes_sent += bytes.size();
+      contacted.insert(to);
+      if (!killed_) {
+        world_.transmit(id_, to, on, bytes);
+      }
+    }
+    void listen(net::channel on, receiver handler) override { receivers_[on] = std::move(handler); }
+    [[nodiscard]] bool unreachable(node_id peer) const override {
+      return world_[peer].killed_ && world_.connected(peer, id_);
+    }
+    [[nodiscard]] std::size_t queued_bytes(node_id /*peer*/, net::channel /*on*/) const override { return 0; }
+
+    void pause() { paused_ = true; }
+    void resume() {
+      paused_ = false;
+      for (auto& task : std::exchange(backlog_, {})) {
+        run(std::move(task));
+      }
+    }
+    /// Drops its timers, receivers and the messages on their way to it. Then destroy what ran on it.
+    void kill() {
+      killed_ = true;
+      paused_ = false;
+      ++life_;
+      timers_.clear();
+      receivers_.clear();
+      backlog_.clear();
+    }
+    /// Call before building its parts again.
+    void revive() { killed_ = false; }
+    [[nodiscard]] bool paused() const { return paused_; }
+    [[nodiscard]] bool killed() const { return killed_; }
+
+    millis monotonic_offset_ms = 0;             // change it only while the node is dead
+    millis wall_offset_ms = 1'800'000'000'000;  // change it at any time, to skew or step
+    std::uint64_t messages_sent = 0;
+    std::uint64_t bytes_sent = 0;
+    std::set<node_id> contacted;
+
+   private:
+    friend class fake_world;
+
+    void run(std::function<void()> task) {
+      if (paused_) {
+        backlog_.push_back(std::move(task));
+      } else {
+        task();
+      }
+    }
+    void fire(timer_id id) {
+      if (auto due = timers_.extract(id)) {
+        due.mapped()();
+      }
+    }
+    void receive(std::uint64_t life, node_id from, net::channel on, std::string_view bytes) {
+      if (const auto found = receivers_.find(on); life == life_ && found != receivers_.end()) {
+        found->second(from, bytes);
+      }
+    }
+
+    fake_world& world_;
+    node_id id_;
+    bool paused_ = false;
+    bool killed_ = false;
+    std::uint64_t life_ = 0;
+    timer_id last_timer_ = 0;
+    std::unordered_map<timer_id, std::function<void()>> timers_;
+    std::map<net::channel, receiver> receivers_;
+    std::deque<std::function<void()>> backlog_;
+  };
+
+  explicit fake_world(std::uint64_t seed) : random(seed) {}
+
+  /// Made on first use. Its address is stable.
+  node& operator[](node_id id) {
+    while (nodes_.size() <= id) {
+      nodes_.emplace_back(*this, static_cast<node_id>(nodes_.size()));
+    }
+    return nodes_[id];
+  }
+
+  [[nodiscard]] millis now_ms() const { return now_ms_; }
+  /// Runs a task outside any node, whatever is paused or dead.
+  void at(millis when_ms, std::function<void()> task) {
+    events_.emplace(std::max(when_ms, now_ms_), std::move(task));
+  }
+  void run_for(millis span_ms) {
+    const millis end_ms = now_ms_ + span_ms;
+    while (!events_.empty() && events_.begin()->first <= end_ms) {
+      auto event = events_.extract(events_.begin());
+      now_ms_ = event.key();
+      event.mapped()();
+    }
+    now_ms_ = end_ms;
+  }
+  /// How long it took to become true, or more than the limit.
+  millis run_until(const std::function<bool()>& done, millis limit_ms) {
+    millis waited_ms = 0;
+    for (; !done() && waited_ms <= limit_ms; ++waited_ms) {
+      run_for(1);
+    }
+    return waited_ms;
+  }
+
+  void cut_one_way(node_id from, node_id to) { cuts_.emplace(from, to); }
+  void cut(const std::vector<node_id>& these, const std::vector<node_id>& those) {
+    for (const node_id a : these) {
+      for (const node_id b : those) {
+        cut_one_way(a, b);
+        cut_one_way(b, a);
+      }
+    }
+  }
+  /// Cuts these off from every other node that exists.
+  void isolate(const std::vector<node_id>& these) {
+    for (node_id other = 0; other < nodes_.size(); ++other) {
+      if (std::ranges::find(these, other) == these.end()) {
+        cut(these, {other});
+      }
+    }
+  }
+  void heal() { cuts_.clear(); }
+  [[nodiscard]] bool connected(node_id from, node_id to) const { return !cuts_.contains({from, to}); }
+
+  bool chance(double share) { return share > 0 && static_cast<double>(random() >> 11) * 0x1p-53 < share; }
+  /// Both ends included.
+  millis between(millis least, millis most) {
+    return least + static_cast<millis>(random() % static_cast<std::uint64_t>(most - least + 1));
+  }
+
+  network_conditions network;
+  std::mt19937_64 random;
+  /// Optional: sees every message as it is sent, and drops it by returning false.
+  std::function<bool(node_id from, node_id to, net::channel on, std::string_view bytes)> filter;
+
+ private:
+  void transmit(node_id from, node_id to, net::channel on, std::string_view bytes) {
+    if ((filter && !filter(from, to, on, bytes)) || !connected(from, to) || chance(network.loss)) {
+      return;
+    }
+    node& target = (*this)[to];
+    const auto deliver = [&target, life = target.life_, from, on, copy = share(std::string(bytes))] {
+      target.run([&target, life, from, on, copy] { target.receive(life, from, on, *copy); });
+    };
+    for (int copies = chance(network.duplication) ? 2 : 1; copies > 0; --copies) {
+      at(arrival_ms(from, to), deliver);
+    }
+  }
+
+  millis arrival_ms(node_id from, node_id to) {
+    const millis when_ms = now_ms_ + network.delay_ms + between(0, network.jitter_ms) +
+                           (network.distance_ms ? network.distance_ms(from, to) : 0);
+    millis& last_ms = last_arrival_ms_[std::uint64_t{from} << 32 | to];
+    last_ms = network.reorder ? when_ms : std::max(last_ms, when_ms);
+    return last_ms;
+  }
+
+  millis now_ms_ = 1'000'000;
+  std::deque<node> nodes_;
+  std::multimap<millis, std::function<void()>> events_;  // equal times keep their order
+  std::set<std::pair<node_id, node_id>> cuts_;
+  std::unordered_map<std::uint64_t, millis> last_arrival_ms_;
+};
+
+}  // namespace touchline::testing
