@@ -1,0 +1,41 @@
+// A match's catalogue, and a viewer's choices from it, as they arrive in JSON.
+#pragma once
+
+#include <cstdint>
+#include <string>
+#include <string_view>
+
+#include "base/types.h"
+#include "feed/feed.pb.h"
+
+namespace touchline::overlay {
+
+/// Entries in each of the three lists.
+constexpr std::size_t max_catalogue_entries = 1000;
+constexpr std::uint32_t default_cost = 1000;
+constexpr std::uint32_t max_cost = 100'000'000;
+
+struct parsed_catalogue {
+  feed::catalogue choices;
+  std::string error;  // the cause and the mend, for a 400; empty if all is well
+};
+
+parsed_catalogue parse_catalogue(std::string_view body);
+/// What parse_catalogue reads.
+std::string catalogue_json(const feed::catalogue& choices);
+/// The same entries in the same order, at the same cost.
+bool same_catalogue(const feed::catalogue& a, const feed::catalogue& b);
+
+struct parsed_choice {
+  combination choice;
+  int status = 200;   // 400 if the body is malformed, 422 if a value is outside the catalogue
+  std::string error;  // the cause and the mend
+};
+
+/// Reads {"language", "stats", "sponsor"}. Other members are ignored; language tags compare without case.
+parsed_choice parse_choice(const feed::catalogue& choices, std::string_view body);
+
+/// `"language":"es","stats":"radar","sponsor":"aurora"`, with no braces. `choice` must be in the catalogue.
+std::string choice_members(const feed::catalogue& choices, combination choice);
+
+}  // namespace touchline::overlay
