@@ -2,7 +2,9 @@
 #pragma once
 
 #include <filesystem>
+#include <optional>
 #include <string>
+#include <string_view>
 #include <vector>
 
 #include "base/types.h"
@@ -26,15 +28,33 @@ struct etcd_access {
   std::string prefix = "/touchline/";
 };
 
+struct etcd_member_address {
+  std::string name;
+  std::string client_url;  // https://host:port
+  std::string peer_url;
+};
+
+enum class process_role : std::uint8_t { edge, origin, etcd };
+
+/// "edge", "origin" or "etcd".
+std::string_view to_text(process_role role);
+std::optional<process_role> parse_role(std::string_view text);
+
 struct node_settings {
+  std::string name;
+  process_role role = process_role::edge;
+  /// A place in `roster`, or for an etcd member in `etcd_members`.
   node_id self = 0;
   /// The sites and nodes of the settings file, at epoch 0 and with no shards.
   cluster_map roster;
-  std::string listen;       // host:port for HTTP
+  std::string listen;       // host:port for HTTP, or for an etcd member's clients
   std::string peer_listen;  // host:port for other nodes
   std::filesystem::path data_dir;
   keys secrets;
-  etcd_access etcd;              // origins only
+  etcd_access etcd;  // origins and etcd members; one certificate serves as server, peer and client
+  /// Empty if an existing etcd is named. Member k runs on the machine of origin k.
+  std::vector<etcd_member_address> etcd_members;
+  std::string cluster_id;        // random hex, made with the keys; not a secret
   std::string certificate_file;  // HTTPS if set
   std::string key_file;
   std::uint32_t capacity = 0;     // viewers; 0 works one out
@@ -42,7 +62,9 @@ struct node_settings {
   bool emulate_distance = false;  // delay messages between sites by half their round trip
 };
 
-/// Throws std::runtime_error, naming the line and the cause.
-node_settings load_node_settings(const std::filesystem::path& file, const std::string& node_name);
+/// Throws std::runtime_error, naming the line and the cause. The node's `data_dir` is a folder of its name in
+/// `data_root`, or in the file's `data_dir` if that is empty. It is created if it is missing.
+node_settings load_node_settings(const std::filesystem::path& file, const std::string& node_name,
+                                 const std::filesystem::path& data_root = {});
 
 }  // namespace touchline::cluster

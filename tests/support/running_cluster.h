@@ -1,0 +1,181 @@
+// A small cluster of real processes on loopback addresses of its own, and a blocking client for it.
+// A step that cannot be done throws, which fails the test. A failed test keeps the cluster's logs.
+#pragma once
+
+#include <fmt/format.h>
+#include <gtest/gtest.h>
+
+#include <chrono>
+#include <thread>
+
+#include "base/bytes.h"
+#include "base/json.h"
+#include "launch/local_cluster.h"
+#include "net/http_client.h"
+
+namespace touchline::testing {
+
+inline millis wall_ms() {
+  const auto since_1970 = std::chrono::system_clock::now().time_since_epoch();
+  return std::chrono::duration_cast<std::chrono::milliseconds>(since_1970).count();
+}
+
+/// Polls until the condition holds. False if it never did.
+inline bool eventually(const std::function<bool()>& condition, millis timeout_ms = 30000) {
+  const auto deadline = std::chrono::steady_clock::now() + std::chrono::milliseconds(timeout_ms);
+  while (!condition()) {
+    if (std::chrono::steady_clock::now() > deadline) {
+      return false;
+    }
+    std::this_thread::sleep_for(std::chrono::milliseconds(50));
+  }
+  return true;
+}
+
+struct answer {
+  int status = 0;  // 0: none came, and `body` says why
+  std::string body;
+  std::map<std::string, std::string> headers;  // those in `kept_headers`, empty if absent
+
+  /// Null if the body is not JSON.
+  [[nodiscard]] base::json json() const { return base::parse_json(body).value_or(nullptr); }
+};
+
+constexpr std::array kept_headers{"Location",          "Retry-After",     "Content-Type",
+                                  "Touchline-Arrived", "Touchline-Acked", "Access-Control-Allow-Origin"};
+
+/// One request. It follows no redirect. `headers` is whole lines, each ending in CRLF.
+inline answer http(std::string_view verb, const std::string& url, std::string_view token = {},
+                   std::string_view body = {}, std::string headers = {}, millis timeout_ms = 10000) {
+  if (!token.empty()) {
+    headers += fmt::format("Authorization: Bearer {}\r\n", token);
+  }
+  const net::url_parts parts = net::split_url(url);
+  net::loop loop;
+  net::http_connection connection(loop, parts.origin);
+  answer got;
+  connection.send({verb, parts.target, headers, body, timeout_ms}, [&](const net::client_response& response) {
+    got.status = response.status;
+    got.body = response.status == 0 ? response.error : response.body;
+    for (const char* name : kept_headers) {
+      got.headers[name] = response.header(name);
+    }
+    loop.stop();
+  });
+  loop.run();
+  return got;
+}
+
+/// A folder that goes with its owner, unless the test failed.
+class scratch_folder {
+ public:
+  scratch_folder() { std::filesystem::create_directories(path_); }
+  scratch_folder(const scratch_folder&) = delete;
+  scratch_folder& operator=(const scratch_folder&) = delete;
+  ~scratch_folder() {
+    if (::testing::Test::HasFailure() || std::uncaught_exceptions() > 0) {
+      std::cerr << "the test's files are kept in " << path_ << "\n";
+      return;
+    }
+    std::error_code ignored;
+    std::filesystem::remove_all(path_, ignored);
+  }
+  [[nodiscard]] const std::filesystem::path& path() const { return path_; }
+
+ private:
+  std::filesystem::path path_ =
+      std::filesystem::temp_directory_path() / ("touchline-test-" + base::to_hex(base::random_bytes(6)));
+};
+
+constexpr std::string_view small_catalogue =
+    R"({"languages":["en","es"],"stats":["none","score","radar"],"sponsors":["aurora","kestrel"],"cost":10})";
+constexpr std::string_view usual_choice = R"({"language":"en","stats":"score","sponsor":"aurora"})";
+
+/// Edges are s0-m0, s0-m1 and so on; the others are origin0 to origin2 and etcd0 to etcd2.
+/// kill(), restart(), signal() and wait_until_healthy() come from local_cluster.
+class running_cluster : private scratch_folder, public launch::local_cluster {
+ public:
+  explicit running_cluster(launch::local_cluster_options options)
+      : local_cluster(placed(std::move(options), path())) {
+    wait_until_healthy();
+  }
+  running_cluster(std::uint32_t sites, std::uint32_t machines, std::uint32_t capacity = 100)
+      : running_cluster({.sites = sites, .machines = machines, .capacity = capacity}) {}
+
+  [[nodiscard]] const std::filesystem::path& dir() const { return path(); }
+  [[nodiscard]] const std::string& url(std::string_view node) const { return file().node(node).url; }
+  /// The name of the node that a URL points at.
+  [[nodiscard]] std::string node_at(std::string_view address) const {
+    for (const launch::node_record& each : file().nodes) {
+      if (each.url == net::split_url(address).origin) {
+        return each.name;
+      }
+    }
+    throw std::runtime_error("the URL is not one of this cluster's");
+  }
+  [[nodiscard]] std::string member_token() const {
+    return launch::mint_member_token(file().member_secret, "member");
+  }
+
+  /// As a publisher does: on 503 or silence, tries the next origin.
+  [[nodiscard]] answer ask_origins(std::string_view verb, const std::string& target, std::string_view token,
+                                   std::string_view body = {}, const std::string& headers = {}) const {
+    const std::vector<std::string> origins = file().urls(launch::process_role::origin);
+    answer got;
+    std::size_t turn = 0;
+    eventually([&] {
+      got = http(verb, origins[turn++ % origins.size()] + target, token, body, headers, 3000);
+      return got.status != 0 && got.status != 503;
+    });
+    return got;
+  }
+
+  void create_match(std::string_view match, std::string_view catalogue = small_catalogue) const {
+    insist(ask_origins("PUT", fmt::format("/v1/matches/{}", match), file().operator_token, catalogue));
+  }
+  void publish_segment(std::string_view match, segment_number number, std::string_view bytes,
+                       millis own_time_ms = wall_ms()) const {
+    insist(ask_origins("PUT", fmt::format("/v1/matches/{}/segments/{}", match, number),
+                       file().publisher_token, bytes, fmt::format("Touchline-Time: {}\r\n", own_time_ms)));
+  }
+  void publish_events(std::string_view match, std::string_view lines) const {
+    insist(ask_origins("POST", fmt::format("/v1/matches/{}/events", match), file().publisher_token, lines));
+  }
+  void end_match(std::string_view match) const {
+    insist(ask_origins("POST", fmt::format("/v1/matches/{}/end", match), file().publisher_token));
+  }
+
+  /// The body of the 201. It waits for a new match to reach the edge.
+  [[nodiscard]] base::json join(std::string_view edge, std::string_view match,
+                                std::string_view choice = usual_choice) const {
+    answer got;
+    eventually([&] {
+      got = http("POST", fmt::format("{}/v1/matches/{}/sessions", url(edge), match), member_token(), choice);
+      return got.status != 404 && got.status != 503;
+    });
+    return insist(got).json();
+  }
+
+  /// A GET with the operator's token.
+  [[nodiscard]] answer operate(std::string_view node, const std::string& target) const {
+    return http("GET", url(node) + target, file().operator_token);
+  }
+
+ private:
+  static launch::local_cluster_options placed(launch::local_cluster_options options,
+                                              const std::filesystem::path& folder) {
+    options.dir = folder;
+    options.program = TOUCHLINE_PROGRAM;
+    options.own_addresses = true;
+    options.threads = std::max(options.threads, 1U);
+    return options;
+  }
+  static answer insist(answer got) {
+    if (got.status / 100 != 2) {
+      throw std::runtime_error(fmt::format("the cluster answered {}: {}", got.status, got.body));
+    }
+    return got;
+  }
+};
+
+}  // namespace touchline::testing
