@@ -6,6 +6,7 @@
 #include <string>
 #include <string_view>
 
+#include "net/http_fields.h"
 #include "net/loop.h"
 
 namespace touchline::net {
@@ -38,6 +39,7 @@ struct client_response {
   int status = 0;          // 0: there was no answer, and the connection has been dropped
   std::string_view error;  // why not
   std::string_view body;
+  http_fields fields;
 
   /// Empty if absent. Names compare without case.
   [[nodiscard]] std::string_view header(std::string_view name) const;
@@ -62,6 +64,12 @@ class http_connection {
   void close();
   /// Stops or resumes reading from the socket, as a stalled player does.
   void pause_reading(bool paused);
+  /// Whether a callback is pending.
+  [[nodiscard]] bool busy() const;
+
+ private:
+  class state;
+  std::unique_ptr<state> state_;
 };
 
 /// Any number of requests at once to any origins, over pooled connections. Destroying it drops the callbacks.
@@ -71,6 +79,10 @@ class http_client {
   ~http_client();
 
   void send(std::string_view origin, const client_request& request, http_connection::callback done);
+
+ private:
+  class pool;
+  std::unique_ptr<pool> pool_;
 };
 
 struct fetched {

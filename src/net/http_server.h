@@ -1,5 +1,7 @@
 // An HTTP/1.1 server made for holding many requests and answering them all at once.
-// It deals with OPTIONS, HEAD, Range, Expect, chunked bodies, CORS under /v1, and every limit.
+// It deals with OPTIONS, HEAD, Expect, chunked bodies, CORS under /v1, and every limit. A Range gets the
+// whole answer, since a viewer's segment can differ from one request to the next and parts would not fit
+// together.
 #pragma once
 
 #include <cstdint>
@@ -9,6 +11,7 @@
 #include <string>
 #include <string_view>
 
+#include "net/http_fields.h"
 #include "net/loop.h"
 
 namespace touchline::net {
@@ -23,6 +26,7 @@ struct request {
   std::string_view path;   // not decoded
   std::string_view query;  // after the '?', not decoded
   std::string_view body;
+  http_fields fields;
 
   /// Empty if absent. Names compare without case.
   [[nodiscard]] std::string_view header(std::string_view name) const;
@@ -41,12 +45,15 @@ struct response {
   shared_bytes tail;  // follows `body`, and is never copied
 };
 
-class http_server;
+class served_connection;
 
 /// A cheap, copyable handle on one request that has not been answered. It must not outlive its server.
 /// Answering twice, or after the client has gone, does nothing.
 class exchange {
  public:
+  /// One that is not open.
+  exchange() = default;
+
   /// Whether an answer would still be sent.
   [[nodiscard]] bool open() const;
   void respond(const response& answer) const;
@@ -54,12 +61,27 @@ class exchange {
   /// RFC 9457. `detail` names the cause and the mend. `expected`, if given, becomes a member of that name.
   void problem(int status, std::string_view detail, std::string_view headers = {},
                std::optional<std::uint64_t> expected = std::nullopt) const;
+
+  bool operator==(const exchange&) const = default;
+
+ private:
+  friend class served_connection;
+  exchange(served_connection& connection, std::uint64_t serial) : connection_(&connection), serial_(serial) {}
+
+  served_connection* connection_ = nullptr;
+  std::uint64_t serial_ = 0;
 };
 
 struct http_server_options {
   std::string listen;  // host:port
   std::size_t max_connections = 19000;
   std::size_t max_body_bytes = std::size_t{16} << 10;
+  /// Unfinished requests and unsent answers of all connections together. Shared tails do not count.
+  std::size_t max_buffered_bytes = std::size_t{256} << 20;
+  millis idle_timeout_ms = 60'000;     // between requests
+  millis request_timeout_ms = 10'000;  // to send a request; a body gets a second more for each 64 KiB sent
+  millis hold_timeout_ms = 120'000;    // for the handler to answer
+  millis write_timeout_ms = 30'000;    // for a client to take any more of an answer
   /// HTTPS if both are set. The files are read again when they change.
   std::string certificate_file;
   std::string key_file;

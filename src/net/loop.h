@@ -1,15 +1,22 @@
 // The one thread that owns a process's state: timers, sockets, and results from other threads.
+// Each turn serves other nodes first, then timers, then one small batch of viewers, so no flood starves them.
 #pragma once
 
 #include <functional>
 #include <memory>
+#include <span>
+#include <string>
 
 #include "base/scheduler.h"
 
 namespace touchline::net {
 
+class poller;
+class workers;
+
 class loop final : public base::scheduler {
  public:
+  /// Raises the process's limit on open files as far as it may go.
   loop();
   ~loop() override;
 
@@ -26,6 +33,14 @@ class loop final : public base::scheduler {
   [[nodiscard]] millis wall_ms() const override;
   timer_id after(millis delay_ms, std::function<void()> task) override;
   void cancel(timer_id id) override;
+
+  /// For this layer's sockets. The background gets what time the foreground and the timers leave.
+  poller& foreground();
+  poller& background();
+  /// Where every socket reads to. What a watcher needs beyond its call, it must copy.
+  std::span<char> read_buffer();
+  /// Threads that look up host names, started at the first use.
+  workers& name_lookups();
 
  private:
   struct state;

@@ -3,6 +3,8 @@
 
 #include <cstdint>
 #include <functional>
+#include <initializer_list>
+#include <string>
 #include <string_view>
 
 #include "base/types.h"
@@ -36,6 +38,16 @@ class transport {
   /// Never blocks and never calls a receiver before it returns. Connects if need be. A node may send to
   /// itself. The message is dropped if the peer cannot be reached or too much is queued for it.
   virtual void send(node_id to, channel on, std::string_view bytes) = 0;
+  /// One message made of several parts, which saves joining them first.
+  virtual void send_parts(node_id to, channel on, std::initializer_list<std::string_view> parts) {
+    std::string whole;
+    for (const std::string_view part : parts) {
+      whole += part;
+    }
+    send(to, on, whole);
+  }
+  /// Messages go out together once the running callbacks return. This writes them now, before long work.
+  virtual void flush() {}
   /// One receiver a channel.
   virtual void listen(channel on, receiver handler) = 0;
 
