@@ -16,6 +16,7 @@ namespace touchline::overlay {
 /// Copyable, so that a seal can be tried on a copy.
 class tracker {
  public:
+  tracker();
   /// Nothing if the bytes are not a snapshot of this format.
   static std::optional<tracker> restore(std::string_view snapshot);
 

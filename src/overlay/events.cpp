@@ -1,0 +1,131 @@
+#include "overlay/events.h"
+
+#include <absl/strings/str_split.h>
+#include <fmt/format.h>
+
+#include <cmath>
+
+#include "base/json.h"
+#include "overlay/event_content.h"
+
+namespace touchline::overlay {
+namespace {
+
+using base::json;
+
+constexpr std::string_view byte_order_mark = "\xEF\xBB\xBF";
+/// Up to here every JSON reader holds a whole number exactly.
+constexpr std::uint64_t largest_whole = std::uint64_t{1} << 53;
+
+/// Whole numbers lose their fraction, so that 4.0 and 4 are one value.
+void normalise_numbers(json& value) {
+  if (value.is_structured()) {
+    for (json& child : value) {
+      normalise_numbers(child);
+    }
+  } else if (value.is_number_float()) {
+    const auto number = value.get<double>();
+    if (number == std::trunc(number) && std::abs(number) <= static_cast<double>(largest_whole)) {
+      value = number < 0 ? json(static_cast<std::int64_t>(number)) : json(static_cast<std::uint64_t>(number));
+    }
+  }
+}
+
+std::optional<std::uint64_t> whole_member(const json& object, const char* key) {
+  const auto found = object.find(key);
+  if (found == object.end() || !found->is_number_unsigned() || found->get<std::uint64_t>() > largest_whole) {
+    return std::nullopt;
+  }
+  return found->get<std::uint64_t>();
+}
+
+class batch_reader {
+ public:
+  explicit batch_reader(numbering seqs) : seqs_(seqs) {}
+
+  /// Returns what is wrong with the line, if anything.
+  std::string add(std::string_view line) {
+    if (line.size() > max_event_bytes) {
+      return fmt::format("it is over {} bytes; put each event on a line of its own", max_event_bytes);
+    }
+    std::optional<json> object = base::parse_json(line);
+    if (!object || !object->is_object()) {
+      return fmt::format("expected one whole JSON object on the line, in UTF-8, nested at most {} deep",
+                         base::max_json_depth);
+    }
+    normalise_numbers(*object);
+    if (seqs_ == numbering::if_absent) {
+      if (std::string error = give_number(*object); !error.empty()) {
+        return error;
+      }
+    }
+    const std::uint64_t seq = whole_member(*object, "seq").value_or(0);
+    if (seq == 0) {
+      return R"("seq" must be a whole number from 1: the event's place in the feed)";
+    }
+    const auto time_ms = whole_member(*object, "time");
+    if (!time_ms) {
+      return R"("time" must be a whole number of Unix milliseconds)";
+    }
+    if (std::string error = read_content(*object).error; !error.empty()) {
+      return error;
+    }
+    events_.push_back({seq, static_cast<millis>(*time_ms), nlohmann::json(*object).dump()});
+    return {};
+  }
+
+  std::vector<event> events() && { return std::move(events_); }
+
+ private:
+  std::string give_number(json& object) {
+    const std::uint64_t place = events_.size() + 1;
+    if (events_.empty()) {
+      numbered_ = object.contains("seq");
+    }
+    if (object.contains("seq") != numbered_) {
+      return R"(some events have a "seq" and some have none; number all of them or none)";
+    }
+    if (numbered_ && whole_member(object, "seq") != place) {
+      return fmt::format(R"("seq" should be {}; number the events from 1 with no gaps, or not at all)",
+                         place);
+    }
+    object["seq"] = place;
+    return {};
+  }
+
+  numbering seqs_;
+  bool numbered_ = false;
+  std::vector<event> events_;
+};
+
+}  // namespace
+
+event_batch parse_events(std::string_view json_lines, numbering seqs) {
+  batch_reader reader(seqs);
+  std::size_t line_number = 0;
+  for (const absl::string_view piece :
+       absl::StrSplit(absl::string_view(json_lines.data(), json_lines.size()), '\n')) {
+    ++line_number;
+    std::string_view line(piece.data(), piece.size());
+    if (line.starts_with(byte_order_mark)) {
+      line.remove_prefix(byte_order_mark.size());
+    }
+    if (line.find_first_not_of(" \t\r") == std::string_view::npos) {
+      continue;
+    }
+    if (const std::string error = reader.add(line); !error.empty()) {
+      return {.error = fmt::format("line {}: {}", line_number, error)};
+    }
+  }
+  return {.events = std::move(reader).events()};
+}
+
+std::optional<event> parse_event(std::string_view line) {
+  event_batch batch = parse_events(line);
+  if (batch.events.size() != 1) {
+    return std::nullopt;
+  }
+  return std::move(batch.events.front());
+}
+
+}  // namespace touchline::overlay

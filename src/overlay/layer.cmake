@@ -1,0 +1,1 @@
+touchline_embed(touchline_overlay phrases src/overlay/phrases.json)

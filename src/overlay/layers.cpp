@@ -1,0 +1,163 @@
+#include "overlay/layers.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <array>
+#include <vector>
+
+#include "base/json.h"
+
+namespace touchline::overlay {
+namespace {
+
+constexpr std::string_view player_prefix = "player:";
+constexpr std::size_t leaders_shown = 3;
+
+/// With one decimal, worked out in integers.
+std::string from_hundredths(std::int64_t hundredths) {
+  const std::int64_t tenths = (std::abs(hundredths) + 5) / 10;
+  return fmt::format("{}{}.{}", hundredths < 0 && tenths != 0 ? "-" : "", tenths / 10, tenths % 10);
+}
+
+std::string kmh(std::uint32_t cm_s) {
+  return from_hundredths(std::int64_t{cm_s} * 36 / 10);
+}
+
+std::uint64_t metres(std::uint64_t cm) {
+  return (cm + 50) / 100;
+}
+
+std::string position(const spot& at) {
+  return fmt::format("[{},{}]", from_hundredths(at.x_cm()), from_hundredths(at.y_cm()));
+}
+
+bool in_frame(const player_state& player) {
+  return player.has_at() && player.unseen_ms() == 0;
+}
+
+/// The players of either side with the most of something. Ties keep their order.
+template <class Measure, class Show>
+std::string leaders(const match_state& state, const Measure& measure, const Show& show) {
+  std::vector<const player_state*> ranked;
+  for (const player_state& player : state.players()) {
+    if (player.team() != no_side && measure(player) > 0) {
+      ranked.push_back(&player);
+    }
+  }
+  std::ranges::stable_sort(ranked, std::greater{}, [&](const player_state* each) { return measure(*each); });
+  ranked.resize(std::min(ranked.size(), leaders_shown));
+  std::vector<std::string> rows;
+  rows.reserve(ranked.size());
+  for (const player_state* player : ranked) {
+    rows.push_back(fmt::format(R"({{"id":{},"team":"{}",{}}})", base::dump(player->id()),
+                               side_name(player->team()), show(*player)));
+  }
+  return fmt::format("[{}]", fmt::join(rows, ","));
+}
+
+std::string distance_members(const player_state& player) {
+  return fmt::format(R"("metres":{})", metres(player.distance_cm()));
+}
+
+std::string speed_members(const player_state& player) {
+  return fmt::format(R"("kmh":{},"top_kmh":{})", in_frame(player) ? kmh(player.speed_cm_s()) : "null",
+                     kmh(player.top_speed_cm_s()));
+}
+
+std::string no_layer(const match_state& /*state*/) {
+  return "{}";
+}
+
+std::string score_layer(const match_state& state) {
+  return fmt::format(R"({{"home":{},"away":{},"cards":{{"home":{},"away":{}}}}})", state.home().goals(),
+                     state.away().goals(), state.home().cards(), state.away().cards());
+}
+
+std::string possession_layer(const match_state& state) {
+  const std::uint64_t total_ms = state.home().possession_ms() + state.away().possession_ms();
+  if (total_ms == 0) {
+    return R"({"home":null,"away":null})";
+  }
+  const std::uint64_t home_percent = (state.home().possession_ms() * 100 + total_ms / 2) / total_ms;
+  return fmt::format(R"({{"home":{},"away":{}}})", home_percent, 100 - home_percent);
+}
+
+std::string distance_layer(const match_state& state) {
+  return fmt::format(R"({{"home":{},"away":{},"leaders":{}}})", metres(state.home().distance_cm()),
+                     metres(state.away().distance_cm()),
+                     leaders(state, std::mem_fn(&player_state::distance_cm), distance_members));
+}
+
+std::string speed_layer(const match_state& state) {
+  const auto speed_now = [](const player_state& player) {
+    return in_frame(player) ? player.speed_cm_s() : 0;
+  };
+  return fmt::format(R"({{"leaders":{}}})", leaders(state, speed_now, speed_members));
+}
+
+std::string team_positions(const match_state& state, side team) {
+  std::vector<std::string> members;
+  for (const player_state& player : state.players()) {
+    if (player.team() == team && in_frame(player)) {
+      members.push_back(base::dump(player.id()) + ':' + position(player.at()));
+    }
+  }
+  return fmt::format("{{{}}}", fmt::join(members, ","));
+}
+
+std::string radar_layer(const match_state& state) {
+  return fmt::format(R"({{"ball":{},"home":{},"away":{}}})",
+                     state.has_ball() ? position(state.ball()) : "null", team_positions(state, home_side),
+                     team_positions(state, away_side));
+}
+
+std::string player_layer(const match_state& state, std::string_view id) {
+  const auto found = std::find_if(state.players().begin(), state.players().end(),
+                                  [id](const player_state& each) { return each.id() == id; });
+  const player_state& player = found == state.players().end() ? player_state::default_instance() : *found;
+  return fmt::format(R"({{"id":{},"team":{},"at":{},{},{},"goals":{},"cards":{}}})", base::dump(id),
+                     player.team() == no_side ? "null" : base::dump(side_name(player.team())),
+                     in_frame(player) ? position(player.at()) : "null", distance_members(player),
+                     speed_members(player), player.goals(), player.cards());
+}
+
+struct match_layer {
+  std::string_view name;
+  std::string (*render)(const match_state&);
+};
+
+constexpr std::array match_layers{match_layer{"none", no_layer},
+                                  match_layer{"score", score_layer},
+                                  match_layer{"possession", possession_layer},
+                                  match_layer{"distance", distance_layer},
+                                  match_layer{"speed", speed_layer},
+                                  match_layer{"radar", radar_layer}};
+
+bool is_player_layer(std::string_view stats) {
+  return stats.starts_with(player_prefix) && stats != player_prefix;
+}
+
+}  // namespace
+
+bool is_layer(std::string_view stats) {
+  return is_player_layer(stats) || std::ranges::count(match_layers, stats, &match_layer::name) != 0;
+}
+
+std::string_view layer_kind(std::string_view stats) {
+  return stats.substr(0, stats.find(':'));
+}
+
+std::string layer_json(const match_state& state, std::string_view stats) {
+  if (is_player_layer(stats)) {
+    return player_layer(state, stats.substr(player_prefix.size()));
+  }
+  const auto* const layer = std::ranges::find(match_layers, stats, &match_layer::name);
+  return layer == match_layers.end() ? no_layer(state) : layer->render(state);
+}
+
+std::string_view side_name(side team) {
+  return team == home_side ? "home" : "away";
+}
+
+}  // namespace touchline::overlay

@@ -1,0 +1,22 @@
+// The stats layers: each one's figures, as the JSON object that a descriptor carries in `layer`.
+#pragma once
+
+#include <string>
+#include <string_view>
+
+#include "overlay/state.pb.h"
+
+namespace touchline::overlay {
+
+bool is_layer(std::string_view stats);
+
+/// `player` for player:ID, and otherwise the name itself.
+std::string_view layer_kind(std::string_view stats);
+
+/// `{}` for a name that is not a layer.
+std::string layer_json(const match_state& state, std::string_view stats);
+
+/// "home" or "away".
+std::string_view side_name(side team);
+
+}  // namespace touchline::overlay
