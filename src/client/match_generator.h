@@ -51,7 +51,6 @@ class match_generator final : public event_source {
 
   void begin(std::uint64_t next_seq, millis start_ms) override;
   std::vector<overlay::event> until(millis match_ms) override;
-  [[nodiscard]] bool exhausted() const override { return false; }
 
   /// One more goal, at once. It is neither late nor retracted.
   void add_goal();

@@ -33,7 +33,6 @@ class event_source {
   virtual void begin(std::uint64_t next_seq, millis start_ms) = 0;
   /// The events that enter the feed by this time on the match's clock and have not been given yet.
   virtual std::vector<overlay::event> until(millis match_ms) = 0;
-  [[nodiscard]] virtual bool exhausted() const = 0;
 };
 
 }  // namespace touchline::client

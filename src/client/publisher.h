@@ -24,6 +24,7 @@ struct publisher_options {
   std::string publisher_token;
   std::string match;
   feed::catalogue choices;
+  bool any_catalogue = false;  // whether a match that exists may have another
   /// A segment is sent this long after the events stamped at its own time; negative: before them.
   millis feed_lead_ms = 3000;
   /// How many to send. Without it, until the video runs out or finish() is called.
