@@ -23,13 +23,14 @@ struct seat {
   bool movable = false;    // asks at the live edge and stays where a redirect points; a stock player does not
 };
 
-/// How this machine is coping, by its last few segments.
+/// How this machine coped with its last burst. The director does the smoothing.
 struct strain {
   std::uint32_t combinations = 0;  // distinct among its viewers
   millis write_ms = 0;             // spent writing the last burst
   millis compose_ms = 0;           // spent compositing it, over the threads that did
   millis late_ms = 0;              // from the last base arriving to the last viewer answered
   double plain_share = 0;
+  bool operator==(const strain&) const = default;
 };
 
 /// The machine that a director places viewers on.
@@ -42,7 +43,8 @@ class venue {
   /// Whether it has the feed and could serve a new viewer.
   [[nodiscard]] virtual bool serving() const = 0;
   [[nodiscard]] virtual strain measured() const = 0;
-  /// Visits the seats that are not already being moved, until the visitor returns false.
+  /// Visits the seats, reservations included, that are not already being moved,
+  /// until the visitor returns false.
   virtual void for_each_seat(const std::function<bool(const seat&)>& visit) const = 0;
 
   /// Holds a place for a viewer who is about to come: from a join, or moved from another machine.
@@ -51,6 +53,9 @@ class venue {
   virtual void move(const session_id& session, node_id to) = 0;
   /// The viewer is no longer displaced: it stays here.
   virtual void settle(const session_id& session) = 0;
+  /// The viewer has a place elsewhere. Frees the one here, if any, unless it has a request held here or has
+  /// made one in the last 2 s.
+  virtual void release(const session_id& session) = 0;
 };
 
 struct placed {
@@ -77,6 +82,8 @@ class director {
   virtual std::optional<node_id> alternative(const ticket& session) = 0;
 
   [[nodiscard]] virtual std::uint32_t capacity() const = 0;
+  /// The viewers that it can serve on time: the capacity, or fewer while it is running late.
+  [[nodiscard]] virtual std::uint32_t bound() const = 0;
 };
 
 struct options {
