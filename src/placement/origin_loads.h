@@ -3,20 +3,13 @@
 #pragma once
 
 #include <map>
-#include <string>
 
 #include "base/scheduler.h"
 #include "cluster/gossip.h"
 #include "cluster/map_view.h"
+#include "placement/load.h"
 
 namespace touchline::placement {
-
-struct site_load {
-  std::uint32_t viewers = 0;
-  std::uint32_t bound = 0;  // what its serving machines admit between them
-  std::uint32_t room = 0;   // free places, which machines over their bound do not offset
-  bool operator==(const site_load&) const = default;
-};
 
 class origin_loads {
  public:
@@ -25,7 +18,7 @@ class origin_loads {
 
  private:
   struct report {
-    site_load load;
+    load told;
     millis heard_ms = 0;
   };
 

@@ -1,0 +1,64 @@
+// Picks whom to ask next for a place: the nearest site that hints say has room, then the first machine in the
+// viewer's order that is under its fair share. It steers round peers that have stopped answering.
+//
+// Another site is asked through one of its machines, the gate, which searches that site. So a machine needs
+// one connection for each site that it spills to, and knows single machines' loads only in its own.
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+#include <absl/container/inlined_vector.h>
+
+#include <optional>
+
+#include "placement/load_hints.h"
+
+namespace touchline::placement {
+
+/// One pass of a search.
+struct pass {
+  need wanted = need::on_time;
+  /// Asks those whom hints call full, in case a place has just come free. Only a few a second may.
+  bool doubts_hints = false;
+};
+
+/// Where a search may still look.
+struct scope {
+  std::optional<site_id> only_site;
+  absl::InlinedVector<node_id, 4> asked_mates;
+  absl::InlinedVector<site_id, 4> asked_sites;
+};
+
+class chooser {
+ public:
+  chooser(base::scheduler& clock, net::transport& peers, const cluster::map_view& map,
+          const load_hints& hints);
+
+  /// This machine, a mate or a gate, which is then struck from `left`. Nothing ends the pass.
+  std::optional<node_id> next(const applicant& viewer, pass current, scope& left);
+
+  void heard_from(node_id peer) { silent_.erase(peer); }
+  void overdue(node_id peer);
+
+ private:
+  struct silence {
+    millis since_ms = 0;
+    millis probe_due_ms = 0;
+  };
+
+  std::optional<site_id> next_site(const applicant& viewer, pass current, const scope& left);
+  std::optional<node_id> next_mate(const applicant& viewer, pass current, const scope& left);
+  [[nodiscard]] std::optional<node_id> awaiting_home(const applicant& viewer) const;
+  [[nodiscard]] bool keeps(node_id machine, const applicant& viewer) const;
+  std::optional<node_id> gate_of(site_id site, need wanted);
+  bool answers(node_id peer, need wanted);
+  void probe(node_id peer);
+
+  base::scheduler& clock_;
+  net::transport& peers_;
+  const cluster::map_view& map_;
+  const load_hints& hints_;
+  absl::flat_hash_map<node_id, silence> silent_;
+  allowance doubts_;
+};
+
+}  // namespace touchline::placement

@@ -1,0 +1,55 @@
+// Admits viewers to this machine. What others believe about its load is stale, so only this decides.
+//
+// Invariant: no join or planned move takes the machine past its capacity. Only viewers who turn up do.
+#pragma once
+
+#include <optional>
+#include <vector>
+
+#include "placement/allowance.h"
+#include "placement/director.h"
+#include "placement/load.h"
+#include "placement/load_bound.h"
+
+namespace touchline::placement {
+
+/// Someone who needs a place.
+struct applicant {
+  ticket session;  // a joiner's has no id yet
+  combination choice;
+  bool joining = false;
+  std::uint64_t key = 0;  // orders the sites and machines
+};
+
+class doorkeeper {
+ public:
+  doorkeeper(base::scheduler& clock, cluster::map_view& map, venue& machine, std::uint32_t capacity);
+
+  /// Reserves a place if there is room of that kind. A joiner gets a new session in one of this machine's
+  /// shards.
+  std::optional<session_id> admit(const applicant& viewer, need wanted);
+
+  [[nodiscard]] load own_load() const;
+  [[nodiscard]] const load_bound& bounds() const { return bounds_; }
+
+ private:
+  void find_home_shards();
+  void measure();
+  [[nodiscard]] session_id new_session();
+
+  base::scheduler& clock_;
+  const cluster::map_view& map_;
+  venue& machine_;
+  load_bound bounds_;
+  allowance homecomings_;
+  std::vector<shard_id> home_shards_;
+  std::size_t joins_ = 0;
+  base::timer measurer_;
+};
+
+/// Viewers drift home only up to here, so that the next few joins do not push them out again.
+constexpr std::uint32_t roomy_below(std::uint32_t bound) {
+  return bound - (bound / 20);
+}
+
+}  // namespace touchline::placement

@@ -1,0 +1,42 @@
+// How full a machine or a site is. "Has room" depends on who asks: a viewer drifting home can wait for
+// plenty, while a join that would otherwise be refused takes any seat at all.
+#pragma once
+
+#include <array>
+#include <cstdint>
+
+namespace touchline::placement {
+
+namespace wire {
+class load;
+}
+
+/// From the choosiest to the least. Part of the wire format: never renumber.
+enum class need : std::uint8_t {
+  roomy = 0,     // well under the bound, and within the rate at which viewers may drift home
+  on_time = 1,   // under the bound, as corrected by lateness
+  seat = 2,      // under the capacity, on a machine that has the feed
+  any_seat = 3,  // under the capacity
+};
+constexpr std::size_t need_count = 4;
+
+struct load {
+  std::uint32_t viewers = 0;
+  std::uint32_t bound = 0;
+  std::uint32_t machines = 0;  // that are active and have the feed
+  /// Free places by need. In a site's sum, a machine over its bound does not offset the others.
+  std::array<std::uint32_t, need_count> room{};
+
+  [[nodiscard]] std::uint32_t room_for(need wanted) const {
+    return room.at(static_cast<std::size_t>(wanted));
+  }
+  /// Counts a viewer who has been sent there, ahead of the next report.
+  void expect_one();
+  load& operator+=(const load& other);
+  bool operator==(const load&) const = default;
+};
+
+wire::load to_wire(const load& known);
+load from_wire(const wire::load& told);
+
+}  // namespace touchline::placement
