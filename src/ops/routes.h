@@ -1,9 +1,10 @@
 // The routes that edges and origins both serve: health, metrics, catalogues, impressions and the pages.
 #pragma once
 
+#include <absl/container/inlined_vector.h>
+
 #include <functional>
 #include <string_view>
-#include <vector>
 
 #include "cluster/settings.h"
 #include "feed/feed.pb.h"
@@ -12,8 +13,9 @@
 
 namespace touchline::ops {
 
+using path_parts = absl::InlinedVector<std::string_view, 6>;
 /// The parts of a path between its slashes: "/v1/matches/final" gives three.
-std::vector<std::string_view> split_path(std::string_view path);
+path_parts split_path(std::string_view path);
 
 /// Answers 401 and returns false unless the request carries `token`. `whose` is "operator" or "publisher".
 bool authorise(const net::request& request, const net::exchange& reply, std::string_view token,
@@ -26,6 +28,8 @@ struct node_facts {
   /// Calls back, now or shortly, with the match. If there is none it answers 404 or 503 itself instead.
   std::function<void(std::string_view name, net::exchange, std::function<void(const feed::match_info&)>)>
       with_match;
+  /// Answers GET /v1/status.
+  std::function<void(net::exchange)> status;
 };
 
 class routes {
@@ -37,7 +41,8 @@ class routes {
   void handle(const net::request& request, net::exchange reply);
 
  private:
-  void totals(const net::request& request, std::string_view match, net::exchange reply);
+  void catalogue(const net::request& request, std::string_view match, net::exchange reply);
+  void totals(std::string_view match, net::exchange reply);
   void runs(std::string_view match, std::string_view session, net::exchange reply);
 
   const cluster::keys& secrets_;

@@ -1,0 +1,252 @@
+#include "assembly/assembler.h"
+
+#include <algorithm>
+#include <bit>
+
+namespace touchline::assembly {
+namespace {
+
+// Long enough for the requests that follow a burst to be ordered together.
+constexpr millis order_ahead_every_ms = 500;
+constexpr millis review_every_ms = 25;
+constexpr millis maker_silence_ms = 150;
+constexpr std::uint32_t slower_than_us_by = 5;
+// A composite with fewer viewers is dropped once they have it. Its maker keeps a copy for latecomers.
+constexpr std::size_t viewers_worth_keeping = 8;
+
+}  // namespace
+
+assembler::assembler(const surroundings& around, audience& viewers)
+    : clock_(around.clock),
+      peers_(around.peers),
+      self_(around.view.self()),
+      viewers_(viewers),
+      shelf_(around.clock, around.feed),
+      makers_(around.clock, around.peers, around.view, around.gossip, around.threads),
+      maker_(around.clock, around.peers, self_, shelf_, around.run, around.threads,
+             [this](const composite_key& key, const shared_bytes& bytes) { settle(key, bytes); }),
+      order_timer_(around.clock),
+      review_timer_(around.clock) {
+  peers_.listen_for<wire::control>(
+      net::channel::assembly,
+      [this](node_id from, const wire::control& message) { on_control(from, message); });
+  peers_.listen_for<wire::composite>(
+      net::channel::assembly_bulk, [this](node_id from, wire::composite& made) {
+        makers_.heard(from);
+        settle({{made.match(), made.segment()}, combination::unpack(made.combination())},
+               share(std::move(*made.mutable_whole())));
+      });
+}
+
+bool assembler::want(const composite_key& key, waiter who, bool greedy) {
+  demand& segment = demands_[key.segment];
+  const auto [entry, is_new] = segment.needs.try_emplace(key.choice);
+  need& wanted = entry->second;
+  const bool exists = shelf_.exists(key.segment);
+  if (exists && wanted.bytes) {
+    viewers_.deliver({{who}, key.choice, wanted.bytes});
+    return false;
+  }
+  if (exists && wanted.settled) {
+    deliver_plain(key.segment, {{who}, key.choice});
+    return false;
+  }
+  // While the encoder is late, the same viewers ask again and again.
+  if (wanted.waiters.size() == wanted.waiters.capacity()) {
+    const auto gone =
+        std::ranges::remove_if(wanted.waiters, [this](waiter each) { return !viewers_.waiting(each); });
+    wanted.waiters.erase(gone.begin(), gone.end());
+    wanted.viewers = std::min<std::uint32_t>(wanted.viewers, wanted.waiters.size());
+    wanted.waiters.reserve(wanted.waiters.size() * 2);
+  }
+  wanted.waiters.push_back(who);
+  wanted.viewers += greedy ? 0 : 1;
+  if (is_new && exists) {
+    wanted.plain_at_ms = shelf_.plain_at_ms(key.segment);
+  }
+  // Once the segment exists its jobs are queued, and a count matters only if it lifts one out of `spare`.
+  if (is_new || (wanted.viewers > wanted.told && (!exists || wanted.told == 0))) {
+    list(segment, key.choice, wanted, exists);
+  }
+  return is_new;
+}
+
+void assembler::want_plain(const composite_key& key, waiter who) {
+  deliver_plain(key.segment, {{who}, key.choice});
+}
+
+bool assembler::match_changed(const feed::match& match) {
+  const bool grew = shelf_.note(match);
+  for (auto next = demands_.begin(); next != demands_.end();) {
+    auto& [segment, asked] = *next;
+    const bool past = shelf_.past(segment, 1);
+    if (past) {
+      absl::erase_if(asked.needs,
+                     [](const auto& each) { return each.second.settled && each.second.waiters.empty(); });
+    }
+    next = past && (asked.needs.empty() || !shelf_.exists(segment)) ? demands_.erase(next) : std::next(next);
+  }
+  if (grew) {
+    const auto newest = demands_.find({match.info.id(), match.next() - 1});
+    combinations_ = newest == demands_.end() ? 0 : newest->second.needs.size();
+  }
+  place_orders();
+  maker_.match_changed(match.info.id());
+  review();
+  return grew;
+}
+
+void assembler::on_control(node_id from, const wire::control& message) {
+  if (message.has_ordered()) {
+    maker_.take(from, message.ordered());
+    return;
+  }
+  makers_.heard(from);
+  const wire::refusal& refusal = message.refused();
+  for (const std::uint64_t choice : refusal.combinations()) {
+    settle({{refusal.match(), refusal.segment()}, combination::unpack(choice)}, nullptr);
+  }
+  const std::uint32_t ours_us = maker_.bench().wall_us_each();
+  if (ours_us != 0 && message.working().wall_us_each() / slower_than_us_by > ours_us) {
+    makers_.found_slow(from);
+  }
+}
+
+void assembler::settle(const composite_key& key, const shared_bytes& bytes) {
+  const auto segment = demands_.find(key.segment);
+  if (segment == demands_.end()) {
+    return;
+  }
+  auto& needs = segment->second.needs;
+  const auto entry = needs.find(key.choice);
+  if (entry == needs.end() || entry->second.bytes) {
+    return;
+  }
+  need& wanted = entry->second;
+  delivery ready{std::exchange(wanted.waiters, {}), key.choice, bytes};
+  wanted.settled = true;
+  wanted.bytes = bytes;
+  // The maker may have had the base before this machine did. Then the answer waits here for the seal.
+  if (!shelf_.exists(key.segment)) {
+    wanted.waiters = std::move(ready.waiters);
+    return;
+  }
+  // A refusal stands for the live segment, so that asking again does not start the wait again.
+  const bool keep = bytes ? ready.waiters.size() >= viewers_worth_keeping || ready.waiters.empty()
+                          : wanted.viewers > 0 && shelf_.behind(key.segment) == 0;
+  if (!keep) {
+    needs.erase(entry);
+  }
+  if (bytes) {
+    viewers_.deliver(std::move(ready));
+  } else {
+    deliver_plain(key.segment, std::move(ready));
+  }
+}
+
+void assembler::deliver_plain(segment_key segment, delivery to) {
+  shelf_.plain(segment, [this, to = std::move(to)](shared_bytes bytes) mutable {
+    to.bytes = std::move(bytes);
+    to.plain = true;
+    viewers_.deliver(std::move(to));
+  });
+}
+
+void assembler::list(demand& segment, combination choice, need& wanted, bool exists) {
+  if (!std::exchange(wanted.listed, true)) {
+    segment.unordered.push_back(choice);
+  }
+  if (exists ? !std::exchange(ordering_now_, true) : !order_timer_.pending()) {
+    order_timer_.once(exists ? 0 : order_ahead_every_ms, [this] { place_orders(); });
+  }
+}
+
+void assembler::place_orders() {
+  order_timer_.stop();
+  ordering_now_ = false;
+  const millis now_ms = clock_.now_ms();
+  std::map<std::pair<node_id, segment_key>, wire::control> orders;
+  for (auto& [segment, asked] : demands_) {
+    for (const combination choice : std::exchange(asked.unordered, {})) {
+      const auto entry = asked.needs.find(choice);
+      if (entry == asked.needs.end() || !std::exchange(entry->second.listed, false) ||
+          entry->second.settled) {
+        continue;
+      }
+      need& wanted = entry->second;
+      if (!wanted.ordered_from) {
+        wanted.ordered_from = makers_.choose(choice, shelf_.match(segment.match)->info.choices());
+        wanted.ordered_ms = now_ms;
+      }
+      wire::order& order = *orders[{*wanted.ordered_from, segment}].mutable_ordered();
+      order.set_match(segment.match);
+      order.set_segment(segment.number);
+      order.add_combinations(choice.packed());
+      order.add_viewers(wanted.viewers - std::min(wanted.viewers, wanted.told));
+      wanted.told = wanted.viewers;
+    }
+  }
+  for (const auto& [to, message] : orders) {
+    if (to.first == self_) {
+      maker_.take(self_, message.ordered());
+    } else {
+      peers_.send_message(to.first, net::channel::assembly, message);
+    }
+  }
+  if (!review_timer_.pending()) {
+    reviewed_ms_ = now_ms;
+    review_timer_.once(review_every_ms, [this] { review(); });
+  }
+}
+
+void assembler::review() {
+  const millis now_ms = clock_.now_ms();
+  // Silence means nothing if it was this machine that was not running.
+  if (now_ms - std::exchange(reviewed_ms_, now_ms) > 3 * review_every_ms) {
+    listening_since_ms_ = now_ms;
+  }
+  std::vector<std::pair<composite_key, shared_bytes>> finished;
+  absl::flat_hash_map<node_id, bool> usable;
+  bool open = false;
+  for (auto& [segment, asked] : demands_) {
+    if (!shelf_.exists(segment)) {
+      continue;
+    }
+    const millis plain_at_ms = shelf_.plain_at_ms(segment);
+    for (auto& [choice, wanted] : asked.needs) {
+      if (wanted.plain_at_ms == 0) {  // ordered ahead, and the segment has just come
+        wanted.plain_at_ms = plain_at_ms;
+        wanted.ordered_ms = now_ms;
+      }
+      if (wanted.settled ? !wanted.waiters.empty() : now_ms >= wanted.plain_at_ms) {
+        finished.emplace_back(composite_key{segment, choice}, std::exchange(wanted.bytes, nullptr));
+      } else if (!wanted.settled) {
+        open = true;
+        const node_id from = wanted.ordered_from.value_or(self_);
+        const millis quiet_since_ms =
+            std::max({wanted.ordered_ms, makers_.heard_ms(from), listening_since_ms_});
+        if (from != self_ && now_ms - quiet_since_ms > maker_silence_ms) {
+          makers_.found_silent(from);
+          usable[from] = false;
+        }
+        const auto [known, is_new] = usable.try_emplace(from);
+        if (is_new) {
+          known->second = makers_.usable(from);
+        }
+        if (!known->second) {
+          wanted.ordered_from.reset();
+          wanted.told = 0;
+          list(asked, choice, wanted, true);
+        }
+      }
+    }
+  }
+  for (const auto& [key, bytes] : finished) {
+    settle(key, bytes);
+  }
+  if (open) {
+    review_timer_.once(review_every_ms, [this] { review(); });
+  }
+}
+
+}  // namespace touchline::assembly

@@ -1,0 +1,102 @@
+// The asking side: turns held requests into orders, and hands each composite to all who wait for it.
+//
+// Whoever waits for a segment that exists is answered by its deadline: with the composite, else plain.
+// Demand is ordered ahead, so nothing but the result crosses the site once the base has arrived.
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+#include <absl/container/inlined_vector.h>
+
+#include <map>
+
+#include "assembly/maker.h"
+#include "assembly/makers.h"
+
+namespace touchline::assembly {
+
+/// The caller's name for one held request.
+using waiter = std::uint64_t;
+
+struct delivery {
+  absl::InlinedVector<waiter, 2> waiters;
+  combination choice;
+  shared_bytes bytes;  // null if not even the base could be had
+  bool plain = false;
+};
+
+class audience {
+ public:
+  virtual ~audience() = default;
+  [[nodiscard]] virtual bool waiting(waiter who) const = 0;
+  /// Must not call the assembler before it returns.
+  virtual void deliver(delivery ready) = 0;
+};
+
+struct surroundings {
+  base::scheduler& clock;
+  net::transport& peers;
+  cluster::map_view& view;
+  cluster::gossip& gossip;
+  feed::follower& feed;
+  offload run;
+  std::uint32_t threads = 1;
+};
+
+class assembler {
+ public:
+  assembler(const surroundings& around, audience& viewers);
+
+  /// True if nobody here had asked for this composite, so that the waiter is the cause of work.
+  /// A `greedy` waiter's composite is made only when there is time to spare.
+  bool want(const composite_key& key, waiter who, bool greedy);
+  /// The segment must exist.
+  void want_plain(const composite_key& key, waiter who);
+  /// True if the match has a new segment.
+  bool match_changed(const feed::match& match);
+
+  [[nodiscard]] bool compositing() const { return !maker_.bench().idle(); }
+  millis take_compose_ms() { return maker_.bench().take_busy_ms(); }
+  /// Distinct combinations that were waited for when the newest segment came.
+  [[nodiscard]] std::uint32_t combinations() const { return combinations_; }
+
+ private:
+  struct need {
+    absl::InlinedVector<waiter, 2> waiters;
+    std::uint32_t viewers = 0;  // waiters who are not greedy
+    std::uint32_t told = 0;     // of those, how many the maker knows of
+    std::optional<node_id> ordered_from;
+    bool listed = false;  // in `unordered`
+    millis ordered_ms = 0;
+    millis plain_at_ms = 0;  // 0 until the segment exists
+    bool settled = false;    // `bytes` is the answer, or plain if that is null
+    shared_bytes bytes;
+  };
+  struct demand {
+    absl::flat_hash_map<combination, need> needs;
+    std::vector<combination> unordered;
+  };
+
+  void on_control(node_id from, const wire::control& message);
+  void settle(const composite_key& key, const shared_bytes& bytes);
+  void deliver_plain(segment_key segment, delivery to);
+  void list(demand& segment, combination choice, need& wanted, bool exists);
+  void place_orders();
+  void review();
+
+  base::scheduler& clock_;
+  net::transport& peers_;
+  node_id self_;
+  audience& viewers_;
+  shelf shelf_;
+  makers makers_;
+  maker maker_;
+  std::map<segment_key, demand> demands_;
+  std::uint32_t combinations_ = 0;
+  base::timer order_timer_;
+  bool ordering_now_ = false;
+  base::timer review_timer_;
+  millis reviewed_ms_ = 0;
+  millis listening_since_ms_ = 0;
+};
+
+}  // namespace touchline::assembly

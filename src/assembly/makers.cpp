@@ -1,0 +1,101 @@
+#include "assembly/makers.h"
+
+#include <algorithm>
+#include <numeric>
+
+#include "assembly/assembly.pb.h"
+#include "base/log.h"
+#include "base/metrics.h"
+
+namespace touchline::assembly {
+namespace {
+
+constexpr millis announce_every_ms = 2000;
+constexpr millis silent_for_ms = 2500;
+constexpr millis slow_for_ms = 20'000;
+constexpr std::uint32_t most_threads = 256;
+
+}  // namespace
+
+makers::makers(base::scheduler& clock, net::transport& peers, cluster::map_view& view,
+               cluster::gossip& gossip, std::uint32_t threads)
+    : clock_(clock), peers_(peers), view_(view), gossip_(gossip), threads_(threads), announce_(clock) {
+  make_deck();
+  view_.watch([this] { make_deck(); });
+  gossip_.on_site_note(cluster::topic::assembly, [this](node_id from, std::string_view bytes) {
+    wire::site_note note;
+    if (note.ParseFromArray(bytes.data(), static_cast<int>(bytes.size())) &&
+        std::exchange(opinions_[from].threads, note.threads()) != note.threads()) {
+      make_deck();
+    }
+  });
+  announce_.every(announce_every_ms, [this] {
+    wire::site_note note;
+    note.set_threads(threads_);
+    gossip_.tell_site(cluster::topic::assembly, note.SerializeAsString());
+  });
+}
+
+void makers::make_deck() {
+  const auto threads_of = [this](node_id machine) {
+    const std::uint32_t said = opinions_[machine].threads;
+    return std::clamp(said != 0 ? said : threads_, 1U, most_threads);
+  };
+  std::vector<node_id> machines = view_.machines_of(view_.own_site());
+  if (std::ranges::find(machines, view_.self()) == machines.end()) {
+    machines.push_back(view_.self());  // removed from the map, but still running
+  }
+  std::uint32_t share = 0;
+  for (const node_id machine : machines) {
+    share = std::gcd(share, threads_of(machine));
+  }
+  deck_.clear();
+  for (const node_id machine : machines) {
+    deck_.insert(deck_.end(), threads_of(machine) / std::max(share, 1U), machine);
+  }
+}
+
+node_id makers::choose(combination choice, const feed::catalogue& choices) const {
+  return maker_of(choice, choices, deck_, [this](node_id machine) { return usable(machine); });
+}
+
+bool makers::usable(node_id machine) const {
+  if (machine == view_.self()) {
+    return true;
+  }
+  const auto known = opinions_.find(machine);
+  return known != opinions_.end() && view_.node(machine).state() != cluster::draining &&
+         gossip_.alive(machine) && !peers_.unreachable(machine) &&
+         std::max(known->second.silent_until_ms, known->second.slow_until_ms) <= clock_.now_ms();
+}
+
+void makers::heard(node_id machine) {
+  opinion& of = opinions_[machine];
+  of.heard_ms = clock_.now_ms();
+  of.silent_until_ms = 0;
+}
+
+millis makers::heard_ms(node_id machine) const {
+  const auto known = opinions_.find(machine);
+  return known == opinions_.end() ? 0 : known->second.heard_ms;
+}
+
+void makers::found_silent(node_id machine) {
+  pass_over(machine, opinions_[machine].silent_until_ms, silent_for_ms, "silent");
+}
+
+void makers::found_slow(node_id machine) {
+  pass_over(machine, opinions_[machine].slow_until_ms, slow_for_ms, "slow");
+}
+
+void makers::pass_over(node_id machine, millis& until_ms, millis for_ms, const char* why) {
+  if (until_ms <= clock_.now_ms()) {
+    log::warn("covering for a maker", {{"maker", view_.node(machine).name()}, {"why", why}});
+    base::counter("touchline_makers_covered_total",
+                  "Times that a site-mate's composites were ordered elsewhere.", {{"why", why}})
+        .Increment();
+  }
+  until_ms = clock_.now_ms() + for_ms;
+}
+
+}  // namespace touchline::assembly

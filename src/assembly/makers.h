@@ -1,0 +1,51 @@
+// This machine's opinion of its site-mates as makers: how big each is, and which are not to be relied on.
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include "assembly/deal.h"
+#include "base/scheduler.h"
+#include "cluster/gossip.h"
+#include "cluster/map_view.h"
+#include "net/transport.h"
+
+namespace touchline::assembly {
+
+class makers {
+ public:
+  makers(base::scheduler& clock, net::transport& peers, cluster::map_view& view, cluster::gossip& gossip,
+         std::uint32_t threads);
+
+  /// This machine itself, when no other will do.
+  [[nodiscard]] node_id choose(combination choice, const feed::catalogue& choices) const;
+  [[nodiscard]] bool usable(node_id machine) const;
+
+  void heard(node_id machine);
+  [[nodiscard]] millis heard_ms(node_id machine) const;
+  /// Passed over until it is heard again, or for one more segment.
+  void found_silent(node_id machine);
+  /// Passed over for some seconds, whatever it says.
+  void found_slow(node_id machine);
+
+ private:
+  struct opinion {
+    std::uint32_t threads = 0;  // 0 until it has said
+    millis heard_ms = 0;
+    millis silent_until_ms = 0;
+    millis slow_until_ms = 0;
+  };
+
+  void make_deck();
+  void pass_over(node_id machine, millis& until_ms, millis for_ms, const char* why);
+
+  base::scheduler& clock_;
+  net::transport& peers_;
+  cluster::map_view& view_;
+  cluster::gossip& gossip_;
+  std::uint32_t threads_;
+  absl::flat_hash_map<node_id, opinion> opinions_;
+  deck deck_;
+  base::timer announce_;
+};
+
+}  // namespace touchline::assembly

@@ -1,0 +1,100 @@
+#include "assembly/shelf.h"
+
+#include <algorithm>
+
+namespace touchline::assembly {
+namespace {
+
+// The promise is 2 s from the base arriving. The rest is for writing the plain segments.
+constexpr millis live_patience_ms = 1800;
+// For a viewer who asks late in that period, having just joined or been displaced.
+constexpr millis least_patience_ms = 350;
+constexpr millis catch_up_patience_ms = 1000;
+// The site's arrival time is by another machine's clock, so it is believed only this far.
+constexpr millis most_relay_delay_ms = 500;
+constexpr std::size_t most_prepared = 16;
+
+}  // namespace
+
+bool shelf::note(const feed::match& match) {
+  newest_segment& newest = newest_[match.info.id()];
+  if (match.next() <= newest.next) {
+    return false;
+  }
+  const millis relay_delay_ms =
+      std::clamp<millis>(clock_.wall_ms() - match.seals.back()->arrived_ms, 0, most_relay_delay_ms);
+  newest = {match.next(), clock_.now_ms() - relay_delay_ms};
+  return true;
+}
+
+bool shelf::exists(segment_key segment) const {
+  const auto newest = newest_.find(segment.match);
+  return newest != newest_.end() && segment.number < newest->second.next;
+}
+
+segment_number shelf::behind(segment_key segment) const {
+  return newest_.at(segment.match).next - 1 - segment.number;
+}
+
+bool shelf::past(segment_key segment, segment_number by) const {
+  if (exists(segment)) {
+    return behind(segment) >= by;
+  }
+  const feed::match* known = match(segment.match);
+  return known != nullptr && known->info.ended_ms() != 0 && segment.number >= known->info.segment_count();
+}
+
+millis shelf::plain_at_ms(segment_key segment) const {
+  const millis now_ms = clock_.now_ms();
+  const millis arrived_ms = newest_.at(segment.match).arrived_ms;
+  if (behind(segment) > 0 || now_ms - arrived_ms > segment_period_ms) {
+    return now_ms + catch_up_patience_ms;
+  }
+  return std::max(arrived_ms + live_patience_ms, now_ms + least_patience_ms);
+}
+
+void shelf::composer(segment_key segment, std::function<void(composer_ptr)> done) {
+  if (const auto ready = prepared_.find(segment); ready != prepared_.end()) {
+    ready->second.used_ms = clock_.now_ms();
+    done(ready->second.composer);
+    return;
+  }
+  const feed::match* known = match(segment.match);
+  const auto held = known != nullptr ? known->find(segment.number) : nullptr;
+  if (!held) {
+    done(nullptr);
+  } else if (shared_bytes base = feed_.held(held->sealed.base_hash())) {
+    done(keep(segment, held->sealed, std::move(base)));
+  } else {
+    feed_.fetch(held->sealed.base_hash(),
+                [this, segment, held, done = std::move(done)](shared_bytes fetched) {
+                  done(fetched ? keep(segment, held->sealed, std::move(fetched)) : nullptr);
+                });
+  }
+}
+
+void shelf::plain(segment_key segment, std::function<void(shared_bytes)> done) {
+  composer(segment, [this, segment, done = std::move(done)](const composer_ptr& made_by) {
+    if (!made_by) {
+      done(nullptr);
+      return;
+    }
+    shared_bytes& bytes = prepared_.at(segment).plain;
+    if (!bytes) {
+      bytes = share(made_by->plain());
+    }
+    done(bytes);
+  });
+}
+
+shelf::composer_ptr shelf::keep(segment_key segment, const feed::seal& sealed, shared_bytes base) {
+  if (prepared_.size() >= most_prepared) {
+    prepared_.erase(
+        std::ranges::min_element(prepared_, {}, [](const auto& entry) { return entry.second.used_ms; }));
+  }
+  auto made = std::make_shared<const overlay::composer>(match(segment.match)->info, sealed, std::move(base));
+  prepared_[segment] = {made, nullptr, clock_.now_ms()};
+  return made;
+}
+
+}  // namespace touchline::assembly

@@ -1,0 +1,60 @@
+// The segments being worked on: each one's composer and plain bytes, and how long its viewers can wait.
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <functional>
+#include <map>
+#include <memory>
+
+#include "assembly/keys.h"
+#include "base/scheduler.h"
+#include "feed/follower.h"
+#include "overlay/composer.h"
+
+namespace touchline::assembly {
+
+class shelf {
+ public:
+  using composer_ptr = std::shared_ptr<const overlay::composer>;
+
+  shelf(base::scheduler& clock, feed::follower& feed) : clock_(clock), feed_(feed) {}
+
+  /// Notes the match's newest segment. True if it is one not seen before.
+  bool note(const feed::match& match);
+
+  /// Null for a match that this node does not know.
+  [[nodiscard]] const feed::match* match(match_id id) const { return feed_.find(id); }
+  [[nodiscard]] bool exists(segment_key segment) const;
+  /// How many segments of its match have come after it. It must exist.
+  [[nodiscard]] segment_number behind(segment_key segment) const;
+  /// It is not the newest and never will be again, or it can no longer come.
+  [[nodiscard]] bool past(segment_key segment, segment_number by) const;
+
+  /// When whoever asks for this segment now must be given the plain one instead.
+  [[nodiscard]] millis plain_at_ms(segment_key segment) const;
+
+  /// Null if the base cannot be had. `done` may run before these return.
+  void composer(segment_key segment, std::function<void(composer_ptr)> done);
+  void plain(segment_key segment, std::function<void(shared_bytes)> done);
+
+ private:
+  struct newest_segment {
+    segment_number next = 0;
+    millis arrived_ms = 0;  // monotonic
+  };
+  struct prepared {
+    composer_ptr composer;
+    shared_bytes plain;
+    millis used_ms = 0;
+  };
+
+  composer_ptr keep(segment_key segment, const feed::seal& sealed, shared_bytes base);
+
+  base::scheduler& clock_;
+  feed::follower& feed_;
+  absl::flat_hash_map<match_id, newest_segment> newest_;
+  std::map<segment_key, prepared> prepared_;
+};
+
+}  // namespace touchline::assembly

@@ -1,0 +1,149 @@
+#include "assembly/workshop.h"
+
+#include <algorithm>
+#include <ctime>
+
+namespace touchline::assembly {
+namespace {
+
+constexpr double batch_us = 3000;
+constexpr std::size_t most_in_batch = 64;
+constexpr std::uint32_t batches_a_thread = 2;  // one running and one waiting, so a thread never idles
+constexpr double rest_after_spare_work = 4;
+constexpr double smoothing = 0.2;
+
+double thread_cpu_us() {
+  timespec now{};
+  clock_gettime(CLOCK_THREAD_CPUTIME_ID, &now);
+  return static_cast<double>(now.tv_sec) * 1e6 + static_cast<double>(now.tv_nsec) / 1e3;
+}
+
+void smooth(double& average, double sample) {
+  average = average == 0 ? sample : average + smoothing * (sample - average);
+}
+
+}  // namespace
+
+struct workshop::batch {
+  std::vector<job> jobs;  // all of one match
+  urgency kind = urgency::live;
+  millis queued_ms = 0;
+  std::vector<shared_bytes> made;
+  double cpu_us = 0;
+};
+
+workshop::workshop(base::scheduler& clock, offload run, std::uint32_t threads, result_handler on_result)
+    : clock_(clock),
+      run_(std::move(run)),
+      threads_(threads),
+      on_result_(std::move(on_result)),
+      spare_timer_(clock),
+      made_(base::counter("touchline_composites_total",
+                          "Composites made on this machine, plain ones apart.")) {}
+
+workshop::rank workshop::add(job work, urgency kind, std::int64_t worth) {
+  const rank place{kind, -worth, ++arrivals_};
+  queue_.emplace(place, std::move(work));
+  return place;
+}
+
+double workshop::cpu_us_each(match_id match) const {
+  const auto measured = cpu_us_each_.find(match);
+  return measured == cpu_us_each_.end() ? 0 : measured->second;
+}
+
+void workshop::shed() {
+  const auto now_ms = static_cast<double>(clock_.now_ms());
+  double ahead_us = 0;
+  for (auto next = queue_.begin(); next != queue_.end();) {
+    const job& work = next->second;
+    const double cost_us = cpu_us_each(work.key.segment.match);
+    if (now_ms + (ahead_us / threads_ + cost_us) / 1000 <= static_cast<double>(work.deadline_ms)) {
+      ahead_us += cost_us;
+      ++next;
+    } else {
+      const composite_key key = work.key;
+      next = queue_.erase(next);
+      on_result_(key, nullptr);
+    }
+  }
+  if (idle()) {
+    // Nothing will be measured, so let the estimates sink until a job is tried again.
+    for (auto& [match, estimate_us] : cpu_us_each_) {
+      estimate_us *= 1 - smoothing / 4;
+    }
+  }
+}
+
+std::vector<workshop::job> workshop::next_jobs(urgency& kind) {
+  const millis now_ms = clock_.now_ms();
+  std::vector<job> jobs;
+  double planned_us = 0;
+  while (!queue_.empty() && planned_us < batch_us && jobs.size() < most_in_batch) {
+    const auto& [place, work] = *queue_.begin();
+    const match_id match = work.key.segment.match;
+    if (!jobs.empty() && (place.kind != kind || match != jobs.front().key.segment.match)) {
+      break;
+    }
+    if (place.kind == urgency::spare && (running_ > 0 || now_ms < spare_from_ms_)) {
+      spare_timer_.once(std::max<millis>(spare_from_ms_ - now_ms, 1), [this] { pump(); });
+      break;
+    }
+    kind = place.kind;
+    const double cost_us = cpu_us_each(match);
+    job taken = std::move(queue_.extract(queue_.begin()).mapped());
+    if (now_ms + static_cast<millis>(cost_us / 1000) > taken.deadline_ms) {
+      on_result_(taken.key, nullptr);
+    } else {
+      planned_us += cost_us == 0 ? batch_us : cost_us;
+      jobs.push_back(std::move(taken));
+    }
+  }
+  return jobs;
+}
+
+void workshop::pump() {
+  while (running_ < threads_ * batches_a_thread) {
+    auto work = std::make_shared<batch>();
+    work->jobs = next_jobs(work->kind);
+    if (work->jobs.empty()) {
+      return;
+    }
+    work->queued_ms = clock_.now_ms();
+    ++running_;
+    run_(
+        [work] {
+          const double before_us = thread_cpu_us();
+          for (const job& each : work->jobs) {
+            work->made.push_back(share(each.composer->composite(each.key.choice)));
+          }
+          work->cpu_us = thread_cpu_us() - before_us;
+        },
+        [this, work] { finish(*work); });
+  }
+}
+
+void workshop::finish(const batch& done) {
+  const millis now_ms = clock_.now_ms();
+  const auto count = static_cast<double>(done.jobs.size());
+  const auto wall_us = static_cast<double>(now_ms - std::max(done.queued_ms, last_finish_ms_)) * 1000;
+  last_finish_ms_ = now_ms;
+  --running_;
+  busy_us_ += done.cpu_us;
+  made_.Increment(count);
+  smooth(cpu_us_each_[done.jobs.front().key.segment.match], done.cpu_us / count);
+  smooth(wall_us_each_, std::max(wall_us * threads_, done.cpu_us) / count);
+  if (done.kind == urgency::spare) {
+    spare_from_ms_ = now_ms + 1 + static_cast<millis>(done.cpu_us * rest_after_spare_work / 1000);
+  }
+  pump();
+  for (std::size_t index = 0; index < done.jobs.size(); ++index) {
+    on_result_(done.jobs[index].key, done.made[index]);
+  }
+}
+
+millis workshop::take_busy_ms() {
+  return static_cast<millis>(std::exchange(busy_us_, 0) / threads_ / 1000);
+}
+
+}  // namespace touchline::assembly

@@ -1,0 +1,82 @@
+// Spends the compositing threads on the jobs that serve most viewers, and gives up those that cannot be on
+// time. The queue lives on the loop. Threads get a few milliseconds of work at a time, so a new segment never
+// waits behind old ones, and results come back in batches that are cheap to send.
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <functional>
+#include <map>
+#include <vector>
+
+#include "assembly/shelf.h"
+#include "base/metrics.h"
+
+namespace touchline::assembly {
+
+/// Runs `job` on another thread, then `done` on the loop.
+using offload = std::function<void(std::function<void()> job, std::function<void()> done)>;
+
+enum class urgency : std::uint8_t {
+  live,      // the newest segment
+  catch_up,  // an older one
+  spare,     // for a session that has had more than its share: at most a fifth of one thread
+};
+
+class workshop {
+ public:
+  struct job {
+    composite_key key;
+    shelf::composer_ptr composer;
+    millis deadline_ms = 0;
+  };
+  /// The lowest goes first.
+  struct rank {
+    urgency kind = urgency::live;
+    std::int64_t minus_worth = 0;
+    std::uint64_t arrival = 0;
+    auto operator<=>(const rank&) const = default;
+  };
+  /// The bytes are null for a job that was given up.
+  using result_handler = std::function<void(const composite_key&, const shared_bytes&)>;
+
+  workshop(base::scheduler& clock, offload run, std::uint32_t threads, result_handler on_result);
+
+  /// Queues the job. Nothing starts before pump().
+  rank add(job work, urgency kind, std::int64_t worth);
+  /// Takes a job back. False if it has started.
+  bool withdraw(const rank& place) { return queue_.erase(place) != 0; }
+  /// Gives up at once what would miss its deadline even with the threads to itself.
+  void shed();
+  void pump();
+
+  [[nodiscard]] bool idle() const { return queue_.empty() && running_ == 0; }
+  /// By the clock, and so including the time for which a thread was kept off its core. 0 if unknown.
+  [[nodiscard]] std::uint32_t wall_us_each() const { return static_cast<std::uint32_t>(wall_us_each_); }
+  /// Processor time since the last call, divided by the threads.
+  millis take_busy_ms();
+
+ private:
+  struct batch;
+
+  [[nodiscard]] double cpu_us_each(match_id match) const;
+  std::vector<job> next_jobs(urgency& kind);
+  void finish(const batch& done);
+
+  base::scheduler& clock_;
+  offload run_;
+  std::uint32_t threads_;
+  result_handler on_result_;
+  std::map<rank, job> queue_;
+  std::uint64_t arrivals_ = 0;
+  std::uint32_t running_ = 0;
+  absl::flat_hash_map<match_id, double> cpu_us_each_;
+  double wall_us_each_ = 0;
+  double busy_us_ = 0;
+  millis last_finish_ms_ = 0;
+  millis spare_from_ms_ = 0;
+  base::timer spare_timer_;
+  prometheus::Counter& made_;
+};
+
+}  // namespace touchline::assembly

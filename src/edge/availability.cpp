@@ -1,0 +1,53 @@
+#include "edge/availability.h"
+
+#include <fmt/format.h>
+
+#include "edge/services.h"
+
+namespace touchline::edge {
+
+availability availability_of(const feed::match& match, std::uint64_t number, bool current, millis wall_ms) {
+  constexpr segment_number most_ahead = 3;
+  const bool ended = match.info.ended_ms() != 0;
+  if (ended && number >= match.info.segment_count()) {
+    return availability::after_the_end;
+  }
+  if (number < match.next()) {
+    // A backlog sealed all at once ages by its own times, and the tail of a stalled match by the clock.
+    const auto held = match.find(number);
+    const bool fresh = held && wall_ms - held->sealed.sealed_ms() <= feed::retention_ms &&
+                       match.seals.back()->sealed.time_ms() - held->sealed.time_ms() <= feed::retention_ms;
+    if (fresh) {
+      return availability::present;
+    }
+    return held || current ? availability::too_old : availability::unknown;
+  }
+  if (!current) {
+    return availability::unknown;
+  }
+  if (ended && match.seals.empty()) {
+    return availability::too_old;
+  }
+  return number > newest(match) + most_ahead ? availability::too_far_ahead : availability::coming;
+}
+
+void refuse(const net::exchange& reply, availability why, const feed::match& match) {
+  switch (why) {
+    case availability::too_far_ahead:
+      reply.problem(
+          404, fmt::format("The newest segment is {}. Ask for one at most three past it.", newest(match)));
+      break;
+    case availability::too_old:
+      reply.problem(
+          410, fmt::format("That segment is more than five minutes old. The newest is {}.", newest(match)));
+      break;
+    case availability::after_the_end:
+      reply.problem(410, fmt::format("The match has ended, after {} segments. Stop asking.",
+                                     match.info.segment_count()));
+      break;
+    default:
+      refuse_not_current(reply);
+  }
+}
+
+}  // namespace touchline::edge

@@ -1,0 +1,23 @@
+// Whether a segment can be served, waited for, or neither.
+#pragma once
+
+#include <cstdint>
+
+#include "feed/follower.h"
+#include "net/http_server.h"
+
+namespace touchline::edge {
+
+enum class availability : std::uint8_t { present, coming, too_far_ahead, too_old, after_the_end, unknown };
+
+/// 0 before the first.
+inline segment_number newest(const feed::match& match) {
+  return match.next() == 0 ? 0 : match.next() - 1;
+}
+
+availability availability_of(const feed::match& match, std::uint64_t number, bool current, millis wall_ms);
+
+/// Answers a request for a segment that is neither present nor coming.
+void refuse(const net::exchange& reply, availability why, const feed::match& match);
+
+}  // namespace touchline::edge

@@ -1,0 +1,40 @@
+// Counts what viewers were sent and how late, for placement, the metrics and the log.
+#pragma once
+
+#include <cstdint>
+#include <functional>
+
+#include "base/metrics.h"
+#include "placement/director.h"
+
+namespace touchline::edge {
+
+class burst_meter {
+ public:
+  /// `on_wait` hears the wait of every request that was held until its segment came.
+  explicit burst_meter(std::function<void(millis)> on_wait);
+
+  /// `wait_ms` is negative for a viewer who asked after the segment had come.
+  void sent(bool plain, millis wait_ms);
+  void spent_writing(millis write_ms) { running_.write_ms += write_ms; }
+  /// Closes the period that began at the last call.
+  void roll(std::uint32_t combinations, millis compose_ms);
+
+  [[nodiscard]] const placement::strain& last() const { return last_; }
+  [[nodiscard]] std::uint64_t segments_sent() const { return own_.Value() + plain_.Value(); }
+  [[nodiscard]] std::uint64_t plain_sent() const { return plain_.Value(); }
+
+ private:
+  std::function<void(millis)> on_wait_;
+  placement::strain last_;
+  placement::strain running_;
+  std::uint32_t sent_ = 0;
+  std::uint32_t sent_plain_ = 0;
+  std::uint32_t sent_late_ = 0;
+  prometheus::Counter& own_;
+  prometheus::Counter& plain_;
+  prometheus::Counter& late_;
+  prometheus::Histogram& wait_;
+};
+
+}  // namespace touchline::edge

@@ -1,0 +1,67 @@
+// Segment requests that have not been answered, and the moment at which each must be.
+// A request's name stops working when it is released, so a list of names never needs cleaning.
+#pragma once
+
+#include <absl/container/btree_map.h>
+
+#include <deque>
+#include <functional>
+#include <vector>
+
+#include "assembly/assembler.h"
+#include "base/scheduler.h"
+#include "edge/seats.h"
+#include "feed/follower.h"
+#include "net/http_server.h"
+
+namespace touchline::edge {
+
+struct held_request {
+  net::exchange reply;
+  seat* viewer = nullptr;
+  const feed::match* match = nullptr;
+  segment_number number = 0;
+  combination asked_for;
+  bool has_wait = false;
+  bool early = false;     // it came before the segment did
+  std::uint8_t hops = 0;  // times that machines have sent it on for want of a lease
+};
+
+class held_requests {
+ public:
+  using name = assembly::waiter;
+
+  held_requests(base::scheduler& clock, std::function<void(name)> on_expiry)
+      : clock_(clock), on_expiry_(std::move(on_expiry)), timer_(clock) {}
+
+  name hold(const held_request& request, millis for_ms);
+  /// Null once it has been released.
+  held_request* find(name request) { return live(request) ? &slots_[index_of(request)].request : nullptr; }
+  [[nodiscard]] bool live(name request) const {
+    return index_of(request) < slots_.size() && slots_[index_of(request)].current == request;
+  }
+  void release(name request);
+
+  [[nodiscard]] bool empty() const { return spare_.size() == slots_.size(); }
+  [[nodiscard]] std::vector<name> all() const;
+
+ private:
+  struct slot {
+    held_request request;
+    name current = 0;  // 0 while it is spare
+  };
+
+  static std::uint32_t index_of(name request) { return static_cast<std::uint32_t>(request); }
+  void arm();
+  void expire();
+
+  base::scheduler& clock_;
+  std::function<void(name)> on_expiry_;
+  std::deque<slot> slots_;
+  std::vector<std::uint32_t> spare_;
+  std::uint32_t serial_ = 0;
+  absl::btree_map<millis, std::vector<name>> due_;
+  base::timer timer_;
+};
+
+}  // namespace touchline::edge

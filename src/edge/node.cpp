@@ -1,0 +1,136 @@
+#include "edge/node.h"
+
+#include <sched.h>
+#include <sys/resource.h>
+
+#include "base/bytes.h"
+#include "base/log.h"
+#include "edge/router.h"
+#include "edge/venue.h"
+#include "feed/edge_feed.h"
+#include "ledger/edge_ledger.h"
+#include "ops/status.h"
+
+namespace touchline::edge {
+namespace {
+
+constexpr std::size_t max_body_bytes = std::size_t{64} << 10;
+constexpr std::uint64_t files_for_peers_and_disk = 400;
+
+std::uint32_t threads_for(const cluster::node_settings& settings) {
+  cpu_set_t allowed{};
+  sched_getaffinity(0, sizeof allowed, &allowed);
+  return settings.threads != 0 ? settings.threads : std::max(CPU_COUNT(&allowed), 1);
+}
+
+std::uint64_t file_limit() {
+  rlimit files{};
+  getrlimit(RLIMIT_NOFILE, &files);
+  return files.rlim_cur;
+}
+
+net::http_server_options server_options(const cluster::node_settings& settings) {
+  return {.listen = settings.listen,
+          .max_connections = file_limit() - std::min(files_for_peers_and_disk, file_limit() / 2),
+          .max_body_bytes = max_body_bytes,
+          .certificate_file = settings.certificate_file,
+          .key_file = settings.key_file};
+}
+
+class node {
+ public:
+  explicit node(const cluster::node_context& context)
+      : threads_(threads_for(context.settings)),
+        server_(context.loop, server_options(context.settings),
+                [this](const net::request& request, net::exchange reply) { router_.handle(request, reply); }),
+        feed_(feed::make_edge_feed(context)),
+        ledger_(ledger::make_edge_ledger(context, *feed_)),
+        signer_(context.settings.secrets.session_key),
+        addresses_(context.view, signer_),
+        seats_(context.loop, *ledger_),
+        venue_(context.loop, *feed_, seats_, meter_.last()),
+        director_(placement::make_director(
+            context.loop, context.peers, context.view, *feed_, venue_,
+            {context.settings.capacity, threads_, file_limit(), base::random_u64()})),
+        services_{context.loop, context.view, *feed_, *ledger_, *director_, signer_, addresses_, seats_},
+        status_(context.loop, *feed_, [this] { return figures(); }),
+        compositors_(context.loop, threads_, "composite"),
+        segments_(
+            services_,
+            {context.loop, context.peers, context.view, *feed_, *feed_,
+             [this](auto job, auto done) { compositors_.run(std::move(job), std::move(done)); }, threads_},
+            meter_, server_),
+        playlists_(services_),
+        sessions_(services_),
+        operations_(context.settings.secrets, *ledger_, facts()),
+        router_(services_, context.settings.secrets, {segments_, playlists_, sessions_, operations_}) {
+    feed_->watch([this](const feed::match& match) {
+      segments_.match_changed(match);
+      playlists_.match_changed(match);
+      if (!match.seals.empty()) {
+        feed_lag_ms_ = services_.clock.wall_ms() - match.seals.back()->sealed.sealed_ms();
+      }
+    });
+  }
+
+ private:
+  ops::node_facts facts() {
+    return {.healthy = [this] { return feed_->current() && ledger_->ready(); },
+            .with_match =
+                [this](std::string_view name, net::exchange reply,
+                       std::function<void(const feed::match_info&)> found) {
+                  router_.with_match(name, reply, [found = std::move(found)](const feed::match& match) {
+                    found(match.info);
+                  });
+                },
+            .status = [this](net::exchange reply) { status_.serve(reply); }};
+  }
+
+  [[nodiscard]] ops::edge_figures figures() const {
+    auto guests = seats_.by_nearest_site();
+    std::erase_if(guests, [this](const auto& each) {
+      return each.first == services_.view.own_site() || each.second == 0;
+    });
+    return {.viewers = seats_.count(),
+            .capacity = director_->capacity(),
+            .guests = std::move(guests),
+            .segments_sent = meter_.segments_sent(),
+            .plain_sent = meter_.plain_sent(),
+            .joins = sessions_.joins(),
+            .joins_refused = sessions_.joins_refused(),
+            .current = feed_->current(),
+            .feed_lag_ms = feed_lag_ms_};
+  }
+
+  std::uint32_t threads_;
+  millis feed_lag_ms_ = 0;
+  net::http_server server_;  // first, so that it outlives every exchange
+  std::unique_ptr<feed::edge_feed> feed_;
+  std::unique_ptr<ledger::edge_ledger> ledger_;
+  credentials signer_;
+  addresses addresses_;
+  seats seats_;
+  burst_meter meter_{[this](millis wait_ms) { status_.record_wait(wait_ms); }};
+  venue venue_;
+  std::unique_ptr<placement::director> director_;
+  services services_;
+  ops::edge_status status_;
+  net::workers compositors_;
+  segment_desk segments_;
+  playlist_desk playlists_;
+  session_routes sessions_;
+  ops::routes operations_;
+  router router_;
+};
+
+}  // namespace
+
+int run(const cluster::node_context& context) {
+  const auto running = std::make_unique<node>(context);
+  log::info("edge started",
+            {{"listen", context.settings.listen}, {"threads", threads_for(context.settings)}});
+  context.loop.run();
+  return 0;
+}
+
+}  // namespace touchline::edge

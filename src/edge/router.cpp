@@ -1,0 +1,113 @@
+#include "edge/router.h"
+
+#include "ops/member_token.h"
+#include "ops/numbers.h"
+
+namespace touchline::edge {
+namespace {
+
+constexpr std::string_view session_prefix = "/v1/s/";
+constexpr std::string_view segment_suffix = ".m4s";
+constexpr std::string_view challenge = "WWW-Authenticate: Bearer\r\n";
+constexpr millis new_match_allowance_ms = 300;
+
+void refuse_unknown_match(const feed::follower& feed, const net::exchange& reply) {
+  if (feed.current()) {
+    reply.problem(404, "There is no such match. Check its name, or have the operator create it.");
+  } else {
+    refuse_not_current(reply);
+  }
+}
+
+}  // namespace
+
+void router::handle(const net::request& request, net::exchange reply) {
+  if (request.path.starts_with(session_prefix)) {
+    of_session(request, request.path.substr(session_prefix.size()), reply);
+    return;
+  }
+  const ops::path_parts path = ops::split_path(request.path);
+  if (request.verb == net::method::post && path.size() == 4 && path[0] == "v1" && path[1] == "matches" &&
+      path[3] == "sessions") {
+    join(request, path[2], reply);
+  } else {
+    to_.operations.handle(request, reply);
+  }
+}
+
+void router::with_match(std::string_view name, net::exchange reply,
+                        std::function<void(const feed::match&)> found) {
+  if (const feed::match* match = edge_.feed.find(name)) {
+    found(*match);
+    return;
+  }
+  edge_.clock.after(new_match_allowance_ms,
+                    [this, name = std::string(name), reply, found = std::move(found)] {
+                      if (const feed::match* match = edge_.feed.find(name)) {
+                        found(*match);
+                      } else {
+                        refuse_unknown_match(edge_.feed, reply);
+                      }
+                    });
+}
+
+void router::join(const net::request& request, std::string_view match, net::exchange reply) {
+  if (const auto fault = ops::member_token_fault(request.bearer(), secrets_.member_secret)) {
+    reply.problem(401, *fault, challenge);
+    return;
+  }
+  with_match(match, reply, [this, body = std::string(request.body), reply](const feed::match& found) {
+    to_.sessions.join(found, body, reply);
+  });
+}
+
+void router::of_session(const net::request& request, std::string_view rest, net::exchange reply) {
+  const std::string_view token = rest.substr(0, rest.find('/'));
+  const auto session = edge_.signer.read_token(token);
+  if (!session) {
+    reply.problem(401, "This cluster did not issue that session URL. Join again.", challenge);
+    return;
+  }
+  // The token proves that the match and the shard exist, so if they are not known here this node is behind.
+  const feed::match* match = edge_.feed.find(session->match);
+  if (match == nullptr || std::cmp_greater_equal(session->session.shard, edge_.view.map().shards_size())) {
+    refuse_not_current(reply);
+  } else if (!sessions_open(*match, edge_.clock)) {
+    reply.problem(410, "The match ended over an hour ago, and its sessions have closed.");
+  } else {
+    dispatch({request, reply, *session, *match}, rest.substr(std::min(rest.size(), token.size() + 1)));
+  }
+}
+
+void router::dispatch(const session_request& asked, std::string_view resource) {
+  using enum net::method;
+  const net::method verb = asked.http.verb;
+  if (verb == get && resource.ends_with(segment_suffix)) {
+    if (const auto number = ops::parse_number(resource.substr(0, resource.size() - segment_suffix.size()))) {
+      to_.segments.get(asked, *number);
+    } else {
+      asked.reply.problem(400, "A segment's name is its number, such as 17.m4s.");
+    }
+  } else if (verb == get && resource == "live.m3u8") {
+    to_.playlists.live(asked);
+  } else if (verb == get && resource == "master.m3u8") {
+    to_.playlists.master(asked);
+  } else if (verb == get && resource == "init.mp4") {
+    to_.playlists.init(asked);
+  } else if (verb == put && resource == "preferences") {
+    to_.sessions.put_preferences(asked);
+  } else if (verb == get && resource == "preferences") {
+    to_.sessions.get_preferences(asked);
+  } else if (verb == post && resource == "acks") {
+    to_.sessions.post_acks(asked);
+  } else if (verb == del && resource.empty()) {
+    to_.sessions.leave(asked);
+  } else {
+    asked.reply.problem(
+        404,
+        "A session has GET {n}.m4s, master.m3u8, live.m3u8 and init.mp4, GET and PUT preferences, "
+        "POST acks, and DELETE on its own URL.");
+  }
+}
+
+}  // namespace touchline::edge

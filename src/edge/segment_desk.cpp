@@ -1,0 +1,334 @@
+#include "edge/segment_desk.h"
+
+#include <absl/strings/str_split.h>
+#include <fmt/format.h>
+
+#include "base/log.h"
+#include "edge/availability.h"
+#include "ops/numbers.h"
+
+namespace touchline::edge {
+namespace {
+
+constexpr millis default_hold_ms = 6000;
+constexpr millis longest_hold_ms = 25'000;  // less than the silence that frees a seat
+// A segment that exists is worth this long however short the wait: it is far less than a player's patience.
+constexpr millis least_hold_for_present_ms = 250;
+constexpr std::uint16_t most_requests_a_session = 32;
+
+constexpr millis slice_ms = 2;
+constexpr std::size_t writes_between_clock_checks = 32;
+// Viewers ask again as soon as they are answered. Those requests can wait for this much of the burst.
+constexpr millis defer_reading_ms = 280;
+constexpr millis feed_check_ms = 40;
+
+// A viewer causes at most one composite a segment. One that runs this far ahead of twice that is greedy.
+constexpr millis composite_price_ms = segment_period_ms / 2;
+constexpr millis greedy_beyond_ms = 16 * composite_price_ms;
+
+constexpr std::uint8_t most_hops = 2;
+// After a start, keepers are still finding each other, and it is too soon to give up on preferences.
+constexpr millis settling_ms = 10'000;
+// Later than this, there is no time to order another composite for a viewer whose choice has just changed.
+constexpr millis too_late_to_reorder_ms = 1400;
+
+std::string resource_of(segment_number number) {
+  return fmt::format("{}.m4s", number);
+}
+
+assembly::composite_key key_of(const held_request& held) {
+  return {{held.match->info.id(), held.number}, held.asked_for};
+}
+
+void count_sent_on(const char* why) {
+  base::counter("touchline_viewers_sent_on_total",
+                "Segment requests redirected or refused for another machine to take.", {{"why", why}})
+      .Increment();
+}
+
+}  // namespace
+
+segment_desk::segment_desk(const services& edge, const assembly::surroundings& around, burst_meter& meter,
+                           net::http_server& server)
+    : edge_(edge),
+      meter_(meter),
+      server_(server),
+      assembler_(around, *this),
+      held_(edge.clock, [this](name request) { expire(request); }),
+      writer_(edge.signer, edge.sessions),
+      write_timer_(edge.clock),
+      feed_check_(edge.clock),
+      started_ms_(edge.clock.now_ms()) {
+  edge_.sessions.on_change([this](ledger::lease_id lease) {
+    seat* viewer = edge_.seated.find_by_lease(lease);
+    if (viewer == nullptr) {
+      return;
+    }
+    viewer->place.choice = edge_.sessions.last_known(lease).choice;
+    const held_request* request = held_.find(viewer->newest_request);
+    if (request != nullptr && request->asked_for != viewer->place.choice &&
+        request->number >= request->match->next()) {
+      ask(viewer->newest_request);
+    }
+  });
+}
+
+void segment_desk::get(const session_request& asked, std::uint64_t number) {
+  const auto wait_text = asked.http.parameter("wait");
+  const auto wait_ms = wait_text ? ops::parse_number(*wait_text) : default_hold_ms;
+  if (!wait_ms) {
+    asked.reply.problem(400, "'wait' is not a number. Give whole milliseconds, such as wait=2100.");
+    return;
+  }
+  const availability state =
+      availability_of(asked.match, number, edge_.feed.current(), edge_.clock.wall_ms());
+  if (state != availability::present && state != availability::coming) {
+    acknowledge(asked, edge_.seated.find(asked.session.session));
+    refuse(asked.reply, state, asked.match);
+    return;
+  }
+  const bool early = state == availability::coming;
+  seat* viewer = admit(asked, early, number);
+  if (viewer == nullptr) {
+    return;
+  }
+  acknowledge(asked, viewer);
+  if (early && *wait_ms == 0) {
+    asked.reply.respond(writer_.nothing_yet(*viewer));
+    return;
+  }
+  if (viewer->requests >= most_requests_a_session) {
+    asked.reply.problem(429, "This session has 32 requests waiting. Ask for one segment at a time.",
+                        "Retry-After: 1\r\n");
+    return;
+  }
+  const std::uint64_t hops = ops::parse_number(asked.http.parameter("hops").value_or("")).value_or(0);
+  ++viewer->requests;
+  viewer->newest_request =
+      held_.hold({.reply = asked.reply,
+                  .viewer = viewer,
+                  .match = &asked.match,
+                  .number = static_cast<segment_number>(number),
+                  .has_wait = wait_text.has_value(),
+                  .early = early,
+                  .hops = static_cast<std::uint8_t>(std::min<std::uint64_t>(hops, most_hops))},
+                 static_cast<millis>(std::clamp<std::uint64_t>(
+                     *wait_ms, early ? 0 : least_hold_for_present_ms, longest_hold_ms)));
+  if (early && !feed_check_.pending()) {
+    feed_check_.every(feed_check_ms, [this] { turn_away_the_waiting(); });
+  }
+  ask(viewer->newest_request);
+}
+
+seat* segment_desk::admit(const session_request& asked, bool at_live_edge, segment_number number) {
+  seat* viewer = edge_.seated.find(asked.session.session);
+  std::optional<node_id> elsewhere;
+  if (viewer == nullptr) {
+    elsewhere = edge_.director.turn_away(asked.session);
+  } else if (viewer->moving_to && (at_live_edge || !viewer->place.movable)) {
+    elsewhere = viewer->moving_to;
+    edge_.seated.give_up(*std::exchange(viewer, nullptr));
+  }
+  if (elsewhere && edge_.view.knows(*elsewhere)) {
+    count_sent_on("placement");
+    edge_.where.redirect(asked.reply, asked.session, *elsewhere, resource_of(number), asked.http.query);
+    return nullptr;
+  }
+  if (viewer == nullptr) {
+    viewer = &edge_.seated.take(asked.session, false);
+    viewer->place.displaced = true;
+  }
+  viewer->heard_ms = edge_.clock.now_ms();
+  viewer->has_come = true;
+  viewer->place.movable = !viewer->uses_playlist && (viewer->place.movable || asked.http.parameter("wait"));
+  return viewer;
+}
+
+void segment_desk::acknowledge(const session_request& asked, const seat* viewer) {
+  const auto receipts = asked.http.parameter("ack");
+  if (!receipts || viewer == nullptr) {
+    return;
+  }
+  for (const absl::string_view receipt : absl::StrSplit(*receipts, absl::MaxSplits(',', max_receipts))) {
+    if (const auto seen =
+            edge_.signer.read_receipt(asked.session.session, {receipt.data(), receipt.size()})) {
+      edge_.sessions.acknowledge(viewer->lease, *seen);
+    }
+  }
+}
+
+void segment_desk::ask(name request) {
+  held_request& held = *held_.find(request);
+  seat& viewer = *held.viewer;
+  const millis now_ms = edge_.clock.now_ms();
+  held.asked_for = edge_.sessions.last_known(viewer.lease).choice;
+  if (held.number < held.match->next() && !edge_.sessions.leased(viewer.lease, now_ms)) {
+    renew_lease(request);
+    return;
+  }
+  const bool greedy = viewer.work_paid_until_ms > now_ms + greedy_beyond_ms;
+  if (assembler_.want(key_of(held), request, greedy) && !greedy) {
+    viewer.work_paid_until_ms = std::max(viewer.work_paid_until_ms, now_ms) + composite_price_ms;
+  }
+}
+
+void segment_desk::renew_lease(name request) {
+  const held_request& held = *held_.find(request);
+  if (held.viewer->unsure) {
+    assembler_.want_plain(key_of(held), request);
+    return;
+  }
+  edge_.sessions.refresh(held.viewer->lease, [this, request](bool renewed) {
+    if (!held_.live(request)) {
+      return;
+    }
+    if (renewed) {
+      ask(request);
+    } else {
+      without_lease(request);
+    }
+  });
+}
+
+void segment_desk::without_lease(name request) {
+  const held_request& held = *held_.find(request);
+  const ticket& session = held.viewer->place.session;
+  const auto other = held.hops < most_hops ? edge_.director.alternative(session) : std::nullopt;
+  if (edge_.feed.current() && other && edge_.view.knows(*other)) {
+    count_sent_on("no_lease");
+    edge_.where.redirect(held.reply, session, *other, resource_of(held.number),
+                         fmt::format("hops={}", held.hops + 1));
+    edge_.seated.give_up(*held.viewer);
+  } else if (!edge_.feed.current() || edge_.clock.now_ms() - started_ms_ < settling_ms) {
+    count_sent_on("not_current");
+    refuse_not_current(held.reply);
+  } else {
+    log::warn("serving without preferences, as no majority of keepers answers",
+              {{"shard", session.session.shard}});
+    held.viewer->unsure = true;
+    assembler_.want_plain(key_of(held), request);
+    return;
+  }
+  finish(request);
+}
+
+void segment_desk::match_changed(const feed::match& match) {
+  const millis compose_ms = assembler_.take_compose_ms();
+  if (assembler_.match_changed(match)) {
+    burst_began_ms_ = edge_.clock.now_ms();
+    meter_.roll(assembler_.combinations(), compose_ms);
+    edge_.sessions.burst_started();
+  }
+  if (match.info.ended_ms() != 0) {
+    for (const name request : held_.all()) {
+      const held_request& held = *held_.find(request);
+      if (held.match == &match && held.number >= match.info.segment_count()) {
+        refuse(held.reply, availability::after_the_end, match);
+        finish(request);
+      }
+    }
+  }
+}
+
+void segment_desk::deliver(assembly::delivery ready) {
+  outgoing_.push_back({std::move(ready)});
+  if (!write_timer_.pending()) {
+    write_timer_.once(0, [this] { write_slice(); });
+  }
+}
+
+void segment_desk::write_slice() {
+  const millis began_ms = edge_.clock.now_ms();
+  millis now_ms = began_ms;
+  while (!outgoing_.empty() && now_ms - began_ms < slice_ms) {
+    outgoing& front = outgoing_.front();
+    const std::size_t end = std::min(front.ready.waiters.size(), front.next + writes_between_clock_checks);
+    while (front.next < end) {
+      write(front.ready.waiters[front.next++], front.ready);
+    }
+    if (front.next == front.ready.waiters.size()) {
+      outgoing_.pop_front();
+    }
+    now_ms = edge_.clock.now_ms();
+  }
+  meter_.spent_writing(now_ms - began_ms);
+  const bool busy = !outgoing_.empty() || assembler_.compositing();
+  server_.defer_reading(
+      busy ? std::clamp<millis>(burst_began_ms_ + defer_reading_ms - now_ms, 0, 10 * slice_ms) : 0);
+  if (!outgoing_.empty()) {
+    write_timer_.once(0, [this] { write_slice(); });
+  }
+}
+
+void segment_desk::write(name request, const assembly::delivery& ready) {
+  const held_request* held = held_.find(request);
+  if (held == nullptr || held->asked_for != ready.choice) {  // answered already, or waiting for another
+    return;
+  }
+  const auto seal = held->match->find(held->number);
+  if (!held->reply.open() || !ready.bytes || !seal) {
+    held->reply.problem(503, "This machine could not get that segment's video. Ask the next URL.");
+    finish(request);
+    return;
+  }
+  seat& viewer = *held->viewer;
+  const auto chosen = edge_.sessions.leased(viewer.lease, edge_.clock.now_ms());
+  const millis wait_ms = held->early ? std::max<millis>(edge_.clock.wall_ms() - seal->arrived_ms, 0) : -1;
+  if (!chosen && !(ready.plain && viewer.unsure)) {
+    renew_lease(request);
+    return;
+  }
+  if (!ready.plain && chosen->choice != ready.choice) {
+    if (wait_ms > too_late_to_reorder_ms) {
+      assembler_.want_plain(key_of(*held), request);
+    } else {
+      ask(request);
+    }
+    return;
+  }
+  viewer.unsure = !chosen;
+  net::response answer = writer_.segment(viewer, *held->match, *seal, chosen, ready.plain);
+  answer.tail = ready.bytes;
+  held->reply.respond(answer);
+  meter_.sent(ready.plain, wait_ms);
+  finish(request);
+}
+
+void segment_desk::expire(name request) {
+  const held_request& held = *held_.find(request);
+  if (held.has_wait) {
+    held.reply.respond(writer_.nothing_yet(*held.viewer));
+  } else {
+    held.reply.problem(503,
+                       "That segment has not come in 6 s. Ask again, or add 'wait' to be told 204 instead.",
+                       "Retry-After: 1\r\n");
+  }
+  finish(request);
+}
+
+void segment_desk::turn_away_the_waiting() {
+  // Twice in a row, so that a machine that was only kept off its core reads its heartbeats first.
+  const bool lost = !edge_.feed.current();
+  if (std::exchange(feed_was_lost_, lost) && lost) {
+    for (const name request : held_.all()) {
+      const held_request& held = *held_.find(request);
+      if (held.number >= held.match->next()) {
+        count_sent_on("not_current");
+        refuse_not_current(held.reply);
+        finish(request);
+      }
+    }
+  }
+  if (held_.empty()) {
+    feed_was_lost_ = false;
+    feed_check_.stop();
+  }
+}
+
+void segment_desk::finish(name request) {
+  seat& viewer = *held_.find(request)->viewer;
+  held_.release(request);
+  edge_.seated.request_ended(viewer);
+}
+
+}  // namespace touchline::edge

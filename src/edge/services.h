@@ -1,0 +1,49 @@
+// The parts of a running edge that its routes work with. All of them outlive the routes.
+#pragma once
+
+#include "base/scheduler.h"
+#include "cluster/map_view.h"
+#include "edge/addresses.h"
+#include "edge/credentials.h"
+#include "edge/seats.h"
+#include "feed/follower.h"
+#include "ledger/sessions.h"
+#include "placement/director.h"
+
+namespace touchline::edge {
+
+struct services {
+  base::scheduler& clock;
+  const cluster::map_view& view;
+  feed::follower& feed;
+  ledger::sessions& sessions;
+  placement::director& director;
+  const credentials& signer;
+  const addresses& where;
+  seats& seated;
+};
+
+/// A request under a session's URL whose token has been checked.
+struct session_request {
+  const net::request& http;
+  net::exchange reply;
+  const ticket& session;
+  const feed::match& match;
+};
+
+constexpr std::string_view no_store = "Cache-Control: no-store\r\n";
+/// In one query, or one header of confirmations.
+constexpr std::size_t max_receipts = 256;
+
+/// A session works, and its receipts are taken, until an hour after the match ends.
+inline bool sessions_open(const feed::match& match, const base::scheduler& clock) {
+  constexpr millis grace_ms = 3'600'000;
+  return match.info.ended_ms() == 0 || clock.wall_ms() <= match.info.ended_ms() + grace_ms;
+}
+
+inline void refuse_not_current(const net::exchange& reply) {
+  reply.problem(503, "This machine has lost the feed or is catching up. Ask the next URL.",
+                "Retry-After: 1\r\n");
+}
+
+}  // namespace touchline::edge

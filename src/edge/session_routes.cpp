@@ -1,0 +1,139 @@
+#include "edge/session_routes.h"
+
+#include <fmt/format.h>
+
+#include <set>
+
+#include "base/bytes.h"
+#include "base/json.h"
+#include "edge/availability.h"
+#include "edge/segment_writer.h"
+#include "overlay/catalogue.h"
+
+namespace touchline::edge {
+namespace {
+
+constexpr std::size_t max_posted_receipts = 1000;
+
+prometheus::Counter& join_counter(const char* outcome) {
+  return base::counter("touchline_join_requests_total", "Valid joins that this machine was asked for.",
+                       {{"outcome", outcome}});
+}
+
+void refuse_without_keepers(const net::exchange& reply) {
+  reply.problem(
+      503, "Too few of this session's keepers answered, so nothing is confirmed. Repeat it at the next URL.",
+      "Retry-After: 1\r\n");
+}
+
+auto answer_with_preferences(const session_request& asked) {
+  return [reply = asked.reply, match = &asked.match](std::optional<ledger::preferences> chosen) {
+    if (chosen) {
+      reply.json(200, preferences_json(*match, *chosen), no_store);
+    } else {
+      refuse_without_keepers(reply);
+    }
+  };
+}
+
+}  // namespace
+
+session_routes::session_routes(const services& edge)
+    : edge_(edge), joined_(join_counter("joined")), refused_(join_counter("refused")) {}
+
+void session_routes::join(const feed::match& match, std::string_view body, net::exchange reply) {
+  const overlay::parsed_choice parsed = overlay::parse_choice(match.info.choices(), body);
+  if (!parsed.error.empty()) {
+    reply.problem(parsed.status, parsed.error);
+    return;
+  }
+  if (!edge_.feed.current()) {
+    refuse_not_current(reply);
+    return;
+  }
+  edge_.director.join(
+      match.info.id(), parsed.choice, [this, &match, reply](std::optional<placement::placed> place) {
+        if (place && edge_.view.knows(place->machine)) {
+          joined_.Increment();
+          welcome(match, *place, reply);
+        } else {
+          refused_.Increment();
+          reply.problem(503, "No site has room for another viewer. Try again after the time in Retry-After.",
+                        fmt::format("Retry-After: {}\r\n", edge_.director.retry_after_s()));
+        }
+      });
+}
+
+void session_routes::welcome(const feed::match& match, const placement::placed& place,
+                             const net::exchange& reply) const {
+  const auto urls = edge_.where.urls(place.session, edge_.director.route(place.session, place.machine));
+  reply.json(201,
+             fmt::format(R"({{"session":"{}","next_segment":{},"urls":{},"playlist":{},"preferences":{}}})",
+                         base::to_text(place.session.session), newest(match), base::dump(urls),
+                         base::dump(urls.at(0) + "/master.m3u8"),
+                         preferences_json(match, {0, place.session.first_choice})),
+             no_store);
+}
+
+void session_routes::put_preferences(const session_request& asked) {
+  const overlay::parsed_choice parsed = overlay::parse_choice(asked.match.info.choices(), asked.http.body);
+  if (parsed.error.empty()) {
+    edge_.sessions.change(asked.session, parsed.choice, answer_with_preferences(asked));
+  } else {
+    asked.reply.problem(parsed.status, parsed.error);
+  }
+}
+
+void session_routes::get_preferences(const session_request& asked) {
+  edge_.sessions.read(asked.session, answer_with_preferences(asked));
+}
+
+void session_routes::post_acks(const session_request& asked) {
+  const auto body = base::parse_json(asked.http.body);
+  const base::json receipts =
+      body && body->is_object() ? body->value("receipts", base::json()) : base::json();
+  if (!receipts.is_array() || !std::ranges::all_of(receipts, &base::json::is_string)) {
+    asked.reply.problem(400, R"(The body is not a list of receipts. Send {"receipts": ["…"]}.)");
+    return;
+  }
+  if (receipts.size() > max_posted_receipts) {
+    asked.reply.problem(
+        413, fmt::format("There are too many receipts. Send at most {} at a time.", max_posted_receipts));
+    return;
+  }
+  std::vector<ledger::impression> seen;
+  std::set<segment_number> numbers;
+  for (const base::json& receipt : receipts) {
+    const auto read = edge_.signer.read_receipt(asked.session.session, receipt.get_ref<const std::string&>());
+    if (!read) {
+      asked.reply.problem(
+          403, fmt::format("Receipt {} of the list was not issued to this session, so none was counted. "
+                           "Send the others without it.",
+                           seen.size() + 1));
+      return;
+    }
+    seen.push_back(*read);
+    numbers.insert(read->segment);
+  }
+  const std::string confirmation = base::dump({{"acked", numbers}});
+  if (seen.empty()) {
+    asked.reply.json(200, confirmation);
+    return;
+  }
+  edge_.sessions.record(asked.session, std::move(seen), [reply = asked.reply, confirmation](bool stored) {
+    if (stored) {
+      reply.json(200, confirmation);
+    } else {
+      refuse_without_keepers(reply);
+    }
+  });
+}
+
+void session_routes::leave(const session_request& asked) {
+  if (seat* viewer = edge_.seated.find(asked.session.session)) {
+    edge_.seated.give_up(*viewer);
+  }
+  asked.reply.respond({.status = 204});
+}
+
+}  // namespace touchline::edge

@@ -1,0 +1,32 @@
+// The requests about a session that are not video: joining, preferences, acknowledgements and leaving.
+#pragma once
+
+#include <string>
+
+#include "edge/services.h"
+
+namespace touchline::edge {
+
+class session_routes {
+ public:
+  explicit session_routes(const services& edge);
+
+  /// The member token has been checked.
+  void join(const feed::match& match, std::string_view body, net::exchange reply);
+  void put_preferences(const session_request& asked);
+  void get_preferences(const session_request& asked);
+  void post_acks(const session_request& asked);
+  void leave(const session_request& asked);
+
+  [[nodiscard]] std::uint64_t joins() const { return joined_.Value(); }
+  [[nodiscard]] std::uint64_t joins_refused() const { return refused_.Value(); }
+
+ private:
+  void welcome(const feed::match& match, const placement::placed& place, const net::exchange& reply) const;
+
+  services edge_;
+  prometheus::Counter& joined_;
+  prometheus::Counter& refused_;
+};
+
+}  // namespace touchline::edge

@@ -1,0 +1,35 @@
+#include "edge/venue.h"
+
+namespace touchline::edge {
+
+void venue::reserve(const ticket& session, combination choice, bool just_joined) {
+  seat* viewer = seats_.find(session.session);
+  if (viewer == nullptr) {
+    viewer = &seats_.take(session, just_joined);
+    viewer->place.choice = choice;
+  }
+  viewer->moving_to.reset();
+  viewer->heard_ms = clock_.now_ms();
+}
+
+void venue::move(const session_id& session, node_id to) {
+  if (seat* viewer = seats_.find(session)) {
+    viewer->moving_to = to;
+  }
+}
+
+void venue::settle(const session_id& session) {
+  if (seat* viewer = seats_.find(session)) {
+    viewer->place.displaced = false;
+  }
+}
+
+void venue::release(const session_id& session) {
+  seat* viewer = seats_.find(session);
+  if (viewer != nullptr && viewer->requests == 0 &&
+      (!viewer->has_come || clock_.now_ms() - viewer->heard_ms > segment_period_ms)) {
+    seats_.give_up(*viewer);
+  }
+}
+
+}  // namespace touchline::edge

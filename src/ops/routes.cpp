@@ -1,0 +1,156 @@
+#include "ops/routes.h"
+
+#include <absl/strings/str_split.h>
+#include <absl/time/clock.h>
+#include <fmt/format.h>
+
+#include "base/bytes.h"
+#include "base/json.h"
+#include "base/metrics.h"
+#include "ops/assets.h"
+#include "ops/member_token.h"
+#include "overlay/catalogue.h"
+
+namespace touchline::ops {
+namespace {
+
+constexpr std::string_view no_store = "Cache-Control: no-store\r\n";
+
+void serve_health(const net::exchange& reply, bool healthy) {
+  // Lets a client on another host measure this node's clock.
+  const std::string now = fmt::format("Touchline-Now: {}\r\n", absl::ToUnixMillis(absl::Now()));
+  if (healthy) {
+    reply.json(200, R"({"healthy":true})", now);
+  } else {
+    reply.problem(503, "This node is catching up or has lost the feed. Use another, or wait.", now);
+  }
+}
+
+void serve_page(const net::exchange& reply, const asset& page) {
+  reply.respond({.content_type = page.content_type,
+                 .headers = "Cache-Control: no-cache\r\nX-Content-Type-Options: nosniff\r\n"
+                            "Access-Control-Allow-Origin: *\r\nReferrer-Policy: no-referrer\r\n",
+                 .body = page.bytes});
+}
+
+void refuse_cannot_tell(const net::exchange& reply) {
+  reply.problem(
+      503,
+      "This node cannot vouch for those impressions just now. Ask another, or try again in a few seconds.",
+      "Retry-After: 1\r\n");
+}
+
+}  // namespace
+
+path_parts split_path(std::string_view path) {
+  path_parts parts;
+  for (const absl::string_view part :
+       absl::StrSplit(absl::string_view(path.data(), path.size()), '/', absl::SkipEmpty())) {
+    parts.emplace_back(part.data(), part.size());
+  }
+  return parts;
+}
+
+bool authorise(const net::request& request, const net::exchange& reply, std::string_view token,
+               std::string_view whose) {
+  if (!token.empty() && base::same_secret(request.bearer(), token)) {
+    return true;
+  }
+  reply.problem(
+      401, fmt::format("The {0} token is missing or wrong. Send it as 'Authorization: Bearer TOKEN'.", whose),
+      "WWW-Authenticate: Bearer\r\n");
+  return false;
+}
+
+void routes::handle(const net::request& request, net::exchange reply) {
+  const path_parts path = split_path(request.path);
+  const bool of_match = path.size() >= 3 && path[0] == "v1" && path[1] == "matches";
+  const bool impressions = of_match && (path.size() == 4 || path.size() == 5) && path[3] == "impressions";
+  const auto page = path.size() == 2 && path[0] == "ui" ? find_asset(path[1]) : std::nullopt;
+  const auto by_operator = [&] { return authorise(request, reply, secrets_.operator_token, "operator"); };
+  if (request.verb != net::method::get) {
+    reply.problem(
+        404,
+        "This node has no such route for that method. Publishers talk to origins, and viewers to edges.");
+  } else if (request.path == "/healthz") {
+    serve_health(reply, node_.healthy());
+  } else if (page) {
+    serve_page(reply, *page);
+  } else if (path.empty()) {
+    reply.respond({.status = 307, .headers = "Location: /ui/control.html\r\n"});
+  } else if (of_match && path.size() == 3) {
+    catalogue(request, path[2], reply);
+  } else if (!impressions && request.path != "/metrics" && request.path != "/v1/status") {
+    reply.problem(404, "This node has no such route. Check the path against the API reference.");
+  } else if (!by_operator()) {
+    return;
+  } else if (request.path == "/metrics") {
+    reply.respond({.content_type = "text/plain; version=0.0.4; charset=utf-8", .body = base::metrics_text()});
+  } else if (!impressions) {
+    node_.status(reply);
+  } else if (path.size() == 4) {
+    totals(path[2], reply);
+  } else {
+    runs(path[2], path[4], reply);
+  }
+}
+
+void routes::catalogue(const net::request& request, std::string_view name, net::exchange reply) {
+  const auto fault = member_token_fault(request.bearer(), secrets_.member_secret);
+  if (fault && !base::same_secret(request.bearer(), secrets_.operator_token)) {
+    reply.problem(401, *fault, "WWW-Authenticate: Bearer\r\n");
+    return;
+  }
+  node_.with_match(name, reply, [reply](const feed::match_info& match) {
+    reply.json(200, overlay::catalogue_json(match.choices()));
+  });
+}
+
+void routes::totals(std::string_view name, net::exchange reply) {
+  node_.with_match(name, reply, [this, reply](const feed::match_info& match) {
+    const auto counted = accounts_.totals_of(match.id());
+    if (!counted) {
+      refuse_cannot_tell(reply);
+      return;
+    }
+    std::uint64_t total = 0;
+    base::json sponsors = base::json::object();
+    for (int index = 0; index < match.choices().sponsors_size(); ++index) {
+      const std::uint64_t count =
+          std::cmp_less(index, counted->by_sponsor.size()) ? counted->by_sponsor[index] : 0;
+      total += count;
+      if (count > 0) {
+        sponsors[match.choices().sponsors(index)] = count;
+      }
+    }
+    reply.json(
+        200,
+        base::dump(
+            {{"total", total}, {"sponsors", sponsors}, {"complete_as_of", counted->complete_as_of_ms}}),
+        no_store);
+  });
+}
+
+void routes::runs(std::string_view name, std::string_view session_text, net::exchange reply) {
+  node_.with_match(
+      name, reply, [this, reply, session = base::parse_session(session_text)](const feed::match_info& match) {
+        if (!session) {
+          reply.problem(400, "That is not a session. Use the 32 hex digits that the join gave as 'session'.");
+          return;
+        }
+        accounts_.runs_of(match.id(), *session, [reply, choices = match.choices()](const auto& found) {
+          if (!found) {
+            refuse_cannot_tell(reply);
+            return;
+          }
+          base::json listed = base::json::array();
+          for (const ledger::impression_run& run : *found) {
+            listed.push_back(
+                {{"first", run.first}, {"last", run.last}, {"sponsor", choices.sponsors(run.sponsor)}});
+          }
+          reply.json(200, base::dump({{"runs", listed}}), no_store);
+        });
+      });
+}
+
+}  // namespace touchline::ops
