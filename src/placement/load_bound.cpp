@@ -1,6 +1,8 @@
 #include "placement/load_bound.h"
 
 #include <algorithm>
+#include <limits>
+#include <utility>
 
 namespace touchline::placement {
 namespace {
@@ -31,6 +33,15 @@ double viewers_on_time(const strain& burst, std::uint32_t viewers) {
   return viewers * (1 + (slack / growing_share));
 }
 
+/// The viewers that could be written to in longest_write_ms. A short burst is mostly fixed cost, and sets no
+/// limit.
+double viewers_written(const strain& burst, std::uint32_t viewers) {
+  if (burst.write_ms < late_above_ms) {
+    return std::numeric_limits<double>::infinity();
+  }
+  return static_cast<double>(viewers) * longest_write_ms / static_cast<double>(burst.write_ms);
+}
+
 }  // namespace
 
 std::uint32_t safe_capacity(unsigned threads, std::uint64_t file_limit) {
@@ -40,29 +51,25 @@ std::uint32_t safe_capacity(unsigned threads, std::uint64_t file_limit) {
 }
 
 void load_bound::observe(const strain& burst, std::uint32_t viewers) {
-  recent_.push_back(burst == last_ ? strain{} : burst);
-  last_ = burst;
+  // Those who were moved after the burst were still here during it.
+  const std::uint32_t served = std::max(viewers, std::exchange(last_viewers_, viewers));
+  const strain fresh = burst == std::exchange(last_, burst) ? strain{} : burst;
+  recent_.push_back({fresh.late_ms, viewers_on_time(fresh, served), viewers_written(fresh, served)});
   if (recent_.size() <= bursts_remembered) {
     return;
   }
   recent_.pop_front();
 
-  const auto [best, worst] = std::ranges::minmax(recent_, {}, &strain::late_ms);
-  running_late_ = best.late_ms > late_above_ms;
+  const auto [soonest, latest] = std::ranges::minmax(recent_, {}, &verdict::late_ms);
+  const auto [fewest, most] = std::ranges::minmax(recent_, {}, &verdict::on_time);
+  running_late_ = soonest.late_ms > late_above_ms;
   if (running_late_) {
-    bound_ =
-        std::min(bound_, within_range(std::max(viewers_on_time(best, viewers), viewers * steepest_fall)));
-  } else if (worst.late_ms < calm_below_ms) {
-    const double predicted = viewers < lowest_bound ? capacity_ : viewers_on_time(worst, viewers);
+    bound_ = std::min(bound_, within_range(std::max(most.on_time, served * steepest_fall)));
+  } else if (latest.late_ms < calm_below_ms) {
+    const double predicted = served < lowest_bound ? capacity_ : fewest.on_time;
     bound_ = std::max(bound_, within_range(std::min(predicted, bound_ * steepest_rise)));
   }
-
-  // A short burst is mostly fixed cost, and says little about a long one.
-  const millis write_ms = std::ranges::min(recent_, {}, &strain::write_ms).write_ms;
-  limit_ =
-      write_ms < late_above_ms
-          ? capacity_
-          : within_range(static_cast<double>(viewers) * longest_write_ms / static_cast<double>(write_ms));
+  limit_ = within_range(std::ranges::max(recent_, {}, &verdict::written).written);
   bound_ = std::min(bound_, limit_);
 }
 

@@ -33,6 +33,13 @@ class load_bound {
   [[nodiscard]] bool running_late() const { return running_late_; }
 
  private:
+  /// What one burst says that the machine can serve.
+  struct verdict {
+    millis late_ms = 0;
+    double on_time = 0;
+    double written = 0;
+  };
+
   [[nodiscard]] std::uint32_t within_range(double viewers) const;
 
   std::uint32_t capacity_;
@@ -40,7 +47,8 @@ class load_bound {
   std::uint32_t bound_;
   bool running_late_ = false;
   strain last_;
-  std::deque<strain> recent_;
+  std::uint32_t last_viewers_ = 0;
+  std::deque<verdict> recent_;
 };
 
 }  // namespace touchline::placement

@@ -70,7 +70,8 @@ bool load_hints::site_missing(site_id site) const {
   return within(bulletin_ms_, bulletin_life_ms) && fresh_hint(site) == nullptr;
 }
 
-bool load_hints::network_calm() const {
+bool load_hints::network_calm() {
+  watch_for_faults();
   return within(bulletin_ms_, bulletin_life_ms) && clock_.now_ms() >= unsettled_until_ms_;
 }
 
@@ -96,11 +97,8 @@ void load_hints::publish() {
     published_ = own;
     notes_.tell_site(cluster::topic::placement, to_wire(own).SerializeAsString());
   }
-  if (rounds_ % rounds_per_report == 0) {
-    watch_for_faults();
-    if (reports_for_site()) {
-      notes_.tell_origins(cluster::topic::placement, to_wire(of_own_site()).SerializeAsString());
-    }
+  if (rounds_ % rounds_per_report == 0 && reports_for_site()) {
+    notes_.tell_origins(cluster::topic::placement, to_wire(of_own_site()).SerializeAsString());
   }
   ++rounds_;
 }

@@ -26,8 +26,8 @@ class load_hints {
   [[nodiscard]] bool site_reports(site_id site) const { return fresh_hint(site) != nullptr; }
   /// The origins are heard from, and they have not heard from this site.
   [[nodiscard]] bool site_missing(site_id site) const;
-  /// No machine anywhere has gone or come back lately, as far as this one can see.
-  [[nodiscard]] bool network_calm() const;
+  /// No machine anywhere has gone or come back lately, as far as this one can see. Call it every second.
+  bool network_calm();
 
   /// From a mate, its own load; from any other machine, its site's.
   void told_by(node_id peer, const load& told);

@@ -25,7 +25,7 @@ constexpr std::array reason_names{"drain", "displaced", "late", "homeward"};
 }  // namespace
 
 mover::mover(base::scheduler& clock, const cluster::map_view& map, venue& machine, const doorkeeper& door,
-             const load_hints& hints, finder& places, const router& routes)
+             load_hints& hints, finder& places, const router& routes)
     : clock_(clock),
       map_(map),
       machine_(machine),
@@ -55,13 +55,13 @@ void mover::tick() {
   if (has_displaced_) {
     rehouse_displaced();
   }
-  if (ticks_ % ticks_per_second != 0 || !searching_.empty()) {
+  if (ticks_ % ticks_per_second != 0) {
     return;
   }
-  if (door_.bounds().running_late()) {
+  if (searching_.empty() && door_.bounds().running_late()) {
     shed();
   }
-  if (hints_.network_calm()) {
+  if (hints_.network_calm() && searching_.empty()) {
     drift_home();
   }
 }

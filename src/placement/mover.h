@@ -21,7 +21,7 @@ namespace touchline::placement {
 class mover {
  public:
   mover(base::scheduler& clock, const cluster::map_view& map, venue& machine, const doorkeeper& door,
-        const load_hints& hints, finder& places, const router& routes);
+        load_hints& hints, finder& places, const router& routes);
 
   /// A viewer with no place is being served here.
   void turned_up(const session_id& session);
@@ -56,7 +56,7 @@ class mover {
   const cluster::map_view& map_;
   venue& machine_;
   const doorkeeper& door_;
-  const load_hints& hints_;
+  load_hints& hints_;
   finder& places_;
   const router& routes_;
   absl::flat_hash_set<session_id> searching_;

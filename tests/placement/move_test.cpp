@@ -1,0 +1,188 @@
+#include "placement/match_day.h"
+
+namespace touchline::testing {
+namespace {
+
+using moves = seeded_test;
+INSTANTIATE_TEST_SUITE_P(placement, moves, seeds());
+
+TEST_P(moves, settle_two_lost_sites_under_the_bound_and_hurt_no_bystander) {
+  match_day day({.sites = 8, .capacity = 170, .seed = GetParam()});
+  day.fill(120);
+  day.audience.note_fault();
+  day.sites.isolate(0);
+  day.run_s(10);
+  EXPECT_LE(day.fullest_machine(), 170);
+  day.run_s(50);
+  day.kill_site(cluster::sites_near(day.sites.map, 0).front());
+  day.run_s(10);
+  EXPECT_LE(day.fullest_machine(), 170);
+  day.run_s(30);
+  EXPECT_EQ(day.served(), 2880);
+  EXPECT_EQ(day.audience.seen.bystanders_hurt, 0);
+}
+
+TEST_P(moves, leave_the_displaced_in_the_reserve_until_there_is_room) {
+  match_day day({.seed = GetParam()});
+  day.fill(100);
+  day.kill_site(0);
+  day.run_s(30);
+  EXPECT_EQ(day.served(), 1200);
+  EXPECT_EQ(day.audience.seen.bystanders_hurt, 0);
+  EXPECT_LE(day.fullest_machine(), 200);
+  day.restart_site(0);
+  day.run_s(10);
+  EXPECT_EQ(day.fullest_machine(), 100);
+}
+
+TEST_P(moves, serve_everyone_even_when_the_reserve_is_used_up) {
+  match_day day({.seed = GetParam()});
+  day.fill(100);
+  for (const site_id site : {0, 1, 2}) {
+    day.kill_site(site);
+  }
+  day.run_s(5);
+  EXPECT_EQ(day.served(), 1200);
+}
+
+TEST_P(moves, bring_viewers_home_gradually_and_only_once) {
+  match_day day({.sites = 6, .capacity = 300, .seed = GetParam()});
+  day.fill(200);
+  day.kill_site(0);
+  day.run_s(60);
+  day.restart_site(0);
+  day.run_s(12);
+  EXPECT_EQ(day.sites.seated_at(0), 0);
+  day.run_s(10);
+  EXPECT_GT(day.sites.seated_at(0), 0);
+  EXPECT_LT(day.sites.seated_at(0), 400);
+  day.run_s(40);
+  EXPECT_EQ(day.audience.away_from_home(), 0);
+  EXPECT_LE(day.fullest_machine(), 210);
+  day.run_s(120);
+  EXPECT_LE(day.most_moves(), 2);
+}
+
+TEST_P(moves, give_a_restarted_machine_of_a_lone_site_its_share_back) {
+  match_day day({.sites = 1, .machines = 5, .capacity = 300, .seed = GetParam()});
+  day.fill(200);
+  day.sites.kill(2);
+  day.run_s(20);
+  day.sites.start(2);
+  day.run_s(90);
+  EXPECT_GE(day.sites[2].seated(), 170);
+  EXPECT_LE(day.most_moves(), 2);
+}
+
+TEST_P(moves, do_not_drift_home_soon_after_another_fault) {
+  match_day day({.sites = 6, .capacity = 300, .seed = GetParam()});
+  day.fill(150);
+  day.kill_site(0);
+  day.run_s(60);
+  day.restart_site(0);
+  day.run_s(5);
+  day.kill_site(3);
+  day.run_s(31);
+  EXPECT_EQ(day.audience.seen.bystanders_hurt, 0);
+}
+
+TEST_P(moves, empty_a_drained_site_promptly) {
+  match_day day({.capacity = 150, .seed = GetParam()});
+  day.fill(100);
+  day.audience.viewers.front().stock_player = true;
+  day.run_s(2);
+  day.sites.set_state(day.sites.machines_of(0), cluster::draining);
+  day.audience.join(0, 30, 1000);
+  day.run_s(5);
+  EXPECT_EQ(day.sites.seated_at(0), 0);
+  EXPECT_EQ(day.served(), 1230);
+  EXPECT_EQ(day.audience.seen.late, 0);
+  EXPECT_LE(day.fullest_machine(), 151);
+}
+
+TEST_P(moves, empty_a_drained_machine_into_the_reserve_when_all_is_full) {
+  match_day day({.seed = GetParam()});
+  day.fill(100);
+  day.sites.set_state({4}, cluster::draining);
+  day.run_s(6);
+  EXPECT_EQ(day.sites[4].seated(), 0);
+  EXPECT_EQ(day.served(), 1200);
+}
+
+TEST_P(moves, relieve_a_slow_site_without_bouncing) {
+  match_day day({.capacity = 1000, .seed = GetParam()});
+  day.fill(600);
+  day.run_s(30);
+  for (const node_id id : day.sites.machines_of(0)) {
+    day.sites[id].ms_per_write *= 8;
+  }
+  day.run_s(20);
+  const std::uint64_t late = day.audience.seen.late;
+  day.audience.join(0, 100, 1000);
+  day.run_s(120);
+  EXPECT_EQ(day.audience.seen.late, late);
+  EXPECT_GT(day.sites.seated_at(0), 600);
+  EXPECT_LE(day.most_moves(), 1);
+
+  for (const node_id id : day.sites.machines_of(0)) {
+    day.sites[id].ms_per_write /= 8;
+  }
+  day.run_s(90);
+  EXPECT_EQ(day.audience.away_from_home(), 0);
+}
+
+TEST_P(moves, count_nobody_twice_for_long_after_a_mass_reconnect) {
+  match_day day({.seed = GetParam()});
+  day.fill(80);
+  for (auto& who : day.audience.viewers) {
+    day.audience.disconnect(who);
+  }
+  day.run_s(10);
+  EXPECT_LE(day.fullest_machine(), 100);
+  day.audience.join(1, 240, 1000);
+  day.run_s(3);
+  EXPECT_EQ(day.audience.seen.joins_refused, 0);
+}
+
+TEST(redirects, end_when_two_machines_each_think_only_itself_drained) {
+  match_day day({.sites = 1, .machines = 2});
+  day.fill(1);
+  for (const node_id id : {0, 1}) {
+    cluster::cluster_map own = day.sites.map;
+    own.set_epoch(2);
+    own.mutable_nodes(static_cast<int>(id))->set_state(cluster::draining);
+    day.sites[id].view.adopt(own);
+  }
+  int hops = 0;
+  for (std::optional<node_id> at = 0; at && hops < 100; ++hops) {
+    at = day.sites[*at].director->turn_away(day.audience.viewers.front().session);
+  }
+  EXPECT_GT(hops, 1);
+  EXPECT_LE(hops, 7);
+}
+
+TEST(redirects, try_every_keeper_and_then_end_when_none_can_serve) {
+  match_day day({.sites = 6});
+  day.fill(1);
+  const auto& who = day.audience.viewers.front();
+  std::vector<node_id> visited;
+  for (std::optional<node_id> at = who.at; at && visited.size() < 100;) {
+    visited.push_back(*at);
+    at = day.sites[*at].director->alternative(who.session);
+  }
+  ASSERT_LE(visited.size(), 10);
+  visited.resize(5);
+  EXPECT_EQ(visited, who.urls);
+}
+
+TEST(routes, put_keepers_that_are_out_of_service_last) {
+  match_day day({.sites = 6});
+  day.fill(1);
+  const auto& who = day.audience.viewers.front();
+  day.sites.set_state({who.urls[1]}, cluster::dead);
+  EXPECT_EQ(day.sites[0].director->route(who.session, who.at),
+            (std::vector{who.urls[0], who.urls[2], who.urls[3], who.urls[4], who.urls[1]}));
+}
+
+}  // namespace
+}  // namespace touchline::testing

@@ -1,0 +1,90 @@
+// An edge machine as placement sees it, with a cost model in place of video: it writes to its viewers one
+// after another, and each write takes the same time.
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <memory>
+#include <optional>
+
+#include "placement/director.h"
+
+namespace touchline::testing {
+
+class simulated_machine final : public placement::venue {
+ public:
+  struct place {
+    placement::seat seat;
+    millis asked_ms = 0;  // 0 for a reservation
+    std::optional<node_id> moved_to;
+  };
+
+  simulated_machine(base::scheduler& clock, node_id self, const cluster::cluster_map& map)
+      : view(self, map), clock_(clock) {}
+
+  [[nodiscard]] std::uint32_t seated() const override { return places.size(); }
+  [[nodiscard]] bool serving() const override { return has_feed; }
+  [[nodiscard]] placement::strain measured() const override { return last_burst_; }
+  void for_each_seat(const std::function<bool(const placement::seat&)>& visit) const override {
+    for (const auto& [session, held] : places) {
+      if (!held.moved_to && !visit(held.seat)) {
+        return;
+      }
+    }
+  }
+  void reserve(const ticket& session, combination choice, bool /*just_joined*/) override {
+    places[session.session] = {.seat = {.session = session, .choice = choice, .since_ms = clock_.now_ms()}};
+  }
+  void move(const session_id& session, node_id to) override {
+    if (place* held = find(session)) {
+      held->moved_to = to;
+    }
+  }
+  void settle(const session_id& session) override {
+    if (place* held = find(session)) {
+      held->seat.displaced = false;
+    }
+  }
+  void release(const session_id& session) override {
+    if (const place* held = find(session);
+        held != nullptr && clock_.now_ms() - held->asked_ms > segment_period_ms) {
+      places.erase(session);
+    }
+  }
+
+  place* find(const session_id& session) {
+    const auto found = places.find(session);
+    return found == places.end() ? nullptr : &found->second;
+  }
+
+  /// Queues one answer, and says how long it is until that has been written.
+  double write_ms() {
+    const auto now_ms = static_cast<double>(clock_.now_ms());
+    busy_until_ms_ = std::max(busy_until_ms_, now_ms) + ms_per_write;
+    return busy_until_ms_ - now_ms;
+  }
+
+  /// Once every viewer at the live edge has been queued.
+  void end_burst() {
+    const millis spent_ms = std::max<millis>(0, static_cast<millis>(busy_until_ms_) - clock_.now_ms());
+    // The count differs every time, as real figures do.
+    last_burst_ = {.combinations = 1 + (++bursts_ % 2), .write_ms = spent_ms, .late_ms = spent_ms};
+    absl::erase_if(places, [this](const auto& entry) {
+      return clock_.now_ms() - std::max(entry.second.asked_ms, entry.second.seat.since_ms) >= 30'000;
+    });
+  }
+
+  cluster::map_view view;
+  absl::flat_hash_map<session_id, place> places;
+  std::unique_ptr<placement::director> director;
+  bool has_feed = true;
+  double ms_per_write = 0;
+
+ private:
+  base::scheduler& clock_;
+  double busy_until_ms_ = 0;
+  std::uint32_t bursts_ = 0;
+  placement::strain last_burst_;
+};
+
+}  // namespace touchline::testing
