@@ -1,0 +1,16 @@
+// Maps come from disks and other nodes, and every part indexes by them, so each is checked before it is used.
+#pragma once
+
+#include <string>
+
+#include "cluster/map_view.h"
+
+namespace touchline::cluster {
+
+/// Why the node with this view cannot use the map, and the mend. Empty if it can.
+std::string fault_in(const cluster_map& map, const map_view& view);
+
+/// Takes the addresses that the settings file gives, for the nodes that are in both. True if any differed.
+bool readdress(cluster_map& map, const cluster_map& roster);
+
+}  // namespace touchline::cluster

@@ -1,0 +1,84 @@
+#include "cluster/map_json.h"
+
+#include <map>
+#include <set>
+#include <vector>
+
+namespace touchline::cluster {
+namespace {
+
+std::vector<int> shards_by_node(const cluster_map& map) {
+  std::vector<int> counts(map.nodes_size());
+  for (const shard_entry& shard : map.shards()) {
+    std::set<std::uint32_t> involved(shard.keepers().begin(), shard.keepers().end());
+    involved.insert(shard.successors().begin(), shard.successors().end());
+    for (const std::uint32_t node : involved) {
+      ++counts.at(node);
+    }
+  }
+  return counts;
+}
+
+/// Throws if the document has the wrong shape.
+std::optional<cluster_map> read_roster(const base::json& document) {
+  cluster_map roster;
+  std::map<std::string, std::uint32_t> sites;
+  for (const base::json& listed : document.at("sites")) {
+    site_entry& site = *roster.add_sites();
+    site.set_name(listed.at("name").get<std::string>());
+    site.set_x(listed.at("x").get<double>());
+    site.set_y(listed.at("y").get<double>());
+    if (!sites.emplace(site.name(), sites.size()).second) {
+      return std::nullopt;
+    }
+  }
+  std::set<std::string> names;
+  for (const base::json& listed : document.at("nodes")) {
+    node_entry& node = *roster.add_nodes();
+    node.set_name(listed.at("name").get<std::string>());
+    node.set_public_url(listed.at("url").get<std::string>());
+    node.set_peer_address(listed.at("peer_address").get<std::string>());
+    node_role role{};
+    if (!node_role_Parse(listed.at("role").get<std::string>(), &role) || !names.insert(node.name()).second) {
+      return std::nullopt;
+    }
+    node.set_role(role);
+    node.set_site(role == edge ? sites.at(listed.at("site").get<std::string>()) : 0);
+  }
+  return roster;
+}
+
+}  // namespace
+
+base::json to_json(const cluster_map& map) {
+  base::json sites = base::json::array();
+  for (const site_entry& site : map.sites()) {
+    sites.push_back({{"name", site.name()}, {"x", site.x()}, {"y", site.y()}});
+  }
+  const std::vector<int> shards = shards_by_node(map);
+  base::json nodes = base::json::array();
+  for (const node_entry& node : map.nodes()) {
+    const base::json site =
+        node.role() == edge ? base::json(map.sites(static_cast<int>(node.site())).name()) : base::json();
+    nodes.push_back({{"name", node.name()},
+                     {"role", node_role_Name(node.role())},
+                     {"site", site},
+                     {"url", node.public_url()},
+                     {"peer_address", node.peer_address()},
+                     {"state", node_state_Name(node.state())},
+                     {"shards", shards.at(nodes.size())}});
+  }
+  return {{"epoch", map.epoch()}, {"sites", std::move(sites)}, {"nodes", std::move(nodes)}};
+}
+
+std::optional<cluster_map> roster_from_json(const base::json& document) {
+  try {
+    return read_roster(document);
+  } catch (const base::json::exception&) {
+    return std::nullopt;
+  } catch (const std::out_of_range&) {
+    return std::nullopt;
+  }
+}
+
+}  // namespace touchline::cluster

@@ -1,0 +1,99 @@
+#include "feed/catch_up.h"
+
+#include <algorithm>
+
+#include "base/log.h"
+#include "base/metrics.h"
+
+namespace touchline::feed {
+namespace {
+
+constexpr std::size_t max_claims = 128;
+constexpr millis claim_life_ms = 3000;
+
+// The standby waits for the taker's own request to be answered, so that the site gets one copy.
+constexpr millis usual_patience_ms = 120;
+constexpr millis standby_patience_ms = 200;
+/// Lets a site-mate's heartbeat overtake an origin's when this node has only just started.
+constexpr millis least_patience_ms = 20;
+constexpr millis retry_ms = 250;
+/// A slow link between sites.
+constexpr std::size_t bytes_a_ms = std::size_t{10} << 10;
+
+}  // namespace
+
+void catch_up::named(node_id by, const wire::beat& beat) {
+  if (unmet_.size() == max_claims) {
+    unmet_.pop_front();
+  }
+  unmet_.push_back({.by = by,
+                    .held = beat.held(),
+                    .vouched_ms = beat.has_vouched_ms() ? std::optional(beat.vouched_ms()) : std::nullopt,
+                    .heard_ms = clock_.now_ms()});
+  review();
+}
+
+bool catch_up::met(const claim& made) const {
+  return view_.map().epoch() >= made.held.map_epoch() && replica_.covers(made.held);
+}
+
+void catch_up::review() {
+  const millis now_ms = clock_.now_ms();
+  if (!unmet_.empty() && met(unmet_.front())) {
+    asked_.clear();
+    next_ask_.stop();
+  }
+  std::optional<millis> vouched_ms;
+  std::erase_if(unmet_, [&](const claim& made) {
+    const bool done = met(made);
+    vouched_ms = std::max(vouched_ms, done ? made.vouched_ms : std::nullopt);
+    return done || now_ms - made.heard_ms > claim_life_ms + 2 * transfer_ms();
+  });
+  if (vouched_ms) {
+    beats_.caught_up_to(*vouched_ms);
+  }
+  if (!unmet_.empty() && !next_ask_.pending()) {
+    // A timer that is overdue because this node was busy runs before the waiting update has been read.
+    next_ask_.once(std::max<millis>(0, unmet_.front().heard_ms + patience_ms() - now_ms),
+                   [this] { next_ask_.once(1, [this] { ask(); }); });
+  }
+}
+
+millis catch_up::transfer_ms() const {
+  return static_cast<millis>(replica_.largest_recent_base_bytes() / bytes_a_ms);
+}
+
+millis catch_up::patience_ms() const {
+  if (!beats_.current()) {
+    return least_patience_ms + transfer_ms();
+  }
+  const bool standby = beats_.on_duty() == heartbeats::duty::standby;
+  return (standby ? standby_patience_ms : usual_patience_ms) + transfer_ms();
+}
+
+const catch_up::claim& catch_up::best_claim() const {
+  return *std::ranges::min_element(unmet_, {}, [&](const claim& made) {
+    return std::tuple(std::ranges::count(asked_, made.by), kinship_of(view_, made.by), -made.heard_ms);
+  });
+}
+
+void catch_up::ask() {
+  if (unmet_.empty()) {
+    return;
+  }
+  const claim& best = best_claim();
+  wire::packet packet;
+  *packet.mutable_wanted() = replica_.lacking(best.held);
+  packet.mutable_wanted()->set_map(view_.map().epoch() < best.held.map_epoch());
+  send(peers_, best.by, packet);
+  if (asked_.size() == max_claims) {
+    asked_.clear();
+  }
+  asked_.push_back(best.by);
+  log::info("asking for a missing part of the feed", {{"from", view_.node(best.by).name()}});
+  base::counter("touchline_feed_repairs_total", "Requests for parts of the feed that did not come unasked.")
+      .Increment();
+  next_ask_.once(retry_ms + transfer_ms(), [this] { review(); });
+}
+
+}  // namespace touchline::feed

@@ -1,0 +1,220 @@
+#include "feed/heartbeats.h"
+
+#include <algorithm>
+
+#include "base/log.h"
+#include "base/metrics.h"
+
+namespace touchline::feed {
+namespace {
+
+/// Three origins and a neighbour each beat every 200 ms. This passes on about one of the four.
+constexpr millis worthwhile_advance_ms = heartbeat_period_ms - 20;
+/// With no word from an origin a relay beats all the same, for the site's gossip.
+constexpr millis longest_beat_gap_ms = heartbeat_period_ms + 50;
+
+}  // namespace
+
+kinship kinship_of(const cluster::map_view& view, node_id other) {
+  if (view.node(other).role() == cluster::origin) {
+    return kinship::origin;
+  }
+  return view.node(other).site() == view.own_site() ? kinship::site : kinship::neighbour;
+}
+
+heartbeats::heartbeats(base::scheduler& clock, net::transport& peers, const cluster::map_view& view,
+                       std::uint64_t incarnation, std::function<wire::position()> position)
+    : clock_(clock), peers_(peers), view_(view), incarnation_(incarnation), position_(std::move(position)) {
+  pulses_.once(0, [this] {
+    pulses_.every(heartbeat_period_ms, [this] { pulse(); });
+    pulse();
+  });
+}
+
+bool heartbeats::alive(node_id mate) const {
+  return mate == view_.self() || mates_.within(mate, alive_ms);
+}
+
+std::vector<node_id> heartbeats::suppliers() const {
+  std::vector<node_id> nodes = choice_.relays();
+  std::erase(nodes, view_.self());
+  if (duty_ != duty::none && !outside_.suppliers().empty()) {
+    // The site's other relay is the second try, so that old bases can be had with every origin down.
+    nodes.insert(nodes.begin(), outside_.suppliers().front());
+    nodes.insert(nodes.end(), outside_.suppliers().begin() + 1, outside_.suppliers().end());
+  }
+  return nodes;
+}
+
+void heartbeats::tell_site(cluster::topic about, std::string bytes) {
+  wire::note note = writer_.write(about, std::move(bytes));
+  if (duty_ != duty::none) {
+    site_notes_down_.put(note);
+  }
+  site_notes_up_.put(std::move(note));
+}
+
+void heartbeats::tell_origins(cluster::topic about, std::string bytes) {
+  reports_up_.put(writer_.write(about, std::move(bytes)));
+}
+
+void heartbeats::pulse() {
+  audience_.prune();
+  choice_.next_round();
+  take_up_duty();
+  wire::packet packet;
+  packet.mutable_up()->set_incarnation(incarnation_);
+  packet.mutable_up()->set_clock_ms(clock_.now_ms());
+  if (duty_ != duty::none) {
+    pulse_outside(packet);
+  }
+  pulse_relays(std::move(packet));
+}
+
+void heartbeats::take_up_duty() {
+  const std::vector<node_id>& relays = choice_.relays();
+  const auto place = std::ranges::find(relays, view_.self());
+  duty now = duty::none;
+  if (place != relays.end()) {
+    now = place == relays.begin() ? duty::taker : duty::standby;
+  }
+  if (now == duty::none) {
+    outside_.retire();
+  }
+  if (std::exchange(duty_, now) != now) {
+    constexpr std::array names{"none", "standby", "taker"};
+    log::info("relay duty changed", {{"duty", names.at(static_cast<std::size_t>(now))}});
+    base::gauge("touchline_relay_duty", "2 if this machine takes the feed for its site, 1 if it stands by.")
+        .Set(static_cast<double>(now));
+  }
+}
+
+void heartbeats::pulse_relays(wire::packet packet) {
+  wire::pulse& pulse = *packet.mutable_up();
+  pulse.set_probe(true);
+  send(peers_, choice_.probes(), packet);
+  pulse.set_probe(false);
+  *pulse.mutable_site_notes() = site_notes_up_.take();
+  *pulse.mutable_reports() = reports_up_.take();
+  for (const node_id relay : choice_.relays()) {
+    if (relay != view_.self()) {
+      send(peers_, relay, packet);
+      pulse.clear_reports();  // they are the bulk of the traffic, and are soon sent again
+    }
+  }
+}
+
+void heartbeats::pulse_outside(wire::packet packet) {
+  const bool was_stranded = outside_.stranded();
+  outside_.next_round(duty_ == duty::standby);
+  if (outside_.stranded() && !was_stranded) {
+    log::warn("no origin is heard: trying neighbouring sites");
+    base::counter("touchline_feed_stranded_total", "Times that this relay lost every origin.").Increment();
+  }
+  wire::pulse& pulse = *packet.mutable_up();
+  pulse.set_stranded(outside_.stranded());
+  *pulse.mutable_roll() = heard_.roll();
+  *pulse.mutable_reports() = reports_up_.take();
+  for (const node_id supplier : outside_.suppliers()) {
+    // Reports go straight to the origins, or else through the neighbour.
+    const bool carries_reports = (supplier == outside_.neighbour()) == outside_.stranded();
+    wire::packet light;
+    if (!carries_reports) {
+      light.mutable_up()->set_incarnation(incarnation_);
+      light.mutable_up()->set_clock_ms(pulse.clock_ms());
+    }
+    wire::packet& chosen = carries_reports ? packet : light;
+    chosen.mutable_up()->set_wants_updates(duty_ == duty::taker && supplier == outside_.suppliers().front());
+    send(peers_, supplier, chosen);
+  }
+}
+
+void heartbeats::hear(node_id from, const wire::pulse& pulse) {
+  const bool mate = kinship_of(view_, from) == kinship::site;
+  if (mate) {
+    mates_.heard(from);
+  }
+  // A stranded relay carries nothing for other sites, or reports could go round between them for ever.
+  if (mate || !outside_.stranded()) {
+    heard_.heard(from);
+    heard_.merge(pulse.roll());
+    for (const wire::note& report : pulse.reports()) {
+      reports_up_.put(report);
+    }
+  }
+  if (audience_.admit(from, pulse)) {
+    wire::packet packet = bare_beat();
+    audience_.send_beat(from, packet, vouched_ms_);
+  }
+  if (!pulse.probe() && !next_beat_.pending()) {
+    next_beat_.once(longest_beat_gap_ms, [this] { beat(); });
+  }
+  for (const wire::note& note : pulse.site_notes()) {
+    site_notes_down_.put(note);
+    site_notes_.deliver(note);
+  }
+}
+
+bool heartbeats::hear(node_id from, const wire::beat& beat) {
+  if (beat.incarnation() != incarnation_) {
+    return false;
+  }
+  const bool vouching = beat.has_vouched_ms() && fresh(beat.vouched_ms());
+  if (kinship_of(view_, from) == kinship::site) {
+    mates_.heard(from);
+    mates_.merge(beat.roll());
+    choice_.answered(from, vouching || !current());
+  } else if (vouching) {
+    outside_.vouched(from);
+  }
+  for (const wire::note& note : beat.site_notes()) {
+    if (note.from() != view_.self() && view_.knows(note.from())) {
+      site_notes_.deliver(note);
+    }
+  }
+  for (const wire::note& note : beat.bulletins()) {
+    if (view_.knows(note.from()) && bulletins_.deliver(note) && next_beat_.pending()) {
+      bulletins_down_.put(note);
+    }
+  }
+  return true;
+}
+
+void heartbeats::caught_up_to(millis vouched_ms) {
+  if (vouched_ms <= vouched_ms_) {
+    return;
+  }
+  vouched_ms_ = vouched_ms;
+  if (next_beat_.pending() && vouched_ms - worthwhile_advance_ms >= vouch_passed_on_ms_) {
+    beat();
+  }
+}
+
+wire::packet heartbeats::bare_beat() const {
+  wire::packet packet;
+  *packet.mutable_down()->mutable_held() = position_();
+  return packet;
+}
+
+void heartbeats::beat() {
+  wire::packet bare = bare_beat();
+  wire::packet for_stranded = bare;
+  *for_stranded.mutable_down()->mutable_bulletins() = bulletins_down_.take();
+  wire::packet for_mates = for_stranded;
+  *for_mates.mutable_down()->mutable_site_notes() = site_notes_down_.take();
+  *for_mates.mutable_down()->mutable_roll() = heard_.roll();
+
+  const std::vector<node_id> listeners = audience_.regulars();
+  for (const node_id listener : listeners) {
+    wire::packet& for_neighbour = audience_.at(listener).stranded ? for_stranded : bare;
+    audience_.send_beat(listener, kinship_of(view_, listener) == kinship::site ? for_mates : for_neighbour,
+                        vouched_ms_);
+  }
+  vouch_passed_on_ms_ = vouched_ms_;
+  next_beat_.stop();
+  if (!listeners.empty()) {
+    next_beat_.once(longest_beat_gap_ms, [this] { beat(); });
+  }
+}
+
+}  // namespace touchline::feed

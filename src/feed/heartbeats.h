@@ -1,0 +1,83 @@
+// An edge's place in the tree of heartbeats, and the gossip that rides on it.
+//
+// Every machine pulses to its site's two relays, and each relay to the origins and a neighbour. Whoever gets
+// pulses answers with beats. A relay beats as soon as it has a fresher word from an origin, so the time that a
+// heartbeat spends waiting does not grow with the number of hops.
+#pragma once
+
+#include <functional>
+
+#include "feed/audience.h"
+#include "feed/notes.h"
+#include "feed/outside_routes.h"
+#include "feed/relay_choice.h"
+
+namespace touchline::feed {
+
+enum class kinship : std::uint8_t { site, origin, neighbour };
+kinship kinship_of(const cluster::map_view& view, node_id other);
+
+class heartbeats {
+ public:
+  enum class duty : std::uint8_t { none, standby, taker };
+
+  /// `incarnation` differs at each start. `position` says what this node holds.
+  heartbeats(base::scheduler& clock, net::transport& peers, const cluster::map_view& view,
+             std::uint64_t incarnation, std::function<wire::position()> position);
+
+  void hear(node_id from, const wire::pulse& pulse);
+  /// False if the beat was meant for an earlier process.
+  bool hear(node_id from, const wire::beat& beat);
+  /// This node holds all that an origin vouched for at this time.
+  void caught_up_to(millis vouched_ms);
+
+  [[nodiscard]] bool current() const { return vouched_ms_ && fresh(*vouched_ms_); }
+  [[nodiscard]] duty on_duty() const { return duty_; }
+  [[nodiscard]] bool alive(node_id mate) const;
+  /// Whom to ask for a base, best first.
+  [[nodiscard]] std::vector<node_id> suppliers() const;
+  /// Relays of other sites that take their segments from here.
+  [[nodiscard]] std::vector<node_id> dependants() const { return audience_.wanting_updates(); }
+
+  void tell_site(cluster::topic about, std::string bytes);
+  void tell_origins(cluster::topic about, std::string bytes);
+  note_inbox& site_notes() { return site_notes_; }
+  note_inbox& bulletins() { return bulletins_; }
+
+ private:
+  [[nodiscard]] bool fresh(millis vouched_ms) const { return clock_.now_ms() - vouched_ms <= currency_ms; }
+  void pulse();
+  void take_up_duty();
+  void pulse_relays(wire::packet packet);
+  void pulse_outside(wire::packet packet);
+  void beat();
+  [[nodiscard]] wire::packet bare_beat() const;
+
+  base::scheduler& clock_;
+  net::transport& peers_;
+  const cluster::map_view& view_;
+  std::uint64_t incarnation_;
+  std::function<wire::position()> position_;
+
+  sightings heard_{clock_};    // directly, and what stranded neighbours have heard
+  sightings mates_{clock_};    // directly or through a relay
+  audience audience_{clock_, peers_};
+  relay_choice choice_{view_, peers_, mates_};
+  outside_routes outside_{clock_, view_};
+  duty duty_ = duty::none;
+  std::optional<millis> vouched_ms_;
+  std::optional<millis> vouch_passed_on_ms_;
+
+  note_writer writer_{clock_, view_.self()};
+  note_inbox site_notes_{clock_};
+  note_inbox bulletins_{clock_};
+  note_outbox site_notes_up_;
+  note_outbox site_notes_down_;
+  note_outbox reports_up_;
+  note_outbox bulletins_down_;
+
+  base::timer pulses_{clock_};
+  base::timer next_beat_{clock_};
+};
+
+}  // namespace touchline::feed

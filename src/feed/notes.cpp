@@ -1,0 +1,52 @@
+#include "feed/notes.h"
+
+namespace touchline::feed {
+namespace {
+
+/// Longer than any detour, and short enough that a sender whose serials have gone back is soon heard again.
+constexpr millis duplicate_window_ms = 2000;
+
+}  // namespace
+
+void note_outbox::put(wire::note note) {
+  const note_key key{note.from(), note.topic()};
+  waiting_[key] = std::move(note);
+}
+
+note_list note_outbox::take() {
+  note_list notes;
+  for (auto& [key, note] : waiting_) {
+    notes.Add(std::move(note));
+  }
+  waiting_.clear();
+  return notes;
+}
+
+wire::note note_writer::write(cluster::topic about, std::string bytes) {
+  wire::note note;
+  note.set_from(self_);
+  note.set_topic(static_cast<std::uint32_t>(about));
+  note.set_serial(++serial_);
+  note.set_body(std::move(bytes));
+  return note;
+}
+
+void note_inbox::on(cluster::topic about, cluster::note_handler handler) {
+  handlers_[static_cast<std::uint32_t>(about)] = std::move(handler);
+}
+
+bool note_inbox::deliver(const wire::note& note) {
+  const millis now_ms = clock_.now_ms();
+  const auto [entry, first] = latest_.try_emplace(note_key{note.from(), note.topic()});
+  seen& last = entry->second;
+  if (!first && note.serial() <= last.serial && now_ms - last.at_ms < duplicate_window_ms) {
+    return false;
+  }
+  last = {.serial = note.serial(), .at_ms = now_ms};
+  if (const auto handler = handlers_.find(note.topic()); handler != handlers_.end()) {
+    handler->second(note.from(), note.body());
+  }
+  return true;
+}
+
+}  // namespace touchline::feed

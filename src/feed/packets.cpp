@@ -1,0 +1,21 @@
+#include "feed/packets.h"
+
+namespace touchline::feed {
+
+void send(net::transport& peers, std::span<const node_id> to, const wire::packet& packet) {
+  if (to.empty()) {
+    return;
+  }
+  const std::string bytes = packet.SerializeAsString();
+  const bool bulk = packet.has_news() && bytes.size() > bulk_bytes;
+  for (const node_id peer : to) {
+    peers.send(peer, bulk ? net::channel::feed_bulk : net::channel::feed, bytes);
+  }
+}
+
+void listen(net::transport& peers, const std::function<void(node_id from, wire::packet&)>& handler) {
+  peers.listen_for<wire::packet>(net::channel::feed, handler);
+  peers.listen_for<wire::packet>(net::channel::feed_bulk, handler);
+}
+
+}  // namespace touchline::feed

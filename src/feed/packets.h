@@ -1,0 +1,25 @@
+// The feed's pace, and how its packets are put on the network.
+#pragma once
+
+#include <functional>
+#include <span>
+
+#include "feed/wire.pb.h"
+#include "net/transport.h"
+
+namespace touchline::feed {
+
+constexpr millis heartbeat_period_ms = 200;
+/// A node is current for this long after an origin vouched for what it holds.
+constexpr millis currency_ms = 700;
+/// Anything larger takes the bulk connection, where it cannot hold up a heartbeat.
+constexpr std::size_t bulk_bytes = std::size_t{64} << 10;
+
+void send(net::transport& peers, std::span<const node_id> to, const wire::packet& packet);
+inline void send(net::transport& peers, node_id to, const wire::packet& packet) {
+  send(peers, std::span(&to, 1), packet);
+}
+
+void listen(net::transport& peers, const std::function<void(node_id from, wire::packet&)>& handler);
+
+}  // namespace touchline::feed

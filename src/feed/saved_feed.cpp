@@ -1,0 +1,55 @@
+#include "feed/saved_feed.h"
+
+#include <system_error>
+
+#include "base/bytes.h"
+#include "base/files.h"
+#include "base/log.h"
+#include "base/metrics.h"
+
+namespace touchline::feed {
+namespace {
+
+constexpr std::string_view format_line = "touchline feed 1\n";
+constexpr std::size_t checksum_bytes = 32;
+
+std::string header_for(const std::string& cluster_id, const std::string& body) {
+  return std::string(format_line) + base::sha256(cluster_id + body);
+}
+
+void complain(std::string_view event, std::string_view cause) {
+  log::warn(event, {{"cause", cause}});
+  base::counter("touchline_saved_feed_errors_total", "Failures to read or write the saved map.").Increment();
+}
+
+}  // namespace
+
+std::optional<wire::update> load_feed(const std::filesystem::path& file, const std::string& cluster_id) {
+  try {
+    if (!std::filesystem::exists(file)) {
+      return std::nullopt;
+    }
+    const std::string bytes = base::read_file(file);
+    const std::string body = bytes.substr(std::min(bytes.size(), format_line.size() + checksum_bytes));
+    if (wire::update state; bytes.starts_with(header_for(cluster_id, body)) && state.ParseFromString(body)) {
+      return state;
+    }
+    complain("the saved map is passed over", "it is damaged, or from another cluster or version");
+  } catch (const std::system_error& failure) {
+    complain("the saved map is passed over", failure.what());
+  }
+  return std::nullopt;
+}
+
+bool save_feed(const std::filesystem::path& file, const std::string& cluster_id, const wire::update& state) {
+  try {
+    const std::string body = state.SerializeAsString();
+    base::write_file(file, header_for(cluster_id, body) + body);
+    return true;
+  } catch (const std::system_error& failure) {
+    complain("the map could not be saved", failure.what());
+    return false;
+  }
+}
+
+}  // namespace touchline::feed

@@ -1,0 +1,122 @@
+#include "origin/map_authority.h"
+
+#include <absl/strings/str_split.h>
+
+#include <map>
+
+#include "base/bytes.h"
+#include "cluster/map_check.h"
+#include "cluster/map_json.h"
+#include "origin/map_keeper.h"
+
+namespace touchline::origin {
+namespace {
+
+constexpr std::string_view root_path = "/v1/cluster";
+
+/// From /{machines|sites}/NAME/{drain|undrain|remove}.
+map_keeper::edit parse_order(std::string_view path) {
+  static const std::map<std::string, map_scope> scopes{{"machines", map_scope::machine},
+                                                       {"sites", map_scope::site}};
+  static const std::map<std::string, map_order> orders{
+      {"drain", map_order::drain}, {"undrain", map_order::undrain}, {"remove", map_order::remove}};
+  const std::vector<std::string> parts = absl::StrSplit(std::string(path), '/');
+  if (parts.size() != 4 || !scopes.contains(parts[1]) || !orders.contains(parts[3])) {
+    return nullptr;
+  }
+  return [scope = scopes.at(parts[1]), name = parts[2], order = orders.at(parts[3])](
+             cluster::cluster_map& map) { return carry_out(map, order, scope, name); };
+}
+
+}  // namespace
+
+class map_authority::state {
+ public:
+  state(const cluster::node_context& node, etcd& store, const feed::shipper& sites, reviser revise)
+      : node_(node),
+        sites_(sites),
+        keeper_(node.loop, store, node.view, std::bind_front(&state::silence_ms, this), std::move(revise)) {}
+
+  void handle(const net::request& request, std::string_view path, const net::exchange& reply) {
+    if (!base::same_secret(request.bearer(), node_.settings.secrets.operator_token)) {
+      reply.problem(401, "Send the operator token as a bearer token.", "WWW-Authenticate: Bearer\r\n");
+    } else if (request.verb == net::method::get && path.empty()) {
+      describe(reply);
+    } else if (request.verb == net::method::put && path == "/roster") {
+      take_roster(request.body, reply);
+    } else if (map_keeper::edit order = parse_order(path); order && request.verb == net::method::post) {
+      submit(std::move(order), reply);
+    } else {
+      reply.problem(404,
+                    "There is no such route. Use GET /v1/cluster, PUT /v1/cluster/roster, or POST "
+                    "/v1/cluster/{machines|sites}/NAME/{drain|undrain|remove}.");
+    }
+  }
+
+ private:
+  [[nodiscard]] std::optional<millis> silence_ms(node_id id) const {
+    const std::optional<millis> heard_ms = id == node_.view.self() ? node_.loop.now_ms() : sites_.last_heard_ms(id);
+    return heard_ms ? std::optional(node_.loop.now_ms() - *heard_ms) : std::nullopt;
+  }
+
+  void describe(const net::exchange& reply) const {
+    if (node_.view.map().epoch() == 0) {
+      reply.problem(503, "This origin has not read the map yet. Ask another.");
+      return;
+    }
+    base::json document = cluster::to_json(node_.view.map());
+    for (node_id id = 0; node_.view.knows(id); ++id) {
+      const std::optional<millis> silent_ms = silence_ms(id);
+      document["nodes"][id]["heard_ms_ago"] = silent_ms ? base::json(*silent_ms) : base::json();
+    }
+    reply.json(200, base::dump(document));
+  }
+
+  void take_roster(std::string_view body, const net::exchange& reply) {
+    std::optional<cluster::cluster_map> roster =
+        cluster::roster_from_json(base::parse_json(body).value_or(base::json()));
+    if (!roster) {
+      reply.problem(400, "The body must list `sites` and `nodes` as GET /v1/cluster does, each name once.");
+      return;
+    }
+    submit(
+        [roster = std::move(*roster)](cluster::cluster_map& map) {
+          std::optional<map_refusal> refusal = extend(map, roster);
+          if (!refusal) {
+            cluster::readdress(map, roster);
+          }
+          return refusal;
+        },
+        reply);
+  }
+
+  void submit(map_keeper::edit change, const net::exchange& reply) {
+    keeper_.submit(std::move(change), [this, reply](const std::optional<map_refusal>& refusal) {
+      if (refusal) {
+        reply.problem(refusal->status, refusal->detail);
+      } else {
+        describe(reply);
+      }
+    });
+  }
+
+  cluster::node_context node_;
+  const feed::shipper& sites_;
+  map_keeper keeper_;
+};
+
+map_authority::map_authority(const cluster::node_context& node, etcd& store, const feed::shipper& sites,
+                             reviser revise)
+    : state_(std::make_unique<state>(node, store, sites, std::move(revise))) {}
+
+map_authority::~map_authority() = default;
+
+bool map_authority::handle(const net::request& request, const net::exchange& reply) {
+  if (!request.path.starts_with(root_path)) {
+    return false;
+  }
+  state_->handle(request, request.path.substr(root_path.size()), reply);
+  return true;
+}
+
+}  // namespace touchline::origin
