@@ -1,0 +1,177 @@
+#include <gtest/gtest.h>
+
+#include "feed/simulated_feed.h"
+
+namespace touchline::feed {
+namespace {
+
+using shape = std::pair<site_id, node_id>;
+class shipping_by_shape : public ::testing::TestWithParam<shape> {};
+INSTANTIATE_TEST_SUITE_P(shapes, shipping_by_shape,
+                         ::testing::Values(shape{1, 1}, shape{1, 25}, shape{2, 1}, shape{6, 3}, shape{40, 25}));
+
+TEST_P(shipping_by_shape, each_site_and_each_machine_gets_each_base_once) {
+  const auto [sites, machines] = GetParam();
+  simulated_feed cluster(sites, machines);
+  const match_id final = cluster.create("final");
+  cluster.world.run_for(100);
+  const auto seen = cluster.play(final, 3, cluster.edges);
+
+  EXPECT_EQ(seen.not_current_ms, 0);
+  EXPECT_LE(seen.slowest_segment_ms, 55);
+  for (site_id site = 0; site < sites; ++site) {
+    EXPECT_EQ(cluster.bases_entering[site], 3);
+  }
+  EXPECT_EQ(cluster.bases_within_sites, 3 * sites * (machines - 1));
+  for (const node_id id : cluster.edges) {
+    EXPECT_LE(cluster.world[id].contacted.size(), machines + 12);
+  }
+}
+
+TEST(shipping, a_site_agrees_on_when_a_base_arrived) {
+  simulated_feed cluster(2, 5);
+  const match_id final = cluster.create("final");
+  cluster.world.run_for(100);
+  const millis published_ms = cluster.world[cluster.site(1)[0]].wall_ms();
+  cluster.play(final, 1, cluster.edges);
+  const millis arrived_ms = cluster.edge(cluster.site(1)[0]).find(final)->find(0)->arrived_ms;
+  EXPECT_NEAR(arrived_ms - published_ms, 28, 6);
+  for (const node_id id : cluster.site(1)) {
+    EXPECT_EQ(cluster.edge(id).find(final)->find(0)->arrived_ms, arrived_ms);
+  }
+}
+
+TEST(shipping, a_new_match_its_init_and_its_end_are_pushed) {
+  simulated_feed cluster(6, 3);
+  const match_id semi = cluster.create("semi");
+  cluster.set_init(semi, "first init");
+  cluster.world.run_for(50);
+  for (const node_id id : cluster.edges) {
+    ASSERT_NE(cluster.edge(id).find("semi"), nullptr);
+    EXPECT_EQ(*cluster.edge(id).find("semi")->newest_init, "first init");
+  }
+  cluster.set_init(semi, "second init");
+  cluster.publish(semi);
+  cluster.end(semi);
+  cluster.world.run_for(50);
+  for (const node_id id : cluster.edges) {
+    const match& copy = *cluster.edge(id).find(semi);
+    EXPECT_EQ(*copy.newest_init, "second init");
+    EXPECT_EQ(copy.next(), 1);
+    EXPECT_EQ(copy.info.segment_count(), 1);
+  }
+}
+
+TEST(shipping, ended_matches_cost_nothing_a_heartbeat_and_are_forgotten) {
+  simulated_feed cluster(1, 3);
+  const auto bytes_in_ten_seconds = [&] {
+    const std::uint64_t before = cluster.world[0].bytes_sent;
+    cluster.world.run_for(10'000);
+    return cluster.world[0].bytes_sent - before;
+  };
+  const std::uint64_t with_none = bytes_in_ten_seconds();
+  std::string hash;
+  for (int count = 0; count < 200; ++count) {
+    const match_id match = cluster.create("m" + std::to_string(count));
+    hash = cluster.publish(match);
+    cluster.world.run_for(20);
+    cluster.end(match);
+  }
+  cluster.world.run_for(1000);
+  EXPECT_LT(bytes_in_ten_seconds(), with_none * 5 / 4);
+  EXPECT_EQ(cluster.edge(cluster.edges[2]).find("m199")->next(), 1);
+
+  cluster.world.run_for(retention_ms);
+  EXPECT_TRUE(cluster.edge(cluster.edges[2]).find("m199")->seals.empty());
+  EXPECT_EQ(cluster.edge(cluster.edges[2]).held(hash), nullptr);
+  EXPECT_TRUE(cluster.all_current(cluster.edges));
+}
+
+TEST(shipping, large_segments_take_a_tree_and_old_ones_are_fetched) {
+  constexpr std::size_t size = 300'000;
+  simulated_feed cluster(1, 25);
+  const node_id last = cluster.edges.back();
+  cluster.cache_bytes = 2 * size;
+  cluster.kill(last);
+  cluster.start(last);
+  const match_id final = cluster.create("final");
+  cluster.world.run_for(1000);
+
+  const std::string oldest = cluster.publish(final, size);
+  cluster.world.run_for(100);
+  EXPECT_TRUE(cluster.all_hold(cluster.edges, oldest));
+  EXPECT_LT(cluster.world[cluster.edges[0]].bytes_sent, 4 * size);
+  for (int count = 0; count < 5; ++count) {
+    cluster.publish(final, size);
+    cluster.world.run_for(100);
+  }
+  EXPECT_EQ(cluster.edge(last).held(oldest), nullptr);
+
+  shared_bytes fetched;
+  cluster.edge(last).fetch(oldest, [&](shared_bytes bytes) { fetched = std::move(bytes); });
+  cluster.world.run_for(10);
+  ASSERT_NE(fetched, nullptr);
+  EXPECT_EQ(base::sha256(*fetched), oldest);
+  EXPECT_EQ(cluster.bases_entering[0], 6);
+}
+
+TEST(shipping, a_base_that_nobody_has_gives_null_within_a_second) {
+  simulated_feed cluster(2, 3);
+  int nulls = 0;
+  cluster.edge(cluster.edges[2]).fetch("unknown", [&](const shared_bytes& bytes) { nulls += bytes ? 0 : 1; });
+  cluster.world.run_for(1000);
+  EXPECT_EQ(nulls, 1);
+}
+
+TEST(shipping, a_new_map_reaches_every_edge) {
+  simulated_feed cluster(6, 3);
+  cluster.map.add_shards()->add_keepers(3);
+  cluster.publish_map();
+  cluster.world.run_for(50);
+  for (const node_id id : cluster.edges) {
+    EXPECT_EQ(cluster.view(id).map().shards_size(), 1);
+  }
+}
+
+TEST(gossip, notes_reach_the_site_and_the_origins_once_and_bulletins_come_back) {
+  simulated_feed cluster(6, 5);
+  std::map<std::string, int> heard;
+  const auto count = [&](node_id /*from*/, std::string_view bytes) { ++heard[std::string(bytes)]; };
+  for (const node_id id : cluster.edges) {
+    cluster.edge(id).on_site_note(cluster::topic::status, count);
+    cluster.edge(id).on_bulletin(cluster::topic::status, count);
+  }
+  for (const node_id id : cluster.origins) {
+    cluster.origin(id).on_report(cluster::topic::status, count);
+  }
+  for (const node_id id : cluster.edges) {
+    cluster.edge(id).tell_site(cluster::topic::status, "note" + std::to_string(id));
+    cluster.edge(id).tell_origins(cluster::topic::status, "report" + std::to_string(id));
+  }
+  cluster.origin(1).announce(cluster::topic::status, "bulletin");
+  cluster.world.run_for(500);
+  for (const node_id id : cluster.edges) {
+    EXPECT_EQ(heard["note" + std::to_string(id)], 4);
+    EXPECT_EQ(heard["report" + std::to_string(id)], 3);
+  }
+  EXPECT_EQ(heard["bulletin"], 30);
+}
+
+TEST(gossip, silence_is_noticed_in_the_site_and_at_the_origins) {
+  simulated_feed cluster(2, 5);
+  const std::vector<node_id> site = cluster.site(0);
+  EXPECT_TRUE(cluster.edge(site[3]).alive(site[4]));
+  cluster.world[site[4]].pause();
+  cluster.world.cut({0}, cluster.edges);
+  cluster.world.run_for(5000);
+  EXPECT_FALSE(cluster.edge(site[3]).alive(site[4]));
+  EXPECT_TRUE(cluster.edge(site[3]).alive(site[2]));
+  const auto silence_ms = [&](node_id id) {
+    return cluster.world[0].now_ms() - cluster.origin(0).last_heard_ms(id).value_or(0);
+  };
+  EXPECT_GT(silence_ms(site[4]), 4500);
+  EXPECT_LT(silence_ms(site[3]), 1600) << "the other origins still hear it";
+}
+
+}  // namespace
+}  // namespace touchline::feed
