@@ -198,8 +198,8 @@ class simulated_feed {
     return hash;
   }
   void tell_origins() {
-    for (const node_id id : origins) {
-      world[id].after(world.between(0, 10), [this, id] { agreed.watchers.at(id)(0); });
+    for (const auto& [id, watcher] : agreed.watchers) {
+      world[id].after(world.between(0, 10), [watcher] { watcher(0); });
     }
   }
   bool observe(node_id from, node_id to, net::channel /*on*/, std::string_view bytes) {
