@@ -47,7 +47,8 @@ class simulated_feed {
     for (site_id site = 0; site < sites; ++site) {
       roster_.add_sites()->set_x(10 + 70.0 * site / sites);
       for (node_id machine = 0; machine < machines; ++machine) {
-        edges.push_back(add_node("s" + std::to_string(site) + "-m" + std::to_string(machine), cluster::edge, site));
+        edges.push_back(
+            add_node("s" + std::to_string(site) + "-m" + std::to_string(machine), cluster::edge, site));
       }
     }
     world.network.distance_ms = [this](node_id from, node_id to) {
@@ -109,7 +110,6 @@ class simulated_feed {
   void set_init(match_id match, const std::string& bytes) {
     match_head& head = agreed.matches.at(match - 1);
     head.init_hash = store(bytes);
-    ++head.init_revision;
     tell_origins();
   }
   /// Gives the base's hash.
@@ -206,7 +206,8 @@ class simulated_feed {
     wire::packet packet;
     if (bytes.size() > 1000 && packet.ParseFromString(std::string(bytes)) && packet.news().has_base() &&
         world.connected(from, to)) {
-      ++(from < origins.size() || site_of(from) != site_of(to) ? bases_entering[site_of(to)] : bases_within_sites);
+      ++(from < origins.size() || site_of(from) != site_of(to) ? bases_entering[site_of(to)]
+                                                               : bases_within_sites);
     }
     return true;
   }
