@@ -62,11 +62,10 @@ bool viewer::accept_join(std::string_view body) {
   join_.reset();
   failures_ = 0;
   stage_ = stage::watching;
-  const segment_number newest = next_;
   if (kind_ == player_kind::stock) {
     next_ -= std::min(next_, stock_lag_segments);
   }
-  observer_.joined(session, session_.origin(), newest);
+  observer_.joined(session, session_.origin(), next_);
   ask_soon();
   return true;
 }

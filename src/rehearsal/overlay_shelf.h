@@ -1,0 +1,47 @@
+// One copy of each distinct base and overlay that a worker has lately received, so that an answer costs two
+// hashes when it is read, and each descriptor is parsed once however many viewers got it.
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+#include <absl/container/inlined_vector.h>
+
+#include <map>
+#include <memory>
+#include <optional>
+#include <string>
+
+#include "client/viewer_segment.h"
+#include "rehearsal/descriptor_check.h"
+
+namespace touchline::rehearsal {
+
+/// What a sighting has in place of a combination.
+constexpr std::uint64_t plain_combination = ~std::uint64_t{0};
+
+struct shelved_overlay {
+  std::uint64_t digest = 0;  // of the descriptor, the proof and the base
+  std::uint64_t base_digest = 0;
+  shared_bytes base;
+  std::string descriptor;
+  std::string proof;
+  std::optional<descriptor_verdict> verdict;
+  absl::InlinedVector<std::uint16_t, 8> reported_sites;
+};
+
+struct shelved_segment {
+  absl::flat_hash_map<std::uint64_t, shared_bytes> bases;
+  absl::flat_hash_map<std::uint64_t, std::shared_ptr<shelved_overlay>> overlays;
+};
+
+class overlay_shelf {
+ public:
+  std::shared_ptr<shelved_overlay> keep(segment_number number, const client::segment_parts& parts);
+  /// Null once it has been forgotten.
+  [[nodiscard]] std::shared_ptr<const shelved_overlay> find(segment_number number, std::uint64_t digest) const;
+  void forget_before(segment_number number) { segments_.erase(segments_.begin(), segments_.lower_bound(number)); }
+
+ private:
+  std::map<segment_number, shelved_segment> segments_;
+};
+
+}  // namespace touchline::rehearsal
