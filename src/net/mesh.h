@@ -22,6 +22,6 @@ struct mesh_options {
 };
 
 /// Throws if it cannot listen.
-std::unique_ptr<transport> make_mesh(loop& owner, mesh_options options);
+std::unique_ptr<transport> make_mesh(loop& owner, const mesh_options& options);
 
 }  // namespace touchline::net

@@ -1,0 +1,146 @@
+#include "net/http_server.h"
+
+#include <netinet/in.h>
+#include <netinet/tcp.h>
+
+#include <algorithm>
+#include <deque>
+
+#include "base/metrics.h"
+#include "net/listener.h"
+#include "net/served_connection.h"
+
+namespace touchline::net {
+namespace {
+
+constexpr millis longest_sweep_period_ms = 1000;
+
+std::optional<tls_server> tls_for(const http_server_options& options) {
+  if (options.certificate_file.empty() != options.key_file.empty()) {
+    throw std::invalid_argument("HTTPS needs both a certificate file and a key file: give both or neither");
+  }
+  if (options.certificate_file.empty()) {
+    return std::nullopt;
+  }
+  return tls_server(options.certificate_file, options.key_file);
+}
+
+millis sweep_period_ms(const http_server_options& options) {
+  return std::min({longest_sweep_period_ms, options.idle_timeout_ms, options.request_timeout_ms,
+                   options.hold_timeout_ms, options.write_timeout_ms});
+}
+
+}  // namespace
+
+struct http_server::state {
+  state(loop& owner, http_server_options options, handler on_request)
+      : commons{.owner = owner, .options = std::move(options), .on_request = std::move(on_request)},
+        tls(tls_for(commons.options)),
+        door(owner, commons.options.listen,
+             [this](unique_fd socket, bool out_of_files) { admit(std::move(socket), out_of_files); }),
+        sweeper(owner),
+        deferral(owner) {
+    // Accepted sockets inherit this: the kernel too lets go of what a client does not take.
+    set_option(door.fd(), IPPROTO_TCP, TCP_USER_TIMEOUT,
+               static_cast<int>(commons.options.write_timeout_ms) * 2);
+    sweeper.every(sweep_period_ms(commons.options), [this] { sweep(); });
+  }
+
+  [[nodiscard]] std::size_t open_connections() const { return connections.size() - commons.unused.size(); }
+
+  void admit(unique_fd socket, bool out_of_files) {
+    if (out_of_files || open_connections() >= commons.options.max_connections) {
+      turn_away(socket);
+      return;
+    }
+    if (commons.unused.empty()) {
+      commons.unused.push_back(&connections.emplace_back(commons));
+    }
+    commons.unused.back()->open(std::move(socket), tls ? tls->accept() : nullptr);
+    commons.unused.pop_back();
+  }
+
+  void turn_away(const unique_fd& socket) const {
+    count_refusal(refusal::out_of_connections);
+    if (!tls) {
+      const std::string answer = refusal_answer(refusal::out_of_connections, commons.options);
+      const std::span<char> discarded = commons.owner.read_buffer();
+      recv(socket.get(), discarded.data(), discarded.size(), 0);
+      send(socket.get(), answer.data(), answer.size(), MSG_NOSIGNAL);
+    }
+  }
+
+  /// One pass over the connections costs less than a timer for each request.
+  void sweep() {
+    const millis now_ms = commons.owner.now_ms();
+    for (served_connection& connection : connections) {
+      connection.enforce_deadline(now_ms);
+    }
+    connections_gauge.Set(static_cast<double>(open_connections()));
+    buffered_gauge.Set(static_cast<double>(commons.buffered_bytes));
+    if (tls) {
+      tls->reload_if_changed();
+    }
+  }
+
+  void resume_reading() {
+    deferral.stop();
+    commons.reading_deferred = false;
+    for (served_connection* connection : commons.deferred) {
+      connection->resume_reading();
+    }
+    commons.deferred.clear();
+  }
+
+  server_commons commons;
+  std::optional<tls_server> tls;
+  std::deque<served_connection> connections;
+  listener door;
+  base::timer sweeper;
+  base::timer deferral;
+  prometheus::Gauge& connections_gauge = base::gauge("touchline_http_connections", "Open HTTP connections.");
+  prometheus::Gauge& buffered_gauge =
+      base::gauge("touchline_http_buffered_bytes", "Memory held by unfinished requests and unsent answers.");
+};
+
+http_server::http_server(loop& owner, http_server_options options, handler on_request)
+    : state_(std::make_unique<state>(owner, std::move(options), std::move(on_request))) {}
+
+http_server::~http_server() = default;
+
+void http_server::defer_reading(millis for_ms) {
+  if (for_ms <= 0) {
+    state_->resume_reading();
+    return;
+  }
+  state_->commons.reading_deferred = true;
+  state_->deferral.once(for_ms, [this] { state_->resume_reading(); });
+}
+
+std::uint16_t http_server::port() const {
+  return local_address(state_->door.fd()).port();
+}
+
+bool exchange::open() const {
+  return connection_ != nullptr && connection_->holds(serial_);
+}
+
+void exchange::respond(const response& answer) const {
+  if (open()) {
+    connection_->respond(answer);
+  }
+}
+
+void exchange::json(int status, std::string_view body, std::string_view headers) const {
+  respond({.status = status, .content_type = "application/json", .headers = headers, .body = body});
+}
+
+void exchange::problem(int status, std::string_view detail, std::string_view headers,
+                       std::optional<std::uint64_t> expected) const {
+  respond({.status = status,
+           .content_type = problem_type,
+           .headers = headers,
+           .body = problem_body(status, detail, expected)});
+}
+
+}  // namespace touchline::net
