@@ -58,9 +58,13 @@ struct node_settings {
   std::string certificate_file;  // HTTPS if set
   std::string key_file;
   std::uint32_t capacity = 0;     // viewers; 0 works one out
-  std::uint32_t threads = 0;      // cores to use; 0 works it out
+  std::uint32_t threads = 1;      // never 0
+  double cores = 1;               // this edge's share of its host, which may be a fraction of one
   bool emulate_distance = false;  // delay messages between sites by half their round trip
 };
+
+/// Those that this process may run on.
+std::uint32_t usable_cores();
 
 /// Throws std::runtime_error, naming the line and the cause. The node's `data_dir` is a folder of its name in
 /// `data_root`, or in the file's `data_dir` if that is empty. It is created if it is missing.

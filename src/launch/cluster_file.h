@@ -38,6 +38,7 @@ struct cluster_file {
   std::string operator_token;
   std::string member_secret;
   std::string settings_file;
+  std::string ca_file;             // to trust for HTTPS; empty for the system's authorities
   std::vector<site_record> sites;  // in order of id
   std::vector<node_record> nodes;
 

@@ -10,14 +10,10 @@
 #include <vector>
 
 #include "launch/local_cluster.h"
+#include "launch/private_network.h"
 #include "net/loop.h"
 
 namespace touchline::launch {
-
-/// Moves this process, and all that it starts later, into a network of its own with only loopback in it.
-/// Partitions need that, and it ends with the run. Call it before starting a thread or opening a socket.
-/// Returns why it could not, or empty text.
-std::string enter_private_network();
 
 enum class fault_kind : std::uint8_t { kill, wipe, rollback, pause, slow, isolate, cut };
 
@@ -43,7 +39,7 @@ class faults {
 
   /// Copies these nodes' disks, freezing each for the moment of its own copy. A rollback goes back to the
   /// newest copy, so call this 20 s ahead with every node that it might hit.
-  void remember_disks(const std::vector<std::string>& names, callback done);
+  void remember_disks(const std::vector<std::string>& names, const callback& done);
 
   fault_id apply(fault what, callback done);
   void undo(fault_id id, callback done);

@@ -9,6 +9,7 @@
 #include <string>
 #include <vector>
 
+#include "cluster/settings_file.h"
 #include "launch/cluster_file.h"
 
 namespace touchline::launch {
@@ -16,10 +17,10 @@ namespace touchline::launch {
 struct local_cluster_options {
   std::filesystem::path dir;      // settings, keys/, data/NAME, logs/NAME.log and cluster.json go here
   std::filesystem::path program;  // this program if empty
-  std::uint32_t sites = 1;
-  std::uint32_t machines = 1;  // in each site
-  std::uint32_t capacity = 0;  // 0: what is safe for an edge's share of the cores
-  std::uint32_t threads = 0;   // 0: a fair share of the cores
+  std::uint32_t sites = 0;        // 0: as stored in `dir`, or else 3
+  std::uint32_t machines = 0;     // in each site. 0: as stored, or else 2
+  std::uint32_t capacity = 0;     // 0: what is safe for an edge's share of the cores
+  std::uint32_t threads = 0;      // 0: a fair share of the cores
   std::uint16_t first_port = 8100;
   /// Gives each machine an address in a random 127.N.0.0/16, N from 1 to 199. Clusters then
   /// cannot collide on ports, and partitions can tell the nodes apart.
@@ -29,6 +30,11 @@ struct local_cluster_options {
   double most_rtt_ms = 80;
   bool emulate_distance = false;
   std::vector<int> cores;  // every node is confined to these, if there are any
+  /// As in the settings file, for a new cluster.
+  std::string certificate_file;
+  std::string key_file;
+  std::string ca_file;
+  cluster::etcd_section etcd;
 };
 
 /// Of every server process since the start, dead ones included.
@@ -52,6 +58,9 @@ class local_cluster {
   /// Its pids follow restarts.
   [[nodiscard]] const cluster_file& file() const;
   [[nodiscard]] std::filesystem::path log_file(const std::string& name) const;
+
+  /// Whether what etcd's members send comes from their own addresses, as a partition of one needs.
+  [[nodiscard]] bool etcd_has_own_addresses() const;
 
   /// False once the process has ended, whoever ended it.
   bool running(const std::string& name);
