@@ -11,8 +11,8 @@
 #include "launch/child_process.h"
 #include "launch/layout.h"
 #include "launch/local_folder.h"
+#include "launch/operator_client.h"
 #include "launch/private_network.h"
-#include "net/http_client.h"
 
 namespace touchline::launch {
 namespace {
@@ -135,8 +135,7 @@ local_cluster::~local_cluster() {
 
 bool local_cluster::wait_until_healthy(millis timeout_ms, const std::function<bool()>& give_up) {
   const auto deadline = std::chrono::steady_clock::now() + std::chrono::milliseconds(timeout_ms);
-  const net::http_client_options client{file().ca_file.empty() ? nullptr
-                                                               : net::make_tls_client(file().ca_file)};
+  const net::http_client_options client = client_options_for(file());
   for (const node_record& node : file().nodes) {
     while (node.role != process_role::etcd && running(node.name)) {
       const net::fetched health = net::fetch(node.url, {.target = "/healthz", .timeout_ms = 1000}, client);
