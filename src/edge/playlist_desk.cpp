@@ -23,7 +23,9 @@ bool satisfied(const feed::match& match, std::uint64_t until_segment) {
 }  // namespace
 
 void playlist_desk::note_stock_player(const session_request& asked) const {
-  if (seat* viewer = edge_.seated.find(asked.session.session)) {
+  seat* viewer = edge_.seated.find(asked.session.session);
+  // A player that remembers redirects says so.
+  if (viewer != nullptr && !asked.http.parameter("movable")) {
     viewer->uses_playlist = true;
     viewer->place.movable = false;
     viewer->heard_ms = edge_.clock.now_ms();

@@ -33,6 +33,9 @@ std::optional<std::string_view> member_token_fault(std::string_view token, const
     if (!decoded.payload().has_claim("sub") || !decoded.payload().has_claim("exp")) {
       return "The member token lacks a claim. It needs both 'sub' and 'exp'.";
     }
+    if (decoded.payload().get_claim_value<double>("exp") < 0) {  // the library reads it as unsigned
+      return not_valid;
+    }
     return std::nullopt;
   } catch (const std::exception&) {  // a claim of the wrong type
     return not_valid;

@@ -1,0 +1,169 @@
+#include <gtest/gtest.h>
+
+#include "assembly/fake_site.h"
+
+namespace touchline::assembly {
+namespace {
+
+// Dear enough that a batch holds one composite, so that batch_ms is the time that each takes.
+constexpr std::uint32_t dear = 40'000;
+
+void ask_for_many(fake_machine& machine, segment_number number, int combinations) {
+  for (int index = 0; index < combinations; ++index) {
+    machine.ask(number, nth(index));
+  }
+}
+
+void expect_all_own(const fake_machine& machine, std::size_t count, millis by_ms) {
+  ASSERT_EQ(machine.answers.size(), count);
+  for (const auto& [who, answer] : machine.answers) {
+    EXPECT_FALSE(answer.plain);
+    EXPECT_LE(answer.at_ms, by_ms);
+    EXPECT_NE(answer.bytes->find("\"sponsor" + std::to_string(answer.choice.sponsor) + '"'),
+              std::string::npos);
+  }
+}
+
+TEST(assembler, a_combination_is_made_once_for_the_whole_site) {
+  fake_site site(5);
+  for (fake_machine& machine : site.machines) {
+    ask_for_many(machine, 0, 100);
+  }
+  site.world.run_for(1000);
+  const double before = composites_made();
+  const millis arrived_ms = site.publish();
+  site.world.run_for(100);
+  EXPECT_EQ(composites_made() - before, 100);
+  for (const fake_machine& machine : site.machines) {
+    expect_all_own(machine, 100, arrived_ms + 30);
+  }
+}
+
+TEST(assembler, a_stock_player_three_behind_is_served_from_the_makers_copy) {
+  fake_site site(3);
+  site.machines[0].ask(0, nth(7));
+  for (int segment = 0; segment < 4; ++segment) {
+    site.publish();
+    site.world.run_for(segment_period_ms);
+  }
+  const double before = composites_made();
+  site.machines[1].ask(0, nth(7));
+  site.world.run_for(10);
+  EXPECT_EQ(composites_made(), before);
+  expect_all_own(site.machines[1], 1, site.world.now_ms());
+}
+
+TEST(assembler, a_frozen_maker_is_covered_before_anyone_is_late) {
+  fake_site site(4);
+  ask_for_many(site.machines[0], 0, 100);
+  site.world.run_for(1000);
+  site.world[2].pause();
+  const millis arrived_ms = site.publish();
+  site.world.run_for(1000);
+  expect_all_own(site.machines[0], 100, arrived_ms + 250);
+}
+
+TEST(assembler, orders_with_a_maker_that_died_are_placed_again_at_once) {
+  fake_site site(4);
+  ask_for_many(site.machines[0], 0, 100);
+  site.world.run_for(1000);
+  site.world[2].kill();
+  const millis arrived_ms = site.publish();
+  site.world.run_for(1000);
+  expect_all_own(site.machines[0], 100, arrived_ms + 40);
+}
+
+TEST(assembler, a_crawling_maker_is_covered) {
+  fake_site site(3, dear);
+  for (fake_machine& machine : site.machines) {
+    machine.batch_ms = 5;
+  }
+  site.machines[1].batch_ms = 400;
+  ask_for_many(site.machines[0], 0, 30);
+  site.world.run_for(1000);
+  const millis arrived_ms = site.publish();
+  site.world.run_for(2000);
+  expect_all_own(site.machines[0], 30, arrived_ms + 600);
+}
+
+TEST(assembler, a_composite_that_outruns_the_base_waits_for_it) {
+  fake_site site(2);
+  ask_for_many(site.machines[0], 0, 10);
+  site.world.run_for(1000);
+  site.machines[1].publish();
+  site.world.run_for(50);
+  EXPECT_TRUE(site.machines[0].answers.empty());
+  site.machines[0].publish();
+  site.world.run_for(50);
+  expect_all_own(site.machines[0], 10, site.world.now_ms());
+}
+
+TEST(assembler, overload_gives_plain_to_the_rarest_in_time_and_takes_turns_among_them) {
+  fake_site site(1, dear);
+  fake_machine& machine = site.machines[0];
+  machine.batch_ms = 200;
+  std::set<combination> served;
+  for (segment_number number = 0; number < 3; ++number) {
+    machine.answers.clear();
+    ask_for_many(machine, number, 16);
+    const waiter popular = machine.ask(number, nth(15));
+    const millis arrived_ms = site.publish();
+    site.world.run_for(2500);
+    ASSERT_EQ(machine.answers.size(), 17);
+    EXPECT_FALSE(machine.answers[popular].plain);
+    EXPECT_GE(std::ranges::count_if(machine.answers, [](const auto& each) { return each.second.plain; }), 7);
+    for (const auto& [who, answer] : machine.answers) {
+      EXPECT_LT(answer.at_ms - arrived_ms, 1900);
+      if (!answer.plain) {
+        served.insert(answer.choice);
+      }
+    }
+  }
+  EXPECT_EQ(served.size(), 16);
+}
+
+TEST(assembler, video_goes_on_when_one_composite_takes_longer_than_a_segment) {
+  fake_site site(2);
+  for (fake_machine& machine : site.machines) {
+    machine.batch_ms = 5000;
+  }
+  for (segment_number number = 0; number < 3; ++number) {
+    const waiter who = site.machines[0].ask(number, nth(1));
+    site.publish();
+    site.world.run_for(1900);
+    EXPECT_TRUE(site.machines[0].answers.at(who).plain);
+    site.world.run_for(100);
+  }
+}
+
+TEST(assembler, the_live_edge_goes_before_catching_up_and_that_before_the_greedy) {
+  fake_site site(1, dear);
+  fake_machine& machine = site.machines[0];
+  machine.batch_ms = 10;
+  site.publish();
+  site.world.run_for(segment_period_ms);
+  const waiter greedy = machine.ask(1, nth(50), true);
+  const waiter live = machine.ask(1, nth(51));
+  ask_for_many(machine, 0, 10);
+  const waiter behind = machine.ask(0, nth(52));
+  machine.ask(0, nth(52));
+  site.publish();
+  site.world.run_for(1000);
+  EXPECT_LE(machine.answers.at(live).at_ms, machine.answers.at(behind).at_ms + 20);
+  for (const auto& [who, answer] : machine.answers) {
+    EXPECT_FALSE(answer.plain);
+    EXPECT_LE(answer.at_ms, machine.answers.at(greedy).at_ms);
+  }
+}
+
+TEST(assembler, says_so_when_the_base_cannot_be_had) {
+  fake_site site(1);
+  site.machines[0].has_base = false;
+  site.publish();
+  const waiter who = site.machines[0].ask(0, nth(0));
+  site.world.run_for(10);
+  EXPECT_EQ(site.machines[0].answers.at(who).bytes, nullptr);
+}
+
+}  // namespace
+}  // namespace touchline::assembly

@@ -1,0 +1,58 @@
+#include "edge/availability.h"
+
+#include <gtest/gtest.h>
+
+namespace touchline::edge {
+namespace {
+
+using enum availability;
+constexpr millis now_ms = 1'800'000'000'000;
+
+/// Segments `first` to `last`, 2 s apart by their own times and all sealed just now.
+feed::match holding(segment_number first, segment_number last) {
+  feed::match match;
+  for (segment_number number = first; number <= last; ++number) {
+    auto held = std::make_shared<feed::held_seal>();
+    held->sealed.set_number(number);
+    held->sealed.set_time_ms(number * segment_period_ms);
+    held->sealed.set_sealed_ms(now_ms);
+    match.seals.push_back(held);
+  }
+  return match;
+}
+
+TEST(availability, three_past_the_newest_are_waited_for) {
+  const feed::match match = holding(10, 17);
+  EXPECT_EQ(availability_of(match, 9, true, now_ms), too_old);
+  EXPECT_EQ(availability_of(match, 17, true, now_ms), present);
+  EXPECT_EQ(availability_of(match, 20, true, now_ms), coming);
+  EXPECT_EQ(availability_of(match, 21, true, now_ms), too_far_ahead);
+  EXPECT_EQ(availability_of(match, (std::uint64_t{1} << 32) + 17, true, now_ms), too_far_ahead);
+  EXPECT_EQ(availability_of({}, 0, true, now_ms), coming);
+}
+
+TEST(availability, a_node_that_is_not_current_vouches_only_for_what_it_holds) {
+  const feed::match match = holding(10, 17);
+  EXPECT_EQ(availability_of(match, 17, false, now_ms), present);
+  for (const segment_number number : {9, 18, 99}) {
+    EXPECT_EQ(availability_of(match, number, false, now_ms), unknown);
+  }
+}
+
+TEST(availability, five_minutes_pass_by_the_clock_or_by_the_match) {
+  const feed::match match = holding(0, 151);
+  EXPECT_EQ(availability_of(match, 0, true, now_ms), too_old);
+  EXPECT_EQ(availability_of(match, 1, true, now_ms), present);
+  EXPECT_EQ(availability_of(match, 151, true, now_ms + feed::retention_ms + 1), too_old);
+}
+
+TEST(availability, nothing_follows_the_end) {
+  feed::match match = holding(0, 4);
+  match.info.set_ended_ms(now_ms);
+  match.info.set_segment_count(6);
+  EXPECT_EQ(availability_of(match, 5, true, now_ms), coming);
+  EXPECT_EQ(availability_of(match, 6, false, now_ms), after_the_end);
+}
+
+}  // namespace
+}  // namespace touchline::edge
