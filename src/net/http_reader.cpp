@@ -1,3 +1,6 @@
+// Beast 1.81 asserts on a valid empty chunked body whose last bytes arrive apart, which any client can send.
+#define BOOST_DISABLE_ASSERTS
+
 #include "net/http_reader.h"
 
 #include <boost/beast/http/basic_parser.hpp>

@@ -7,8 +7,10 @@
 #include <array>
 #include <new>
 #include <stdexcept>
+#include <system_error>
 
 #include "base/bytes.h"
+#include "base/files.h"
 #include "base/log.h"
 #include "base/metrics.h"
 #include "net/socket.h"
@@ -94,13 +96,15 @@ void openssl_free::operator()(SSL_CTX* context) const {
 tls_server::tls_server(std::string certificate_file, std::string key_file)
     : certificate_file_(std::move(certificate_file)),
       key_file_(std::move(key_file)),
-      loaded_(modified()),
+      loaded_(fingerprint()),
       context_(load()) {}
 
-tls_server::file_times tls_server::modified() const {
-  std::error_code missing;
-  return {std::filesystem::last_write_time(certificate_file_, missing),
-          std::filesystem::last_write_time(key_file_, missing)};
+std::string tls_server::fingerprint() const {
+  try {
+    return base::sha256(base::read_file(certificate_file_) + base::read_file(key_file_));
+  } catch (const std::system_error&) {
+    return {};
+  }
 }
 
 tls_context tls_server::load() const {
@@ -116,7 +120,7 @@ tls_session tls_server::accept() const {
 }
 
 void tls_server::reload_if_changed() {
-  if (const file_times now = modified(); std::exchange(loaded_, now) == now) {
+  if (const std::string now = fingerprint(); std::exchange(loaded_, now) == now) {
     return;
   }
   try {

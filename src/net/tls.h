@@ -4,7 +4,6 @@
 
 #include <openssl/types.h>
 
-#include <filesystem>
 #include <memory>
 #include <string>
 
@@ -26,14 +25,13 @@ class tls_server {
   void reload_if_changed();
 
  private:
-  using file_times = std::pair<std::filesystem::file_time_type, std::filesystem::file_time_type>;
-
-  [[nodiscard]] file_times modified() const;
+  /// Of the files' contents, since their times can stay the same through a change. Empty if one is missing.
+  [[nodiscard]] std::string fingerprint() const;
   [[nodiscard]] tls_context load() const;
 
   std::string certificate_file_;
   std::string key_file_;
-  file_times loaded_;
+  std::string loaded_;
   tls_context context_;
 };
 
