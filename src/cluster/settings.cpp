@@ -21,30 +21,6 @@ const Value& or_else(const Value& own, const Value& inherited) {
   return own == Value{} ? inherited : own;
 }
 
-cluster_map roster_of(const settings_file& file) {
-  cluster_map roster;
-  absl::flat_hash_map<std::string_view, site_id> site_ids;
-  for (const site_section& site : file.sites) {
-    site_ids[site.name] = site.id;
-    site_entry& entry = *roster.add_sites();
-    entry.set_name(site.name);
-    entry.set_x(site.x);
-    entry.set_y(site.y);
-  }
-  for (const node_section& node : file.nodes) {
-    if (node.role == process_role::etcd) {
-      continue;
-    }
-    node_entry& entry = *roster.add_nodes();
-    entry.set_name(node.name);
-    entry.set_role(node.role == process_role::edge ? node_role::edge : node_role::origin);
-    entry.set_site(site_ids[node.site]);
-    entry.set_peer_address(host_and_port(node.host, node.peer_port));
-    entry.set_public_url(file.url_of(node));
-  }
-  return roster;
-}
-
 std::vector<etcd_member_address> members_of(const settings_file& file) {
   std::vector<etcd_member_address> members;
   for (const node_section& node : file.nodes) {
@@ -114,6 +90,30 @@ node_settings settings_for(const settings_file& file, const std::string& node_na
 }
 
 }  // namespace
+
+cluster_map roster_of(const settings_file& file) {
+  cluster_map roster;
+  absl::flat_hash_map<std::string_view, site_id> site_ids;
+  for (const site_section& site : file.sites) {
+    site_ids[site.name] = site.id;
+    site_entry& entry = *roster.add_sites();
+    entry.set_name(site.name);
+    entry.set_x(site.x);
+    entry.set_y(site.y);
+  }
+  for (const node_section& node : file.nodes) {
+    if (node.role == process_role::etcd) {
+      continue;
+    }
+    node_entry& entry = *roster.add_nodes();
+    entry.set_name(node.name);
+    entry.set_role(node.role == process_role::edge ? node_role::edge : node_role::origin);
+    entry.set_site(site_ids[node.site]);
+    entry.set_peer_address(host_and_port(node.host, node.peer_port));
+    entry.set_public_url(file.url_of(node));
+  }
+  return roster;
+}
 
 std::string_view to_text(process_role role) {
   return role_names.at(static_cast<std::size_t>(role));

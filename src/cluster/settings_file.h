@@ -76,7 +76,10 @@ settings_file parse_settings_file(std::string_view text, const std::filesystem::
 /// What no single key can show: names that repeat, ports that clash, sites that are missing. Throws likewise.
 void check_settings_file(const settings_file& file);
 
-/// Sections are numbered by their places. Settings at their defaults appear as comments, with their help.
+/// Its sites, edges and origins, at epoch 0 and with no shards.
+cluster_map roster_of(const settings_file& file);
+
+/// Settings at their defaults appear as comments, with their help.
 std::string to_toml(const settings_file& file);
 /// One section, to append to a file.
 std::string to_toml(const site_section& site);
