@@ -102,6 +102,7 @@ class batch_reader {
 
 event_batch parse_events(std::string_view json_lines, numbering seqs) {
   batch_reader reader(seqs);
+  std::vector<std::size_t> lines;
   std::size_t line_number = 0;
   for (const absl::string_view piece :
        absl::StrSplit(absl::string_view(json_lines.data(), json_lines.size()), '\n')) {
@@ -116,8 +117,9 @@ event_batch parse_events(std::string_view json_lines, numbering seqs) {
     if (const std::string error = reader.add(line); !error.empty()) {
       return {.error = fmt::format("line {}: {}", line_number, error)};
     }
+    lines.push_back(line_number);
   }
-  return {.events = std::move(reader).events()};
+  return {.events = std::move(reader).events(), .lines = std::move(lines)};
 }
 
 std::optional<event> parse_event(std::string_view line) {

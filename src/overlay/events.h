@@ -27,8 +27,9 @@ struct event {
 };
 
 struct event_batch {
-  std::vector<event> events;  // in the order of the lines; empty if there is an error
-  std::string error;          // "line 3: ...", with the cause and the mend; empty if all is well
+  std::vector<event> events;       // in the order of the lines; empty if there is an error
+  std::string error;               // "line 3: ...", with the cause and the mend; empty if all is well
+  std::vector<std::size_t> lines;  // each event's line, counted from 1
 };
 
 enum class numbering : std::uint8_t {

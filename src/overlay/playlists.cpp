@@ -17,10 +17,11 @@ constexpr std::size_t listed_segments = 30;
 /// The variants are alike, so no player chooses by this, but HLS demands one.
 constexpr int nominal_bits_per_s = 1'000'000;
 
-/// It rises only for an encoder that sends long segments.
-millis target_duration_s(const feed::match& match) {
+/// It rises only while a long segment is listed.
+template <class Seals>
+millis target_duration_s(const Seals& listed) {
   millis longest_ms = segment_period_ms;
-  for (const auto& held : match.seals) {
+  for (const auto& held : listed) {
     longest_ms = std::max<millis>(longest_ms, held->sealed.duration_ms());
   }
   return (longest_ms + 500) / 1000;
@@ -49,7 +50,7 @@ std::string live_playlist(const feed::match& match) {
   std::string text = fmt::format(
       "#EXTM3U\n#EXT-X-VERSION:6\n#EXT-X-TARGETDURATION:{}\n#EXT-X-SERVER-CONTROL:CAN-BLOCK-RELOAD=YES\n"
       "#EXT-X-MEDIA-SEQUENCE:{}\n#EXT-X-DISCONTINUITY-SEQUENCE:{}\n",
-      target_duration_s(match), first.number(), first.discontinuities());
+      target_duration_s(listed), first.number(), first.discontinuities());
   if (first.init_hash().empty() && match.newest_init) {
     text += "#EXT-X-MAP:URI=\"init.mp4\"\n";  // it was published after these segments
   }

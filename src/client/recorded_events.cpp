@@ -1,0 +1,68 @@
+#include "client/recorded_events.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <nlohmann/json.hpp>
+#include <stdexcept>
+
+namespace touchline::client {
+namespace {
+
+constexpr millis longest_match_ms = millis{24} * 3600 * 1000;
+
+/// As Unix seconds these are the years 2001 to 2286. As milliseconds they are too late for a match's clock
+/// and too early for a date.
+bool looks_like_seconds(millis stamp) {
+  return stamp >= 1'000'000'000 && stamp < 10'000'000'000;
+}
+
+}  // namespace
+
+recorded_events::recorded_events(std::string_view json_lines) {
+  overlay::event_batch batch = overlay::parse_events(json_lines, overlay::numbering::if_absent);
+  if (batch.events.empty()) {
+    throw std::runtime_error(batch.error.empty() ? "it has no events; write one JSON object a line"
+                                                 : batch.error);
+  }
+  for (std::size_t index = 0; index < batch.events.size(); ++index) {
+    const millis stamp = batch.events[index].time_ms;
+    if (looks_like_seconds(stamp)) {
+      throw std::runtime_error(fmt::format(
+          R"(line {}: "time" {} looks like seconds; give it in milliseconds)", batch.lines[index], stamp));
+    }
+    if (std::abs(stamp - batch.events.front().time_ms) > longest_match_ms) {
+      throw std::runtime_error(fmt::format(
+          R"(line {}: "time" {} is over a day from the first event's; use one clock and one unit)",
+          batch.lines[index], stamp));
+    }
+  }
+  events_ = std::move(batch.events);
+}
+
+void recorded_events::begin(std::uint64_t next_seq, millis start_ms) {
+  if (next_seq > events_.size()) {
+    throw std::runtime_error(
+        fmt::format("the match holds {} events already, and the file has only {}; name a new match",
+                    next_seq - 1, events_.size()));
+  }
+  next_ = next_seq - 1;
+  shift_ms_ = start_ms - events_[next_].time_ms;
+}
+
+std::vector<overlay::event> recorded_events::until(millis match_ms) {
+  std::vector<overlay::event> due;
+  for (; next_ < events_.size() && events_[next_].time_ms + shift_ms_ <= match_ms; ++next_) {
+    const overlay::event& original = events_[next_];
+    nlohmann::json moved = nlohmann::json::parse(original.canonical);
+    moved["time"] = original.time_ms + shift_ms_;
+    due.push_back({original.seq, original.time_ms + shift_ms_, moved.dump()});
+  }
+  return due;
+}
+
+millis recorded_events::length_ms() const {
+  return std::ranges::max(events_, {}, &overlay::event::time_ms).time_ms - events_.front().time_ms;
+}
+
+}  // namespace touchline::client

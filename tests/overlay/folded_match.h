@@ -1,0 +1,50 @@
+// A match that a test writes event by event, and the descriptors that it gives.
+#pragma once
+
+#include <fmt/format.h>
+
+#include "base/json.h"
+#include "overlay/catalogue.h"
+#include "overlay/descriptors.h"
+#include "overlay/layers.h"
+#include "overlay/tracker.h"
+
+namespace touchline::overlay {
+
+struct folded_match {
+  tracker folded;
+
+  /// `members` is all but the seq and the time. Returns the seq.
+  std::uint64_t add(millis time_ms, std::string_view members) {
+    const std::uint64_t seq = folded.feed_seq() + 1;
+    folded.apply(parse_event(fmt::format(R"({{"seq":{},"time":{},{}}})", seq, time_ms, members)).value());
+    return seq;
+  }
+
+  [[nodiscard]] feed::seal seal(std::uint64_t previous_feed_seq = 0) const {
+    feed::seal sealed;
+    sealed.set_number(17);
+    sealed.set_time_ms(1799100002000);
+    sealed.set_feed_seq(folded.feed_seq());
+    sealed.set_figures(folded.figures(previous_feed_seq));
+    sealed.set_duration_ms(2000);
+    sealed.set_timescale(12800);
+    sealed.set_media_time(17 * 25600);
+    return sealed;
+  }
+
+  [[nodiscard]] std::string layer(std::string_view stats) const {
+    match_state state;
+    state.ParseFromString(folded.figures(0));
+    return layer_json(state, stats);
+  }
+};
+
+inline feed::match_info match_with(std::string_view catalogue) {
+  feed::match_info match;
+  match.set_name("final");
+  *match.mutable_choices() = parse_catalogue(catalogue).choices;
+  return match;
+}
+
+}  // namespace touchline::overlay

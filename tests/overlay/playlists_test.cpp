@@ -1,0 +1,105 @@
+#include "overlay/playlists.h"
+
+#include <gmock/gmock.h>
+
+#include "base/files.h"
+
+namespace touchline::overlay {
+namespace {
+
+using ::testing::EndsWith;
+using ::testing::HasSubstr;
+using ::testing::Not;
+
+feed::seal& add_segment(feed::match& match) {
+  auto held = std::make_shared<feed::held_seal>();
+  if (!match.seals.empty()) {
+    *held = *match.seals.back();
+  }
+  held->sealed.set_number(match.next());
+  held->sealed.set_time_ms(1799100000005 + millis{match.next()} * 2000);
+  held->sealed.set_duration_ms(2000);
+  match.seals.push_back(held);
+  return held->sealed;
+}
+
+TEST(playlists, a_restarted_encoder_gives_a_discontinuity_and_its_own_init) {
+  feed::match match;
+  add_segment(match).set_init_hash("\x01");
+  add_segment(match).set_duration_ms(3520);
+  feed::seal& restarted = add_segment(match);
+  restarted.set_init_hash("\x02");
+  restarted.set_discontinuities(1);
+  match.info.set_ended_ms(1);
+  match.info.set_segment_count(3);
+  EXPECT_EQ(live_playlist(match), R"(#EXTM3U
+#EXT-X-VERSION:6
+#EXT-X-TARGETDURATION:4
+#EXT-X-SERVER-CONTROL:CAN-BLOCK-RELOAD=YES
+#EXT-X-MEDIA-SEQUENCE:0
+#EXT-X-DISCONTINUITY-SEQUENCE:0
+#EXT-X-MAP:URI="init.mp4?v=01"
+#EXT-X-PROGRAM-DATE-TIME:2027-01-04T22:00:00.005Z
+#EXTINF:2.000,
+0.m4s
+#EXT-X-PROGRAM-DATE-TIME:2027-01-04T22:00:02.005Z
+#EXTINF:3.520,
+1.m4s
+#EXT-X-DISCONTINUITY
+#EXT-X-MAP:URI="init.mp4?v=02"
+#EXT-X-PROGRAM-DATE-TIME:2027-01-04T22:00:04.005Z
+#EXTINF:2.000,
+2.m4s
+#EXT-X-ENDLIST
+)");
+}
+
+TEST(playlists, a_discontinuity_that_slides_out_is_counted_in_the_sequence) {
+  feed::match match;
+  add_segment(match);
+  add_segment(match).set_discontinuities(1);
+  while (match.next() < 30) {
+    add_segment(match);
+  }
+  EXPECT_THAT(live_playlist(match), HasSubstr("MEDIA-SEQUENCE:0\n#EXT-X-DISCONTINUITY-SEQUENCE:0\n"));
+  EXPECT_THAT(live_playlist(match), HasSubstr("0.m4s\n#EXT-X-DISCONTINUITY\n"));
+  add_segment(match);
+  EXPECT_THAT(live_playlist(match), HasSubstr("MEDIA-SEQUENCE:1\n#EXT-X-DISCONTINUITY-SEQUENCE:1\n"));
+  EXPECT_THAT(live_playlist(match), Not(HasSubstr("#EXT-X-DISCONTINUITY\n")));
+}
+
+TEST(playlists, nodes_that_hold_more_or_less_of_the_past_give_the_same_text) {
+  feed::match match;
+  add_segment(match).set_duration_ms(9000);
+  while (match.next() < 100) {
+    add_segment(match);
+  }
+  const std::string whole = live_playlist(match);
+  match.seals.erase(match.seals.begin(), match.seals.end() - 30);
+  EXPECT_EQ(live_playlist(match), whole);
+}
+
+TEST(playlists, the_end_waits_for_the_last_segment) {
+  feed::match match;
+  add_segment(match);
+  match.info.set_ended_ms(1);
+  match.info.set_segment_count(2);
+  EXPECT_THAT(live_playlist(match), EndsWith("0.m4s\n"));
+  add_segment(match);
+  EXPECT_THAT(live_playlist(match), EndsWith("1.m4s\n#EXT-X-ENDLIST\n"));
+}
+
+TEST(playlists, the_master_has_one_like_variant_for_each_url) {
+  feed::match match;
+  match.newest_init = share(base::read_file(TOUCHLINE_SOURCE_DIR "/tests/media/sample/init.mp4"));
+  EXPECT_EQ(master_playlist(match, {"http://a/v1/s/T", "http://b/v1/s/T"}), R"(#EXTM3U
+#EXT-X-VERSION:6
+#EXT-X-STREAM-INF:BANDWIDTH=1000000,CODECS="avc1.64000a,mp4a.40.2",RESOLUTION=64x36
+http://a/v1/s/T/live.m3u8
+#EXT-X-STREAM-INF:BANDWIDTH=1000000,CODECS="avc1.64000a,mp4a.40.2",RESOLUTION=64x36
+http://b/v1/s/T/live.m3u8
+)");
+}
+
+}  // namespace
+}  // namespace touchline::overlay

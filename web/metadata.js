@@ -1,0 +1,73 @@
+// What a segment says about itself, read from the ID3 tags that a player reports as timed metadata.
+
+/**
+ * @typedef {object} MatchEvent
+ * @property {number} seq
+ * @property {number} time
+ * @property {'goal' | 'card' | 'retract'} type
+ * @property {string} text In the viewer's language.
+ * @property {'home' | 'away'} [team]
+ * @property {string} [player]
+ * @property {string} [colour]
+ * @property {number} [ref]
+ *
+ * @typedef {object} Overlay
+ * @property {string} match
+ * @property {number} segment
+ * @property {number} time
+ * @property {boolean} plain
+ * @property {number} feed_seq
+ * @property {{home: number, away: number}} score
+ * @property {MatchEvent[]} events
+ * @property {string} [language]
+ * @property {string} [stats]
+ * @property {string} [sponsor]
+ * @property {string} [title] The stats layer's name, in the viewer's language.
+ * @property {unknown} [layer] Its shape depends on `stats`.
+ *
+ * @typedef {object} Viewer
+ * @property {string} session
+ * @property {number} segment
+ * @property {import('./session.js').Preferences | null} preferences
+ * @property {string} [receipt]
+ *
+ * @typedef {{viewer: Viewer, overlay: Overlay}} Metadata
+ */
+
+const HEADER_BYTES = 10;
+const UTF_8 = 3;
+
+/**
+ * The UTF-8 TXXX frames of an ID3v2.4 tag, as descriptions and values.
+ * @param {Uint8Array} tag
+ * @returns {[string, string][]}
+ */
+export function textFrames(tag) {
+  const decoder = new TextDecoder();
+  /** @type {[string, string][]} */
+  const frames = [];
+  for (let at = HEADER_BYTES; at + HEADER_BYTES <= tag.length; ) {
+    const id = decoder.decode(tag.subarray(at, at + 4));
+    const size = tag.subarray(at + 4, at + 8).reduce((sum, byte) => sum * 128 + byte, 0);
+    const content = tag.subarray(at + HEADER_BYTES, at + HEADER_BYTES + size);
+    if (id === 'TXXX' && content[0] === UTF_8) {
+      const [description, value = ''] = decoder.decode(content.subarray(1)).split('\0');
+      frames.push([description, value]);
+    }
+    at += HEADER_BYTES + size;
+  }
+  return frames;
+}
+
+/**
+ * Null unless both of Touchline's boxes are there. They come first, so an encoder's own cannot replace them.
+ * @param {Uint8Array[]} tags One segment's, in order.
+ * @returns {Metadata | null}
+ */
+export function readMetadata(tags) {
+  const frames = tags.flatMap(textFrames);
+  const [viewer, overlay] = ['touchline.viewer', 'touchline.overlay'].map(
+    (wanted) => frames.find(([description]) => description === wanted)?.[1],
+  );
+  return viewer && overlay ? { viewer: JSON.parse(viewer), overlay: JSON.parse(overlay) } : null;
+}

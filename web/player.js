@@ -1,0 +1,153 @@
+// Plays a Touchline session through your own hls.js.
+//
+//   import { join, play } from './player.js';
+//   const session = await join({ edge, match, token, choices });
+//   const player = play({ Hls, video, session, onSegment: ({ overlay }) => draw(overlay) });
+//
+// hls.js skips a segment after errors and forgets redirects, so it is never shown either: it sees one
+// playlist at one address that never fails, and the session behind its loader moves between sites.
+
+import { readMetadata } from './metadata.js';
+import { Refusal } from './routes.js';
+
+export { Session, join } from './session.js';
+
+/**
+ * @typedef {import('./metadata.js').Metadata} Metadata
+ * @typedef {import('hls.js').LoaderContext} LoaderContext
+ * @typedef {import('hls.js').LoaderCallbacks<LoaderContext>} LoaderCallbacks
+ */
+
+/** Never fetched. It keeps the session's URL, which is a credential, out of hls.js's logs and errors. */
+const BASE = 'https://touchline.invalid/';
+/** More than hls.js keeps buffered, ahead and behind. */
+const SEGMENTS_REMEMBERED = 120;
+
+/** @satisfies {Partial<import('hls.js').HlsConfig>} */
+const SETTINGS = {
+  lowLatencyMode: true, // reloads the playlist at once
+  liveSyncDurationCount: 2, // leaves at least 2 s in the buffer, which outlasts a failover
+  maxBufferLength: 30,
+  maxMaxBufferLength: 30,
+  backBufferLength: 60,
+};
+
+/**
+ * @param {import('./session.js').Session} session
+ * @param {string} name
+ * @param {AbortSignal} signal
+ */
+async function read(session, name, signal) {
+  if (name.startsWith('live.m3u8')) return session.nextPlaylist(signal);
+  const bytes = name.startsWith('init.mp4') ? session.init(name, signal) : session.segment(parseInt(name), signal);
+  return (await bytes).buffer;
+}
+
+/**
+ * A class for hls.js's `loader` setting.
+ * @param {import('./session.js').Session} session
+ */
+function loaderFor(session) {
+  return class {
+    /** @type {LoaderContext | null} */
+    context = null;
+    /** @type {import('hls.js').LoaderStats} */
+    stats = {
+      ...{ aborted: false, loaded: 0, total: 0, retry: 0, chunkCount: 0, bwEstimate: 0 },
+      loading: { start: 0, first: 0, end: 0 },
+      parsing: { start: 0, end: 0 },
+      buffering: { start: 0, first: 0, end: 0 },
+    };
+    #stop = new AbortController();
+    /** @type {LoaderCallbacks | null} Null once nothing is pending. */
+    #callbacks = null;
+
+    /**
+     * @param {LoaderContext} context
+     * @param {unknown} _limits The session has its own.
+     * @param {LoaderCallbacks} callbacks
+     */
+    load(context, _limits, callbacks) {
+      const { stats } = this;
+      this.context = context;
+      this.#callbacks = callbacks;
+      stats.loading.start = performance.now();
+      read(session, context.url.slice(BASE.length), this.#stop.signal).then(
+        (data) => {
+          stats.loading.first = stats.loading.end = performance.now();
+          stats.loaded = stats.total = typeof data === 'string' ? data.length : data.byteLength;
+          this.#callbacks?.onProgress?.(stats, context, data, null);
+          this.#settle()?.onSuccess({ url: context.url, data, code: 200 }, stats, context, null);
+        },
+        (error) => {
+          const code = error instanceof Refusal ? error.status : 0;
+          this.#settle()?.onError({ code, text: error.message }, context, null, stats);
+        },
+      );
+    }
+
+    abort() {
+      const callbacks = this.#settle();
+      this.#stop.abort();
+      if (callbacks && this.context) {
+        this.stats.aborted = true;
+        callbacks.onAbort?.(this.stats, this.context, null);
+      }
+    }
+
+    destroy() {
+      this.#settle();
+      this.#stop.abort();
+    }
+
+    #settle() {
+      const callbacks = this.#callbacks;
+      this.#callbacks = null;
+      return callbacks;
+    }
+  };
+}
+
+/**
+ * Each segment is acknowledged when its picture is first on the screen.
+ * @param {object} options
+ * @param {typeof import('hls.js').default} options.Hls
+ * @param {HTMLMediaElement} options.video
+ * @param {import('./session.js').Session} options.session
+ * @param {(metadata: Metadata) => void} [options.onSegment] Runs as each segment starts to play.
+ * @param {(error: Error) => void} [options.onError] Runs if playback cannot go on.
+ * @param {Partial<import('hls.js').HlsConfig>} [options.config] More settings for hls.js.
+ */
+export function play({ Hls, video, session, onSegment, onError, config }) {
+  const hls = new Hls({ ...SETTINGS, ...config, loader: loaderFor(session) });
+  /** @type {Map<number, Metadata>} */
+  const parsed = new Map();
+
+  hls.on(Hls.Events.FRAG_PARSING_METADATA, (_, { samples }) => {
+    const metadata = readMetadata(samples.map((sample) => sample.data));
+    if (metadata) parsed.set(metadata.viewer.segment, metadata);
+    if (parsed.size > SEGMENTS_REMEMBERED) parsed.delete([...parsed.keys()][0]);
+  });
+  hls.on(Hls.Events.FRAG_CHANGED, (_, { frag }) => {
+    const metadata = parsed.get(Number(frag.sn));
+    if (!metadata) return;
+    const { segment, receipt } = metadata.viewer;
+    if (receipt) session.acknowledge(segment, receipt);
+    parsed.set(segment, { ...metadata, viewer: { ...metadata.viewer, receipt: undefined } });
+    onSegment?.(metadata);
+  });
+  hls.on(Hls.Events.ERROR, (_, { fatal, error }) => {
+    if (fatal) onError?.(error);
+  });
+
+  hls.loadSource(`${BASE}live.m3u8`);
+  hls.attachMedia(video);
+  return {
+    hls,
+    /** Stops playing and leaves the match. */
+    stop() {
+      hls.destroy();
+      session.leave();
+    },
+  };
+}
