@@ -22,7 +22,7 @@ class http_client::pool {
       : loop_(owner), options_(std::move(options)), sweeper_(owner) {}
 
   void send(std::string_view origin, const client_request& request, http_connection::callback done) {
-    const handle connection = take(origin);
+    const auto connection = take(origin);
     connection->send(request, [this, connection, origin = std::string(origin),
                                done = std::move(done)](const client_response& answer) {
       give_back(origin, connection);

@@ -14,7 +14,8 @@ std::string percent_decoded(std::string_view text) {
     decoded += text.substr(0, escape);
     text.remove_prefix(escape + 1);
     unsigned char byte = 0;
-    if (text.size() >= 2 && std::from_chars(text.data(), text.data() + 2, byte, 16).ptr == text.data() + 2) {
+    const std::string_view digits = text.substr(0, 2);
+    if (digits.size() == 2 && std::from_chars(digits.begin(), digits.end(), byte, 16).ptr == digits.end()) {
       decoded += static_cast<char>(byte);
       text.remove_prefix(2);
     } else {

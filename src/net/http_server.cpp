@@ -40,6 +40,9 @@ struct http_server::state {
              [this](unique_fd socket, bool out_of_files) { admit(std::move(socket), out_of_files); }),
         sweeper(owner),
         deferral(owner) {
+    if (commons.options.write_threads > 1) {
+      commons.writers = &writers.emplace(owner, commons.options.write_threads);
+    }
     // Accepted sockets inherit this: the kernel too lets go of what a client does not take.
     set_option(door.fd(), IPPROTO_TCP, TCP_USER_TIMEOUT,
                static_cast<int>(commons.options.write_timeout_ms) * 2);
@@ -95,6 +98,7 @@ struct http_server::state {
   server_commons commons;
   std::optional<tls_server> tls;
   std::deque<served_connection> connections;
+  std::optional<write_threads> writers;  // after the connections, so that it stops before they go
   listener door;
   base::timer sweeper;
   base::timer deferral;
@@ -115,6 +119,12 @@ void http_server::defer_reading(millis for_ms) {
   }
   state_->commons.reading_deferred = true;
   state_->deferral.once(for_ms, [this] { state_->resume_reading(); });
+}
+
+bool http_server::saturated() const {
+  const server_commons& commons = state_->commons;
+  return (commons.writers != nullptr && commons.writers->saturated()) ||
+         (commons.link.limited() && commons.link.ahead_of_link(commons.owner.now_ms()));
 }
 
 std::uint16_t http_server::port() const {

@@ -82,6 +82,10 @@ struct http_server_options {
   millis request_timeout_ms = 10'000;  // to send a request; a body gets a second more for each 64 KiB sent
   millis hold_timeout_ms = 120'000;    // for the handler to answer
   millis write_timeout_ms = 30'000;    // for a client to take any more of an answer
+  /// Above 1, answers that have a `tail` are written by this many threads.
+  std::size_t write_threads = 1;
+  /// Above 0, saturated() holds a burst to this many megabits a second.
+  double burst_mbit_s = 0;
   /// HTTPS if both are set. The files are read again when they change.
   std::string certificate_file;
   std::string key_file;
@@ -98,6 +102,10 @@ class http_server {
   /// Leaves new requests unread for up to this long, so that a burst of answers goes out first.
   /// 0 reads again at once.
   void defer_reading(millis for_ms);
+
+  /// Whether a burst of answers should pause for a millisecond, for the write threads or the link to catch
+  /// up.
+  [[nodiscard]] bool saturated() const;
 
   [[nodiscard]] std::uint16_t port() const;
 

@@ -56,7 +56,7 @@ void raise_file_limit() {
 
 millis read_clock_ms(clockid_t clock) {
   timespec time{};
-  clock_gettime(clock, &time);
+  static_cast<void>(clock_gettime(clock, &time));
   return (time.tv_sec * 1000) + (time.tv_nsec / 1'000'000);
 }
 

@@ -3,8 +3,6 @@
 #include <netinet/in.h>
 #include <netinet/tcp.h>
 
-#include <cstring>
-
 #include "base/log.h"
 
 namespace touchline::net {
@@ -21,7 +19,7 @@ struct frame_head {
 template <class Layout>
 Layout read_layout(std::string_view bytes) {
   Layout layout;
-  std::memcpy(&layout, bytes.data(), std::min(bytes.size(), sizeof layout));
+  bytes.copy(reinterpret_cast<char*>(&layout), sizeof layout);
   return layout;
 }
 

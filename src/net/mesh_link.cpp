@@ -41,7 +41,7 @@ void mesh_link::send(channel on, std::initializer_list<std::string_view> parts) 
   last_used_ms_ = mesh_.owner.now_ms();
   const std::size_t size = total_size(parts);
   if (size > max_frame_bytes || queued_bytes() >= max_queued_bytes(lane_)) {
-    mesh_.metrics.dropped(peer_, size > max_frame_bytes ? "too_large" : "queue_full");
+    mesh_metrics::dropped(peer_, size > max_frame_bytes ? "too_large" : "queue_full");
     return;
   }
   mesh_.metrics.sent(on, size);

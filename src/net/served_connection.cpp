@@ -56,6 +56,10 @@ void served_connection::open(unique_fd socket, tls_session session) {
 }
 
 void served_connection::on_ready(std::uint32_t events) {
+  if (phase_ == phase::submitted) {
+    missed_events_ |= events;
+    return;
+  }
   const std::size_t queued_before = stream_.queued_bytes();
   stream_.notice(events);
   if (waiting_for_ == wait::reader && stream_.queued_bytes() < queued_before) {
@@ -156,9 +160,34 @@ void served_connection::respond(const response& answer) {
   const std::string_view head_bytes(head.data(), head.size());
   if (style_.head_only || !status_has_body(answer.status)) {
     stream_.write({head_bytes});
+    answered();
+    return;
+  }
+  if (server_.link.limited()) {
+    server_.link.sent(head.size() + answer.body.size() + (answer.tail ? answer.tail->size() : 0),
+                      server_.owner.now_ms());
+  }
+  if (answer.tail && server_.writers != nullptr && !in_read_) {
+    phase_ = phase::submitted;
+    server_.writers->submit(*this, head_bytes, answer.body, answer.tail);
   } else {
     stream_.write({head_bytes, answer.body}, answer.tail);
+    answered();
   }
+}
+
+void served_connection::written(bool sent) {
+  const std::uint32_t missed = std::exchange(missed_events_, 0);
+  if (!sent) {
+    count_refusal(refusal::unanswered);
+    close();
+    return;
+  }
+  stream_.notice(missed);
+  answered();
+}
+
+void served_connection::answered() {
   phase_ = style_.keep_alive ? phase::reading : phase::closing;
   // The next request's time starts now, even if this one was answered in the same turn.
   wait_for(wait::next_request);
@@ -269,7 +298,7 @@ millis served_connection::time_limit_ms() const {
 }
 
 void served_connection::enforce_deadline(millis now_ms) {
-  if (phase_ == phase::unused || now_ms - waiting_since_ms_ < time_limit_ms()) {
+  if (phase_ == phase::unused || phase_ == phase::submitted || now_ms - waiting_since_ms_ < time_limit_ms()) {
     return;
   }
   if (waiting_for_ == wait::rest_of_request || waiting_for_ == wait::handler) {

@@ -13,7 +13,9 @@
 #include "net/http_answer.h"
 #include "net/http_reader.h"
 #include "net/http_server.h"
+#include "net/pacer.h"
 #include "net/stream.h"
+#include "net/write_threads.h"
 
 namespace touchline::net {
 
@@ -22,6 +24,8 @@ struct server_commons {
   loop& owner;
   http_server_options options;
   http_server::handler on_request;
+  pacer link{options.burst_mbit_s};
+  write_threads* writers = nullptr;
   std::size_t buffered_bytes = 0;
   std::vector<served_connection*> unused;
   bool reading_deferred = false;
@@ -39,8 +43,12 @@ class served_connection final : public watcher {
   void resume_reading();
   void enforce_deadline(millis now_ms);
 
+  /// For write_threads. The first runs on one of them, and the second on the loop.
+  void write_submitted(std::string_view bytes, const shared_bytes& tail) { stream_.write({bytes}, tail); }
+  void written(bool sent);
+
  private:
-  enum class phase : std::uint8_t { unused, reading, held, closing };
+  enum class phase : std::uint8_t { unused, reading, held, submitted, closing };
   /// Whom or what the connection is waiting for. Each has its own time limit.
   enum class wait : std::uint8_t { first_request, next_request, rest_of_request, handler, reader, hang_up };
 
@@ -49,6 +57,7 @@ class served_connection final : public watcher {
   bool serve_next(std::string_view& input);
   void dispatch(const http_message& message);
   void ask_for_body();
+  void answered();
   void refuse(refusal reason);
   void close();
 
@@ -70,6 +79,7 @@ class served_connection final : public watcher {
   std::uint64_t serial_ = 0;
   millis waiting_since_ms_ = 0;
   std::size_t accounted_bytes_ = 0;
+  std::uint32_t missed_events_ = 0;  // while a write thread has the stream
   phase phase_ = phase::unused;
   wait waiting_for_ = wait::first_request;
   answer_style style_;

@@ -5,7 +5,6 @@
 #include <netinet/tcp.h>
 #include <unistd.h>
 
-#include <algorithm>
 #include <array>
 #include <cstring>
 #include <system_error>
@@ -23,12 +22,12 @@ std::vector<socket_address> addresses_of(const endpoint& where, int flags) {
   }
   std::vector<socket_address> found;
   for (const addrinfo* entry = first; entry != nullptr; entry = entry->ai_next) {
-    socket_address& address = found.emplace_back();
+    socket_address& address = *found.emplace(entry->ai_family == AF_INET ? found.begin() : found.end());
     std::memcpy(&address.storage, entry->ai_addr, entry->ai_addrlen);
     address.size = entry->ai_addrlen;
   }
   freeaddrinfo(first);
-  std::ranges::stable_partition(found, [](const auto& each) { return each.storage.ss_family == AF_INET; });
+
   return found;
 }
 

@@ -15,7 +15,7 @@ class timer_queue {
  public:
   using timer_id = base::scheduler::timer_id;
 
-  timer_id add(millis deadline_ms, std::function<void()> task) {
+  timer_id add(millis deadline_ms, std::function<void()>&& task) {
     order_.emplace(deadline_ms, ++newest_);
     tasks_.try_emplace(newest_, deadline_ms, std::move(task));
     return newest_;

@@ -129,6 +129,7 @@ TEST_F(HttpLimits, TimersKeepTheirTurnUnderAFloodOfRequests) {
     requests += "GET /a HTTP/1.1\r\n\r\n";
   }
   std::vector<harness::raw_client> clients;
+  clients.reserve(200);
   server->defer_reading(60'000);
   for (int i = 0; i < 200; ++i) {
     clients.push_back(client_that_sent(requests));
