@@ -30,7 +30,7 @@ class bounded_director final : public director {
         map_(map),
         machine_(machine),
         door_(clock, map, machine,
-              chosen.capacity != 0 ? chosen.capacity : safe_capacity(chosen.threads, chosen.file_limit)),
+              chosen.capacity != 0 ? chosen.capacity : safe_capacity(chosen.cores, chosen.file_limit)),
         hints_(clock, map, notes, door_),
         places_(clock, peers, map, machine, door_, hints_),
         routes_(clock, peers, map, hints_),

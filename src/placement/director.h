@@ -49,7 +49,8 @@ class venue {
 
   /// Holds a place for a viewer who is about to come: from a join, or moved from another machine.
   virtual void reserve(const ticket& session, combination choice, bool just_joined) = 0;
-  /// The viewer's next request between segments gets a redirect, and its place here is freed.
+  /// The viewer's next request between segments gets a redirect, and its place here is freed. So does the one
+  /// that a displaced viewer has waiting, so that it is gone before the next burst.
   virtual void move(const session_id& session, node_id to) = 0;
   /// The viewer is no longer displaced: it stays here.
   virtual void settle(const session_id& session) = 0;
@@ -88,7 +89,7 @@ class director {
 
 struct options {
   std::uint32_t capacity = 0;  // viewers that this machine admits; 0 works out a safe one from the next two
-  unsigned threads = 1;
+  double cores = 1;            // its share of the host
   std::uint64_t file_limit = 1024;
   std::uint64_t seed = 0;  // for jitter only: session ids never come from it
 };

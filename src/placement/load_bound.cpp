@@ -1,13 +1,14 @@
 #include "placement/load_bound.h"
 
 #include <algorithm>
+#include <cmath>
 #include <limits>
 #include <utility>
 
 namespace touchline::placement {
 namespace {
 
-constexpr std::uint64_t viewers_per_thread = 4000;
+constexpr double viewers_per_core = 4000;
 constexpr std::uint64_t most_files_for_peers = 2000;
 
 constexpr std::size_t bursts_remembered = 3;
@@ -44,9 +45,10 @@ double viewers_written(const strain& burst, std::uint32_t viewers) {
 
 }  // namespace
 
-std::uint32_t safe_capacity(unsigned threads, std::uint64_t file_limit) {
+std::uint32_t safe_capacity(double cores, std::uint64_t file_limit) {
   const std::uint64_t for_viewers = file_limit - std::min(file_limit / 4, most_files_for_peers);
-  const std::uint64_t by_cores = std::max(threads, 1U) * viewers_per_thread;
+  const std::uint64_t by_cores =
+      std::max<std::uint64_t>(lowest_bound, std::llround(cores * viewers_per_core));
   return static_cast<std::uint32_t>(std::clamp<std::uint64_t>(for_viewers / 2, 1, by_cores));
 }
 

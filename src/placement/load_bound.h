@@ -17,7 +17,7 @@
 namespace touchline::placement {
 
 /// For a machine with no capacity setting. It leaves files for a reserve as large again, and for peers.
-std::uint32_t safe_capacity(unsigned threads, std::uint64_t file_limit);
+std::uint32_t safe_capacity(double cores, std::uint64_t file_limit);
 
 class load_bound {
  public:

@@ -11,6 +11,8 @@ namespace touchline::placement {
 namespace {
 
 constexpr millis tick_ms = 200;
+/// Arrivals over the bound are gathered for only this long: they should be gone before the next burst.
+constexpr millis wave_ms = 30;
 constexpr std::uint64_t ticks_per_second = 1000 / tick_ms;
 constexpr std::size_t least_searches_at_once = 256;
 constexpr std::size_t most_arrivals_remembered = 100'000;
@@ -33,12 +35,16 @@ mover::mover(base::scheduler& clock, const cluster::map_view& map, venue& machin
       hints_(hints),
       places_(places),
       routes_(routes),
-      ticker_(clock) {
+      ticker_(clock),
+      wave_(clock) {
   ticker_.every(tick_ms, [this] { tick(); });
 }
 
 void mover::turned_up(const session_id& session) {
   has_displaced_ = true;
+  if (machine_.seated() >= door_.bounds().bound() && !wave_.pending()) {
+    wave_.once(wave_ms, [this] { rehouse_displaced(); });
+  }
   if (arrivals_.size() < most_arrivals_remembered) {
     arrivals_.push_back({session, clock_.now_ms()});
   }
@@ -188,7 +194,7 @@ std::size_t mover::staying_over(std::uint32_t bound) const {
 }
 
 bool mover::start(const seat& viewer, reason why, plan passes) {
-  if (searching_.size() >= std::max<std::size_t>(least_searches_at_once, door_.bounds().capacity() / 4)) {
+  if (searching_.size() >= std::max<std::size_t>(least_searches_at_once, door_.bounds().capacity() / 2)) {
     return false;
   }
   const session_id session = viewer.session.session;

@@ -64,6 +64,7 @@ class mover {
   bool has_displaced_ = false;
   std::uint64_t ticks_ = 0;
   base::timer ticker_;
+  base::timer wave_;
 };
 
 }  // namespace touchline::placement

@@ -17,6 +17,8 @@ TEST(safe_capacity, follows_the_cores_until_files_run_short) {
   EXPECT_EQ(safe_capacity(8, 1'000'000), 32'000);
   EXPECT_EQ(safe_capacity(8, 20'000), 9000);
   EXPECT_EQ(safe_capacity(1, 1024), 384);
+  EXPECT_EQ(safe_capacity(0.25, 20'000), 1000);
+  EXPECT_EQ(safe_capacity(0.001, 20'000), 100);
   EXPECT_EQ(safe_capacity(0, 0), 1);
 }
 

@@ -16,6 +16,7 @@ class simulated_audience {
   static constexpr millis on_time_ms = 300;
 
   struct viewer {
+    std::size_t number = 0;
     ticket session;
     std::vector<node_id> urls;
     node_id at = 0;
@@ -27,6 +28,7 @@ class simulated_audience {
     bool stock_player = false;
     bool hurt = false;
     millis due_ms = 0;         // of the oldest segment that it lacks
+    millis detour_ms = 0;      // spent on redirects while it waited for that segment
     millis displaced_ms = -1;  // when a fault at its own machine last hit it
   };
 
@@ -91,7 +93,8 @@ class simulated_audience {
                   [=, this, &director, sent_ms = world_.now_ms()](std::optional<placement::placed> got) {
                     seen.slowest_join_ms = std::max(seen.slowest_join_ms, world_.now_ms() - sent_ms);
                     if (got) {
-                      viewers.push_back({.session = got->session,
+                      viewers.push_back({.number = viewers.size(),
+                                         .session = got->session,
                                          .urls = director.route(got->session, got->machine),
                                          .at = got->machine});
                       return;
@@ -134,7 +137,7 @@ class simulated_audience {
       fail_over(who, patience_ms);
       return;
     }
-    receive(who, world_.now_ms() + queued_ms - who.due_ms);
+    receive(who, world_.now_ms() + queued_ms + std::exchange(who.detour_ms, 0) - who.due_ms);
     if (const auto to = held->moved_to) {
       sites_[who.at].places.erase(who.session.session);
       redirect(who, *to);
@@ -150,12 +153,15 @@ class simulated_audience {
       if (held == nullptr) {
         if (const auto to = machine.director->turn_away(who.session)) {
           redirect(who, *to);
+          who.detour_ms += connect_ms(who);
           continue;
         }
         machine.reserve(who.session, who.session.first_choice, false);
         held = machine.find(who.session.session);
         held->seat.displaced = true;
+        machine.redirect_now = [this](std::size_t number, node_id to) { hurry(viewers[number], to); };
       }
+      held->viewer = who.number;
       held->asked_ms = world_.now_ms();
       held->seat.movable = !who.stock_player;
       return held;
@@ -164,12 +170,10 @@ class simulated_audience {
   }
 
   void fail_over(viewer& who, millis after_ms) {
-    const site_id from = who.session.nearest_site;
     who.retrying = true;
     who.url = (who.url + 1U) % who.urls.size();
     who.at = who.urls[who.url];
-    // A new connection, then the request.
-    after_ms += 1 + std::lround(2 * cluster::round_trip_ms(sites_.map, from, sites_.site_of(who.at)));
+    after_ms += connect_ms(who);
     if (++who.failures % who.urls.size() == 0) {
       after_ms += world_.between(250, 1000);
     }
@@ -178,6 +182,23 @@ class simulated_audience {
         ask(who);
       }
     });
+  }
+
+  /// Redirects the request that it has waiting, which it sends once it has been answered.
+  void hurry(viewer& who, node_id to) {
+    world_.at(sites_[who.at].idle_at_ms(), [this, &who, from = who.at, to] {
+      if (who.watching && !who.retrying && who.at == from &&
+          sites_[from].places.erase(who.session.session) > 0) {
+        redirect(who, to);
+        arrive(who);
+      }
+    });
+  }
+
+  /// A new connection, then the request.
+  [[nodiscard]] millis connect_ms(const viewer& who) const {
+    return 1 + std::lround(
+                   2 * cluster::round_trip_ms(sites_.map, who.session.nearest_site, sites_.site_of(who.at)));
   }
 
   void redirect(viewer& who, node_id to) {

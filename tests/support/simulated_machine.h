@@ -17,6 +17,7 @@ class simulated_machine final : public placement::venue {
     placement::seat seat;
     millis asked_ms = 0;  // 0 for a reservation
     std::optional<node_id> moved_to;
+    std::size_t viewer = 0;  // the audience's number for it
   };
 
   simulated_machine(base::scheduler& clock, node_id self, const cluster::cluster_map& map)
@@ -38,6 +39,9 @@ class simulated_machine final : public placement::venue {
   void move(const session_id& session, node_id to) override {
     if (place* held = find(session)) {
       held->moved_to = to;
+      if (held->seat.displaced && redirect_now) {
+        redirect_now(held->viewer, to);
+      }
     }
   }
   void settle(const session_id& session) override {
@@ -64,6 +68,8 @@ class simulated_machine final : public placement::venue {
     return busy_until_ms_ - now_ms;
   }
 
+  [[nodiscard]] millis idle_at_ms() const { return static_cast<millis>(busy_until_ms_); }
+
   /// Once every viewer at the live edge has been queued.
   void end_burst() {
     const millis spent_ms = std::max<millis>(0, static_cast<millis>(busy_until_ms_) - clock_.now_ms());
@@ -77,6 +83,7 @@ class simulated_machine final : public placement::venue {
   cluster::map_view view;
   absl::flat_hash_map<session_id, place> places;
   std::unique_ptr<placement::director> director;
+  std::function<void(std::size_t viewer, node_id to)> redirect_now;
   bool has_feed = true;
   double ms_per_write = 0;
 

@@ -1,0 +1,154 @@
+#include "rivals.h"
+
+#include <random>
+
+#include "assembly/deal.h"
+#include "placement/finder.h"
+#include "placement/ranking.h"
+#include "placement/router.h"
+
+namespace touchline::experiments {
+namespace {
+
+using placement::need;
+
+constexpr std::uint32_t no_bound = 1'000'000;
+constexpr std::size_t fallbacks = 4;
+
+/// Only its size matters to the deal. This is the default of a scenario file.
+feed::catalogue default_catalogue() {
+  feed::catalogue choices;
+  for (int stats = 0; stats < 12; ++stats) {
+    choices.add_stats();
+  }
+  for (int sponsor = 0; sponsor < 20; ++sponsor) {
+    choices.add_sponsors();
+  }
+  return choices;
+}
+
+/// Each site's successor is the nearest that is not on the ring yet, so that a fallback is usually close by.
+std::map<site_id, site_id> ring_of(const cluster::cluster_map& map) {
+  std::map<site_id, site_id> next;
+  for (site_id site = 0; !next.contains(site); site = next.at(site)) {
+    const auto near = cluster::sites_near(map, site);
+    const auto open = std::ranges::find_if(near, [&](site_id other) { return !next.contains(other); });
+    next[site] = open == near.end() ? 0 : *open;
+  }
+  return next;
+}
+
+class rival final : public placement::director {
+ public:
+  rival(design which, base::scheduler& clock, net::transport& peers, cluster::map_view& map,
+        cluster::gossip& notes, placement::venue& machine, const placement::options& chosen)
+      : which_(which),
+        map_(map),
+        machine_(machine),
+        door_(clock, map, machine,
+              which == design::ring || which == design::scatter ? no_bound : chosen.capacity),
+        hints_(clock, map, notes, door_),
+        places_(clock, peers, map, machine, door_, hints_),
+        routes_(clock, peers, map, hints_),
+        random_(chosen.seed + map.self()) {}
+
+  void join(match_id match, combination choice,
+            std::function<void(std::optional<placement::placed>)> done) override {
+    const placement::applicant joiner{
+        .session = {.match = match, .nearest_site = map_.own_site(), .first_choice = choice},
+        .choice = choice,
+        .joining = true,
+        .key = which_ == design::by_combination ? choice.packed() : random_()};
+    auto anywhere = [this, joiner, done](std::optional<placement::placed> found) {
+      if (found) {
+        done(found);
+      } else {
+        places_.find(joiner, {{need::seat}, {need::any_seat}}, {}, done);
+      }
+    };
+    if (const auto only_maker = maker_scope(choice)) {
+      places_.find(joiner, {{need::seat}}, *only_maker, anywhere);
+    } else {
+      anywhere(std::nullopt);
+    }
+  }
+
+  int retry_after_s() override { return std::uniform_int_distribution(2, 8)(random_); }
+
+  [[nodiscard]] std::vector<node_id> route(const ticket& session, node_id machine) const override {
+    if (which_ != design::ring && which_ != design::ring_bounded) {
+      return placement::route_of(map_, session.session, machine);
+    }
+    std::vector<node_id> urls{machine};
+    while (urls.size() <= fallbacks && successor(urls.back()) != machine) {
+      urls.push_back(successor(urls.back()));
+    }
+    return urls;
+  }
+
+  std::optional<node_id> turn_away(const ticket& session) override {
+    if (which_ != design::ring_bounded || machine_.seated() < capacity()) {
+      return std::nullopt;
+    }
+    // The walk ends where it began.
+    for (node_id next = successor(map_.self()); map_.node(next).site() != session.nearest_site;
+         next = successor(next)) {
+      if (!hints_.site_missing(map_.node(next).site())) {
+        return next;
+      }
+    }
+    return std::nullopt;
+  }
+
+  std::optional<node_id> alternative(const ticket& session) override {
+    return routes_.next_keeper(session.session);
+  }
+  [[nodiscard]] std::uint32_t capacity() const override { return door_.bounds().capacity(); }
+  [[nodiscard]] std::uint32_t bound() const override { return capacity(); }
+
+ private:
+  /// The machine in the same place of the next site.
+  [[nodiscard]] node_id successor(node_id machine) const {
+    const site_id site = map_.node(machine).site();
+    const auto& mates = map_.machines_of(site);
+    const auto& next = map_.machines_of(next_site_.at(site));
+    return next[(std::ranges::find(mates, machine) - mates.begin()) % next.size()];
+  }
+
+  [[nodiscard]] std::optional<placement::scope> maker_scope(combination choice) const {
+    if (which_ != design::by_combination) {
+      return std::nullopt;
+    }
+    const auto& mates = map_.machines_of(map_.own_site());
+    const node_id maker = assembly::maker_of(choice, catalogue_, mates, [](node_id) { return true; });
+    const placement::load site = hints_.of_own_site();
+    const placement::load hint = hints_.of_mate(maker);
+    if (hint.viewers >= placement::fair_share(site.viewers, hint.bound, site.bound)) {
+      return std::nullopt;
+    }
+    placement::scope only{.only_site = map_.own_site()};
+    std::ranges::remove_copy(mates, std::back_inserter(only.asked_mates), maker);
+    return only;
+  }
+
+  design which_;
+  const cluster::map_view& map_;
+  placement::venue& machine_;
+  placement::doorkeeper door_;
+  placement::load_hints hints_;
+  placement::finder places_;
+  placement::router routes_;
+  std::mt19937_64 random_;
+  std::map<site_id, site_id> next_site_ = ring_of(map_.map());
+  feed::catalogue catalogue_ = default_catalogue();
+};
+
+}  // namespace
+
+std::unique_ptr<placement::director> make_rival(design which, base::scheduler& clock, net::transport& peers,
+                                                cluster::map_view& map, cluster::gossip& notes,
+                                                placement::venue& machine, placement::options chosen) {
+  return std::make_unique<rival>(which, clock, peers, map, notes, machine, chosen);
+}
+
+}  // namespace touchline::experiments

@@ -1,0 +1,30 @@
+// The placement designs that lost, behind the product's own interface. All place joins with the product's
+// parts, so each differs from it in one thing only.
+#pragma once
+
+#include <map>
+#include <string>
+
+#include "placement/director.h"
+
+namespace touchline::experiments {
+
+enum class design : std::uint8_t {
+  ring,  // a viewer's fallbacks are its successors on a ring of sites, and nobody is ever moved or refused
+  ring_bounded,    // the same ring, but a full machine redirects to its successor
+  scatter,         // the product's scattered fallbacks, with no bound
+  by_combination,  // a join goes to the machine that makes its combination, if that is under its fair share
+};
+
+inline std::map<std::string, design> designs() {
+  return {{"ring", design::ring},
+          {"ring-bounded", design::ring_bounded},
+          {"scatter", design::scatter},
+          {"by-combination", design::by_combination}};
+}
+
+std::unique_ptr<placement::director> make_rival(design which, base::scheduler& clock, net::transport& peers,
+                                                cluster::map_view& map, cluster::gossip& notes,
+                                                placement::venue& machine, placement::options chosen);
+
+}  // namespace touchline::experiments
