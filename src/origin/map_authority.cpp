@@ -1,12 +1,10 @@
 #include "origin/map_authority.h"
 
-#include <absl/strings/str_split.h>
-
 #include <map>
 
-#include "base/bytes.h"
 #include "cluster/map_check.h"
 #include "cluster/map_json.h"
+#include "ops/routes.h"
 #include "origin/map_keeper.h"
 
 namespace touchline::origin {
@@ -16,15 +14,15 @@ constexpr std::string_view root_path = "/v1/cluster";
 
 /// From /{machines|sites}/NAME/{drain|undrain|remove}.
 map_keeper::edit parse_order(std::string_view path) {
-  static const std::map<std::string, map_scope> scopes{{"machines", map_scope::machine},
+  static const std::map<std::string_view, map_scope> scopes{{"machines", map_scope::machine},
                                                        {"sites", map_scope::site}};
-  static const std::map<std::string, map_order> orders{
+  static const std::map<std::string_view, map_order> orders{
       {"drain", map_order::drain}, {"undrain", map_order::undrain}, {"remove", map_order::remove}};
-  const std::vector<std::string> parts = absl::StrSplit(std::string(path), '/');
-  if (parts.size() != 4 || !scopes.contains(parts[1]) || !orders.contains(parts[3])) {
+  const ops::path_parts parts = ops::split_path(path);
+  if (parts.size() != 3 || !scopes.contains(parts[0]) || !orders.contains(parts[2])) {
     return nullptr;
   }
-  return [scope = scopes.at(parts[1]), name = parts[2], order = orders.at(parts[3])](
+  return [scope = scopes.at(parts[0]), name = std::string(parts[1]), order = orders.at(parts[2])](
              cluster::cluster_map& map) { return carry_out(map, order, scope, name); };
 }
 
@@ -38,9 +36,10 @@ class map_authority::state {
         keeper_(node.loop, store, node.view, std::bind_front(&state::silence_ms, this), std::move(revise)) {}
 
   void handle(const net::request& request, std::string_view path, const net::exchange& reply) {
-    if (!base::same_secret(request.bearer(), node_.settings.secrets.operator_token)) {
-      reply.problem(401, "Send the operator token as a bearer token.", "WWW-Authenticate: Bearer\r\n");
-    } else if (request.verb == net::method::get && path.empty()) {
+    if (!ops::authorise(request, reply, node_.settings.secrets.operator_token, "operator")) {
+      return;
+    }
+    if (request.verb == net::method::get && path.empty()) {
       describe(reply);
     } else if (request.verb == net::method::put && path == "/roster") {
       take_roster(request.body, reply);

@@ -1,0 +1,27 @@
+// The options that every command which changes a running cluster takes.
+#pragma once
+
+#include <filesystem>
+
+#include "cli/command.h"
+#include "launch/maintenance.h"
+
+namespace touchline::cli {
+
+struct maintenance_options {
+  std::filesystem::path cluster;
+  millis timeout_s = launch::maintenance_limits().timeout_ms / 1000;
+
+  void declare(CLI::App& app) {
+    app.add_option("--cluster,--dir", cluster, "cluster.json, or the folder that holds it")->required();
+    app.add_option("--timeout", timeout_s, "Seconds to wait for any one step (300)")->check(CLI::Range(1, 86400));
+  }
+  [[nodiscard]] std::filesystem::path cluster_json() const {
+    return std::filesystem::is_directory(cluster) ? cluster / "cluster.json" : cluster;
+  }
+  [[nodiscard]] launch::maintenance connect() const {
+    return {launch::read_cluster_file(cluster), {.timeout_ms = timeout_s * 1000}};
+  }
+};
+
+}  // namespace touchline::cli

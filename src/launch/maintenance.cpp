@@ -1,0 +1,200 @@
+#include "launch/maintenance.h"
+
+#include <absl/strings/numbers.h>
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <chrono>
+#include <thread>
+
+#include "cluster/map_json.h"
+
+namespace touchline::launch {
+namespace {
+
+constexpr std::chrono::milliseconds poll_period{250};
+constexpr millis origin_patience_ms = 15'000;
+constexpr millis request_timeout_ms = 4000;
+
+bool is_site(const base::json& map, const std::string& name) {
+  return std::ranges::any_of(map.at("sites"), [&](const base::json& site) { return site.at("name") == name; });
+}
+
+net::http_client_options etcd_client(const cluster_file& file, const std::string& member) {
+  const cluster::etcd_access etcd = cluster::load_node_settings(file.settings_file, member).etcd;
+  return {net::make_tls_client(etcd.ca_file, etcd.certificate_file, etcd.key_file)};
+}
+
+}  // namespace
+
+maintenance::maintenance(cluster_file file, maintenance_limits limits)
+    : file_(std::move(file)),
+      limits_(limits),
+      client_{file_.ca_file.empty() ? nullptr : net::make_tls_client(file_.ca_file)},
+      authorisation_(fmt::format("Authorization: Bearer {}\r\n", file_.operator_token)) {}
+
+std::string maintenance::outwait(millis limit_ms, const std::function<std::string()>& obstacle) {
+  const auto deadline = std::chrono::steady_clock::now() + std::chrono::milliseconds(limit_ms);
+  std::string found = obstacle();
+  while (!found.empty() && std::chrono::steady_clock::now() < deadline) {
+    std::this_thread::sleep_for(poll_period);
+    found = obstacle();
+  }
+  return found;
+}
+
+void maintenance::await(const std::function<std::string()>& obstacle) const {
+  if (const std::string found = outwait(limits_.timeout_ms, obstacle); !found.empty()) {
+    throw std::runtime_error(fmt::format("after {} s, {}; see 'touchline status', then run this again",
+                                         limits_.timeout_ms / 1000, found));
+  }
+}
+
+base::json maintenance::ask_origins(std::string_view verb, const std::string& target, std::string_view body) {
+  const std::vector<std::string> origins = file_.urls(process_role::origin);
+  net::fetched answer;
+  const std::string failure = outwait(origin_patience_ms, [&] {
+    const std::string& origin = origins.at(origin_turn_ % std::max<std::size_t>(origins.size(), 1));
+    answer = net::fetch(origin, {verb, target, authorisation_, body, request_timeout_ms}, client_);
+    const bool answered = answer.status != 0 && answer.status != 503;
+    origin_turn_ += answered ? 0 : 1;
+    return answered ? "" : fmt::format("{}: {}", origin, answer.body);
+  });
+  if (!failure.empty()) {
+    throw std::runtime_error(fmt::format("no origin answered ({}); is the cluster running?", failure));
+  }
+  base::json document = base::parse_json(answer.body).value_or(base::json::object());
+  if (answer.status != 200) {
+    throw std::runtime_error(document.value("detail", fmt::format("an origin answered {}", answer.status)));
+  }
+  return document;
+}
+
+name_list maintenance::machines(const name_list& names) {
+  const base::json map = ask_origins("GET", "/v1/cluster");
+  name_list found;
+  for (const std::string& name : names) {
+    const std::size_t before = found.size();
+    for (const base::json& node : map.at("nodes")) {
+      if (node.at("role") == "edge" &&
+          (node.at("name") == name || (node.at("site") == name && node.at("state") != "removed"))) {
+        found.push_back(node.at("name"));
+      }
+    }
+    if (found.size() == before && !is_site(map, name)) {
+      throw std::runtime_error(
+          fmt::format("the cluster has no edge machine or site called '{}'; see 'touchline status'", name));
+    }
+  }
+  return found;
+}
+
+name_list maintenance::machines_in_state(std::string_view state) {
+  const base::json map = ask_origins("GET", "/v1/cluster");
+  name_list found;
+  for (const base::json& node : map.at("nodes")) {
+    if (node.at("role") == "edge" && node.at("state") == state) {
+      found.push_back(node.at("name"));
+    }
+  }
+  return found;
+}
+
+std::vector<base::json> maintenance::entries(const name_list& machines) {
+  const base::json map = ask_origins("GET", "/v1/cluster");
+  std::vector<base::json> found;
+  std::ranges::copy_if(map.at("nodes"), std::back_inserter(found), [&](const base::json& node) {
+    return std::ranges::find(machines, node.at("name").get<std::string>()) != machines.end();
+  });
+  return found;
+}
+
+void maintenance::order(const name_list& names, std::string_view what) {
+  const base::json map = ask_origins("GET", "/v1/cluster");
+  for (const std::string& name : names) {
+    ask_origins("POST", fmt::format("/v1/cluster/{}/{}/{}", is_site(map, name) ? "sites" : "machines", name, what));
+  }
+}
+
+/// A machine that does not answer serves nobody.
+std::uint64_t maintenance::viewers_at(const base::json& entry) {
+  constexpr std::string_view label = "\ntouchline_viewers ";
+  const std::string text = net::fetch(entry.at("url").get<std::string>(),
+                                      {.target = "/metrics", .headers = authorisation_, .timeout_ms = 1000}, client_)
+                               .body;
+  const std::size_t at = text.find(label);
+  const std::size_t from = at + label.size();
+  double viewers = 0;
+  const bool found =
+      at != std::string::npos && absl::SimpleAtod(text.substr(from, text.find('\n', from) - from), &viewers);
+  return found ? static_cast<std::uint64_t>(viewers) : 0;
+}
+
+std::uint64_t maintenance::drain(const name_list& names) {
+  const name_list leaving = machines(names);
+  order(names, "drain");
+  await([&] {
+    for (const base::json& entry : entries(leaving)) {
+      if (entry.at("shards") != 0) {
+        return fmt::format("{} still keeps {} shards", entry.at("name").get<std::string>(),
+                           entry.at("shards").get<int>());
+      }
+    }
+    return std::string();
+  });
+  std::uint64_t viewers = 0;
+  outwait(limits_.for_viewers_ms, [&] {
+    viewers = 0;
+    for (const base::json& entry : entries(leaving)) {
+      viewers += viewers_at(entry);
+    }
+    return viewers == 0 ? "" : "viewers remain";
+  });
+  return viewers;
+}
+
+void maintenance::undrain(const name_list& names) {
+  const name_list returning = machines(names);
+  for (const base::json& entry : entries(returning)) {
+    if (entry.at("state") != "removed") {
+      await_healthy(entry.at("name"));
+    }
+  }
+  order(names, "undrain");
+  await([&] {
+    for (const base::json& entry : entries(returning)) {
+      if (entry.at("state") != "active") {
+        return fmt::format("{} is not active", entry.at("name").get<std::string>());
+      }
+    }
+    return std::string();
+  });
+}
+
+void maintenance::remove(const name_list& names) {
+  name_list in_use;
+  for (const base::json& entry : entries(machines(names))) {
+    if (entry.at("state") != "removed") {
+      in_use.push_back(entry.at("name"));
+    }
+  }
+  drain(in_use);
+  order(names, "remove");
+}
+
+void maintenance::publish(const cluster::cluster_map& roster) {
+  ask_origins("PUT", "/v1/cluster/roster", base::dump(cluster::to_json(roster)));
+}
+
+void maintenance::await_healthy(const std::string& name) {
+  const node_record& node = file_.node(name);
+  const bool etcd = node.role == process_role::etcd;
+  const net::http_client_options client = etcd ? etcd_client(file_, name) : client_;
+  await([&] {
+    const net::fetched health =
+        net::fetch(node.url, {.target = etcd ? "/health" : "/healthz", .timeout_ms = request_timeout_ms}, client);
+    return health.status == 200 ? "" : fmt::format("{} is not healthy ({})", name, health.body);
+  });
+}
+
+}  // namespace touchline::launch
