@@ -3,6 +3,7 @@
 
 #include <filesystem>
 
+#include "cli/cluster_option.h"
 #include "cli/command.h"
 #include "launch/maintenance.h"
 
@@ -13,7 +14,7 @@ struct maintenance_options {
   millis timeout_s = launch::maintenance_limits().timeout_ms / 1000;
 
   void declare(CLI::App& app) {
-    app.add_option("--cluster,--dir", cluster, "cluster.json, or the folder that holds it")->required();
+    add_cluster_option(app, cluster);
     app.add_option("--timeout", timeout_s, "Seconds to wait for any one step (300)")->check(CLI::Range(1, 86400));
   }
   [[nodiscard]] std::filesystem::path cluster_json() const {

@@ -8,12 +8,12 @@
 #include <thread>
 
 #include "cluster/map_json.h"
+#include "launch/operator_client.h"
 
 namespace touchline::launch {
 namespace {
 
 constexpr std::chrono::milliseconds poll_period{250};
-constexpr millis origin_patience_ms = 15'000;
 constexpr millis request_timeout_ms = 4000;
 
 bool is_site(const base::json& map, const std::string& name) {
@@ -30,7 +30,7 @@ net::http_client_options etcd_client(const cluster_file& file, const std::string
 maintenance::maintenance(cluster_file file, maintenance_limits limits)
     : file_(std::move(file)),
       limits_(limits),
-      client_{file_.ca_file.empty() ? nullptr : net::make_tls_client(file_.ca_file)},
+      client_(client_options_for(file_)),
       authorisation_(fmt::format("Authorization: Bearer {}\r\n", file_.operator_token)) {}
 
 std::string maintenance::outwait(millis limit_ms, const std::function<std::string()>& obstacle) {
@@ -50,28 +50,8 @@ void maintenance::await(const std::function<std::string()>& obstacle) const {
   }
 }
 
-base::json maintenance::ask_origins(std::string_view verb, const std::string& target, std::string_view body) {
-  const std::vector<std::string> origins = file_.urls(process_role::origin);
-  net::fetched answer;
-  const std::string failure = outwait(origin_patience_ms, [&] {
-    const std::string& origin = origins.at(origin_turn_ % std::max<std::size_t>(origins.size(), 1));
-    answer = net::fetch(origin, {verb, target, authorisation_, body, request_timeout_ms}, client_);
-    const bool answered = answer.status != 0 && answer.status != 503;
-    origin_turn_ += answered ? 0 : 1;
-    return answered ? "" : fmt::format("{}: {}", origin, answer.body);
-  });
-  if (!failure.empty()) {
-    throw std::runtime_error(fmt::format("no origin answered ({}); is the cluster running?", failure));
-  }
-  base::json document = base::parse_json(answer.body).value_or(base::json::object());
-  if (answer.status != 200) {
-    throw std::runtime_error(document.value("detail", fmt::format("an origin answered {}", answer.status)));
-  }
-  return document;
-}
-
 name_list maintenance::machines(const name_list& names) {
-  const base::json map = ask_origins("GET", "/v1/cluster");
+  const base::json map = ask_cluster(file_, "GET", "/v1/cluster");
   name_list found;
   for (const std::string& name : names) {
     const std::size_t before = found.size();
@@ -90,7 +70,7 @@ name_list maintenance::machines(const name_list& names) {
 }
 
 name_list maintenance::machines_in_state(std::string_view state) {
-  const base::json map = ask_origins("GET", "/v1/cluster");
+  const base::json map = ask_cluster(file_, "GET", "/v1/cluster");
   name_list found;
   for (const base::json& node : map.at("nodes")) {
     if (node.at("role") == "edge" && node.at("state") == state) {
@@ -101,7 +81,7 @@ name_list maintenance::machines_in_state(std::string_view state) {
 }
 
 std::vector<base::json> maintenance::entries(const name_list& machines) {
-  const base::json map = ask_origins("GET", "/v1/cluster");
+  const base::json map = ask_cluster(file_, "GET", "/v1/cluster");
   std::vector<base::json> found;
   std::ranges::copy_if(map.at("nodes"), std::back_inserter(found), [&](const base::json& node) {
     return std::ranges::find(machines, node.at("name").get<std::string>()) != machines.end();
@@ -110,9 +90,9 @@ std::vector<base::json> maintenance::entries(const name_list& machines) {
 }
 
 void maintenance::order(const name_list& names, std::string_view what) {
-  const base::json map = ask_origins("GET", "/v1/cluster");
+  const base::json map = ask_cluster(file_, "GET", "/v1/cluster");
   for (const std::string& name : names) {
-    ask_origins("POST", fmt::format("/v1/cluster/{}/{}/{}", is_site(map, name) ? "sites" : "machines", name, what));
+    ask_cluster(file_, "POST", fmt::format("/v1/cluster/{}/{}/{}", is_site(map, name) ? "sites" : "machines", name, what));
   }
 }
 
@@ -183,7 +163,7 @@ void maintenance::remove(const name_list& names) {
 }
 
 void maintenance::publish(const cluster::cluster_map& roster) {
-  ask_origins("PUT", "/v1/cluster/roster", base::dump(cluster::to_json(roster)));
+  ask_cluster(file_, "PUT", "/v1/cluster/roster", base::dump(cluster::to_json(roster)));
 }
 
 void maintenance::await_healthy(const std::string& name) {

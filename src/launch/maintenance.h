@@ -40,7 +40,6 @@ class maintenance {
   void await_healthy(const std::string& name);
 
  private:
-  base::json ask_origins(std::string_view verb, const std::string& target, std::string_view body = {});
   void order(const name_list& names, std::string_view what);
   std::vector<base::json> entries(const name_list& machines);
   std::uint64_t viewers_at(const base::json& entry);
@@ -52,7 +51,6 @@ class maintenance {
   maintenance_limits limits_;
   net::http_client_options client_;
   std::string authorisation_;
-  std::size_t origin_turn_ = 0;
 };
 
 }  // namespace touchline::launch

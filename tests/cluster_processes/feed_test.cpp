@@ -1,6 +1,6 @@
 #include <csignal>
 
-#include "launch/faults.h"
+#include "launch/private_network.h"
 #include "support/live_match.h"
 
 namespace touchline::testing {
@@ -48,6 +48,29 @@ TEST(feed, a_site_takes_each_base_once_and_outlives_a_frozen_and_a_dead_relay) {
   cluster.restart("s0-m0");
   cluster.wait_until_healthy();
   ASSERT_TRUE(match.play(4));
+  expect_undisturbed(match);
+}
+
+TEST(feed, a_site_that_has_lost_the_origins_lives_on_its_neighbours) {
+  if (const std::string obstacle = launch::enter_private_network(); !obstacle.empty()) {
+    GTEST_SKIP() << "partitions cannot be made here: " << obstacle;
+  }
+  running_cluster cluster(3, 2);
+  live_match match(cluster);
+  match.seat_viewers({"s0-m0", "s0-m1"});
+  ASSERT_TRUE(match.play(1));
+
+  launch::partition cut;
+  for (const launch::node_record& node : cluster.file().nodes) {
+    if (node.site == "s0" || node.role == process_role::origin) {
+      (node.site == "s0" ? cut.inside : cut.outside).insert(node.host);
+    }
+  }
+  ASSERT_EQ(launch::set_partitions({cut}), "");
+  EXPECT_TRUE(match.play(8));
+  EXPECT_GE(bases_from(cluster, "s0", "neighbour"), 8);
+  ASSERT_EQ(launch::set_partitions({}), "");
+  EXPECT_TRUE(match.play(8));
   expect_undisturbed(match);
 }
 
