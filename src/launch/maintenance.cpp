@@ -17,7 +17,13 @@ constexpr std::chrono::milliseconds poll_period{250};
 constexpr millis request_timeout_ms = 4000;
 
 bool is_site(const base::json& map, const std::string& name) {
-  return std::ranges::any_of(map.at("sites"), [&](const base::json& site) { return site.at("name") == name; });
+  return std::ranges::any_of(map.at("sites"),
+                             [&](const base::json& site) { return site.at("name") == name; });
+}
+
+cluster_file origins_of(cluster_file file) {
+  std::erase_if(file.nodes, [](const node_record& node) { return node.role != process_role::origin; });
+  return file;
 }
 
 net::http_client_options etcd_client(const cluster_file& file, const std::string& member) {
@@ -29,6 +35,7 @@ net::http_client_options etcd_client(const cluster_file& file, const std::string
 
 maintenance::maintenance(cluster_file file, maintenance_limits limits)
     : file_(std::move(file)),
+      origins_(origins_of(file_)),
       limits_(limits),
       client_(client_options_for(file_)),
       authorisation_(fmt::format("Authorization: Bearer {}\r\n", file_.operator_token)) {}
@@ -51,7 +58,7 @@ void maintenance::await(const std::function<std::string()>& obstacle) const {
 }
 
 name_list maintenance::machines(const name_list& names) {
-  const base::json map = ask_cluster(file_, "GET", "/v1/cluster");
+  const base::json map = ask_cluster(origins_, "GET", "/v1/cluster");
   name_list found;
   for (const std::string& name : names) {
     const std::size_t before = found.size();
@@ -70,7 +77,7 @@ name_list maintenance::machines(const name_list& names) {
 }
 
 name_list maintenance::machines_in_state(std::string_view state) {
-  const base::json map = ask_cluster(file_, "GET", "/v1/cluster");
+  const base::json map = ask_cluster(origins_, "GET", "/v1/cluster");
   name_list found;
   for (const base::json& node : map.at("nodes")) {
     if (node.at("role") == "edge" && node.at("state") == state) {
@@ -81,7 +88,7 @@ name_list maintenance::machines_in_state(std::string_view state) {
 }
 
 std::vector<base::json> maintenance::entries(const name_list& machines) {
-  const base::json map = ask_cluster(file_, "GET", "/v1/cluster");
+  const base::json map = ask_cluster(origins_, "GET", "/v1/cluster");
   std::vector<base::json> found;
   std::ranges::copy_if(map.at("nodes"), std::back_inserter(found), [&](const base::json& node) {
     return std::ranges::find(machines, node.at("name").get<std::string>()) != machines.end();
@@ -90,18 +97,20 @@ std::vector<base::json> maintenance::entries(const name_list& machines) {
 }
 
 void maintenance::order(const name_list& names, std::string_view what) {
-  const base::json map = ask_cluster(file_, "GET", "/v1/cluster");
+  const base::json map = ask_cluster(origins_, "GET", "/v1/cluster");
   for (const std::string& name : names) {
-    ask_cluster(file_, "POST", fmt::format("/v1/cluster/{}/{}/{}", is_site(map, name) ? "sites" : "machines", name, what));
+    ask_cluster(origins_, "POST",
+                fmt::format("/v1/cluster/{}/{}/{}", is_site(map, name) ? "sites" : "machines", name, what));
   }
 }
 
 /// A machine that does not answer serves nobody.
 std::uint64_t maintenance::viewers_at(const base::json& entry) {
   constexpr std::string_view label = "\ntouchline_viewers ";
-  const std::string text = net::fetch(entry.at("url").get<std::string>(),
-                                      {.target = "/metrics", .headers = authorisation_, .timeout_ms = 1000}, client_)
-                               .body;
+  const std::string text =
+      net::fetch(entry.at("url").get<std::string>(),
+                 {.target = "/metrics", .headers = authorisation_, .timeout_ms = 1000}, client_)
+          .body;
   const std::size_t at = text.find(label);
   const std::size_t from = at + label.size();
   double viewers = 0;
@@ -163,7 +172,7 @@ void maintenance::remove(const name_list& names) {
 }
 
 void maintenance::publish(const cluster::cluster_map& roster) {
-  ask_cluster(file_, "PUT", "/v1/cluster/roster", base::dump(cluster::to_json(roster)));
+  ask_cluster(origins_, "PUT", "/v1/cluster/roster", base::dump(cluster::to_json(roster)));
 }
 
 void maintenance::await_healthy(const std::string& name) {
@@ -171,8 +180,8 @@ void maintenance::await_healthy(const std::string& name) {
   const bool etcd = node.role == process_role::etcd;
   const net::http_client_options client = etcd ? etcd_client(file_, name) : client_;
   await([&] {
-    const net::fetched health =
-        net::fetch(node.url, {.target = etcd ? "/health" : "/healthz", .timeout_ms = request_timeout_ms}, client);
+    const net::fetched health = net::fetch(
+        node.url, {.target = etcd ? "/health" : "/healthz", .timeout_ms = request_timeout_ms}, client);
     return health.status == 200 ? "" : fmt::format("{} is not healthy ({})", name, health.body);
   });
 }

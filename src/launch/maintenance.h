@@ -15,7 +15,7 @@ namespace touchline::launch {
 using name_list = std::vector<std::string>;
 
 struct maintenance_limits {
-  millis timeout_ms = 300'000;      // for each wait
+  millis timeout_ms = 300'000;     // for each wait
   millis for_viewers_ms = 45'000;  // longer than the 30 s after which a silent viewer's place is freed
 };
 
@@ -48,6 +48,7 @@ class maintenance {
   void await(const std::function<std::string()>& obstacle) const;
 
   cluster_file file_;
+  cluster_file origins_;  // only they answer for the map
   maintenance_limits limits_;
   net::http_client_options client_;
   std::string authorisation_;
