@@ -50,6 +50,7 @@ struct transaction {
   std::vector<std::pair<std::string, std::string>> puts;
   std::vector<key_range> erases;
   std::vector<key_range> reads;
+  std::vector<key_range> reads_on_conflict;  // these follow `reads`, and only if a condition fails
 };
 
 struct outcome {

@@ -1,0 +1,117 @@
+#include "origin/etcd_roll.h"
+
+#include <absl/strings/match.h>
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <chrono>
+#include <thread>
+
+#include "base/log.h"
+#include "origin/etcd_wire.h"
+
+namespace touchline::origin {
+namespace {
+
+using base::json;
+
+constexpr millis probe_timeout_ms = 500;
+constexpr millis change_timeout_ms = 3000;
+constexpr int checks_for_agreement = 40;
+constexpr std::chrono::milliseconds check_gap{25};
+
+std::string peer_url_of(const json& member) { return member.value("/peerURLs/0"_json_pointer, ""); }
+
+}  // namespace
+
+etcd_roll::etcd_roll(const etcd_member_settings& settings)
+    : client_{.tls = net::make_tls_client(settings.ca_file, settings.certificate_file, settings.key_file)} {
+  for (const etcd_peer& member : settings.members) {
+    if (member.name == settings.name) {
+      self_ = member;
+    } else {
+      others_.push_back(member);
+    }
+  }
+  if (self_.name.empty()) {
+    throw std::runtime_error(fmt::format("the settings list no etcd member called {}", settings.name));
+  }
+}
+
+net::fetched etcd_roll::post(const std::string& url, std::string_view target, const json& body,
+                             millis timeout_ms) const {
+  return net::fetch(url,
+                    {.verb = "POST", .target = target, .body = base::dump(body), .timeout_ms = timeout_ms},
+                    client_);
+}
+
+roll_call etcd_roll::call() const {
+  const json linearizable_read = json::parse(encode_transaction({.reads = {{.first = "roll-call"}}}, ""));
+  roll_call roll;
+  for (const etcd_peer& other : others_) {
+    const auto status = post(other.client_url, "/v3/maintenance/status", json::object(), probe_timeout_ms);
+    if (status.status == 0) {
+      ++(absl::StrContains(status.body, "refused") ? roll.stopped : roll.silent);
+    } else if (post(other.client_url, "/v3/kv/txn", linearizable_read, probe_timeout_ms).status == 200) {
+      roll.working_url = other.client_url;
+      break;
+    } else {
+      ++roll.waiting;
+    }
+  }
+  return roll;
+}
+
+std::optional<json> etcd_roll::change(const std::string& url, const std::string& verb, const json& body) const {
+  const auto answer = post(url, "/v3/cluster/member/" + verb, body, change_timeout_ms);
+  const auto parsed = base::parse_json(answer.body);
+  if (answer.status != 200 || !parsed || !parsed->contains("members")) {
+    log::warn("etcd refused a membership call", {{"call", verb}, {"at", url}, {"cause", answer.body}});
+    return std::nullopt;
+  }
+  return parsed->at("members");
+}
+
+/// etcd refuses to start if the member that it happens to ask has not yet heard of the change.
+bool etcd_roll::known_to_all(const json& members) const {
+  const auto ids = [](const json& list) {
+    std::vector<std::string> sorted;
+    for (const json& member : list) {
+      sorted.push_back(member.value("ID", ""));
+    }
+    std::ranges::sort(sorted);
+    return sorted;
+  };
+  return std::ranges::all_of(others_, [&](const etcd_peer& other) {
+    const auto theirs = change(other.client_url, "list", json::object());
+    return !theirs || ids(*theirs) == ids(members);
+  });
+}
+
+std::optional<std::string> etcd_roll::enrol_afresh(const std::string& url) const {
+  const auto before = change(url, "list", json::object());
+  if (!before) {
+    return std::nullopt;
+  }
+  for (const json& member : *before) {
+    if (peer_url_of(member) == self_.peer_url && !change(url, "remove", {{"ID", member.value("ID", "")}})) {
+      return std::nullopt;
+    }
+  }
+  const auto after = change(url, "add", {{"peerURLs", json::array({self_.peer_url})}});
+  if (!after) {
+    return std::nullopt;
+  }
+  for (int check = 0; check < checks_for_agreement && !known_to_all(*after); ++check) {
+    std::this_thread::sleep_for(check_gap);
+  }
+  std::vector<std::string> listed;
+  for (const json& member : *after) {
+    const std::string peer_url = peer_url_of(member);
+    const std::string name = peer_url == self_.peer_url ? self_.name : member.value("name", member.value("ID", ""));
+    listed.push_back(fmt::format("{}={}", name, peer_url));
+  }
+  return fmt::to_string(fmt::join(listed, ","));
+}
+
+}  // namespace touchline::origin

@@ -1,0 +1,48 @@
+// What an etcd member can learn from the others, and ask of them, before it starts. Every call blocks.
+#pragma once
+
+#include <cstddef>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "base/json.h"
+#include "net/http_client.h"
+#include "origin/etcd_member.h"
+
+namespace touchline::origin {
+
+/// The other members, by how they answered.
+struct roll_call {
+  std::optional<std::string> working_url;  // of one that has a quorum, which this member is no part of
+  std::size_t waiting = 0;                 // running, without a quorum
+  std::size_t stopped = 0;                 // refusing connections
+  std::size_t silent = 0;                  // frozen, or out of reach: these may well be at work
+};
+
+class etcd_roll {
+ public:
+  /// Throws if the settings do not list this member.
+  explicit etcd_roll(const etcd_member_settings& settings);
+
+  [[nodiscard]] const etcd_peer& self() const { return self_; }
+  [[nodiscard]] roll_call call() const;
+
+  /// Removes this member's old identity and adds a new one. Returns the members as `--initial-cluster` lists
+  /// them, or nothing if a step failed; it is then safe to try again.
+  [[nodiscard]] std::optional<std::string> enrol_afresh(const std::string& url) const;
+
+ private:
+  [[nodiscard]] net::fetched post(const std::string& url, std::string_view target, const base::json& body,
+                                  millis timeout_ms) const;
+  /// The "members" of the answer to a membership call.
+  [[nodiscard]] std::optional<base::json> change(const std::string& url, const std::string& verb,
+                                                 const base::json& body) const;
+  [[nodiscard]] bool known_to_all(const base::json& members) const;
+
+  etcd_peer self_;
+  std::vector<etcd_peer> others_;
+  net::http_client_options client_;
+};
+
+}  // namespace touchline::origin

@@ -1,0 +1,101 @@
+// etcd's transactions over a map in memory, with the delays, repeats and silences that a client can see.
+#pragma once
+
+#include <map>
+#include <memory>
+#include <string>
+
+#include "base/scheduler.h"
+#include "origin/etcd.h"
+
+namespace touchline::testing {
+
+/// The data, which any number of clients share.
+struct fake_etcd_data {
+  std::map<std::string, origin::key_value> keys;
+  origin::revision at = 1;
+  origin::revision compacted = 0;
+  std::size_t writes = 0;  // transactions that tried to write
+
+  origin::outcome apply(const origin::transaction& work) {
+    origin::outcome result{.held = true};
+    for (const auto& condition : work.conditions) {
+      const auto found = keys.find(condition.key);
+      result.held &= (found == keys.end() ? 0 : found->second.modified) == condition.modified;
+    }
+    writes += work.puts.empty() ? 0 : 1;
+    if (result.held && !(work.puts.empty() && work.erases.empty())) {
+      ++at;
+      for (const auto& range : work.erases) {
+        for (const auto& entry : read(range)) {
+          keys.erase(entry.key);
+        }
+      }
+      for (const auto& [key, value] : work.puts) {
+        keys[key] = {key, value, at};
+      }
+    }
+    result.at = at;
+    for (const auto& range : work.reads) {
+      result.reads.push_back(read(range));
+    }
+    if (!result.held) {
+      for (const auto& range : work.reads_on_conflict) {
+        result.reads.push_back(read(range));
+      }
+    }
+    return result;
+  }
+
+  [[nodiscard]] std::vector<origin::key_value> read(const origin::key_range& range) const {
+    std::vector<origin::key_value> found;
+    const std::string end = range.end.empty() ? range.first + '\0' : range.end;
+    for (auto entry = keys.lower_bound(range.first); entry != keys.end() && entry->first < end; ++entry) {
+      if (entry->second.modified > range.modified_after &&
+          (range.limit == 0 || std::ssize(found) < range.limit)) {
+        found.push_back(entry->second);
+      }
+    }
+    return found;
+  }
+};
+
+class fake_etcd : public origin::etcd {
+ public:
+  fake_etcd(base::scheduler& clock, fake_etcd_data& data) : clock_(clock), data_(data) {}
+
+  void run(const origin::transaction& work, callback done) override {
+    later([this, work, done = std::move(done)] {
+      origin::outcome result{.error = "etcd did not answer"};
+      if (reachable) {
+        if (runs_twice) {
+          data_.apply(work);
+        }
+        auto applied = data_.apply(work);
+        result = loses_answers ? result : std::move(applied);
+      }
+      later([done, result] { done(result); });
+    });
+  }
+  void compact(origin::revision before) override { data_.compacted = before; }
+
+  millis one_way_ms = 1;
+  bool reachable = true;
+  bool loses_answers = false;
+  bool runs_twice = false;  // the answer is that of the second run
+
+ private:
+  void later(std::function<void()> task) {
+    clock_.after(one_way_ms, [alive = std::weak_ptr(alive_), task = std::move(task)] {
+      if (!alive.expired()) {
+        task();
+      }
+    });
+  }
+
+  base::scheduler& clock_;
+  fake_etcd_data& data_;
+  std::shared_ptr<bool> alive_ = std::make_shared<bool>();
+};
+
+}  // namespace touchline::testing
