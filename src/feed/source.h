@@ -14,9 +14,10 @@ namespace touchline::feed {
 
 struct match_head {
   match_info info;
-  segment_number first = 0;  // the oldest within retention
-  segment_number next = 0;   // one past the newest
-  std::string init_hash;     // the newest initialisation segment; empty if there is none
+  segment_number first = 0;         // the oldest within retention
+  segment_number next = 0;          // one past the newest
+  std::string init_hash;            // the newest initialisation segment; empty if there is none
+  std::uint64_t init_revision = 0;  // the same at every origin; rises with each new initialisation segment
 };
 
 class source {

@@ -19,8 +19,10 @@ constexpr std::size_t max_in_flight_a_member = 128;
 constexpr std::size_t max_error_bytes = 200;
 constexpr std::string_view json_header = "Content-Type: application/json\r\n";
 
-net::http_client_options client_options(const cluster::etcd_access& access) {
-  return {.tls = net::make_tls_client(access.ca_file, access.certificate_file, access.key_file)};
+net::http_client_options client_options(const cluster::etcd_access& access,
+                                        const std::string& source_address) {
+  return {.tls = net::make_tls_client(access.ca_file, access.certificate_file, access.key_file),
+          .source_address = source_address};
 }
 
 }  // namespace
@@ -37,8 +39,9 @@ struct etcd_gateway::call {
   base::timer deadline;
 };
 
-etcd_gateway::etcd_gateway(net::loop& loop, const cluster::etcd_access& access)
-    : loop_(loop), prefix_(access.prefix), http_(loop, client_options(access)) {
+etcd_gateway::etcd_gateway(net::loop& loop, const cluster::etcd_access& access,
+                           const std::string& source_address)
+    : loop_(loop), prefix_(access.prefix), http_(loop, client_options(access, source_address)) {
   for (const std::string& url : access.endpoints) {
     members_.push_back({.url = url});
   }
@@ -100,11 +103,11 @@ void etcd_gateway::on_response(std::uint64_t id, std::size_t from, const net::cl
   if (found == calls_.end()) {
     return;
   }
-  outcome result = response.status == 200
-                       ? decode_outcome(response.body, prefix_)
-                       : outcome{.error = std::string(response.status == 0
-                                                          ? response.error
-                                                          : response.body.substr(0, max_error_bytes))};
+  outcome result =
+      response.status == 200
+          ? decode_outcome(response.body, prefix_)
+          : outcome{.error = std::string(response.status == 0 ? response.error
+                                                              : response.body.substr(0, max_error_bytes))};
   if (response.status == 200 && result.answered()) {
     favourite_ = from;
     finish(id, std::move(result));

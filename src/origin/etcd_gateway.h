@@ -16,7 +16,7 @@ namespace touchline::origin {
 
 class etcd_gateway final : public etcd {
  public:
-  etcd_gateway(net::loop& loop, const cluster::etcd_access& access);
+  etcd_gateway(net::loop& loop, const cluster::etcd_access& access, const std::string& source_address = {});
   ~etcd_gateway() override;
 
   void run(const transaction& work, callback done) override;

@@ -54,7 +54,8 @@ class member_disk {
     fs::remove(founding_note());
     fs::remove_all(data_dir_ / "discarded");
     if (fs::exists(data_dir_ / "member")) {
-      fs::rename(data_dir_ / "member", data_dir_ / "discarded");  // all at once: half a log is worse than none
+      fs::rename(data_dir_ / "member",
+                 data_dir_ / "discarded");  // all at once: half a log is worse than none
       fs::remove_all(data_dir_ / "discarded");
     }
   }
@@ -85,10 +86,10 @@ struct entry {
   std::string state;    // "new" or "existing"; etcd ignores both if it has a log
 };
 
-entry founding_entry(const etcd_member_settings& settings) {
+entry founding_entry(const cluster::node_settings& settings) {
   std::vector<std::string> listed;
-  listed.reserve(settings.members.size());
-  for (const etcd_peer& member : settings.members) {
+  listed.reserve(settings.etcd_members.size());
+  for (const cluster::etcd_member_address& member : settings.etcd_members) {
     listed.push_back(member.name + "=" + member.peer_url);
   }
   return {fmt::to_string(fmt::join(listed, ",")), "new"};
@@ -104,7 +105,8 @@ bool needed(const roll_call& roll, steady::duration waited) {
   return roll.silent < quorum && waited >= grace_if_all_running;
 }
 
-entry await_safe_entry(const etcd_member_settings& settings, const etcd_roll& others, const member_disk& disk) {
+entry await_safe_entry(const cluster::node_settings& settings, const etcd_roll& others,
+                       const member_disk& disk) {
   const auto began = steady::now();
   for (auto complained = began;; std::this_thread::sleep_for(roll_call_gap)) {
     const roll_call roll = others.call();
@@ -133,19 +135,16 @@ entry await_safe_entry(const etcd_member_settings& settings, const etcd_roll& ot
   }
 }
 
-std::vector<std::string> command_line(const etcd_member_settings& settings, const etcd_peer& self,
-                                      const entry& way_in) {
-  const auto or_else = [](const std::string& chosen, const std::string& usual) {
-    return chosen.empty() ? usual : chosen;
-  };
+std::vector<std::string> command_line(const cluster::node_settings& settings,
+                                      const cluster::etcd_member_address& self, const entry& way_in) {
   std::vector<std::string> words{
-      settings.program,
+      "etcd",
       "--name=" + self.name,
       "--data-dir=" + settings.data_dir.string(),
       "--advertise-client-urls=" + self.client_url,
-      "--listen-client-urls=" + or_else(settings.client_listen, self.client_url),
+      "--listen-client-urls=https://" + settings.listen,
       "--initial-advertise-peer-urls=" + self.peer_url,
-      "--listen-peer-urls=" + or_else(settings.peer_listen, self.peer_url),
+      "--listen-peer-urls=https://" + settings.peer_listen,
       "--initial-cluster=" + way_in.members,
       "--initial-cluster-state=" + way_in.state,
       // Video waits for an election, so they are quick, and a member that was cut off cannot force one.
@@ -157,21 +156,25 @@ std::vector<std::string> command_line(const etcd_member_settings& settings, cons
       // etcd keeps this many entries in memory; its default is 100,000.
       "--snapshot-count=5000",
       "--max-request-bytes=16777216",
+      "--initial-cluster-token=" + settings.cluster_id,
+      // The cluster's own authority vouches for a peer, whose source address may not be the one it is listed
+      // by.
+      "--experimental-peer-skip-client-san-verification=true",
       "--logger=zap",
       "--log-level=warn",
   };
   for (const std::string side : {"--", "--peer-"}) {
     words.push_back(side + "client-cert-auth=true");
-    words.push_back(side + "trusted-ca-file=" + settings.ca_file);
-    words.push_back(side + "cert-file=" + settings.certificate_file);
-    words.push_back(side + "key-file=" + settings.key_file);
+    words.push_back(side + "trusted-ca-file=" + settings.etcd.ca_file);
+    words.push_back(side + "cert-file=" + settings.etcd.certificate_file);
+    words.push_back(side + "key-file=" + settings.etcd.key_file);
   }
   return words;
 }
 
 }  // namespace
 
-int run_etcd_member(const etcd_member_settings& settings) {
+int run_etcd_member(const cluster::node_settings& settings) {
   const etcd_roll others(settings);
   const member_disk disk(settings.data_dir);
   auto words = command_line(settings, others.self(), await_safe_entry(settings, others, disk));
@@ -182,9 +185,8 @@ int run_etcd_member(const etcd_member_settings& settings) {
   }
   argv.push_back(nullptr);
   ::execvp(argv.front(), argv.data());
-  log::error("cannot run etcd", {{"program", settings.program},
-                                 {"cause", std::generic_category().message(errno)},
-                                 {"mend", "install Debian's etcd-server"}});
+  log::error("cannot run etcd",
+             {{"cause", std::generic_category().message(errno)}, {"mend", "install Debian's etcd-server"}});
   return 1;
 }
 

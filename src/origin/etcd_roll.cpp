@@ -20,13 +20,16 @@ constexpr millis change_timeout_ms = 3000;
 constexpr int checks_for_agreement = 40;
 constexpr std::chrono::milliseconds check_gap{25};
 
-std::string peer_url_of(const json& member) { return member.value("/peerURLs/0"_json_pointer, ""); }
+std::string peer_url_of(const json& member) {
+  return member.value("/peerURLs/0"_json_pointer, "");
+}
 
 }  // namespace
 
-etcd_roll::etcd_roll(const etcd_member_settings& settings)
-    : client_{.tls = net::make_tls_client(settings.ca_file, settings.certificate_file, settings.key_file)} {
-  for (const etcd_peer& member : settings.members) {
+etcd_roll::etcd_roll(const cluster::node_settings& settings)
+    : client_{.tls = net::make_tls_client(settings.etcd.ca_file, settings.etcd.certificate_file,
+                                          settings.etcd.key_file)} {
+  for (const cluster::etcd_member_address& member : settings.etcd_members) {
     if (member.name == settings.name) {
       self_ = member;
     } else {
@@ -40,15 +43,14 @@ etcd_roll::etcd_roll(const etcd_member_settings& settings)
 
 net::fetched etcd_roll::post(const std::string& url, std::string_view target, const json& body,
                              millis timeout_ms) const {
-  return net::fetch(url,
-                    {.verb = "POST", .target = target, .body = base::dump(body), .timeout_ms = timeout_ms},
-                    client_);
+  return net::fetch(
+      url, {.verb = "POST", .target = target, .body = base::dump(body), .timeout_ms = timeout_ms}, client_);
 }
 
 roll_call etcd_roll::call() const {
   const json linearizable_read = json::parse(encode_transaction({.reads = {{.first = "roll-call"}}}, ""));
   roll_call roll;
-  for (const etcd_peer& other : others_) {
+  for (const cluster::etcd_member_address& other : others_) {
     const auto status = post(other.client_url, "/v3/maintenance/status", json::object(), probe_timeout_ms);
     if (status.status == 0) {
       ++(absl::StrContains(status.body, "refused") ? roll.stopped : roll.silent);
@@ -62,7 +64,8 @@ roll_call etcd_roll::call() const {
   return roll;
 }
 
-std::optional<json> etcd_roll::change(const std::string& url, const std::string& verb, const json& body) const {
+std::optional<json> etcd_roll::change(const std::string& url, const std::string& verb,
+                                      const json& body) const {
   const auto answer = post(url, "/v3/cluster/member/" + verb, body, change_timeout_ms);
   const auto parsed = base::parse_json(answer.body);
   if (answer.status != 200 || !parsed || !parsed->contains("members")) {
@@ -82,7 +85,7 @@ bool etcd_roll::known_to_all(const json& members) const {
     std::ranges::sort(sorted);
     return sorted;
   };
-  return std::ranges::all_of(others_, [&](const etcd_peer& other) {
+  return std::ranges::all_of(others_, [&](const cluster::etcd_member_address& other) {
     const auto theirs = change(other.client_url, "list", json::object());
     return !theirs || ids(*theirs) == ids(members);
   });
@@ -108,7 +111,8 @@ std::optional<std::string> etcd_roll::enrol_afresh(const std::string& url) const
   std::vector<std::string> listed;
   for (const json& member : *after) {
     const std::string peer_url = peer_url_of(member);
-    const std::string name = peer_url == self_.peer_url ? self_.name : member.value("name", member.value("ID", ""));
+    const std::string name =
+        peer_url == self_.peer_url ? self_.name : member.value("name", member.value("ID", ""));
     listed.push_back(fmt::format("{}={}", name, peer_url));
   }
   return fmt::to_string(fmt::join(listed, ","));

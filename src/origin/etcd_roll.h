@@ -7,8 +7,8 @@
 #include <vector>
 
 #include "base/json.h"
+#include "cluster/settings.h"
 #include "net/http_client.h"
-#include "origin/etcd_member.h"
 
 namespace touchline::origin {
 
@@ -23,9 +23,9 @@ struct roll_call {
 class etcd_roll {
  public:
   /// Throws if the settings do not list this member.
-  explicit etcd_roll(const etcd_member_settings& settings);
+  explicit etcd_roll(const cluster::node_settings& settings);
 
-  [[nodiscard]] const etcd_peer& self() const { return self_; }
+  [[nodiscard]] const cluster::etcd_member_address& self() const { return self_; }
   [[nodiscard]] roll_call call() const;
 
   /// Removes this member's old identity and adds a new one. Returns the members as `--initial-cluster` lists
@@ -40,8 +40,8 @@ class etcd_roll {
                                                  const base::json& body) const;
   [[nodiscard]] bool known_to_all(const base::json& members) const;
 
-  etcd_peer self_;
-  std::vector<etcd_peer> others_;
+  cluster::etcd_member_address self_;
+  std::vector<cluster::etcd_member_address> others_;
   net::http_client_options client_;
 };
 
