@@ -171,8 +171,16 @@ void maintenance::remove(const name_list& names) {
   order(names, "remove");
 }
 
-void maintenance::publish(const cluster::cluster_map& roster) {
+name_list maintenance::publish(const cluster::cluster_map& roster) {
+  const std::size_t known = ask_cluster(origins_, "GET", "/v1/cluster").at("nodes").size();
   ask_cluster(origins_, "PUT", "/v1/cluster/roster", base::dump(cluster::to_json(roster)));
+  name_list added;
+  for (auto id = static_cast<int>(known); id < roster.nodes_size(); ++id) {
+    if (roster.nodes(id).role() == cluster::edge) {
+      added.push_back(roster.nodes(id).name());
+    }
+  }
+  return added;
 }
 
 void maintenance::await_healthy(const std::string& name) {

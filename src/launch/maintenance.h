@@ -33,8 +33,8 @@ class maintenance {
   /// Returns when they are healthy and active.
   void undrain(const name_list& names);
   void remove(const name_list& names);
-  /// Tells the origins of the sites and nodes that the settings file has gained.
-  void publish(const cluster::cluster_map& roster);
+  /// Tells the origins of the sites and nodes that the settings file has gained, and names the new edges.
+  name_list publish(const cluster::cluster_map& roster);
 
   /// An edge, an origin or an etcd member.
   void await_healthy(const std::string& name);

@@ -16,9 +16,8 @@ int operate(const running_cluster& cluster, std::vector<std::string> words) {
 
 base::json map_entry(const running_cluster& cluster, const std::string& name) {
   const base::json map = cluster.ask_origins("GET", "/v1/cluster", cluster.file().operator_token).json();
-  const auto found = std::ranges::find(map.at("nodes"), name, [](const base::json& node) {
-    return node.at("name").get<std::string>();
-  });
+  const auto found = std::ranges::find(
+      map.at("nodes"), name, [](const base::json& node) { return node.at("name").get<std::string>(); });
   return found == map.at("nodes").end() ? base::json() : *found;
 }
 
@@ -50,10 +49,12 @@ TEST(maintenance, a_site_is_added_and_another_removed_and_preferences_stay) {
   ASSERT_EQ(http("PUT", match.viewers.front().url() + "/preferences", {}, choice).status, 200);
 
   const std::string host = cluster.file().node("s0-m0").host;
-  ASSERT_EQ(operate(cluster, {"add", "--site", "lisbon", "--position", "5,5", "--host", host}), 0);
+  launch::child_process init({.argv = {TOUCHLINE_PROGRAM, "init", "--dir", cluster.dir(), "--add", "--site",
+                                       fmt::format("lisbon={}@5,5", host)}});
+  ASSERT_EQ(init.wait(), 0);
   const launch::node_record added = launch::read_cluster_file(cluster.dir()).node("lisbon-m0");
   const launch::child_process process({.argv = added.argv, .log = cluster.log_file(added.name)});
-  ASSERT_EQ(operate(cluster, {"undrain", "lisbon"}), 0);
+  ASSERT_EQ(operate(cluster, {"add"}), 0);
   EXPECT_TRUE(eventually([&] { return map_entry(cluster, "lisbon-m0").at("shards") > 0; }));
 
   ASSERT_EQ(operate(cluster, {"remove", "s1"}), 0);
