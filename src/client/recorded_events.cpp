@@ -1,20 +1,41 @@
 #include "client/recorded_events.h"
 
+#include <absl/strings/ascii.h>
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <array>
 #include <nlohmann/json.hpp>
+#include <set>
 #include <stdexcept>
+
+#include "base/log.h"
 
 namespace touchline::client {
 namespace {
 
+constexpr std::array known_types{"tracking", "goal", "card", "retract"};
 constexpr millis longest_match_ms = millis{24} * 3600 * 1000;
 
 /// As Unix seconds these are the years 2001 to 2286. As milliseconds they are too late for a match's clock
 /// and too early for a date.
 bool looks_like_seconds(millis stamp) {
   return stamp >= 1'000'000'000 && stamp < 10'000'000'000;
+}
+
+/// An unknown type is allowed and shows nothing, so a misspelt one would be lost in silence.
+void check_type(const overlay::event& event, std::size_t line, std::set<std::string>& seen) {
+  const std::string type = nlohmann::json::parse(event.canonical)["type"];
+  if (!seen.insert(type).second || std::ranges::count(known_types, type) != 0) {
+    return;
+  }
+  std::string letters = absl::AsciiStrToLower(type);
+  std::erase_if(letters, [](char each) { return absl::ascii_isspace(each) || absl::ascii_ispunct(each); });
+  if (std::ranges::count(known_types, letters) != 0) {
+    throw std::runtime_error(
+        fmt::format(R"(line {}: the type "{}" would change no overlay; write "{}")", line, type, letters));
+  }
+  log::warn("events of this type will change no overlay", {{"type", type}, {"first_line", line}});
 }
 
 }  // namespace
@@ -25,7 +46,9 @@ recorded_events::recorded_events(std::string_view json_lines) {
     throw std::runtime_error(batch.error.empty() ? "it has no events; write one JSON object a line"
                                                  : batch.error);
   }
+  std::set<std::string> types;
   for (std::size_t index = 0; index < batch.events.size(); ++index) {
+    check_type(batch.events[index], batch.lines[index], types);
     const millis stamp = batch.events[index].time_ms;
     if (looks_like_seconds(stamp)) {
       throw std::runtime_error(fmt::format(

@@ -39,6 +39,21 @@ std::optional<std::uint64_t> whole_member(const json& object, const char* key) {
   return found->get<std::uint64_t>();
 }
 
+std::string why_not_an_object(std::string_view line) {
+  try {
+    return nlohmann::json::parse(line).is_object()
+               ? fmt::format("it is nested more than {} deep", base::max_json_depth)
+               : "it is another kind of value; write each event as {...} on a line of its own";
+  } catch (const json::parse_error& error) {
+    constexpr std::size_t quoted_bytes = 24;
+    const std::size_t at = std::min(error.byte, line.size()) - 1;
+    return fmt::format("at byte {} it stops being JSON in UTF-8: {}", at + 1,
+                       base::dump(line.substr(at - std::min(at, quoted_bytes / 2), quoted_bytes)));
+  } catch (const json::out_of_range&) {
+    return "a number in it is too large";
+  }
+}
+
 class batch_reader {
  public:
   explicit batch_reader(numbering seqs) : seqs_(seqs) {}
@@ -50,8 +65,7 @@ class batch_reader {
     }
     std::optional<json> object = base::parse_json(line);
     if (!object || !object->is_object()) {
-      return fmt::format("expected one whole JSON object on the line, in UTF-8, nested at most {} deep",
-                         base::max_json_depth);
+      return fmt::format("expected one JSON object on the line, but {}", why_not_an_object(line));
     }
     normalise_numbers(*object);
     if (seqs_ == numbering::if_absent) {

@@ -45,9 +45,11 @@ TEST(events, a_frame_may_lack_anything) {
 TEST(events, an_error_names_its_line_and_cause_and_nothing_is_kept) {
   const std::vector<std::pair<std::string, std::string>> cases = {
       {"{", "JSON object"},
-      {"[1]", "JSON object"},
+      {"[1]", "another kind"},
+      {R"({"x":NaN})", "at byte 6"},
+      {R"({"x":1e999})", "too large"},
       {"{\"type\":\"\xff\"}", "UTF-8"},
-      {std::string(100, '[') + std::string(100, ']'), "nested"},
+      {"{\"a\":" + std::string(100, '[') + std::string(100, ']') + "}", "nested"},
       {std::string(max_event_bytes + 1, 'x'), "over 65536 bytes"},
       {R"({"time":1,"type":"x"})", "\"seq\""},
       {R"({"seq":0,"time":1,"type":"x"})", "\"seq\""},

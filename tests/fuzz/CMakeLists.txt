@@ -1,0 +1,16 @@
+# libFuzzer targets for the parsers that this project wrote. tests/fuzz/run builds and runs them.
+# Any other build only compiles them, so that they cannot fall behind.
+file(GLOB targets CONFIGURE_DEPENDS *_fuzz.cpp)
+if(CMAKE_CXX_FLAGS MATCHES "fuzzer-no-link")
+  add_custom_target(fuzzers)
+  foreach(source ${targets})
+    cmake_path(GET source STEM name)
+    add_executable(${name} ${source})
+    target_link_libraries(${name} PRIVATE touchline_edge)
+    target_link_options(${name} PRIVATE -fsanitize=fuzzer)
+    add_dependencies(fuzzers ${name})
+  endforeach()
+else()
+  add_library(fuzzers OBJECT ${targets})
+  target_link_libraries(fuzzers PRIVATE touchline_edge)
+endif()

@@ -1,0 +1,31 @@
+// A session token or a receipt is accepted only in the one spelling that an edge would have issued, and no
+// other text is a member's token. The genuine ones are also damaged by the input, to get past the decoding.
+#include "edge/credentials.h"
+#include "harness.h"
+#include "ops/member_token.h"
+
+namespace {
+
+std::string damaged(std::string genuine, std::string_view input) {
+  for (std::size_t index = 0; index < std::min(genuine.size(), input.size()); ++index) {
+    genuine[index] = static_cast<char>(genuine[index] ^ input[index]);
+  }
+  return genuine;
+}
+
+}  // namespace
+
+void fuzz_one(std::string_view input) {
+  static const touchline::edge::credentials signer("0123456789abcdefghijklmnopqrstuv");
+  const touchline::ticket viewer{.session = {1, 2, 3}, .match = 4};
+  const std::string token = signer.token_for(viewer);
+  std::string receipt;
+  signer.append_receipt(receipt, viewer.session, {.segment = 17, .sponsor = 1, .version = 5});
+
+  for (const std::string& text : {std::string(input), damaged(token, input), damaged(receipt, input)}) {
+    require(signer.read_token(text).has_value() == (text == token));
+    require(signer.read_receipt(viewer.session, text).has_value() == (text == receipt));
+    require(!signer.read_receipt({1, 2, 4}, text));
+  }
+  require(touchline::ops::member_token_fault(input, "a secret that the fuzzer does not have").has_value());
+}
