@@ -1,0 +1,47 @@
+// Where publishing requests wait their turn. Each match has one lane for video and one for events, so that
+// requests to one origin keep their order and do not race, and neither kind waits for the other.
+#pragma once
+
+#include <deque>
+#include <map>
+#include <memory>
+#include <string>
+#include <utility>
+
+#include "origin/operation.h"
+
+namespace touchline::origin {
+
+enum class lane : std::uint8_t { video, events, lookup };
+
+struct submission {
+  std::shared_ptr<operation> request;
+  lane queue = lane::video;
+  std::size_t bytes = 0;  // that it holds in memory
+  millis patience_ms = 5000;
+};
+
+class desk {
+ public:
+  explicit desk(publishing_parts parts);
+
+  [[nodiscard]] const publishing_parts& parts() const { return parts_; }
+  /// `done` runs once, and may do so before this returns.
+  void submit(submission job, operation::callback done);
+
+ private:
+  struct load {
+    std::size_t requests = 0;
+    std::size_t bytes = 0;
+  };
+
+  void wake();
+  void advance_all();
+
+  publishing_parts parts_;
+  std::map<std::pair<std::string, lane>, std::deque<submission>> lanes_;
+  std::map<lane, load> loads_;
+  base::timer waker_;
+};
+
+}  // namespace touchline::origin

@@ -1,0 +1,90 @@
+// This origin's copy of every match. Other origins tell it of their writes at once, and it reads etcd's heads
+// ten times a second, which both finds what it was not told and is its only ground for being current.
+#pragma once
+
+#include <functional>
+#include <map>
+#include <optional>
+#include <set>
+#include <string>
+#include <vector>
+
+#include "cluster/map_view.h"
+#include "feed/source.h"
+#include "net/transport.h"
+#include "origin/blob_store.h"
+#include "origin/etcd.h"
+#include "origin/match_copy.h"
+
+namespace touchline::origin {
+
+/// How long a read vouches for the heads, counted from when it was sent. It outlasts an etcd election.
+constexpr millis lease_ms = 1000;
+
+class mirror final : public feed::source {
+ public:
+  mirror(base::scheduler& clock, net::transport& peers, const cluster::map_view& view, etcd& store,
+         blob_store& blobs);
+
+  [[nodiscard]] bool current() const override;
+  [[nodiscard]] std::vector<feed::match_head> heads() const override;
+  [[nodiscard]] std::shared_ptr<const feed::seal> find(match_id match, segment_number number) const override;
+  void read(std::string_view hash, std::function<void(shared_bytes)> done) override;
+  void watch(std::function<void(match_id)> on_change) override;
+
+  /// Null if it is not known here. The address is stable.
+  [[nodiscard]] const match_copy* match(std::string_view name) const;
+  [[nodiscard]] const std::map<match_id, match_copy>& matches() const { return matches_; }
+  /// The lowest id that is not known to be taken.
+  [[nodiscard]] match_id free_id() const;
+  [[nodiscard]] revision newest_revision() const { return newest_; }
+  /// It is current, and has held every event at some time since the start.
+  [[nodiscard]] bool caught_up() const { return had_all_events_ && current(); }
+  /// Nothing unless it is current and knows every record.
+  [[nodiscard]] std::optional<std::set<std::string>> needed_blobs() const;
+
+  /// Runs a transaction on one match. When `done` runs, the copy holds what was written or, after a conflict,
+  /// the match's heads as they then were.
+  void commit(match_id id, transaction work, etcd::callback done);
+  /// Reads every head afresh, and `also`, whose results come first.
+  void refresh(std::vector<key_range> also, etcd::callback done);
+  /// Runs whenever a copy may have gained something.
+  void on_progress(std::function<void()> handler) { on_progress_ = std::move(handler); }
+
+ private:
+  enum class gap : std::uint8_t { seals, events };
+
+  void poll();
+  void on_polled(millis sent_ms, const outcome& result);
+  void run(const transaction& work, etcd::callback done);
+  void tell_others(const transaction& work, revision at);
+  void on_news(const news& told);
+  void absorb(const key_value& entry);
+  void settle();
+  void fill(match_id id, gap lacking);
+  [[nodiscard]] key_range next_records(match_id id, gap lacking);
+
+  base::scheduler& clock_;
+  net::transport& peers_;
+  const cluster::map_view& view_;
+  etcd& store_;
+  blob_store& blobs_;
+
+  std::map<match_id, match_copy> matches_;
+  std::map<std::string, match_id, std::less<>> ids_;
+  std::set<match_id> unsettled_;  // these have changed, or lack records
+  std::set<std::pair<match_id, gap>> filling_;
+  revision newest_ = 0;     // the highest that etcd or an origin has named
+  revision polled_at_ = 0;  // every head has been read as of this
+  std::optional<millis> polled_ms_;
+  std::optional<millis> vouched_ms_;  // the last poll all of whose seals are held
+  bool unreadable_ = false;
+  bool had_all_events_ = false;
+  bool was_current_ = false;
+
+  std::vector<std::function<void(match_id)>> watchers_;
+  std::function<void()> on_progress_ = [] {};
+  base::timer next_poll_;
+};
+
+}  // namespace touchline::origin
