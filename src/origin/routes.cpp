@@ -8,7 +8,6 @@
 
 #include "base/log.h"
 #include "base/metrics.h"
-#include "ops/routes.h"
 #include "origin/requests.h"
 #include "overlay/catalogue.h"
 
@@ -20,7 +19,8 @@ constexpr std::size_t max_logged_path_bytes = 160;
 constexpr millis max_encoder_delay_ms = 600'000;
 constexpr std::string_view digits = "0123456789";
 /// In the order of `route`.
-constexpr std::array<const char*, 7> route_names{"none", "match", "segment", "init", "events", "end", "encoder"};
+constexpr std::array<const char*, 7> route_names{"none",   "match", "segment", "init",
+                                                 "events", "end",   "encoder"};
 
 /// Nothing unless the text is digits alone.
 std::optional<std::int64_t> whole_number(std::string_view text) {
@@ -49,8 +49,8 @@ struct responder {
                   {{"route", route}, {"status", std::to_string(result.status)}})
         .Increment();
     if (result.status < 400) {
-      base::latency_histogram("touchline_publish_seconds", "From a whole publishing request to its confirmation",
-                              {{"route", route}})
+      base::latency_histogram("touchline_publish_seconds",
+                              "From a whole publishing request to its confirmation", {{"route", route}})
           .Observe(static_cast<double>(clock.now_ms() - began_ms) / 1000);
     } else {
       log::warn("publishing refused", {{"path", path}, {"status", result.status}, {"cause", result.text}});
@@ -62,7 +62,8 @@ struct responder {
     if (result.status < 400) {
       reply.json(result.status, result.text);
     } else {
-      reply.problem(result.status, result.text, result.status == 503 ? "Retry-After: 1\r\n" : "", result.expected);
+      reply.problem(result.status, result.text, result.status == 503 ? "Retry-After: 1\r\n" : "",
+                    result.expected);
     }
   }
 };
@@ -70,7 +71,7 @@ struct responder {
 }  // namespace
 
 publishing_routes::route publishing_routes::route_of(const net::request& request,
-                                                     const std::vector<std::string_view>& path) {
+                                                     const ops::path_parts& path) {
   if (path.size() < 3 || path[0] != "v1" || path[1] != "matches" || request.verb == net::method::get) {
     return route::none;
   }
@@ -103,8 +104,9 @@ bool publishing_routes::handle(const net::request& request, const net::exchange&
   }
   const responder respond{reply, route_names.at(static_cast<std::size_t>(wanted)),
                           std::string(request.path.substr(0, max_logged_path_bytes)), desk_.parts().clock};
-  const bool allowed = wanted == route::match ? ops::authorise(request, reply, secrets_.operator_token, "operator")
-                                              : ops::authorise(request, reply, secrets_.publisher_token, "publisher");
+  const bool allowed = wanted == route::match
+                           ? ops::authorise(request, reply, secrets_.operator_token, "operator")
+                           : ops::authorise(request, reply, secrets_.publisher_token, "publisher");
   if (!allowed) {
     respond.record({401, "The bearer token is missing or wrong."});
     return true;
@@ -124,7 +126,8 @@ publishing_routes::reading publishing_routes::read(route wanted, const net::requ
     case route::match: {
       auto parsed = overlay::parse_catalogue(request.body);
       if (!valid_name(match)) {
-        return verdict{400, "A match's name is up to 64 letters, digits, '-', '_' and '.', with no '.' first."};
+        return verdict{400,
+                       "A match's name is up to 64 letters, digits, '-', '_' and '.', with no '.' first."};
       }
       return parsed.error.empty() ? reading(create_match(desk_, match, std::move(parsed.choices)))
                                   : verdict{400, parsed.error};
@@ -132,8 +135,9 @@ publishing_routes::reading publishing_routes::read(route wanted, const net::requ
     case route::segment:
       return read_segment(request, match, last);
     case route::init:
-      return request.body.empty() ? verdict{400, "The body is empty. Send the initialisation segment's bytes."}
-                                  : reading(put_init(desk_, match, std::string(request.body)));
+      return request.body.empty()
+                 ? verdict{400, "The body is empty. Send the initialisation segment's bytes."}
+                 : reading(put_init(desk_, match, std::string(request.body)));
     case route::events:
       return post_events(desk_, match, std::string(request.body));
     case route::end:
@@ -143,7 +147,8 @@ publishing_routes::reading publishing_routes::read(route wanted, const net::requ
   }
 }
 
-publishing_routes::reading publishing_routes::read_segment(const net::request& request, const std::string& match,
+publishing_routes::reading publishing_routes::read_segment(const net::request& request,
+                                                           const std::string& match,
                                                            std::string_view number) {
   const auto parsed_number = whole_number(number);
   const auto time_ms = whole_number(request.header("Touchline-Time"));
@@ -151,18 +156,21 @@ publishing_routes::reading publishing_routes::read_segment(const net::request& r
     return verdict{400, "A segment's number is a whole number, counted from 0."};
   }
   if (!time_ms) {
-    return verdict{400, "Give the time of the segment's first frame, in Unix milliseconds, as Touchline-Time."};
+    return verdict{400,
+                   "Give the time of the segment's first frame, in Unix milliseconds, as Touchline-Time."};
   }
   if (request.body.empty()) {
     return verdict{400, "The body is empty. Send the segment's bytes."};
   }
-  return put_segment(desk_, match, static_cast<std::uint64_t>(*parsed_number), *time_ms, std::string(request.body));
+  return put_segment(desk_, match, static_cast<std::uint64_t>(*parsed_number), *time_ms,
+                     std::string(request.body));
 }
 
 /// A playlist says nothing that the segments do not. Its end does not end the match: a stopped encoder writes
 /// one too, and may be started again.
 publishing_routes::reading publishing_routes::read_encoder_file(const net::request& request,
-                                                                const std::string& match, std::string_view file) {
+                                                                const std::string& match,
+                                                                std::string_view file) {
   if (request.verb == net::method::del || file.ends_with(".m3u8")) {
     return look_up_match(desk_, match);
   }
@@ -182,7 +190,8 @@ publishing_routes::reading publishing_routes::read_encoder_file(const net::reque
   if (!number) {
     return verdict{400, "A segment's file name must end in its number, as in live17.m4s."};
   }
-  return ingest_segment(desk_, match, static_cast<std::uint64_t>(*number), *delay_ms, std::string(request.body));
+  return ingest_segment(desk_, match, static_cast<std::uint64_t>(*number), *delay_ms,
+                        std::string(request.body));
 }
 
 }  // namespace touchline::origin

@@ -1,4 +1,5 @@
-// The publishing API over HTTP. An encoder ignores what it is told, so every refusal is also logged and counted.
+// The publishing API over HTTP. An encoder ignores what it is told, so every refusal is also logged and
+// counted.
 #pragma once
 
 #include <string>
@@ -7,6 +8,7 @@
 
 #include "cluster/settings.h"
 #include "net/http_server.h"
+#include "ops/routes.h"
 #include "origin/desk.h"
 
 namespace touchline::origin {
@@ -26,7 +28,7 @@ class publishing_routes {
   /// Work for the desk, or the answer itself.
   using reading = std::variant<submission, verdict>;
 
-  static route route_of(const net::request& request, const std::vector<std::string_view>& path);
+  static route route_of(const net::request& request, const ops::path_parts& path);
   reading read(route wanted, const net::request& request, const std::string& match, std::string_view last);
   reading read_segment(const net::request& request, const std::string& match, std::string_view number);
   reading read_encoder_file(const net::request& request, const std::string& match, std::string_view file);
