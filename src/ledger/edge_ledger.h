@@ -5,7 +5,9 @@
 
 #include "cluster/gossip.h"
 #include "cluster/node_context.h"
+#include "ledger/environment.h"
 #include "ledger/sessions.h"
+#include "store/disk.h"
 
 namespace touchline::ledger {
 
@@ -17,5 +19,7 @@ class edge_ledger : public sessions, public accounts {
 
 /// Stores under the node's data directory. Listens on the two ledger channels and the ledger topic.
 std::unique_ptr<edge_ledger> make_edge_ledger(const cluster::node_context& node, cluster::gossip& gossip);
+std::unique_ptr<edge_ledger> make_edge_ledger(const environment& world, cluster::gossip& gossip,
+                                              std::unique_ptr<store::disk> disk, storage_limits limits = {});
 
 }  // namespace touchline::ledger

@@ -5,9 +5,12 @@
 
 #include "cluster/gossip.h"
 #include "cluster/node_context.h"
+#include "ledger/environment.h"
 #include "ledger/sessions.h"
 
 namespace touchline::ledger {
+
+using stretch_table = std::vector<std::vector<std::uint64_t>>;
 
 class origin_ledger : public accounts {
  public:
@@ -15,11 +18,16 @@ class origin_ledger : public accounts {
   /// and starts and finishes handovers. True if it changed anything; the caller then publishes the map by
   /// compare-and-set, one epoch higher. Any origin may do so, and a lost race does no harm.
   virtual bool revise(cluster::cluster_map& next) = 0;
+
+  /// Counts by stretch of the match, then by sponsor. It asks every shard, so it is for operators' occasional
+  /// use. Nothing if a shard did not answer.
+  virtual void stretches_of(match_id match, std::function<void(std::optional<stretch_table>)> done) = 0;
 };
 
 /// Listens on the ledger channel and the ledger topic.
 std::unique_ptr<origin_ledger> make_origin_ledger(const cluster::node_context& node,
                                                   cluster::bulletin_board& board);
+std::unique_ptr<origin_ledger> make_origin_ledger(const environment& world, cluster::bulletin_board& board);
 
 /// No shard needs the node any longer, so it may be stopped for good.
 bool handed_over(const cluster::cluster_map& map, node_id node);

@@ -29,6 +29,9 @@ struct impression_run {
   std::uint16_t sponsor = 0;
 };
 
+/// Totals can also be had by stretches of this many segments.
+constexpr segment_number stretch_segments = 150;
+
 /// A session that this machine serves. Small numbers, reused after detach().
 using lease_id = std::uint32_t;
 

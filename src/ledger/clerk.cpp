@@ -1,0 +1,116 @@
+#include "ledger/clerk.h"
+
+#include <algorithm>
+
+#include "ledger/record_codec.h"
+
+namespace touchline::ledger {
+namespace {
+
+/// A version is a tick and a writer. The tick is at least the clock, so that an abandoned change, which a
+/// later one may not have read, does not outrank it. 41 bits of milliseconds from 2025 last until 2094.
+constexpr int writer_bits = 12;
+constexpr millis tick_origin_ms = 1'735'689'600'000;
+constexpr millis max_clock_tick = (millis{1} << 41) - (millis{1} << 32);
+constexpr std::uint64_t remember_ticks = 10'000;
+
+wire::batch batch_of(match_id match, const session_id& session, const record& facts = {}) {
+  wire::batch batch;
+  batch.set_match(match);
+  pack(*batch.mutable_records(), session_key::of(session), facts.chosen, facts.runs);
+  return batch;
+}
+
+std::vector<impression_run> by_sponsor(const run_list& runs) {
+  std::vector<impression_run> joined;
+  for (const run& each : runs) {
+    if (!joined.empty() && joined.back().last + 1 == each.first && joined.back().sponsor == each.sponsor) {
+      joined.back().last = each.last;
+    } else {
+      joined.push_back({each.first, each.last, each.sponsor});
+    }
+  }
+  return joined;
+}
+
+}  // namespace
+
+clerk::clerk(base::scheduler& clock, caller& keepers, node_id self)
+    : clock_(clock), keepers_(keepers), self_(self) {}
+
+void clerk::read(const ticket& session, std::function<void(std::optional<preferences>)> done) {
+  wire::batch batch = batch_of(session.match, session.session);
+  batch.set_asks(wire::newer_preferences);
+  const auto newest = std::make_shared<preferences>(preferences{0, session.first_choice});
+  const auto learn = [newest](const wire::answer& answer) {
+    for (const wire::preference_update& update : answer.updates()) {
+      if (const preferences told{update.version(), combination::unpack(update.choice())};
+          outranks(told, *newest)) {
+        *newest = told;
+      }
+    }
+  };
+  keepers_.call(session.session.shard, std::move(batch),
+                {.on_answer = learn, .on_read = [newest, done = std::move(done)](bool answered) {
+                   done(answered ? std::optional(*newest) : std::nullopt);
+                 }});
+}
+
+void clerk::change(const ticket& session, combination choice,
+                   std::function<void(std::optional<preferences>)> done) {
+  read(session, [this, session, choice, done = std::move(done)](std::optional<preferences> current) {
+    if (!current) {
+      done(std::nullopt);
+      return;
+    }
+    const preferences chosen{next_version(session.session, current->version), choice};
+    write(session, {chosen, {}},
+          [chosen, done](bool stored) { done(stored ? std::optional(chosen) : std::nullopt); });
+  });
+}
+
+void clerk::record(const ticket& session, const std::vector<impression>& seen,
+                   std::function<void(bool)> done) {
+  ledger::record facts;
+  for (const impression& each : seen) {
+    const run one = run::of(each);
+    facts.runs = united(facts.runs, {&one, 1});
+  }
+  write(session, facts, std::move(done));
+}
+
+void clerk::runs_of(match_id match, session_id session,
+                    std::function<void(std::optional<std::vector<impression_run>>)> done) {
+  wire::batch batch = batch_of(match, session);
+  batch.set_asks(wire::whole_records);
+  const auto runs = std::make_shared<run_list>();
+  const auto learn = [runs](const wire::answer& answer) {
+    if (record_reader reader(answer.records()); reader.next()) {
+      *runs = united(*runs, reader.value().runs);
+    }
+  };
+  keepers_.call(session.shard, std::move(batch),
+                {.on_answer = learn, .on_read = [runs, done = std::move(done)](bool answered) {
+                   done(answered ? std::optional(by_sponsor(*runs)) : std::nullopt);
+                 }});
+}
+
+void clerk::write(const ticket& session, const ledger::record& facts, std::function<void(bool)> done) {
+  wire::batch batch = batch_of(session.match, session.session, facts);
+  batch.set_flush(wire::flush_now);
+  keepers_.call(session.session.shard, std::move(batch), {.on_stored = std::move(done)});
+}
+
+std::uint64_t clerk::next_version(const session_id& session, std::uint64_t highest_read) {
+  const auto clock_tick =
+      static_cast<std::uint64_t>(std::clamp<millis>(clock_.wall_ms() - tick_origin_ms, 0, max_clock_tick));
+  if (clock_tick > pruned_tick_ + remember_ticks || clock_tick < pruned_tick_) {
+    absl::erase_if(issued_, [&](const auto& each) { return each.second + remember_ticks < clock_tick; });
+    pruned_tick_ = clock_tick;
+  }
+  std::uint64_t& tick = issued_[session];
+  tick = std::max({tick + 1, (highest_read >> writer_bits) + 1, clock_tick});
+  return tick << writer_bits | self_ % (1U << writer_bits);
+}
+
+}  // namespace touchline::ledger

@@ -1,0 +1,107 @@
+#include "ledger/replica.h"
+
+#include "base/log.h"
+#include "base/metrics.h"
+
+namespace touchline::ledger {
+namespace {
+
+/// A pull that is stuck begins again, since members that were recovering may count by now.
+constexpr millis stuck_ms = 900;
+constexpr millis complain_after_ms = 10'000;
+
+}  // namespace
+
+replica::replica(const keeper_parts& parts, shard_id shard, cluster::shard_entry entry, millis not_before_ms)
+    : parts_(parts), shard_(shard), entry_(std::move(entry)), not_before_ms_(not_before_ms) {}
+
+void replica::follow(const cluster::shard_entry& newer) {
+  entry_ = newer;
+  stage_ = std::make_shared<stage_progress>();
+  pull_.reset();
+}
+
+void replica::tick() {
+  if (counts_) {
+    advance_stage();
+  } else if (parts_.clock.now_ms() >= not_before_ms_) {
+    keep_pulling(&replica::check_recovered);
+  }
+}
+
+void replica::keep_pulling(void (replica::*on_page)()) {
+  const millis now_ms = parts_.clock.now_ms();
+  if (pull_ && now_ms - pull_->progressed_ms() < stuck_ms) {
+    return;
+  }
+  if (!counts_ && now_ms - not_before_ms_ > complain_after_ms) {
+    not_before_ms_ = now_ms;
+    log::warn("a shard cannot recover until more of its keepers are back",
+              {{"shard", shard_}, {"keepers", fmt::format("{}", fmt::join(entry_.keepers(), " "))}});
+  }
+  pull_.emplace(parts_, shard_, entry_, pull::options{.even_if_recovering = !counts_},
+                [this, on_page](node_id, const wire::page&) { std::invoke(on_page, this); });
+}
+
+void replica::check_recovered() {
+  const bool recovered = each_electorate(entry_, [this](const node_list& voters) {
+    return meets_every_majority(voters, pull_->counted()) || heard_from_everyone(voters);
+  });
+  if (recovered && !counts_) {
+    static auto& recoveries = base::counter("touchline_ledger_recoveries_total",
+                                            "Shards caught up with, after a start or a handover.");
+    recoveries.Increment();
+    counts_ = true;
+  }
+}
+
+/// One keeper may be missing if it is known to be gone: of five, since that leaves a second fault to spare,
+/// and of fewer only if an operator has removed it.
+bool replica::heard_from_everyone(const node_list& voters) const {
+  int missing = 0;
+  for (const node_id voter : voters) {
+    if (holds(pull_->finished(), voter)) {
+      continue;
+    }
+    const auto state = parts_.view.knows(voter) ? parts_.view.node(voter).state() : cluster::active;
+    const bool gone = state == cluster::removed || (state == cluster::dead && voters.size() >= 5);
+    if (!gone || ++missing > 1 || voters.size() == 1) {
+      return false;
+    }
+  }
+  return true;
+}
+
+void replica::advance_stage() {
+  const bool has_part = holds(entry_.successors(), parts_.view.self()) && !stage_->done;
+  if (!has_part || !entry_.joint() || !stage_->fenced || stage_->copied) {
+    pull_.reset();
+  }
+  if (!has_part) {
+    return;
+  }
+  if (!entry_.joint() || stage_->copied) {
+    parts_.books.writes().when_flushed(false, [stage = stage_] { stage->done = true; });
+  } else if (stage_->fenced) {
+    keep_pulling(&replica::check_copied);
+  } else if (!stage_->fencing) {
+    fence();
+  }
+}
+
+/// An empty write: whoever has flushed it has flushed the term that came with it.
+void replica::fence() {
+  stage_->fencing = true;
+  wire::batch nothing;
+  nothing.set_flush(wire::flush_soon);
+  parts_.keepers.call(shard_, std::move(nothing), {.on_stored = [stage = stage_](bool stored) {
+                        stage->fencing = false;
+                        stage->fenced = stored;
+                      }});
+}
+
+void replica::check_copied() {
+  stage_->copied |= meets_every_majority(entry_.keepers(), pull_->counted());
+}
+
+}  // namespace touchline::ledger

@@ -1,0 +1,58 @@
+// An edge's traffic with the origins: rows and handover progress go up, and totals come down.
+//
+// A shard's first keeper audits it once a second and reports the row. Each other keeper steps in when it has
+// heard of no audit by one before it, or when the origins say that the row is overdue. Rows are dated by the
+// origins' clock, as the last bulletin gave it, so an edge's wrong clock cannot make them claim too much.
+#pragma once
+
+#include <set>
+
+#include "cluster/gossip.h"
+#include "ledger/audit.h"
+#include "ledger/best_rows.h"
+#include "ledger/cadence.h"
+#include "ledger/keeper.h"
+
+namespace touchline::ledger {
+
+class reporter {
+ public:
+  reporter(keeper& kept, cluster::gossip& gossip);
+
+  [[nodiscard]] std::optional<totals> totals_of(match_id match) const;
+
+  /// Moves audits to just after the burst, and so to the moments when no round is in flight.
+  void burst_started();
+  /// Call it several times a second.
+  void tick();
+
+ private:
+  struct watch {
+    millis heard_ms = 0;  // of a keeper that comes before this one
+    millis audited_ms = 0;
+    std::optional<audit> current;
+    std::optional<wire::statement> row;
+  };
+
+  watch& watch_of(shard_id shard);
+  void hear_reporter(shard_id shard, node_id other);
+  void hear_bulletin(std::string_view bytes);
+  [[nodiscard]] std::optional<millis> origin_time_ms() const;
+  void start_audit(shard_id shard, const cluster::shard_entry& entry);
+  void report();
+
+  keeper& kept_;
+  base::scheduler& clock_;
+  cluster::gossip& gossip_;
+  std::map<shard_id, watch> watches_;
+  millis last_audits_ms_ = 0;
+  millis audits_due_ms_ = 0;
+  millis reported_ms_ = 0;
+  bool has_news_ = false;
+
+  best_rows totals_;
+  std::optional<millis> origin_offset_ms_;  // their Unix time less our monotonic time
+  std::set<shard_id> overdue_;
+};
+
+}  // namespace touchline::ledger

@@ -1,0 +1,50 @@
+// Durable bytes under ordered keys, for logic that must also run on a simulated disk.
+// Operations run in the order given, away from the caller's thread, and call back on it.
+#pragma once
+
+#include <cstdint>
+#include <functional>
+#include <string>
+#include <vector>
+
+namespace touchline::store {
+
+struct item {
+  std::string key;
+  std::string value;
+};
+
+struct edit {
+  enum class action : std::uint8_t { put, erase_prefix, erase_below };
+
+  action does = action::put;
+  /// erase_below removes the keys that sort before this one and share its first byte.
+  std::string key;
+  std::string value;
+};
+
+enum class health : std::uint8_t {
+  good,
+  failed,   // the operation did not happen (the disk is full, say), and nothing stored was lost
+  damaged,  // it did not happen, and some of what was stored is gone; the rest is usable again
+};
+
+struct outcome {
+  health state = health::good;
+  std::string cause;
+};
+
+enum class fetch : std::uint8_t { keys, values };
+
+class disk {
+ public:
+  virtual ~disk() = default;
+
+  /// All or nothing. A good outcome means that it survives a loss of power.
+  virtual void commit(std::vector<edit> edits, std::function<void(const outcome&)> done) = 0;
+  /// In order of key. A value is never returned altered.
+  virtual void read(std::string prefix, fetch wanted,
+                    std::function<void(const outcome&, std::vector<item>)> done) = 0;
+};
+
+}  // namespace touchline::store

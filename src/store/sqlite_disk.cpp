@@ -1,0 +1,86 @@
+#include "store/sqlite_disk.h"
+
+#include <fmt/format.h>
+
+#include <optional>
+
+#include "store/sqlite_file.h"
+
+namespace touchline::store {
+namespace {
+
+namespace fs = std::filesystem;
+
+fs::path with_suffix(fs::path path, std::string_view suffix) {
+  return path += suffix;
+}
+
+class sqlite_disk final : public disk {
+ public:
+  sqlite_disk(net::loop& owner, fs::path path) : path_(std::move(path)), worker_(owner, 1, "disk") {}
+
+  void commit(std::vector<edit> edits, std::function<void(const outcome&)> done) override {
+    auto result = std::make_shared<outcome>();
+    worker_.run(
+        [this, result, edits = std::move(edits)] { *result = attempt([&] { file_->commit(edits); }); },
+        [result, done = std::move(done)] { done(*result); });
+  }
+
+  void read(std::string prefix, fetch wanted,
+            std::function<void(const outcome&, std::vector<item>)> done) override {
+    auto result = std::make_shared<std::pair<outcome, std::vector<item>>>();
+    worker_.run(
+        [this, result, wanted, prefix = std::move(prefix)] {
+          result->first = attempt([&] { result->second = file_->read(prefix, wanted); });
+        },
+        [result, done = std::move(done)] { done(result->first, std::move(result->second)); });
+  }
+
+ private:
+  outcome attempt(const std::function<void()>& operation) {
+    try {
+      if (!file_) {
+        fs::create_directories(path_.parent_path());
+        file_.emplace(path_);
+      }
+      operation();
+      return {};
+    } catch (const file_error& error) {
+      file_.reset();
+      const std::string cause = fmt::format("{}: {}", path_.string(), error.what());
+      return error.corrupt ? outcome{health::damaged, cause + "; " + replace_file()}
+                           : outcome{health::failed, cause};
+    } catch (const fs::filesystem_error& error) {
+      return {health::failed, error.what()};
+    }
+  }
+
+  /// Says what became of the old file.
+  std::string replace_file() {
+    const fs::path aside = with_suffix(path_, ".damaged");
+    try {
+      fs::rename(path_, aside);
+      fs::remove(with_suffix(aside, "-wal"));
+      if (fs::exists(with_suffix(path_, "-wal"))) {
+        fs::rename(with_suffix(path_, "-wal"), with_suffix(aside, "-wal"));
+      }
+      sqlite_file fresh(path_);
+      sqlite_file(aside).salvage_into(fresh);
+      return fmt::format("copied what is intact, and kept the file as {}", aside.string());
+    } catch (const std::runtime_error& error) {
+      return fmt::format("nothing could be copied from {}: {}", aside.string(), error.what());
+    }
+  }
+
+  fs::path path_;
+  std::optional<sqlite_file> file_;  // used by the worker alone, which stops first
+  net::workers worker_;
+};
+
+}  // namespace
+
+std::unique_ptr<disk> make_sqlite_disk(net::loop& owner, std::filesystem::path file) {
+  return std::make_unique<sqlite_disk>(owner, std::move(file));
+}
+
+}  // namespace touchline::store

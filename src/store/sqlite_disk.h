@@ -1,0 +1,16 @@
+// The real disk: one SQLite file, worked by a thread of its own.
+// A corrupt file is renamed to NAME.damaged, and what is intact in it is copied to a new one.
+#pragma once
+
+#include <filesystem>
+#include <memory>
+
+#include "net/loop.h"
+#include "store/disk.h"
+
+namespace touchline::store {
+
+/// Never throws: a file that cannot be opened fails each operation, with the cause, until it can.
+std::unique_ptr<disk> make_sqlite_disk(net::loop& owner, std::filesystem::path file);
+
+}  // namespace touchline::store

@@ -1,0 +1,177 @@
+#include "store/sqlite_file.h"
+
+#include <fmt/format.h>
+#include <sqlite3.h>
+
+#include <optional>
+#include <system_error>
+
+#include "base/bytes.h"
+
+namespace touchline::store {
+namespace {
+
+constexpr int format_version = 1;
+
+std::int64_t checksum(std::string_view key, std::string_view value) {
+  return static_cast<std::int64_t>(base::stable_hash(value, base::stable_hash(key)));
+}
+
+std::string column(sqlite3_stmt* row, int place) {
+  const auto* bytes = static_cast<const char*>(sqlite3_column_blob(row, place));
+  return {bytes, bytes + sqlite3_column_bytes(row, place)};
+}
+
+/// From a row of (key, checksum, value).
+std::optional<item> intact_item(sqlite3_stmt* row) {
+  item found{column(row, 0), column(row, 2)};
+  if (sqlite3_column_int64(row, 1) != checksum(found.key, found.value)) {
+    return std::nullopt;
+  }
+  return found;
+}
+
+/// Sorts after every key that has the prefix. No key is this long.
+std::string end_of(std::string_view prefix) {
+  return std::string(prefix) + std::string(64, '\xff');
+}
+
+}  // namespace
+
+void sqlite_file::closer::operator()(sqlite3* database) const {
+  sqlite3_close(database);
+}
+
+void sqlite_file::closer::operator()(sqlite3_stmt* statement) const {
+  sqlite3_finalize(statement);
+}
+
+sqlite_file::sqlite_file(const std::filesystem::path& path) {
+  sqlite3* opened = nullptr;
+  const int code = sqlite3_open_v2(path.c_str(), &opened,
+                                   SQLITE_OPEN_READWRITE | SQLITE_OPEN_CREATE | SQLITE_OPEN_NOMUTEX, nullptr);
+  database_.reset(opened);
+  check(code);
+  execute(
+      "PRAGMA locking_mode = EXCLUSIVE; PRAGMA page_size = 8192; PRAGMA journal_mode = WAL;"
+      "PRAGMA synchronous = FULL; PRAGMA cache_size = -512; PRAGMA secure_delete = OFF;"
+      "PRAGMA journal_size_limit = 16777216");
+
+  statement version = prepare("PRAGMA user_version");
+  const int stored = step(version) ? sqlite3_column_int(version.get(), 0) : 0;
+  version.reset();
+  if (stored > format_version) {
+    throw file_error(fmt::format("it has format {}, and this release reads format {}: run the newer release",
+                                 stored, format_version),
+                     false);
+  }
+  if (stored == 0) {
+    execute(fmt::format("BEGIN; CREATE TABLE IF NOT EXISTS items (key BLOB PRIMARY KEY, checksum, value);"
+                        "PRAGMA user_version = {}; COMMIT",
+                        format_version)
+                .c_str());
+  }
+  put_ = prepare("INSERT OR REPLACE INTO items VALUES (?1, ?2, ?3)");
+  erase_ = prepare("DELETE FROM items WHERE key >= ?1 AND key < ?2");
+}
+
+void sqlite_file::commit(std::span<const edit> edits) {
+  execute("BEGIN");
+  for (const edit& change : edits) {
+    apply(change);
+  }
+  execute("COMMIT");
+}
+
+std::vector<item> sqlite_file::read(std::string_view prefix, fetch wanted) {
+  const statement query =
+      prepare(wanted == fetch::keys
+                  ? "SELECT key FROM items WHERE key >= ?1 AND key < ?2 ORDER BY key"
+                  : "SELECT key, checksum, value FROM items WHERE key >= ?1 AND key < ?2 ORDER BY key");
+  const std::string end = end_of(prefix);
+  bind(query, 1, prefix);
+  bind(query, 2, end);
+  std::vector<item> items;
+  while (step(query)) {
+    auto found = wanted == fetch::keys ? item{column(query.get(), 0), {}} : intact_item(query.get());
+    if (!found) {
+      throw file_error("a value does not match its checksum", true);
+    }
+    items.push_back(std::move(*found));
+  }
+  return items;
+}
+
+void sqlite_file::salvage_into(sqlite_file& fresh) {
+  fresh.execute("BEGIN");
+  // A broken page ends a scan, so one is made from each end.
+  for (const char* sql : {"SELECT key, checksum, value FROM items ORDER BY rowid",
+                          "SELECT key, checksum, value FROM items ORDER BY rowid DESC"}) {
+    const statement query = prepare(sql);
+    while (sqlite3_step(query.get()) == SQLITE_ROW) {
+      if (auto found = intact_item(query.get())) {
+        fresh.apply({edit::action::put, std::move(found->key), std::move(found->value)});
+      }
+    }
+  }
+  fresh.execute("COMMIT");
+}
+
+void sqlite_file::check(int code) const {
+  if (code == SQLITE_OK || code == SQLITE_ROW || code == SQLITE_DONE) {
+    return;
+  }
+  std::string cause = sqlite3_errmsg(database_.get());
+  if (code == SQLITE_IOERR || code == SQLITE_CANTOPEN) {
+    cause += ": " + std::generic_category().message(sqlite3_system_errno(database_.get()));
+  }
+  // The statements are fixed, so a plain error means that the file's schema is not the one written here.
+  throw file_error(cause, code == SQLITE_CORRUPT || code == SQLITE_NOTADB || code == SQLITE_ERROR);
+}
+
+void sqlite_file::execute(const char* sql) {
+  check(sqlite3_exec(database_.get(), sql, nullptr, nullptr, nullptr));
+}
+
+sqlite_file::statement sqlite_file::prepare(const char* sql) {
+  sqlite3_stmt* prepared = nullptr;
+  check(sqlite3_prepare_v2(database_.get(), sql, -1, &prepared, nullptr));
+  return statement(prepared);
+}
+
+void sqlite_file::bind(const statement& query, int place, std::string_view bytes) {
+  check(sqlite3_bind_blob64(query.get(), place, bytes.data(), bytes.size(), SQLITE_STATIC));
+}
+
+bool sqlite_file::step(const statement& query) {
+  const int code = sqlite3_step(query.get());
+  check(code);
+  return code == SQLITE_ROW;
+}
+
+void sqlite_file::apply(const edit& change) {
+  switch (change.does) {
+    case edit::action::put:
+      bind(put_, 1, change.key);
+      check(sqlite3_bind_int64(put_.get(), 2, checksum(change.key, change.value)));
+      bind(put_, 3, change.value);
+      step(put_);
+      check(sqlite3_reset(put_.get()));
+      break;
+    case edit::action::erase_prefix:
+      erase(change.key, end_of(change.key));
+      break;
+    case edit::action::erase_below:
+      erase(std::string_view(change.key).substr(0, 1), change.key);
+      break;
+  }
+}
+
+void sqlite_file::erase(std::string_view from, std::string_view below) {
+  bind(erase_, 1, from);
+  bind(erase_, 2, below);
+  step(erase_);
+  check(sqlite3_reset(erase_.get()));
+}
+
+}  // namespace touchline::store

@@ -1,0 +1,54 @@
+// One SQLite file of checksummed values. Every call blocks, and throws file_error if it fails.
+#pragma once
+
+#include <filesystem>
+#include <memory>
+#include <span>
+#include <stdexcept>
+#include <string_view>
+#include <vector>
+
+#include "store/disk.h"
+
+struct sqlite3;
+struct sqlite3_stmt;
+
+namespace touchline::store {
+
+struct file_error : std::runtime_error {
+  file_error(const std::string& cause, bool is_corrupt) : std::runtime_error(cause), corrupt(is_corrupt) {}
+  bool corrupt;
+};
+
+class sqlite_file {
+ public:
+  /// Creates the file if need be, and locks it against other processes.
+  explicit sqlite_file(const std::filesystem::path& path);
+
+  /// After a failure, close the file: that is what undoes the part already applied.
+  void commit(std::span<const edit> edits);
+  std::vector<item> read(std::string_view prefix, fetch wanted);
+  /// Copies whatever is still intact, and never fails on account of this file.
+  void salvage_into(sqlite_file& fresh);
+
+ private:
+  struct closer {
+    void operator()(sqlite3* database) const;
+    void operator()(sqlite3_stmt* statement) const;
+  };
+  using statement = std::unique_ptr<sqlite3_stmt, closer>;
+
+  void check(int code) const;
+  void execute(const char* sql);
+  statement prepare(const char* sql);
+  void bind(const statement& query, int place, std::string_view bytes);
+  bool step(const statement& query);
+  void apply(const edit& change);
+  void erase(std::string_view from, std::string_view below);
+
+  std::unique_ptr<sqlite3, closer> database_;
+  statement put_;
+  statement erase_;
+};
+
+}  // namespace touchline::store
