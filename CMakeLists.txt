@@ -1,4 +1,9 @@
 cmake_minimum_required(VERSION 3.25)
+set(CMAKE_BUILD_TYPE Release CACHE STRING "Release, Debug or Sanitize")
+set(CMAKE_CXX_FLAGS_RELEASE "-O2 -g1" CACHE STRING "")
+set(CMAKE_CXX_FLAGS_SANITIZE
+    "-O1 -g1 -fno-omit-frame-pointer -fsanitize=address,undefined -fno-sanitize-recover=all -D_GLIBCXX_ASSERTIONS"
+    CACHE STRING "")
 project(touchline VERSION 0.1.0 LANGUAGES C CXX)
 
 set(CMAKE_CXX_STANDARD 20)
@@ -6,7 +11,8 @@ set(CMAKE_CXX_STANDARD_REQUIRED ON)
 set(CMAKE_CXX_EXTENSIONS OFF)
 set(CMAKE_EXPORT_COMPILE_COMMANDS ON)
 set(CMAKE_RUNTIME_OUTPUT_DIRECTORY ${CMAKE_BINARY_DIR})
-add_compile_options(-Wall -Wextra -Wno-missing-field-initializers)
+# g++ 12 warns of overlaps inside std::string that cannot happen (GCC bug 105329).
+add_compile_options(-Wall -Wextra -Wno-missing-field-initializers -Wno-restrict)
 
 include(cmake/dependencies.cmake)
 include(cmake/embed.cmake)
@@ -32,3 +38,5 @@ foreach(extra ${extras})
   cmake_path(GET extra PARENT_PATH folder)
   add_subdirectory(${folder})
 endforeach()
+
+include(cmake/packaging.cmake)

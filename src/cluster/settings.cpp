@@ -85,6 +85,7 @@ node_settings settings_for(const settings_file& file, const std::string& node_na
   settings.capacity = or_else(node.capacity, file.capacity);
   settings.threads = or_else(threads, std::max(1U, static_cast<std::uint32_t>(cores)));
   settings.cores = threads == 0 ? cores : std::min<double>(cores, threads);
+  settings.burst_mbit_s = or_else(node.burst_mbit_s, file.burst_mbit_s);
   settings.emulate_distance = file.emulate_distance;
   return settings;
 }

@@ -57,10 +57,11 @@ struct node_settings {
   std::string cluster_id;        // random hex, made with the keys; not a secret
   std::string certificate_file;  // HTTPS if set
   std::string key_file;
-  std::uint32_t capacity = 0;     // viewers; 0 works one out
-  std::uint32_t threads = 1;      // never 0
-  double cores = 1;               // this edge's share of its host, which may be a fraction of one
-  bool emulate_distance = false;  // delay messages between sites by half their round trip
+  std::uint32_t capacity = 0;      // viewers; 0 works one out
+  std::uint32_t threads = 1;       // never 0
+  double cores = 1;                // this edge's share of its host, which may be a fraction of one
+  std::uint32_t burst_mbit_s = 0;  // 0: bursts are not paced
+  bool emulate_distance = false;   // delay messages between sites by half their round trip
 };
 
 /// Those that this process may run on.

@@ -35,6 +35,7 @@ struct node_section {
   std::string listen;
   std::uint32_t capacity = 0;
   std::uint32_t threads = 0;
+  std::uint32_t burst_mbit_s = 0;
   std::string certificate_file;
   std::string key_file;
   std::uint32_t line = 0;
@@ -55,6 +56,7 @@ struct settings_file {
   std::string listen;
   std::uint32_t capacity = 0;
   std::uint32_t threads = 0;
+  std::uint32_t burst_mbit_s = 0;
   std::string certificate_file;
   std::string key_file;
   std::string ca_file;

@@ -30,6 +30,8 @@ constexpr auto top_settings = std::to_array<setting<settings_file>>({
      "What one edge admits. 0 works it out from the edge's share of the cores and its file limit."},
     {"threads", &settings_file::threads, "threads",
      "What one edge uses. 0 shares the host's cores evenly among its edges."},
+    {"burst_mbit_s", &settings_file::burst_mbit_s, "Mbit/s",
+     "Paces an edge's burst of segments: about 80% of its share of the link. 0 does not pace."},
     {"certificate_file", &settings_file::certificate_file, "path",
      "A PEM certificate chain, which turns on HTTPS. It is read again when it changes."},
     {"key_file", &settings_file::key_file, "path", "The PEM private key of that certificate."},
@@ -72,6 +74,7 @@ constexpr auto node_settings_table = std::to_array<setting<node_section>>({
     {"listen", &node_section::listen, "IP address", "Replaces the value at the top of the file."},
     {"capacity", &node_section::capacity, "viewers", "Likewise."},
     {"threads", &node_section::threads, "threads", "Likewise."},
+    {"burst_mbit_s", &node_section::burst_mbit_s, "Mbit/s", "Likewise."},
     {"certificate_file", &node_section::certificate_file, "path", "Likewise."},
     {"key_file", &node_section::key_file, "path", "Likewise."},
 });

@@ -12,6 +12,7 @@
 #include "base/json.h"
 #include "launch/local_cluster.h"
 #include "net/http_client.h"
+#include "support/scratch_folder.h"
 
 namespace touchline::testing {
 
@@ -65,27 +66,6 @@ inline answer http(std::string_view verb, const std::string& url, std::string_vi
   loop.run();
   return got;
 }
-
-/// A folder that goes with its owner, unless the test failed.
-class scratch_folder {
- public:
-  scratch_folder() { std::filesystem::create_directories(path_); }
-  scratch_folder(const scratch_folder&) = delete;
-  scratch_folder& operator=(const scratch_folder&) = delete;
-  ~scratch_folder() {
-    if (::testing::Test::HasFailure() || std::uncaught_exceptions() > 0) {
-      std::cerr << "the test's files are kept in " << path_ << "\n";
-      return;
-    }
-    std::error_code ignored;
-    std::filesystem::remove_all(path_, ignored);
-  }
-  [[nodiscard]] const std::filesystem::path& path() const { return path_; }
-
- private:
-  std::filesystem::path path_ =
-      std::filesystem::temp_directory_path() / ("touchline-test-" + base::to_hex(base::random_bytes(6)));
-};
 
 constexpr std::string_view small_catalogue =
     R"({"languages":["en","es"],"stats":["none","score","radar"],"sponsors":["aurora","kestrel"],"cost":10})";

@@ -1,0 +1,64 @@
+# Each target first installs the Debian packages that it lacks, with sudo unless run as root.
+#   make build     build/release/touchline
+#   make demo      rehearse the final at a size that fits this machine
+#   make test      every test
+#   make sanitize  the tests under AddressSanitizer and UBSan
+#   make lint      formats and static checks
+#   make bench     viewers per core, against nginx and Varnish
+#   make package   a .deb in build/release
+#   make install   into PREFIX
+
+JOBS ?= $(shell scripts/jobs)
+# A test of real processes is a whole cluster, and wants several cores.
+TEST_JOBS ?= $(shell echo $$(( ($$(nproc) + 7) / 8 )))
+PREFIX ?= /usr/local
+RELEASE := build/release
+SANITIZE := build/sanitize
+CTEST := ctest --output-on-failure --no-tests=error --parallel $(TEST_JOBS) --test-dir
+
+.PHONY: build everything demo test sanitize lint bench package install clean configure test-tools
+.NOTPARALLEL:
+
+build: configure
+	cmake --build $(RELEASE) --parallel $(JOBS) --target touchline
+
+everything: configure
+	cmake --build $(RELEASE) --parallel $(JOBS)
+
+demo: build
+	scripts/demo $(RELEASE)/touchline --report build/demo.json
+
+test: test-tools everything
+	$(CTEST) $(RELEASE)
+
+sanitize: test-tools
+	cmake -S . -B $(SANITIZE) -G Ninja -DCMAKE_BUILD_TYPE=Sanitize
+	cmake --build $(SANITIZE) --parallel $(JOBS)
+	$(CTEST) $(SANITIZE)
+
+lint: test-tools everything
+	scripts/install-packages lint
+	scripts/lint $(RELEASE)
+
+bench: build
+	scripts/install-packages bench
+	cmake --build $(RELEASE) --parallel $(JOBS) --target touchline_bench
+	$(RELEASE)/touchline_bench --out build/bench.json
+
+package: build
+	scripts/install-packages package
+	cd $(RELEASE) && cpack
+
+install: build
+	cmake --install $(RELEASE) --prefix $(PREFIX)
+
+clean:
+	rm -rf $(RELEASE) $(SANITIZE) node_modules
+
+configure:
+	@scripts/install-packages build
+	@test -f $(RELEASE)/build.ninja || cmake -S . -B $(RELEASE) -G Ninja -DCMAKE_BUILD_TYPE=Release
+
+test-tools:
+	@scripts/install-packages build test
+	@test node_modules/.package-lock.json -nt package-lock.json || npm ci --ignore-scripts --no-audit --no-fund

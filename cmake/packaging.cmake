@@ -1,0 +1,28 @@
+# `cmake --install`, and a .deb through `cpack`. The pages are inside the program.
+install(TARGETS touchline DESTINATION bin)
+install(DIRECTORY scenarios DESTINATION share/touchline)
+install(FILES packaging/alerts.yml DESTINATION share/touchline)
+install(FILES packaging/sysusers.conf DESTINATION lib/sysusers.d RENAME touchline.conf)
+install(DIRECTORY docs DESTINATION share/doc/touchline)
+install(FILES README.md CHANGELOG.md LICENSE DESTINATION share/doc/touchline)
+install(FILES ${CMAKE_BINARY_DIR}/npm/node_modules/hls.js/LICENSE DESTINATION share/doc/touchline
+        RENAME LICENSE.hls.js)
+
+# The unit names the program's path, which is not known until the prefix is.
+install(CODE "set(prefix \${CMAKE_INSTALL_PREFIX})
+  configure_file(\"${CMAKE_SOURCE_DIR}/packaging/touchline.service.in\" \"${CMAKE_BINARY_DIR}/touchline.service\" @ONLY)")
+install(FILES ${CMAKE_BINARY_DIR}/touchline.service DESTINATION lib/systemd/system)
+
+set(CPACK_GENERATOR DEB)
+set(CPACK_SET_DESTDIR ON)
+set(CPACK_INSTALL_PREFIX /usr)
+set(CPACK_STRIP_FILES ON)
+set(CPACK_PACKAGE_CONTACT "The Touchline Edge authors")
+set(CPACK_PACKAGE_DESCRIPTION_SUMMARY "Each viewer's own live match stream, assembled close to them")
+set(CPACK_DEBIAN_FILE_NAME DEB-DEFAULT)
+set(CPACK_DEBIAN_PACKAGE_SECTION video)
+set(CPACK_DEBIAN_PACKAGE_SHLIBDEPS ON)
+set(CPACK_DEBIAN_PACKAGE_DEPENDS "etcd-server, passwd")
+set(CPACK_DEBIAN_PACKAGE_RECOMMENDS "ffmpeg, nftables")
+set(CPACK_DEBIAN_PACKAGE_CONTROL_EXTRA ${CMAKE_SOURCE_DIR}/packaging/postinst ${CMAKE_SOURCE_DIR}/packaging/prerm)
+include(CPack)
