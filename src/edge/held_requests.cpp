@@ -20,6 +20,7 @@ held_requests::name held_requests::hold(const held_request& request, millis for_
   slots_[index] = {request, given};
 
   const millis due_ms = (clock_.now_ms() + for_ms + granularity_ms - 1) / granularity_ms * granularity_ms;
+  slots_[index].request.due_ms = due_ms;
   const bool soonest = due_.empty() || due_ms < due_.begin()->first;
   due_[due_ms].push_back(given);
   if (soonest) {

@@ -20,6 +20,7 @@ struct held_request {
   net::exchange reply;
   seat* viewer = nullptr;
   const feed::match* match = nullptr;
+  millis due_ms = 0;  // set by hold()
   segment_number number = 0;
   combination asked_for;
   bool has_wait = false;

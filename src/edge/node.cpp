@@ -1,6 +1,5 @@
 #include "edge/node.h"
 
-#include <sched.h>
 #include <sys/resource.h>
 
 #include "base/bytes.h"
@@ -17,12 +16,6 @@ namespace {
 constexpr std::size_t max_body_bytes = std::size_t{64} << 10;
 constexpr std::uint64_t files_for_peers_and_disk = 400;
 
-std::uint32_t threads_for(const cluster::node_settings& settings) {
-  cpu_set_t allowed{};
-  sched_getaffinity(0, sizeof allowed, &allowed);
-  return settings.threads != 0 ? settings.threads : std::max(CPU_COUNT(&allowed), 1);
-}
-
 std::uint64_t file_limit() {
   rlimit files{};
   getrlimit(RLIMIT_NOFILE, &files);
@@ -33,6 +26,8 @@ net::http_server_options server_options(const cluster::node_settings& settings) 
   return {.listen = settings.listen,
           .max_connections = file_limit() - std::min(files_for_peers_and_disk, file_limit() / 2),
           .max_body_bytes = max_body_bytes,
+          .write_threads = settings.threads,
+          .burst_mbit_s = settings.burst_mbit_s,
           .certificate_file = settings.certificate_file,
           .key_file = settings.key_file};
 }
@@ -40,26 +35,26 @@ net::http_server_options server_options(const cluster::node_settings& settings) 
 class node {
  public:
   explicit node(const cluster::node_context& context)
-      : threads_(threads_for(context.settings)),
-        server_(context.loop, server_options(context.settings),
+      : server_(context.loop, server_options(context.settings),
                 [this](const net::request& request, net::exchange reply) { router_.handle(request, reply); }),
         feed_(feed::make_edge_feed(context)),
         ledger_(ledger::make_edge_ledger(context, *feed_)),
         signer_(context.settings.secrets.session_key),
         addresses_(context.view, signer_),
         seats_(context.loop, *ledger_),
-        venue_(context.loop, *feed_, seats_, meter_.last()),
+        venue_(context.loop, *feed_, seats_, meter_.last(),
+               [this](seat& viewer) { segments_.hurry_move(viewer); }),
         director_(placement::make_director(
             context.loop, context.peers, context.view, *feed_, venue_,
-            {context.settings.capacity, threads_, file_limit(), base::random_u64()})),
+            {context.settings.capacity, context.settings.cores, file_limit(), base::random_u64()})),
         services_{context.loop, context.view, *feed_, *ledger_, *director_, signer_, addresses_, seats_},
         status_(context.loop, *feed_, [this] { return figures(); }),
-        compositors_(context.loop, threads_, "composite"),
-        segments_(
-            services_,
-            {context.loop, context.peers, context.view, *feed_, *feed_,
-             [this](auto job, auto done) { compositors_.run(std::move(job), std::move(done)); }, threads_},
-            meter_, server_),
+        compositors_(context.loop, context.settings.threads, "composite"),
+        segments_(services_,
+                  {context.loop, context.peers, context.view, *feed_, *feed_,
+                   [this](auto job, auto done) { compositors_.run(std::move(job), std::move(done)); },
+                   context.settings.threads},
+                  meter_, server_),
         playlists_(services_),
         sessions_(services_),
         operations_(context.settings.secrets, *ledger_, facts()),
@@ -102,7 +97,6 @@ class node {
             .feed_lag_ms = feed_lag_ms_};
   }
 
-  std::uint32_t threads_;
   millis feed_lag_ms_ = 0;
   net::http_server server_;  // first, so that it outlives every exchange
   std::unique_ptr<feed::edge_feed> feed_;
@@ -127,8 +121,7 @@ class node {
 
 int run(const cluster::node_context& context) {
   const auto running = std::make_unique<node>(context);
-  log::info("edge started",
-            {{"listen", context.settings.listen}, {"threads", threads_for(context.settings)}});
+  log::info("edge started", {{"listen", context.settings.listen}, {"threads", context.settings.threads}});
   context.loop.run();
   return 0;
 }

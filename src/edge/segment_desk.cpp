@@ -16,10 +16,6 @@ constexpr millis longest_hold_ms = 25'000;  // less than the silence that frees 
 constexpr millis least_hold_for_present_ms = 250;
 constexpr std::uint16_t most_requests_a_session = 32;
 
-constexpr millis slice_ms = 2;
-constexpr std::size_t writes_between_clock_checks = 32;
-// Viewers ask again as soon as they are answered. Those requests can wait for this much of the burst.
-constexpr millis defer_reading_ms = 280;
 constexpr millis feed_check_ms = 40;
 
 // A viewer causes at most one composite a segment. One that runs this far ahead of twice that is greedy.
@@ -52,11 +48,12 @@ segment_desk::segment_desk(const services& edge, const assembly::surroundings& a
                            net::http_server& server)
     : edge_(edge),
       meter_(meter),
-      server_(server),
+
       assembler_(around, *this),
       held_(edge.clock, [this](name request) { expire(request); }),
       writer_(edge.signer, edge.sessions),
-      write_timer_(edge.clock),
+      burst_(edge.clock, server, assembler_, held_, meter,
+             [this](name request, const assembly::delivery& ready) { write(request, ready); }),
       feed_check_(edge.clock),
       started_ms_(edge.clock.now_ms()) {
   edge_.sessions.on_change([this](ledger::lease_id lease) {
@@ -215,7 +212,7 @@ void segment_desk::without_lease(name request) {
 void segment_desk::match_changed(const feed::match& match) {
   const millis compose_ms = assembler_.take_compose_ms();
   if (assembler_.match_changed(match)) {
-    burst_began_ms_ = edge_.clock.now_ms();
+    burst_.burst_began();
     meter_.roll(assembler_.combinations(), compose_ms);
     edge_.sessions.burst_started();
   }
@@ -230,39 +227,22 @@ void segment_desk::match_changed(const feed::match& match) {
   }
 }
 
-void segment_desk::deliver(assembly::delivery ready) {
-  outgoing_.push_back({std::move(ready)});
-  if (!write_timer_.pending()) {
-    write_timer_.once(0, [this] { write_slice(); });
+void segment_desk::hurry_move(seat& viewer) {
+  const held_request* held = held_.find(viewer.newest_request);
+  if (held == nullptr || held->number < held->match->next() || !edge_.view.knows(*viewer.moving_to)) {
+    return;
   }
-}
-
-void segment_desk::write_slice() {
-  const millis began_ms = edge_.clock.now_ms();
-  millis now_ms = began_ms;
-  while (!outgoing_.empty() && now_ms - began_ms < slice_ms) {
-    outgoing& front = outgoing_.front();
-    const std::size_t end = std::min(front.ready.waiters.size(), front.next + writes_between_clock_checks);
-    while (front.next < end) {
-      write(front.ready.waiters[front.next++], front.ready);
-    }
-    if (front.next == front.ready.waiters.size()) {
-      outgoing_.pop_front();
-    }
-    now_ms = edge_.clock.now_ms();
-  }
-  meter_.spent_writing(now_ms - began_ms);
-  const bool busy = !outgoing_.empty() || assembler_.compositing();
-  server_.defer_reading(
-      busy ? std::clamp<millis>(burst_began_ms_ + defer_reading_ms - now_ms, 0, 10 * slice_ms) : 0);
-  if (!outgoing_.empty()) {
-    write_timer_.once(0, [this] { write_slice(); });
-  }
+  const millis left_ms = std::max<millis>(held->due_ms - edge_.clock.now_ms(), 0);
+  count_sent_on("placement");
+  edge_.where.redirect(held->reply, viewer.place.session, *viewer.moving_to, resource_of(held->number),
+                       held->has_wait ? fmt::format("wait={}", left_ms) : "");
+  edge_.seated.give_up(viewer);
+  finish(viewer.newest_request);
 }
 
 void segment_desk::write(name request, const assembly::delivery& ready) {
   const held_request* held = held_.find(request);
-  if (held == nullptr || held->asked_for != ready.choice) {  // answered already, or waiting for another
+  if (held->asked_for != ready.choice) {  // it is waiting for another composite now
     return;
   }
   const auto seal = held->match->find(held->number);

@@ -2,13 +2,10 @@
 // ready.
 //
 // A segment is written only under a lease checked at that instant, for the combination that the lease names.
-// Writing goes in short slices, so heartbeats and composites keep moving during a burst.
 #pragma once
 
-#include <deque>
-
 #include "assembly/assembler.h"
-#include "edge/burst_meter.h"
+#include "edge/burst_writer.h"
 #include "edge/held_requests.h"
 #include "edge/segment_writer.h"
 
@@ -21,24 +18,20 @@ class segment_desk final : assembly::audience {
 
   void get(const session_request& asked, std::uint64_t number);
   void match_changed(const feed::match& match);
+  /// Redirects the held request of a viewer who is being moved, instead of waiting for its next one.
+  void hurry_move(seat& viewer);
 
  private:
   using name = held_requests::name;
-  /// The part of a delivery that is still to be written.
-  struct outgoing {
-    assembly::delivery ready;
-    std::size_t next = 0;
-  };
 
   [[nodiscard]] bool waiting(name request) const override { return held_.live(request); }
-  void deliver(assembly::delivery ready) override;
+  void deliver(assembly::delivery ready) override { burst_.add(std::move(ready)); }
 
   seat* admit(const session_request& asked, bool at_live_edge, segment_number number);
   void acknowledge(const session_request& asked, const seat* viewer);
   void ask(name request);
   void renew_lease(name request);
   void without_lease(name request);
-  void write_slice();
   void write(name request, const assembly::delivery& ready);
   void expire(name request);
   void turn_away_the_waiting();
@@ -46,16 +39,13 @@ class segment_desk final : assembly::audience {
 
   services edge_;
   burst_meter& meter_;
-  net::http_server& server_;
   assembly::assembler assembler_;
   held_requests held_;
   segment_writer writer_;
-  std::deque<outgoing> outgoing_;
-  base::timer write_timer_;
+  burst_writer burst_;
   base::timer feed_check_;
   bool feed_was_lost_ = false;
   millis started_ms_;
-  millis burst_began_ms_ = 0;
 };
 
 }  // namespace touchline::edge

@@ -77,11 +77,19 @@ void session_routes::welcome(const feed::match& match, const placement::placed& 
 
 void session_routes::put_preferences(const session_request& asked) {
   const overlay::parsed_choice parsed = overlay::parse_choice(asked.match.info.choices(), asked.http.body);
-  if (parsed.error.empty()) {
-    edge_.sessions.change(asked.session, parsed.choice, answer_with_preferences(asked));
-  } else {
+  if (!parsed.error.empty()) {
     asked.reply.problem(parsed.status, parsed.error);
+    return;
   }
+  edge_.sessions.change(asked.session, parsed.choice,
+                        [this, session = asked.session.session,
+                         answer = answer_with_preferences(asked)](std::optional<ledger::preferences> chosen) {
+                          // If the viewer is served here, its very next segment can show the change.
+                          if (const seat* viewer = edge_.seated.find(session)) {
+                            edge_.sessions.refresh(viewer->lease, [](bool /*renewed*/) {});
+                          }
+                          answer(chosen);
+                        });
 }
 
 void session_routes::get_preferences(const session_request& asked) {

@@ -9,12 +9,16 @@ void venue::reserve(const ticket& session, combination choice, bool just_joined)
     viewer->place.choice = choice;
   }
   viewer->moving_to.reset();
-  viewer->heard_ms = clock_.now_ms();
+  viewer->place.displaced = false;
+  viewer->place.since_ms = viewer->heard_ms = clock_.now_ms();
 }
 
 void venue::move(const session_id& session, node_id to) {
   if (seat* viewer = seats_.find(session)) {
     viewer->moving_to = to;
+    if (viewer->place.displaced) {  // or this machine would carry it through the next burst
+      hurry_move_(*viewer);
+    }
   }
 }
 

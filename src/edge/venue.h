@@ -12,8 +12,12 @@ namespace touchline::edge {
 class venue final : public placement::venue {
  public:
   venue(base::scheduler& clock, const feed::follower& feed, seats& seated,
-        const placement::strain& last_burst)
-      : clock_(clock), feed_(feed), seats_(seated), last_burst_(last_burst) {}
+        const placement::strain& last_burst, std::function<void(seat&)> hurry_move)
+      : clock_(clock),
+        feed_(feed),
+        seats_(seated),
+        last_burst_(last_burst),
+        hurry_move_(std::move(hurry_move)) {}
 
   [[nodiscard]] std::uint32_t seated() const override { return seats_.count(); }
   [[nodiscard]] bool serving() const override { return feed_.current(); }
@@ -32,6 +36,7 @@ class venue final : public placement::venue {
   const feed::follower& feed_;
   seats& seats_;
   const placement::strain& last_burst_;
+  std::function<void(seat&)> hurry_move_;
 };
 
 }  // namespace touchline::edge

@@ -1,0 +1,59 @@
+#include "edge/burst_writer.h"
+
+#include <algorithm>
+
+namespace touchline::edge {
+namespace {
+
+constexpr millis slice_ms = 2;
+constexpr std::size_t writes_between_clock_checks = 32;
+// Viewers ask again as soon as they are answered. Those requests can wait for this much of the burst.
+constexpr millis defer_reading_ms = 280;
+// Reading resumes this long after the last write, unless there is another.
+constexpr millis defer_after_write_ms = 20;
+
+}  // namespace
+
+void burst_writer::add(assembly::delivery ready) {
+  residents_.push_back({std::move(ready)});
+  if (!timer_.pending()) {
+    timer_.once(0, [this] { write_slice(); });
+  }
+}
+
+void burst_writer::write_slice() {
+  const millis began_ms = clock_.now_ms();
+  const auto more = [this] { return !residents_.empty() || !displaced_.empty(); };
+  millis now_ms = began_ms;
+  while (more() && now_ms - began_ms < slice_ms && !server_.saturated()) {
+    write_some(residents_.empty() ? displaced_ : residents_);
+    now_ms = clock_.now_ms();
+  }
+  meter_.spent_writing(now_ms - began_ms);
+  const millis left_ms =
+      std::clamp<millis>(burst_began_ms_ + defer_reading_ms - now_ms, 0, defer_after_write_ms);
+  server_.defer_reading(more() || assembler_.compositing() ? left_ms : 0);
+  if (more()) {
+    timer_.once(server_.saturated() ? 1 : 0, [this] { write_slice(); });
+  }
+}
+
+void burst_writer::write_some(std::deque<outgoing>& queue) {
+  outgoing& front = queue.front();
+  const assembly::delivery& ready = front.ready;
+  const std::size_t end = std::min(ready.waiters.size(), front.next + writes_between_clock_checks);
+  for (; front.next < end; ++front.next) {
+    const held_requests::name request = ready.waiters[front.next];
+    const held_request* held = held_.find(request);
+    if (held != nullptr && held->viewer->place.displaced && &queue == &residents_) {
+      displaced_.push_back({{{request}, ready.choice, ready.bytes, ready.plain}});
+    } else if (held != nullptr) {
+      write_(request, ready);
+    }
+  }
+  if (front.next == ready.waiters.size()) {
+    queue.pop_front();
+  }
+}
+
+}  // namespace touchline::edge
