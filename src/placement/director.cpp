@@ -69,7 +69,6 @@ class bounded_director final : public director {
       to = routes_.overflow(session.session);
     }
     if (to && routes_.may_send_on(session.session)) {
-      sent_on_.Increment();
       log::info("sending on a viewer who turned up", {{"to", map_.node(*to).name()}});
       return to;
     }
@@ -128,8 +127,6 @@ class bounded_director final : public director {
   prometheus::Counter& refused_ = joins_counter("refused");
   prometheus::Counter& displaced_ =
       base::counter("touchline_displaced_total", "Viewers who turned up with no place and were served.");
-  prometheus::Counter& sent_on_ =
-      base::counter("touchline_sent_on_total", "Viewers who turned up with no place and were redirected.");
 };
 
 }  // namespace
