@@ -1,0 +1,8 @@
+add_executable(touchline_bench_backend backend.cpp)
+add_executable(touchline_bench_bare bare_server.cpp)
+add_executable(touchline_bench main.cpp contenders.cpp floor.cpp results.cpp search.cpp stage.cpp trial.cpp)
+touchline_embed(touchline_bench peer_configs bench/nginx.conf bench/nginx_hold.lua bench/varnish.vcl)
+foreach(program touchline_bench touchline_bench_backend touchline_bench_bare)
+  target_link_libraries(${program} PRIVATE ${touchline_layers})
+endforeach()
+add_dependencies(touchline_bench touchline touchline_bench_backend touchline_bench_bare)

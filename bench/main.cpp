@@ -1,0 +1,131 @@
+// `make bench`: viewers per core for Touchline Edge, nginx and Varnish, on the same cores and viewers.
+#include <absl/strings/str_split.h>
+#include <sched.h>
+
+#include <CLI/CLI.hpp>
+#include <algorithm>
+#include <iostream>
+
+#include "base/bytes.h"
+#include "base/files.h"
+#include "net/loop.h"
+#include "results.h"
+#include "search.h"
+
+namespace touchline::bench {
+namespace {
+
+constexpr std::size_t most_server_cores = 12;
+constexpr std::size_t first_viewers_a_core = 4000;
+
+struct options {
+  workload load;
+  std::size_t cores = 0;
+  std::vector<std::string> only{"touchline", "nginx", "varnish", "nginx_static", "floor"};
+  std::string tuning;
+  search_plan plan;
+  std::string server;
+  std::size_t processes = 0;
+  std::string out;
+};
+
+void declare(CLI::App& app, options& chosen) {
+  app.option_defaults()->always_capture_default();
+  app.add_option("--out", chosen.out, "Write the figures and every trial's report here, as JSON");
+  app.add_option("--cores", chosen.cores, "Cores that serve; 0 takes three in eight, up to 12");
+  app.add_option("--only", chosen.only, "What to measure")->delimiter(',')->check(CLI::IsMember(chosen.only));
+  app.add_option("--tuning", chosen.tuning, "Only the tunings whose names contain this");
+  app.add_option("--viewers", chosen.plan.first_viewers, "The first audience to try; 0 takes 4,000 a core");
+  app.add_option("--trials", chosen.plan.most_trials, "Most further audiences to try");
+  app.add_option("--seconds", chosen.load.peak_s, "Length of a trial once everyone has joined");
+  app.add_option("--segment-bytes", chosen.load.match.most_segment_bytes, "Size of a base segment");
+  app.add_option("--cost", chosen.load.match.cost, "Rounds of the compositing transform");
+  app.add_option("--choice-skew", chosen.load.choice_skew, "Zipf exponent of the choices; 0 is flat");
+  app.add_option("--seed", chosen.load.match.seed, "Of the match and the viewers");
+  app.add_option("--server", chosen.server,
+                 "Measure this command instead, run with HOST:PORT and a folder of segments");
+  app.add_option("--processes", chosen.processes, "Copies of that command; 0 takes one a core");
+  app.add_option("--ca-file", chosen.load.ca_file,
+                 "That command speaks HTTPS, with a certificate from this authority");
+  app.add_option("--scratch", chosen.load.scratch, "Keep the last trial's logs in this folder");
+}
+
+void share_out_cores(options& chosen) {
+  cpu_set_t allowed{};
+  sched_getaffinity(0, sizeof allowed, &allowed);
+  const auto count = static_cast<std::size_t>(CPU_COUNT(&allowed));
+  const std::size_t serving =
+      chosen.cores > 0 ? chosen.cores : std::clamp<std::size_t>(count * 3 / 8, 1, most_server_cores);
+  if (serving >= count) {
+    throw std::runtime_error(
+        "the viewers need a core of their own: give fewer --cores, or use a larger machine");
+  }
+  workload& load = chosen.load;
+  for (int core = 0; core < CPU_SETSIZE; ++core) {
+    if (CPU_ISSET(core, &allowed) != 0) {
+      (load.server_cores.size() < serving ? load.server_cores : load.viewer_cores).push_back(core);
+    }
+  }
+}
+
+results measure(const options& chosen) {
+  results found;
+  if (!chosen.server.empty()) {
+    const contender server = file_server("server", absl::StrSplit(chosen.server, ' '), chosen.processes);
+    found.searches.push_back(search(chosen.load, {server}, chosen.plan));
+    return found;
+  }
+  std::size_t largest_audience = chosen.plan.first_viewers;
+  for (const std::string& name : chosen.only) {
+    std::vector<contender> tunings = all_contenders();
+    std::erase_if(tunings, [&](const contender& each) {
+      return each.name != name || each.tuning.find(chosen.tuning) == std::string::npos;
+    });
+    if (name == "floor") {
+      found.floor = measure_floor(chosen.load, largest_audience);
+    } else if (!tunings.empty()) {
+      const trial* best = best_of(found.searches.emplace_back(search(chosen.load, tunings, chosen.plan)));
+      largest_audience = std::max(largest_audience, best != nullptr ? best->viewers : 0);
+    }
+  }
+  return found;
+}
+
+int run(options& chosen) {
+  pause_for(0);
+  const net::loop raises_the_file_limit;
+  share_out_cores(chosen);
+  workload& load = chosen.load;
+  load.match.least_segment_bytes = load.match.most_segment_bytes;
+  load.programs = launch::this_program().parent_path();
+  const bool keep_scratch = !load.scratch.empty();
+  load.scratch = keep_scratch ? std::filesystem::absolute(load.scratch)
+                              : std::filesystem::temp_directory_path() /
+                                    ("touchline-bench-" + base::to_hex(base::random_bytes(4)));
+  if (chosen.plan.first_viewers == 0) {
+    chosen.plan.first_viewers = first_viewers_a_core * load.server_cores.size();
+  }
+  const results found = measure(chosen);
+  std::cout << results_table(load, found);
+  if (!chosen.out.empty()) {
+    base::write_file(chosen.out, results_json(load, found).dump(1) + "\n");
+  }
+  if (!keep_scratch) {
+    std::filesystem::remove_all(load.scratch);
+  }
+  return 0;
+}
+
+}  // namespace
+}  // namespace touchline::bench
+
+int main(int argc, char** argv) try {
+  touchline::bench::options chosen;
+  CLI::App app("Finds the most viewers a core that each server carries with the slowest 1% under 300 ms.");
+  touchline::bench::declare(app, chosen);
+  CLI11_PARSE(app, argc, argv);
+  return touchline::bench::run(chosen);
+} catch (const std::exception& error) {
+  std::cerr << "touchline_bench: " << error.what() << '\n';
+  return 2;
+}

@@ -1,0 +1,74 @@
+#include "results.h"
+
+#include <fmt/format.h>
+
+#include "search.h"
+
+namespace touchline::bench {
+namespace {
+
+constexpr std::string_view row = "{:<13} {:>12} {:>8} {:>8}  {}\n";
+
+std::size_t per_core(const workload& load, std::size_t viewers) {
+  return viewers / load.server_cores.size();
+}
+
+std::string headline_text(const trial& run) {
+  return run.headline_ms ? fmt::format("{:.0f} ms", *run.headline_ms) : "-";
+}
+
+base::json trial_json(const trial& run) {
+  return {{"server", run.name},     {"tuning", run.tuning}, {"viewers", run.viewers},
+          {"passed", run.passed()}, {"fault", run.fault},   {"report", run.report}};
+}
+
+}  // namespace
+
+std::string results_table(const workload& load, const results& found) {
+  std::string table =
+      fmt::format("\nMost viewers with the slowest 1% under {} ms; {} cores serve and {} watch\n", limit_ms,
+                  load.server_cores.size(), load.viewer_cores.size());
+  table += fmt::format(row, "server", "viewers/core", "viewers", "headline", "");
+  for (const auto& trials : found.searches) {
+    const trial* best = best_of(trials);
+    table += best != nullptr ? fmt::format(row, best->name, per_core(load, best->viewers), best->viewers,
+                                           headline_text(*best), best->tuning)
+                             : fmt::format(row, trials.front().name, 0, 0, "-", "no trial passed");
+  }
+  if (const auto& floor = found.floor) {
+    const auto viewers = static_cast<std::size_t>(floor->viewers);
+    table += fmt::format(row, "floor", per_core(load, viewers), viewers, "",
+                         fmt::format("computed: {:.0f} us a composite, {:.2f} us a write",
+                                     floor->composite_us, floor->write_us));
+    table += fmt::format("The load generator, against a server that only writes: {} with {} viewers\n",
+                         headline_text(floor->bare), floor->bare.viewers);
+  }
+  return table;
+}
+
+base::json results_json(const workload& load, const results& found) {
+  base::json all{{"viewers_per_core", base::json::object()},
+                 {"limit_ms", limit_ms},
+                 {"server_cores", load.server_cores},
+                 {"viewer_cores", load.viewer_cores},
+                 {"segment_bytes", load.match.most_segment_bytes},
+                 {"cost", load.match.cost},
+                 {"choice_skew", load.choice_skew},
+                 {"seed", load.match.seed}};
+  for (const auto& trials : found.searches) {
+    const trial* best = best_of(trials);
+    all["viewers_per_core"][trials.front().name] = best != nullptr ? per_core(load, best->viewers) : 0;
+    for (const trial& run : trials) {
+      all["trials"].push_back(trial_json(run));
+    }
+  }
+  if (const auto& floor = found.floor) {
+    all["viewers_per_core"]["floor"] = per_core(load, static_cast<std::size_t>(floor->viewers));
+    all["floor"] = {{"composite_us", floor->composite_us},
+                    {"write_us", floor->write_us},
+                    {"trial", trial_json(floor->bare)}};
+  }
+  return all;
+}
+
+}  // namespace touchline::bench

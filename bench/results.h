@@ -1,0 +1,16 @@
+// The benchmark's findings, as one table and as JSON.
+#pragma once
+
+#include "floor.h"
+
+namespace touchline::bench {
+
+struct results {
+  std::vector<std::vector<trial>> searches;  // one for each server, and none empty
+  std::optional<floor_figures> floor;
+};
+
+std::string results_table(const workload& load, const results& found);
+base::json results_json(const workload& load, const results& found);
+
+}  // namespace touchline::bench

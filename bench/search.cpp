@@ -1,0 +1,68 @@
+#include "search.h"
+
+#include <algorithm>
+#include <cmath>
+#include <limits>
+
+namespace touchline::bench {
+namespace {
+
+constexpr double never = std::numeric_limits<double>::infinity();
+constexpr double aim_ms = limit_ms * 0.95;
+constexpr double most_growth = 3;
+
+double wait_of(const trial& run) {
+  return run.fault.empty() ? run.headline_ms.value_or(never) : never;
+}
+
+struct bracket {
+  double passed = 0;
+  double failed = never;
+
+  void narrow(const trial& run) { (run.passed() ? passed : failed) = static_cast<double>(run.viewers); }
+
+  /// The wait grows about in step with the audience. The guess must still shrink the bracket by a fair part.
+  [[nodiscard]] double next_after(const trial& run, double precision) const {
+    const double factor = std::clamp(aim_ms / wait_of(run), 1 / 2.0, most_growth);
+    const double guess = static_cast<double>(run.viewers) * factor;
+    if (passed == 0 || std::isinf(failed)) {
+      return std::clamp(guess, passed * (1 + precision), failed / (1 + precision));
+    }
+    const double margin = (failed - passed) / 3;
+    return std::clamp(guess, passed + margin, failed - margin);
+  }
+};
+
+}  // namespace
+
+std::vector<trial> search(const workload& load, const std::vector<contender>& tunings,
+                          const search_plan& plan) {
+  std::vector<trial> trials;
+  trials.reserve(tunings.size() + plan.most_trials);
+  for (const contender& tuning : tunings) {
+    trials.push_back(run_trial(load, tuning, plan.first_viewers));
+  }
+  const auto quickest = std::ranges::min_element(trials, {}, wait_of);
+  const contender& chosen = tunings.at(quickest - trials.begin());
+  trial last = *quickest;
+  bracket known;
+  known.narrow(last);
+  for (auto left = plan.most_trials; left > 0 && known.failed > known.passed * (1.001 + plan.precision);
+       --left) {
+    last = run_trial(load, chosen, static_cast<std::size_t>(known.next_after(last, plan.precision)));
+    known.narrow(trials.emplace_back(last));
+  }
+  return trials;
+}
+
+const trial* best_of(const std::vector<trial>& trials) {
+  const trial* best = nullptr;
+  for (const trial& run : trials) {
+    if (run.passed() && (best == nullptr || run.viewers > best->viewers)) {
+      best = &run;
+    }
+  }
+  return best;
+}
+
+}  // namespace touchline::bench

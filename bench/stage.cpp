@@ -1,0 +1,113 @@
+#include "stage.h"
+
+#include <fmt/format.h>
+#include <sys/resource.h>
+
+#include "base/bytes.h"
+#include "launch/stop_request.h"
+#include "net/http_client.h"
+
+namespace touchline::bench {
+namespace {
+
+constexpr std::size_t first_port = 10'500;
+constexpr int start_attempts = 600;
+constexpr double usable_share_of_files = 0.9;
+
+void wait_for_listener(const std::string& address, const std::filesystem::path& logs) {
+  for (int attempt = 0; attempt < start_attempts; ++attempt) {
+    const net::fetched answer = net::fetch("http://" + address, {.target = "/healthz", .timeout_ms = 500});
+    if (answer.status != 0 || answer.body != std::generic_category().message(ECONNREFUSED)) {
+      return;
+    }
+    pause_for(50);
+  }
+  throw std::runtime_error(fmt::format("nothing listens on {}; see the logs in {}", address, logs.string()));
+}
+
+}  // namespace
+
+stage::stage(const workload& load)
+    : load_(load),
+      folder_(load.scratch / "trial"),
+      memory_("/dev/shm/touchline-bench-" + base::to_hex(base::random_bytes(4))),
+      // A new address each time, so that no trial meets the closing connections of the last.
+      host_(fmt::format("127.77.{}.{}", base::random_u64() % 256, 1 + base::random_u64() % 250)) {
+  std::filesystem::remove_all(folder_);
+  std::filesystem::create_directories(folder_);
+  std::filesystem::create_directories(memory("segments"));
+  cluster_ = {.publisher_token = "unused", .operator_token = "unused", .member_secret = "unused"};
+  cluster_.ca_file = load.ca_file;
+  cluster_.sites.push_back({"s0"});
+}
+
+stage::~stage() {
+  std::vector<launch::child_process*> running;
+  for (launch::child_process& process : processes_) {
+    running.push_back(&process);
+  }
+  launch::stop_together(running, 20'000);
+  std::error_code ignored;
+  std::filesystem::remove_all(memory_, ignored);
+}
+
+std::string stage::new_address() {
+  return addresses_.emplace_back(fmt::format("{}:{}", host_, first_port + addresses_.size()));
+}
+
+std::filesystem::path stage::start(const std::vector<std::string>& argv) {
+  auto log = path(
+      fmt::format("{}-{}.log", std::filesystem::path(argv.at(0)).filename().string(), processes_.size()));
+  processes_.emplace_back(launch::child_options{.argv = argv, .log = log, .cores = load_.server_cores});
+  return log;
+}
+
+std::vector<std::string> stage::start_backends(std::size_t count) {
+  const std::string program = load_.programs / "touchline_bench_backend";
+  std::vector<std::string> addresses;
+  std::vector<std::string> origin{program, new_address(), "--folder", memory("segments")};
+  for (std::size_t i = 0; i < count; ++i) {
+    start({program, addresses.emplace_back(new_address())});
+    origin.insert(origin.end(), {"--forward", "http://" + addresses.back()});
+  }
+  start(origin);
+  cluster_.nodes.push_back(
+      {.name = "origin0", .role = launch::process_role::origin, .url = "http://" + origin[1]});
+  return addresses;
+}
+
+void stage::add_edge(const std::string& address) {
+  cluster_.nodes.push_back({.name = fmt::format("s0-m{}", cluster_.nodes.size() - 1),
+                            .site = "s0",
+                            .url = (load_.ca_file.empty() ? "http://" : "https://") + address});
+}
+
+std::filesystem::path stage::describe() {
+  for (const std::string& address : addresses_) {
+    wait_for_listener(address, folder_);
+  }
+  launch::write_cluster_file(path("cluster.json"), cluster_);
+  return path("cluster.json");
+}
+
+void pause_for(millis duration_ms) {
+  static const launch::stop_request stop;
+  if (stop.wait(duration_ms)) {
+    throw std::runtime_error("interrupted");
+  }
+}
+
+std::size_t file_limit() {
+  rlimit files{};
+  getrlimit(RLIMIT_NOFILE, &files);
+  return std::min<std::size_t>(files.rlim_max, 100'000);
+}
+
+std::size_t processes_for(const workload& load, std::size_t files, bool fewest) {
+  const std::size_t step = fewest ? 1 : load.server_cores.size();
+  const auto files_a_step =
+      static_cast<std::size_t>(static_cast<double>(file_limit() * step) * usable_share_of_files);
+  return (files / files_a_step + 1) * step;
+}
+
+}  // namespace touchline::bench

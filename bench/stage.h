@@ -1,0 +1,54 @@
+// The processes and files of one trial. Every process runs on the server's cores, and is stopped at the end.
+#pragma once
+
+#include <list>
+
+#include "launch/child_process.h"
+#include "launch/cluster_file.h"
+#include "workload.h"
+
+namespace touchline::bench {
+
+class stage {
+ public:
+  explicit stage(const workload& load);
+  stage(const stage&) = delete;
+  stage& operator=(const stage&) = delete;
+  ~stage();
+
+  /// A new host:port on loopback.
+  std::string new_address();
+  /// Returns the file that takes its output.
+  std::filesystem::path start(const std::vector<std::string>& argv);
+  /// One compositing backend for each of `count` cores, and one more to take the feed. Returns the former.
+  std::vector<std::string> start_backends(std::size_t count);
+  /// Viewers will be spread evenly over these.
+  void add_edge(const std::string& address);
+  /// Waits until everything listens, and describes it for the load generator.
+  std::filesystem::path describe();
+
+  /// A file in this trial's folder.
+  [[nodiscard]] std::filesystem::path path(std::string_view name) const { return folder_ / name; }
+  /// A folder in memory.
+  [[nodiscard]] std::filesystem::path memory(std::string_view name) const { return memory_ / name; }
+  [[nodiscard]] const workload& load() const { return load_; }
+
+ private:
+  const workload& load_;
+  std::filesystem::path folder_;
+  std::filesystem::path memory_;
+  std::string host_;
+  std::vector<std::string> addresses_;
+  std::list<launch::child_process> processes_;
+  launch::cluster_file cluster_;
+};
+
+/// Sleeps, and throws if the user has asked to stop. The first call must come before any thread starts.
+void pause_for(millis duration_ms);
+
+/// How many processes it takes to hold this many descriptors: a whole number for each server core, or, if
+/// `fewest`, as few as the file limit allows.
+std::size_t processes_for(const workload& load, std::size_t files, bool fewest = false);
+std::size_t file_limit();
+
+}  // namespace touchline::bench

@@ -1,0 +1,88 @@
+#include "trial.h"
+
+#include <fmt/ranges.h>
+
+#include <iostream>
+
+#include "base/files.h"
+
+namespace touchline::bench {
+namespace {
+
+constexpr std::size_t joins_a_core_second = 2000;
+constexpr std::size_t least_ramp_s = 4;
+
+std::string scenario_text(const workload& load, const contender& server, std::size_t viewers) {
+  const std::size_t machines = processes_for(load, viewers * 21 / 20);
+  const std::size_t ramp_s = std::max(least_ramp_s, viewers / load.server_cores.size() / joins_a_core_second);
+  return fmt::format(
+      "name = \"bench\"\nseed = {}\nduration_s = {}\n"
+      "[network]\nsites = 1\nmachines_per_site = {}\ncapacity = {}\n"
+      "[match]\nsegment_bytes = {}\ncost = {}\n{}"
+      "[audience]\nviewers = [[0, 0], [{}, {}]]\nchoice_skew = {:.2f}\n",
+      load.match.seed, ramp_s + load.peak_s, machines, viewers * 21 / 20 / machines + 10,
+      load.match.most_segment_bytes, load.match.cost,
+      server.one_combination ? "languages = 1\nstats = 1\nsponsors = 1\n" : "", ramp_s, viewers,
+      load.choice_skew);
+}
+
+std::string fault_in(const base::json& report, std::size_t viewers) {
+  for (const auto& [kind, count] : report.at("violations").items()) {
+    if (count != 0) {
+      return fmt::format("{} violations of {}", count.dump(), kind);
+    }
+  }
+  const auto served = report.at("peak_viewers").get<std::size_t>();
+  return served < viewers * 99 / 100 ? fmt::format("only {} viewers got in", served) : "";
+}
+
+void rehearse(const workload& load, const contender& server, stage& on) {
+  std::vector<std::string> argv{load.programs / "touchline",
+                                "rehearse",
+                                on.path("scenario.toml"),
+                                "--report",
+                                on.path("report.json"),
+                                "--workers",
+                                std::to_string(load.viewer_cores.size()),
+                                "--worker-cpus",
+                                fmt::to_string(fmt::join(load.viewer_cores, ","))};
+  if (server.start) {
+    argv.insert(argv.end(), {"--peer", "--cluster", on.describe()});
+  } else {
+    argv.insert(argv.end(), {"--server-cpus", fmt::to_string(fmt::join(load.server_cores, ","))});
+  }
+  launch::child_process generator({.argv = argv, .log = on.path("rehearse.log")});
+  while (generator.running()) {
+    pause_for(100);
+  }
+}
+
+}  // namespace
+
+trial run_trial(const workload& load, const contender& server, std::size_t viewers) {
+  stage on(load);
+  base::write_file(on.path("scenario.toml"), scenario_text(load, server, viewers));
+  if (server.start) {
+    server.start(on, viewers);
+  }
+  rehearse(load, server, on);
+
+  trial result{server.name, server.tuning, viewers};
+  if (std::filesystem::exists(on.path("report.json"))) {
+    result.report = base::json::parse(base::read_file(on.path("report.json")));
+    result.fault = fault_in(result.report, viewers);
+    if (const auto& headline = result.report.at("worst_window_p99_ms"); headline.is_number()) {
+      result.headline_ms = headline.get<double>();
+    }
+  } else {
+    const std::string log = base::read_file(on.path("rehearse.log"));
+    result.fault = "no report: " + log.substr(log.size() - std::min<std::size_t>(log.size(), 300));
+  }
+  std::cout << fmt::format("{} ({}), {} viewers: {} ms {}\n", server.name, server.tuning, viewers,
+                           result.headline_ms ? fmt::format("{:.0f}", *result.headline_ms) : "-",
+                           result.fault)
+            << std::flush;
+  return result;
+}
+
+}  // namespace touchline::bench

@@ -1,0 +1,25 @@
+// One contender, one audience: `touchline rehearse` plays the viewers and checks every answer.
+#pragma once
+
+#include <optional>
+
+#include "base/json.h"
+#include "contenders.h"
+
+namespace touchline::bench {
+
+struct trial {
+  std::string name;
+  std::string tuning;
+  std::size_t viewers = 0;
+  std::optional<double> headline_ms;  // nothing if over 1% never arrived
+  std::string fault;                  // why the run does not count, whatever its speed
+  base::json report;
+
+  [[nodiscard]] bool passed() const { return fault.empty() && headline_ms && *headline_ms < limit_ms; }
+};
+
+/// Prints one line. The trial's files stay in the scratch folder until the next.
+trial run_trial(const workload& load, const contender& server, std::size_t viewers);
+
+}  // namespace touchline::bench

@@ -1,0 +1,26 @@
+// What every contender is asked to serve, and on which cores.
+#pragma once
+
+#include <cstdint>
+#include <filesystem>
+#include <string>
+#include <vector>
+
+#include "client/match_generator.h"
+
+namespace touchline::bench {
+
+constexpr double limit_ms = 300;
+
+struct workload {
+  client::match_settings match;
+  double choice_skew = 1.1;
+  std::uint32_t peak_s = 14;  // after everyone has joined
+  std::vector<int> server_cores;
+  std::vector<int> viewer_cores;
+  std::string ca_file;             // set if the server speaks HTTPS
+  std::filesystem::path programs;  // the build folder
+  std::filesystem::path scratch;
+};
+
+}  // namespace touchline::bench

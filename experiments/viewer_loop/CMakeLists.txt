@@ -1,0 +1,16 @@
+# Built only on request: cmake --build build/release --target viewer_loop
+add_custom_target(viewer_loop)
+add_dependencies(viewer_loop touchline_bench)
+function(viewer_loop_server name)
+  add_executable(viewer_loop_${name} EXCLUDE_FROM_ALL ${name}_server.cpp)
+  target_include_directories(viewer_loop_${name} PRIVATE ${CMAKE_SOURCE_DIR}/bench)
+  target_link_libraries(viewer_loop_${name} PRIVATE ${touchline_layers} ${ARGN})
+  add_dependencies(viewer_loop viewer_loop_${name})
+endfunction()
+
+viewer_loop_server(lean)
+viewer_loop_server(asio)
+find_library(uring uring)
+if(uring)
+  viewer_loop_server(uring ${uring})
+endif()
