@@ -36,7 +36,7 @@ class viewer_group {
   std::string match_;
   net::http_client_options http_;
   net::http_client side_;
-  std::deque<std::function<void()>> waiting_;  // at most one for each viewer
+  std::deque<std::function<void()>> waiting_;  // at most two for each viewer
   base::timer turn_;
   std::uint64_t draws_;
 };

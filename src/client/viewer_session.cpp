@@ -119,13 +119,14 @@ void viewer_session::post_acks() {
            .origin = origin_});
 }
 
-void viewer_session::repeat_ack(std::string_view text) {
+void viewer_session::repeat_ack(segment_number number) {
   receipts_to_send();
-  if (receipts_.size() > receipts_a_request) {
-    return;  // it may not have been sent a first time
+  const auto found = std::ranges::find(receipts_, number, &receipt::number);
+  if (found == receipts_.end() || !found->sent) {
+    return;
   }
   const std::string target = path_ + "/acks";
-  const std::string body = base::dump({{"receipts", base::json::array({text})}});
+  const std::string body = base::dump({{"receipts", base::json::array({found->text})}});
   group_.side().send(
       another_site(),
       {.verb = "POST", .target = target, .headers = json_header, .body = body, .timeout_ms = write_timeout_ms},

@@ -37,8 +37,8 @@ class viewer_session {
   void confirm(std::string_view numbers);
   /// Posts the unconfirmed receipts, again and elsewhere if need be, until none is left.
   void post_acks();
-  /// Posts one receipt once, to another site.
-  void repeat_ack(std::string_view receipt);
+  /// Posts an unconfirmed receipt once more, to another site.
+  void repeat_ack(segment_number number);
   void forget_unsent();
   [[nodiscard]] std::size_t unconfirmed() const { return receipts_.size(); }
 

@@ -116,7 +116,7 @@ descriptor_verdict check_descriptor(std::string_view descriptor, const descripto
     verdict.wrong = read_choice(*root, context.names, verdict.choice);
   }
   if (!verdict.wrong && context.check_events) {
-    verdict.wrong = check_events(*root, *feed_seq, context);
+    verdict.wrong = check_events(*root, verdict.feed_seq, context);
   }
   if (verdict.wrong) {
     constexpr std::size_t quoted_bytes = 900;

@@ -61,6 +61,8 @@ enum class timing : std::uint8_t {
   backlog,
   join,
   change,
+  totals_lag,  // by second
+  publish,  // by segment: until an origin confirmed it
   loop_lag,  // by segment period
   kinds,
 };

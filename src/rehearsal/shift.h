@@ -1,0 +1,45 @@
+// What a worker does once it has its plan: plays its viewers, judges their answers between bursts, and times its
+// own loop, so that a report can tell when the load generator was the bottleneck.
+#pragma once
+
+#include "rehearsal/proof_checker.h"
+#include "rehearsal/stand.h"
+#include "rehearsal/worker.h"
+
+namespace touchline::rehearsal {
+
+class shift {
+ public:
+  shift(net::loop& owner, const worker_options& options, const wire::plan& plan, const clock_offset& coordinator);
+
+  void hear(const wire::reply& reply);
+  /// Adds everything since the last report.
+  void fill(wire::report& report);
+
+ private:
+  void tick();
+  void judge_some();
+  [[nodiscard]] bool finished() const;
+
+  net::loop& loop_;
+  scenario play_;
+  venue names_;
+  audience people_;
+  match_facts facts_;
+  tally results_;
+  client::viewer_group group_;
+  clocks time_;
+  judge referee_;
+  proof_checker proofs_;
+  ground ground_;
+  stand stand_;
+  std::vector<site_id> sites_;
+  base::timer tick_timer_;
+  base::timer judge_timer_;
+  millis ticked_ms_;
+  millis told_until_ms_ = 0;  // the news is complete up to here
+  millis finish_ms_ = 0;      // when it was told to finish
+  bool emptied_ = false;
+};
+
+}  // namespace touchline::rehearsal
