@@ -1,0 +1,116 @@
+// A disk that can be slow, full, cut off from power, rolled back, emptied or corrupted.
+#pragma once
+
+#include <deque>
+#include <map>
+#include <memory>
+
+#include "store/disk.h"
+#include "support/fake_world.h"
+
+namespace touchline::testing {
+
+/// What survives the death of the process.
+struct platter {
+  using contents = std::map<std::string, std::string>;
+
+  contents stored;
+  std::deque<std::pair<millis, contents>> backups;
+  millis latency_ms = 3;
+  bool full = false;
+  bool damaged = false;  // the next operation finds out
+  std::uint64_t commits = 0;
+
+  void apply(const store::edit& change) {
+    if (change.does == store::edit::action::put) {
+      stored[change.key] = change.value;
+    } else if (change.does == store::edit::action::erase_below) {
+      stored.erase(stored.lower_bound(change.key.substr(0, 1)), stored.lower_bound(change.key));
+    } else {
+      std::erase_if(stored, [&](const auto& each) { return each.first.starts_with(change.key); });
+    }
+  }
+  [[nodiscard]] std::size_t bytes() const {
+    std::size_t sum = 0;
+    for (const auto& [key, value] : stored) {
+      sum += key.size() + value.size();
+    }
+    return sum;
+  }
+};
+
+/// Operations that have not finished when the node is killed are lost, as they are when power fails.
+class fake_disk final : public store::disk {
+ public:
+  fake_disk(fake_world& world, node_id owner, platter& media)
+      : world_(world), node_(world[owner]), media_(media) {}
+
+  void commit(std::vector<store::edit> edits, std::function<void(const store::outcome&)> done) override {
+    enqueue([this, edits = std::move(edits), done = std::move(done)] {
+      const store::outcome result = outcome_now(media_.full);
+      if (result.state == store::health::good) {
+        back_up();
+        for (const store::edit& change : edits) {
+          media_.apply(change);
+        }
+        ++media_.commits;
+      }
+      node_.after(1, [done, result] { done(result); });
+    });
+  }
+
+  void read(std::string prefix, store::fetch wanted,
+            std::function<void(const store::outcome&, std::vector<store::item>)> done) override {
+    enqueue([this, wanted, prefix = std::move(prefix), done = std::move(done)] {
+      const store::outcome result = outcome_now(false);
+      std::vector<store::item> items;
+      for (const auto& [key, value] : media_.stored) {
+        if (result.state == store::health::good && key.starts_with(prefix)) {
+          items.push_back({key, wanted == store::fetch::values ? value : ""});
+        }
+      }
+      node_.after(1, [done, result, items] { done(result, items); });
+    });
+  }
+
+ private:
+  static constexpr millis backup_period_ms = 4000;
+  static constexpr std::size_t backups_kept = 6;
+
+  void enqueue(std::function<void()> operation) {
+    queue_.push_back(std::move(operation));
+    if (queue_.size() == 1) {
+      start_next();
+    }
+  }
+  void start_next() {
+    node_.after(world_.between(media_.latency_ms / 2, media_.latency_ms), [this] {
+      queue_.front()();
+      queue_.pop_front();
+      if (!queue_.empty()) {
+        start_next();
+      }
+    });
+  }
+  store::outcome outcome_now(bool refused) {
+    if (std::exchange(media_.damaged, false)) {
+      return {store::health::damaged, "simulated corruption"};
+    }
+    return refused ? store::outcome{store::health::failed, "simulated full disk"} : store::outcome{};
+  }
+  void back_up() {
+    if (media_.backups.empty() || world_.now_ms() - media_.backups.back().first >= backup_period_ms) {
+      media_.backups.emplace_back(world_.now_ms(), media_.stored);
+    }
+    if (media_.backups.size() > backups_kept) {
+      media_.backups.pop_front();
+    }
+  }
+
+  fake_world& world_;
+  fake_world::node& node_;
+  platter& media_;
+  std::deque<std::function<void()>> queue_;
+};
+
+}  // namespace touchline::testing

@@ -1,0 +1,29 @@
+// Maps of a given shape, before any shard is planned.
+#pragma once
+
+#include <random>
+
+#include "cluster/map.pb.h"
+
+namespace touchline::testing {
+
+inline void add_edge(cluster::cluster_map& map, std::uint32_t site) {
+  map.add_nodes()->set_site(site);
+}
+
+/// Machine m of site s is node s * machines + m. No two sites are more than 80 ms apart.
+inline cluster::cluster_map roster_of(std::uint32_t sites, std::uint32_t machines, std::uint64_t seed = 1) {
+  std::mt19937_64 random(seed);
+  cluster::cluster_map map;
+  for (std::uint32_t site = 0; site < sites; ++site) {
+    cluster::site_entry& entry = *map.add_sites();
+    entry.set_x(static_cast<double>(random() % 5600) / 100);
+    entry.set_y(static_cast<double>(random() % 5600) / 100);
+    for (std::uint32_t machine = 0; machine < machines; ++machine) {
+      add_edge(map, site);
+    }
+  }
+  return map;
+}
+
+}  // namespace touchline::testing
