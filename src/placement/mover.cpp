@@ -127,7 +127,7 @@ void mover::shed() {
     ++audience[viewer.choice];
     return has_dwelt(viewer);
   });
-  std::ranges::stable_sort(candidates, {}, [&](const seat& viewer) { return audience.at(viewer.choice); });
+  std::ranges::sort(candidates, {}, [&](const seat& viewer) { return audience.at(viewer.choice); });
   candidates.resize(std::min(candidates.size(), excess));
   for (const seat& viewer : candidates) {
     if (!start(viewer, reason::late, {{need::on_time}})) {

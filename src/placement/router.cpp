@@ -1,6 +1,7 @@
 #include "placement/router.h"
 
 #include <algorithm>
+#include <tuple>
 
 #include "placement/ranking.h"
 
@@ -35,8 +36,9 @@ std::vector<node_id> route_of(const cluster::map_view& map, const session_id& se
   std::ranges::copy_if(shard->keepers(), std::back_inserter(route),
                        [&](node_id keeper) { return keeper != machine; });
   const site_id site = map.node(machine).site();
-  std::ranges::stable_sort(route.begin() + 1, route.end(), {}, [&](node_id keeper) {
-    return std::pair(!in_service(map, keeper), map.node(keeper).site() == site);
+  std::ranges::sort(route.begin() + 1, route.end(), {}, [&](node_id keeper) {
+    return std::tuple(!in_service(map, keeper), map.node(keeper).site() == site,
+                      std::ranges::find(shard->keepers(), keeper));
   });
   return route;
 }
