@@ -11,9 +11,9 @@ namespace {
 constexpr std::size_t max_claims = 128;
 constexpr millis claim_life_ms = 3000;
 
-// The standby waits for the taker's own request to be answered, so that the site gets one copy.
+/// Long enough that a merely busy relay costs the site no second copy; short enough to add one round trip
+/// to a far origin and stay under 300 ms.
 constexpr millis usual_patience_ms = 120;
-constexpr millis standby_patience_ms = 200;
 /// Lets a site-mate's heartbeat overtake an origin's when this node has only just started.
 constexpr millis least_patience_ms = 20;
 constexpr millis retry_ms = 250;
@@ -64,11 +64,7 @@ millis catch_up::transfer_ms() const {
 }
 
 millis catch_up::patience_ms() const {
-  if (!beats_.current()) {
-    return least_patience_ms + transfer_ms();
-  }
-  const bool standby = beats_.on_duty() == heartbeats::duty::standby;
-  return (standby ? standby_patience_ms : usual_patience_ms) + transfer_ms();
+  return (beats_.current() ? usual_patience_ms : least_patience_ms) + transfer_ms();
 }
 
 const catch_up::claim& catch_up::best_claim() const {

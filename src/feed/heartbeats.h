@@ -32,7 +32,6 @@ class heartbeats {
   void caught_up_to(millis vouched_ms);
 
   [[nodiscard]] bool current() const { return vouched_ms_ && fresh(*vouched_ms_); }
-  [[nodiscard]] duty on_duty() const { return duty_; }
   [[nodiscard]] bool alive(node_id mate) const;
   /// Whom to ask for a base, best first.
   [[nodiscard]] std::vector<node_id> suppliers() const;

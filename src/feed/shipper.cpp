@@ -20,7 +20,7 @@ wire::head head_of(const match_head& head) {
   at.set_match(head.info.id());
   at.set_first(head.first);
   at.set_next(head.next);
-  at.set_init_revision(head.init_hash.empty() ? 0 : 1);
+  at.set_init_revision(head.init_revision);
   return at;
 }
 
@@ -121,7 +121,7 @@ class shipper::state final : public stock {
       const auto [place, added] = heads_.try_emplace(id);
       const match_head before = std::exchange(place->second, std::move(head));
       const match_head& now = place->second;
-      if (added || now.init_hash != before.init_hash || now.info.ended_ms() != before.info.ended_ms()) {
+      if (added || now.init_revision != before.init_revision || now.info.ended_ms() != before.info.ended_ms()) {
         supplier_.send_match(audience_.wanting_updates(), id, now.next);
         beat_soon();
       }

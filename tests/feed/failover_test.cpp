@@ -34,19 +34,19 @@ INSTANTIATE_TEST_SUITE_P(seeds, failover, ::testing::Range<std::uint64_t>(1, 13)
 
 TEST_P(failover, a_dead_relay_is_covered_and_so_is_its_return) {
   cluster.kill(site[0]);
-  expect_unharmed(cluster.awake(), 350);
+  expect_unharmed(cluster.awake(), 300);
   const std::vector<node_id> others = cluster.awake();
   cluster.start(site[0]);
-  expect_unharmed(others, 350);
+  expect_unharmed(others, 300);
   expect_unharmed(cluster.edges, 60);
 }
 
 TEST_P(failover, a_frozen_relay_is_covered_and_so_is_its_waking) {
   cluster.world[site[0]].pause();
   const std::vector<node_id> others = cluster.awake();
-  expect_unharmed(others, 350);
+  expect_unharmed(others, 300);
   cluster.world[site[0]].resume();
-  expect_unharmed(others, 350);
+  expect_unharmed(others, 300);
   expect_unharmed(cluster.edges, 60);
 }
 

@@ -110,6 +110,7 @@ class simulated_feed {
   void set_init(match_id match, const std::string& bytes) {
     match_head& head = agreed.matches.at(match - 1);
     head.init_hash = store(bytes);
+    ++head.init_revision;
     tell_origins();
   }
   /// Gives the base's hash.
