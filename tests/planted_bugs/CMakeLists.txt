@@ -1,0 +1,29 @@
+# Shows that the ledger's simulation can tell right from wrong. Each test builds it against a copy of one
+# source file with a bug planted in it, and passes only if some seed then breaks a promise.
+add_library(ledger_simulation OBJECT ../ledger/audience.cpp ../ledger/mischief.cpp ../ledger/sim_cluster.cpp
+                                     ../ledger/simulation_test.cpp ../ledger/witness.cpp)
+target_include_directories(ledger_simulation PRIVATE ..)
+target_link_libraries(ledger_simulation PUBLIC touchline_ledger GTest::gtest_main)
+
+function(plant_bug name file right wrong symptom)
+  set(original ${CMAKE_SOURCE_DIR}/src/ledger/${file})
+  set_property(DIRECTORY APPEND PROPERTY CMAKE_CONFIGURE_DEPENDS ${original})
+  file(READ ${original} source)
+  string(REPLACE "${right}" "${wrong}" planted "${source}")
+  if(planted STREQUAL source)
+    message(FATAL_ERROR "cannot plant ${name}: ${file} no longer contains '${right}'")
+  endif()
+  file(CONFIGURE OUTPUT ${name}.cc CONTENT "@planted@" @ONLY)
+  # The linker takes these symbols before it looks in the ledger's library.
+  add_executable(planted_${name} ${CMAKE_CURRENT_BINARY_DIR}/${name}.cc)
+  target_compile_options(planted_${name} PRIVATE -w)
+  target_link_libraries(planted_${name} PRIVATE ledger_simulation)
+  add_test(NAME planted_${name} COMMAND planted_${name} --gtest_filter=Simulation.*)
+  set_tests_properties(planted_${name} PROPERTIES PASS_REGULAR_EXPRESSION "seed [0-9]+: (${symptom})")
+endfunction()
+
+set(stale "a (lease|read|change) ")
+set(lost "runs read|totals as of")
+plant_bug(confirms_before_flush journal.cpp "if (idle()) {" "if (true) {" "${stale}|${lost}")
+plant_bug(no_lease lease_table.cpp "lease_ms = 3000" "lease_ms = 3'000'000" "a lease ")
+plant_bug(recovering_keeper_votes keeper.cpp "if (!counts) {" "if (false) {" "${stale}|${lost}")
