@@ -1,9 +1,9 @@
 #include "rehearsal/report.h"
 
-#include <fmt/format.h>
-
 #include <algorithm>
 #include <cmath>
+
+#include "rehearsal/report_text.h"
 
 namespace touchline::rehearsal {
 namespace {
@@ -180,16 +180,6 @@ json impressions(const evidence& from) {
           {"sessions_checked", from.audit.sessions_checked()}};
 }
 
-json setting(const scenario& play) {
-  return {{"name", play.name},
-          {"seed", play.seed},
-          {"duration_s", play.duration_s},
-          {"sites", play.network.sites},
-          {"machines_per_site", play.network.machines_per_site},
-          {"capacity", play.network.capacity},
-          {"cost", play.match.cost}};
-}
-
 }  // namespace
 
 std::optional<millis> worst_window_p99_ms(const tally& results, segment_number segments) {
@@ -210,7 +200,7 @@ json make_report(const evidence& from) {
   const std::optional<double> composites = from.sampled.composites();
   return {
       {"format", 1},
-      {"scenario", setting(from.show.play)},
+      {"scenario", scenario_json(from.show.play)},
       {"match", from.show.match},
       {"complete", from.complete},
       {"start_ms", from.show.workers.facts().start_ms()},

@@ -1,4 +1,4 @@
-// A rehearsal's results: as JSON, as a summary for the terminal, and as one page of HTML.
+// A rehearsal's results, as JSON.
 #pragma once
 
 #include <string>
@@ -23,6 +23,5 @@ struct evidence {
 std::optional<millis> worst_window_p99_ms(const tally& results, segment_number segments);
 
 base::json make_report(const evidence& from);
-std::string report_summary(const base::json& report);
 
 }  // namespace touchline::rehearsal

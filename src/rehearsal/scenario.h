@@ -84,6 +84,9 @@ struct happening {
   double viewers = 0;
 };
 
+/// As a file spells it.
+std::string target_name(const happening& what);
+
 struct scenario {
   std::string name;
   std::uint64_t seed = 0;

@@ -262,6 +262,12 @@ std::string_view name_of(action what) {
   return action_names.at(static_cast<std::size_t>(what));
 }
 
+std::string target_name(const happening& what) {
+  const auto* named = std::ranges::find(named_targets, what.target, &std::pair<std::string_view, aim>::second);
+  return named != named_targets.end() ? std::string(named->first)
+                                      : fmt::format("{}:{}", what.target == aim::numbered_site ? "site" : "machines", what.number);
+}
+
 scenario parse_scenario(std::string_view text, const std::string& source) {
   try {
     return read_scenario(toml::parse(text, std::string_view(source)));

@@ -1,0 +1,81 @@
+#include <fmt/format.h>
+
+#include <deque>
+
+#include "cli/cluster_option.h"
+#include "cli/command.h"
+#include "launch/child_process.h"
+#include "rehearsal/worker.h"
+
+namespace touchline::cli {
+namespace {
+
+struct rehearse_worker_options {
+  std::filesystem::path cluster;
+  std::string coordinator;
+  std::vector<std::string> sites;
+  std::size_t processes = 1;
+};
+
+int run_several(const rehearse_worker_options& options) {
+  launch::child_options one{
+      .argv = {launch::this_program(), "rehearse-worker", "--cluster", options.cluster, "--coordinator", options.coordinator}};
+  if (!options.sites.empty()) {
+    one.argv.push_back(fmt::format("--sites={}", fmt::join(options.sites, ",")));
+  }
+  std::deque<launch::child_process> children;
+  while (children.size() < options.processes) {
+    children.emplace_back(one);
+  }
+  int status = 0;
+  for (launch::child_process& child : children) {
+    status = std::max(status, child.wait());
+  }
+  return status;
+}
+
+int run(const rehearse_worker_options& options) {
+  rehearsal::worker_options work{.coordinator = net::split_url(options.coordinator).origin,
+                                 .cluster = launch::read_cluster_file(options.cluster),
+                                 .sites = options.sites};
+  if (work.coordinator.empty()) {
+    throw std::runtime_error("--coordinator takes a URL such as http://10.0.0.5:7900");
+  }
+  for (const std::string& site : options.sites) {
+    if (work.cluster.machines_of(site).empty()) {
+      throw std::runtime_error(fmt::format("the cluster has no site {:?}; check --sites", site));
+    }
+  }
+  if (options.processes > 1) {
+    return run_several(options);
+  }
+  work.tls = work.cluster.ca_file.empty() ? nullptr : net::make_tls_client(work.cluster.ca_file);
+  net::loop loop;
+  std::string failure;
+  const rehearsal::worker one(loop, std::move(work), [&](const std::string& error) {
+    failure = error;
+    loop.stop();
+  });
+  loop.run();
+  if (!failure.empty()) {
+    throw std::runtime_error(failure);
+  }
+  return 0;
+}
+
+action declare(CLI::App& app) {
+  auto options = std::make_shared<rehearse_worker_options>();
+  add_cluster_option(app, options->cluster);
+  app.add_option("--coordinator", options->coordinator, "Where `rehearse --listen` waits")->required();
+  app.add_option("--sites", options->sites, "Play the viewers of these sites (all)")->delimiter(',');
+  app.add_option("--processes", options->processes, "Workers to run here, each good for 15,000 viewers (1)")
+      ->check(CLI::Range(1, 1000));
+  app.footer(R"(Example:
+  touchline rehearse-worker --cluster cluster.json --coordinator http://10.0.0.5:7900 --sites s3 --processes 5)");
+  return [options] { return run(*options); };
+}
+
+const command rehearse_worker("rehearse-worker", "Play some of a rehearsal's viewers from this host", declare);
+
+}  // namespace
+}  // namespace touchline::cli
