@@ -85,7 +85,7 @@ struct http_server_options {
   /// Above 1, answers that have a `tail` are written by this many threads.
   std::size_t write_threads = 1;
   /// Above 0, saturated() holds a burst to this many megabits a second.
-  double burst_mbit_s = 0;
+  std::uint32_t burst_mbit_s = 0;
   /// HTTPS if both are set. The files are read again when they change.
   std::string certificate_file;
   std::string key_file;

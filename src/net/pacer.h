@@ -12,7 +12,7 @@ namespace touchline::net {
 class pacer {
  public:
   /// 0 means no limit.
-  explicit pacer(double mbit_s) : ms_per_byte_(mbit_s > 0 ? 8 / (mbit_s * 1000) : 0) {}
+  explicit pacer(std::uint32_t mbit_s) : ms_per_byte_(mbit_s > 0 ? 8 / (mbit_s * 1000.0) : 0) {}
 
   [[nodiscard]] bool limited() const { return ms_per_byte_ > 0; }
 

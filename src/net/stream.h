@@ -39,7 +39,7 @@ class stream {
 
   /// Sends the parts and then `tail` with one system call.
   void write(std::initializer_list<std::string_view> parts, const shared_bytes& tail = {});
-  /// Only queues, for a later flush().
+  /// Queues, for a later flush(). A large amount may start to leave at once.
   void queue(std::string_view bytes);
   void flush();
   /// Tells the peer that nothing more follows. Call it once the queue is empty.

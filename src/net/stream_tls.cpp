@@ -80,6 +80,9 @@ void stream::tls_layer::encrypt(std::string_view bytes) {
 void stream::tls_layer::queue(std::string_view bytes) {
   if (bytes.size() < outbox::join_bytes || unencrypted_.size() > batch_bytes || !can_encrypt()) {
     unencrypted_.append(bytes);
+    if (unencrypted_.size() >= batch_bytes) {
+      owner_.flush();  // while the bytes are still in the cache, and so that the peer can start on them
+    }
     return;
   }
   // It has to be copied anyway, so let the cipher do the copying.

@@ -1,6 +1,7 @@
 #include "net/mesh.h"
 
 #include <gmock/gmock.h>
+#include <linux/filter.h>
 
 #include <map>
 
@@ -18,6 +19,21 @@ using ::testing::IsEmpty;
 
 double counted(const std::string& name, const base::labels& labels = {}) {
   return base::counter(name, "", labels).Value();
+}
+
+/// Makes this process's sockets at that address drop every packet in silence, as a partition would.
+std::vector<int> deafen(const std::string& address) {
+  sock_filter drop_all = BPF_STMT(BPF_RET | BPF_K, 0);
+  const sock_fprog program{1, &drop_all};
+  std::vector<int> deafened;
+  for (int fd = 0; fd < 256; ++fd) {
+    const socket_address local = local_address(fd);
+    if (fmt::format("{}:{}", local.host(), local.port()) == address &&
+        setsockopt(fd, SOL_SOCKET, SO_ATTACH_FILTER, &program, sizeof program) == 0) {
+      deafened.push_back(fd);
+    }
+  }
+  return deafened;
 }
 
 struct Mesh : ::testing::Test {
@@ -120,6 +136,25 @@ TEST_F(Mesh, NoticesADeadPeerAndFindsItAgainUnasked) {
   ASSERT_TRUE(run_until(events, [&] { return !nodes[1]->unreachable(2); }));
   nodes[1]->send(2, channel::feed, "after");
   ASSERT_TRUE(delivered(2, 2));
+}
+
+TEST_F(Mesh, ALinkThatGoesSilentIsGivenUpAndDialledAgain) {
+  start(2);
+  start(1).send(2, channel::feed, "before");
+  ASSERT_TRUE(delivered(2, 1));
+  const std::vector<int> deafened = deafen(address(2));
+  if (deafened.empty()) {
+    GTEST_SKIP() << "this user may not filter a TCP socket";
+  }
+  nodes[1]->send(2, channel::feed, "lost");
+  ASSERT_TRUE(run_until(events, [&] { return nodes[1]->unreachable(2); }));
+  run_for(events, 1000);
+  // Only the listener hears again, so the old connection cannot be what heals.
+  set_option(deafened.front(), SOL_SOCKET, SO_DETACH_FILTER, 0);
+  ASSERT_TRUE(run_until(events, [&] { return !nodes[1]->unreachable(2); }));
+  nodes[1]->send(2, channel::feed, "after");
+  ASSERT_TRUE(delivered(2, 2));
+  EXPECT_THAT(inbox[2], ElementsAre("before", "after"));
 }
 
 TEST_F(Mesh, ARestartedPeerReplacesALinkThatNeverClosed) {
