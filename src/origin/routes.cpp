@@ -4,10 +4,11 @@
 
 #include <algorithm>
 #include <array>
-#include <charconv>
+#include <utility>
 
 #include "base/log.h"
 #include "base/metrics.h"
+#include "ops/numbers.h"
 #include "origin/requests.h"
 #include "overlay/catalogue.h"
 
@@ -22,11 +23,9 @@ constexpr std::string_view digits = "0123456789";
 constexpr std::array<const char*, 7> route_names{"none",   "match", "segment", "init",
                                                  "events", "end",   "encoder"};
 
-/// Nothing unless the text is digits alone.
-std::optional<std::int64_t> whole_number(std::string_view text) {
-  std::int64_t number = 0;
-  const auto [end, error] = std::from_chars(text.begin(), text.end(), number);
-  return error == std::errc() && end == text.end() && number >= 0 ? std::optional(number) : std::nullopt;
+std::optional<millis> parse_millis(std::string_view text) {
+  const auto number = ops::parse_number(text);
+  return number && std::in_range<millis>(*number) ? std::optional(static_cast<millis>(*number)) : std::nullopt;
 }
 
 bool valid_name(std::string_view name) {
@@ -150,8 +149,8 @@ publishing_routes::reading publishing_routes::read(route wanted, const net::requ
 publishing_routes::reading publishing_routes::read_segment(const net::request& request,
                                                            const std::string& match,
                                                            std::string_view number) {
-  const auto parsed_number = whole_number(number);
-  const auto time_ms = whole_number(request.header("Touchline-Time"));
+  const auto parsed_number = ops::parse_number(number);
+  const auto time_ms = parse_millis(request.header("Touchline-Time"));
   if (!parsed_number) {
     return verdict{400, "A segment's number is a whole number, counted from 0."};
   }
@@ -162,7 +161,7 @@ publishing_routes::reading publishing_routes::read_segment(const net::request& r
   if (request.body.empty()) {
     return verdict{400, "The body is empty. Send the segment's bytes."};
   }
-  return put_segment(desk_, match, static_cast<std::uint64_t>(*parsed_number), *time_ms,
+  return put_segment(desk_, match, *parsed_number, *time_ms,
                      std::string(request.body));
 }
 
@@ -175,9 +174,9 @@ publishing_routes::reading publishing_routes::read_encoder_file(const net::reque
     return look_up_match(desk_, match);
   }
   const std::string_view stem = file.substr(0, file.rfind('.'));
-  const auto number = whole_number(stem.substr(stem.find_last_not_of(digits) + 1));
+  const auto number = ops::parse_number(stem.substr(stem.find_last_not_of(digits) + 1));
   const std::string_view delay = request.header("Touchline-Delay");
-  const auto delay_ms = whole_number(delay.empty() ? "0" : delay);
+  const auto delay_ms = parse_millis(delay.empty() ? "0" : delay);
   if (!delay_ms || *delay_ms > max_encoder_delay_ms) {
     return verdict{400, "Touchline-Delay is a number of milliseconds, up to 600000."};
   }
@@ -190,7 +189,7 @@ publishing_routes::reading publishing_routes::read_encoder_file(const net::reque
   if (!number) {
     return verdict{400, "A segment's file name must end in its number, as in live17.m4s."};
   }
-  return ingest_segment(desk_, match, static_cast<std::uint64_t>(*number), *delay_ms,
+  return ingest_segment(desk_, match, *number, *delay_ms,
                         std::string(request.body));
 }
 

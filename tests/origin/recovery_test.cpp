@@ -1,0 +1,170 @@
+#include <gmock/gmock.h>
+
+#include "base/files.h"
+#include "three_origins.h"
+
+namespace touchline::origin {
+namespace {
+
+namespace fs = std::filesystem;
+using ::testing::HasSubstr;
+
+std::string picture(segment_number number) { return fmt::format("picture {}", number); }
+
+/// No file can be made under a plain file.
+void break_disk(three_origins& rig, node_id id) {
+  fs::remove_all(rig.folder(id));
+  fs::create_directories(rig.folder(id).parent_path());
+  base::write_file(rig.folder(id), "");
+}
+
+/// Twenty events and a segment every 2 s. Returns the first segment's own time.
+millis play(three_origins& rig, segment_number segments) {
+  const millis kickoff_ms = rig.wall_ms();
+  for (segment_number number = 0; number < segments; ++number) {
+    const millis time_ms = kickoff_ms + number * segment_period_ms;
+    rig.world.run_for(time_ms - rig.wall_ms());
+    EXPECT_EQ(rig.post(number % 3, notes(number * 20 + 1, number * 20 + 20, time_ms)).status, 200);
+    EXPECT_EQ(rig.put(number % 2, number, time_ms, picture(number)).status, 201);
+  }
+  return kickoff_ms;
+}
+
+std::ptrdiff_t files_at(three_origins& rig, node_id id) {
+  return std::distance(fs::directory_iterator(rig.folder(id) / "blobs-1"), {});
+}
+
+TEST(Durability, OneOriginAloneConfirmsNoSegment) {
+  three_origins rig;
+  rig.kill(1);
+  EXPECT_EQ(rig.put(0, 0, 1000).status, 201);
+  rig.kill(2);
+  const verdict refused = rig.put(0, 1, 2000, "more");
+  EXPECT_EQ(refused.status, 503);
+  EXPECT_THAT(refused.text, HasSubstr("origin2: no answer"));
+  EXPECT_EQ(rig.feed(0).heads().front().next, 1U);
+}
+
+TEST(Durability, ADiskThatRefusesCountsForNothingAndIsHealedLater) {
+  three_origins rig;
+  break_disk(rig, 0);
+  EXPECT_EQ(rig.put(0, 0, 1000, picture(0)).status, 201);
+  EXPECT_TRUE(fs::exists(rig.file_of(1, picture(0))) && fs::exists(rig.file_of(2, picture(0))));
+  break_disk(rig, 1);
+  const verdict refused = rig.put(0, 1, 2000, picture(1));
+  EXPECT_EQ(refused.status, 503);
+  EXPECT_THAT(refused.text, HasSubstr("origin1: Not a directory"));
+
+  fs::remove(rig.folder(0));
+  rig.world.run_for(3000);
+  EXPECT_TRUE(fs::exists(rig.file_of(0, picture(0))));
+}
+
+TEST(Durability, EveryOriginCanBeWipedInTurn) {
+  three_origins rig;
+  play(rig, 20);
+  for (node_id id = 0; id < 3; ++id) {
+    rig.wipe(id);
+    rig.start(id);
+    EXPECT_FALSE(rig.machines.at(id).parts->healthy());
+    ASSERT_TRUE(rig.becomes_healthy(id));
+  }
+  for (segment_number number = 0; number < 20; ++number) {
+    EXPECT_EQ(base::read_file(rig.file_of(2, picture(number))), picture(number));
+    EXPECT_EQ(rig.seal(2, number).feed_seq(), (number + 1) * 20);
+  }
+}
+
+TEST(Durability, ADamagedFileIsNeverServedAndIsReplaced) {
+  three_origins rig;
+  play(rig, 2);
+  rig.kill(1);
+  base::write_file(rig.file_of(1, picture(0)), "rot");
+  rig.start(1);
+  EXPECT_EQ(rig.read(1, base::sha256(picture(0))), picture(0));
+  ASSERT_TRUE(rig.becomes_healthy(1));
+  EXPECT_EQ(base::read_file(rig.file_of(1, picture(0))), picture(0));
+}
+
+TEST(Currency, OutlastsAnElectionButNotAnOutage) {
+  three_origins rig;
+  rig.etcd(0).reachable = false;
+  rig.world.run_for(700);
+  EXPECT_TRUE(rig.feed(0).current());
+  rig.world.run_for(lease_ms - 700);
+  EXPECT_FALSE(rig.feed(0).current());
+  rig.etcd(0).reachable = true;
+  rig.world.run_for(200);
+  EXPECT_TRUE(rig.feed(0).current());
+}
+
+TEST(Currency, AfterAFreezeWaitsForWhatItMissed) {
+  for (millis phase_ms = 0; phase_ms < 100; ++phase_ms) {  // some freeze with an answer on its way
+    three_origins rig;
+    rig.drop_news();
+    rig.world.run_for(phase_ms);
+    rig.world[2].pause();
+    rig.world.run_for(lease_ms);
+    rig.put(0, 0, 1000);
+    rig.world[2].resume();
+    ASSERT_LT(rig.world.run_until([&] { return rig.feed(2).current(); }, 200), 200);
+    ASSERT_EQ(rig.feed(2).heads().front().next, 1U);
+  }
+}
+
+TEST(Currency, EndsIfEtcdGoesBackInTime) {
+  three_origins rig;
+  const auto before = rig.stored;
+  rig.put(0, 0, 1000);
+  rig.stored = before;
+  rig.world.run_for(lease_ms + 100);
+  EXPECT_FALSE(rig.feed(0).current());
+}
+
+TEST(Currency, EndsAtARecordOfAnotherFormat) {
+  three_origins rig;
+  video_head later;
+  later.set_format(stored_format + 1);
+  rig.stored.apply({.puts = {{key_of(record::video_head, 2), later.SerializeAsString()}}});
+  rig.world.run_for(200);
+  EXPECT_FALSE(rig.feed(0).current());
+}
+
+TEST(Retention, BoundsWhatIsKeptAndStillTellsARepeatFromAConflict) {
+  three_origins rig;
+  const millis kickoff_ms = play(rig, 600);
+  EXPECT_LT(rig.stored.keys.size(), 260U);
+  EXPECT_LT(files_at(rig, 2), 160);
+  EXPECT_GT(rig.stored.compacted, 1000);
+  const feed::match_head head = rig.feed(2).heads().front();
+  EXPECT_GE(head.next - head.first, 151U);
+
+  rig.wipe(2);
+  rig.start(2);
+  EXPECT_EQ(rig.put(2, 0, kickoff_ms, picture(0)).status, 200);
+  EXPECT_EQ(rig.put(2, 0, kickoff_ms + 1, picture(0)).status, 409);
+  EXPECT_EQ(rig.put(2, 64, kickoff_ms + 64 * segment_period_ms, picture(64)).status, 200);
+  EXPECT_EQ(rig.put(2, 64, kickoff_ms + 64 * segment_period_ms, "other").expected, 600U);
+  EXPECT_EQ(rig.post(2, notes(1021, 1040, kickoff_ms + 51 * segment_period_ms)).status, 200);
+  EXPECT_EQ(rig.post(2, note(1, kickoff_ms, "other")).expected, 12'001U);
+}
+
+TEST(Retention, AnEndedMatchShrinksToOneSegmentAfterAnHour) {
+  three_origins rig;
+  const millis kickoff_ms = play(rig, 70);
+  EXPECT_EQ(rig.end(0).status, 200);
+  for (node_id id = 0; id < 3; ++id) {
+    rig.world[id].wall_offset_ms += retire_after_ms;
+  }
+  rig.world.run_for(100'000);
+  EXPECT_EQ(rig.stored.keys.size(), 4U);  // two heads, a seal and a page of prints
+  EXPECT_EQ(files_at(rig, 1), 1);
+  EXPECT_EQ(rig.put(1, 0, kickoff_ms, picture(0)).status, 200);
+  EXPECT_EQ(rig.post(1, note(1401, 0)).status, 409);
+  rig.wipe(1);
+  rig.start(1);
+  EXPECT_TRUE(rig.becomes_healthy(1));
+}
+
+}  // namespace
+}  // namespace touchline::origin

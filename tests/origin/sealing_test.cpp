@@ -1,0 +1,147 @@
+#include <gmock/gmock.h>
+
+#include "three_origins.h"
+
+namespace touchline::origin {
+namespace {
+
+using ::testing::HasSubstr;
+
+TEST(Matches, AreCreatedOnceWhicheverOriginIsAsked) {
+  three_origins rig;
+  rig.drop_news();
+  EXPECT_EQ(rig.create(1, "semi").status, 201);
+  EXPECT_EQ(rig.create(2, "semi").status, 200);
+  EXPECT_EQ(rig.create(0, "semi", 2).status, 409);
+}
+
+TEST(Matches, CreatedAtOnceGetDifferentIds) {
+  three_origins rig;
+  const std::array asked{rig.send(0, create_match(rig.at(0), "a", {})), rig.send(1, create_match(rig.at(1), "b", {})),
+                         rig.send(2, create_match(rig.at(2), "a", {}))};
+  EXPECT_EQ(rig.await(asked[1]).status, 201);
+  EXPECT_EQ(rig.await(asked[0]).status + rig.await(asked[2]).status, 201 + 200);
+  rig.world.run_for(200);
+  EXPECT_EQ(rig.feed(0).heads().size(), 3U);
+}
+
+TEST(Sealing, TakesOneWriteAndIsKnownEverywhereAtOnce) {
+  three_origins rig;
+  rig.post(1, note(1, 100));
+  rig.world.run_for(2);
+  const std::size_t before = rig.stored.writes;
+  EXPECT_EQ(rig.put(0, 0, 1000).status, 201);
+  EXPECT_EQ(rig.stored.writes - before, 1U);
+  rig.world.run_for(1);
+  EXPECT_EQ(rig.seal(2, 0).feed_seq(), 1U);
+  EXPECT_EQ(rig.read(2, rig.seal(2, 0).base_hash()), "video");
+}
+
+TEST(Sealing, AnOriginThatIsBehindRefusesNothingOnOldKnowledge) {
+  three_origins rig;
+  rig.drop_news();
+  for (segment_number number = 0; number < 9; ++number) {
+    EXPECT_EQ(rig.put(number % 3, number, 1000 + number).status, 201);
+    EXPECT_EQ(rig.post((number + 1) % 3, note(number + 1, 0)).status, 200);
+  }
+  EXPECT_EQ(rig.put(0, 20, 5000).expected, 9U);
+}
+
+TEST(Sealing, CoversAnEventThatThisOriginHasNotHeardOf) {
+  three_origins rig;
+  rig.world.run_for(200);
+  rig.drop_news();
+  ASSERT_EQ(rig.post(1, note(1, 100) + note(2, 1000) + note(3, 1001) + note(4, 5)).status, 200);
+  ASSERT_EQ(rig.feed(0).match("final")->stored_through(), 0U);
+  EXPECT_EQ(rig.put(0, 0, 1000).status, 201);
+  EXPECT_EQ(rig.seal(0, 0).feed_seq(), 2U);
+}
+
+TEST(Sealing, IsNotStarvedByAFloodOfEventsElsewhere) {
+  three_origins rig;
+  rig.etcd(0).one_way_ms = 30;
+  for (std::uint64_t seq = 1; seq <= 500; ++seq) {
+    rig.send(1, post_events(rig.at(1), "final", note(seq, 0)));
+  }
+  const millis began_ms = rig.world.now_ms();
+  EXPECT_EQ(rig.put(0, 0, 1000).status, 201);
+  EXPECT_LT(rig.world.now_ms() - began_ms, 3 * 60);
+  EXPECT_LT(rig.feed(1).match("final")->stored_through(), 500U);
+}
+
+TEST(Sealing, OfTwoRivalsOneWins) {
+  three_origins rig;
+  rig.world.run_for(10);
+  const auto first = rig.send(0, put_segment(rig.at(0), "final", 0, 1000, "one"));
+  const auto second = rig.send(1, put_segment(rig.at(1), "final", 0, 1000, "two"));
+  EXPECT_EQ(rig.await(first).status + rig.await(second).status, 201 + 409);
+  EXPECT_EQ(rig.read(2, rig.seal(2, 0).base_hash()), rig.await(first).status == 201 ? "one" : "two");
+}
+
+TEST(Sealing, KnowsItsOwnWriteWhenATransactionRunsTwice) {
+  three_origins rig;
+  rig.etcd(0).runs_twice = true;
+  EXPECT_EQ(rig.create(0, "semi").status, 201);
+  EXPECT_EQ(rig.ask(0, put_init(rig.at(0), "final", "init")).status, 201);
+  EXPECT_EQ(rig.put(0, 0, 1000).status, 201);
+  EXPECT_EQ(rig.put(0, 0, 1000).status, 200);
+  EXPECT_EQ(rig.post(0, note(1, 0)).text, R"({"stored_through":1})");
+}
+
+TEST(Sealing, WithoutEtcdConfirmsNothingAndSaysWhy) {
+  three_origins rig;
+  rig.etcd(0).reachable = false;
+  const verdict refused = rig.put(0, 0, 1000);
+  EXPECT_EQ(refused.status, 503);
+  EXPECT_THAT(refused.text, HasSubstr("etcd"));
+  EXPECT_EQ(rig.put(0, 5, 1000).status, 503);
+  EXPECT_EQ(rig.put(1, 0, 1000).status, 201);
+}
+
+TEST(Sealing, ANewInitIsADiscontinuity) {
+  three_origins rig;
+  for (segment_number number = 0; number < 4; ++number) {
+    rig.ask(0, put_init(rig.at(0), "final", number < 2 ? "small" : "large"));
+    rig.put(0, number, 1000 + number);
+    EXPECT_EQ(rig.seal(0, number).discontinuities(), number < 2 ? 0U : 1U);
+  }
+  EXPECT_EQ(rig.feed(0).heads().front().init_revision, 2U);
+}
+
+TEST(Events, ALargeBatchIsStoredWholeOutsideEtcdAndOutlivesItsOrigin) {
+  three_origins rig;
+  const std::string lines = notes(1, 3000, 50, std::string(700, 'x'));
+  EXPECT_EQ(rig.post(0, lines + note(3002, 50)).expected, 1U);
+  EXPECT_EQ(rig.post(0, lines + note(3001, rig.wall_ms() + 20'000)).status, 422);
+  EXPECT_EQ(rig.post(0, lines).text, R"({"stored_through":3000})");
+  for (const auto& [key, entry] : rig.stored.keys) {
+    EXPECT_LT(entry.value.size(), 1000U) << key;
+  }
+  rig.wipe(0);
+  rig.start(0);
+  EXPECT_EQ(rig.put(0, 0, 1000).status, 201);
+  EXPECT_EQ(rig.seal(0, 0).feed_seq(), 3000U);
+}
+
+TEST(Events, ABatchMayOverlapTheFeedAndRepeatItself) {
+  three_origins rig;
+  rig.post(0, notes(1, 3, 0));
+  EXPECT_EQ(rig.post(1, notes(2, 5, 0) + note(4, 0)).text, R"({"stored_through":5})");
+  EXPECT_EQ(rig.post(1, note(6, 0) + note(6, 1)).expected, 6U);
+  EXPECT_EQ(rig.post(2, note(5, 1) + note(6, 0)).expected, 6U);
+  EXPECT_EQ(rig.post(2, "").text, R"({"stored_through":5})");
+}
+
+TEST(Desk, RefusesWhatItCannotQueue) {
+  three_origins rig;
+  rig.etcd(0).reachable = false;
+  for (std::uint64_t seq = 1; seq <= 1024; ++seq) {
+    ASSERT_FALSE(rig.send(0, post_events(rig.at(0), "final", note(seq, 0)))->has_value());
+  }
+  EXPECT_THAT(rig.post(0, note(1025, 0)).text, HasSubstr("Too many"));
+  rig.etcd(0).reachable = true;
+  EXPECT_EQ(rig.put(0, 0, 1000).status, 201);
+}
+
+}  // namespace
+}  // namespace touchline::origin

@@ -1,0 +1,146 @@
+// Three origins' publishing halves on one simulated clock, network and etcd, each with a real folder.
+#pragma once
+
+#include <fmt/format.h>
+#include <gtest/gtest.h>
+
+#include <array>
+#include <filesystem>
+
+#include "base/bytes.h"
+#include "origin/publishing.h"
+#include "origin/requests.h"
+#include "support/fake_etcd.h"
+#include "support/fake_world.h"
+
+namespace touchline::origin {
+
+/// An event of a type that changes no overlay.
+inline std::string note(std::uint64_t seq, millis time_ms, std::string_view text = "") {
+  return fmt::format(R"({{"seq":{},"time":{},"type":"note","text":"{}"}})", seq, time_ms, text) + "\n";
+}
+
+inline std::string notes(std::uint64_t first, std::uint64_t last, millis time_ms, std::string_view text = "") {
+  std::string lines;
+  for (std::uint64_t seq = first; seq <= last; ++seq) {
+    lines += note(seq, time_ms, text);
+  }
+  return lines;
+}
+
+class three_origins {
+ public:
+  using pending = std::shared_ptr<std::optional<verdict>>;
+  static constexpr match_id first_match = 1;
+
+  struct machine {
+    std::unique_ptr<cluster::map_view> view;
+    std::unique_ptr<testing::fake_etcd> etcd;
+    std::unique_ptr<publishing> parts;
+  };
+
+  explicit three_origins(std::uint64_t seed = 1) : world(seed) {
+    for (node_id id = 0; id < machines.size(); ++id) {
+      start(id);
+    }
+    world.run_for(50);
+    create(0, "final");
+  }
+  three_origins(const three_origins&) = delete;
+  three_origins& operator=(const three_origins&) = delete;
+  ~three_origins() {
+    std::error_code ignored;
+    std::filesystem::remove_all(root_, ignored);
+  }
+
+  void start(node_id id) {
+    cluster::cluster_map map;
+    for (std::size_t place = 0; place < machines.size(); ++place) {
+      auto& entry = *map.add_nodes();
+      entry.set_name(fmt::format("origin{}", place));
+      entry.set_role(cluster::origin);
+    }
+    auto& node = world[id];
+    node.revive();
+    const offload soon = [&node](std::function<void()> job, std::function<void()> done) {
+      node.after(1, [job = std::move(job), done = std::move(done)] {
+        job();
+        done();
+      });
+    };
+    machine& made = machines.at(id);
+    made.view = std::make_unique<cluster::map_view>(id, map);
+    made.etcd = std::make_unique<testing::fake_etcd>(node, stored);
+    made.parts = std::make_unique<publishing>(node, node, *made.view, *made.etcd, folder(id),
+                                              publishing_workers{soon, soon, soon, soon});
+  }
+  void kill(node_id id) {
+    world[id].kill();
+    machines.at(id).parts.reset();
+  }
+  void wipe(node_id id) {
+    kill(id);
+    std::filesystem::remove_all(folder(id));
+  }
+  bool becomes_healthy(node_id id) {
+    return world.run_until([&] { return machines.at(id).parts->healthy(); }, 5000) <= 5000;
+  }
+
+  [[nodiscard]] std::filesystem::path folder(node_id id) const { return root_ / std::to_string(id); }
+  [[nodiscard]] std::filesystem::path file_of(node_id id, std::string_view bytes) const {
+    return folder(id) / "blobs-1" / base::to_hex(base::sha256(bytes));
+  }
+  desk& at(node_id id) { return machines.at(id).parts->requests(); }
+  mirror& feed(node_id id) { return machines.at(id).parts->feed(); }
+  testing::fake_etcd& etcd(node_id id) { return *machines.at(id).etcd; }
+  millis wall_ms() { return world[0].wall_ms(); }
+
+  pending send(node_id id, submission job) {
+    auto result = std::make_shared<std::optional<verdict>>();
+    at(id).submit(std::move(job), [result](const verdict& given) { *result = given; });
+    return result;
+  }
+  verdict await(const pending& result) {
+    world.run_until([&] { return result->has_value(); }, 40'000);
+    return result->value_or(verdict{0, "no answer"});
+  }
+  verdict ask(node_id id, submission job) { return await(send(id, std::move(job))); }
+
+  verdict create(node_id id, const std::string& name, std::uint32_t cost = 1) {
+    feed::catalogue choices;
+    choices.set_cost(cost);
+    return ask(id, create_match(at(id), name, choices));
+  }
+  verdict put(node_id id, std::uint64_t number, millis time_ms, const std::string& bytes = "video") {
+    return ask(id, put_segment(at(id), "final", number, time_ms, bytes));
+  }
+  verdict post(node_id id, const std::string& lines) { return ask(id, post_events(at(id), "final", lines)); }
+  verdict end(node_id id) { return ask(id, end_match(at(id), "final")); }
+
+  feed::seal seal(node_id id, segment_number number) {
+    const auto found = feed(id).find(first_match, number);
+    EXPECT_TRUE(found) << "origin " << id << " lacks segment " << number;
+    return found ? *found : feed::seal();
+  }
+  std::string read(node_id id, std::string_view hash) {
+    auto got = std::make_shared<std::optional<std::string>>();
+    feed(id).read(hash, [got](const shared_bytes& bytes) { *got = bytes ? *bytes : ""; });
+    world.run_until([&] { return got->has_value(); }, 5000);
+    return got->value_or("");
+  }
+
+  /// Origins then learn of each other's writes only from etcd.
+  void drop_news() {
+    world.filter = [](node_id, node_id, net::channel on, std::string_view) { return on != net::channel::origin; };
+  }
+
+  testing::fake_world world;
+  testing::fake_etcd_data stored;
+  std::array<machine, 3> machines;
+
+ private:
+  /// In memory, since these tests flush thousands of files.
+  std::filesystem::path root_ = "/dev/shm/touchline-test-" + base::to_hex(base::random_bytes(6));
+};
+
+}  // namespace touchline::origin
