@@ -75,6 +75,7 @@ TEST(Sealing, OfTwoRivalsOneWins) {
   const auto first = rig.send(0, put_segment(rig.at(0), "final", 0, 1000, "one"));
   const auto second = rig.send(1, put_segment(rig.at(1), "final", 0, 1000, "two"));
   EXPECT_EQ(rig.await(first).status + rig.await(second).status, 201 + 409);
+  rig.world.run_for(1);  // the news is on its way
   EXPECT_EQ(rig.read(2, rig.seal(2, 0).base_hash()), rig.await(first).status == 201 ? "one" : "two");
 }
 
