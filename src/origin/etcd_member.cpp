@@ -128,7 +128,10 @@ entry await_safe_entry(const cluster::node_settings& settings, const etcd_roll& 
     if (steady::now() - complained > complaint_gap) {
       complained = steady::now();
       log::warn("this etcd member waits for the others",
-                {{"mend", fmt::format("start them. If every member's data is lost, delete {} and its like to "
+                {{"silent", roll.silent},
+                 {"stopped", roll.stopped},
+                 {"has_log", disk.has_log()},
+                 {"mend", fmt::format("start them. If every member's data is lost, delete {} and its like to "
                                       "found an empty cluster",
                                       disk.witness().string())}});
     }
@@ -155,7 +158,7 @@ std::vector<std::string> command_line(const cluster::node_settings& settings,
       "--strict-reconfig-check=false",
       // etcd keeps this many entries in memory; its default is 100,000.
       "--snapshot-count=5000",
-      "--max-request-bytes=16777216",
+      "--max-request-bytes=10485760",
       "--initial-cluster-token=" + settings.cluster_id,
       // The cluster's own authority vouches for a peer, whose source address may not be the one it is listed
       // by.

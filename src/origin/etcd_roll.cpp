@@ -1,13 +1,14 @@
 #include "origin/etcd_roll.h"
 
-#include <absl/strings/match.h>
 #include <fmt/format.h>
+#include <poll.h>
 
 #include <algorithm>
 #include <chrono>
 #include <thread>
 
 #include "base/log.h"
+#include "net/socket.h"
 #include "origin/etcd_wire.h"
 
 namespace touchline::origin {
@@ -22,6 +23,22 @@ constexpr std::chrono::milliseconds check_gap{25};
 
 std::string peer_url_of(const json& member) {
   return member.value("/peerURLs/0"_json_pointer, "");
+}
+
+/// Only a refusal shows that nothing runs there. Any other failure may be the network's.
+bool refuses_connections(std::string_view url) {
+  const auto addresses = net::look_up(net::split_endpoint(url.substr(url.rfind('/') + 1)));
+  if (addresses.empty()) {
+    return false;
+  }
+  const net::unique_fd socket = net::start_connect(addresses.front(), {});
+  int error = socket ? 0 : errno;
+  socklen_t size = sizeof error;
+  if (pollfd connected{.fd = socket.get(), .events = POLLOUT};
+      socket && ::poll(&connected, 1, probe_timeout_ms) == 1) {
+    ::getsockopt(socket.get(), SOL_SOCKET, SO_ERROR, &error, &size);
+  }
+  return error == ECONNREFUSED;
 }
 
 }  // namespace
@@ -51,9 +68,10 @@ roll_call etcd_roll::call() const {
   const json linearizable_read = json::parse(encode_transaction({.reads = {{.first = "roll-call"}}}, ""));
   roll_call roll;
   for (const cluster::etcd_member_address& other : others_) {
-    const auto status = post(other.client_url, "/v3/maintenance/status", json::object(), probe_timeout_ms);
-    if (status.status == 0) {
-      ++(absl::StrContains(status.body, "refused") ? roll.stopped : roll.silent);
+    // A member that has not had a quorum since it started answers on its peer port only.
+    if (net::fetch(other.peer_url, {.target = "/version", .timeout_ms = probe_timeout_ms}, client_).status ==
+        0) {
+      ++(refuses_connections(other.peer_url) ? roll.stopped : roll.silent);
     } else if (post(other.client_url, "/v3/kv/txn", linearizable_read, probe_timeout_ms).status == 200) {
       roll.working_url = other.client_url;
       break;
