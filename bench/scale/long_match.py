@@ -1,4 +1,4 @@
-#!/usr/bin/env python3
+#!/usr/bin/python3
 """Plays a long match through a small cluster, and plots memory, disk and restart time against its length.
 
 With --speed, the feed and a simple audience run faster than real time. With --scenario, `touchline rehearse`
