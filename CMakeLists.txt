@@ -31,6 +31,8 @@ target_link_libraries(touchline PRIVATE ${touchline_layers})
 target_compile_definitions(touchline PRIVATE TOUCHLINE_VERSION="${PROJECT_VERSION}")
 
 touchline_tests(cluster_processes)
+add_dependencies(cluster_processes_tests touchline)
+add_dependencies(launch_tests touchline)
 
 # Benchmarks, experiments and tools bring their own CMakeLists.txt.
 file(GLOB extras CONFIGURE_DEPENDS bench/CMakeLists.txt experiments/*/CMakeLists.txt tests/*/CMakeLists.txt)

@@ -8,31 +8,52 @@ const WIDTH = 900;
 const HEIGHT = 520;
 const MOST_ARROWS = 24;
 
+/** @type {(values: number[], size: number, margin: number) => number[]} */
+function stretch(values, size, margin) {
+  const least = Math.min(...values);
+  const span = Math.max(...values) - least;
+  return values.map((value) =>
+    span === 0 ? size / 2 : margin + ((value - least) / span) * (size - 2 * margin),
+  );
+}
+
 /**
- * Stretches the plane to fill the map, north up. Sites that share a place would hide each other, so then
- * all of them go round a circle instead.
+ * Moves two points apart if they are nearer than `gap`. Points in the same place part at `angle`.
+ * @type {(a: Point, b: Point, gap: number, angle: number) => void}
+ */
+function part(a, b, gap, angle) {
+  const distance = Math.hypot(a.x - b.x, a.y - b.y);
+  if (distance >= gap) return;
+  const direction = distance === 0 ? angle : Math.atan2(a.y - b.y, a.x - b.x);
+  const dx = (Math.cos(direction) * (gap - distance)) / 2;
+  const dy = (Math.sin(direction) * (gap - distance)) / 2;
+  Object.assign(a, { x: a.x + dx, y: a.y + dy });
+  Object.assign(b, { x: b.x - dx, y: b.y - dy });
+}
+
+/**
+ * Stretches the plane to fill the map, north up, and leaves room for an arrow between near neighbours.
  * @param {Site[]} sites
- * @param {number} margin
+ * @param {number} radius
  * @returns {Map<string, Point>}
  */
-function fit(sites, margin) {
-  const distinct = new Set(sites.map(({ x, y }) => `${x},${y}`)).size === sites.length;
-  const turn = (2 * Math.PI) / sites.length;
-  const given = distinct ? sites : sites.map((_, i) => ({ x: Math.cos(i * turn), y: Math.sin(i * turn) }));
-  const span = (/** @type {number[]} */ values) => Math.max(...values) - Math.min(...values);
-  const spread = (/** @type {number[]} */ values, /** @type {number} */ size) => {
-    const middle = Math.min(...values) + span(values) / 2;
-    return values.map((value) => size / 2 + ((value - middle) / (span(values) || 1)) * (size - 2 * margin));
-  };
-  const xs = spread(
-    given.map((p) => p.x),
-    WIDTH,
-  );
-  const ys = spread(
-    given.map((p) => -p.y),
-    HEIGHT,
-  );
-  return new Map(sites.map((site, i) => [site.name, { x: xs[i], y: ys[i] - 8 }]));
+function fit(sites, radius) {
+  let points = sites.map(({ x, y }) => ({ x, y: -y }));
+  for (let round = 0; round < 30; round++) {
+    if (round > 0) points.forEach((a, i) => points.slice(0, i).forEach((b) => part(a, b, 4.6 * radius, i)));
+    const xs = stretch(
+      points.map((point) => point.x),
+      WIDTH,
+      radius + 30,
+    );
+    const ys = stretch(
+      points.map((point) => point.y),
+      HEIGHT,
+      radius + 30,
+    );
+    points = xs.map((x, i) => ({ x, y: ys[i] }));
+  }
+  return new Map(sites.map((site, i) => [site.name, points[i]]));
 }
 
 /**
@@ -87,14 +108,14 @@ function drawSpill({ from, to, viewers }, largest, radius) {
     { class: "spill", transform: `translate(${from.x} ${from.y}) rotate(${angle}) translate(0 5)` },
     svg("line", { x1: start, x2: Math.max(start, end - head), "stroke-width": width }),
     svg("polygon", { points: `${end},0 ${end - head},${head / 2} ${end - head},${-head / 2}` }),
-    svg("text", label, end - start > 50 ? count(viewers) : ""),
+    svg("text", label, end - start > 40 ? count(viewers) : ""),
   );
 }
 
 /** @param {Site[]} sites */
 export function drawMap(sites) {
   const radius = Math.min(36, 105 / Math.sqrt(sites.length));
-  const places = fit(sites, radius + 30);
+  const places = fit(sites, radius);
   const place = (/** @type {string} */ name) => places.get(name) ?? { x: WIDTH / 2, y: HEIGHT / 2 };
   const spills = sites
     .flatMap((site) =>

@@ -4,8 +4,6 @@ import { count, html, millis, percent, svg } from "./control-dom.js";
 /** @typedef {import("./control-client.js").Figures} Figures */
 /** @typedef {import("./control-client.js").Site} Site */
 
-export const HISTORY_LENGTH = 120;
-
 /** @param {number} rate */
 const perSecond = (rate) => `${count(rate)}/s`;
 
@@ -47,12 +45,10 @@ const TILES = [
 /** @param {number[]} values */
 function sparkline(values) {
   const top = Math.max(...values) || 1;
-  const points = values
-    .map((value, i) => `${HISTORY_LENGTH - values.length + i + 1},${1 - value / top}`)
-    .join(" ");
+  const points = values.map((value, i) => `${i},${1 - value / top}`).join(" ");
   return svg(
     "svg",
-    { viewBox: `0 0 ${HISTORY_LENGTH} 1`, preserveAspectRatio: "none" },
+    { viewBox: `0 0 ${Math.max(values.length - 1, 10)} 1`, preserveAspectRatio: "none" },
     svg("polyline", { points }),
   );
 }

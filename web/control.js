@@ -2,11 +2,12 @@
 import { OperatorClient, WrongToken } from "./control-client.js";
 import { byId, clock, count, html } from "./control-dom.js";
 import { drawMap } from "./control-map.js";
-import { HISTORY_LENGTH, drawSites, drawSponsors, drawTiles } from "./control-panels.js";
+import { drawSites, drawSponsors, drawTiles } from "./control-panels.js";
 
 /** @typedef {import("./control-client.js").Status} Status */
 
 const PERIOD_MS = 1000;
+const HISTORY_LENGTH = 120;
 const MOST_CHANGES = 12;
 const TOKEN_KEY = "touchline.operator";
 

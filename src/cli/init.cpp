@@ -73,11 +73,24 @@ cluster::settings_file extend(const launch::host_plan& plan, const std::filesyst
   return file;
 }
 
+/// The nodes of a cluster that runs on this host keep their pids.
+void record(const cluster::settings_file& file, const std::filesystem::path& path) {
+  launch::cluster_file described = launch::describe(file, launch::this_program());
+  if (std::filesystem::exists(path)) {
+    for (const launch::node_record& before : launch::read_cluster_file(path).nodes) {
+      std::ranges::replace_if(
+          described.nodes, [&](const auto& node) { return before.pid != 0 && node.name == before.name; },
+          before);
+    }
+  }
+  launch::write_cluster_file(path, described);
+}
+
 int run(const init_options& options) {
   const launch::host_plan plan = complete_plan(options);
   const auto path = std::filesystem::absolute(options.dir / cluster::settings_file_name).lexically_normal();
   const cluster::settings_file file = options.add ? extend(plan, path) : create(options, plan, path);
-  launch::write_cluster_file(options.dir / "cluster.json", launch::describe(file, launch::this_program()));
+  record(file, options.dir / "cluster.json");
 
   std::set<std::string> hosts;
   for (const cluster::node_section& node : file.nodes) {

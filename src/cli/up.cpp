@@ -5,6 +5,7 @@
 #include "cli/command.h"
 #include "launch/child_process.h"
 #include "launch/local_cluster.h"
+#include "launch/maintenance_process.h"
 #include "launch/stop_request.h"
 
 namespace touchline::cli {
@@ -56,6 +57,19 @@ void watch(launch::local_cluster& cluster, launch::child_process* feed, const la
   }
 }
 
+/// `touchline restart` starts processes that are not our children, and records them in cluster.json.
+void stop_successors(const launch::local_cluster& cluster, const std::filesystem::path& record) {
+  if (!std::filesystem::exists(record)) {
+    return;
+  }
+  for (const launch::node_record& node : launch::read_cluster_file(record).nodes) {
+    const bool ours = std::ranges::count(cluster.file().nodes, node.pid, &launch::node_record::pid) > 0;
+    if (!ours && launch::is_running_node(node)) {
+      kill(node.pid, node.role == process_role::etcd ? SIGKILL : SIGTERM);
+    }
+  }
+}
+
 int run(const up_options& options) {
   const launch::stop_request stop;
   launch::local_cluster cluster(options.cluster);
@@ -79,6 +93,7 @@ int run(const up_options& options) {
   }
   print_links(cluster.file(), options);
   watch(cluster, feed.get(), stop);
+  stop_successors(cluster, options.cluster.dir / "cluster.json");
   return 0;
 }
 

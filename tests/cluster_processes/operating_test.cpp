@@ -1,0 +1,70 @@
+// What an operator sees of a running cluster: its status, its totals and the control room's files.
+#include <gmock/gmock.h>
+
+#include "support/program.h"
+#include "support/running_cluster.h"
+
+namespace touchline::testing {
+namespace {
+
+using ::testing::ContainsRegex;
+using ::testing::HasSubstr;
+
+TEST(Operating, EveryNodeShowsTheNetworkAndALostSite) {
+  running_cluster cluster(3, 1);
+  cluster.create_match("cup");
+  static_cast<void>(cluster.join("s1-m0", "cup"));
+  for (const char* node : {"origin1", "s2-m0"}) {
+    EXPECT_EQ(http("GET", cluster.url(node) + "/v1/status").status, 401);
+    EXPECT_TRUE(eventually([&] {
+      base::json status = cluster.operate(node, "/v1/status").json();
+      return status["network"]["machines_up"] == 3 && status["sites"][1]["viewers"] == 1 &&
+             status["matches"][0]["name"] == "cup";
+    })) << node;
+    for (const char* file : {"control.html", "control.js", "hls.min.js"}) {
+      EXPECT_EQ(http("GET", cluster.url(node) + "/ui/" + file).status, 200) << file;
+    }
+  }
+  EXPECT_EQ(run_program({"status", "--cluster", cluster.dir()}).status, 0);
+
+  cluster.kill("s0-m0");
+  cluster.kill("origin0");
+  EXPECT_TRUE(eventually(
+      [&] { return cluster.operate("origin1", "/v1/status").json()["sites"][0]["state"] == "down"; }));
+  const outcome shown = run_program({"status", "--cluster", cluster.dir()});
+  EXPECT_EQ(shown.status, 1);
+  EXPECT_THAT(shown.output, ContainsRegex("s0 +down +0/1"));
+  EXPECT_THAT(shown.output, HasSubstr("origin0: NOT HEALTHY"));
+}
+
+TEST(Operating, AMintedTokenJoinsAndItsImpressionReachesTheSpreadsheet) {
+  const running_cluster cluster(1, 1);
+  cluster.create_match("cup", R"({"languages":["en"],"stats":["none"],"sponsors":["=1+1"],"cost":1})");
+  cluster.publish_segment("cup", 0, "video");
+  std::string token = run_program({"token", "--cluster", cluster.dir(), "--subject", "alice"}).output;
+  token.pop_back();
+  answer joined;
+  ASSERT_TRUE(eventually([&] {
+    joined = http("POST", cluster.url("s0-m0") + "/v1/matches/cup/sessions", token,
+                  R"({"language":"en","stats":"none","sponsor":"=1+1"})");
+    return joined.status == 201;
+  }));
+  const std::string session = joined.json()["urls"][0];
+  const std::string segment = http("GET", session + "/0.m4s").body;
+  const std::string mark = R"("receipt":")";
+  const std::size_t start = segment.find(mark) + mark.size();
+  const base::json receipts{{"receipts", {segment.substr(start, segment.find('"', start) - start)}}};
+  ASSERT_EQ(http("POST", session + "/acks", {}, receipts.dump()).status, 200);
+
+  const auto csv = [&](const char* by) {
+    return run_program({"impressions", "cup", "--cluster", cluster.dir(), "--format", "csv", "--by", by})
+        .output;
+  };
+  EXPECT_TRUE(eventually([&] { return csv("sponsor") == "sponsor,impressions\r\n'=1+1,1\r\n"; }));
+  EXPECT_TRUE(eventually([&] { return csv("stretch").ends_with("\r\n0,149,0,'=1+1,1\r\n"); }))
+      << csv("stretch");
+  EXPECT_THAT(run_program({"impressions", "other", "--cluster", cluster.dir()}).output, HasSubstr("404"));
+}
+
+}  // namespace
+}  // namespace touchline::testing

@@ -1,0 +1,133 @@
+// Starting clusters as a user does: `up` on one machine, and `init` and `start` on several.
+#include <gmock/gmock.h>
+
+#include <csignal>
+#include <list>
+
+#include "launch/maintenance_process.h"
+#include "support/program.h"
+#include "support/running_cluster.h"
+
+namespace touchline::testing {
+namespace {
+
+namespace fs = std::filesystem;
+using launch::child_process;
+using launch::cluster_file;
+using launch::is_running_node;
+using launch::node_record;
+using launch::process_role;
+using ::testing::HasSubstr;
+
+bool healthy(const node_record& node) {
+  return http("GET", node.url + "/healthz").status == 200;
+}
+
+int create_match(const cluster_file& cluster) {
+  int status = 0;
+  eventually([&] {
+    status =
+        http("PUT", cluster.node("origin0").url + "/v1/matches/cup", cluster.operator_token, small_catalogue)
+            .status;
+    return status / 100 == 2;
+  });
+  return status;
+}
+
+class Up : public ::testing::Test {
+ protected:
+  [[nodiscard]] std::vector<std::string> words(const std::string& sites = "2") const {
+    return {"up",        "--sites",         sites,    "--machines", "2", "--dir", dir,
+            "--no-feed", "--own-addresses", "--port", "17100"};
+  }
+
+  cluster_file start() {
+    fs::remove(dir / "cluster.json");
+    up.emplace(launch::child_options{program_with(words()), folder.path() / "up.log"});
+    eventually([&] { return fs::exists(dir / "cluster.json") || !up->running(); }, 120000);
+    return launch::read_cluster_file(dir);
+  }
+
+  scratch_folder folder;
+  fs::path dir = folder.path() / "a cluster";
+  std::optional<child_process> up;
+};
+
+TEST_F(Up, WritesItsFileOnceHealthyStopsEverythingAndReopens) {
+  const cluster_file first = start();
+  EXPECT_EQ(fs::status(dir / "cluster.json").permissions(), fs::perms::owner_read | fs::perms::owner_write);
+  EXPECT_EQ(first.nodes.size(), 10U);
+  EXPECT_TRUE(first.node("s0-m0").url.ends_with(":17100"));
+  for (const node_record& node : first.nodes) {
+    EXPECT_TRUE(node.data_dir.starts_with(dir.string()));
+    EXPECT_TRUE(is_running_node(node)) << node.name;
+    EXPECT_TRUE(node.role == process_role::etcd || healthy(node)) << node.name;
+  }
+  EXPECT_EQ(create_match(first), 201);
+  EXPECT_THAT(run_program(words()).output, HasSubstr("already running"));
+
+  up->signal(SIGINT);
+  EXPECT_EQ(up->wait(), 0);
+  EXPECT_TRUE(std::ranges::none_of(first.nodes, is_running_node));
+  EXPECT_THAT(run_program(words("5")).output, HasSubstr("holds a cluster of 2 sites of 2 machines"));
+
+  const cluster_file second = start();
+  EXPECT_EQ(second.operator_token, first.operator_token);
+  EXPECT_EQ(create_match(second), 200);
+
+  up->kill();
+  EXPECT_TRUE(eventually([&] { return std::ranges::none_of(second.nodes, is_running_node); }));
+}
+
+TEST_F(Up, LeavesADeadNodeDeadAndItsArgvBringsItBackOnAnEmptyDisk) {
+  const cluster_file cluster = start();
+  for (const char* name : {"s1-m0", "origin2"}) {
+    const node_record& node = cluster.node(name);
+    kill(node.pid, SIGKILL);
+    ASSERT_TRUE(eventually([&] {
+      return base::read_file(folder.path() / "up.log").find(node.name + " has ended") != std::string::npos;
+    }));
+    EXPECT_FALSE(healthy(node));
+    fs::remove_all(node.data_dir);
+    const child_process again({node.argv, folder.path() / "again.log"});
+    EXPECT_TRUE(eventually([&] { return healthy(node); })) << name;
+  }
+}
+
+TEST(Init, ItsHostsEachStartTheirNodesAndStartRestartsOne) {
+  const scratch_folder folder;
+  const std::string network =
+      fmt::format("127.{}.{}.", 1 + base::random_u64() % 199, base::random_u64() % 250);
+  const std::vector<std::string> hosts{network + "1", network + "2", network + "3"};
+  const std::string list = fmt::format("{}", fmt::join(hosts, ","));
+  const std::vector<std::string> init{"init", "--dir",   folder.path(), "--origins", list,   "--sites",
+                                      "4",    "--hosts", list,          "--port",    "17200"};
+  ASSERT_EQ(run_program(init).status, 0);
+  EXPECT_THAT(run_program(init).output, HasSubstr("exists"));
+
+  const std::string settings = folder.path() / "touchline.toml";
+  std::list<child_process> starts;
+  for (const std::string& host : hosts) {
+    starts.emplace_back(launch::child_options{
+        program_with({"start", "--settings", settings, "--host", host, "--data-dir", folder.path() / host}),
+        folder.path() / (host + ".log")});
+  }
+  const cluster_file cluster = launch::read_cluster_file(folder.path());
+  const auto all_well = [&] { return run_program({"status", "--cluster", folder.path()}).status == 0; };
+  ASSERT_TRUE(eventually(all_well, 120000));
+  EXPECT_TRUE(fs::exists(folder.path() / hosts[2] / "s3-m0"));
+
+  const auto newest_pid = [&] {
+    const std::string log = base::read_file(folder.path() / (hosts[2] + ".log"));
+    const std::string mark = R"("started s3-m0","pid":")";
+    return std::stoi(log.substr(log.rfind(mark) + mark.size()));
+  };
+  const pid_t victim = newest_pid();
+  kill(victim, SIGKILL);
+  EXPECT_TRUE(eventually([&] { return newest_pid() != victim && healthy(cluster.node("s3-m0")); }));
+  EXPECT_THAT(run_program({"start", "--settings", settings, "--host", "elsewhere"}).output,
+              HasSubstr("no node on"));
+}
+
+}  // namespace
+}  // namespace touchline::testing

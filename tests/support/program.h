@@ -1,0 +1,26 @@
+// Runs the touchline program as a user would.
+#pragma once
+
+#include "base/files.h"
+#include "launch/child_process.h"
+#include "support/scratch_folder.h"
+
+namespace touchline::testing {
+
+inline std::vector<std::string> program_with(std::vector<std::string> words) {
+  words.insert(words.begin(), TOUCHLINE_PROGRAM);
+  return words;
+}
+
+struct outcome {
+  int status = 0;
+  std::string output;  // standard output and error together
+};
+
+inline outcome run_program(std::vector<std::string> words) {
+  const scratch_folder folder;
+  const int status = launch::child_process({program_with(std::move(words)), folder.path() / "output"}).wait();
+  return {status, base::read_file(folder.path() / "output")};
+}
+
+}  // namespace touchline::testing
