@@ -36,6 +36,15 @@ std::string fault_in(const base::json& report, std::size_t viewers) {
   return served < viewers * 99 / 100 ? fmt::format("only {} viewers got in", served) : "";
 }
 
+std::string figures_in(const base::json& report) {
+  if (report.is_null()) {
+    return {};
+  }
+  return fmt::format("{} ms, median {}, generator's lag {}", report.at("worst_window_p99_ms").dump(),
+                     report.at("wait_ms").at("p50").dump(),
+                     report.at("generator").at("loop_lag_ms").at("p99").dump());
+}
+
 void rehearse(const workload& load, const contender& server, stage& on) {
   std::vector<std::string> argv{load.programs / "touchline",
                                 "rehearse",
@@ -78,9 +87,8 @@ trial run_trial(const workload& load, const contender& server, std::size_t viewe
     const std::string log = base::read_file(on.path("rehearse.log"));
     result.fault = "no report: " + log.substr(log.size() - std::min<std::size_t>(log.size(), 300));
   }
-  std::cout << fmt::format("{} ({}), {} viewers: {} ms {}\n", server.name, server.tuning, viewers,
-                           result.headline_ms ? fmt::format("{:.0f}", *result.headline_ms) : "-",
-                           result.fault)
+  std::cout << fmt::format("{} ({}), {} viewers: {} {}\n", server.name, server.tuning, viewers,
+                           figures_in(result.report), result.fault)
             << std::flush;
   return result;
 }

@@ -67,7 +67,7 @@ std::size_t stream::receive(std::span<char> buffer) {
     status_.ended = true;
   } else if (errno != EAGAIN) {
     status_.ended = true;
-    status_.error = errno;
+    note_error();
   }
   return 0;
 }
@@ -93,9 +93,15 @@ std::size_t stream::transmit(std::span<iovec> pieces) {
   status_.writable = false;
   if (errno != EAGAIN) {
     status_.write_closed = true;
-    status_.error = errno;
+    note_error();
   }
   return 0;
+}
+
+void stream::note_error() {
+  if (status_.error == 0) {  // the first is the cause
+    status_.error = errno;
+  }
 }
 
 void stream::write(std::initializer_list<std::string_view> parts, const shared_bytes& tail) {

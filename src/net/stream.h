@@ -74,6 +74,7 @@ class stream {
   std::size_t receive(std::span<char> buffer);
   std::size_t transmit(std::span<iovec> pieces);
   void flush_wire();
+  void note_error();
 
   poller& events_;
   watcher& owner_;

@@ -56,6 +56,7 @@ TEST_F(HttpClient, SaysWhyThereWasNoAnswer) {
   server.reset();
   run_for(events, 20);
   EXPECT_THAT(ask(connection, {.target = "/"}).body, HasSubstr("refused"));
+  EXPECT_THAT(fetch("https://" + address, {}).body, HasSubstr("refused"));
   EXPECT_THAT(fetch("localhost:80", {}).body, HasSubstr("must start with http://"));
 }
 
