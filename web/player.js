@@ -21,14 +21,15 @@ export { Session, join } from './session.js';
 /** Never fetched. It keeps the session's URL, which is a credential, out of hls.js's logs and errors. */
 const BASE = 'https://touchline.invalid/';
 /** More than hls.js keeps buffered, ahead and behind. */
-const SEGMENTS_REMEMBERED = 120;
+const SEGMENTS_REMEMBERED = 200;
 
 /** @satisfies {Partial<import('hls.js').HlsConfig>} */
 const SETTINGS = {
   lowLatencyMode: true, // reloads the playlist at once
   liveSyncDurationCount: 2, // leaves at least 2 s in the buffer, which outlasts a failover
-  maxBufferLength: 30,
-  maxMaxBufferLength: 30,
+  initialLiveManifestSize: 2, // and so does a join at kickoff
+  maxBufferLength: 300, // keeps fetching through a pause, before the segments leave the playlist
+  maxMaxBufferLength: 300,
   backBufferLength: 60,
 };
 

@@ -52,11 +52,14 @@ function formatFor(language) {
 
 /**
  * @param {string} label
- * @param {string} value
+ * @param {Node | string} value
  * @param {Team | null} [team]
  */
 const row = (label, value, team) =>
   element('div', `row ${team ?? ''}`, element('span', 'label', label), element('b', '', value));
+
+/** @param {['goal' | 'card', string][]} counts */
+const tallies = (...counts) => element('span', 'event', ...counts.flatMap(([kind, count]) => [element('i', kind), count]));
 
 /**
  * @param {{home: number | null, away: number | null}} shares
@@ -84,7 +87,7 @@ const LAYERS = {
   /** @param {{home: number, away: number, cards: {home: number, away: number}}} layer */
   score: (layer, format) => [
     contest(layer, format),
-    row('🟨', `${format(layer.cards.home)} – ${format(layer.cards.away)}`),
+    element('div', 'row', ...[layer.cards.home, layer.cards.away].map((count) => tallies(['card', format(count)]))),
   ],
   /** @param {{home: number | null, away: number | null}} layer */
   possession: (layer, format) => [contest(layer, (share) => format(share, 'percent'))],
@@ -106,7 +109,7 @@ const LAYERS = {
   ],
   /** @param {Runner & {at: Position | null, goals: number, cards: number}} layer */
   player: (layer, format) => [
-    row(layer.id, `⚽ ${format(layer.goals)}  🟨 ${format(layer.cards)}`, layer.team),
+    row(layer.id, tallies(['goal', format(layer.goals)], ['card', format(layer.cards)]), layer.team),
     radar([{ position: layer.at, kind: layer.team }]),
     row(format(layer.metres, 'meter'), format(layer.kmh, 'kilometer-per-hour')),
   ],

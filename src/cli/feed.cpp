@@ -88,11 +88,13 @@ std::optional<segment_number> choose_length(const feed_options& options,
 client::publisher_options choose_publishing(const feed_options& options,
                                             const client::recorded_events* file) {
   client::publisher_options publishing = options.publishing;
-  if (!options.cluster.empty()) {
+  std::string ca_file = options.ca_file;
+  if (publishing.origins.empty() && !options.cluster.empty()) {
     const launch::cluster_file cluster = launch::read_cluster_file(options.cluster);
     publishing.origins = cluster.urls(launch::process_role::origin);
     publishing.publisher_token = cluster.publisher_token;
     publishing.operator_token = cluster.operator_token;
+    ca_file = ca_file.empty() ? cluster.ca_file : ca_file;
   }
   if (publishing.origins.empty() || publishing.publisher_token.empty()) {
     throw std::runtime_error(
@@ -104,8 +106,8 @@ client::publisher_options choose_publishing(const feed_options& options,
       throw std::runtime_error("each --origin must be a URL, such as http://127.0.0.1:8100");
     }
   }
-  if (!options.ca_file.empty()) {
-    publishing.http.tls = net::make_tls_client(options.ca_file);
+  if (!ca_file.empty()) {
+    publishing.http.tls = net::make_tls_client(ca_file);
   }
   publishing.choices = choose_catalogue(options);
   publishing.any_catalogue = options.catalogue_file.empty();
@@ -164,10 +166,9 @@ int run(const feed_options& options) {
 
 void declare_destination(CLI::App& app, feed_options& options) {
   client::publisher_options& publishing = options.publishing;
-  auto* cluster =
-      app.add_option("--cluster,--dir", options.cluster, "cluster.json, or the folder that holds it");
-  app.add_option("--origin", publishing.origins, "An origin's URL, instead of --cluster; repeat it for each")
-      ->excludes(cluster);
+  app.add_option("--cluster", options.cluster, "cluster.json, or the folder that holds it")
+      ->envname("TOUCHLINE_CLUSTER");
+  app.add_option("--origin", publishing.origins, "An origin's URL, instead of --cluster; repeat it for each");
   app.add_option("--publisher-token", publishing.publisher_token, "With --origin")
       ->envname("TOUCHLINE_PUBLISHER_TOKEN");
   app.add_option("--operator-token", publishing.operator_token, "With --origin, to create the match")

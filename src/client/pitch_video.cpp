@@ -29,7 +29,7 @@ int spawn_encoder(int socket, pid_t& pid) {
   std::vector<std::string> words = absl::StrSplit(
       fmt::format(
           "ffmpeg -loglevel error -probesize 32 -f rawvideo -pixel_format yuv420p -video_size {0}x{1} "
-          "-framerate {2} -i pipe:0 -c:v libx264 -threads 1 -preset veryfast -tune zerolatency -crf 38 "
+          "-framerate {2} -i pipe:0 -c:v libx264 -threads 1 -preset veryfast -tune zerolatency -crf 36 "
           "-g {3} -sc_threshold 0 -movflags frag_keyframe+empty_moov+default_base_moof+skip_trailer "
           "-flush_packets 1 -f mp4 pipe:1",
           picture_width, picture_height, 1000 / frame_ms, frames_a_segment),

@@ -20,7 +20,7 @@ constexpr millis longest_draw_ms = 10'000;
 constexpr std::uint64_t probe_number = std::numeric_limits<std::int32_t>::max();
 
 template <class Callback, class... Arguments>
-void tell(const Callback& callback, Arguments... arguments) {
+void tell(const Callback& callback, const Arguments&... arguments) {
   if (callback) {
     callback(arguments...);
   }

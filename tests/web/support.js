@@ -1,0 +1,99 @@
+// A real cluster, started as a user would start it, and headless Chromium.
+
+import assert from 'node:assert/strict';
+import { execFile, spawn } from 'node:child_process';
+import { once } from 'node:events';
+import { existsSync, mkdtempSync, readFileSync, rmSync } from 'node:fs';
+import { tmpdir } from 'node:os';
+import { delimiter, join } from 'node:path';
+import { setTimeout as sleep } from 'node:timers/promises';
+import { promisify } from 'node:util';
+import { chromium } from 'playwright-core';
+
+const PROGRAM = process.env.TOUCHLINE_PROGRAM ?? join(import.meta.dirname, '../../build/release/touchline');
+export const CHOICES = { language: 'en', stats: 'score', sponsor: 'aurora' };
+/** `touchline feed` publishes each segment this long after its own time. */
+export const FEED_LEAD_MS = 3000;
+
+export const run = async (program, ...args) => (await promisify(execFile)(program, args)).stdout;
+
+export async function eventually(what, condition, timeoutMs = 60_000) {
+  for (const deadline = Date.now() + timeoutMs; Date.now() < deadline; await sleep(100)) {
+    const result = await condition();
+    if (result) return result;
+  }
+  assert.fail(`timed out waiting for ${what}`);
+}
+
+export function assertConsecutive(numbers) {
+  assert.deepEqual(numbers, numbers.map((_, index) => numbers[0] + index));
+}
+
+/** Runs `touchline up`, with one machine a site, until the test ends. */
+export async function startCluster(t, sites, ...options) {
+  const dir = mkdtempSync(join(tmpdir(), 'touchline-web-'));
+  const children = [];
+  const start = (...args) => {
+    children.unshift(spawn(PROGRAM, args, { stdio: ['ignore', 'pipe', 'inherit'] }));
+    return children[0];
+  };
+  t.after(async () => {
+    for (const child of children) {
+      if (child.kill('SIGTERM')) await once(child, 'exit');
+    }
+    rmSync(dir, { recursive: true });
+  });
+
+  const shape = ['--sites', sites, '--machines', 1, '--threads', 1, '--capacity', 100];
+  let printed = '';
+  start('up', '--dir', dir, '--own-addresses', ...shape, ...options).stdout.on('data', (text) => (printed += text));
+  await eventually('the cluster', () => printed.includes('Logs'));
+  const file = JSON.parse(readFileSync(join(dir, 'cluster.json'), 'utf8'));
+  const edges = file.nodes.filter(({ role }) => role === 'edge');
+  const token = (await run(PROGRAM, 'token', '--cluster', dir)).trim();
+
+  return {
+    dir,
+    edges,
+    token,
+    watchLink: printed.match(/http\S+watch\.html\S+/)?.[0],
+    command: (name, ...args) => run(PROGRAM, name, '--cluster', dir, ...args),
+    startFeed: (...args) => start('feed', '--cluster', dir, ...args),
+    async join(match) {
+      const init = { method: 'POST', headers: { Authorization: `Bearer ${token}` }, body: JSON.stringify(CHOICES) };
+      return eventually('a join', async () => {
+        const answer = await fetch(`${edges[0].url}/v1/matches/${match}/sessions`, init);
+        return answer.status === 201 && answer.json();
+      });
+    },
+    /** Null while that edge cannot tell. */
+    async impressions(edge, path) {
+      const headers = { Authorization: `Bearer ${file.operator_token}` };
+      const answer = await fetch(`${edge.url}/v1/matches/${path}`, { headers });
+      return answer.ok ? answer.json() : null;
+    },
+  };
+}
+
+/** A page in a new browser. An uncaught exception in it fails the test. */
+export async function openPage(t, url) {
+  const onPath = process.env.PATH.split(delimiter).map((folder) => join(folder, 'chromium'));
+  const browser = await chromium.launch({ executablePath: process.env.CHROMIUM ?? onPath.find(existsSync) });
+  const page = await browser.newPage({ viewport: { width: 1400, height: 680 } });
+  const errors = [];
+  page.on('pageerror', (error) => errors.push(error.message));
+  t.after(async () => {
+    await browser.close();
+    assert.deepEqual(errors, []);
+  });
+  page.setDefaultTimeout(60_000);
+  await page.goto(url);
+  return page;
+}
+
+/** A page with nothing but hls.js and a <video>, as someone else's app would begin. */
+export async function openBarePage(t, edge) {
+  const page = await openPage(t, `${edge.url}/healthz`);
+  await page.setContent('<video autoplay muted></video><script src="/ui/hls.min.js"></script>');
+  return page;
+}
