@@ -7,10 +7,10 @@
 namespace touchline::placement {
 namespace {
 
-/// An empty machine takes this long to fill with viewers who drift home.
+/// An empty machine takes this long to fill with viewers who did not have to move.
 constexpr double refill_s = 30;
 
-allowance homecoming_allowance(std::uint32_t capacity, millis now_ms) {
+allowance optional_move_allowance(std::uint32_t capacity, millis now_ms) {
   const double per_second = std::max(1.0, capacity / refill_s);
   return {per_second, 2 * per_second, now_ms};
 }
@@ -27,7 +27,7 @@ doorkeeper::doorkeeper(base::scheduler& clock, cluster::map_view& map, venue& ma
       map_(map),
       machine_(machine),
       bounds_(capacity),
-      homecomings_(homecoming_allowance(capacity, clock.now_ms())),
+      optional_moves_(optional_move_allowance(capacity, clock.now_ms())),
       measurer_(clock) {
   base::gauge("touchline_capacity", "Viewers that this machine admits.").Set(capacity);
   bound_gauge().Set(capacity);
@@ -41,7 +41,7 @@ std::optional<session_id> doorkeeper::admit(const applicant& viewer, need wanted
     return std::nullopt;
   }
   if (wanted == need::roomy) {
-    homecomings_.spend(clock_.now_ms());
+    optional_moves_.spend(clock_.now_ms());
   }
   ticket session = viewer.session;
   if (viewer.joining) {
@@ -62,7 +62,8 @@ load doorkeeper::own_load() const {
   if (!machine_.serving()) {
     return {.viewers = viewers, .bound = bound, .room = {0, 0, 0, seats}};
   }
-  const std::uint32_t roomy = std::min(under(roomy_below(bound)), homecomings_.available(clock_.now_ms()));
+  const std::uint32_t welcome = bounds_.at_ease() ? optional_moves_.available(clock_.now_ms()) : 0;
+  const std::uint32_t roomy = std::min(under(roomy_below(bound)), welcome);
   return {.viewers = viewers, .bound = bound, .machines = 1, .room = {roomy, under(bound), seats, seats}};
 }
 

@@ -41,13 +41,13 @@ class doorkeeper {
   const cluster::map_view& map_;
   venue& machine_;
   load_bound bounds_;
-  allowance homecomings_;
+  allowance optional_moves_;
   std::vector<shard_id> home_shards_;
   std::size_t joins_ = 0;
   base::timer measurer_;
 };
 
-/// Viewers drift home only up to here, so that the next few joins do not push them out again.
+/// Optional moves fill a machine only up to here, so that the next few joins do not undo them.
 constexpr std::uint32_t roomy_below(std::uint32_t bound) {
   return bound - (bound / 20);
 }

@@ -13,7 +13,7 @@ class load;
 
 /// From the choosiest to the least. Part of the wire format: never renumber.
 enum class need : std::uint8_t {
-  roomy = 0,     // well under the bound, and within the rate at which viewers may drift home
+  roomy = 0,     // for an optional move: well under the bound, on time lately, and within a rate
   on_time = 1,   // under the bound, as corrected by lateness
   seat = 2,      // under the capacity, on a machine that has the feed
   any_seat = 3,  // under the capacity

@@ -65,6 +65,7 @@ void load_bound::observe(const strain& burst, std::uint32_t viewers) {
   const auto [soonest, latest] = std::ranges::minmax(recent_, {}, &verdict::late_ms);
   const auto [fewest, most] = std::ranges::minmax(recent_, {}, &verdict::on_time);
   running_late_ = soonest.late_ms > late_above_ms;
+  at_ease_ = latest.late_ms < aim_ms;
   if (running_late_) {
     bound_ = std::min(bound_, within_range(std::max(most.on_time, served * steepest_fall)));
   } else if (latest.late_ms < calm_below_ms) {

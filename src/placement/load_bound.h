@@ -31,6 +31,8 @@ class load_bound {
   [[nodiscard]] std::uint32_t bound() const { return bound_; }
   /// Every one of the last few bursts was late.
   [[nodiscard]] bool running_late() const { return running_late_; }
+  /// Every one of them ended with time in hand.
+  [[nodiscard]] bool at_ease() const { return at_ease_; }
 
  private:
   /// What one burst says that the machine can serve.
@@ -46,6 +48,7 @@ class load_bound {
   std::uint32_t limit_;
   std::uint32_t bound_;
   bool running_late_ = false;
+  bool at_ease_ = true;
   strain last_;
   std::uint32_t last_viewers_ = 0;
   std::deque<verdict> recent_;

@@ -116,7 +116,8 @@ void mover::rehouse_displaced() {
   }
 }
 
-/// Those with the rarest combinations go first, since each takes a composite with it.
+/// Those with the rarest combinations go first, since each takes a composite with it. They go only to a
+/// machine that is at ease: when all are late, a move is one more cost and no relief.
 void mover::shed() {
   const std::size_t excess = staying_over(door_.bounds().bound());
   if (excess == 0) {
@@ -130,7 +131,7 @@ void mover::shed() {
   std::ranges::sort(candidates, {}, [&](const seat& viewer) { return audience.at(viewer.choice); });
   candidates.resize(std::min(candidates.size(), excess));
   for (const seat& viewer : candidates) {
-    if (!start(viewer, reason::late, {{need::on_time}})) {
+    if (!start(viewer, reason::late, {{need::roomy}})) {
       return;
     }
   }

@@ -131,6 +131,17 @@ TEST_P(moves, relieve_a_slow_site_without_bouncing) {
   EXPECT_EQ(day.audience.away_from_home(), 0);
 }
 
+TEST_P(moves, do_not_shuffle_viewers_when_every_machine_is_late_or_nearly) {
+  match_day day({.capacity = 1000, .seed = GetParam()});
+  day.fill(600);
+  day.run_s(30);
+  for (node_id id = 0; id < day.sites.count(); ++id) {
+    day.sites[id].ms_per_write *= id % 2 == 0 ? 4.7 : 5.5;
+  }
+  day.run_s(60);
+  EXPECT_EQ(day.audience.seen.moves, 0);
+}
+
 TEST_P(moves, count_nobody_twice_for_long_after_a_mass_reconnect) {
   match_day day({.seed = GetParam()});
   day.fill(80);
