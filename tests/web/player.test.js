@@ -1,5 +1,5 @@
 // The player module in Chromium, judged by the segment numbers that reach the screen while its site fails.
-/* global Hls, document, window */
+/* global Hls */
 
 import assert from 'node:assert/strict';
 import { once } from 'node:events';

@@ -1,5 +1,5 @@
 // ffmpeg and hls.js as they come, with no code of ours in them.
-/* global Hls, document, window */
+/* global Hls */
 
 import assert from 'node:assert/strict';
 import { mkdirSync } from 'node:fs';

@@ -1,5 +1,4 @@
 // The watch page, used as a viewer uses it.
-/* global document, window */
 
 import assert from 'node:assert/strict';
 import { writeFileSync } from 'node:fs';
