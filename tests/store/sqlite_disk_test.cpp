@@ -1,0 +1,98 @@
+#include "store/sqlite_disk.h"
+
+#include <gtest/gtest.h>
+#include <sqlite3.h>
+
+#include "base/files.h"
+#include "support/scratch_folder.h"
+
+namespace touchline::store {
+namespace {
+
+using action = edit::action;
+
+class SqliteDisk : public ::testing::Test {
+ protected:
+  outcome commit(std::vector<edit> edits) {
+    return run([&](disk& opened, const auto& done) { opened.commit(std::move(edits), done); });
+  }
+  /// As "key=value key=value ".
+  std::string read(const std::string& prefix, health expected = health::good) {
+    std::string listed;
+    const outcome result = run([&](disk& opened, const auto& done) {
+      opened.read(prefix, fetch::values,
+                  [&listed, done](const outcome& given, const std::vector<item>& items) {
+                    for (const item& each : items) {
+                      listed += each.key + "=" + each.value + " ";
+                    }
+                    done(given);
+                  });
+    });
+    EXPECT_EQ(result.state, expected) << result.cause;
+    return result.state == health::good ? listed : result.cause;
+  }
+  /// Each operation opens the file afresh.
+  template <class Start>
+  outcome run(Start start) {
+    net::loop loop;
+    const auto opened = make_sqlite_disk(loop, path);
+    outcome result;
+    start(*opened, [&](const outcome& given) {
+      result = given;
+      loop.stop();
+    });
+    loop.run();
+    return result;
+  }
+
+  testing::scratch_folder folder;
+  std::filesystem::path path = folder.path() / "data" / "test.db";
+};
+
+TEST_F(SqliteDisk, EditsApplyInOrderAndSurviveReopening) {
+  commit({{action::put, "A1", "x"},
+          {action::put, "B1", "old"},
+          {action::put, "B2", "y"},
+          {action::put, "B3", ""},
+          {action::put, "C\xff\xff", "z"},
+          {action::put, "D", "w"}});
+  commit({{action::erase_below, "B3"}, {action::erase_prefix, "C"}, {action::put, "B1", "new"}});
+  EXPECT_EQ(read(""), "A1=x B1=new B3= D=w ");
+  EXPECT_EQ(read("B"), "B1=new B3= ");
+}
+
+TEST_F(SqliteDisk, AnAlteredValueIsNeverReturnedAndTheRestIsSalvaged) {
+  commit({{action::put, "a", "first value"}, {action::put, "b", "second value"}});
+  std::string bytes = base::read_file(path);
+  bytes[bytes.find("first value")] = 'F';
+  base::write_file(path, bytes);
+  EXPECT_NE(read("", health::damaged).find("checksum"), std::string::npos);
+  EXPECT_EQ(read(""), "b=second value ");
+  EXPECT_TRUE(exists(path.parent_path() / "test.db.damaged"));
+}
+
+TEST_F(SqliteDisk, AFileOfGarbageIsSetAside) {
+  commit({{action::put, "a", "x"}});
+  base::write_file(path, std::string(20'000, 'g'));
+  EXPECT_EQ(commit({{action::put, "b", "y"}}).state, health::damaged);
+  EXPECT_EQ(commit({{action::put, "b", "y"}}).state, health::good);
+  EXPECT_EQ(read(""), "b=y ");
+}
+
+TEST_F(SqliteDisk, ANewerFormatIsRefusedAndLeftAlone) {
+  commit({{action::put, "a", "x"}});
+  sqlite3* database = nullptr;
+  sqlite3_open(path.c_str(), &database);
+  sqlite3_exec(database, "PRAGMA user_version = 2", nullptr, nullptr, nullptr);
+  sqlite3_close(database);
+  EXPECT_NE(read("", health::failed).find("run the newer release"), std::string::npos);
+  EXPECT_FALSE(exists(path.parent_path() / "test.db.damaged"));
+}
+
+TEST_F(SqliteDisk, AFolderThatCannotBeMadeFailsWithItsName) {
+  base::write_file(path.parent_path(), "a file in the way");
+  EXPECT_NE(read("", health::failed).find(path.parent_path().string()), std::string::npos);
+}
+
+}  // namespace
+}  // namespace touchline::store
