@@ -104,7 +104,8 @@ void viewer::ask_segment(millis unread_ms) {
     session_.post_acks();
   }
   connect(detour_.empty() ? session_.origin() : std::exchange(detour_, {}));
-  send<&viewer::segment_answered>({.target = target, .timeout_ms = timeout_ms + unread_ms});
+  send<&viewer::segment_answered>(
+      {.target = target, .timeout_ms = std::max(timeout_ms, unread_ms + silence_ms)});
   if (unread_ms > 0) {
     connection_->pause_reading(true);
     timer_.once(unread_ms, [this] { connection_->pause_reading(false); });
@@ -167,7 +168,8 @@ void viewer::playlist_answered(const net::client_response& answer) {
   }
   failures_ = 0;
   observer_.listed(*span, sent_ms_, connected_to_);
-  const segment_number end = span->ended ? span->end + 1 : span->end - std::min(span->end, stock_lag_segments);
+  const segment_number end =
+      span->ended ? span->end + 1 : span->end - std::min(span->end, stock_lag_segments);
   // RFC 8216, 6.3.4: an unchanged playlist is asked for again after half the usual time.
   due_ms_ = sent_ms_ + (end > playable_end_ ? segment_period_ms : segment_period_ms / 2);
   playable_end_ = std::max(playable_end_, end);

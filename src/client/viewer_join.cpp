@@ -10,14 +10,15 @@
 namespace touchline::client {
 namespace {
 
-constexpr millis join_timeout_ms = 2000;
+constexpr millis join_timeout_ms = 1000;
 constexpr unsigned doors_a_round = 4;
 
 }  // namespace
 
 void viewer::join(std::string_view member_token, const choice_names& names) {
   join_ = std::make_unique<join_request>();
-  join_->headers = fmt::format("Authorization: Bearer {}\r\nContent-Type: application/json\r\n", member_token);
+  join_->headers =
+      fmt::format("Authorization: Bearer {}\r\nContent-Type: application/json\r\n", member_token);
   join_->body = choice_body(names);
   try_join();
 }
@@ -26,10 +27,10 @@ void viewer::try_join() {
   const std::string target = fmt::format("/v1/matches/{}/sessions", group_.match());
   connect(observer_.door(failures_));
   send<&viewer::join_answered>({.verb = "POST",
-        .target = target,
-        .headers = join_->headers,
-        .body = join_->body,
-        .timeout_ms = join_timeout_ms});
+                                .target = target,
+                                .headers = join_->headers,
+                                .body = join_->body,
+                                .timeout_ms = join_timeout_ms});
 }
 
 void viewer::join_answered(const net::client_response& answer) {

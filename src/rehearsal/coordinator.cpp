@@ -13,8 +13,6 @@ namespace {
 
 constexpr millis step_period_ms = 100;
 constexpr millis progress_period_ms = 4000;
-/// Second 0 comes this long after the first segment, so even seconds fall midway between two bursts.
-constexpr millis lead_in_ms = 1000;
 constexpr millis publisher_patience_ms = 30'000;
 /// Servers stamp `complete_as_of` by clocks that the coordinator does not measure.
 constexpr millis many_hosts_slack_ms = 250;
@@ -46,8 +44,17 @@ class coordinator::state {
         plan_(make_plan(options_, play_)),
         hub_(owner, options_.listen, options_.workers, plan_, names_, results_),
         http_(owner, {.tls = options_.tls}),
-        show_{owner, play_, names_, plan_.match(), hub_, results_, {.tls = options_.tls}, http_,
-              options_.own_cluster, options_.say, options_.conditions},
+        show_{owner,
+              play_,
+              names_,
+              plan_.match(),
+              hub_,
+              results_,
+              {.tls = options_.tls},
+              http_,
+              options_.own_cluster,
+              options_.say,
+              options_.conditions},
         stage_(show_),
         meters_(show_),
         auditor_(show_, options_.many_hosts ? many_hosts_slack_ms : 0),
@@ -65,7 +72,8 @@ class coordinator::state {
       throw std::runtime_error(failure_);
     }
     show_notes();
-    return make_report({show_, meters_, auditor_.audit(), stage_.history(), options_.workers, failure_.empty()});
+    return make_report(
+        {show_, meters_, auditor_.audit(), stage_.history(), options_.workers, failure_.empty()});
   }
 
   void cut_short(const std::string& why) {
@@ -79,7 +87,15 @@ class coordinator::state {
   }
 
  private:
-  enum class phase : std::uint8_t { gathering, lining_up, playing, going_off_air, last_answers, emptying, auditing };
+  enum class phase : std::uint8_t {
+    gathering,
+    lining_up,
+    playing,
+    going_off_air,
+    last_answers,
+    emptying,
+    auditing
+  };
 
   void fail(const std::string& why) {
     failure_ = why;
@@ -106,7 +122,8 @@ class coordinator::state {
       off_air("the origins did not take the last segments in 30 s");
     } else if (phase_ == phase::last_answers && waited_ms > promised_video_ms + step_period_ms) {
       send_everyone_home();
-    } else if (phase_ == phase::emptying && hub_.workers_at(wire::done) + hub_.workers_lost() == options_.workers) {
+    } else if (phase_ == phase::emptying &&
+               hub_.workers_at(wire::done) + hub_.workers_lost() == options_.workers) {
       audit();
     }
   }
@@ -114,7 +131,8 @@ class coordinator::state {
   void gather() {
     if (!hub_.problem().empty() || hub_.workers_lost() > 0) {
       cut_short(hub_.problem().empty() ? "a worker went silent before the start" : hub_.problem());
-    } else if (hub_.workers_at(wire::ready) == options_.workers && loop_.wall_ms() >= options_.start_at_ms - lead_in_ms) {
+    } else if (hub_.workers_at(wire::ready) == options_.workers &&
+               loop_.wall_ms() >= options_.start_at_ms - lead_in_ms) {
       enter(phase::lining_up);
       feed_.emplace(show_, [this] { kick_off(); }, std::bind_front(&state::off_air, this));
     }
@@ -168,10 +186,22 @@ class coordinator::state {
     } else if (results_.total(count::answers) == 0 && audience(play_).seats() > 0) {
       fail("no viewer got a segment");
     }
+    note_generator_lag();
     if (options_.peer) {
       end_match();
     } else {
       auditor_.conclude([this] { end_match(); });
+    }
+  }
+
+  void note_generator_lag() {
+    constexpr millis telling_lag_ms = 30;
+    const millis lag_ms = results_.total(timing::loop_lag).quantile(0.999).value_or(0);
+    if (lag_ms > telling_lag_ms) {
+      show_.conditions.push_back(
+          fmt::format("the load generator was short of CPU: its loops were up to {} ms behind, and the waits "
+                      "include that",
+                      lag_ms));
     }
   }
 
@@ -181,7 +211,8 @@ class coordinator::state {
     const std::string target = fmt::format("/v1/matches/{}/end", show_.match);
     const std::string header = fmt::format("Authorization: Bearer {}\r\n", names_.file().publisher_token);
     http_.send(names_.url(healthy == origins.end() ? origins.front() : *healthy),
-               {.verb = "POST", .target = target, .headers = header}, [this](const net::client_response&) { loop_.stop(); });
+               {.verb = "POST", .target = target, .headers = header},
+               [this](const net::client_response&) { loop_.stop(); });
   }
 
   void show_progress() {
@@ -191,7 +222,8 @@ class coordinator::state {
     } else if (phase_ == phase::playing) {
       show_.say(progress_line());
     } else if (phase_ >= phase::emptying) {
-      show_.say(phase_ == phase::emptying ? "viewers are leaving" : "waiting for the last impressions to be counted");
+      show_.say(phase_ == phase::emptying ? "viewers are leaving"
+                                          : "waiting for the last impressions to be counted");
     }
     show_notes();
   }
@@ -204,10 +236,12 @@ class coordinator::state {
       return wait_ms ? std::to_string(*wait_ms) : "-";
     };
     const totals_reading* totals = auditor_.audit().latest();
-    return fmt::format("{:6.1f} s {:8} viewers  wait p50 {:>4} p99 {:>4} max {:>4} ms  plain {}  refused {}  moved {}  counted {}  violations {}",
-                       show_.seconds(loop_.wall_ms()), hub_.audience().viewers, shown(0.5), shown(0.99), shown(1),
-                       results_.total(count::plain), results_.total(count::joins_refused), results_.total(count::moves),
-                       totals == nullptr ? 0 : totals->total, results_.violations());
+    return fmt::format(
+        "{:6.1f} s {:8} viewers  wait p50 {:>4} p99 {:>4} max {:>4} ms  plain {}  refused {}  moved {}  "
+        "counted {}  violations {}",
+        show_.seconds(loop_.wall_ms()), hub_.audience().viewers, shown(0.5), shown(0.99), shown(1),
+        results_.total(count::plain), results_.total(count::joins_refused), results_.total(count::moves),
+        totals == nullptr ? 0 : totals->total, results_.violations());
   }
 
   void show_notes() {
@@ -216,7 +250,8 @@ class coordinator::state {
     for (; notes_shown_ < results_.notes().size(); ++notes_shown_) {
       const tally::note& note = results_.notes()[notes_shown_];
       const auto kind = static_cast<std::size_t>(note.about);
-      show_.say(fmt::format("  {} {}: {}", kind < violation_kinds ? "VIOLATION" : "note", topic_names.at(kind), note.text));
+      show_.say(fmt::format("  {} {}: {}", kind < violation_kinds ? "VIOLATION" : "note",
+                            topic_names.at(kind), note.text));
     }
     if (notes_shown_ < most_notes && loop_.now_ms() - notes_allowed_ms_ > notes_period_ms) {
       notes_allowed_ms_ = loop_.now_ms();

@@ -14,7 +14,12 @@ constexpr segment_number shelved_segments = 6;
 }  // namespace
 
 judge::judge(const venue& names, const match_facts& facts, tally& results, std::string match, bool peer)
-    : names_(names), facts_(facts), results_(results), match_(std::move(match)), peer_(peer), watch_(names, facts, results) {}
+    : names_(names),
+      facts_(facts),
+      results_(results),
+      match_(std::move(match)),
+      peer_(peer),
+      watch_(names, facts, results) {}
 
 void judge::take(viewer_record& who, const client::delivery& got) {
   answer_record& answer = waiting_.emplace_back(answer_record{.who = &who,
@@ -22,7 +27,8 @@ void judge::take(viewer_record& who, const client::delivery& got) {
                                                               .node = names_.node_at(got.origin),
                                                               .asked_ms = got.asked_ms,
                                                               .sent_ms = got.sent_ms,
-                                                              .received_ms = got.received_ms});
+                                                              .received_ms = got.received_ms,
+                                                              .misses = std::move(who.misses)});
   if (got.arrived_ms) {
     watch_.note_arrival(got.number, answer.node, *got.arrived_ms);
   }
@@ -59,7 +65,8 @@ std::optional<flaw> judge::read_box(const client::delivery& got, answer_record& 
 }
 
 void judge::take_departure(viewer_record& who, millis left_ms) {
-  waiting_.push_back({.who = &who, .received_ms = left_ms, .departure = true});
+  waiting_.push_back(
+      {.who = &who, .received_ms = left_ms, .misses = std::move(who.misses), .departure = true});
 }
 
 bool judge::judge_some(millis received_by_ms, bool all_told) {
@@ -120,7 +127,8 @@ const descriptor_verdict& judge::verdict_on(shelved_overlay& overlay, const wire
   descriptor_verdict& verdict = overlay.verdict.emplace(
       check_descriptor(overlay.descriptor, {facts_, names_, match_, published, previous_feed_seq, !peer_}));
   if (!verdict.wrong && overlay.base_digest != published.base_digest()) {
-    verdict.wrong = {topic::bytes, fmt::format("its {} base bytes are not those published", overlay.base->size())};
+    verdict.wrong = {topic::bytes,
+                     fmt::format("its {} base bytes are not those published", overlay.base->size())};
   }
   if (!verdict.wrong) {
     feed_seqs_.try_emplace(number, verdict.feed_seq);
@@ -134,24 +142,26 @@ std::optional<flaw> judge::check_personal(const answer_record& answer, const wir
     return flaw{topic::impressions, shown ? "it has no receipt" : "it is plain, but has a receipt"};
   }
   if (shown && (!answer.preferences || answer.preferences->choice != *shown)) {
-    return flaw{topic::preferences,
-                fmt::format("its overlay is {}, which its viewer box does not name", names_.describe(*shown))};
+    return flaw{topic::preferences, fmt::format("its overlay is {}, which its viewer box does not name",
+                                                names_.describe(*shown))};
   }
   if (!answer.preferences) {
     return std::nullopt;
   }
-  const std::string objection =
-      answer.who->preferences.objection(*answer.preferences, std::max(answer.sent_ms, published.published_ms()));
+  const std::string objection = answer.who->preferences.objection(
+      *answer.preferences, std::max(answer.sent_ms, published.published_ms()));
   if (objection.empty()) {
     return std::nullopt;
   }
-  return flaw{topic::preferences, fmt::format("it carries version {} ({}), but {}", answer.preferences->version,
-                                              names_.describe(answer.preferences->choice), objection)};
+  return flaw{topic::preferences,
+              fmt::format("it carries version {} ({}), but {}", answer.preferences->version,
+                          names_.describe(answer.preferences->choice), objection)};
 }
 
 void judge::report_sighting(const answer_record& answer) {
   shelved_overlay& overlay = *answer.overlay;
-  const auto site = static_cast<std::uint16_t>(names_.site_of(answer.node).value_or(answer.who->nearest_site));
+  const auto site =
+      static_cast<std::uint16_t>(names_.site_of(answer.node).value_or(answer.who->nearest_site));
   if (std::ranges::find(overlay.reported_sites, site) != overlay.reported_sites.end()) {
     return;
   }
@@ -165,7 +175,8 @@ void judge::report_sighting(const answer_record& answer) {
 }
 
 void judge::convict(const answer_record& answer, const flaw& wrong) {
-  results_.find(wrong.about, [&] { return fmt::format("{}: {}", describe(answer, names_, facts_), wrong.detail); });
+  results_.find(wrong.about,
+                [&] { return fmt::format("{}: {}", describe(answer, names_, facts_), wrong.detail); });
 }
 
 }  // namespace touchline::rehearsal

@@ -12,6 +12,9 @@
 
 namespace touchline::rehearsal {
 
+/// Second 0 comes this long after the first segment, so even seconds fall midway between two bursts.
+constexpr millis lead_in_ms = 1000;
+
 /// A goal, a card or a retraction, with the score once it has happened.
 struct known_incident {
   std::uint64_t seq = 0;
@@ -40,7 +43,8 @@ class match_facts {
   [[nodiscard]] bool under_fault(node_index node, millis from_ms, millis to_ms) const;
   /// Whether some fault began in the 30 s before this moment.
   [[nodiscard]] bool soon_after_fault(millis at_ms) const;
-  /// Whether, at any time in the span, most origins were down or had only just come back. Video may then be late.
+  /// Whether, at any time in the span, most origins were down or had only just come back. Video may then be
+  /// late.
   [[nodiscard]] bool origins_lost(millis from_ms, millis to_ms) const;
 
  private:

@@ -10,7 +10,7 @@
 namespace touchline::rehearsal {
 namespace {
 
-constexpr double share_of_a_core = 0.15;
+constexpr double share_of_a_core = 0.05;
 constexpr double ms_a_round = 0.0003;
 constexpr double ms_a_byte = 1e-6;
 constexpr unsigned most_batches = 4;
@@ -31,7 +31,9 @@ std::uint32_t proof_checker::appetite() {
   const millis elapsed_ms = loop_.now_ms() - std::exchange(topped_up_ms_, loop_.now_ms());
   allowance_ms_ = std::min(allowance_ms_ + share_of_a_core * static_cast<double>(elapsed_ms),
                            share_of_a_core * segment_period_ms);
-  return batches_ < most_batches ? static_cast<std::uint32_t>(std::ceil(std::max(allowance_ms_, 0.0) / proof_ms_)) : 0;
+  return batches_ < most_batches
+             ? static_cast<std::uint32_t>(std::ceil(std::max(allowance_ms_, 0.0) / proof_ms_))
+             : 0;
 }
 
 void proof_checker::check(batch overlays) {
@@ -52,8 +54,9 @@ void proof_checker::check(batch overlays) {
         --batches_;
         results_.add(count::proofs_checked, 0, checked);
         for (const auto& each : *failed) {
-          results_.find(topic::bytes,
-                        [&] { return fmt::format("the proof {:?} is wrong for {}", each->proof, each->descriptor); });
+          results_.find(topic::bytes, [&] {
+            return fmt::format("the proof {:?} is wrong for {}", each->proof, each->descriptor);
+          });
         }
       });
 }

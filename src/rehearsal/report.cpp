@@ -66,21 +66,32 @@ json by_second(const evidence& from) {
     sites[from.show.names.site_name(site)] =
         series(moments.size(), [&](std::uint32_t second) { return moments[second].by_site[site]; });
   }
-  return {{"viewers", sampled(&moment::viewers)},
-          {"viewers_by_site", std::move(sites)},
-          {"fullest_machine", sampled(&moment::fullest_machine)},
-          {"machines_over_capacity", sampled(&moment::machines_over_capacity)},
-          {"answers", counted(count::answers)},
-          {"plain", counted(count::plain)},
-          {"joins", counted(count::joins)},
-          {"joins_refused", counted(count::joins_refused)},
-          {"moves", counted(count::moves)},
-          {"failed_requests", counted(count::failures)},
-          {"totals_lag_ms", series(moments.size(), [&](std::uint32_t second) {
-             return or_null(results.span(timing::totals_lag, second, second + 1).quantile(1));
-           })},
-          {"server_cpu_s", series(moments.size(), [&](std::uint32_t second) { return rounded(moments[second].server_cpu_s); })},
-          {"generator_cpu_s", series(moments.size(), [&](std::uint32_t second) { return rounded(moments[second].generator_cpu_s); })}};
+  return {
+      {"viewers", sampled(&moment::viewers)},
+      {"viewers_by_site", std::move(sites)},
+      {"fullest_machine", sampled(&moment::fullest_machine)},
+      {"machines_over_capacity", sampled(&moment::machines_over_capacity)},
+      {"answers", counted(count::answers)},
+      {"plain", counted(count::plain)},
+      {"joins", counted(count::joins)},
+      {"joins_refused", counted(count::joins_refused)},
+      {"moves", counted(count::moves)},
+      {"failed_requests", counted(count::failures)},
+      {"totals_lag_ms", series(moments.size(),
+                               [&](std::uint32_t second) {
+                                 return or_null(
+                                     results.span(timing::totals_lag, second, second + 1).quantile(1));
+                               })},
+      {"first_segment_p99_ms",
+       series(moments.size(),
+              [&](std::uint32_t second) {
+                return or_null(results.span(timing::first_segment, second, second + 1).quantile(0.99));
+              })},
+      {"server_cpu_s",
+       series(moments.size(), [&](std::uint32_t second) { return rounded(moments[second].server_cpu_s); })},
+      {"generator_cpu_s", series(moments.size(), [&](std::uint32_t second) {
+         return rounded(moments[second].generator_cpu_s);
+       })}};
 }
 
 json by_segment(const evidence& from) {
@@ -90,17 +101,21 @@ json by_segment(const evidence& from) {
     return series(facts.segment_count(),
                   [&](std::uint32_t n) { return or_null(results.span(what, n, n + 1).quantile(share_of)); });
   };
-  return {{"at_s", series(facts.segment_count(), [&](std::uint32_t n) { return from.show.seconds(facts.segment(n)->published_ms()); })},
-          {"due", series(facts.segment_count(), [&](std::uint32_t n) { return results.at(count::due, n); })},
-          {"combinations", series(facts.segment_count(), [&](std::uint32_t n) { return from.show.workers.overlays().servings(n); })},
-          {"publish_ms", timed(timing::publish, 1)},
-          {"wait_p50_ms", timed(timing::headline, 0.5)},
-          {"wait_p99_ms", timed(timing::headline, 0.99)},
-          {"wait_max_ms", timed(timing::headline, 1)}};
+  return {
+      {"at_s", series(facts.segment_count(),
+                      [&](std::uint32_t n) { return from.show.seconds(facts.segment(n)->published_ms()); })},
+      {"due", series(facts.segment_count(), [&](std::uint32_t n) { return results.at(count::due, n); })},
+      {"combinations", series(facts.segment_count(),
+                              [&](std::uint32_t n) { return from.show.workers.overlays().servings(n); })},
+      {"publish_ms", timed(timing::publish, 1)},
+      {"generator_lag_max_ms", timed(timing::loop_lag, 1)},
+      {"wait_p50_ms", timed(timing::headline, 0.5)},
+      {"wait_p99_ms", timed(timing::headline, 0.99)},
+      {"wait_max_ms", timed(timing::headline, 1)}};
 }
 
-/// Seats whose viewers left without a word stay taken for 30 s, and counts are a second old, so only room that is
-/// ample and has lasted counts as room.
+/// Seats whose viewers left without a word stay taken for 30 s, and counts are a second old, so only room
+/// that is ample and has lasted counts as room.
 std::uint64_t joins_refused_with_room(const evidence& from) {
   constexpr double ample_share = 0.05;
   const std::vector<moment>& moments = from.sampled.moments();
@@ -137,7 +152,8 @@ json generator(const evidence& from) {
   const audience_now last = from.show.workers.audience();
   const std::uint64_t checked = from.show.results.total(count::proofs_checked);
   return {{"workers", from.workers},
-          {"cpu_s", rounded(moments.empty() ? 0 : moments.back().generator_cpu_s - moments.front().generator_cpu_s)},
+          {"cpu_s",
+           rounded(moments.empty() ? 0 : moments.back().generator_cpu_s - moments.front().generator_cpu_s)},
           {"loop_lag_ms", percentiles(from.show.results.total(timing::loop_lag))},
           {"distinct_overlays", from.show.workers.overlays().overlays()},
           {"proofs_checked", checked},
@@ -204,7 +220,8 @@ json make_report(const evidence& from) {
       {"match", from.show.match},
       {"complete", from.complete},
       {"start_ms", from.show.workers.facts().start_ms()},
-      {"worst_window_p99_ms", or_null(worst_window_p99_ms(results, from.show.workers.facts().segment_count()))},
+      {"worst_window_p99_ms",
+       or_null(worst_window_p99_ms(results, from.show.workers.facts().segment_count()))},
       {"wait_ms", timed(timing::site)},
       {"worst_site_p99_ms", or_null(worst_site_p99_ms(results))},
       {"from_publish_p99_ms", timed(timing::from_publish)["p99"]},
@@ -219,7 +236,8 @@ json make_report(const evidence& from) {
       {"joins_refused_with_room", joins_refused_with_room(from)},
       {"peak_viewers", moments.empty() ? 0 : std::ranges::max(moments, {}, &moment::viewers).viewers},
       {"impressions", impressions(from)},
-      {"composites_per_combination", rounded(composites && servings > 0 ? std::optional(*composites / servings) : std::nullopt)},
+      {"composites_per_combination",
+       rounded(composites && servings > 0 ? std::optional(*composites / servings) : std::nullopt)},
       {"server_cpu_s", rounded(from.sampled.server_cpu_s())},
       {"server_rss_mib", rounded(from.sampled.server_rss_mib(), 10)},
       {"violations", violations(results)},

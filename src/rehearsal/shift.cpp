@@ -12,16 +12,18 @@ constexpr millis burst_ms = 600;  // answers are left unjudged for this long
 constexpr millis settle_patience_ms = 40'000;
 
 scenario scenario_of(const wire::plan& plan) {
-  return resized(parse_scenario(plan.scenario_text(), "the coordinator's scenario"), {.sites = plan.sites(),
-                                                                                      .machines = plan.machines(),
-                                                                                      .density = plan.density(),
-                                                                                      .duration_s = plan.duration_s(),
-                                                                                      .cost = plan.cost(),
-                                                                                      .seed = plan.seed()});
+  return resized(parse_scenario(plan.scenario_text(), "the coordinator's scenario"),
+                 {.sites = plan.sites(),
+                  .machines = plan.machines(),
+                  .density = plan.density(),
+                  .duration_s = plan.duration_s(),
+                  .cost = plan.cost(),
+                  .seed = plan.seed()});
 }
 
 /// An address pair has only so many ports, so on loopback each worker connects from an address of its own.
-net::http_client_options connection_options(const worker_options& options, const venue& names, std::uint32_t number) {
+net::http_client_options connection_options(const worker_options& options, const venue& names,
+                                            std::uint32_t number) {
   const bool loopback = names.url(names.edges().front()).find("://127.") != std::string::npos;
   return {.tls = options.tls,
           .source_address = loopback ? fmt::format("127.200.{}.{}", number / 250, number % 250 + 1) : ""};
@@ -29,7 +31,8 @@ net::http_client_options connection_options(const worker_options& options, const
 
 }  // namespace
 
-shift::shift(net::loop& owner, const worker_options& options, const wire::plan& plan, const clock_offset& coordinator)
+shift::shift(net::loop& owner, const worker_options& options, const wire::plan& plan,
+             const clock_offset& coordinator)
     : loop_(owner),
       play_(scenario_of(plan)),
       names_(options.cluster, client::generate_catalogue(play_.match)),
@@ -60,7 +63,7 @@ void shift::tick() {
   if (finish_ms_ != 0) {
     emptied_ = stand_.empty_some();
   } else if (facts_.start_ms() != 0 && now_ms >= facts_.start_ms()) {
-    results_.time(timing::loop_lag, lag_ms, facts_.steps(now_ms, segment_period_ms));
+    results_.time(timing::loop_lag, lag_ms, facts_.steps(now_ms + lead_in_ms, segment_period_ms));
     stand_.follow_curve(std::min(static_cast<double>(now_ms - facts_.start_ms()) / 1000, play_.duration_s));
   }
   judge_some();

@@ -28,7 +28,8 @@ millis spectator::arrive() {
     viewer_.attach({door(0) + peer_path(choice)}, published - std::min<segment_number>(published, 1));
   } else {
     const std::string member = fmt::format("viewer-{:x}", taste.below(~std::uint64_t{0}));
-    viewer_.join(launch::mint_member_token(ground_.names.file().member_secret, member), ground_.names.names(choice));
+    viewer_.join(launch::mint_member_token(ground_.names.file().member_secret, member),
+                 ground_.names.names(choice));
   }
   plan_change(0);
   if (record_.habit == manner::slow) {
@@ -183,12 +184,18 @@ void spectator::delivered(const client::delivery& answer) {
   }
   if (ground_.peer && wanted_) {
     viewer_.session().set_path(peer_path(*wanted_));
-    change_confirmed(*std::exchange(wanted_, std::nullopt), record_.preferences.confirmed.size(), true, got.received_ms);
+    change_confirmed(*std::exchange(wanted_, std::nullopt), record_.preferences.confirmed.size(), true,
+                     got.received_ms);
   }
 }
 
 void spectator::undelivered(segment_number number, int status, std::string_view origin) {
   ground_.results.add(count::undelivered, static_cast<std::uint32_t>(status));
+  constexpr std::size_t most_misses = 10;
+  if (record_.misses.size() == most_misses) {
+    record_.misses.erase(record_.misses.begin());
+  }
+  record_.misses.push_back({ground_.names.node_at(origin), status, ground_.time.now_ms()});
   if (status == 204) {
     return;
   }
@@ -211,8 +218,9 @@ void spectator::listed(const client::playlist_span& span, millis sent_ms, std::s
              fmt::format("its playlist went back from {} segments to {}", listed_end_, span.end));
   } else if (unlisted != nullptr && at_ms - unlisted->published_ms() > promised_video_ms &&
              !ground_.facts.origins_lost(unlisted->published_ms(), at_ms)) {
-    complain(topic::delay, origin,
-             fmt::format("its playlist lacks segment {} after {} ms", span.end, at_ms - unlisted->published_ms()));
+    complain(
+        topic::delay, origin,
+        fmt::format("its playlist lacks segment {} after {} ms", span.end, at_ms - unlisted->published_ms()));
   }
   listed_end_ = std::max(listed_end_, span.end);
 }

@@ -10,6 +10,7 @@ namespace touchline::rehearsal {
 namespace {
 
 constexpr millis longest_stall_ms = 20'000;
+constexpr millis displaced_goal_ms = 1200;
 constexpr millis settling_ms = 30'000;
 
 bool is_due(const viewer_record& who, const wire::segment& published) {
@@ -18,6 +19,17 @@ bool is_due(const viewer_record& who, const wire::segment& published) {
 
 timing timed_apart(manner habit) {
   return habit == manner::stock ? timing::stock : timing::slow;
+}
+
+/// "; before that, s0-m1 gave 503 at +812 ms, ...", counted from `from_ms`.
+std::string tell_misses(const answer_record& answer, millis from_ms, const venue& names) {
+  std::string text;
+  for (const miss& each : answer.misses) {
+    text +=
+        fmt::format("{} {} gave {} at {:+} ms", text.empty() ? "; before that," : ",", names.name(each.node),
+                    each.status == 0 ? "no answer" : std::to_string(each.status), each.at_ms - from_ms);
+  }
+  return text;
 }
 
 }  // namespace
@@ -45,12 +57,14 @@ void stopwatch::time_answer(const answer_record& answer, outcome got) {
   if (who.habit != manner::live) {
     results_.time(timed_apart(who.habit), got == outcome::own_overlay ? taken_ms : never);
   } else if (published.backlog()) {
-    results_.time(timing::backlog, got == outcome::own_overlay ? answer.received_ms - published.published_ms() : never);
+    results_.time(timing::backlog,
+                  got == outcome::own_overlay ? answer.received_ms - published.published_ms() : never);
   } else if (is_due(who, published)) {
     time_due(answer, published, got);
   }
   if (who.answered_ms == 0) {
-    results_.time(timing::first_segment, answer.received_ms - who.join_sent_ms);
+    results_.time(timing::first_segment, answer.received_ms - who.join_sent_ms,
+                  facts_.second(who.join_sent_ms));
   }
   who.answered_ms = answer.received_ms;
   who.next = answer.number + 1;
@@ -61,9 +75,7 @@ millis stopwatch::wanted_ms(const viewer_record& who, const wire::segment& publi
     return std::max(published.published_ms(), who.joined_ms);
   }
   const wire::segment* listed = facts_.segment(published.number() + client::stock_lag_segments);
-  return listed == nullptr
-             ? never
-             : std::max(listed->published_ms() + segment_period_ms, who.joined_ms);
+  return listed == nullptr ? never : std::max(listed->published_ms() + segment_period_ms, who.joined_ms);
 }
 
 void stopwatch::check_delay(const answer_record& answer, const wire::segment& published) {
@@ -72,9 +84,10 @@ void stopwatch::check_delay(const answer_record& answer, const wire::segment& pu
   const millis from_ms = who.habit == manner::slow ? asked_ms : std::min(asked_ms, wanted_ms(who, published));
   if (answer.received_ms - from_ms > promised_video_ms && !facts_.origins_lost(from_ms, answer.received_ms)) {
     results_.find(topic::delay, [&] {
-      return fmt::format("{}: it took {} ms; the viewer had been at {}, and its last request took {} ms",
-                         describe(answer, names_, facts_), answer.received_ms - from_ms, names_.name(who.node),
-                         answer.received_ms - answer.sent_ms);
+      return fmt::format("{}: it took {} ms; the viewer had been at {}, and its last request took {} ms{}",
+                         describe(answer, names_, facts_), answer.received_ms - from_ms,
+                         names_.name(who.node), answer.received_ms - answer.sent_ms,
+                         tell_misses(answer, from_ms, names_));
     });
   }
 }
@@ -93,7 +106,8 @@ void stopwatch::follow_moves(const answer_record& answer, const wire::segment& p
     who.displaced_ms = answer.received_ms;
     who.catching_up = who.unsettled = true;
   } else if (!who.unsettled && !going_home) {
-    hurt(answer, fmt::format("it was moved from {}", names_.name(who.node)));
+    hurt(answer, fmt::format("it was moved from {}{}", names_.name(who.node),
+                             tell_misses(answer, published.published_ms(), names_)));
   }
   --viewers_[who.node];
   ++viewers_[answer.node];
@@ -102,11 +116,12 @@ void stopwatch::follow_moves(const answer_record& answer, const wire::segment& p
 
 void stopwatch::time_due(const answer_record& answer, const wire::segment& published, outcome got) {
   const viewer_record& who = *answer.who;
-  const auto arrival = arrivals_.find(std::pair(answer.number, names_.site_of(answer.node).value_or(unknown_node)));
+  const auto arrival =
+      arrivals_.find(std::pair(answer.number, names_.site_of(answer.node).value_or(unknown_node)));
   // A site that names no arrival, or one after the answer, is not believed.
   constexpr millis clock_slack_ms = 20;
-  const bool by_site =
-      !who.catching_up && arrival != arrivals_.end() && arrival->second <= answer.received_ms + clock_slack_ms;
+  const bool by_site = !who.catching_up && arrival != arrivals_.end() &&
+                       arrival->second <= answer.received_ms + clock_slack_ms;
   const millis from_publish_ms = answer.received_ms - published.published_ms();
   const millis video_ms = by_site ? answer.received_ms - arrival->second : from_publish_ms;
   const bool arrived = got == outcome::own_overlay;
@@ -116,6 +131,12 @@ void stopwatch::time_due(const answer_record& answer, const wire::segment& publi
   results_.time(timing::from_publish, arrived ? from_publish_ms : never);
   if (who.catching_up) {
     results_.time(timing::displaced, got == outcome::wrong ? never : video_ms);
+    if (video_ms > displaced_goal_ms) {
+      results_.find(topic::displaced, [&] {
+        return fmt::format("{}: it waited {} ms{}", describe(answer, names_, facts_), video_ms,
+                           tell_misses(answer, published.published_ms(), names_));
+      });
+    }
   }
   if (got == outcome::plain) {
     hurt(answer, "it was plain");
@@ -139,7 +160,8 @@ void stopwatch::hurt(const answer_record& answer, const std::string& how) {
                          facts_.under_fault(who.node, answer.sent_ms, answer.received_ms);
   if (!who.hurt && !own_fault && facts_.soon_after_fault(answer.received_ms)) {
     who.hurt = true;
-    results_.find(topic::bystander, [&] { return fmt::format("{}: {}", describe(answer, names_, facts_), how); });
+    results_.find(topic::bystander,
+                  [&] { return fmt::format("{}: {}", describe(answer, names_, facts_), how); });
   }
 }
 
@@ -151,7 +173,8 @@ void stopwatch::time_departure(const answer_record& departure) {
   for (; who.next < facts_.segment_count(); ++who.next) {
     const wire::segment& published = *facts_.segment(who.next);
     const millis from_ms = wanted_ms(who, published);
-    if (departure.received_ms - from_ms <= patience_ms || facts_.origins_lost(from_ms, departure.received_ms)) {
+    if (departure.received_ms - from_ms <= patience_ms ||
+        facts_.origins_lost(from_ms, departure.received_ms)) {
       return;
     }
     if (is_due(who, published)) {
@@ -163,8 +186,9 @@ void stopwatch::time_departure(const answer_record& departure) {
       results_.time(timing::displaced, never);
     }
     results_.find(topic::delay, [&] {
-      return fmt::format("segment {} had not come after {} ms, session {}, last at {}", who.next,
-                         departure.received_ms - from_ms, who.session, names_.name(who.node));
+      return fmt::format("segment {} had not come after {} ms, session {}, last at {}{}", who.next,
+                         departure.received_ms - from_ms, who.session, names_.name(who.node),
+                         tell_misses(departure, from_ms, names_));
     });
   }
 }

@@ -19,9 +19,19 @@ class tally;
 }
 
 /// The six kinds of violation, and then what is worth telling but breaks no promise.
-enum class topic : std::uint8_t { bytes, events, preferences, impressions, delay, sequence, bystander, error };
-constexpr std::array<std::string_view, 8> topic_names = {"bytes", "events",   "preferences", "impressions",
-                                                         "delay", "sequence", "bystander",   "error"};
+enum class topic : std::uint8_t {
+  bytes,
+  events,
+  preferences,
+  impressions,
+  delay,
+  sequence,
+  bystander,
+  displaced,
+  error
+};
+constexpr std::array<std::string_view, 9> topic_names = {
+    "bytes", "events", "preferences", "impressions", "delay", "sequence", "bystander", "displaced", "error"};
 constexpr std::size_t violation_kinds = 6;
 
 /// The step in which acknowledgements and confirmations are dated.
@@ -55,15 +65,15 @@ enum class timing : std::uint8_t {
   video,     // as `site`, but a plain segment has arrived
   from_publish,
   displaced,
-  first_segment,
+  first_segment,  // by the second of the join
   stock,
   slow,
   backlog,
   join,
   change,
   totals_lag,  // by second
-  publish,  // by segment: until an origin confirmed it
-  loop_lag,  // by segment period
+  publish,     // by segment: until an origin confirmed it
+  loop_lag,    // by the segment whose burst it falls in
   kinds,
 };
 

@@ -31,6 +31,13 @@ struct preference_history {
   [[nodiscard]] std::string objection(const preference_state& shown, millis at_ms) const;
 };
 
+/// A request that got no segment.
+struct miss {
+  node_index node = unknown_node;
+  int status = 0;
+  millis at_ms = 0;
+};
+
 struct viewer_record {
   std::string session;
   site_id nearest_site = 0;
@@ -38,12 +45,13 @@ struct viewer_record {
   millis join_sent_ms = 0;
   millis joined_ms = 0;
   preference_history preferences;
+  std::vector<miss> misses;  // the last few since the last segment
 
   // As of the last answer that was judged.
   segment_number next = 0;
   node_index node = unknown_node;
-  millis answered_ms = 0;   // 0 before the first
-  millis displaced_ms = 0;  // when a fault last moved it
+  millis answered_ms = 0;    // 0 before the first
+  millis displaced_ms = 0;   // when a fault last moved it
   bool catching_up = false;  // since then
   bool unsettled = false;    // it has had a reason of its own to move
   bool hurt = false;
@@ -58,6 +66,7 @@ struct answer_record {
   millis received_ms = 0;
   std::shared_ptr<shelved_overlay> overlay;  // null if the answer has already been found wrong
   std::optional<preference_state> preferences;
+  std::vector<miss> misses;
   bool has_receipt = false;
   bool departure = false;  // not an answer: the viewer left at `received_ms`
 };

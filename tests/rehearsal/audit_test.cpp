@@ -1,0 +1,157 @@
+// What only the coordinator can see: totals, and overlays from every worker side by side.
+#include <gtest/gtest.h>
+
+#include "rehearsal/impression_audit.h"
+#include "rehearsal/overlay_register.h"
+#include "rehearsal/small_venue.h"
+
+namespace touchline::rehearsal {
+namespace {
+
+/// Ten impressions of aurora are acknowledged in second 1, and confirmed in second 3.
+struct Audit : ::testing::Test {
+  Audit() {
+    tell_start(facts);
+    results.add(count::acknowledged, 0, 10);
+    results.add(count::acknowledged_at, 10, 10);
+    results.add(count::confirmed_at, 30, 10);
+  }
+
+  void read(millis at_ms, std::uint64_t total, millis age_ms = 500, node_index node = 0,
+            const std::string& sponsor = "aurora") {
+    audit.take({node,
+                kick_off_ms + at_ms,
+                kick_off_ms + at_ms + 1,
+                total,
+                kick_off_ms + at_ms - age_ms,
+                {{sponsor, total}}});
+  }
+  std::string verdict() {
+    audit.conclude();
+    return broken(results);
+  }
+
+  venue names{small_cluster(), small_catalogue()};
+  match_facts facts;
+  tally results;
+  impression_audit audit{names, facts, results, 0};
+};
+
+TEST_F(Audit, PassesTotalsThatLagButAreRight) {
+  read(2000, 7);
+  read(4000, 4, 2000, 1);
+  read(5000, 10);
+  EXPECT_EQ(verdict(), "none");
+  EXPECT_EQ(audit.lag_max_ms(), 2000);
+}
+
+TEST_F(Audit, CatchesOneLost) {
+  read(3000, 9);
+  EXPECT_EQ(verdict(), "impressions 1");
+}
+
+TEST_F(Audit, CatchesOneCountedTwiceEvenIfItIsMendedLater) {
+  read(4000, 11, 500, 1);
+  read(5000, 10);
+  EXPECT_EQ(verdict(), "impressions 1");
+}
+
+TEST_F(Audit, CatchesOneCountedBeforeItWasAcknowledged) {
+  read(600, 1);
+  read(5000, 10);
+  EXPECT_EQ(verdict(), "impressions 1");
+}
+
+TEST_F(Audit, CatchesAFalseClaimToBeComplete) {
+  read(4000, 9);
+  read(5000, 10);
+  EXPECT_EQ(verdict(), "impressions 1");
+}
+
+TEST_F(Audit, CatchesATotalThatFallsUnlessTheNodeRestarted) {
+  read(2000, 7);
+  read(2100, 6);
+  EXPECT_EQ(broken(results), "impressions 1");
+  tell_fault(facts, 0, kick_off_ms + 2150);
+  read(2200, 5);
+  EXPECT_EQ(broken(results), "impressions 1");
+}
+
+TEST_F(Audit, CatchesTheWrongSponsor) {
+  read(5000, 10, 500, 0, "kestrel");
+  EXPECT_EQ(verdict(), "impressions 2");
+}
+
+TEST_F(Audit, CatchesTotalsThatAreOldOrUnreadableForThirtySeconds) {
+  read(40000, 10, 30001);
+  audit.take_silence(kick_off_ms + 41000);
+  EXPECT_EQ(verdict(), "impressions 2");
+}
+
+TEST_F(Audit, CatchesAnAcknowledgementThatIsNeverConfirmed) {
+  results.add(count::acknowledged);
+  results.add(count::acknowledged_at, 10);
+  read(5000, 11);
+  EXPECT_EQ(verdict(), "impressions 1");
+}
+
+TEST_F(Audit, ComparesASessionsRunsHoweverTheyAreSplit) {
+  wire::session_record session;
+  wire::run& run = *session.add_runs();
+  run.set_first(3);
+  run.set_last(9);
+  run.set_sponsor("aurora");
+  audit.check_session(
+      session,
+      R"({"runs":[{"first":6,"last":9,"sponsor":"aurora"},{"first":3,"last":5,"sponsor":"aurora"}]})");
+  EXPECT_EQ(broken(results), "none");
+  audit.check_session(
+      session,
+      R"({"runs":[{"first":3,"last":5,"sponsor":"aurora"},{"first":5,"last":9,"sponsor":"aurora"}]})");
+  audit.check_session(session, R"({"runs":[{"first":3,"last":9,"sponsor":"kestrel"}]})");
+  audit.check_session(session, "");
+  EXPECT_EQ(broken(results), "impressions 3");
+}
+
+struct Register : ::testing::Test {
+  bool see(segment_number segment, site_id site, std::uint64_t digest, std::uint64_t feed_seq,
+           std::uint64_t choice = 0) {
+    wire::sighting seen;
+    seen.set_segment(segment);
+    seen.set_site(site);
+    seen.set_digest(digest);
+    seen.set_feed_seq(feed_seq);
+    seen.set_combination(choice);
+    return overlays.enter(seen, true);
+  }
+
+  venue names{small_cluster(), small_catalogue()};
+  tally results;
+  overlay_register overlays{names, results};
+};
+
+TEST_F(Register, HasEachProofCheckedOnceAndCountsEachSiteOnce) {
+  EXPECT_TRUE(see(0, 0, 77, 5));
+  EXPECT_FALSE(see(0, 1, 77, 5));
+  EXPECT_FALSE(see(0, 1, 77, 5));
+  EXPECT_EQ(overlays.overlays(), 1);
+  EXPECT_EQ(overlays.servings(), 2);
+  EXPECT_EQ(broken(results), "none");
+}
+
+TEST_F(Register, CatchesAnOverlayThatDiffersBySite) {
+  see(0, 0, 77, 5);
+  see(0, 1, 78, 5);
+  EXPECT_EQ(broken(results), "bytes 1");
+}
+
+TEST_F(Register, CatchesAPrefixThatDiffersByViewerOrFalls) {
+  see(1, 0, 77, 5);
+  see(1, 0, 78, 6, 1);
+  see(2, 0, 79, 4);
+  see(0, 0, 80, 6);
+  EXPECT_EQ(broken(results), "events 3");
+}
+
+}  // namespace
+}  // namespace touchline::rehearsal

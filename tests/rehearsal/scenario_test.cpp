@@ -1,0 +1,150 @@
+#include "rehearsal/scenario.h"
+
+#include <absl/strings/str_replace.h>
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include "base/files.h"
+#include "rehearsal/audience.h"
+#include "rehearsal/report_text.h"
+#include "rehearsal/run.h"
+#include "rehearsal/small_venue.h"
+#include "rehearsal/targets.h"
+
+namespace touchline::rehearsal {
+namespace {
+
+using ::testing::AllOf;
+using ::testing::ElementsAre;
+using ::testing::HasSubstr;
+
+const std::string least = R"(name = "día"
+seed = 1
+duration_s = 100
+[network]
+sites = 40
+machines_per_site = 25
+capacity = 1500
+[audience]
+viewers = [[0, 0], [50, 1000000]]
+)";
+
+std::string refusal(const std::string& text) {
+  try {
+    parse_scenario(text, "a.toml");
+    return "accepted";
+  } catch (const std::runtime_error& error) {
+    return error.what();
+  }
+}
+
+std::string with(const std::string& happening) {
+  return least + "[[happening]]\nat_s = 10\n" + happening;
+}
+
+TEST(Scenario, EveryShippedFileReads) {
+  int files = 0;
+  for (const auto& entry : std::filesystem::recursive_directory_iterator(TOUCHLINE_SOURCE_DIR "/scenarios")) {
+    if (entry.path().extension() == ".toml") {
+      EXPECT_EQ(refusal(base::read_file(entry.path())), "accepted");
+      ++files;
+    }
+  }
+  EXPECT_GE(files, 5);
+}
+
+TEST(Scenario, ABomAndCrlfChangeNothing) {
+  const std::string windows = "\xEF\xBB\xBF" + absl::StrReplaceAll(least, {{"\n", "\r\n\r\n"}});
+  EXPECT_EQ(scenario_json(parse_scenario(windows, "")), scenario_json(parse_scenario(least, "")));
+  EXPECT_EQ(parse_scenario(windows, "").name, "día");
+}
+
+TEST(Scenario, ErrorsNameTheLineAndTheCause) {
+  EXPECT_THAT(refusal(least + "slow_shar = 0.1"),
+              AllOf(HasSubstr("a.toml, line 10"), HasSubstr("slow_shar")));
+  EXPECT_THAT(refusal(least + "slow_share = 10"), AllOf(HasSubstr("line 10"), HasSubstr("from 0 to 1")));
+  EXPECT_THAT(refusal(least + "slow_share = nan"), HasSubstr("from 0 to 1"));
+  EXPECT_THAT(refusal(least + "slow_share = 0,1"), HasSubstr("line 10"));
+  EXPECT_THAT(refusal(least + "[match]\ncost = \"9\""),
+              AllOf(HasSubstr("line 11"), HasSubstr("whole number")));
+  EXPECT_THAT(refusal(least + "[match]\nsegment_bytes = [9, 3]"), HasSubstr("segment_bytes"));
+  EXPECT_THAT(refusal(absl::StrReplaceAll(least, {{"capacity = 1500", ""}})), HasSubstr("needs `capacity`"));
+  EXPECT_THAT(refusal(with("do = \"explode\"")), AllOf(HasSubstr("line 12"), HasSubstr("stall_video")));
+  EXPECT_THAT(refusal(with("do = \"kill\"")), HasSubstr("needs `target`"));
+  EXPECT_THAT(refusal(with("do = \"kill\"\ntarget = \"site:-1\"")), HasSubstr("not a target"));
+  EXPECT_THAT(refusal(with("do = \"kill\"\ntarget = \"machines:26\"")), HasSubstr("1 to 25"));
+  EXPECT_THAT(refusal(with("do = \"goal\"\nshare = 0.1\nfor_s = 5")), HasSubstr("no key \"for_s\""));
+}
+
+TEST(Scenario, ResizingKeepsViewersPerMachineAndTheShapeOfTheSchedule) {
+  const std::string text = with("do = \"kill\"\ntarget = \"machines:9\"\nfor_s = 20\n") +
+                           "[[happening]]\nat_s = 20\ndo = \"crowd\"\ntarget = \"site:7\"\nviewers = 50000\n";
+  const scenario play = resized(parse_scenario(text, ""),
+                                {.sites = 6, .machines = 3, .density = 0.5, .duration_s = 50, .seed = 9});
+  EXPECT_EQ(play.network.capacity, 750);
+  EXPECT_EQ(play.match.seed, 9);
+  EXPECT_EQ(play.audience.viewers[1].viewers, 9000);
+  EXPECT_EQ(play.audience.viewers[1].at_s, 25);
+  EXPECT_EQ(play.happenings[0].for_s, 10);
+  EXPECT_EQ(target_name(play.happenings[0]), "machines:2");
+  EXPECT_EQ(target_name(play.happenings[1]), "site:1");
+  EXPECT_EQ(play.happenings[1].viewers, 450);
+  EXPECT_EQ(resized(play, {.density = 2, .capacity = 10}).network.capacity, 10);
+}
+
+TEST(Audience, FollowsTheCurveAndSkewsAsTold) {
+  const scenario play = parse_scenario(least + "site_skew = 1", "");
+  const audience people(play);
+  EXPECT_EQ(people.seats_taken(25), 500000);
+  EXPECT_EQ(people.seats_taken(99), 1000000);
+  std::vector<double> by_site(40);
+  std::vector<double> by_language(20);
+  for (std::uint64_t seat = 0; seat < 100000; ++seat) {
+    dice own = people.occupant(seat, 0);
+    ++by_site[people.site_of(seat)];
+    ++by_language[people.draw_choice(own, 0).language];
+  }
+  EXPECT_NEAR(by_site[0] / by_site[3], 4, 0.2);
+  EXPECT_NEAR(by_language[0] / by_language[1], std::pow(2, 1.1), 0.1);
+}
+
+TEST(Audience, TheSeedAloneDecidesIt) {
+  const auto first_sites = [](std::uint64_t seed) {
+    const scenario play = resized(parse_scenario(least, ""), {.seed = seed});
+    std::vector<site_id> sites;
+    for (std::uint64_t seat = 0; seat < 20; ++seat) {
+      sites.push_back(audience(play).site_of(seat));
+    }
+    return sites;
+  };
+  EXPECT_EQ(first_sites(4), first_sites(4));
+  EXPECT_NE(first_sites(4), first_sites(5));
+}
+
+TEST(Targets, ChooseAmongWhatRuns) {
+  const venue names(small_cluster(), small_catalogue());
+  node_index dead = unknown_node;
+  targets aims(names, [&](node_index node) { return node != dead; });
+  const auto chosen = [&](aim target) {
+    return aims.choose({.target = target, .number = 1}, dice(1), {5, 6, 9, 4, 0}).label;
+  };
+  EXPECT_EQ(chosen(aim::busiest_site), "site s1");
+  EXPECT_EQ(chosen(aim::neighbour_site), "site s0");
+  EXPECT_EQ(chosen(aim::busiest_machine), "machine s1-m0");
+  dead = 2;
+  EXPECT_EQ(chosen(aim::busiest_site), "site s0");
+  EXPECT_EQ(chosen(aim::some_machines), "machine s0-m1");
+  EXPECT_EQ(chosen(aim::random_origin), "origin origin0");
+}
+
+TEST(Workers, AreEnoughForTheFileLimitAndMoreWhileThereAreCores) {
+  const scenario play = resized(parse_scenario(least, ""), {.sites = 1});
+  EXPECT_EQ(workers_needed(play, 1, 20000), 2);
+  EXPECT_EQ(workers_needed(play, 1, 1000), 34);
+  EXPECT_EQ(workers_needed(play, 8, 20000), 8);
+  EXPECT_THAT(*parse_cores("0-2,8"), ElementsAre(0, 1, 2, 8));
+  EXPECT_FALSE(parse_cores("3-1"));
+}
+
+}  // namespace
+}  // namespace touchline::rehearsal

@@ -1,0 +1,63 @@
+// Two sites of two machines and a small catalogue, with a match whose facts a test writes itself.
+#pragma once
+
+#include <fmt/format.h>
+
+#include "rehearsal/feed_log.h"
+#include "rehearsal/match_facts.h"
+#include "rehearsal/tally.h"
+
+namespace touchline::rehearsal {
+
+constexpr millis kick_off_ms = 1'800'000'000'000;
+
+/// Nodes 0 to 3 are s0-m0, s0-m1, s1-m0 and s1-m1; node 4 is the origin.
+inline launch::cluster_file small_cluster() {
+  launch::cluster_file file{
+      .operator_token = "operator", .member_secret = "secret", .sites = {{"s0", 0, 0}, {"s1", 30, 0}}};
+  for (const std::string name : {"s0-m0", "s0-m1", "s1-m0", "s1-m1"}) {
+    file.nodes.push_back({.name = name, .site = name.substr(0, 2), .url = "http://" + name, .host = name});
+  }
+  file.nodes.push_back(
+      {.name = "origin0", .role = launch::process_role::origin, .url = "http://origin0", .host = "o"});
+  return file;
+}
+
+inline feed::catalogue small_catalogue() {
+  feed::catalogue choices;
+  choices.add_languages("en");
+  choices.add_languages("es");
+  choices.add_stats("none");
+  choices.add_sponsors("aurora");
+  choices.add_sponsors("kestrel");
+  return choices;
+}
+
+inline void tell_start(match_facts& facts, millis start_ms = kick_off_ms) {
+  wire::news news;
+  news.set_start_ms(start_ms);
+  facts.learn(news);
+}
+
+inline void tell_fault(match_facts& facts, node_index node, millis from_ms, bool origins_lost = false) {
+  wire::news news;
+  news.mutable_fault()->set_id(node);
+  news.mutable_fault()->add_nodes(node);
+  news.mutable_fault()->set_from_ms(from_ms);
+  news.mutable_fault()->set_applied_ms(from_ms);
+  news.mutable_fault()->set_origins_lost(origins_lost);
+  facts.learn(news);
+}
+
+/// "events 1", or "none": which promises were found broken, and how often.
+inline std::string broken(const tally& results) {
+  std::vector<std::string> kinds;
+  for (std::size_t kind = 0; kind < violation_kinds; ++kind) {
+    if (const std::uint64_t found = results.found(static_cast<topic>(kind))) {
+      kinds.push_back(fmt::format("{} {}", topic_names.at(kind), found));
+    }
+  }
+  return kinds.empty() ? "none" : fmt::format("{}", fmt::join(kinds, ", "));
+}
+
+}  // namespace touchline::rehearsal
