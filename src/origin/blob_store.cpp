@@ -11,7 +11,7 @@ namespace {
 
 constexpr auto bulk = net::channel::origin_bulk;
 constexpr millis ask_again_ms = 250;
-constexpr millis secure_patience_ms = 4000;
+constexpr millis secure_patience_ms = 2500;
 constexpr millis read_patience_ms = 1000;
 /// An origin with this much waiting is frozen or far behind. It repairs itself later.
 constexpr std::size_t max_queued_bytes = std::size_t{24} << 20;
@@ -36,12 +36,15 @@ struct blob_store::round {
 blob_store::blob_store(base::scheduler& clock, net::transport& peers, const cluster::map_view& view,
                        blob_shelf& shelf)
     : clock_(clock), peers_(peers), view_(view), shelf_(shelf), last_round_(base::random_u64()) {
-  peers_.listen_for<blob_message>(bulk, [this](node_id from, blob_message& message) { on_message(from, message); });
+  peers_.listen_for<blob_message>(bulk,
+                                  [this](node_id from, blob_message& message) { on_message(from, message); });
 }
 
 blob_store::~blob_store() = default;
 
-std::size_t blob_store::copies_needed() const { return std::clamp<std::size_t>(view_.origins().size(), 1, 2); }
+std::size_t blob_store::copies_needed() const {
+  return std::clamp<std::size_t>(view_.origins().size(), 1, 2);
+}
 
 void blob_store::secure(const blob& item, blob_shelf::write_callback done) {
   blob_message question;
@@ -51,7 +54,8 @@ void blob_store::secure(const blob& item, blob_shelf::write_callback done) {
   round& begun = *rounds_.at(id);
   begun.secured = std::move(done);
   begun.silent.insert(view_.self());
-  begun.deadline.once(secure_patience_ms, [this, id] { end_round(id); });
+  begun.deadline.once(secure_patience_ms + time_to_move_ms(item.bytes->size()),
+                      [this, id] { end_round(id); });
   shelf_.write(item, [this, id](const std::string& error) { on_kept(id, view_.self(), error); });
 }
 
@@ -155,7 +159,8 @@ void blob_store::on_found(std::uint64_t id, node_id from, std::string content) {
   if (item.hash == found->second->hash) {
     shelf_.remember(item);
     end_round(id, item.bytes);
-  } else if (std::ranges::all_of(found->second->silent, [this](node_id other) { return peers_.unreachable(other); })) {
+  } else if (std::ranges::all_of(found->second->silent,
+                                 [this](node_id other) { return peers_.unreachable(other); })) {
     end_round(id);
   }
 }
@@ -170,8 +175,8 @@ void blob_store::end_round(std::uint64_t id, const shared_bytes& found) {
     for (const node_id other : ended->silent) {
       ended->refusals += fmt::format("; {}: no answer", view_.node(other).name());
     }
-    ended->secured(fmt::format("{} origins must flush the bytes, and {} did{}", copies_needed(), ended->copies,
-                               ended->refusals));
+    ended->secured(fmt::format("{} origins must flush the bytes, and {} did{}", copies_needed(),
+                               ended->copies, ended->refusals));
   }
 }
 

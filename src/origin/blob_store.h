@@ -15,6 +15,11 @@
 
 namespace touchline::origin {
 
+/// The extra time that large bytes are given: a second for each MiB.
+constexpr millis time_to_move_ms(std::size_t bytes) {
+  return static_cast<millis>(bytes >> 10);
+}
+
 class blob_store {
  public:
   blob_store(base::scheduler& clock, net::transport& peers, const cluster::map_view& view, blob_shelf& shelf);

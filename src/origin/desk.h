@@ -17,8 +17,8 @@ enum class lane : std::uint8_t { video, events, lookup };
 struct submission {
   std::shared_ptr<operation> request;
   lane queue = lane::video;
-  std::size_t bytes = 0;  // that it holds in memory
-  millis patience_ms = 5000;
+  std::size_t bytes = 0;      // that it holds in memory
+  millis patience_ms = 3000;  // and more for a large one: see time_to_move_ms()
 };
 
 class desk {

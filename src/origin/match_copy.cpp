@@ -75,6 +75,10 @@ void match_copy::advance() {
   while (seals_.contains(seals_held_to_)) {
     ++seals_held_to_;
   }
+  recorded_through_ = std::max(recorded_through_, video_.dropped_events());
+  while (batches_.contains(recorded_through_ + 1)) {
+    recorded_through_ = batches_.at(recorded_through_ + 1).last;
+  }
   loaded_through_ = std::max(loaded_through_, video_.dropped_events());
   for (auto next = batches_.find(loaded_through_ + 1); next != batches_.end() && next->second.list;
        next = batches_.find(loaded_through_ + 1)) {

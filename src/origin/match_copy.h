@@ -21,7 +21,7 @@ namespace touchline::origin {
 struct batch {
   std::uint64_t first = 0;
   std::uint64_t last = 0;
-  std::string list_hash;                    // if the list is a blob
+  std::string list_hash;                   // if the list is a blob
   std::shared_ptr<const event_list> list;  // null until that blob has been read
   std::size_t bytes = 0;
 
@@ -54,9 +54,11 @@ class match_copy {
   /// Brings shown() up to date, and says whether it changed.
   bool show();
 
-  /// Every event from video().dropped_events() + 1 to here is held.
+  /// Every batch from video().dropped_events() + 1 to here is known, though its blob may be missing.
+  [[nodiscard]] std::uint64_t recorded_through() const { return recorded_through_; }
+  [[nodiscard]] bool has_all_batches() const { return recorded_through_ >= stored_through(); }
+  /// To here no blob is missing.
   [[nodiscard]] std::uint64_t loaded_through() const { return loaded_through_; }
-  [[nodiscard]] bool has_all_events() const { return loaded_through_ >= stored_through(); }
   /// The batch after loaded_through(), if only its blob is missing.
   [[nodiscard]] const batch* awaited_batch() const;
   /// These two take loaded events only.
@@ -80,8 +82,9 @@ class match_copy {
   segment_number seals_held_to_ = 0;
   std::optional<feed::match_head> shown_;
   revision shown_at_ = 0;
-  std::map<std::uint64_t, batch> batches_;  // by first
+  std::map<std::uint64_t, batch> batches_;            // by first
   std::map<std::uint64_t, std::string> list_hashes_;  // of those that are blobs
+  std::uint64_t recorded_through_ = 0;
   std::uint64_t loaded_through_ = 0;
   std::size_t event_bytes_ = 0;
 };

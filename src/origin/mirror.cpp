@@ -51,7 +51,9 @@ void mirror::read(std::string_view hash, std::function<void(shared_bytes)> done)
   blobs_.read(std::string(hash), std::move(done));
 }
 
-void mirror::watch(std::function<void(match_id)> on_change) { watchers_.push_back(std::move(on_change)); }
+void mirror::watch(std::function<void(match_id)> on_change) {
+  watchers_.push_back(std::move(on_change));
+}
 
 const match_copy* mirror::match(std::string_view name) const {
   const auto found = ids_.find(name);
@@ -69,7 +71,7 @@ match_id mirror::free_id() const {
 std::optional<std::set<std::string>> mirror::needed_blobs() const {
   std::set<std::string> hashes;
   for (const auto& [id, copy] : matches_) {
-    if (!copy.has_all_seals() || !copy.has_all_events()) {
+    if (!copy.has_all_seals() || !copy.has_all_batches()) {
       return std::nullopt;
     }
     copy.list_blobs(hashes);
@@ -81,7 +83,7 @@ void mirror::commit(match_id id, transaction work, etcd::callback done) {
   work.reads_on_conflict = {{.first = key_of(record::video_head, id)},
                             {.first = key_of(record::event_head, id)},
                             next_records(id, gap::seals),
-                            next_records(id, gap::events)};
+                            next_records(id, gap::batches)};
   run(work, [this, work, done = std::move(done)](outcome result) {
     if (result.held) {
       tell_others(work, result.at);
@@ -107,7 +109,8 @@ void mirror::refresh(std::vector<key_range> also, etcd::callback done) {
 void mirror::run(const transaction& work, etcd::callback done) {
   store_.run(work, [this, known = newest_, done = std::move(done)](outcome result) {
     if (result.answered() && result.at < known) {
-      log::error("etcd has gone back in time", {{"mend", "if it was restored on purpose, restart every node"}});
+      log::error("etcd has gone back in time",
+                 {{"mend", "if it was restored on purpose, restart every node"}});
       result = {.error = "etcd has gone back in time"};
     }
     newest_ = std::max(newest_, result.at);
@@ -189,16 +192,18 @@ void mirror::settle() {
       all_seals = false;
       fill(id, gap::seals);
     }
-    if (!copy.has_all_events()) {
-      fill(id, gap::events);
+    if (!copy.has_all_batches()) {
+      fill(id, gap::batches);
+    }
+    if (copy.awaited_batch() != nullptr) {
+      fill(id, gap::batch_blob);
     }
   }
   vouched_ms_ = all_seals ? polled_ms_ : vouched_ms_;
-  had_all_events_ = had_all_events_ || (polled_ms_ && unsettled_.empty());
   for (const match_id id : changed) {
     std::ranges::for_each(watchers_, [id](const auto& on_change) { on_change(id); });
   }
-  on_progress_();
+  std::ranges::for_each(on_progress_, [](const auto& handler) { handler(); });
 }
 
 void mirror::fill(match_id id, gap lacking) {
@@ -212,12 +217,12 @@ void mirror::fill(match_id id, gap lacking) {
       settle();
     });
   };
-  const batch* awaited = lacking == gap::events ? matches_.at(id).awaited_batch() : nullptr;
-  if (awaited == nullptr) {
+  if (lacking != gap::batch_blob) {
     run({.reads = {next_records(id, lacking)}},
         [go_on](const outcome& result) { go_on(result.answered() && !result.reads.front().empty()); });
     return;
   }
+  const batch* awaited = matches_.at(id).awaited_batch();
   blobs_.read(awaited->list_hash, [this, id, first = awaited->first, go_on](const shared_bytes& bytes) {
     if (bytes) {
       matches_.at(id).load_batch(first, *bytes);
@@ -228,8 +233,9 @@ void mirror::fill(match_id id, gap lacking) {
 
 key_range mirror::next_records(match_id id, gap lacking) {
   const match_copy& copy = matches_[id];
-  const std::uint64_t first = lacking == gap::seals ? copy.seals_held_to() : copy.loaded_through() + 1;
-  key_range range = range_of(lacking == gap::seals ? record::seal : record::batch, id, first, first + indexes_a_read);
+  const std::uint64_t first = lacking == gap::seals ? copy.seals_held_to() : copy.recorded_through() + 1;
+  key_range range =
+      range_of(lacking == gap::seals ? record::seal : record::batch, id, first, first + indexes_a_read);
   range.limit = records_a_read;
   return range;
 }

@@ -38,8 +38,6 @@ class mirror final : public feed::source {
   /// The lowest id that is not known to be taken.
   [[nodiscard]] match_id free_id() const;
   [[nodiscard]] revision newest_revision() const { return newest_; }
-  /// It is current, and has held every event at some time since the start.
-  [[nodiscard]] bool caught_up() const { return had_all_events_ && current(); }
   /// Nothing unless it is current and knows every record.
   [[nodiscard]] std::optional<std::set<std::string>> needed_blobs() const;
 
@@ -49,10 +47,10 @@ class mirror final : public feed::source {
   /// Reads every head afresh, and `also`, whose results come first.
   void refresh(std::vector<key_range> also, etcd::callback done);
   /// Runs whenever a copy may have gained something.
-  void on_progress(std::function<void()> handler) { on_progress_ = std::move(handler); }
+  void on_progress(std::function<void()> handler) { on_progress_.push_back(std::move(handler)); }
 
  private:
-  enum class gap : std::uint8_t { seals, events };
+  enum class gap : std::uint8_t { seals, batches, batch_blob };
 
   void poll();
   void on_polled(millis sent_ms, const outcome& result);
@@ -79,11 +77,10 @@ class mirror final : public feed::source {
   std::optional<millis> polled_ms_;
   std::optional<millis> vouched_ms_;  // the last poll all of whose seals are held
   bool unreadable_ = false;
-  bool had_all_events_ = false;
   bool was_current_ = false;
 
   std::vector<std::function<void(match_id)>> watchers_;
-  std::function<void()> on_progress_ = [] {};
+  std::vector<std::function<void()>> on_progress_;
   base::timer next_poll_;
 };
 

@@ -37,9 +37,11 @@ class node {
         disk_reader_(context.loop, 1, "disk-reader"),
         video_worker_(context.loop, 1, "sealer"),
         event_worker_(context.loop, 1, "event-parser"),
+        scout_worker_(context.loop, 1, "event-scout"),
         etcd_(context.loop, context.settings.etcd, source_towards_etcd(context.settings)),
         publishing_(context.loop, context.peers, context.view, etcd_, context.settings.data_dir,
-                    {onto(disk_writer_), onto(disk_reader_), onto(video_worker_), onto(event_worker_)}),
+                    {onto(disk_writer_), onto(disk_reader_), onto(video_worker_), onto(event_worker_),
+                     onto(scout_worker_)}),
         shipper_(context, publishing_.feed()),
         ledger_(ledger::make_origin_ledger(context, shipper_)),
         loads_(context.loop, context.view, shipper_),
@@ -95,6 +97,7 @@ class node {
   net::workers disk_reader_;
   net::workers video_worker_;
   net::workers event_worker_;
+  net::workers scout_worker_;
   etcd_gateway etcd_;
   publishing publishing_;
   feed::shipper shipper_;

@@ -16,6 +16,7 @@
 #include "origin/blob_store.h"
 #include "origin/mirror.h"
 #include "origin/offload.h"
+#include "origin/scout.h"
 
 namespace touchline::origin {
 
@@ -29,6 +30,7 @@ struct publishing_parts {
   base::scheduler& clock;
   mirror& feed;
   blob_store& blobs;
+  const scout& ahead;
   offload video_worker;
   offload event_worker;
 };

@@ -17,6 +17,7 @@ struct publishing_workers {
   offload disk_reader;
   offload video;
   offload events;
+  offload scouting;
 };
 
 class publishing {
@@ -27,7 +28,7 @@ class publishing {
   [[nodiscard]] mirror& feed() { return mirror_; }
   [[nodiscard]] desk& requests() { return desk_; }
   /// It knows the feed as it is now, and has checked or fetched its own copy of every segment.
-  [[nodiscard]] bool healthy() const { return mirror_.caught_up() && repair_.swept_once(); }
+  [[nodiscard]] bool healthy() const { return mirror_.current() && repair_.swept_once(); }
 
  private:
   void tidy();
@@ -38,6 +39,7 @@ class publishing {
   blob_store blobs_;
   mirror mirror_;
   blob_repair repair_;
+  scout scout_;
   desk desk_;
   revision seen_at_last_tidy_ = 0;
   base::timer tidier_;

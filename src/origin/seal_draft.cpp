@@ -4,25 +4,13 @@
 
 #include "feed/follower.h"
 #include "origin/prints.h"
-#include "overlay/tracker.h"
 
 namespace touchline::origin {
 namespace {
 
-/// Keeps a seal's transaction small when it ends a long backlog. Later seals print the rest.
-constexpr std::uint64_t max_event_pages_a_seal = 8;
 /// A little longer than the sites keep a segment, so that they never ask for one that is gone.
 constexpr millis kept_ms = feed::retention_ms + 10'000;
 constexpr segment_number max_kept_seals = 4096;
-
-template <class Visitor>
-void for_each_event(const std::vector<batch>& batches, std::uint64_t first, std::uint64_t last, Visitor visit) {
-  for (const batch& part : batches) {
-    for (std::uint64_t seq = std::max(first, part.first); seq <= std::min(last, part.last); ++seq) {
-      visit(seq, part.at(seq));
-    }
-  }
-}
 
 feed::seal make_seal(const video_head& head, const seal_facts& facts, const fold::result& folded) {
   const placing& place = facts.place;
@@ -36,9 +24,11 @@ feed::seal make_seal(const video_head& head, const seal_facts& facts, const fold
   sealed.set_init_hash(head.init().hash());
   sealed.set_discontinuities(head.previous().discontinuities() + (place.break_cause.empty() ? 0 : 1));
   sealed.set_sealed_ms(facts.now_ms);
-  sealed.set_duration_ms(static_cast<std::uint32_t>(place.timing ? place.timing->duration_ms : segment_period_ms));
+  sealed.set_duration_ms(
+      static_cast<std::uint32_t>(place.timing ? place.timing->duration_ms : segment_period_ms));
   sealed.set_timescale(place.timing ? head.init().timescale() : 1000);
-  sealed.set_media_time(place.timing ? place.timing->presentation_time : static_cast<std::uint64_t>(place.time_ms));
+  sealed.set_media_time(place.timing ? place.timing->presentation_time
+                                     : static_cast<std::uint64_t>(place.time_ms));
   return sealed;
 }
 
@@ -96,7 +86,8 @@ void expire_events(const match_copy& match, const fold::result& folded, video_he
     return;
   }
   for (const std::string& page : folded.event_pages) {
-    work.puts.emplace_back(key_of(record::event_prints, match.id(), head.printed_events() / events_a_page), page);
+    work.puts.emplace_back(key_of(record::event_prints, match.id(), head.printed_events() / events_a_page),
+                           page);
     head.set_printed_events(head.printed_events() + events_a_page);
   }
   const batch& boundary = match.batch_with(head.printed_events());
@@ -108,44 +99,6 @@ void expire_events(const match_copy& match, const fold::result& folded, video_he
 }
 
 }  // namespace
-
-std::uint64_t prefix_for(const match_copy& match, millis time_ms) {
-  std::uint64_t prefix = match.video().previous().feed_seq();
-  while (prefix < match.loaded_through()) {
-    const batch& part = match.batch_with(prefix + 1);
-    for (; prefix < part.last; ++prefix) {
-      if (part.at(prefix + 1).time_ms() > time_ms) {
-        return prefix;
-      }
-    }
-  }
-  return prefix;
-}
-
-fold::fold(const match_copy& match, std::uint64_t feed_seq)
-    : snapshot_(match.video().snapshot()),
-      feed_seq_(feed_seq),
-      printed_(match.video().printed_events()),
-      print_through_(printed_ + std::min((feed_seq - printed_) / events_a_page, max_event_pages_a_seal) * events_a_page),
-      to_fold_(match.batches_with(match.video().previous().feed_seq() + 1, feed_seq)),
-      to_print_(match.batches_with(printed_ + 1, print_through_)) {}
-
-fold::result fold::operator()() const {
-  auto state = snapshot_.empty() ? overlay::tracker() : overlay::tracker::restore(snapshot_);
-  if (!state) {
-    return {};
-  }
-  const std::uint64_t previous_feed_seq = state->feed_seq();
-  for_each_event(to_fold_, previous_feed_seq + 1, feed_seq_, [&](std::uint64_t seq, const stored_event& event) {
-    state->apply({seq, event.time_ms(), event.canonical()});
-  });
-  result folded{.sound = true, .feed_seq = feed_seq_, .snapshot = state->snapshot(), .figures = state->figures(previous_feed_seq)};
-  folded.event_pages.resize((print_through_ - printed_) / events_a_page);
-  for_each_event(to_print_, printed_ + 1, print_through_, [&](std::uint64_t seq, const stored_event& event) {
-    folded.event_pages[(seq - printed_ - 1) / events_a_page] += event_print(event.canonical());
-  });
-  return folded;
-}
 
 transaction seal_next(const match_copy& match, const seal_facts& facts, const fold::result& folded) {
   stored_seal stored;

@@ -17,7 +17,9 @@ namespace {
 /// Every later own time must be higher, so one in the wrong unit would stop the match for good.
 constexpr millis max_lead_ms = millis{366} * 24 * 3600 * 1000;
 
-verdict sealed(int status, std::uint64_t number) { return {status, fmt::format(R"({{"segment":{}}})", number)}; }
+verdict sealed(int status, std::uint64_t number) {
+  return {status, fmt::format(R"({{"segment":{}}})", number)};
+}
 
 class sealing : public operation {
  public:
@@ -44,7 +46,7 @@ class sealing : public operation {
     if (!closed && !events_at_conflict()) {
       no_new_events = {key_of(record::event_head, match.id()), match.events_at()};
     }
-    compute(parts().video_worker, fold(match, feed_seq),
+    compute(parts().video_worker, fold::for_seal(match, parts().ahead.nearest(match, feed_seq), feed_seq),
             then([this, &match, place, no_new_events, from = match.video_at()](const fold::result& folded) {
               if (match.video_at() == from) {
                 write(match, place, folded, no_new_events);
@@ -68,7 +70,8 @@ class sealing : public operation {
       base::counter("touchline_discontinuities_total", "Segments that did not carry on from the one before",
                     {{"cause", cause}})
           .Increment();
-      log::warn("discontinuity", {{"match", match_name()}, {"segment", match.video().next()}, {"cause", cause}});
+      log::warn("discontinuity",
+                {{"match", match_name()}, {"segment", match.video().next()}, {"cause", cause}});
     }
     commit(match.id(), std::move(work), sealed(201, match.video().next()));
   }
@@ -91,9 +94,11 @@ class published_segment final : public sealing {
     } else if (head.info().ended_ms() != 0) {
       refuse_after_end(match);
     } else if (number_ > head.next()) {
-      answer_if_fresh({409, fmt::format("Segments have no gaps. Send segment {} first.", head.next()), head.next()});
+      answer_if_fresh(
+          {409, fmt::format("Segments have no gaps. Send segment {} first.", head.next()), head.next()});
     } else if (number_ > 0 && time_ms_ <= head.previous().time_ms()) {
-      answer_if_fresh({422, fmt::format("Touchline-Time must be after the last segment's, which is {}.", head.previous().time_ms())});
+      answer_if_fresh({422, fmt::format("Touchline-Time must be after the last segment's, which is {}.",
+                                        head.previous().time_ms())});
     } else if (time_ms_ > parts().clock.wall_ms() + max_lead_ms) {
       answer({422, "Touchline-Time is over a year ahead. Give it in Unix milliseconds."});
     } else {
@@ -111,7 +116,11 @@ class published_segment final : public sealing {
       return;
     }
     if (print_at(*page, number_ % segments_a_page) != segment_print(base().hash, time_ms_)) {
-      answer_if_fresh({409, fmt::format("Segment {} is stored with other bytes or another Touchline-Time, and cannot change. Go on from `expected`.", number_), head.next()});
+      answer_if_fresh({409,
+                       fmt::format("Segment {} is stored with other bytes or another Touchline-Time, and "
+                                   "cannot change. Go on from `expected`.",
+                                   number_),
+                       head.next()});
       return;
     }
     const auto stored = match.seal(static_cast<segment_number>(number_));
@@ -124,8 +133,8 @@ class published_segment final : public sealing {
 
 class ingested_segment final : public sealing {
  public:
-  ingested_segment(const publishing_parts& parts, std::string name, std::uint64_t encoder_number, millis delay_ms,
-                   std::string bytes)
+  ingested_segment(const publishing_parts& parts, std::string name, std::uint64_t encoder_number,
+                   millis delay_ms, std::string bytes)
       : sealing(parts, std::move(name), std::move(bytes)),
         encoder_number_(encoder_number),
         filmed_until_ms_(parts.clock.wall_ms() - delay_ms) {}
@@ -144,11 +153,14 @@ class ingested_segment final : public sealing {
     } else if (head.info().ended_ms() != 0) {
       refuse_after_end(match);
     } else if (head.init().timescale() == 0) {
-      answer_if_fresh({409, "No initialisation segment has arrived. Restart the encoder, which sends it once."});
+      answer_if_fresh(
+          {409, "No initialisation segment has arrived. Restart the encoder, which sends it once."});
     } else if (const auto place = place_ingested(head, *base().bytes, encoder_number_, filmed_until_ms_)) {
       seal(match, *place);
     } else {
-      answer_if_fresh({422, "This is not an fMP4 segment of the last initialisation segment. Restart the encoder, with -hls_segment_type fmp4."});
+      answer_if_fresh({422,
+                       "This is not an fMP4 segment of the last initialisation segment. Restart the encoder, "
+                       "with -hls_segment_type fmp4."});
     }
   }
 
@@ -170,7 +182,8 @@ class ingested_segment final : public sealing {
 
 }  // namespace
 
-submission put_segment(const desk& at, std::string name, std::uint64_t number, millis time_ms, std::string bytes) {
+submission put_segment(const desk& at, std::string name, std::uint64_t number, millis time_ms,
+                       std::string bytes) {
   const std::size_t size = bytes.size();
   return {std::make_shared<published_segment>(at.parts(), std::move(name), number, time_ms, std::move(bytes)),
           lane::video, size};
@@ -179,7 +192,8 @@ submission put_segment(const desk& at, std::string name, std::uint64_t number, m
 submission ingest_segment(const desk& at, std::string name, std::uint64_t encoder_number, millis delay_ms,
                           std::string bytes) {
   const std::size_t size = bytes.size();
-  return {std::make_shared<ingested_segment>(at.parts(), std::move(name), encoder_number, delay_ms, std::move(bytes)),
+  return {std::make_shared<ingested_segment>(at.parts(), std::move(name), encoder_number, delay_ms,
+                                             std::move(bytes)),
           lane::video, size, encoder_patience_ms};
 }
 

@@ -17,10 +17,12 @@ class match_day {
     world().network = {.loss = 0.1, .duplication = 0.05, .jitter_ms = 20, .reorder = true};
     for (std::uint64_t seq = 1; seq <= events; ++seq) {
       // Stamps tie, go backwards, and fall exactly on own times.
-      const millis nominal_ms = static_cast<millis>(seq * segments * spacing_ms / events);
+      const auto nominal_ms = static_cast<millis>(seq * segments * spacing_ms / events);
       stamps_.push_back((nominal_ms + world().between(-200, 60)) / 20 * 20 + 1000);
-      lines_.push_back(fmt::format(R"({{"seq":{},"time":{},"type":"{}","team":"home","pad":"{}"}})", seq, stamps_.back(),
-                                   world().chance(0.1) ? "goal" : "note", std::string(world().chance(0.02) ? 40'000 : 0, 'x')) + "\n");
+      lines_.push_back(fmt::format(R"({{"seq":{},"time":{},"type":"{}","team":"home","pad":"{}"}})", seq,
+                                   stamps_.back(), world().chance(0.1) ? "goal" : "note",
+                                   std::string(world().chance(0.02) ? 40'000 : 0, 'x')) +
+                       "\n");
     }
   }
 

@@ -9,7 +9,9 @@ namespace {
 namespace fs = std::filesystem;
 using ::testing::HasSubstr;
 
-std::string picture(segment_number number) { return fmt::format("picture {}", number); }
+std::string picture(segment_number number) {
+  return fmt::format("picture {}", number);
+}
 
 /// No file can be made under a plain file.
 void break_disk(three_origins& rig, node_id id) {
@@ -73,6 +75,19 @@ TEST(Durability, EveryOriginCanBeWipedInTurn) {
     EXPECT_EQ(base::read_file(rig.file_of(2, picture(number))), picture(number));
     EXPECT_EQ(rig.seal(2, number).feed_seq(), (number + 1) * 20);
   }
+}
+
+TEST(Durability, LosingEveryCopyOfABatchStopsItsOwnMatchOnly) {
+  three_origins rig;
+  rig.post(0, notes(1, 200, 0, std::string(1000, 'x')));
+  for (node_id id = 0; id < 3; ++id) {
+    rig.wipe(id);
+    rig.start(id);
+  }
+  ASSERT_TRUE(rig.becomes_healthy(0));
+  EXPECT_EQ(rig.put(0, 0, 1000).status, 503);
+  EXPECT_EQ(rig.create(0, "replay").status, 201);
+  EXPECT_EQ(rig.ask(0, put_segment(rig.at(0), "replay", 0, 1000, "video")).status, 201);
 }
 
 TEST(Durability, ADamagedFileIsNeverServedAndIsReplaced) {

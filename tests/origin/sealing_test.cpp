@@ -1,5 +1,6 @@
 #include <gmock/gmock.h>
 
+#include "overlay/tracker.h"
 #include "three_origins.h"
 
 namespace touchline::origin {
@@ -17,7 +18,8 @@ TEST(Matches, AreCreatedOnceWhicheverOriginIsAsked) {
 
 TEST(Matches, CreatedAtOnceGetDifferentIds) {
   three_origins rig;
-  const std::array asked{rig.send(0, create_match(rig.at(0), "a", {})), rig.send(1, create_match(rig.at(1), "b", {})),
+  const std::array asked{rig.send(0, create_match(rig.at(0), "a", {})),
+                         rig.send(1, create_match(rig.at(1), "b", {})),
                          rig.send(2, create_match(rig.at(2), "a", {}))};
   EXPECT_EQ(rig.await(asked[1]).status, 201);
   EXPECT_EQ(rig.await(asked[0]).status + rig.await(asked[2]).status, 201 + 200);
@@ -122,6 +124,30 @@ TEST(Events, ALargeBatchIsStoredWholeOutsideEtcdAndOutlivesItsOrigin) {
   rig.start(0);
   EXPECT_EQ(rig.put(0, 0, 1000).status, 201);
   EXPECT_EQ(rig.seal(0, 0).feed_seq(), 3000U);
+}
+
+TEST(Events, FoldedAheadGiveTheSameFiguresAsFoldedInOrder) {
+  three_origins rig;
+  std::string lines;
+  for (std::uint64_t seq = 1; seq <= 5000; ++seq) {
+    lines += fmt::format(R"({{"seq":{0},"time":{0},"type":"{1}","team":"away"}})", seq,
+                         seq % 97 == 0 ? "goal" : "note") +
+             "\n";
+  }
+  rig.post(0, lines);
+  rig.world.run_for(200);
+  EXPECT_EQ(rig.at(1).parts().ahead.nearest(*rig.feed(1).match("final"), 5000).feed_seq, 4096U);
+  const auto events = overlay::parse_events(lines).events;
+  overlay::tracker model;
+  segment_number number = 0;
+  for (const std::uint64_t shown : {10, 1024, 2047, 4200, 5000}) {
+    const std::uint64_t before = model.feed_seq();
+    while (model.feed_seq() < shown) {
+      model.apply(events[model.feed_seq()]);
+    }
+    ASSERT_EQ(rig.put(1, number, static_cast<millis>(shown)).status, 201);
+    EXPECT_EQ(rig.seal(1, number++).figures(), model.figures(before));
+  }
 }
 
 TEST(Events, ABatchMayOverlapTheFeedAndRepeatItself) {

@@ -20,7 +20,8 @@ inline std::string note(std::uint64_t seq, millis time_ms, std::string_view text
   return fmt::format(R"({{"seq":{},"time":{},"type":"note","text":"{}"}})", seq, time_ms, text) + "\n";
 }
 
-inline std::string notes(std::uint64_t first, std::uint64_t last, millis time_ms, std::string_view text = "") {
+inline std::string notes(std::uint64_t first, std::uint64_t last, millis time_ms,
+                         std::string_view text = "") {
   std::string lines;
   for (std::uint64_t seq = first; seq <= last; ++seq) {
     lines += note(seq, time_ms, text);
@@ -72,7 +73,7 @@ class three_origins {
     made.view = std::make_unique<cluster::map_view>(id, map);
     made.etcd = std::make_unique<testing::fake_etcd>(node, stored);
     made.parts = std::make_unique<publishing>(node, node, *made.view, *made.etcd, folder(id),
-                                              publishing_workers{soon, soon, soon, soon});
+                                              publishing_workers{soon, soon, soon, soon, soon});
   }
   void kill(node_id id) {
     world[id].kill();
@@ -131,7 +132,9 @@ class three_origins {
 
   /// Origins then learn of each other's writes only from etcd.
   void drop_news() {
-    world.filter = [](node_id, node_id, net::channel on, std::string_view) { return on != net::channel::origin; };
+    world.filter = [](node_id, node_id, net::channel on, std::string_view) {
+      return on != net::channel::origin;
+    };
   }
 
   testing::fake_world world;
