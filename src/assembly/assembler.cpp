@@ -9,7 +9,12 @@ namespace {
 // Long enough for the requests that follow a burst to be ordered together.
 constexpr millis order_ahead_every_ms = 500;
 constexpr millis review_every_ms = 25;
-constexpr millis maker_silence_ms = 150;
+// A maker is covered after this much silence. On a host so busy that this machine is itself kept off its
+// core, silence means less, and covering would only add work, so patience grows with those hiccups.
+constexpr millis least_patience_ms = 150;
+constexpr millis most_patience_ms = 700;
+constexpr double patience_per_hiccup = 8;
+constexpr double hiccup_decay = 0.8;  // each segment
 constexpr std::uint32_t slower_than_us_by = 5;
 // A composite with fewer viewers is dropped once they have it. Its maker keeps a copy for latecomers.
 constexpr std::size_t viewers_worth_keeping = 8;
@@ -87,6 +92,7 @@ bool assembler::match_changed(const feed::match& match) {
     next = past && (asked.needs.empty() || !shelf_.exists(segment)) ? demands_.erase(next) : std::next(next);
   }
   if (grew) {
+    worst_hiccup_ms_ *= hiccup_decay;
     const auto newest = demands_.find({match.info.id(), match.next() - 1});
     combinations_ = newest == demands_.end() ? 0 : newest->second.needs.size();
   }
@@ -202,9 +208,13 @@ void assembler::place_orders() {
 void assembler::review() {
   const millis now_ms = clock_.now_ms();
   // Silence means nothing if it was this machine that was not running.
-  if (now_ms - std::exchange(reviewed_ms_, now_ms) > 3 * review_every_ms) {
+  const millis hiccup_ms = now_ms - std::exchange(reviewed_ms_, now_ms) - review_every_ms;
+  if (hiccup_ms > 2 * review_every_ms) {
     listening_since_ms_ = now_ms;
   }
+  worst_hiccup_ms_ = std::max(worst_hiccup_ms_, static_cast<double>(std::min(hiccup_ms, most_patience_ms)));
+  const millis patience_ms = std::clamp(static_cast<millis>(patience_per_hiccup * worst_hiccup_ms_),
+                                        least_patience_ms, most_patience_ms);
   std::vector<std::pair<composite_key, shared_bytes>> finished;
   absl::flat_hash_map<node_id, bool> usable;
   bool open = false;
@@ -225,7 +235,7 @@ void assembler::review() {
         const node_id from = wanted.ordered_from.value_or(self_);
         const millis quiet_since_ms =
             std::max({wanted.ordered_ms, makers_.heard_ms(from), listening_since_ms_});
-        if (from != self_ && now_ms - quiet_since_ms > maker_silence_ms) {
+        if (from != self_ && now_ms - quiet_since_ms > patience_ms) {
           makers_.found_silent(from);
           usable[from] = false;
         }

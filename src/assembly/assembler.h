@@ -97,6 +97,7 @@ class assembler {
   base::timer review_timer_;
   millis reviewed_ms_ = 0;
   millis listening_since_ms_ = 0;
+  double worst_hiccup_ms_ = 0;
 };
 
 }  // namespace touchline::assembly

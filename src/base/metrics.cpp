@@ -2,6 +2,10 @@
 
 #include <prometheus/registry.h>
 #include <prometheus/text_serializer.h>
+#include <unistd.h>
+
+#include <ctime>
+#include <fstream>
 
 namespace touchline::base {
 namespace {
@@ -29,6 +33,13 @@ prometheus::Histogram& latency_histogram(const std::string& name, const std::str
 }
 
 std::string metrics_text() {
+  prometheus::Counter& cpu = counter("process_cpu_seconds_total", "Processor time used by this process.");
+  cpu.Increment(static_cast<double>(std::clock()) / CLOCKS_PER_SEC - cpu.Value());
+  double size_pages = 0;
+  double resident_pages = 0;
+  std::ifstream("/proc/self/statm") >> size_pages >> resident_pages;
+  gauge("process_resident_memory_bytes", "Memory that this process holds.")
+      .Set(resident_pages * static_cast<double>(sysconf(_SC_PAGESIZE)));
   return prometheus::TextSerializer().Serialize(registry().Collect());
 }
 

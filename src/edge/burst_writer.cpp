@@ -23,17 +23,16 @@ void burst_writer::add(assembly::delivery ready) {
 
 void burst_writer::write_slice() {
   const millis began_ms = clock_.now_ms();
-  const auto more = [this] { return !residents_.empty() || !displaced_.empty(); };
   millis now_ms = began_ms;
-  while (more() && now_ms - began_ms < slice_ms && !server_.saturated()) {
+  while (writing() && now_ms - began_ms < slice_ms && !server_.saturated()) {
     write_some(residents_.empty() ? displaced_ : residents_);
     now_ms = clock_.now_ms();
   }
   meter_.spent_writing(now_ms - began_ms);
   const millis left_ms =
       std::clamp<millis>(burst_began_ms_ + defer_reading_ms - now_ms, 0, defer_after_write_ms);
-  server_.defer_reading(more() || assembler_.compositing() ? left_ms : 0);
-  if (more()) {
+  server_.defer_reading(writing() || assembler_.compositing() ? left_ms : 0);
+  if (writing()) {
     timer_.once(server_.saturated() ? 1 : 0, [this] { write_slice(); });
   }
 }

@@ -27,6 +27,7 @@ class burst_writer {
 
   void burst_began() { burst_began_ms_ = clock_.now_ms(); }
   void add(assembly::delivery ready);
+  [[nodiscard]] bool writing() const { return !residents_.empty() || !displaced_.empty(); }
 
  private:
   struct outgoing {

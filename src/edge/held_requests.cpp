@@ -5,6 +5,7 @@ namespace {
 
 // Requests that are due within this much of each other share a timer.
 constexpr millis granularity_ms = 4;
+constexpr millis most_put_off_ms = 150;
 
 }  // namespace
 
@@ -49,6 +50,10 @@ void held_requests::arm() {
 }
 
 void held_requests::expire() {
+  if (busy_() && clock_.now_ms() - due_.begin()->first < most_put_off_ms) {
+    timer_.once(1, [this] { expire(); });
+    return;
+  }
   const std::vector<name> names = std::move(due_.begin()->second);
   due_.erase(due_.begin());
   for (const name each : names) {

@@ -32,8 +32,9 @@ class held_requests {
  public:
   using name = assembly::waiter;
 
-  held_requests(base::scheduler& clock, std::function<void(name)> on_expiry)
-      : clock_(clock), on_expiry_(std::move(on_expiry)), timer_(clock) {}
+  /// While `busy`, expiry waits a little: a segment that is ready is a better use of a write than a 204.
+  held_requests(base::scheduler& clock, std::function<bool()> busy, std::function<void(name)> on_expiry)
+      : clock_(clock), busy_(std::move(busy)), on_expiry_(std::move(on_expiry)), timer_(clock) {}
 
   name hold(const held_request& request, millis for_ms);
   /// Null once it has been released.
@@ -57,6 +58,7 @@ class held_requests {
   void expire();
 
   base::scheduler& clock_;
+  std::function<bool()> busy_;
   std::function<void(name)> on_expiry_;
   std::deque<slot> slots_;
   std::vector<std::uint32_t> spare_;

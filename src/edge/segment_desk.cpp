@@ -50,7 +50,8 @@ segment_desk::segment_desk(const services& edge, const assembly::surroundings& a
       meter_(meter),
 
       assembler_(around, *this),
-      held_(edge.clock, [this](name request) { expire(request); }),
+      held_(
+          edge.clock, [this] { return burst_.writing(); }, [this](name request) { expire(request); }),
       writer_(edge.signer, edge.sessions),
       burst_(edge.clock, server, assembler_, held_, meter,
              [this](name request, const assembly::delivery& ready) { write(request, ready); }),
