@@ -27,7 +27,7 @@ net::http_server_options server_options(const cluster::node_settings& settings) 
           .max_connections = file_limit() - std::min(files_for_peers_and_disk, file_limit() / 2),
           .max_body_bytes = max_body_bytes,
           .write_threads = settings.threads,
-          .burst_mbit_s = static_cast<double>(settings.burst_mbit_s),
+          .burst_mbit_s = settings.burst_mbit_s,
           .certificate_file = settings.certificate_file,
           .key_file = settings.key_file};
 }

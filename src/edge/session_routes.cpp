@@ -14,6 +14,7 @@ namespace touchline::edge {
 namespace {
 
 constexpr std::size_t max_posted_receipts = 1000;
+constexpr millis heartbeat_allowance_ms = 400;
 
 prometheus::Counter& join_counter(const char* outcome) {
   return base::counter("touchline_join_requests_total", "Valid joins that this machine was asked for.",
@@ -47,21 +48,31 @@ void session_routes::join(const feed::match& match, std::string_view body, net::
     reply.problem(parsed.status, parsed.error);
     return;
   }
-  if (!edge_.feed.current()) {
-    refuse_not_current(reply);
+  if (edge_.feed.current()) {
+    place(match, parsed.choice, reply);
     return;
   }
-  edge_.director.join(
-      match.info.id(), parsed.choice, [this, &match, reply](std::optional<placement::placed> place) {
-        if (place && edge_.view.knows(place->machine)) {
-          joined_.Increment();
-          welcome(match, *place, reply);
-        } else {
-          refused_.Increment();
-          reply.problem(503, "No site has room for another viewer. Try again after the time in Retry-After.",
-                        fmt::format("Retry-After: {}\r\n", edge_.director.retry_after_s()));
-        }
-      });
+  // Only a current node knows the newest segment. One that has missed a heartbeat is given time for the next.
+  edge_.clock.after(heartbeat_allowance_ms, [this, &match, choice = parsed.choice, reply] {
+    if (edge_.feed.current()) {
+      place(match, choice, reply);
+    } else {
+      refuse_not_current(reply);
+    }
+  });
+}
+
+void session_routes::place(const feed::match& match, combination choice, net::exchange reply) {
+  edge_.director.join(match.info.id(), choice, [this, &match, reply](std::optional<placement::placed> place) {
+    if (place && edge_.view.knows(place->machine)) {
+      joined_.Increment();
+      welcome(match, *place, reply);
+    } else {
+      refused_.Increment();
+      reply.problem(503, "No site has room for another viewer. Try again after the time in Retry-After.",
+                    fmt::format("Retry-After: {}\r\n", edge_.director.retry_after_s()));
+    }
+  });
 }
 
 void session_routes::welcome(const feed::match& match, const placement::placed& place,

@@ -22,6 +22,7 @@ class session_routes {
   [[nodiscard]] std::uint64_t joins_refused() const { return refused_.Value(); }
 
  private:
+  void place(const feed::match& match, combination choice, net::exchange reply);
   void welcome(const feed::match& match, const placement::placed& place, const net::exchange& reply) const;
 
   services edge_;
