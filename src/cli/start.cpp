@@ -3,6 +3,7 @@
 
 #include <array>
 #include <climits>
+#include <fstream>
 #include <set>
 
 #include "base/log.h"
@@ -57,13 +58,15 @@ std::unique_ptr<launch::child_process> start_node(const launch::node_record& nod
                                                   const start_options& options) {
   auto child = std::make_unique<launch::child_process>(launch::child_options{
       node.argv, options.log_dir.empty() ? "" : options.log_dir / (node.name + ".log")});
-  log::info("started " + node.name, {{"pid", child->pid()}});
+  log::info("node started", {{"name", node.name}, {"pid", child->pid()}});
+  std::ofstream(node.data_dir + ".pid") << child->pid() << '\n';  // a full disk must not stop the restart
   return child;
 }
 
 int run(const start_options& options) {
   const launch::stop_request stop;
   const std::vector<launch::node_record> nodes = nodes_to_run(options);
+  std::filesystem::create_directories(std::filesystem::path(nodes.front().data_dir).parent_path());
   if (!options.log_dir.empty()) {
     std::filesystem::create_directories(options.log_dir);
   }

@@ -37,6 +37,28 @@ TEST(Operating, EveryNodeShowsTheNetworkAndALostSite) {
   EXPECT_THAT(shown.output, HasSubstr("origin0: NOT HEALTHY"));
 }
 
+TEST(Operating, EveryMetricInTheAlertRulesExists) {
+  const running_cluster cluster(1, 1);
+  cluster.create_match("cup");
+  cluster.publish_segment("cup", 0, "video");
+  std::istringstream rules(base::read_file(TOUCHLINE_SOURCE_DIR "/packaging/alerts.yml"));
+  std::set<std::string> missing;
+  for (std::string word; rules >> word;) {
+    if (const std::size_t start = word.find("touchline_"); start != std::string::npos) {
+      missing.insert(word.substr(start, word.find_first_of("[{)", start) - start));
+    }
+  }
+  ASSERT_GT(missing.size(), 5U);
+  eventually([&] {
+    const std::string text =
+        cluster.operate("s0-m0", "/metrics").body + cluster.operate("origin0", "/metrics").body;
+    std::erase_if(missing,
+                  [&](const std::string& name) { return text.find("\n" + name) != std::string::npos; });
+    return missing.empty();
+  });
+  EXPECT_THAT(missing, ::testing::IsEmpty());
+}
+
 TEST(Operating, AMintedTokenJoinsAndItsImpressionReachesTheSpreadsheet) {
   const running_cluster cluster(1, 1);
   cluster.create_match("cup", R"({"languages":["en"],"stats":["none"],"sponsors":["=1+1"],"cost":1})");

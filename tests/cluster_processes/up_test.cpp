@@ -2,6 +2,7 @@
 #include <gmock/gmock.h>
 
 #include <csignal>
+#include <fstream>
 #include <list>
 
 #include "launch/maintenance_process.h"
@@ -118,11 +119,13 @@ TEST(Init, ItsHostsEachStartTheirNodesAndStartRestartsOne) {
   EXPECT_TRUE(fs::exists(folder.path() / hosts[2] / "s3-m0"));
 
   const auto newest_pid = [&] {
-    const std::string log = base::read_file(folder.path() / (hosts[2] + ".log"));
-    const std::string mark = R"("started s3-m0","pid":")";
-    return std::stoi(log.substr(log.rfind(mark) + mark.size()));
+    pid_t pid = 0;
+    eventually(
+        [&] { return static_cast<bool>(std::ifstream(folder.path() / hosts[2] / "s3-m0.pid") >> pid); });
+    return pid;
   };
   const pid_t victim = newest_pid();
+  ASSERT_GT(victim, 0);
   kill(victim, SIGKILL);
   EXPECT_TRUE(eventually([&] { return newest_pid() != victim && healthy(cluster.node("s3-m0")); }));
   EXPECT_THAT(run_program({"start", "--settings", settings, "--host", "elsewhere"}).output,
