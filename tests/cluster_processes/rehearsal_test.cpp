@@ -1,0 +1,150 @@
+// `touchline rehearse` and `touchline watch`, as a user runs them.
+#include <gmock/gmock.h>
+
+#include <map>
+#include <numeric>
+
+#include "base/files.h"
+#include "launch/child_process.h"
+#include "support/running_cluster.h"
+
+namespace touchline::testing {
+namespace {
+
+using ::testing::HasSubstr;
+
+class program_run : scratch_folder {
+ public:
+  explicit program_run(std::vector<std::string> words)
+      : child_({with_program(std::move(words)), path() / "output"}) {}
+
+  int status() { return child_.wait(); }
+  [[nodiscard]] std::string output() const { return base::read_file(path() / "output"); }
+  [[nodiscard]] base::json report() const {
+    return base::json::parse(base::read_file(path() / "report.json"));
+  }
+  [[nodiscard]] std::string page() const { return base::read_file(path() / "report.html"); }
+
+ private:
+  [[nodiscard]] std::vector<std::string> with_program(std::vector<std::string> words) const {
+    if (words.front() == "rehearse") {
+      words.insert(words.end(), {"--report", path() / "report.json"});
+    }
+    words.insert(words.begin(), TOUCHLINE_PROGRAM);
+    return words;
+  }
+
+  launch::child_process child_;
+};
+
+void expect_every_promise_kept(program_run& run) {
+  ASSERT_EQ(run.status(), 0) << run.output();
+  const base::json counts = run.report()["impressions"];
+  EXPECT_GT(counts["acknowledged"], 0);
+  EXPECT_EQ(counts["confirmed"], counts["acknowledged"]);
+  EXPECT_EQ(counts["counted"], counts["acknowledged"]);
+}
+
+std::string scenario_with(const scratch_folder& folder, std::string_view rest) {
+  const std::filesystem::path file = folder.path() / "scenario.toml";
+  base::write_file(file, fmt::format(R"(name = "<b>"
+seed = 1
+duration_s = 10
+network = {{ sites = 2, machines_per_site = 2, capacity = 100 }}
+match = {{ cost = 10, incidents_per_minute = 60 }}
+audience = {{ viewers = [[0, 0], [2, 60]], changes_per_hour = 600, leaves_per_hour = 200, playlist_share = 0.2 }}
+{})",
+                                     rest));
+  return file;
+}
+
+/// They spend their time waiting for the next segment, so they run side by side, with a light audience.
+TEST(Rehearsal, TheNamedFaultCasesKeepEveryPromise) {
+  std::map<std::string, program_run> runs;
+  for (const char* name : {"origins-down", "frozen-site-wakes", "two-neighbours", "restart-while-site-down",
+                           "death-before-answer", "encoder-stall", "receipt-at-two-sites"}) {
+    const std::string file = fmt::format("{}/scenarios/cases/{}.toml", TOUCHLINE_SOURCE_DIR, name);
+    const program_run& run = runs.try_emplace(name, std::vector<std::string>{"rehearse", file, "--density",
+                                                                             "0.02", "--cost", "10"})
+                                 .first->second;
+    ASSERT_TRUE(eventually([&] { return run.output().find("viewers  wait") != std::string::npos; }, 120000))
+        << run.output();
+  }
+  for (auto& [name, run] : runs) {
+    SCOPED_TRACE(name);
+    expect_every_promise_kept(run);
+    EXPECT_EQ(run.report()["displaced_viewers"] > 0, name != "origins-down" && name != "encoder-stall");
+  }
+  EXPECT_EQ(runs.at("encoder-stall").report()["moves"], 0);
+  // Once they have backed off, from second 16 to 26, viewers ask no more than three times a second.
+  const base::json outage = runs.at("origins-down").report();
+  const auto failed = outage["by_second"]["failed_requests"].get<std::vector<int>>();
+  EXPECT_LE(std::accumulate(failed.begin() + 16, failed.begin() + 26, 0),
+            3 * 10 * outage["peak_viewers"].get<int>());
+}
+
+TEST(Rehearsal, FailsWhenVideoIsLate) {
+  const scratch_folder folder;
+  program_run run(
+      {"rehearse",
+       scenario_with(folder, R"(happening = [{ at_s = 3, do = "pause", target = "site:0", for_s = 5 }])"),
+       "--sites", "1"});
+  ASSERT_EQ(run.status(), 1) << run.output();
+  EXPECT_GT(run.report()["violations"]["delay"], 0);
+  EXPECT_EQ(run.report()["violations"]["impressions"], 0);
+  EXPECT_THAT(run.page(), HasSubstr("Rehearsal of &lt;b&gt;"));
+}
+
+TEST(Rehearsal, MergesWorkersThatItDidNotStartAndJudgesAFaultFromOutside) {
+  running_cluster cluster({.sites = 3, .machines = 1, .capacity = 100});
+  const scratch_folder folder;
+  const std::string file = scenario_with(folder, R"(happening = [
+{ at_s = 5, do = "kill", target = "site:1" },
+{ at_s = 1, do = "crowd", target = "site:0", viewers = 20, for_s = 7 },
+{ at_s = 3, do = "goal", share = 0.5 },
+{ at_s = 3, do = "stall_events", for_s = 3 },
+{ at_s = 7, do = "herd", share = 0.5 }])");
+  const std::string node = cluster.url("s0-m0");
+  const std::string listen = node.substr(node.find("127"), node.rfind(':') - node.find("127")) + ":7900";
+  const auto worker = [&](const char* sites, const char* processes) {
+    return program_run({"rehearse-worker", "--cluster", cluster.dir(), "--coordinator", "http://" + listen,
+                        "--sites", sites, "--processes", processes});
+  };
+  program_run near = worker("s0", "1");
+  program_run far = worker("s1,s2", "2");
+  program_run run({"rehearse", file, "--cluster", cluster.dir(), "--listen", listen, "--workers", "3"});
+  ASSERT_TRUE(eventually([&] { return run.output().find("** kill site s1") != std::string::npos; }, 60000))
+      << run.output();
+  cluster.kill("s1-m0");
+
+  expect_every_promise_kept(run);
+  EXPECT_THAT(run.output(),
+              HasSubstr(R"(APPLY FROM OUTSIDE {"do":"kill","target":"site s1","nodes":["s1-m0"])"));
+  EXPECT_GT(run.report()["displaced_viewers"], 0);
+  EXPECT_GT(run.report()["peak_viewers"], 45);
+  EXPECT_GT(run.report()["generator"]["wait_clock_error_ms"], 0);
+  EXPECT_EQ(near.status() + far.status(), 0);
+}
+
+TEST(Watch, PrintsEachOverlaySavesTheVideoAndIsCounted) {
+  const running_cluster cluster(1, 1);
+  cluster.create_match("final");
+  cluster.publish_segment("final", 0, "first ");
+  ASSERT_TRUE(eventually([&] {
+    return http("GET", cluster.url("s0-m0") + "/v1/matches/final", cluster.member_token()).status == 200;
+  }));
+  const std::filesystem::path video = cluster.dir() / "video";
+  program_run run(
+      {"watch", "--cluster", cluster.dir(), "--language", "es", "--segments", "2", "--output", video});
+  ASSERT_TRUE(eventually([&] { return run.output().find(R"({"segment":0)") != std::string::npos; }))
+      << run.output();
+  cluster.publish_segment("final", 1, "second");
+
+  EXPECT_EQ(run.status(), 0);
+  EXPECT_THAT(run.output(), HasSubstr(R"("language":"es")"));
+  EXPECT_THAT(run.output(), HasSubstr("2 segments watched, 2 impressions confirmed"));
+  EXPECT_EQ(base::read_file(video), "first second");
+}
+
+}  // namespace
+}  // namespace touchline::testing
