@@ -10,21 +10,20 @@ namespace {
 constexpr millis overdue_after_ms = 2500;
 constexpr int max_overdue_listed = 512;
 constexpr std::size_t max_shards = 1 << 20;
+/// A row is in every bulletin for this long after it has changed.
+constexpr millis listed_for_ms = 5000;
+constexpr millis far_future_ms = std::numeric_limits<millis>::max();
 
 wire::row sum_of(const std::vector<best_rows>& shards, match_id match) {
   wire::row sum;
-  sum.set_as_of_ms(std::numeric_limits<millis>::max());
-  auto& counts = *sum.mutable_by_sponsor();
+  sum.set_as_of_ms(far_future_ms);
+  sponsor_counts& counts = *sum.mutable_by_sponsor();
   for (const best_rows& shard : shards) {
-    const auto found = shard.rows().find(match);
-    if (found == shard.rows().end()) {
-      sum.set_as_of_ms(std::min(sum.as_of_ms(), shard.as_of_ms()));
-      continue;
+    sum.set_as_of_ms(std::min(sum.as_of_ms(), shard.as_of_ms(match)));
+    if (const auto* row = shard.counts_of(match)) {
+      counts.Resize(std::max(counts.size(), static_cast<int>(row->size())), 0);
+      std::ranges::transform(*row, counts, counts.begin(), std::plus{});
     }
-    const totals& row = found->second;
-    sum.set_as_of_ms(std::min(sum.as_of_ms(), row.complete_as_of_ms));
-    counts.Resize(std::max(counts.size(), static_cast<int>(row.by_sponsor.size())), 0);
-    std::ranges::transform(row.by_sponsor, counts, counts.begin(), std::plus{});
   }
   return sum;
 }
@@ -36,7 +35,8 @@ void accountant::take(const wire::report& report, millis now_ms) {
   for (const auto& [shard, statement] : report.shards()) {
     expect(std::size_t{shard} + 1);
     if (shard < shards_.size()) {
-      shards_[shard].take(statement, now_ms);
+      shards_[shard].take(statement, now_ms,
+                          [&](match_id match) { matches_[match] = {.changed_ms = now_ms}; });
     }
   }
 }
@@ -47,16 +47,17 @@ wire::bulletin accountant::publish(std::size_t shards_in_map, millis now_ms) {
   wire::bulletin bulletin;
   bulletin.set_sent_ms(now_ms);
   for (shard_id shard = 0; shard < shards_.size(); ++shard) {
-    if (now_ms - shards_[shard].as_of_ms() > overdue_after_ms &&
+    if (now_ms - shards_[shard].newest_ms() > overdue_after_ms &&
         bulletin.overdue_shards_size() < max_overdue_listed) {
       bulletin.add_overdue_shards(shard);
     }
   }
-  if (!shards_.empty() &&
-      std::ranges::all_of(shards_, [](const auto& each) { return each.as_of_ms() > 0; })) {
-    *bulletin.mutable_totals() = add_up();
+  if (!shards_.empty()) {
+    *bulletin.mutable_totals() = add_up(now_ms);
     totals_.take(bulletin.totals(), now_ms);
-    lag.Set(static_cast<double>(now_ms - bulletin.totals().as_of_ms()) / 1000);
+  }
+  if (totals_.newest_ms() > 0) {
+    lag.Set(static_cast<double>(now_ms - totals_.newest_ms()) / 1000);
   }
   return bulletin;
 }
@@ -65,16 +66,26 @@ void accountant::expect(std::size_t shard_count) {
   shards_.resize(std::clamp(shard_count, shards_.size(), max_shards));
 }
 
-wire::statement accountant::add_up() const {
+wire::statement accountant::add_up(millis now_ms) {
   wire::statement sum;
-  sum.set_as_of_ms(std::ranges::min_element(shards_, {}, &best_rows::as_of_ms)->as_of_ms());
+  sum.set_as_of_ms(far_future_ms);
+  sum.set_omitted_as_of_ms(far_future_ms);
   for (const best_rows& shard : shards_) {
-    for (const auto& [match, row] : shard.rows()) {
-      if (!sum.matches().contains(match)) {
-        (*sum.mutable_matches())[match] = sum_of(shards_, match);
-      }
+    sum.set_as_of_ms(std::min(sum.as_of_ms(), shard.newest_ms()));
+    sum.set_omitted_as_of_ms(std::min(sum.omitted_as_of_ms(), shard.oldest_ms()));
+    sum.set_omitted_below(std::max(sum.omitted_below(), shard.omitted_below()));
+  }
+  std::size_t index = 0;
+  for (auto& [match, state] : matches_) {
+    const bool recent = now_ms - state.changed_ms < listed_for_ms;
+    if (has_turn(index++, matches_.size(), statements_made_) || recent || !state.digest) {
+      const wire::row& row = (*sum.mutable_matches())[match] = sum_of(shards_, match);
+      state.digest = row_digest(match, row.by_sponsor());
+    } else {
+      omit_row(sum, match, *state.digest);
     }
   }
+  ++statements_made_;
   return sum;
 }
 

@@ -12,16 +12,23 @@ class accountant {
  public:
   /// Times are Unix times.
   void take(const wire::report& report, millis now_ms);
-  /// Adds up afresh, if every shard has been heard of.
+  /// Adds up afresh. A total has no time, and is not shown, until every shard has been heard of.
   wire::bulletin publish(std::size_t shards_in_map, millis now_ms);
 
   [[nodiscard]] const best_rows& totals() const { return totals_; }
 
  private:
+  struct match_state {
+    millis changed_ms = 0;
+    std::optional<std::uint64_t> digest;  // of its sum, unless a row has changed since that was made
+  };
+
   void expect(std::size_t shard_count);
-  [[nodiscard]] wire::statement add_up() const;
+  wire::statement add_up(millis now_ms);
 
   std::vector<best_rows> shards_;
+  std::map<match_id, match_state> matches_;
+  std::uint64_t statements_made_ = 0;
   best_rows totals_;
 };
 

@@ -2,6 +2,7 @@
 // of order, so a row is taken only if it counts at least as much as the one held: a total never falls.
 #pragma once
 
+#include <functional>
 #include <map>
 #include <optional>
 
@@ -10,20 +11,44 @@
 
 namespace touchline::ledger {
 
+using sponsor_counts = google::protobuf::RepeatedField<std::uint64_t>;
+
+std::uint64_t row_digest(match_id match, const sponsor_counts& by_sponsor);
+void omit_row(wire::statement& from, match_id match, std::uint64_t digest);
+/// Rows that have stopped changing take turns to be listed, for the sake of nodes that have restarted.
+bool has_turn(std::size_t index, std::size_t of_rows, std::uint64_t statements_made);
+
 class best_rows {
  public:
-  /// No time later than `now_ms` is believed.
-  void take(const wire::statement& statement, millis now_ms);
+  /// No time later than `now_ms` is believed. `on_change` hears of each row whose counts have changed.
+  void take(
+      const wire::statement& statement, millis now_ms,
+      const std::function<void(match_id)>& on_change = [](match_id) {});
 
-  [[nodiscard]] const std::map<match_id, totals>& rows() const { return rows_; }
-  /// When the matches that have no row were known to have no impression; 0 before the first statement.
-  [[nodiscard]] millis as_of_ms() const { return as_of_ms_; }
+  /// Null if no impression is known of.
+  [[nodiscard]] const std::vector<std::uint64_t>* counts_of(match_id match) const;
+  /// These times are 0 until a statement has given them.
+  [[nodiscard]] millis as_of_ms(match_id match) const;
+  [[nodiscard]] match_id omitted_below() const { return omitted_below_; }
+  /// Of the newest statement.
+  [[nodiscard]] millis newest_ms() const { return newest_ms_; }
+  /// Of the match, known or not, whose time is the oldest.
+  [[nodiscard]] millis oldest_ms() const { return oldest_ms_; }
   /// Nothing if it is too old to be shown.
   [[nodiscard]] std::optional<totals> totals_of(match_id match, millis now_ms) const;
 
  private:
-  std::map<match_id, totals> rows_;
-  millis as_of_ms_ = 0;
+  struct held_row : totals {
+    std::uint64_t digest = 0;
+  };
+
+  void take_omitted(const wire::statement& statement, millis now_ms);
+
+  std::map<match_id, held_row> rows_;
+  match_id omitted_below_ = 0;
+  millis newest_ms_ = 0;
+  millis verified_ms_ = 0;  // when the omitted rows were last found to be those held
+  millis oldest_ms_ = 0;
 };
 
 }  // namespace touchline::ledger

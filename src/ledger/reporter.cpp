@@ -18,10 +18,17 @@ millis rank_of(const cluster::shard_entry& entry, node_id node) {
   return std::ranges::find(entry.keepers(), node) - entry.keepers().begin();
 }
 
-wire::statement statement_of(const summaries& books, millis as_of_ms) {
+wire::statement statement_of(const summaries& books, millis as_of_ms, std::uint64_t statements_made) {
   wire::statement statement;
   statement.set_as_of_ms(as_of_ms);
+  statement.set_omitted_as_of_ms(as_of_ms);
+  std::size_t index = 0;
   for (const auto& [match, summary] : books) {
+    const bool closed = summary.buckets().empty();
+    if (!has_turn(index++, books.size(), statements_made) && closed) {
+      omit_row(statement, match, row_digest(match, summary.by_sponsor()));
+      continue;
+    }
     wire::row& row = (*statement.mutable_matches())[match];
     *row.mutable_by_sponsor() = summary.by_sponsor();
     row.set_as_of_ms(as_of_ms);
@@ -120,7 +127,7 @@ void reporter::start_audit(shard_id shard, const cluster::shard_entry& entry) {
   watched.current.emplace(kept_.parts(), shard, entry, reporting,
                           [this, &watched, as_of_ms](const summaries& books) {
                             if (as_of_ms) {
-                              watched.row = statement_of(books, *as_of_ms);
+                              watched.row = statement_of(books, *as_of_ms, watched.statements_made++);
                               has_news_ = true;
                             }
                           });

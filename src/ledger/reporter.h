@@ -32,6 +32,7 @@ class reporter {
     millis audited_ms = 0;
     std::optional<audit> current;
     std::optional<wire::statement> row;
+    std::uint64_t statements_made = 0;
   };
 
   watch& watch_of(shard_id shard);

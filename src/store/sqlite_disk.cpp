@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include <csignal>
 #include <optional>
 
 #include "store/sqlite_file.h"
@@ -80,6 +81,8 @@ class sqlite_disk final : public disk {
 }  // namespace
 
 std::unique_ptr<disk> make_sqlite_disk(net::loop& owner, std::filesystem::path file) {
+  // A limit on file size must fail a write, as a full disk does, and not end the process.
+  static_cast<void>(std::signal(SIGXFSZ, SIG_IGN));
   return std::make_unique<sqlite_disk>(owner, std::move(file));
 }
 

@@ -1,6 +1,8 @@
 // Particular histories, played on the simulated cluster. Sites have one machine each, so a node is a site.
 #include <gtest/gtest.h>
 
+#include <ranges>
+
 #include "ledger/quorum.h"
 #include "ledger/sim_cluster.h"
 
@@ -221,6 +223,36 @@ TEST_F(NamedCase, TheLogIsCompactedAndAnOldMatchLeavesMemoryButStaysReadable) {
   const auto stretches = await<std::optional<ledger::stretch_table>>(
       [&](auto done) { cluster[cluster.origins()[0]].origin->stretches_of(match, done); });
   EXPECT_EQ(stretches, (ledger::stretch_table{{150}, {150}, {100}}));
+}
+
+TEST_F(NamedCase, ASeasonOfOldMatchesStaysReadableAndOutOfTheBulletins) {
+  constexpr match_id season = 100;
+  for (match_id old = 1; old <= season; ++old) {
+    at(home).record({.session = {old % 2, 1, 2}, .match = old}, {{5, 1, 0}}, [](bool) {});
+  }
+  world.run_for(30'000);
+  const auto all_readable = [&](node_id node) {
+    return std::ranges::all_of(std::views::iota(match_id{1}, season + 2), [&](match_id old) {
+      const auto found = cluster[node].accounts().totals_of(old);
+      return found && found->by_sponsor == (old <= season ? counts{0, 1} : counts{}) &&
+             world[node].wall_ms() - found->complete_as_of_ms < 5000;
+    });
+  };
+  EXPECT_TRUE(all_readable(home));
+  for (const node_id node : {cluster.origins()[0], cluster.origins()[1], home}) {
+    cluster.kill(node);
+    cluster.start(node);
+  }
+  world.run_for(25'000);
+  EXPECT_TRUE(all_readable(home));
+  EXPECT_TRUE(all_readable(cluster.origins()[0]));
+
+  std::size_t largest_bulletin = 0;
+  cluster[home].hear = [&](node_id, std::string_view bytes) {
+    largest_bulletin = std::max(largest_bulletin, bytes.size());
+  };
+  world.run_for(2000);
+  EXPECT_LT(largest_bulletin, 250);
 }
 
 TEST_F(NamedCase, AWipedKeeperCopiesALargeShardInPages) {
