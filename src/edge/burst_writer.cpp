@@ -6,7 +6,7 @@ namespace touchline::edge {
 namespace {
 
 constexpr millis slice_ms = 2;
-constexpr std::size_t writes_between_clock_checks = 32;
+constexpr std::size_t group_size = 32;
 // Viewers ask again as soon as they are answered. Those requests can wait for this much of the burst.
 constexpr millis defer_reading_ms = 280;
 // Reading resumes this long after the last write, unless there is another.
@@ -38,19 +38,36 @@ void burst_writer::write_slice() {
 }
 
 void burst_writer::write_some(std::deque<outgoing>& queue) {
-  outgoing& front = queue.front();
-  const assembly::delivery& ready = front.ready;
-  const std::size_t end = std::min(ready.waiters.size(), front.next + writes_between_clock_checks);
-  for (; front.next < end; ++front.next) {
-    const held_requests::name request = ready.waiters[front.next];
-    const held_request* held = held_.find(request);
-    if (held != nullptr && held->viewer->place.displaced && &queue == &residents_) {
-      displaced_.push_back({{{request}, ready.choice, ready.bytes, ready.plain}});
-    } else if (held != nullptr) {
-      write_(request, ready);
+  // A viewer's request, seat, lease and connection were last touched 2 s ago and lie far apart in memory.
+  // Touching them for a whole group first lets those cache misses overlap.
+  absl::InlinedVector<std::pair<held_requests::name, const assembly::delivery*>, group_size> group;
+  for (auto from = queue.begin(); from != queue.end() && group.size() < group_size; ++from) {
+    for (; from->next < from->ready.waiters.size() && group.size() < group_size; ++from->next) {
+      group.emplace_back(from->ready.waiters[from->next], &from->ready);
+      held_.prefetch(group.back().first);
     }
   }
-  if (front.next == ready.waiters.size()) {
+  for (const auto& [request, ready] : group) {
+    if (const held_request* held = held_.find(request)) {
+      __builtin_prefetch(held->viewer);
+      __builtin_prefetch(&held->viewer->lease);
+      static_cast<void>(held->reply.open());
+    }
+  }
+  for (const auto& [request, ready] : group) {
+    if (const held_request* held = held_.find(request)) {
+      static_cast<void>(sessions_.last_known(held->viewer->lease));
+    }
+  }
+  for (const auto& [request, ready] : group) {
+    const held_request* held = held_.find(request);
+    if (held != nullptr && held->viewer->place.displaced && &queue == &residents_) {
+      displaced_.push_back({{{request}, ready->choice, ready->bytes, ready->plain}});
+    } else if (held != nullptr) {
+      write_(request, *ready);
+    }
+  }
+  while (!queue.empty() && queue.front().next == queue.front().ready.waiters.size()) {
     queue.pop_front();
   }
 }

@@ -15,9 +15,10 @@ class burst_writer {
  public:
   using write_one = std::function<void(held_requests::name, const assembly::delivery&)>;
 
-  burst_writer(base::scheduler& clock, net::http_server& server, const assembly::assembler& assembler,
-               held_requests& held, burst_meter& meter, write_one write)
+  burst_writer(base::scheduler& clock, const ledger::sessions& sessions, net::http_server& server,
+               const assembly::assembler& assembler, held_requests& held, burst_meter& meter, write_one write)
       : clock_(clock),
+        sessions_(sessions),
         server_(server),
         assembler_(assembler),
         held_(held),
@@ -39,6 +40,7 @@ class burst_writer {
   void write_some(std::deque<outgoing>& queue);
 
   base::scheduler& clock_;
+  const ledger::sessions& sessions_;
   net::http_server& server_;
   const assembly::assembler& assembler_;
   held_requests& held_;

@@ -42,13 +42,14 @@ class held_requests {
   [[nodiscard]] bool live(name request) const {
     return index_of(request) < slots_.size() && slots_[index_of(request)].current == request;
   }
+  void prefetch(name request) const { __builtin_prefetch(&slots_[index_of(request)]); }
   void release(name request);
 
   [[nodiscard]] bool empty() const { return spare_.size() == slots_.size(); }
   [[nodiscard]] std::vector<name> all() const;
 
  private:
-  struct slot {
+  struct alignas(64) slot {
     held_request request;
     name current = 0;  // 0 while it is spare
   };

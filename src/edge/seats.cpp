@@ -1,5 +1,7 @@
 #include "edge/seats.h"
 
+#include "base/bytes.h"
+
 namespace touchline::edge {
 namespace {
 
@@ -32,6 +34,7 @@ seat& seats::take(const ticket& session, bool just_joined) {
            .lease = sessions_.attach(session, just_joined),
            .taken = true,
            .heard_ms = now_ms};
+  base::to_text(session.session).copy(taken.session_text.data(), taken.session_text.size());
   by_session_.emplace(session.session, &taken);
   by_lease_.resize(std::max<std::size_t>(by_lease_.size(), taken.lease + 1));
   by_lease_[taken.lease] = &taken;

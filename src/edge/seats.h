@@ -4,6 +4,7 @@
 
 #include <absl/container/flat_hash_map.h>
 
+#include <array>
 #include <deque>
 #include <map>
 #include <optional>
@@ -18,6 +19,7 @@ namespace touchline::edge {
 
 struct seat {
   placement::seat place;
+  std::array<char, 32> session_text{};
   ledger::lease_id lease = 0;
   std::uint16_t requests = 0;  // being held; a seat that is given up lasts until they are answered
   bool taken = false;

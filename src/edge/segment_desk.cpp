@@ -53,7 +53,7 @@ segment_desk::segment_desk(const services& edge, const assembly::surroundings& a
       held_(
           edge.clock, [this] { return burst_.writing(); }, [this](name request) { expire(request); }),
       writer_(edge.signer, edge.sessions),
-      burst_(edge.clock, server, assembler_, held_, meter,
+      burst_(edge.clock, edge.sessions, server, assembler_, held_, meter,
              [this](name request, const assembly::delivery& ready) { write(request, ready); }),
       feed_check_(edge.clock),
       started_ms_(edge.clock.now_ms()) {

@@ -2,7 +2,6 @@
 
 #include <fmt/format.h>
 
-#include "base/bytes.h"
 #include "overlay/catalogue.h"
 #include "overlay/composer.h"
 
@@ -35,7 +34,7 @@ net::response segment_writer::segment(const seat& viewer, const feed::match& mat
                                       const std::optional<ledger::preferences>& chosen, bool plain) {
   const session_id& session = viewer.place.session.session;
   json_ = R"({"session":")";
-  json_ += base::to_text(session);
+  json_.append(viewer.session_text.data(), viewer.session_text.size());
   json_ += R"(","segment":)";
   append_number(json_, held.sealed.number());
   json_ += R"(,"preferences":)";
