@@ -3,7 +3,9 @@
 import json
 import os
 import shutil
+import signal
 import subprocess
+import sys
 import time
 import urllib.error
 import urllib.request
@@ -105,7 +107,7 @@ class Cluster:
 
     def kill(self, nodes: list[Node]) -> None:
         for node in nodes:
-            os.kill(node.pid, 9)
+            os.kill(node.pid, signal.SIGKILL)
         seconds_until(lambda: all(node.ended() for node in nodes), poll_s=0.005)
 
     def restart(self, nodes: list[Node]) -> float:
@@ -137,6 +139,7 @@ def started(command: list[str], log: Path) -> Iterator[subprocess.Popen[bytes]]:
 @contextmanager
 def running_cluster(program: str, folder: Path, *options: str) -> Iterator[Cluster]:
     """`folder` must not exist. Its logs are kept."""
+    signal.signal(signal.SIGTERM, lambda *_: sys.exit(1))  # so that the nodes are stopped on the way out
     (folder / "logs").mkdir(parents=True)
     command = [program, "up", "--dir", str(folder), "--no-feed", "--own-addresses", *options]
     with started(command, folder / "logs" / "up.log") as up:

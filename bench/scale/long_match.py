@@ -1,5 +1,5 @@
-#!/usr/bin/python3
-"""Plays a long match through a small cluster, and plots memory, disk and restart time against its length.
+#!/usr/bin/env python3
+"""Plays a long match through a small cluster, and records memory, disk and restart time as it goes.
 
 With --speed, the feed and a simple audience run faster than real time. With --scenario, `touchline rehearse`
 plays it in real time and judges every answer.
@@ -14,8 +14,6 @@ from collections.abc import Callable
 from concurrent.futures import ProcessPoolExecutor
 from pathlib import Path
 from typing import Any
-
-import matplotlib.pyplot as plt
 
 from audience import Show, watch_together
 from harness import Cluster, Node, running_cluster, seconds_until, started
@@ -87,23 +85,9 @@ def play_scenario(cluster: Cluster, args: argparse.Namespace) -> dict[str, Any]:
     return {"passed": rehearsal.returncode == 0, "report": json.loads(report.read_text()), "samples": samples}
 
 
-def plot(samples: list[Sample], file: Path) -> None:
-    titles = {"rss_mib": "Memory (MiB)", "disk_mib": "Disk (MiB)", "restart_s": "From start to healthy (s)"}
-    plt.rcParams["svg.fonttype"] = "none"
-    figure, panels = plt.subplots(1, len(titles), figsize=(12, 3.2), layout="constrained")
-    for panel, (measure, title) in zip(panels, titles.items()):
-        for role in ROLES:
-            points = [(each["minute"], each[measure][role]) for each in samples if role in each[measure]]
-            if points:
-                panel.plot(*zip(*points), label=role, marker="o" if measure == "restart_s" else "")
-        panel.set(title=title, xlabel="minute of the match", ylim=(0, None))
-        panel.legend()
-    figure.savefig(file, metadata={"Date": None})
-
-
 def main() -> int:
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("dir", type=Path, help="a new folder, for logs, result.json and plot.svg")
+    parser.add_argument("dir", type=Path, help="a new folder, for logs and result.json")
     parser.add_argument("--program", default="build/release/touchline")
     parser.add_argument("--sites", default="5")
     parser.add_argument("--machines", default="2")
@@ -116,7 +100,7 @@ def main() -> int:
     with running_cluster(args.program, args.dir, *shape) as cluster:
         result = play_scenario(cluster, args) if args.scenario else play_fast(cluster, args)
     (args.dir / "result.json").write_text(json.dumps(result, indent=1))
-    plot(result.pop("samples"), args.dir / "plot.svg")
+    del result["samples"]
     print(json.dumps(result, indent=1))
     return 0 if result["passed"] else 1
 
