@@ -5,6 +5,7 @@
 #include <unistd.h>
 
 #include <chrono>
+#include <cstdlib>
 #include <system_error>
 #include <thread>
 
@@ -151,8 +152,8 @@ std::vector<std::string> command_line(const cluster::node_settings& settings,
       "--initial-cluster=" + way_in.members,
       "--initial-cluster-state=" + way_in.state,
       // Video waits for an election, so they are quick, and a member that was cut off cannot force one.
-      "--heartbeat-interval=30",
-      "--election-timeout=270",
+      "--heartbeat-interval=50",
+      "--election-timeout=300",
       "--pre-vote=true",
       // The check would refuse a member's return for 5 s after any other's.
       "--strict-reconfig-check=false",
@@ -187,6 +188,8 @@ int run_etcd_member(const cluster::node_settings& settings) {
     argv.push_back(word.data());
   }
   argv.push_back(nullptr);
+  // etcd's load here is light, and with a thread a core Go spends more on waking them than on the work.
+  ::setenv("GOMAXPROCS", "2", 0);  // NOLINT(concurrency-mt-unsafe): no other thread runs
   ::execvp(argv.front(), argv.data());
   log::error("cannot run etcd",
              {{"cause", std::generic_category().message(errno)}, {"mend", "install Debian's etcd-server"}});

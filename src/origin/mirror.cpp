@@ -8,8 +8,8 @@
 namespace touchline::origin {
 namespace {
 
-constexpr millis poll_period_ms = 100;
-constexpr millis fill_retry_ms = 50;
+constexpr millis poll_period_ms = 250;
+constexpr millis retry_ms = 50;
 /// Bounds on one read. etcd walks all of a range's keys whatever the limit, so the range is bounded too.
 constexpr std::uint64_t indexes_a_read = 1024;
 constexpr std::int64_t records_a_read = 256;
@@ -138,7 +138,8 @@ void mirror::on_polled(millis sent_ms, const outcome& result) {
   }
   was_current_ = current();
   shown.Set(was_current_ ? 1 : 0);
-  next_poll_.once(std::max<millis>(0, sent_ms + poll_period_ms - clock_.now_ms()), [this] { poll(); });
+  const millis period_ms = result.answered() ? poll_period_ms : retry_ms;
+  next_poll_.once(std::max<millis>(0, sent_ms + period_ms - clock_.now_ms()), [this] { poll(); });
 }
 
 void mirror::tell_others(const transaction& work, revision at) {
@@ -212,7 +213,7 @@ void mirror::fill(match_id id, gap lacking) {
     return;
   }
   const auto go_on = [this, id, lacking](bool gained) {
-    clock_.after(gained ? 0 : fill_retry_ms, [this, id, lacking] {
+    clock_.after(gained ? 0 : retry_ms, [this, id, lacking] {
       filling_.erase({id, lacking});
       settle();
     });

@@ -1,5 +1,5 @@
 // This origin's copy of every match. Other origins tell it of their writes at once, and it reads etcd's heads
-// ten times a second, which both finds what it was not told and is its only ground for being current.
+// four times a second, which both finds what it was not told and is its only ground for being current.
 #pragma once
 
 #include <functional>
