@@ -77,7 +77,7 @@ std::vector<std::string> stage::start_backends(std::size_t count) {
 }
 
 void stage::add_edge(const std::string& address) {
-  cluster_.nodes.push_back({.name = fmt::format("s0-m{}", cluster_.nodes.size() - 1),
+  cluster_.nodes.push_back({.name = fmt::format("s0-m{}", edges()),
                             .site = "s0",
                             .url = (load_.ca_file.empty() ? "http://" : "https://") + address});
 }

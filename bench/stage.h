@@ -24,6 +24,7 @@ class stage {
   std::vector<std::string> start_backends(std::size_t count);
   /// Viewers will be spread evenly over these.
   void add_edge(const std::string& address);
+  [[nodiscard]] std::size_t edges() const { return cluster_.nodes.size() - 1; }
   /// Waits until everything listens, and describes it for the load generator.
   std::filesystem::path describe();
 

@@ -12,8 +12,8 @@ namespace {
 constexpr std::size_t joins_a_core_second = 2000;
 constexpr std::size_t least_ramp_s = 4;
 
-std::string scenario_text(const workload& load, const contender& server, std::size_t viewers) {
-  const std::size_t machines = processes_for(load, viewers * 21 / 20);
+std::string scenario_text(const workload& load, const contender& server, std::size_t viewers,
+                          std::size_t machines) {
   const std::size_t ramp_s = std::max(least_ramp_s, viewers / load.server_cores.size() / joins_a_core_second);
   return fmt::format(
       "name = \"bench\"\nseed = {}\nduration_s = {}\n"
@@ -70,10 +70,11 @@ void rehearse(const workload& load, const contender& server, stage& on) {
 
 trial run_trial(const workload& load, const contender& server, std::size_t viewers) {
   stage on(load);
-  base::write_file(on.path("scenario.toml"), scenario_text(load, server, viewers));
   if (server.start) {
     server.start(on, viewers);
   }
+  const std::size_t machines = server.start ? on.edges() : processes_for(load, viewers * 21 / 20);
+  base::write_file(on.path("scenario.toml"), scenario_text(load, server, viewers, machines));
   rehearse(load, server, on);
 
   trial result{server.name, server.tuning, viewers};
