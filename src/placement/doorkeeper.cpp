@@ -9,6 +9,8 @@ namespace {
 
 /// An empty machine takes this long to fill with viewers who did not have to move.
 constexpr double refill_s = 30;
+/// A viewer who is moved comes with its next request. One that does not had already gone.
+constexpr millis move_within_ms = 2 * segment_period_ms;
 
 allowance optional_move_allowance(std::uint32_t capacity, millis now_ms) {
   const double per_second = std::max(1.0, capacity / refill_s);
@@ -33,7 +35,10 @@ doorkeeper::doorkeeper(base::scheduler& clock, cluster::map_view& map, venue& ma
   bound_gauge().Set(capacity);
   find_home_shards();
   map.watch([this] { find_home_shards(); });
-  measurer_.every(segment_period_ms, [this] { measure(); });
+  measurer_.every(segment_period_ms, [this] {
+    release_no_shows();
+    measure();
+  });
 }
 
 std::optional<session_id> doorkeeper::admit(const applicant& viewer, need wanted) {
@@ -46,6 +51,8 @@ std::optional<session_id> doorkeeper::admit(const applicant& viewer, need wanted
   ticket session = viewer.session;
   if (viewer.joining) {
     session.session = new_session();
+  } else {
+    movers_.push_back({session.session, clock_.now_ms() + move_within_ms});
   }
   machine_.reserve(session, viewer.choice, viewer.joining);
   return session.session;
@@ -73,6 +80,12 @@ void doorkeeper::find_home_shards() {
     if (map_.map().shards(shard).home() == map_.self()) {
       home_shards_.push_back(shard);
     }
+  }
+}
+
+void doorkeeper::release_no_shows() {
+  for (; !movers_.empty() && movers_.front().by_ms <= clock_.now_ms(); movers_.pop_front()) {
+    machine_.release(movers_.front().session);
   }
 }
 

@@ -3,6 +3,7 @@
 // Invariant: no join or planned move takes the machine past its capacity. Only viewers who turn up do.
 #pragma once
 
+#include <deque>
 #include <optional>
 #include <vector>
 
@@ -33,6 +34,12 @@ class doorkeeper {
   [[nodiscard]] const load_bound& bounds() const { return bounds_; }
 
  private:
+  struct expected {
+    session_id session;
+    millis by_ms = 0;
+  };
+
+  void release_no_shows();
   void find_home_shards();
   void measure();
   [[nodiscard]] session_id new_session();
@@ -43,6 +50,7 @@ class doorkeeper {
   load_bound bounds_;
   allowance optional_moves_;
   std::vector<shard_id> home_shards_;
+  std::deque<expected> movers_;
   std::size_t joins_ = 0;
   base::timer measurer_;
 };

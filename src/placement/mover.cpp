@@ -72,14 +72,17 @@ void mover::tick() {
   }
 }
 
-/// After a mass reconnect the old machines are alive, and would count every viewer twice for half a minute.
+/// A viewer who fails over leaves a seat at each live machine that it tried, this one included if it has gone
+/// on again. After a mass reconnect those would count everyone twice for half a minute.
 void mover::release_old_places() {
-  for (; !arrivals_.empty() && clock_.now_ms() - arrivals_.front().at_ms >= settle_after_ms;
-       arrivals_.pop_front()) {
-    const cluster::shard_entry* shard = shard_of(map_, arrivals_.front().session);
-    if (shard != nullptr && shard->home() != map_.self() &&
-        map_.node(shard->home()).state() == cluster::active) {
-      places_.release(arrivals_.front().session, shard->home());
+  while (!arrivals_.empty() && clock_.now_ms() - arrivals_.front().at_ms >= settle_after_ms) {
+    const session_id session = arrivals_.front().session;
+    arrivals_.pop_front();
+    machine_.release(session);
+    for (const node_id keeper : route_of(map_, session, map_.self())) {
+      if (routes_.works(keeper)) {
+        places_.release(session, keeper);
+      }
     }
   }
 }

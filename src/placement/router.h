@@ -32,6 +32,9 @@ class router {
   /// For a viewer whom this machine cannot serve rightly: the next keeper.
   std::optional<node_id> next_keeper(const session_id& session);
 
+  /// Another machine that is in service and not known to be down.
+  [[nodiscard]] bool works(node_id machine) const;
+
   /// Counts a redirect of a viewer who has no place here. False if it has been coming straight back.
   bool may_send_on(const session_id& session);
 
@@ -41,7 +44,6 @@ class router {
     millis forget_ms = 0;
   };
 
-  [[nodiscard]] bool works(node_id machine) const;
   bool count_redirect(const session_id& session, int most, millis span_ms);
 
   base::scheduler& clock_;

@@ -155,6 +155,21 @@ TEST_P(moves, count_nobody_twice_for_long_after_a_mass_reconnect) {
   EXPECT_EQ(day.audience.seen.joins_refused, 0);
 }
 
+TEST_P(moves, leave_no_seats_behind_when_viewers_keep_failing_over) {
+  match_day day({.seed = GetParam()});
+  day.fill(80);
+  for (int round = 0; round < 5; ++round) {
+    for (auto& who : day.audience.viewers) {
+      day.audience.disconnect(who);
+    }
+    day.run_s(2);
+  }
+  day.run_s(10);
+  day.audience.join(1, 100, 1000);
+  day.run_s(3);
+  EXPECT_EQ(day.audience.seen.joins_refused, 0);
+}
+
 TEST(redirects, end_when_two_machines_each_think_only_itself_drained) {
   match_day day({.sites = 1, .machines = 2});
   day.fill(1);
