@@ -12,6 +12,14 @@
 namespace touchline::cluster {
 namespace {
 
+/// Safe in a path, a URL and a shell command. Letters of any script will do.
+bool is_plain_name(std::string_view name) {
+  constexpr std::size_t longest = 200;
+  const auto is_letter = [](unsigned char c) { return absl::ascii_isalnum(c) || !absl::ascii_isascii(c); };
+  return !name.empty() && name.size() <= longest && is_letter(name.front()) &&
+         std::ranges::all_of(name, [&](char c) { return is_letter(c) || c == '.' || c == '-' || c == '_'; });
+}
+
 bool is_origin_url(const std::string& url) {
   return net::split_url(url).origin == url && std::ranges::all_of(url, absl::ascii_isgraph);
 }
@@ -64,8 +72,9 @@ class checker {
   }
 
   void check_addresses(const node_section& node) const {
-    require(is_plain_name(node.host) || is_ip_address(node.host), node.line,
-            "host '{}' must be a name or an IP address, with no scheme or port", node.host);
+    require((is_plain_name(node.host) && std::ranges::all_of(node.host, absl::ascii_isascii)) ||
+                is_ip_address(node.host),
+            node.line, "host '{}' must be a name or an IP address, with no scheme or port", node.host);
     const std::string& listen = node.listen.empty() ? file_.listen : node.listen;
     require(listen.empty() || is_ip_address(listen), node.listen.empty() ? 0 : node.line,
             "listen = \"{}\" must be an IP address, with no port", listen);
@@ -118,13 +127,6 @@ class checker {
 
 void check_settings_file(const settings_file& file) {
   checker(file).run();
-}
-
-bool is_plain_name(std::string_view name) {
-  constexpr std::size_t longest = 200;
-  return !name.empty() && name.size() <= longest && absl::ascii_isalnum(name.front()) &&
-         std::ranges::all_of(
-             name, [](char c) { return absl::ascii_isalnum(c) || c == '.' || c == '-' || c == '_'; });
 }
 
 bool is_ip_address(const std::string& host) {

@@ -93,7 +93,5 @@ std::string settings_reference();
 std::string host_and_port(std::string_view host, std::uint16_t port);
 bool is_loopback(std::string_view host);
 bool is_ip_address(const std::string& host);
-/// Safe in a path, a URL and a metric's label.
-bool is_plain_name(std::string_view name);
 
 }  // namespace touchline::cluster

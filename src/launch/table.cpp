@@ -23,6 +23,10 @@ std::string shown(const json& cell) {
   return text;
 }
 
+std::size_t characters_in(const std::string& utf8) {
+  return std::ranges::count_if(utf8, [](unsigned char byte) { return (byte & 0xC0U) != 0x80U; });
+}
+
 std::string csv_field(const json& cell) {
   if (!cell.is_string()) {
     return cell.is_null() ? "" : cell.dump();
@@ -63,7 +67,7 @@ std::string table::to_text() const {
   std::vector<bool> figures(heading.size());
   for (const auto& line : lines) {
     for (std::size_t column = 0; column < heading.size(); ++column) {
-      widths[column] = std::max(widths[column], shown(line[column]).size());
+      widths[column] = std::max(widths[column], characters_in(shown(line[column])));
       figures[column] = figures[column] || !line[column].is_string();
     }
   }

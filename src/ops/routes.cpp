@@ -9,6 +9,7 @@
 #include "base/metrics.h"
 #include "ops/assets.h"
 #include "ops/member_token.h"
+#include "ops/totals_json.h"
 #include "overlay/catalogue.h"
 
 namespace touchline::ops {
@@ -38,6 +39,23 @@ void refuse_cannot_tell(const net::exchange& reply) {
       503,
       "This node cannot vouch for those impressions just now. Ask another, or try again in a few seconds.",
       "Retry-After: 1\r\n");
+}
+
+/// The totals are the sums of the stretches, which were read later than `as_of_ms` and so hold no less.
+void serve_stretches(const net::exchange& reply, const feed::match_info& match, millis as_of_ms,
+                     const std::optional<ledger::stretch_table>& table) {
+  if (!table) {
+    refuse_cannot_tell(reply);
+    return;
+  }
+  ledger::totals sums{.complete_as_of_ms = as_of_ms};
+  for (const std::vector<std::uint64_t>& counts : *table) {
+    sums.by_sponsor.resize(std::max(sums.by_sponsor.size(), counts.size()));
+    std::ranges::transform(counts, sums.by_sponsor, sums.by_sponsor.begin(), std::plus{});
+  }
+  base::json shown = totals_json(match, sums);
+  shown["stretches"] = stretches_json(match, *table);
+  reply.json(200, base::dump(shown), no_store);
 }
 
 }  // namespace
@@ -89,7 +107,7 @@ void routes::handle(const net::request& request, net::exchange reply) {
   } else if (!impressions) {
     node_.status(reply);
   } else if (path.size() == 4) {
-    totals(path[2], reply);
+    totals(request, path[2], reply);
   } else {
     runs(path[2], path[4], reply);
   }
@@ -106,28 +124,23 @@ void routes::catalogue(const net::request& request, std::string_view name, net::
   });
 }
 
-void routes::totals(std::string_view name, net::exchange reply) {
-  node_.with_match(name, reply, [this, reply](const feed::match_info& match) {
+void routes::totals(const net::request& request, std::string_view name, net::exchange reply) {
+  const std::string by = request.parameter("by").value_or("sponsor");
+  if (by != "sponsor" && (by != "stretch" || !node_.stretches)) {
+    reply.problem(400, "'by' can be 'sponsor', or at an origin 'stretch'.");
+    return;
+  }
+  node_.with_match(name, reply, [this, reply, by](const feed::match_info& match) {
     const auto counted = accounts_.totals_of(match.id());
     if (!counted) {
       refuse_cannot_tell(reply);
-      return;
+    } else if (by == "sponsor") {
+      reply.json(200, base::dump(totals_json(match, *counted)), no_store);
+    } else {
+      node_.stretches(match.id(), [reply, match, counted](const auto& table) {
+        serve_stretches(reply, match, counted->complete_as_of_ms, table);
+      });
     }
-    std::uint64_t total = 0;
-    base::json sponsors = base::json::object();
-    for (int index = 0; index < match.choices().sponsors_size(); ++index) {
-      const std::uint64_t count =
-          std::cmp_less(index, counted->by_sponsor.size()) ? counted->by_sponsor[index] : 0;
-      total += count;
-      if (count > 0) {
-        sponsors[match.choices().sponsors(index)] = count;
-      }
-    }
-    reply.json(
-        200,
-        base::dump(
-            {{"total", total}, {"sponsors", sponsors}, {"complete_as_of", counted->complete_as_of_ms}}),
-        no_store);
   });
 }
 

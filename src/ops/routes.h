@@ -8,7 +8,7 @@
 
 #include "cluster/settings.h"
 #include "feed/feed.pb.h"
-#include "ledger/sessions.h"
+#include "ledger/origin_ledger.h"
 #include "net/http_server.h"
 
 namespace touchline::ops {
@@ -30,6 +30,8 @@ struct node_facts {
       with_match;
   /// Answers GET /v1/status.
   std::function<void(net::exchange)> status;
+  /// Origins only.
+  std::function<void(match_id, std::function<void(std::optional<ledger::stretch_table>)>)> stretches;
 };
 
 class routes {
@@ -42,7 +44,7 @@ class routes {
 
  private:
   void catalogue(const net::request& request, std::string_view match, net::exchange reply);
-  void totals(std::string_view match, net::exchange reply);
+  void totals(const net::request& request, std::string_view match, net::exchange reply);
   void runs(std::string_view match, std::string_view session, net::exchange reply);
 
   const cluster::keys& secrets_;

@@ -126,6 +126,11 @@ TEST(Settings, AFileSavedOnWindowsReadsTheSame) {
             to_toml(parse_settings_file(sample, "s.toml")));
 }
 
+TEST(Settings, NamesMayHaveAccents) {
+  EXPECT_EQ(roster_of(parse_settings_file(changed("\"london\"", "\"são-paulo\""), "s.toml")).sites(0).name(),
+            "são-paulo");
+}
+
 TEST(Settings, MistakesAreNamedWithTheirLine) {
   const std::vector<std::array<std::string, 3>> mistakes{
       {"capacity = 1500", "capacty = 1500", "s.toml:1: there is no setting 'capacty'"},
