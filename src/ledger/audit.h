@@ -18,8 +18,6 @@ class audit {
   audit(const keeper_parts& parts, shard_id shard, const cluster::shard_entry& entry, bool reporting,
         std::function<void(const summaries&)> on_done);
 
-  [[nodiscard]] bool succeeded() const { return succeeded_; }
-
  private:
   struct member_state {
     summaries holds;  // at least this much, or it has been sent the rest

@@ -31,7 +31,6 @@ pull::pull(const keeper_parts& parts, shard_id shard, const cluster::shard_entry
                     take(from, reply.compared());
                   }
                 }),
-      progressed_ms_(parts.clock.now_ms()),
       timer_(parts.clock) {
   request_.set_id(reply_to_.id());
   request_.set_shard(shard);
@@ -39,7 +38,7 @@ pull::pull(const keeper_parts& parts, shard_id shard, const cluster::shard_entry
   request_.mutable_compare()->set_even_if_recovering(chosen.even_if_recovering);
   request_.mutable_compare()->set_reporting(chosen.reporting);
   for (const node_id member : members_of(entry)) {
-    unfinished_[member] = {.ask_at_ms = progressed_ms_};
+    unfinished_[member] = {.ask_at_ms = parts.clock.now_ms()};
   }
   ask_due();
   timer_.every(poll_ms, [this] { ask_due(); });
@@ -97,14 +96,15 @@ void pull::take(node_id from, const wire::page& page) {
     state.ask_at_ms = now_ms + poll_ms / 2;  // one of the two is reading a book back
     return;
   }
-  progressed_ms_ = now_ms;
   state = {page.next_position(), now_ms, true, state.counts && page.counts()};
   if (!page.has_next_position()) {
     include(finished_, from);
     if (state.counts) {
       include(counted_, from);
+      unfinished_.erase(found);
+    } else {
+      state = {.ask_at_ms = now_ms + small_page_timeout_ms};
     }
-    unfinished_.erase(found);
   }
   on_page_(from, page);
   if (unfinished_.empty()) {

@@ -25,13 +25,12 @@ class pull {
   pull(const keeper_parts& parts, shard_id shard, const cluster::shard_entry& entry, options chosen,
        page_handler on_page);
 
-  /// The members whose last page is in, and those of them that had recovered throughout.
+  /// The members whose last page is in, and those of them that had recovered throughout. The
+  /// others are asked again from time to time, since they may have recovered by then.
   [[nodiscard]] const node_set& finished() const { return finished_; }
   [[nodiscard]] const node_set& counted() const { return counted_; }
   /// No page has differed from the books as they were when it began.
   [[nodiscard]] bool all_as_at_start() const { return descriptions_ == 1 && !differed_; }
-  /// When it began, or when a page last moved it on.
-  [[nodiscard]] millis progressed_ms() const { return progressed_ms_; }
 
  private:
   struct source {
@@ -55,7 +54,6 @@ class pull {
   node_set counted_;
   std::size_t descriptions_ = 0;
   bool differed_ = false;
-  millis progressed_ms_;
   base::timer timer_;
 };
 

@@ -6,14 +6,16 @@
 namespace touchline::ledger {
 namespace {
 
-/// A pull that is stuck begins again, since members that were recovering may count by now.
-constexpr millis stuck_ms = 900;
 constexpr millis complain_after_ms = 10'000;
 
 }  // namespace
 
 replica::replica(const keeper_parts& parts, shard_id shard, cluster::shard_entry entry, millis not_before_ms)
-    : parts_(parts), shard_(shard), entry_(std::move(entry)), not_before_ms_(not_before_ms) {}
+    : parts_(parts),
+      shard_(shard),
+      entry_(std::move(entry)),
+      not_before_ms_(not_before_ms),
+      complained_ms_(parts.clock.now_ms()) {}
 
 void replica::follow(const cluster::shard_entry& newer) {
   entry_ = newer;
@@ -22,25 +24,25 @@ void replica::follow(const cluster::shard_entry& newer) {
 }
 
 void replica::tick() {
+  const millis now_ms = parts_.clock.now_ms();
   if (counts_) {
     advance_stage();
-  } else if (parts_.clock.now_ms() >= not_before_ms_) {
+  } else if (now_ms >= not_before_ms_) {
     keep_pulling(&replica::check_recovered);
   }
-}
-
-void replica::keep_pulling(void (replica::*on_page)()) {
-  const millis now_ms = parts_.clock.now_ms();
-  if (pull_ && now_ms - pull_->progressed_ms() < stuck_ms) {
-    return;
-  }
-  if (!counts_ && now_ms - not_before_ms_ > complain_after_ms) {
-    not_before_ms_ = now_ms;
+  if (!counts_ && now_ms - complained_ms_ >= complain_after_ms) {
+    complained_ms_ = now_ms;
     log::warn("a shard cannot recover until more of its keepers are back",
               {{"shard", shard_}, {"keepers", fmt::format("{}", fmt::join(entry_.keepers(), " "))}});
   }
-  pull_.emplace(parts_, shard_, entry_, pull::options{.even_if_recovering = !counts_},
-                [this, on_page](node_id, const wire::page&) { std::invoke(on_page, this); });
+}
+
+void replica::keep_pulling(void (replica::*check)()) {
+  if (!pull_) {
+    pull_.emplace(parts_, shard_, entry_, pull::options{.even_if_recovering = !counts_},
+                  [this, check](node_id, const wire::page&) { std::invoke(check, this); });
+  }
+  std::invoke(check, this);  // the map may have excused a keeper
 }
 
 void replica::check_recovered() {

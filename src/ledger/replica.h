@@ -39,7 +39,7 @@ class replica {
     bool done = false;
   };
 
-  void keep_pulling(void (replica::*on_page)());
+  void keep_pulling(void (replica::*check)());
   void check_recovered();
   [[nodiscard]] bool heard_from_everyone(const node_list& voters) const;
   void advance_stage();
@@ -50,6 +50,7 @@ class replica {
   shard_id shard_;
   cluster::shard_entry entry_;
   millis not_before_ms_;
+  millis complained_ms_;
   bool counts_ = false;
   std::shared_ptr<stage_progress> stage_ = std::make_shared<stage_progress>();
   std::optional<pull> pull_;

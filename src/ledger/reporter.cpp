@@ -1,6 +1,7 @@
 #include "ledger/reporter.h"
 
 #include <algorithm>
+#include <utility>
 
 namespace touchline::ledger {
 namespace {
@@ -9,6 +10,8 @@ constexpr millis audit_period_ms = 1000;
 constexpr millis least_audit_gap_ms = 600;
 constexpr millis step_in_ms = 1400;
 constexpr millis step_in_stagger_ms = 150;
+/// Audits fail when machines are swamped, which is also when they find most to repair and so cost most.
+constexpr millis max_back_off_ms = 3000;
 constexpr millis progress_period_ms = 300;
 /// A bulletin that is older than what is held by more than this is taken for a clock set back.
 constexpr millis reordering_ms = 2000;
@@ -78,7 +81,8 @@ void reporter::tick() {
     const bool on_duty = rank == 0 || overdue_.contains(shard) ||
                          now_ms - watched.heard_ms >= step_in_ms + rank * step_in_stagger_ms;
     const millis since_ms = now_ms - watched.audited_ms;
-    if (on_duty && since_ms >= (due ? least_audit_gap_ms / 2 : step_in_ms)) {
+    const millis back_off_ms = std::min(watched.failures * audit_period_ms, max_back_off_ms);
+    if (on_duty && since_ms >= back_off_ms + (due ? least_audit_gap_ms / 2 : step_in_ms)) {
       start_audit(shard, each.entry());
     } else if (since_ms >= step_in_ms) {
       watched.current.reset();
@@ -122,10 +126,14 @@ std::optional<millis> reporter::origin_time_ms() const {
 void reporter::start_audit(shard_id shard, const cluster::shard_entry& entry) {
   watch& watched = watch_of(shard);
   const auto as_of_ms = origin_time_ms();
-  const bool reporting = as_of_ms && (!watched.current || watched.current->succeeded());
+  const bool failed = std::exchange(watched.outcome_due, true);
+  const bool reporting = as_of_ms && !failed;
+  watched.failures += failed ? 1 : 0;
   watched.audited_ms = clock_.now_ms();
   watched.current.emplace(kept_.parts(), shard, entry, reporting,
                           [this, &watched, as_of_ms](const summaries& books) {
+                            watched.outcome_due = false;
+                            watched.failures = 0;
                             if (as_of_ms) {
                               watched.row = statement_of(books, *as_of_ms, watched.statements_made++);
                               has_news_ = true;

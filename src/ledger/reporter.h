@@ -30,6 +30,8 @@ class reporter {
   struct watch {
     millis heard_ms = 0;  // of a keeper that comes before this one
     millis audited_ms = 0;
+    millis failures = 0;  // in a row
+    bool outcome_due = false;
     std::optional<audit> current;
     std::optional<wire::statement> row;
     std::uint64_t statements_made = 0;

@@ -16,6 +16,7 @@ struct platter {
 
   contents stored;
   std::deque<std::pair<millis, contents>> backups;
+  std::size_t backups_kept = 6;
   millis latency_ms = 3;
   bool full = false;
   bool damaged = false;  // the next operation finds out
@@ -75,7 +76,6 @@ class fake_disk final : public store::disk {
 
  private:
   static constexpr millis backup_period_ms = 4000;
-  static constexpr std::size_t backups_kept = 6;
 
   void enqueue(std::function<void()> operation) {
     queue_.push_back(std::move(operation));
@@ -99,10 +99,13 @@ class fake_disk final : public store::disk {
     return refused ? store::outcome{store::health::failed, "simulated full disk"} : store::outcome{};
   }
   void back_up() {
+    if (media_.backups_kept == 0) {
+      return;
+    }
     if (media_.backups.empty() || world_.now_ms() - media_.backups.back().first >= backup_period_ms) {
       media_.backups.emplace_back(world_.now_ms(), media_.stored);
     }
-    if (media_.backups.size() > backups_kept) {
+    if (media_.backups.size() > media_.backups_kept) {
       media_.backups.pop_front();
     }
   }
