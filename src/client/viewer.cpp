@@ -90,7 +90,7 @@ void viewer::ask() {
 }
 
 void viewer::ask_segment(millis unread_ms) {
-  thread_local std::string target;
+  static thread_local std::string target;
   target.assign(session_.path());
   fmt::format_to(std::back_inserter(target), FMT_COMPILE("/{}.m4s"), next_);
   millis timeout_ms = stock_timeout_ms;

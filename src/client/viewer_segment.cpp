@@ -100,7 +100,7 @@ std::optional<segment_parts> split_segment(std::string_view bytes) {
 }
 
 std::optional<viewer_box> read_viewer_box(std::string_view json) {
-  thread_local simdjson::dom::parser parser;
+  static thread_local simdjson::dom::parser parser;
   simdjson::dom::element root;
   simdjson::dom::element chosen;
   viewer_box box;

@@ -30,7 +30,7 @@ class viewer_session {
   /// Goes to the next URL.
   void fail_over();
 
-  void keep_receipt(segment_number number, std::string_view receipt, std::string_view sponsor);
+  void keep_receipt(segment_number number, std::string_view text, std::string_view sponsor);
   /// Appends `&ack=R1,R2`, if there is anything to acknowledge.
   void append_acks(std::string& target);
   /// Takes the value of Touchline-Acked.

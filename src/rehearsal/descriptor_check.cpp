@@ -5,6 +5,8 @@
 #include <simdjson.h>
 
 #include <algorithm>
+#include <cmath>
+#include <functional>
 #include <span>
 
 #include "base/bytes.h"
@@ -74,7 +76,8 @@ std::optional<flaw> check_list(element root, std::span<const known_incident> sho
     const std::uint64_t seq = member<std::uint64_t>(listed["seq"]).value_or(0);
     next = std::ranges::find(next, shown.end(), seq, &known_incident::seq);
     if (next == shown.end()) {
-      return flaw{topic::events, fmt::format("it lists event {} out of order or from beyond its prefix", seq)};
+      return flaw{topic::events,
+                  fmt::format("it lists event {} out of order or from beyond its prefix", seq)};
     }
     if (!same_fields(listed, *next)) {
       return flaw{topic::events, fmt::format("it lists event {} with other fields than were published", seq)};
@@ -83,6 +86,33 @@ std::optional<flaw> check_list(element root, std::span<const known_incident> sho
   }
   if (needed_listed != shown.end() - needed) {
     return flaw{topic::events, fmt::format("it should list every incident from event {} on", needed->seq)};
+  }
+  return std::nullopt;
+}
+
+/// The radar gives positions to a tenth of a metre.
+bool on_radar(element root, const wire::position& at) {
+  const auto shown = at.player().empty() ? root["layer"]["ball"] : root["layer"][at.team()][at.player()];
+  const auto near = [&](std::size_t axis, double published) {
+    return std::abs(member<double>(shown.at(axis)).value_or(INFINITY) - published) < 0.051;
+  };
+  return near(0, at.x()) && near(1, at.y());
+}
+
+/// Of the stats layers, these two can be checked without repeating the servers' arithmetic.
+std::optional<flaw> check_layer(element root, std::uint64_t feed_seq, const wire::segment& published) {
+  const auto stats = member<std::string_view>(root["stats"]);
+  const auto agrees = [&](std::string_view team) {
+    return member<std::uint64_t>(root["layer"][team]) == member<std::uint64_t>(root["score"][team]);
+  };
+  if (stats == "score" && !(agrees("home") && agrees("away"))) {
+    return flaw{topic::events, "its score layer has another score"};
+  }
+  const auto after = std::ranges::upper_bound(published.frames(), feed_seq, {}, &wire::frame::seq);
+  if (stats == "radar" && after != published.frames().begin() &&
+      !std::ranges::all_of((after - 1)->positions(), std::bind_front(on_radar, root))) {
+    return flaw{topic::events, fmt::format("its radar does not show event {}, the last frame in its prefix",
+                                           (after - 1)->seq())};
   }
   return std::nullopt;
 }
@@ -97,16 +127,18 @@ std::optional<flaw> check_events(element root, std::uint64_t feed_seq, const des
   const std::span shown(all.begin(), std::ranges::upper_bound(all, feed_seq, {}, &known_incident::seq));
   const std::uint64_t home = shown.empty() ? 0 : shown.back().home;
   const std::uint64_t away = shown.empty() ? 0 : shown.back().away;
-  if (member<std::uint64_t>(root["score"]["home"]) != home || member<std::uint64_t>(root["score"]["away"]) != away) {
+  if (member<std::uint64_t>(root["score"]["home"]) != home ||
+      member<std::uint64_t>(root["score"]["away"]) != away) {
     return flaw{topic::events, fmt::format("the score at its feed_seq is {}-{}", home, away)};
   }
-  return check_list(root, shown, context.previous_feed_seq);
+  std::optional<flaw> wrong = check_list(root, shown, context.previous_feed_seq);
+  return wrong ? wrong : check_layer(root, feed_seq, published);
 }
 
 }  // namespace
 
 descriptor_verdict check_descriptor(std::string_view descriptor, const descriptor_context& context) {
-  thread_local simdjson::dom::parser parser;
+  static thread_local simdjson::dom::parser parser;
   const auto root = member<element>(parser.parse(descriptor.data(), descriptor.size()));
   const auto feed_seq = root ? member<std::uint64_t>((*root)["feed_seq"]) : std::nullopt;
   descriptor_verdict verdict{.feed_seq = feed_seq.value_or(0)};
@@ -131,7 +163,8 @@ bool proof_holds(std::string_view base, std::string_view descriptor, std::uint32
   return PKCS5_PBKDF2_HMAC(base.data(), static_cast<int>(base.size()),
                            reinterpret_cast<const unsigned char*>(descriptor.data()),
                            static_cast<int>(descriptor.size()), static_cast<int>(rounds), EVP_sha256(),
-                           static_cast<int>(derived.size()), reinterpret_cast<unsigned char*>(derived.data())) == 1 &&
+                           static_cast<int>(derived.size()),
+                           reinterpret_cast<unsigned char*>(derived.data())) == 1 &&
          base::to_hex(derived) == proof;
 }
 

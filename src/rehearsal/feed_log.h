@@ -1,16 +1,17 @@
-// What the publisher sent and when, turned into what each segment may show. The origin fixes a segment's prefix
-// at some moment during its PUT, so the publisher can only bound it: at least what had been confirmed when the
-// PUT began, and at most what had been sent when it was answered.
+// What the publisher sent and when, turned into what each segment may show. The origin fixes a segment's
+// prefix at some moment during its PUT, so the publisher can only bound it: at least what had been confirmed
+// when the PUT began, and at most what had been sent when it was answered.
 #pragma once
 
 #include <cstdint>
+#include <deque>
 #include <map>
 #include <optional>
 #include <string_view>
 #include <vector>
 
-#include "rehearsal/wire.pb.h"
 #include "base/types.h"
+#include "rehearsal/wire.pb.h"
 
 namespace touchline::rehearsal {
 
@@ -31,6 +32,7 @@ class feed_log {
   [[nodiscard]] std::uint64_t prefix_until(millis own_time_ms) const;
 
   std::vector<millis> latest_stamps_;  // the latest among the first 1, 2, 3... events
+  std::deque<wire::frame> frames_;     // from the newest that an earlier segment showed
   std::uint64_t confirmed_ = 0;
   std::map<segment_number, wire::segment> sending_;
 };

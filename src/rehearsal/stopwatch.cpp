@@ -62,7 +62,7 @@ void stopwatch::time_answer(const answer_record& answer, outcome got) {
   } else if (is_due(who, published)) {
     time_due(answer, published, got);
   }
-  if (who.answered_ms == 0) {
+  if (who.answered_ms == 0 && who.habit == manner::live) {
     results_.time(timing::first_segment, answer.received_ms - who.join_sent_ms,
                   facts_.second(who.join_sent_ms));
   }

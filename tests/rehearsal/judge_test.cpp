@@ -286,6 +286,36 @@ TEST_F(Judge, TimesSlowViewersAndBacklogsApart) {
   EXPECT_EQ(results.total(count::due), 0);
 }
 
+TEST(Layer, MustShowTheLastFrameOfThePrefixAndItsScore) {
+  feed_log log;
+  for (const int frame : {1, 2, 3}) {
+    log.event_sending(
+        frame * 100,
+        fmt::format(
+            R"({{"type":"tracking","ball":{{"x":{0}.04,"y":0}},"players":[{{"id":"h9","team":"home","x":5,"y":{0}}}]}})",
+            frame));
+  }
+  log.events_confirmed(1);
+  wire::segment published;
+  published.set_own_time_ms(250);
+  log.segment_sending(published);
+  published = log.segment_confirmed(0);
+  const venue names(small_cluster(), small_catalogue());
+  const auto passes = [&](int feed_seq, std::string_view stats, std::string_view layer) {
+    const std::string descriptor = fmt::format(
+        R"({{"match":"m","segment":0,"time":250,"plain":false,"language":"en","stats":"{}","sponsor":"aurora",)"
+        R"("feed_seq":{},"score":{{"home":0,"away":0}},"events":[],"layer":{}}})",
+        stats, feed_seq, layer);
+    return !check_descriptor(descriptor, {match_facts(), names, "m", published}).wrong;
+  };
+  EXPECT_TRUE(passes(1, "radar", R"({"ball":[1.0,0],"home":{"h9":[5,1]}})"));
+  EXPECT_TRUE(passes(2, "radar", R"({"ball":[2.0,0],"home":{"h9":[5,2]}})"));
+  EXPECT_FALSE(passes(2, "radar", R"({"ball":[3.0,0],"home":{"h9":[5,2]}})"));
+  EXPECT_FALSE(passes(1, "radar", R"({"ball":[1.0,0],"home":{"h9":[5,2]}})"));
+  EXPECT_TRUE(passes(1, "score", R"({"home":0,"away":0})"));
+  EXPECT_FALSE(passes(1, "score", R"({"home":0,"away":1})"));
+}
+
 TEST(Proof, MatchesAPublishedVectorAndNothingElse) {
   // RFC 7914, section 11, cut to 32 bytes.
   const std::string proof = "55ac046e56e3089fec1691c22544b605f94185216dde0465e68b9d57c20dacbc";

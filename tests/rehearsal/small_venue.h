@@ -28,6 +28,8 @@ inline feed::catalogue small_catalogue() {
   choices.add_languages("en");
   choices.add_languages("es");
   choices.add_stats("none");
+  choices.add_stats("radar");
+  choices.add_stats("score");
   choices.add_sponsors("aurora");
   choices.add_sponsors("kestrel");
   return choices;

@@ -1,0 +1,128 @@
+// A real worker and hub, with one viewer, against an edge that misbehaves as each test tells it to.
+#include "rehearsal/worker.h"
+
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include "rehearsal/hub.h"
+#include "rehearsal/scenario.h"
+#include "rehearsal/small_venue.h"
+#include "support/scripted_edge.h"
+
+namespace touchline::rehearsal {
+namespace {
+
+using ::testing::HasSubstr;
+using touchline::testing::run_until;
+
+struct Worker : ::testing::Test {
+  /// Segment 0 is published, and the viewer comes at once. `misbehave` gets every request but the join.
+  void play(std::string_view habits, const testing::scripted_edge::script& misbehave,
+            const std::string& token = "operator") {
+    edge.answer = [this, misbehave](const net::request& request, net::exchange asker) {
+      if (request.path.ends_with("/sessions")) {
+        choice = base::json::parse(request.body);
+        testing::admit(asker, {edge.url()}, 0);
+      } else {
+        misbehave(request, asker);
+      }
+    };
+    wire::plan plan;
+    plan.set_scenario_text(fmt::format(R"(name = ""
+seed = 1
+duration_s = 60
+network = {{ sites = 1, machines_per_site = 1, capacity = 1 }}
+audience = {{ viewers = [[0, 1]], {} }})",
+                                       habits));
+    plan.set_sites(1);
+    plan.set_machines(1);
+    plan.set_density(1);
+    plan.set_duration_s(60);
+    plan.set_cost(1);
+    plan.set_match("final");
+    centre.emplace(loop, "127.0.0.1:0", 1, plan, names, results);
+    wire::news news;
+    news.set_start_ms(loop.wall_ms() - 5000);
+    centre->tell(news);
+    news.mutable_segment()->set_published_ms(loop.wall_ms() + 60'000);  // so that it cannot be late
+    news.mutable_segment()->set_base_digest(digest_of("video"));
+    centre->tell(news);
+    launch::cluster_file file = names.file();
+    file.operator_token = token;
+    hand.emplace(loop, worker_options{fmt::format("http://127.0.0.1:{}", centre->port()), file},
+                 [this](const std::string& error) { failure = error; });
+  }
+
+  std::string first_finding(topic about) {
+    const auto found = [&] { return std::ranges::find(results.notes(), about, &tally::note::about); };
+    return run_until(loop, [&] { return found() != results.notes().end(); }) ? found()->text
+                                                                             : "nothing was found";
+  }
+
+  net::loop loop;
+  testing::scripted_edge edge{loop};
+  venue names{
+      {.operator_token = "operator",
+       .member_secret = "secret",
+       .nodes = {{.name = "s0-m0", .site = "s0", .url = edge.url()}, {.role = launch::process_role::origin}}},
+      client::generate_catalogue({})};
+  tally results;
+  base::json choice;
+  std::string failure;
+  std::optional<hub> centre;
+  std::optional<worker> hand;
+};
+
+TEST_F(Worker, CatchesAForgedProof) {
+  play("slow_share = 0", [&](const net::request& request, net::exchange asker) {
+    base::json descriptor = base::json::parse(
+        R"({"match":"final","segment":0,"time":0,"plain":true,"feed_seq":0,"score":{"home":0,"away":0},"events":[]})");
+    choice["version"] = 0;
+    const std::string box = base::dump({{"session", "S"}, {"segment", 0}, {"preferences", choice}});
+    if (request.path.ends_with("/0.m4s")) {
+      asker.respond(
+          {.body = testing::handmade_segment(box, base::dump(descriptor), std::string(64, '0'), "video")});
+    }
+  });
+  EXPECT_THAT(first_finding(topic::bytes), HasSubstr("the proof"));
+}
+
+TEST_F(Worker, CatchesAConfirmationOfWhatWasNeverAcknowledged) {
+  play("slow_share = 0", [&](const net::request&, net::exchange asker) {
+    loop.after(100, [asker] { asker.respond({.status = 204, .headers = "Touchline-Acked: 0\r\n"}); });
+  });
+  EXPECT_THAT(first_finding(topic::impressions), HasSubstr("never acknowledged"));
+}
+
+TEST_F(Worker, CatchesAVersionThatDoesNotRise) {
+  play("changes_per_hour = 36000", [](const net::request& request, net::exchange asker) {
+    if (request.verb == net::method::put) {
+      asker.json(200, R"({"version":7})");
+    }
+  });
+  EXPECT_THAT(first_finding(topic::preferences), HasSubstr("got version 7, after one was confirmed with 7"));
+}
+
+TEST_F(Worker, CatchesAPlaylistThatGoesBackwards) {
+  play("playlist_share = 1", [&](const net::request&, net::exchange asker) {
+    asker.respond({.body = edge.asked.size() == 2 ? "#EXTM3U\n0.m4s\n1.m4s\n" : "#EXTM3U\n0.m4s\n"});
+  });
+  EXPECT_THAT(first_finding(topic::sequence), HasSubstr("went back"));
+}
+
+TEST_F(Worker, CatchesAnAnswerThatWouldMakeAPlayerSkip) {
+  play("slow_share = 0",
+       [](const net::request&, net::exchange asker) { asker.problem(404, "no such segment"); });
+  EXPECT_THAT(first_finding(topic::sequence), HasSubstr("segment 0 got 404"));
+}
+
+TEST_F(Worker, IsTurnedAwayWithoutTheClustersKeys) {
+  play("slow_share = 0", {}, "another cluster's");
+  ASSERT_TRUE(run_until(loop, [&] { return !failure.empty(); }));
+  EXPECT_THAT(failure, HasSubstr("another cluster's keys"));
+  EXPECT_EQ(centre->workers_at(wire::waiting), 0);
+  EXPECT_TRUE(edge.asked.empty());
+}
+
+}  // namespace
+}  // namespace touchline::rehearsal
