@@ -1,0 +1,32 @@
+# How the control room gets its figures
+
+## The problem
+
+The page needs every site's load, spill and wait each second, from any node, at 1,000 machines. No node may talk
+to all the others, and a node's traffic has to stay flat as sites are added.
+
+## Options
+
+Only the last was built; the others were ruled out by counting.
+
+| Option | Cost |
+|---|---|
+| The page scrapes every `/metrics` | 1,000 requests a second from each open page, and the browser must reach every machine |
+| Prometheus and Grafana | Right for history and alerts, and supported. But two more servers stand between a new user and a first picture. |
+| Origins send the merged picture down with every heartbeat | Every edge receives bytes that grow with the number of sites, whether or not anyone looks |
+| **Edges report upward on the heartbeats that already exist. The picture comes down only while an edge has been asked for it.** | An unwatched cluster pays one small note a machine a second. The first request at an edge is held for a second or two. |
+
+## Details that matter
+
+- A report holds the counts of its last 4 s, not totals since the start. The origin then keeps no earlier report,
+  and a lost note or a restarted edge needs no special case. Four seconds is two whole bursts: with an odd window,
+  rates would pulse.
+- Waits travel as bucket counts, because percentiles cannot be added up across machines.
+- A machine that has been silent for 3 s contributes nothing. Showing its last figures would make a dead site look
+  healthy. Until then its viewers are counted twice, which shows as a blip in the viewers' line.
+
+## What the screenshots showed
+
+The first map drew sites at their true places. The neighbours of the killed site were 10 ms away on a plane of
+80, so their rings overlapped and hid exactly the arrows that mattered. Sites are now pushed apart until an arrow
+fits between them, which gives up true distances.
