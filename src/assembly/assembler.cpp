@@ -15,7 +15,7 @@ constexpr millis least_patience_ms = 150;
 constexpr millis most_patience_ms = 700;
 constexpr double patience_per_hiccup = 8;
 constexpr double hiccup_decay = 0.8;  // each segment
-constexpr std::uint32_t slower_than_us_by = 5;
+constexpr std::uint32_t slower_than_us_by = 6;
 // A composite with fewer viewers is dropped once they have it. Its maker keeps a copy for latecomers.
 constexpr std::size_t viewers_worth_keeping = 8;
 
@@ -113,7 +113,7 @@ void assembler::on_control(node_id from, const wire::control& message) {
     settle({{refusal.match(), refusal.segment()}, combination::unpack(choice)}, nullptr);
   }
   const std::uint32_t ours_us = maker_.bench().wall_us_each();
-  if (ours_us != 0 && message.working().wall_us_each() / slower_than_us_by > ours_us) {
+  if (ours_us != 0 && !compositing() && message.working().wall_us_each() / slower_than_us_by > ours_us) {
     makers_.found_slow(from);
   }
 }

@@ -12,7 +12,11 @@ namespace {
 
 constexpr millis announce_every_ms = 2000;
 constexpr millis silent_for_ms = 2500;
-constexpr millis slow_for_ms = 20'000;
+// A maker that keeps being slow is passed over for twice as long each time.
+constexpr millis first_slow_for_ms = 2500;
+constexpr millis longest_slow_for_ms = 20'000;
+// If more than one maker in this many seems slow, the cause is common to them, and covering only adds work.
+constexpr std::size_t makers_to_one_slow = 10;
 constexpr std::uint32_t most_threads = 256;
 
 }  // namespace
@@ -85,7 +89,16 @@ void makers::found_silent(node_id machine) {
 }
 
 void makers::found_slow(node_id machine) {
-  pass_over(machine, opinions_[machine].slow_until_ms, slow_for_ms, "slow");
+  const millis now_ms = clock_.now_ms();
+  opinion& of = opinions_[machine];
+  const auto slow = std::ranges::count_if(
+      opinions_, [now_ms](const auto& each) { return each.second.slow_until_ms > now_ms; });
+  if (of.slow_until_ms > now_ms || std::cmp_greater(slow, opinions_.size() / makers_to_one_slow)) {
+    return;
+  }
+  const bool again = now_ms - of.slow_until_ms < 2 * segment_period_ms;
+  of.slow_for_ms = again ? std::min(2 * of.slow_for_ms, longest_slow_for_ms) : first_slow_for_ms;
+  pass_over(machine, of.slow_until_ms, of.slow_for_ms, "slow");
 }
 
 void makers::pass_over(node_id machine, millis& until_ms, millis for_ms, const char* why) {

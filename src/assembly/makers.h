@@ -33,6 +33,7 @@ class makers {
     millis heard_ms = 0;
     millis silent_until_ms = 0;
     millis slow_until_ms = 0;
+    millis slow_for_ms = 0;
   };
 
   void make_deck();

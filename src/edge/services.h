@@ -8,6 +8,7 @@
 #include "edge/seats.h"
 #include "feed/follower.h"
 #include "ledger/sessions.h"
+#include "ops/totals_json.h"
 #include "placement/director.h"
 
 namespace touchline::edge {
@@ -37,8 +38,7 @@ constexpr std::size_t max_receipts = 256;
 
 /// A session works, and its receipts are taken, until an hour after the match ends.
 inline bool sessions_open(const feed::match& match, const base::scheduler& clock) {
-  constexpr millis grace_ms = 3'600'000;
-  return match.info.ended_ms() == 0 || clock.wall_ms() <= match.info.ended_ms() + grace_ms;
+  return match.info.ended_ms() == 0 || clock.wall_ms() <= match.info.ended_ms() + ops::receipt_window_ms;
 }
 
 inline void refuse_not_current(const net::exchange& reply) {
