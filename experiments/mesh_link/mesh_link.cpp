@@ -4,6 +4,7 @@
 #include <malloc.h>
 
 #include <chrono>
+#include <ctime>
 #include <thread>
 #include <vector>
 
@@ -33,11 +34,13 @@ void measure_idle_links() {
   }
   nodes[0]->send(idle_peers + 1, channel::gossip, "warms OpenSSL up");
   run_for(events, 100);
+  const std::clock_t cpu_before = std::clock();
   const std::size_t before = mallinfo2().uordblks;
   for (node_id id = 1; id <= idle_peers; ++id) {
     nodes[0]->send(id, channel::gossip, "hello");
   }
-  run_for(events, 1000);
+  run_for(events, 3000);
+  fmt::print("{} us of CPU to open a link, both ends together\n", (std::clock() - cpu_before) / idle_peers);
   fmt::print("{} bytes for each end of an idle link\n", (mallinfo2().uordblks - before) / idle_peers / 2);
 }
 

@@ -13,8 +13,8 @@ namespace touchline::net {
 namespace {
 
 constexpr millis sweep_period_ms = 1000;
-constexpr millis greeting_timeout_ms = 4000;
-constexpr std::size_t max_callers = 512;
+
+constexpr std::size_t max_callers = 1024;
 
 lane lane_of(channel on) {
   switch (on) {
@@ -128,7 +128,8 @@ class mesh final : public transport, public mesh_connection::observer {
   void on_end(mesh_connection& ended, const std::string& cause) override { dismiss(caller_on(ended), cause); }
 
   void sweep() {
-    while (!callers_.empty() && commons_.owner.now_ms() - callers_.front().since_ms > greeting_timeout_ms) {
+    while (!callers_.empty() &&
+           commons_.owner.now_ms() - callers_.front().since_ms > commons_.options.handshake_timeout_ms) {
       dismiss(callers_.begin(), "no hello in time");
     }
     std::size_t open = 0;

@@ -19,6 +19,8 @@ struct mesh_options {
   std::function<std::optional<std::string>(node_id)> address_of;
   /// Optional: holds each message this long before sending it, to rehearse distance on one host.
   std::function<millis(node_id)> delay_ms_to;
+  /// Long, since giving up on a busy peer and starting again only makes it busier.
+  millis handshake_timeout_ms = 30'000;
 };
 
 /// Throws if it cannot listen.

@@ -55,7 +55,14 @@ std::size_t total_size(std::initializer_list<std::string_view> parts) {
 mesh_connection::mesh_connection(loop& owner, unique_fd socket, tls_session session, observer& told)
     : loop_(owner), observer_(&told), stream_(owner.foreground(), *this) {
   set_option(socket.get(), IPPROTO_TCP, TCP_USER_TIMEOUT, max_unacknowledged_ms);
+  set_option(socket.get(), IPPROTO_TCP, TCP_KEEPIDLE, 1);
+  set_option(socket.get(), IPPROTO_TCP, TCP_KEEPINTVL, 1);
+  set_option(socket.get(), SOL_SOCKET, SO_KEEPALIVE, 1);
   stream_.open(std::move(socket), std::move(session));
+}
+
+void mesh_connection::stop_probing() {
+  set_option(stream_.fd(), SOL_SOCKET, SO_KEEPALIVE, 0);
 }
 
 void mesh_connection::send(std::uint8_t kind, std::initializer_list<std::string_view> parts) {

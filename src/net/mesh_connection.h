@@ -50,6 +50,8 @@ class mesh_connection final : public watcher, public std::enable_shared_from_thi
   void hand_to(observer& told) { observer_ = &told; }
   /// Frames go out together, when the loop next turns or at flush().
   void send(std::uint8_t kind, std::initializer_list<std::string_view> parts);
+  /// Until this call, the kernel checks every second that a silent peer is still there.
+  void stop_probing();
   void flush() { stream_.flush(); }
   void close() { stream_.close(); }
 

@@ -10,7 +10,7 @@ namespace {
 
 constexpr millis lookup_timeout_ms = 10'000;
 constexpr millis connect_timeout_ms = 700;  // under the second that the kernel waits to repeat a SYN
-constexpr millis handshake_timeout_ms = 4000;
+constexpr millis prompt_handshake_ms = 2000;
 constexpr millis backoff_step_ms = 200;
 constexpr millis max_backoff_ms = 1000;
 constexpr millis max_waiting_ms = 2000;
@@ -124,11 +124,18 @@ void mesh_link::greet(unique_fd socket) {
   say_hello(*attempt_);
   dial_timer_.once(connect_timeout_ms, [this] {
     if (attempt_->connected()) {
-      dial_timer_.once(handshake_timeout_ms, [this] { fail("the handshake timed out", 0); });
+      dial_timer_.once(prompt_handshake_ms, [this] { wait_for_slow_peer(); });
     } else {
       fail("connecting timed out", 0);
     }
   });
+}
+
+void mesh_link::wait_for_slow_peer() {
+  // Its kernel answers, so it is frozen or short of CPU. Starting again would only give it more to do.
+  mark_unreachable("the handshake is slow");
+  dial_timer_.once(mesh_.options.handshake_timeout_ms,
+                   [this] { fail("the handshake timed out", backoff_ms()); });
 }
 
 void mesh_link::say_hello(mesh_connection& to) {
@@ -158,6 +165,7 @@ void mesh_link::establish(std::shared_ptr<mesh_connection> connection, const hel
   drop(attempt_);
   drop(open_);
   open_ = std::move(connection);
+  open_->stop_probing();
   peer_hello_ = said;
   failures_ = 0;
   mesh_.metrics.opened();
@@ -198,10 +206,14 @@ void mesh_link::fail(const std::string& cause, millis retry_ms) {
   drop(open_);
   ++failures_;
   mesh_.metrics.failed();
+  mark_unreachable(cause);
+  dial_timer_.once(retry_ms, [this] { dial(); });
+}
+
+void mesh_link::mark_unreachable(const std::string& cause) {
   if (mesh_.unreachable.insert(peer_).second) {
     log::info("peer unreachable", {{"peer", peer_}, {"cause", cause}});
   }
-  dial_timer_.once(retry_ms, [this] { dial(); });
 }
 
 millis mesh_link::backoff_ms() const {

@@ -58,6 +58,8 @@ class mesh_link final : public mesh_connection::observer {
 
   void dial();
   void greet(unique_fd socket);
+  void wait_for_slow_peer();
+  void mark_unreachable(const std::string& cause);
   void say_hello(mesh_connection& to);
   void establish(std::shared_ptr<mesh_connection> connection, const hello& said);
   void fail(const std::string& cause, millis retry_ms);

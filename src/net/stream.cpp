@@ -27,7 +27,6 @@ void stream::open(unique_fd socket, tls_session session) {
   socket_ = std::move(socket);
   if (session) {
     tls_ = std::make_unique<tls_layer>(*this, std::move(session));
-    status_.tls_unread = true;  // the first read starts the handshake
   }
   if (!events_.add(socket_.get(), EPOLLIN | EPOLLOUT | EPOLLRDHUP | EPOLLET, owner_)) {
     status_ = {.error = errno, .ended = true, .write_closed = true};
@@ -49,7 +48,10 @@ void stream::notice(std::uint32_t events) {
   status_.hung_up |= (events & hang_up_events) != 0;
   status_.readable |= (events & (EPOLLIN | hang_up_events)) != 0;
   status_.writable |= (events & (EPOLLOUT | EPOLLHUP | EPOLLERR)) != 0;
-  status_.connected |= (events & (EPOLLOUT | EPOLLERR)) == EPOLLOUT;
+  if (!status_.connected && (events & (EPOLLOUT | EPOLLERR)) == EPOLLOUT) {
+    status_.connected = true;
+    status_.tls_unread = tls_ != nullptr;  // the first read starts the handshake
+  }
   flush();
 }
 
@@ -78,6 +80,11 @@ std::string_view stream::read(std::span<char> buffer) {
   }
   if (!tls_) {
     return {buffer.data(), receive(buffer)};
+  }
+  if (!status_.connected) {  // it has failed: learn why, without paying for the start of a handshake
+    receive(buffer);
+    status_.ended = true;
+    return {};
   }
   const std::size_t got = tls_->read(buffer);
   flush();

@@ -45,6 +45,7 @@ class stream {
   /// Tells the peer that nothing more follows. Call it once the queue is empty.
   void finish_writing();
 
+  [[nodiscard]] int fd() const { return socket_.get(); }
   [[nodiscard]] bool is_open() const { return static_cast<bool>(socket_); }
   [[nodiscard]] bool connected() const { return status_.connected; }
   /// Whether read() is worth calling.

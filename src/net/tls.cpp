@@ -161,6 +161,9 @@ tls_cluster::tls_cluster(const std::string& cluster_key)
     : key_(base::sha256("touchline mesh " + cluster_key)), context_(make_context(TLS1_3_VERSION)) {
   SSL_CTX* context = context_.get();
   require(SSL_CTX_set_ciphersuites(context, "TLS_AES_128_GCM_SHA256") == 1, "choose a TLS cipher");
+  // Part of the wire format, like the cipher. A host that prefers P-384 makes each link cost 15 times as
+  // much.
+  require(SSL_CTX_set1_groups_list(context, "X25519") == 1, "choose a key exchange");
   SSL_CTX_set_app_data(context, &key_);
   SSL_CTX_set_psk_client_callback(context, offer_key);
   SSL_CTX_set_psk_server_callback(context, find_key);

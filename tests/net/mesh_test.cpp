@@ -157,6 +157,20 @@ TEST_F(Mesh, ALinkThatGoesSilentIsGivenUpAndDialledAgain) {
   EXPECT_THAT(inbox[2], ElementsAre("before", "after"));
 }
 
+TEST_F(Mesh, WaitsForAFrozenPeerInsteadOfDiallingItAgain) {
+  const double failures_before = counted("touchline_mesh_failures_total");
+  loop frozen;
+  const auto peer = make_mesh(frozen, options_for(2));
+  start(1).send(2, channel::feed, "hi");
+  ASSERT_TRUE(run_until(events, [&] { return nodes[1]->unreachable(2); }));
+  run_for(events, 2500);
+  ASSERT_TRUE(run_until(events, [&] {
+    run_for(frozen, 1);
+    return !nodes[1]->unreachable(2);
+  }));
+  EXPECT_EQ(counted("touchline_mesh_failures_total"), failures_before);
+}
+
 TEST_F(Mesh, ARestartedPeerReplacesALinkThatNeverClosed) {
   start(1);
   start(2).send(1, channel::feed, "old");
@@ -233,7 +247,9 @@ TEST_F(Mesh, AMessageNeverGoesToTheWrongNodeAtAnAddress) {
 
 TEST_F(Mesh, HangsUpOnStrangersWhetherTheyTalkOrNot) {
   const double refused_before = counted("touchline_mesh_refused_total");
-  start(1);
+  mesh_options impatient = options_for(1);
+  impatient.handshake_timeout_ms = 300;
+  start(impatient);
   harness::raw_client silent(events, address(1));
   harness::raw_client talker(events, address(1));
   talker.send("GET / HTTP/1.1\r\n\r\n");
