@@ -98,8 +98,9 @@ json by_segment(const evidence& from) {
   const match_facts& facts = from.show.workers.facts();
   const tally& results = from.show.results;
   const auto timed = [&](timing what, double share_of) {
-    return series(facts.segment_count(),
-                  [&](std::uint32_t n) { return or_null(results.span(what, n, n + 1).quantile(share_of)); });
+    return series(facts.segment_count(), [&](std::uint32_t n) {
+      return results.of(what).contains(n) ? or_null(results.of(what).at(n).quantile(share_of)) : json();
+    });
   };
   return {
       {"at_s", series(facts.segment_count(),

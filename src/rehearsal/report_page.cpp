@@ -61,7 +61,7 @@ std::vector<plot> plots(const json& report) {
     sites.lines.push_back(each_second(name, viewers));
   }
   return {
-      {"Wait for each segment, ms (a gap: some were plain or missing)",
+      {"Wait for each segment, ms (a gap: plain, missing or none due)",
        {each_segment("p99", segments, "wait_p99_ms"), each_segment("longest", segments, "wait_max_ms"),
         each_segment("median", segments, "wait_p50_ms")},
        300,
@@ -105,8 +105,8 @@ std::string tiles(const json& report) {
     tile(name, value.is_null() ? "never" : base::dump(value) + " ms", value.is_number() && value <= goal_ms);
   };
   const json& counts = report["impressions"];
-  wait("Slowest 1%, worst 10 s", "worst_window_p99_ms", 300);
-  wait("Longest displaced wait", "displaced_max_ms", 1200);
+  wait("Headline wait", "worst_window_p99_ms", 300);
+  wait("Displaced, at worst", "displaced_max_ms", 1200);
   tile("Peak viewers", base::dump(report["peak_viewers"]), true);
   tile("On time", fmt::format("{:.2f}%", 100 * report["on_time_share"].get<double>()),
        report["on_time_share"] >= 0.99);
