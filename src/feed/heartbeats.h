@@ -1,8 +1,8 @@
 // An edge's place in the tree of heartbeats, and the gossip that rides on it.
 //
 // Every machine pulses to its site's two relays, and each relay to the origins and a neighbour. Whoever gets
-// pulses answers with beats. A relay beats as soon as it has a fresher word from an origin, so the time that a
-// heartbeat spends waiting does not grow with the number of hops.
+// pulses answers with beats. A relay beats as soon as it has a fresher word from an origin, so the time that
+// a heartbeat spends waiting does not grow with the number of hops.
 #pragma once
 
 #include <functional>
@@ -58,10 +58,10 @@ class heartbeats {
   std::uint64_t incarnation_;
   std::function<wire::position()> position_;
 
-  sightings heard_{clock_};    // directly, and what stranded neighbours have heard
-  sightings mates_{clock_};    // directly or through a relay
+  sightings heard_{clock_};  // directly, and what stranded neighbours have heard
+  sightings mates_{clock_};  // directly or through a relay
   audience audience_{clock_, peers_};
-  relay_choice choice_{view_, peers_, mates_};
+  relay_choice choice_{clock_, view_, peers_, mates_};
   outside_routes outside_{clock_, view_};
   duty duty_ = duty::none;
   std::optional<millis> vouched_ms_;

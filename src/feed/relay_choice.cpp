@@ -2,12 +2,17 @@
 
 #include <algorithm>
 
+#include "feed/packets.h"
+
 namespace touchline::feed {
 namespace {
 
 constexpr int worrying_silence = 2;
 constexpr int damning_silence = 3;
 constexpr std::uint64_t rounds_a_probe = 5;
+/// Machines that start together take this long to reach each other.
+constexpr std::uint64_t rounds_to_start = 10;
+constexpr millis longest_punctual_round_ms = heartbeat_period_ms * 3 / 2;
 
 }  // namespace
 
@@ -32,6 +37,9 @@ void relay_choice::next_round() {
       probes_.push_back(mate);
     }
   }
+  if (!fit_to_judge()) {
+    return;
+  }
   if (std::ranges::all_of(relays_, [&](node_id relay) { return unanswered_[relay] >= worrying_silence; })) {
     look_further(order);
   }
@@ -40,6 +48,12 @@ void relay_choice::next_round() {
       unanswered_[mate] += static_cast<int>(mate != view_.self() && unanswered_[mate] < damning_silence);
     }
   }
+}
+
+bool relay_choice::fit_to_judge() {
+  const millis now_ms = clock_.now_ms();
+  const bool punctual = now_ms - std::exchange(round_ms_, now_ms) <= longest_punctual_round_ms;
+  return punctual && (ever_answered_ || round_ > rounds_to_start);
 }
 
 bool relay_choice::passed_over(node_id mate) {
@@ -63,6 +77,7 @@ void relay_choice::look_further(const std::vector<node_id>& order) {
 }
 
 void relay_choice::answered(node_id mate, bool ready) {
+  ever_answered_ = true;
   if (int& silence = unanswered_[mate]; ready || silence < damning_silence) {
     silence = 0;
   }

@@ -1,8 +1,9 @@
 // Which two machines of the site are its relays. Each machine decides alone: the first two, in an order that
 // all share, that answer it. Disagreement only costs a second copy of a segment.
 //
-// Silence is counted in pulses that went unanswered, not in time, so a machine that was itself frozen blames
-// nobody when it wakes.
+// Silence is counted in pulses that went unanswered, and only while this machine itself keeps time. So one
+// that was frozen blames nobody when it wakes, and machines that share a starved host do not all turn to the
+// origins.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
@@ -23,8 +24,9 @@ std::vector<node_id> relay_order(const cluster::map_view& view, site_id site);
 
 class relay_choice {
  public:
-  relay_choice(const cluster::map_view& view, const net::transport& peers, const sightings& mates)
-      : view_(view), peers_(peers), mates_(mates) {}
+  relay_choice(const base::scheduler& clock, const cluster::map_view& view, const net::transport& peers,
+               const sightings& mates)
+      : clock_(clock), view_(view), peers_(peers), mates_(mates) {}
 
   /// Chooses again, and counts one more pulse to each relay. Call it once a heartbeat.
   void next_round();
@@ -38,8 +40,10 @@ class relay_choice {
 
  private:
   [[nodiscard]] bool passed_over(node_id mate);
+  [[nodiscard]] bool fit_to_judge();
   void look_further(const std::vector<node_id>& order);
 
+  const base::scheduler& clock_;
   const cluster::map_view& view_;
   const net::transport& peers_;
   const sightings& mates_;
@@ -47,6 +51,8 @@ class relay_choice {
   std::vector<node_id> relays_;
   std::vector<node_id> probes_;
   std::uint64_t round_ = 0;
+  millis round_ms_ = 0;
+  bool ever_answered_ = false;
 };
 
 }  // namespace touchline::feed

@@ -130,6 +130,35 @@ TEST_P(failover, losing_every_origin_raises_no_storm) {
   EXPECT_LE(time_to_current(cluster.edges), 550);
 }
 
+TEST(starvation, machines_that_all_run_late_do_not_all_turn_to_the_origins) {
+  simulated_feed cluster(4, 25);
+  auto& world = cluster.world;
+  for (const node_id id : cluster.edges) {
+    for (millis at_ms = world.now_ms(); at_ms < world.now_ms() + 20'000; at_ms += 2) {
+      world.at(at_ms, [&world, id] { world[id].pause(); });
+      at_ms += world.between(300, 1500);
+      world.at(at_ms, [&world, id] { world[id].resume(); });
+    }
+  }
+  world.run_for(20'000);
+  EXPECT_EQ(world[0].contacted.size(), 4 * 2 + 2) << "two relays a site, and the other origins";
+  world.run_for(3000);
+  EXPECT_TRUE(cluster.all_current(cluster.edges));
+}
+
+TEST(starvation, relays_that_are_slow_to_start_are_waited_for) {
+  simulated_feed cluster(1, 25);
+  std::ranges::for_each(cluster.edges, [&](node_id id) { cluster.kill(id); });
+  for (const node_id id : cluster.edges) {
+    cluster.start(id);
+    cluster.world[id].pause();
+    cluster.world.at(cluster.world.now_ms() + (id < 15 ? 1500 : 0), [&, id] { cluster.world[id].resume(); });
+  }
+  cluster.world.run_for(2000);
+  EXPECT_EQ(cluster.world[0].contacted.size(), 2 + 2);
+  EXPECT_TRUE(cluster.all_current(cluster.edges));
+}
+
 TEST_P(failover, a_restarted_edge_has_five_minutes_of_seals_before_it_is_current) {
   std::string newest;
   for (int count = 0; count < 200; ++count) {
