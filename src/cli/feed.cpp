@@ -40,7 +40,11 @@ struct feed_options {
   client::publisher_options publishing{.match = "final"};
 };
 
+/// Null if no file was named.
 std::unique_ptr<client::recorded_events> read_events(const std::string& path) {
+  if (path.empty()) {
+    return nullptr;
+  }
   const std::string text = base::read_file(path);
   try {
     return std::make_unique<client::recorded_events>(text);
@@ -148,8 +152,8 @@ void publish(const client::publisher_options& options, client::video_source& vid
 }
 
 int run(const feed_options& options) {
-  const auto file = options.events_file.empty() ? nullptr : read_events(options.events_file);
-  if (options.check) {
+  const auto file = read_events(options.events_file);
+  if (options.check && file) {
     for (const overlay::event& event : file->all()) {
       fmt::print("{}\n", event.canonical);
     }
