@@ -7,7 +7,6 @@ import json
 import sys
 
 KEYS = (
-    "seed",
     "peak_viewers",
     "worst_window_p99_ms",
     "displaced_max_ms",

@@ -28,7 +28,7 @@ double site_rank(std::uint64_t key, site_id site, double round_trip_ms) {
 }
 
 std::uint32_t fair_share(std::uint32_t site_viewers, std::uint32_t weight, std::uint32_t site_weight) {
-  const double part = static_cast<double>(weight) / std::max(site_weight, 1U);
+  const double part = static_cast<double>(weight) / std::max({site_weight, weight, 1U});
   return static_cast<std::uint32_t>(std::ceil((1 + epsilon) * (site_viewers + 1.0) * part));
 }
 
