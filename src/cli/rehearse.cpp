@@ -4,8 +4,8 @@
 
 #include "base/files.h"
 #include "cli/command.h"
-#include "rehearsal/run.h"
 #include "rehearsal/report_text.h"
+#include "rehearsal/run.h"
 
 namespace touchline::cli {
 namespace {
@@ -21,7 +21,8 @@ struct rehearse_options {
 void check_writable(const std::filesystem::path& path) {
   const bool existed = std::filesystem::exists(path);
   if (!path.empty() && !std::ofstream(path, std::ios::app)) {
-    throw std::runtime_error(fmt::format("{} cannot be written; name a file in a folder that exists", path.string()));
+    throw std::runtime_error(
+        fmt::format("{} cannot be written; name a file in a folder that exists", path.string()));
   }
   if (!path.empty() && !existed) {
     std::filesystem::remove(path);
@@ -41,7 +42,8 @@ void save(const std::filesystem::path& path, const std::string& text) {
 int run(rehearse_options options) {
   if (options.check) {
     const std::filesystem::path& file = options.run.scenario_file;
-    const rehearsal::scenario play = resized(rehearsal::parse_scenario(base::read_file(file), file), options.run.changes);
+    const rehearsal::scenario play =
+        resized(rehearsal::parse_scenario(base::read_file(file), file), options.run.changes);
     fmt::print("{}\n", rehearsal::scenario_json(play).dump(2));
     return 0;
   }
@@ -57,14 +59,13 @@ int run(rehearse_options options) {
   return rehearsal::exit_status(report);
 }
 
-void add_cores_option(CLI::App& app, const std::string& name, std::vector<int>& cores, const std::string& help) {
-  const auto read = [&cores, name](const std::string& text) {
-    cores = rehearsal::parse_cores(text).value_or(std::vector<int>{});
-    if (cores.empty()) {
-      throw CLI::ValidationError(name, "give a list of cores such as 0-11,16");
-    }
+CLI::Option* add_cores_option(CLI::App& app, const std::string& name, std::vector<int>& cores,
+                              const std::string& help) {
+  const auto read = [&cores](const CLI::results_t& given) {
+    cores = rehearsal::parse_cores(given.front()).value_or(std::vector<int>{});
+    return !cores.empty();
   };
-  app.add_option_function<std::string>(name, read, help)->type_name("LIST");
+  return app.add_option(name, read, help + ", such as 0-11,16")->type_name("LIST");
 }
 
 void declare_resizing(CLI::App& app, rehearsal::resizing& to) {
@@ -73,7 +74,8 @@ void declare_resizing(CLI::App& app, rehearsal::resizing& to) {
   app.add_option("--density", to.density, "Multiplies viewers and capacity")->check(CLI::Range(1e-6, 1000.0));
   app.add_option("--duration", to.duration_s, "Squeezes or stretches the schedule to this many seconds")
       ->check(CLI::Range(1.0, 86400.0));
-  app.add_option("--capacity", to.capacity, "Viewers that one machine admits")->check(CLI::Range(1, 100'000'000));
+  app.add_option("--capacity", to.capacity, "Viewers that one machine admits")
+      ->check(CLI::Range(1, 100'000'000));
   app.add_option("--cost", to.cost, "Rounds of the compositing transform")->check(CLI::Range(1, 100'000'000));
   app.add_option("--seed", to.seed, "Replaces the file's seed")->check(CLI::NonNegativeNumber);
 }
@@ -86,21 +88,25 @@ action declare(CLI::App& app) {
   app.add_option("--report", options->report, "Save the report as JSON");
   app.add_option("--html", options->page, "Save it as a page with plots (beside a .json report)");
   app.add_flag("--check", options->check, "Only read the scenario, and print it as it would be played");
-  auto* cluster = app.add_option("--cluster", play.cluster_file, "Play against the cluster of this cluster.json");
+  auto* cluster =
+      app.add_option("--cluster", play.cluster_file, "Play against the cluster of this cluster.json");
   app.add_option("--dir", play.dir, "Keep the cluster's files and logs here")->excludes(cluster);
   app.add_option("--port", play.first_port, "The nodes' first port (8100)")->excludes(cluster);
-  app.add_option("--threads", play.threads, "Threads of one edge (its share of the cores)")->excludes(cluster);
+  app.add_option("--threads", play.threads, "Threads of one edge (its share of the cores)")
+      ->excludes(cluster);
   app.add_flag("--no-distance", play.no_distance, "Put no delay between sites")->excludes(cluster);
-  add_cores_option(app, "--server-cpus", play.server_cores, "Confine the nodes to these cores");
-  app.get_option("--server-cpus")->excludes(cluster);
+  add_cores_option(app, "--server-cpus", play.server_cores, "Confine the nodes to these cores")
+      ->excludes(cluster);
   add_cores_option(app, "--worker-cpus", play.worker_cores, "Confine the viewers to these cores");
-  auto* workers = app.add_option("--workers", play.workers, "Processes that play viewers (enough for the audience)")
-                      ->check(CLI::Range(1, 10000));
+  auto* workers =
+      app.add_option("--workers", play.workers, "Processes that play viewers (enough for the audience)")
+          ->check(CLI::Range(1, 10000));
   app.add_option("--listen", play.listen, "Start no workers: wait at HOST:PORT for those of rehearse-worker")
       ->needs(cluster, workers);
   app.add_option("--start-at", play.start_at_ms, "Hold second 0 until this Unix time in ms");
   app.add_flag("--peer", play.peer, "The edges are another server, which has no sessions")->needs(cluster);
-  app.footer(R"(Exit status: 0 if no promise was broken, 1 if one was, 2 if the rehearsal did not run to its end.
+  app.footer(
+      R"(Exit status: 0 if no promise was broken, 1 if one was, 2 if the rehearsal did not run to its end.
 
 Examples:
   touchline rehearse scenarios/final.toml --sites 6 --machines 3 --capacity 1800 --duration 180

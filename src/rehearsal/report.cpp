@@ -43,6 +43,12 @@ std::optional<millis> worst_site_p99_ms(const tally& results) {
   return worst;
 }
 
+/// Null too if nothing was timed under this index.
+json quantile_at(const tally& results, timing what, std::uint32_t index, double share_of) {
+  const auto found = results.of(what).find(index);
+  return found == results.of(what).end() ? json() : or_null(found->second.quantile(share_of));
+}
+
 template <class Each>
 json series(std::size_t length, Each value_at) {
   json values = json::array();
@@ -77,16 +83,13 @@ json by_second(const evidence& from) {
       {"joins_refused", counted(count::joins_refused)},
       {"moves", counted(count::moves)},
       {"failed_requests", counted(count::failures)},
-      {"totals_lag_ms", series(moments.size(),
-                               [&](std::uint32_t second) {
-                                 return or_null(
-                                     results.span(timing::totals_lag, second, second + 1).quantile(1));
-                               })},
-      {"first_segment_p99_ms",
+      {"totals_lag_ms",
        series(moments.size(),
-              [&](std::uint32_t second) {
-                return or_null(results.span(timing::first_segment, second, second + 1).quantile(0.99));
-              })},
+              [&](std::uint32_t second) { return quantile_at(results, timing::totals_lag, second, 1); })},
+      {"first_segment_p99_ms", series(moments.size(),
+                                      [&](std::uint32_t second) {
+                                        return quantile_at(results, timing::first_segment, second, 0.99);
+                                      })},
       {"server_cpu_s",
        series(moments.size(), [&](std::uint32_t second) { return rounded(moments[second].server_cpu_s); })},
       {"generator_cpu_s", series(moments.size(), [&](std::uint32_t second) {
@@ -98,9 +101,8 @@ json by_segment(const evidence& from) {
   const match_facts& facts = from.show.workers.facts();
   const tally& results = from.show.results;
   const auto timed = [&](timing what, double share_of) {
-    return series(facts.segment_count(), [&](std::uint32_t n) {
-      return results.of(what).contains(n) ? or_null(results.of(what).at(n).quantile(share_of)) : json();
-    });
+    return series(facts.segment_count(),
+                  [&](std::uint32_t n) { return quantile_at(results, what, n, share_of); });
   };
   return {
       {"at_s", series(facts.segment_count(),

@@ -7,7 +7,8 @@ namespace touchline::rehearsal {
 bool tally::wants_note(topic about) {
   constexpr unsigned notes_a_topic = 4;
   unsigned& noted = noted_.at(static_cast<std::size_t>(about));
-  return noted < notes_a_topic && ++noted > 0;
+  noted = std::min(noted + 1, notes_a_topic + 1);
+  return noted <= notes_a_topic;
 }
 
 void tally::drain(wire::tally& out) {
@@ -37,8 +38,8 @@ void tally::drain(wire::tally& out) {
 
 void tally::merge(const wire::tally& more) {
   for (const wire::series& series : more.counts()) {
-    for (int i = 0; series.kind() < counts_.size() && i < std::min(series.buckets_size(), series.counts_size());
-         ++i) {
+    for (int i = 0;
+         series.kind() < counts_.size() && i < std::min(series.buckets_size(), series.counts_size()); ++i) {
       counts_.at(series.kind())[series.buckets(i)] += series.counts(i);
     }
   }

@@ -27,7 +27,8 @@ std::optional<site_id> targets::choose_site(const happening& what, dice& own,
   }
   std::vector<site_id> sites = names_.by_nearness(what.target == aim::neighbour_site ? last_hit_ : 0);
   std::erase_if(sites, [&](site_id site) {
-    return running_among(names_.machines(site)).empty() || (what.target == aim::neighbour_site && site == last_hit_);
+    return running_among(names_.machines(site)).empty() ||
+           (what.target == aim::neighbour_site && site == last_hit_);
   });
   if (sites.empty()) {
     return std::nullopt;
@@ -47,7 +48,8 @@ std::optional<site_id> targets::choose_site(const happening& what, dice& own,
 victims targets::choose(const happening& what, dice own, const std::vector<std::uint32_t>& viewers_by_node,
                         std::optional<std::size_t> leader) {
   const auto busiest = [&](std::vector<node_index> nodes, std::size_t count) {
-    std::ranges::stable_sort(nodes, std::greater(), [&](node_index node) { return viewers_by_node[node]; });
+    std::ranges::sort(nodes, std::greater(),
+                      [&](node_index node) { return std::pair(viewers_by_node[node], node); });
     nodes.resize(std::min(nodes.size(), count));
     return nodes;
   };
@@ -73,7 +75,10 @@ victims targets::choose(const happening& what, dice own, const std::vector<std::
     return machines(busiest(running_among(names_.machines(*site)), what.number));
   }
   last_hit_ = *site;
-  return {.label = "site " + names_.site_name(*site), .nodes = names_.machines(*site), .site = *site, .whole_site = true};
+  return {.label = "site " + names_.site_name(*site),
+          .nodes = names_.machines(*site),
+          .site = *site,
+          .whole_site = true};
 }
 
 victims targets::machines(std::vector<node_index> nodes) const {
@@ -89,7 +94,8 @@ victims targets::origin_machines(const std::vector<node_index>& origins) const {
   const launch::cluster_file& file = names_.file();
   std::vector<node_index> nodes;
   for (const node_index origin : origins) {
-    const auto index = static_cast<std::size_t>(std::ranges::find(names_.origins(), origin) - names_.origins().begin());
+    const auto index =
+        static_cast<std::size_t>(std::ranges::find(names_.origins(), origin) - names_.origins().begin());
     for (const std::string& name : file.origin_machine(index)) {
       nodes.push_back(static_cast<node_index>(&file.node(name) - file.nodes.data()));
     }

@@ -27,8 +27,9 @@ std::optional<std::uint32_t> place_in(const auto& places, std::string_view name)
 std::vector<site_id> nearest_first(const std::vector<launch::site_record>& sites, site_id from) {
   std::vector<site_id> order(sites.size());
   std::iota(order.begin(), order.end(), 0);
-  std::ranges::stable_sort(order, {}, [&](site_id to) {
-    return to == from ? -1 : std::hypot(sites[to].x - sites[from].x, sites[to].y - sites[from].y);
+  std::ranges::sort(order, {}, [&](site_id to) {
+    return std::pair(to == from ? -1 : std::hypot(sites[to].x - sites[from].x, sites[to].y - sites[from].y),
+                     to);
   });
   return order;
 }
@@ -98,7 +99,8 @@ std::optional<std::uint16_t> venue::find_sponsor(std::string_view name) const {
 }
 
 client::choice_names venue::names(combination choice) const {
-  return {choices_.languages(choice.language), choices_.stats(choice.stats), choices_.sponsors(choice.sponsor)};
+  return {choices_.languages(choice.language), choices_.stats(choice.stats),
+          choices_.sponsors(choice.sponsor)};
 }
 
 std::string venue::describe(combination choice) const {
