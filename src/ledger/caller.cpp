@@ -77,7 +77,8 @@ void caller::take(call_ref call, node_id from, const wire::reply& reply) {
     if (is_read_quorum(call->request.entry(), call->answered)) {
       finish(call->handlers.on_read, true);
     }
-  } else if (reply.stored() && clock_.now_ms() - call->attempted_ms < flush_window_ms) {
+  }
+  if (reply.stored() && clock_.now_ms() - call->attempted_ms < flush_window_ms) {
     include(call->stored, from);
     if (is_write_quorum(call->request.entry(), call->stored)) {
       finish(call->handlers.on_stored, true);

@@ -21,6 +21,15 @@ wire::batch batch_of(match_id match, const session_id& session, const record& fa
   return batch;
 }
 
+auto keep_newest(const std::shared_ptr<preferences>& newest) {
+  return [newest](const wire::answer& answer) {
+    for (const wire::preference_update& update : answer.updates()) {
+      const preferences told{update.version(), combination::unpack(update.choice())};
+      *newest = outranks(told, *newest) ? told : *newest;
+    }
+  };
+}
+
 std::vector<impression_run> by_sponsor(const run_list& runs) {
   std::vector<impression_run> joined;
   for (const run& each : runs) {
@@ -42,31 +51,33 @@ void clerk::read(const ticket& session, std::function<void(std::optional<prefere
   wire::batch batch = batch_of(session.match, session.session);
   batch.set_asks(wire::newer_preferences);
   const auto newest = std::make_shared<preferences>(preferences{0, session.first_choice});
-  const auto learn = [newest](const wire::answer& answer) {
-    for (const wire::preference_update& update : answer.updates()) {
-      if (const preferences told{update.version(), combination::unpack(update.choice())};
-          outranks(told, *newest)) {
-        *newest = told;
-      }
-    }
-  };
-  keepers_.call(session.session.shard, std::move(batch),
-                {.on_answer = learn, .on_read = [newest, done = std::move(done)](bool answered) {
-                   done(answered ? std::optional(*newest) : std::nullopt);
-                 }});
+  keepers_.call(
+      session.session.shard, std::move(batch),
+      {.on_answer = keep_newest(newest), .on_read = [newest, done = std::move(done)](bool answered) {
+         done(answered ? std::optional(*newest) : std::nullopt);
+       }});
 }
 
+/// The clock nearly always gives a high enough version, so the change is written at once and the keepers say
+/// if they hold a higher one. Only then is it written again, above that.
 void clerk::change(const ticket& session, combination choice,
                    std::function<void(std::optional<preferences>)> done) {
-  read(session, [this, session, choice, done = std::move(done)](std::optional<preferences> current) {
-    if (!current) {
-      done(std::nullopt);
+  const preferences guess{next_version(session.session, 0), choice};
+  wire::batch batch = batch_of(session.match, session.session, {guess, {}});
+  batch.set_asks(wire::newer_preferences);
+  batch.set_flush(wire::flush_now);
+  const auto newest = std::make_shared<preferences>(guess);
+  const auto on_stored = [this, session, guess, newest, done = std::move(done)](bool stored) {
+    if (!stored || *newest == guess) {
+      done(stored ? std::optional(guess) : std::nullopt);
       return;
     }
-    const preferences chosen{next_version(session.session, current->version), choice};
+    const preferences chosen{next_version(session.session, newest->version), guess.choice};
     write(session, {chosen, {}},
-          [chosen, done](bool stored) { done(stored ? std::optional(chosen) : std::nullopt); });
-  });
+          [chosen, done](bool rewritten) { done(rewritten ? std::optional(chosen) : std::nullopt); });
+  };
+  keepers_.call(session.session.shard, std::move(batch),
+                {.on_answer = keep_newest(newest), .on_stored = on_stored});
 }
 
 void clerk::record(const ticket& session, const std::vector<impression>& seen,

@@ -14,25 +14,25 @@ class image_reader : public std::enable_shared_from_this<image_reader> {
   void start() { read({disk_keys::entry}, store::fetch::values, &image_reader::take_entries); }
 
  private:
-  void read(std::string prefix, store::fetch wanted, void (image_reader::*next)(items&)) {
+  void read(std::string prefix, store::fetch wanted, void (image_reader::*next)(items&&)) {
     disk_.read(std::move(prefix), wanted,
                [self = shared_from_this(), next](const store::outcome& result, items found) {
                  if (result.state == store::health::good) {
-                   std::invoke(next, *self, found);
+                   std::invoke(next, *self, std::move(found));
                  } else {
                    self->done_(result, {});
                  }
                });
   }
 
-  void take_entries(items& found) {
+  void take_entries(items&& found) {
     for (const store::item& each : found) {
       image_.entries[disk_keys::number_at<shard_id>(each.key, 1)].ParseFromString(each.value);
     }
     read({disk_keys::log}, store::fetch::values, &image_reader::take_log);
   }
 
-  void take_log(items& found) {
+  void take_log(items&& found) {
     for (store::item& each : found) {
       image_.next_log_serial = disk_keys::number_at<std::uint64_t>(each.key, 1) + 1;
       image_.log_bytes += each.value.size();
@@ -41,7 +41,7 @@ class image_reader : public std::enable_shared_from_this<image_reader> {
     read({disk_keys::summary}, store::fetch::values, &image_reader::take_summaries);
   }
 
-  void take_summaries(items& found) {
+  void take_summaries(items&& found) {
     for (const store::item& each : found) {
       summaries_[disk_keys::book_of(each.key)].ParseFromString(each.value);
     }
@@ -49,7 +49,7 @@ class image_reader : public std::enable_shared_from_this<image_reader> {
   }
 
   /// Damage may have taken a summary or its snapshot. It is the snapshot that counts.
-  void take_snapshot_keys(items& found) {
+  void take_snapshot_keys(items&& found) {
     for (store::item& each : found) {
       const book_name name = disk_keys::book_of(each.key);
       if (summaries_.contains(name) && !image_.open_books.contains(name)) {
@@ -58,11 +58,10 @@ class image_reader : public std::enable_shared_from_this<image_reader> {
         wanted_snapshots_.push_back(std::move(each.key));
       }
     }
-    items none;
-    take_snapshot(none);
+    take_snapshot({});
   }
 
-  void take_snapshot(items& found) {
+  void take_snapshot(items&& found) {
     for (store::item& each : found) {
       auto& records = image_.open_books[disk_keys::book_of(each.key)];
       records.insert(records.begin(), std::move(each.value));

@@ -13,7 +13,7 @@ namespace {
 
 /// The rounds of all of a keeper's peers arrive within about this long of each other.
 constexpr millis linger_ms = 60;
-constexpr millis urgent_spacing_ms = 10;
+constexpr millis urgent_spacing_ms = 20;
 constexpr millis retry_ms = 500;
 constexpr std::size_t max_log_backlog_bytes = 32 << 20;
 constexpr std::size_t max_waiters = 100'000;

@@ -1,6 +1,7 @@
 #include "ledger/keeper.h"
 
 #include <algorithm>
+#include <utility>
 
 #include "base/metrics.h"
 #include "ledger/page.h"
@@ -147,14 +148,13 @@ void keeper::merge(node_id from, const wire::request& request, bool counts) {
   } else if (batch.asks() == wire::stretch_counts) {
     books_.open(name)->count_stretches(answer);
   }
-  if (batch.asks() != wire::no_question) {
-    parts_.box.send(from, std::move(reply));
+  if (batch.asks() != wire::no_question && batch.flush() != wire::flush_now) {
+    parts_.box.send(from, std::exchange(reply, reply_to(request)));
   }
   if (batch.flush() != wire::no_flush) {
-    wire::reply stored = reply_to(request);
-    stored.set_stored(true);
+    reply.set_stored(true);
     books_.writes().when_flushed(batch.flush() == wire::flush_now,
-                                 [this, from, stored] { parts_.box.send(from, stored); });
+                                 [this, from, reply = std::move(reply)] { parts_.box.send(from, reply); });
   }
 }
 

@@ -1,6 +1,6 @@
 // Keeps the shards that name this machine, and answers for them.
 // It refuses a request from an older term than its own. It merges whatever else it is sent, even while it
-// recovers, but votes only when it counts. A question never waits for the disk.
+// recovers, but votes only when it counts. A lease never waits for the disk.
 #pragma once
 
 #include <map>

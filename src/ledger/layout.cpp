@@ -81,9 +81,10 @@ node_set layout::keepers_for(node_id home, std::size_t ordinal) const {
         continue;
       }
       const bool first_fallback = pass == 0 && site == sites.front();
-      const std::size_t start = site == home_site ? home_place + 1 + ordinal % shards_a_machine(site)
-                                : first_fallback  ? base::stable_hash(home_site, site) % 1024 + deal
-                                                  : base::stable_hash(home_site, site + 1) % 1024 + ordinal;
+      const std::size_t elsewhere = first_fallback ? base::stable_hash(home_site, site) % 1024 + deal
+                                                   : base::stable_hash(home_site, site + 1) % 1024 + ordinal;
+      const std::size_t start =
+          site == home_site ? home_place + 1 + ordinal % shards_a_machine(site) : elsewhere;
       add_machine(keepers, site, start);
     }
   }

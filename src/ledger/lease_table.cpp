@@ -253,7 +253,7 @@ void lease_table::confirm(const round& batch) {
 void lease_table::wake_waiters() {
   for (waiter& each : std::exchange(waiters_, {})) {
     const millis now_ms = clock_.now_ms();
-    const bool valid = resolve(each.of) && leased(each.of.lease, now_ms);
+    const bool valid = resolve(each.of) != nullptr && leased(each.of.lease, now_ms).has_value();
     if (valid || now_ms >= each.until_ms || !resolve(each.of)) {
       each.done(valid);
     } else {

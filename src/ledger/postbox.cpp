@@ -8,7 +8,7 @@ constexpr std::size_t bulk_bytes = 32 << 10;
 }  // namespace
 
 postbox::address::address(postbox& box, reply_handler handler) : box_(box), id_(box.next_id_++) {
-  box_.waiting_.emplace(id_, std::move(handler));
+  box_.waiting_[id_] = std::move(handler);
 }
 
 postbox::postbox(base::scheduler& clock, net::transport& peers, shard_table& shards, std::uint64_t first_id)

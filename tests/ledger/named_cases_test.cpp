@@ -34,13 +34,14 @@ class NamedCase : public ::testing::Test {
     return result->value();
   }
   std::optional<preferences> change(node_id node, combination choice = other_choice) {
-    return await<std::optional<preferences>>([&](auto done) { at(node).change(viewer, choice, done); });
+    return await<std::optional<preferences>>(
+        [&](const auto& done) { at(node).change(viewer, choice, done); });
   }
   std::optional<preferences> read(node_id node) {
-    return await<std::optional<preferences>>([&](auto done) { at(node).read(viewer, done); });
+    return await<std::optional<preferences>>([&](const auto& done) { at(node).read(viewer, done); });
   }
   bool record(node_id node, impression seen) {
-    return await<bool>([&](auto done) { at(node).record(viewer, {seen}, done); });
+    return await<bool>([&](const auto& done) { at(node).record(viewer, {seen}, done); });
   }
   std::optional<preferences> leased(node_id node, ledger::lease_id lease) {
     return at(node).leased(lease, world[node].now_ms());
@@ -75,7 +76,7 @@ TEST_F(NamedCase, AFrozenSiteWakesAfterItsViewersChangedPreferencesElsewhere) {
   EXPECT_EQ(leased(home, lease), std::nullopt);
   world[home].resume();
   EXPECT_EQ(leased(home, lease), std::nullopt);
-  EXPECT_TRUE(await<bool>([&](auto done) { at(home).refresh(lease, done); }));
+  EXPECT_TRUE(await<bool>([&](const auto& done) { at(home).refresh(lease, done); }));
   EXPECT_EQ(leased(home, lease), changed);
 }
 
@@ -221,7 +222,7 @@ TEST_F(NamedCase, TheLogIsCompactedAndAnOldMatchLeavesMemoryButStaysReadable) {
   EXPECT_LT(world.run_until([&] { return cluster.settled(); }, 5000), 5000);
   EXPECT_EQ(totals(home), counts{400});
   const auto stretches = await<std::optional<ledger::stretch_table>>(
-      [&](auto done) { cluster[cluster.origins()[0]].origin->stretches_of(match, done); });
+      [&](const auto& done) { cluster[cluster.origins()[0]].origin->stretches_of(match, done); });
   EXPECT_EQ(stretches, (ledger::stretch_table{{150}, {150}, {100}}));
 }
 
