@@ -4,6 +4,7 @@
 #   make test      every test
 #   make sanitize  the tests under AddressSanitizer and UBSan
 #   make lint      formats and static checks
+#   make format    format every source file
 #   make bench     viewers per core, against nginx and Varnish
 #   make package   a .deb in build/release
 #   make install   into PREFIX
@@ -16,7 +17,7 @@ RELEASE := build/release
 SANITIZE := build/sanitize
 CTEST := ctest --output-on-failure --no-tests=error --parallel $(TEST_JOBS) --test-dir
 
-.PHONY: build everything demo test sanitize lint bench package install clean configure test-tools
+.PHONY: build everything demo test sanitize lint format bench package install clean configure test-tools
 .NOTPARALLEL:
 
 build: configure
@@ -39,6 +40,10 @@ sanitize: test-tools
 lint: test-tools everything
 	scripts/install-packages lint
 	scripts/lint $(RELEASE)
+
+format: test-tools
+	scripts/install-packages lint
+	scripts/format
 
 bench: build
 	scripts/install-packages bench
