@@ -22,6 +22,7 @@ constexpr millis feed_check_ms = 40;
 constexpr millis composite_price_ms = segment_period_ms / 2;
 constexpr millis greedy_beyond_ms = 16 * composite_price_ms;
 
+constexpr millis lease_patience_ms = 400;
 constexpr std::uint8_t most_hops = 2;
 // After a start, keepers are still finding each other, and it is too soon to give up on preferences.
 constexpr millis settling_ms = 10'000;
@@ -172,8 +173,16 @@ void segment_desk::ask(name request) {
 
 void segment_desk::renew_lease(name request) {
   const held_request& held = *held_.find(request);
-  if (held.viewer->unsure) {
+  if (held.viewer->unsure && edge_.feed.current()) {
     assembler_.want_plain(key_of(held), request);
+    return;
+  }
+  // Requests with short waits each end before their refresh does, so the seat remembers when the first began.
+  const millis now_ms = edge_.clock.now_ms();
+  millis& since_ms = held.viewer->unleased_since_ms;
+  since_ms = since_ms == 0 ? now_ms : since_ms;
+  if (now_ms - since_ms >= lease_patience_ms || !edge_.feed.current()) {
+    without_lease(request);
     return;
   }
   edge_.sessions.refresh(held.viewer->lease, [this, request](bool renewed) {
@@ -268,6 +277,7 @@ void segment_desk::write(name request, const assembly::delivery& ready) {
     return;
   }
   viewer.unsure = !chosen;
+  viewer.unleased_since_ms = 0;
   net::response answer = writer_.segment(viewer, *held->match, *seal, chosen, ready.plain);
   answer.tail = ready.bytes;
   held->reply.respond(answer);
