@@ -46,12 +46,12 @@ export function textFrames(tag) {
   const decoder = new TextDecoder();
   /** @type {[string, string][]} */
   const frames = [];
-  for (let at = HEADER_BYTES; at + HEADER_BYTES <= tag.length; ) {
+  for (let at = HEADER_BYTES; at + HEADER_BYTES <= tag.length;) {
     const id = decoder.decode(tag.subarray(at, at + 4));
     const size = tag.subarray(at + 4, at + 8).reduce((sum, byte) => sum * 128 + byte, 0);
     const content = tag.subarray(at + HEADER_BYTES, at + HEADER_BYTES + size);
-    if (id === 'TXXX' && content[0] === UTF_8) {
-      const [description, value = ''] = decoder.decode(content.subarray(1)).split('\0');
+    if (id === "TXXX" && content[0] === UTF_8) {
+      const [description, value = ""] = decoder.decode(content.subarray(1)).split("\0");
       frames.push([description, value]);
     }
     at += HEADER_BYTES + size;
@@ -66,7 +66,7 @@ export function textFrames(tag) {
  */
 export function readMetadata(tags) {
   const frames = tags.flatMap(textFrames);
-  const [viewer, overlay] = ['touchline.viewer', 'touchline.overlay'].map(
+  const [viewer, overlay] = ["touchline.viewer", "touchline.overlay"].map(
     (wanted) => frames.find(([description]) => description === wanted)?.[1],
   );
   return viewer && overlay ? { viewer: JSON.parse(viewer), overlay: JSON.parse(overlay) } : null;

@@ -7,10 +7,10 @@
 // hls.js skips a segment after errors and forgets redirects, so it is never shown either: it sees one
 // playlist at one address that never fails, and the session behind its loader moves between sites.
 
-import { readMetadata } from './metadata.js';
-import { Refusal } from './routes.js';
+import { readMetadata } from "./metadata.js";
+import { Refusal } from "./routes.js";
 
-export { Session, join } from './session.js';
+export { Session, join } from "./session.js";
 
 /**
  * @typedef {import('./metadata.js').Metadata} Metadata
@@ -19,7 +19,7 @@ export { Session, join } from './session.js';
  */
 
 /** Never fetched. It keeps the session's URL, which is a credential, out of hls.js's logs and errors. */
-const BASE = 'https://touchline.invalid/';
+const BASE = "https://touchline.invalid/";
 /** More than hls.js keeps buffered, ahead and behind. */
 const SEGMENTS_REMEMBERED = 200;
 
@@ -39,8 +39,10 @@ const SETTINGS = {
  * @param {AbortSignal} signal
  */
 async function read(session, name, signal) {
-  if (name.startsWith('live.m3u8')) return session.nextPlaylist(signal);
-  const bytes = name.startsWith('init.mp4') ? session.init(name, signal) : session.segment(parseInt(name), signal);
+  if (name.startsWith("live.m3u8")) return session.nextPlaylist(signal);
+  const bytes = name.startsWith("init.mp4")
+    ? session.init(name, signal)
+    : session.segment(parseInt(name), signal);
   return (await bytes).buffer;
 }
 
@@ -76,7 +78,7 @@ function loaderFor(session) {
       read(session, context.url.slice(BASE.length), this.#stop.signal).then(
         (data) => {
           stats.loading.first = stats.loading.end = performance.now();
-          stats.loaded = stats.total = typeof data === 'string' ? data.length : data.byteLength;
+          stats.loaded = stats.total = typeof data === "string" ? data.length : data.byteLength;
           this.#callbacks?.onProgress?.(stats, context, data, null);
           this.#settle()?.onSuccess({ url: context.url, data, code: 200 }, stats, context, null);
         },

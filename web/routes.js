@@ -24,7 +24,7 @@ const MOST_URLS = 8;
 export class Refusal extends Error {
   /** @param {Answer} answer */
   constructor(answer) {
-    const isProblem = answer.headers.get('Content-Type')?.includes('json');
+    const isProblem = answer.headers.get("Content-Type")?.includes("json");
     super(isProblem ? jsonOf(answer).detail : `the service answered ${answer.status}`);
     this.status = answer.status;
   }
@@ -58,7 +58,7 @@ export async function attempt(url, init, waitMs, silenceMs) {
   const started = performance.now();
   let timer = setTimeout(() => silence.abort(), waitMs + silenceMs);
   try {
-    const response = await fetch(url, { ...init, signal, cache: 'no-store' });
+    const response = await fetch(url, { ...init, signal, cache: "no-store" });
     const tookMs = performance.now() - started;
     const reader = response.body?.getReader();
     const chunks = [];
@@ -83,7 +83,7 @@ export class Routes {
   /** @param {string[]} urls As a join gave them. */
   constructor(urls) {
     this.#urls = [...urls];
-    this.#path = new URL(urls[0]).pathname.replace(/.*(?=\/v1\/s\/)/, '');
+    this.#path = new URL(urls[0]).pathname.replace(/.*(?=\/v1\/s\/)/, "");
   }
 
   get current() {

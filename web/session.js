@@ -2,7 +2,7 @@
 // acknowledgements. It waits for the next segment with a `wait`, and reads the playlist only afterwards,
 // because a held playlist request cannot tell a frozen site from a late encoder.
 
-import { Refusal, Routes, attempt, jsonOf, sleep, textOf } from './routes.js';
+import { Refusal, Routes, attempt, jsonOf, sleep, textOf } from "./routes.js";
 
 /**
  * @typedef {import('./routes.js').Answer} Answer
@@ -29,7 +29,8 @@ const newestListed = (playlist) => Number(playlist.match(/^\d+(?=\.m4s$)/gm)?.at
  * @param {string} playlist
  * @param {number} segment
  */
-const reaches = (playlist, segment) => newestListed(playlist) >= segment || playlist.includes('#EXT-X-ENDLIST');
+const reaches = (playlist, segment) =>
+  newestListed(playlist) >= segment || playlist.includes("#EXT-X-ENDLIST");
 
 /** @param {Answer} answer */
 function insist(answer) {
@@ -48,13 +49,13 @@ function insist(answer) {
  * @param {(seconds: number) => void} [options.onWait]
  */
 export async function join({ edge, match, token, choices, signal, onWait }) {
-  const url = `${edge.replace(/\/$/, '')}/v1/matches/${encodeURIComponent(match)}/sessions`;
-  const headers = { Authorization: `Bearer ${token}`, 'Content-Type': 'application/json' };
-  const init = { method: 'POST', headers, body: JSON.stringify(choices), signal };
+  const url = `${edge.replace(/\/$/, "")}/v1/matches/${encodeURIComponent(match)}/sessions`;
+  const headers = { Authorization: `Bearer ${token}`, "Content-Type": "application/json" };
+  const init = { method: "POST", headers, body: JSON.stringify(choices), signal };
   for (;;) {
     const answer = await attempt(url, init, 0, JOIN_SILENCE_MS);
     if (answer.status !== 503) return new Session(jsonOf(insist(answer)));
-    const seconds = Number(answer.headers.get('Retry-After')) || 1 + 4 * Math.random();
+    const seconds = Number(answer.headers.get("Retry-After")) || 1 + 4 * Math.random();
     onWait?.(seconds);
     await sleep(seconds * 1000, signal);
   }
@@ -70,7 +71,7 @@ export class Session {
   #left = new AbortController();
   #newest;
   #dueAt = 0;
-  #servedBy = '';
+  #servedBy = "";
   /** @type {{number: number, body: Uint8Array<ArrayBuffer>} | null} What the last wait brought. */
   #held = null;
   /** @type {Map<number, string>} Unconfirmed receipts, by segment. */
@@ -134,7 +135,7 @@ export class Session {
    */
   setPreferences(choices) {
     const change = this.#changes.then(async () => {
-      this.preferences = jsonOf(insist(await this.#write('PUT', '/preferences', choices)));
+      this.preferences = jsonOf(insist(await this.#write("PUT", "/preferences", choices)));
       return this.preferences;
     });
     this.#changes = change.catch(() => {});
@@ -158,8 +159,9 @@ export class Session {
     clearTimeout(this.#postTimer);
     const url = this.#routes.current;
     const body = JSON.stringify({ receipts: this.#someReceipts() });
-    if (this.#receipts.size > 0) fetch(`${url}/acks`, { method: 'POST', body, keepalive: true }).catch(() => {});
-    fetch(url, { method: 'DELETE', keepalive: true }).catch(() => {});
+    if (this.#receipts.size > 0)
+      fetch(`${url}/acks`, { method: "POST", body, keepalive: true }).catch(() => {});
+    fetch(url, { method: "DELETE", keepalive: true }).catch(() => {});
   }
 
   /** @param {AbortSignal} signal */
@@ -181,12 +183,12 @@ export class Session {
       const untilDueMs = atLiveEdge ? Math.round(this.#dueAt - performance.now()) : 0;
       const pollMs = failures > 0 ? PAST_DUE_MS : POLL_MS;
       const waitMs = untilDueMs > 0 ? untilDueMs + PAST_DUE_MS : pollMs;
-      const ack = this.#receipts.size > 0 ? `&ack=${this.#someReceipts().join(',')}` : '';
+      const ack = this.#receipts.size > 0 ? `&ack=${this.#someReceipts().join(",")}` : "";
       return { path: `/${number}.m4s?wait=${waitMs}${ack}`, waitMs };
     };
     for (let waited = false; ; waited = true) {
       const answer = await this.#routes.ask(question, this.#until(signal));
-      this.#confirm(answer.headers.get('Touchline-Acked')?.split(',').map(Number) ?? []);
+      this.#confirm(answer.headers.get("Touchline-Acked")?.split(",").map(Number) ?? []);
       if (answer.status === 204) continue;
       if (atLiveEdge) this.#dueAt = waited || answer.tookMs > HELD_MS ? performance.now() + SEGMENT_MS : 0;
       return answer;
@@ -199,13 +201,13 @@ export class Session {
    * @param {object} value
    */
   #write(method, path, value) {
-    const init = { method, headers: { 'Content-Type': 'application/json' }, body: JSON.stringify(value) };
+    const init = { method, headers: { "Content-Type": "application/json" }, body: JSON.stringify(value) };
     return this.#routes.ask(() => ({ path, init, waitMs: WRITE_WAIT_MS }), this.#left.signal);
   }
 
   async #postReceipts() {
     while (this.#receipts.size > 0) {
-      const answer = await this.#write('POST', '/acks', { receipts: this.#someReceipts() });
+      const answer = await this.#write("POST", "/acks", { receipts: this.#someReceipts() });
       this.#confirm(jsonOf(insist(answer)).acked);
       if (this.#receipts.size > 0) await sleep(POLL_MS, this.#left.signal);
     }
@@ -223,6 +225,6 @@ export class Session {
     const url = new URL(this.#routes.current).origin;
     if (url === this.#servedBy) return;
     this.#servedBy = url;
-    this.onServer({ url, site: headers.get('Touchline-Site'), node: headers.get('Touchline-Node') });
+    this.onServer({ url, site: headers.get("Touchline-Site"), node: headers.get("Touchline-Node") });
   }
 }

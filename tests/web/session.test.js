@@ -1,12 +1,12 @@
 // The session's rules, against scripted nodes on loopback.
 
-import assert from 'node:assert/strict';
-import { once } from 'node:events';
-import { createServer } from 'node:http';
-import { test } from 'node:test';
-import { Session, join } from '../../web/session.js';
+import assert from "node:assert/strict";
+import { once } from "node:events";
+import { createServer } from "node:http";
+import { test } from "node:test";
+import { Session, join } from "../../web/session.js";
 
-const PATH = '/v1/s/TOKEN';
+const PATH = "/v1/s/TOKEN";
 const { signal } = new AbortController();
 
 /** One node for each handler. `asked` lists every request as "NODE PATH". */
@@ -15,84 +15,87 @@ async function sessionOn(t, ...handlers) {
   const urls = [];
   for (const [node, handler] of handlers.entries()) {
     const server = createServer((request, response) => {
-      asked.push(`${node} ${request.url.replace(PATH, '').replace(/\?wait=\d+/, '')}`);
+      asked.push(`${node} ${request.url.replace(PATH, "").replace(/\?wait=\d+/, "")}`);
       handler(response, request, urls);
-    }).listen(0, '127.0.0.1');
-    await once(server, 'listening');
+    }).listen(0, "127.0.0.1");
+    await once(server, "listening");
     t.after(() => server.close().closeAllConnections());
     urls.push(`http://127.0.0.1:${server.address().port}${PATH}`);
   }
-  return { asked, urls, session: new Session({ session: 's', next_segment: 7, urls }) };
+  return { asked, urls, session: new Session({ session: "s", next_segment: 7, urls }) };
 }
 
 const status = (code, headers, body) => (response) => response.writeHead(code, headers).end(body);
-const well = (response, request) => response.end(request.url.includes('m3u8') ? '6.m4s\n7.m4s\n' : 'video');
-const inTurn = (...handlers) => (...args) => (handlers.length > 1 ? handlers.shift() : handlers[0])(...args);
+const well = (response, request) => response.end(request.url.includes("m3u8") ? "6.m4s\n7.m4s\n" : "video");
+const inTurn =
+  (...handlers) =>
+  (...args) =>
+    (handlers.length > 1 ? handlers.shift() : handlers[0])(...args);
 const text = (bytes) => new TextDecoder().decode(bytes);
 
 const failures = {
-  'a 503': status(503),
-  'a dropped connection': (response) => response.destroy(),
+  "a 503": status(503),
+  "a dropped connection": (response) => response.destroy(),
   silence: () => {},
-  'a body that stops': (response) => response.writeHead(200, { 'Content-Length': 5 }).write('vi'),
+  "a body that stops": (response) => response.writeHead(200, { "Content-Length": 5 }).write("vi"),
 };
 for (const [name, failure] of Object.entries(failures)) {
   test(`after ${name} it asks the next URL for the same number, and stays there`, async (t) => {
     const { session, asked } = await sessionOn(t, failure, well);
-    assert.equal(text(await session.segment(5, signal)), 'video');
+    assert.equal(text(await session.segment(5, signal)), "video");
     await session.segment(6, signal);
-    assert.deepEqual(asked, ['0 /5.m4s', '1 /5.m4s', '1 /6.m4s']);
+    assert.deepEqual(asked, ["0 /5.m4s", "1 /5.m4s", "1 /6.m4s"]);
   });
 }
 
-test('a 204 is a late encoder, not a failure, and the segment is fetched once', async (t) => {
+test("a 204 is a late encoder, not a failure, and the segment is fetched once", async (t) => {
   const { session, asked } = await sessionOn(t, inTurn(status(204), well), well);
   await session.nextPlaylist(signal);
-  assert.equal(text(await session.segment(7, signal)), 'video');
-  assert.deepEqual(asked, ['0 /7.m4s', '0 /7.m4s', '0 /live.m3u8?movable=1&_HLS_msn=7']);
+  assert.equal(text(await session.segment(7, signal)), "video");
+  assert.deepEqual(asked, ["0 /7.m4s", "0 /7.m4s", "0 /live.m3u8?movable=1&_HLS_msn=7"]);
 });
 
-test('it stays where it is moved', async (t) => {
+test("it stays where it is moved", async (t) => {
   const moves = (response, _, urls) => response.writeHead(307, { Location: `${urls[2]}/5.m4s` }).end();
   const { session, asked } = await sessionOn(t, moves, well, well);
   await session.segment(5, signal);
   await session.segment(6, signal);
-  assert.deepEqual(asked, ['0 /5.m4s', '2 /5.m4s', '2 /6.m4s']);
+  assert.deepEqual(asked, ["0 /5.m4s", "2 /5.m4s", "2 /6.m4s"]);
 });
 
-test('a playlist that has gone backwards is not used', async (t) => {
-  const { session } = await sessionOn(t, inTurn(well, status(200, {}, '5.m4s\n6.m4s\n')), well);
+test("a playlist that has gone backwards is not used", async (t) => {
+  const { session } = await sessionOn(t, inTurn(well, status(200, {}, "5.m4s\n6.m4s\n")), well);
   assert.match(await session.nextPlaylist(signal), /7\.m4s/);
 });
 
-test('a receipt is repeated until it is confirmed', async (t) => {
-  const { session, asked } = await sessionOn(t, inTurn(well, status(200, { 'Touchline-Acked': '3' }), well));
+test("a receipt is repeated until it is confirmed", async (t) => {
+  const { session, asked } = await sessionOn(t, inTurn(well, status(200, { "Touchline-Acked": "3" }), well));
   const confirmed = [];
   session.onConfirmed = (segment) => confirmed.push(segment);
-  session.acknowledge(3, 'R3');
+  session.acknowledge(3, "R3");
   for (const number of [4, 5, 6]) await session.segment(number, signal);
-  assert.deepEqual(asked, ['0 /4.m4s&ack=R3', '0 /5.m4s&ack=R3', '0 /6.m4s']);
+  assert.deepEqual(asked, ["0 /4.m4s&ack=R3", "0 /5.m4s&ack=R3", "0 /6.m4s"]);
   assert.deepEqual(confirmed, [3]);
   session.leave();
 });
 
-test('it backs off while every node fails', async (t) => {
+test("it backs off while every node fails", async (t) => {
   const { session, asked } = await sessionOn(t, status(503), status(503));
   await assert.rejects(session.segment(5, AbortSignal.timeout(1400)));
   assert.ok(asked.length <= 8, `${asked.length} requests`);
 });
 
-test('a refusal carries the service’s reason', async (t) => {
-  const problem = status(422, { 'Content-Type': 'application/problem+json' }, '{"detail":"no such sponsor"}');
+test("a refusal carries the service’s reason", async (t) => {
+  const problem = status(422, { "Content-Type": "application/problem+json" }, '{"detail":"no such sponsor"}');
   const { session } = await sessionOn(t, problem, well);
-  await assert.rejects(session.setPreferences({}), { status: 422, message: 'no such sponsor' });
+  await assert.rejects(session.setPreferences({}), { status: 422, message: "no such sponsor" });
 });
 
-test('a join waits as long as it is told to', async (t) => {
-  const joined = JSON.stringify({ session: 'mine', next_segment: 0, urls: [`http://127.0.0.1${PATH}`] });
-  const { urls } = await sessionOn(t, inTurn(status(503, { 'Retry-After': '1' }), status(201, {}, joined)));
+test("a join waits as long as it is told to", async (t) => {
+  const joined = JSON.stringify({ session: "mine", next_segment: 0, urls: [`http://127.0.0.1${PATH}`] });
+  const { urls } = await sessionOn(t, inTurn(status(503, { "Retry-After": "1" }), status(201, {}, joined)));
   const waits = [];
-  const options = { edge: new URL(urls[0]).origin, match: 'final', onWait: (seconds) => waits.push(seconds) };
-  assert.equal((await join(options)).id, 'mine');
+  const options = { edge: new URL(urls[0]).origin, match: "final", onWait: (seconds) => waits.push(seconds) };
+  assert.equal((await join(options)).id, "mine");
   assert.deepEqual(waits, [1]);
 });

@@ -1,17 +1,17 @@
 // A real cluster, started as a user would start it, and headless Chromium.
 
-import assert from 'node:assert/strict';
-import { execFile, spawn } from 'node:child_process';
-import { once } from 'node:events';
-import { existsSync, mkdtempSync, readFileSync, rmSync } from 'node:fs';
-import { tmpdir } from 'node:os';
-import { delimiter, join } from 'node:path';
-import { setTimeout as sleep } from 'node:timers/promises';
-import { promisify } from 'node:util';
-import { chromium } from 'playwright-core';
+import assert from "node:assert/strict";
+import { execFile, spawn } from "node:child_process";
+import { once } from "node:events";
+import { existsSync, mkdtempSync, readFileSync, rmSync } from "node:fs";
+import { tmpdir } from "node:os";
+import { delimiter, join } from "node:path";
+import { setTimeout as sleep } from "node:timers/promises";
+import { promisify } from "node:util";
+import { chromium } from "playwright-core";
 
-const PROGRAM = process.env.TOUCHLINE_PROGRAM ?? join(import.meta.dirname, '../../build/release/touchline');
-export const CHOICES = { language: 'en', stats: 'score', sponsor: 'aurora' };
+const PROGRAM = process.env.TOUCHLINE_PROGRAM ?? join(import.meta.dirname, "../../build/release/touchline");
+export const CHOICES = { language: "en", stats: "score", sponsor: "aurora" };
 /** `touchline feed` publishes each segment this long after its own time. */
 export const FEED_LEAD_MS = 3000;
 
@@ -26,42 +26,52 @@ export async function eventually(what, condition, timeoutMs = 60_000) {
 }
 
 export function assertConsecutive(numbers) {
-  assert.deepEqual(numbers, numbers.map((_, index) => numbers[0] + index));
+  assert.deepEqual(
+    numbers,
+    numbers.map((_, index) => numbers[0] + index),
+  );
 }
 
 /** Runs `touchline up`, with one machine a site, until the test ends. */
 export async function startCluster(t, sites, ...options) {
-  const dir = mkdtempSync(join(tmpdir(), 'touchline-web-'));
+  const dir = mkdtempSync(join(tmpdir(), "touchline-web-"));
   const children = [];
   const start = (...args) => {
-    children.unshift(spawn(PROGRAM, args, { stdio: ['ignore', 'pipe', 'inherit'] }));
+    children.unshift(spawn(PROGRAM, args, { stdio: ["ignore", "pipe", "inherit"] }));
     return children[0];
   };
   t.after(async () => {
     for (const child of children) {
-      if (child.kill('SIGTERM')) await once(child, 'exit');
+      if (child.kill("SIGTERM")) await once(child, "exit");
     }
     rmSync(dir, { recursive: true });
   });
 
-  const shape = ['--sites', sites, '--machines', 1, '--threads', 1, '--capacity', 100];
-  let printed = '';
-  start('up', '--dir', dir, '--own-addresses', ...shape, ...options).stdout.on('data', (text) => (printed += text));
-  await eventually('the cluster', () => printed.includes('Logs'));
-  const file = JSON.parse(readFileSync(join(dir, 'cluster.json'), 'utf8'));
-  const edges = file.nodes.filter(({ role }) => role === 'edge');
-  const token = (await run(PROGRAM, 'token', '--cluster', dir)).trim();
+  const shape = ["--sites", sites, "--machines", 1, "--threads", 1, "--capacity", 100];
+  let printed = "";
+  start("up", "--dir", dir, "--own-addresses", ...shape, ...options).stdout.on(
+    "data",
+    (text) => (printed += text),
+  );
+  await eventually("the cluster", () => printed.includes("Logs"));
+  const file = JSON.parse(readFileSync(join(dir, "cluster.json"), "utf8"));
+  const edges = file.nodes.filter(({ role }) => role === "edge");
+  const token = (await run(PROGRAM, "token", "--cluster", dir)).trim();
 
   return {
     dir,
     edges,
     token,
     watchLink: printed.match(/http\S+watch\.html\S+/)?.[0],
-    command: (name, ...args) => run(PROGRAM, name, '--cluster', dir, ...args),
-    startFeed: (...args) => start('feed', '--cluster', dir, ...args),
+    command: (name, ...args) => run(PROGRAM, name, "--cluster", dir, ...args),
+    startFeed: (...args) => start("feed", "--cluster", dir, ...args),
     async join(match) {
-      const init = { method: 'POST', headers: { Authorization: `Bearer ${token}` }, body: JSON.stringify(CHOICES) };
-      return eventually('a join', async () => {
+      const init = {
+        method: "POST",
+        headers: { Authorization: `Bearer ${token}` },
+        body: JSON.stringify(CHOICES),
+      };
+      return eventually("a join", async () => {
         const answer = await fetch(`${edges[0].url}/v1/matches/${match}/sessions`, init);
         return answer.status === 201 && answer.json();
       });
@@ -77,11 +87,11 @@ export async function startCluster(t, sites, ...options) {
 
 /** A page in a new browser. An uncaught exception in it fails the test. */
 export async function openPage(t, url) {
-  const onPath = process.env.PATH.split(delimiter).map((folder) => join(folder, 'chromium'));
+  const onPath = process.env.PATH.split(delimiter).map((folder) => join(folder, "chromium"));
   const browser = await chromium.launch({ executablePath: process.env.CHROMIUM ?? onPath.find(existsSync) });
   const page = await browser.newPage({ viewport: { width: 1400, height: 680 } });
   const errors = [];
-  page.on('pageerror', (error) => errors.push(error.message));
+  page.on("pageerror", (error) => errors.push(error.message));
   t.after(async () => {
     await browser.close();
     assert.deepEqual(errors, []);

@@ -1,47 +1,47 @@
 // The watch page, used as a viewer uses it.
 
-import assert from 'node:assert/strict';
-import { writeFileSync } from 'node:fs';
-import { join } from 'node:path';
-import { test } from 'node:test';
-import { openPage, startCluster } from './support.js';
+import assert from "node:assert/strict";
+import { writeFileSync } from "node:fs";
+import { join } from "node:path";
+import { test } from "node:test";
+import { openPage, startCluster } from "./support.js";
 
-const MARKUP = '<img src=x onerror=window.ran=1><script>window.ran=1</script>';
+const MARKUP = "<img src=x onerror=window.ran=1><script>window.ran=1</script>";
 
 /** Where the picture has the ball and where the radar has it, in metres, as the next segment starts. */
 async function ballInPictureAndRadar() {
   await new Promise((resolve) => {
-    new window.MutationObserver(resolve).observe(document.getElementById('overlay'), { childList: true });
+    new window.MutationObserver(resolve).observe(document.getElementById("overlay"), { childList: true });
   });
-  const context = new window.OffscreenCanvas(640, 360).getContext('2d');
-  context.drawImage(document.getElementById('video'), 0, 0);
+  const context = new window.OffscreenCanvas(640, 360).getContext("2d");
+  context.drawImage(document.getElementById("video"), 0, 0);
   const { data } = context.getImageData(0, 0, 640, 360);
   const whiteness = (pixel) => Math.min(...data.subarray(4 * pixel, 4 * pixel + 3));
   let whitest = 0;
   for (let pixel = 0; pixel < 640 * 360; pixel++) {
     if (whiteness(pixel) > whiteness(whitest)) whitest = pixel;
   }
-  const { cx, cy } = document.querySelector('.radar .ball');
+  const { cx, cy } = document.querySelector(".radar .ball");
   return [((whitest % 640) - 320) / 4.8, (whitest / 640 - 180) / 4.8, cx.baseVal.value, cy.baseVal.value];
 }
 
-test('the watch page', async (t) => {
+test("the watch page", async (t) => {
   const cluster = await startCluster(t, 3);
 
-  await t.test('plays from the printed link, with the overlay in time with the picture', async (t) => {
+  await t.test("plays from the printed link, with the overlay in time with the picture", async (t) => {
     const page = await openPage(t, cluster.watchLink);
     const origins = new Set();
-    page.on('request', (request) => origins.add(new URL(request.url()).origin));
-    await page.waitForSelector('.scorebug');
-    assert.equal(await page.textContent('#site'), cluster.edges[0].site);
+    page.on("request", (request) => origins.add(new URL(request.url()).origin));
+    await page.waitForSelector(".scorebug");
+    assert.equal(await page.textContent("#site"), cluster.edges[0].site);
 
-    await page.selectOption('#language', 'es');
-    await page.selectOption('#sponsor', 'kestrel');
-    await page.selectOption('#stats', 'possession');
+    await page.selectOption("#language", "es");
+    await page.selectOption("#sponsor", "kestrel");
+    await page.selectOption("#stats", "possession");
     await page.waitForSelector('.layer h3:text("Posesión")');
-    assert.equal(await page.textContent('.sponsor'), 'kestrel');
-    await page.selectOption('#stats', 'radar');
-    await page.waitForSelector('.radar .ball');
+    assert.equal(await page.textContent(".sponsor"), "kestrel");
+    await page.selectOption("#stats", "radar");
+    await page.waitForSelector(".radar .ball");
 
     const apartM = [];
     while (apartM.length < 5) {
@@ -49,31 +49,44 @@ test('the watch page', async (t) => {
       apartM.push(Math.hypot(x - radarX, y - radarY));
     }
     t.diagnostic(`picture and radar differ by ${apartM.map((metres) => metres.toFixed(1))} m`);
-    assert.ok(apartM.sort((a, b) => a - b)[2] < 3, 'a segment out of step would be 10 m or more');
-    assert.ok(Number(await page.textContent('#impressions')) >= 5);
+    assert.ok(apartM.sort((a, b) => a - b)[2] < 3, "a segment out of step would be 10 m or more");
+    assert.ok(Number(await page.textContent("#impressions")) >= 5);
     const ours = cluster.edges.map(({ url }) => url);
-    assert.deepEqual([...origins].filter((origin) => !ours.includes(origin)), []);
+    assert.deepEqual(
+      [...origins].filter((origin) => !ours.includes(origin)),
+      [],
+    );
   });
 
-  await t.test('keeps markup in names as text', async (t) => {
-    const [catalogue, events] = ['catalogue.json', 'events.jsonl'].map((name) => join(cluster.dir, name));
-    const lists = { languages: ['x-none'], stats: [`player:${MARKUP}`], sponsors: [MARKUP] };
+  await t.test("keeps markup in names as text", async (t) => {
+    const [catalogue, events] = ["catalogue.json", "events.jsonl"].map((name) => join(cluster.dir, name));
+    const lists = { languages: ["x-none"], stats: [`player:${MARKUP}`], sponsors: [MARKUP] };
     writeFileSync(catalogue, JSON.stringify(lists));
-    writeFileSync(events, JSON.stringify({ time: 0, type: 'goal', team: 'away', player: MARKUP }));
-    cluster.startFeed('--match', 'cup', '--pitch', '--catalogue', catalogue, '--events', events, '--duration', 60);
+    writeFileSync(events, JSON.stringify({ time: 0, type: "goal", team: "away", player: MARKUP }));
+    cluster.startFeed(
+      "--match",
+      "cup",
+      "--pitch",
+      "--catalogue",
+      catalogue,
+      "--events",
+      events,
+      "--duration",
+      60,
+    );
 
-    const page = await openPage(t, cluster.watchLink.replace('match=final', 'match=cup'));
-    await page.waitForSelector('#events li');
-    for (const selector of ['#events span', '.sponsor', '.layer .label', '#sponsor option']) {
+    const page = await openPage(t, cluster.watchLink.replace("match=final", "match=cup"));
+    await page.waitForSelector("#events li");
+    for (const selector of ["#events span", ".sponsor", ".layer .label", "#sponsor option"]) {
       assert.equal(await page.textContent(selector), MARKUP);
     }
-    assert.equal(await page.textContent('.scorebug'), '0 – 1');
+    assert.equal(await page.textContent(".scorebug"), "0 – 1");
     assert.equal(await page.evaluate(() => window.ran), undefined);
   });
 
-  await t.test('says what is wrong with a bad token', async (t) => {
+  await t.test("says what is wrong with a bad token", async (t) => {
     const page = await openPage(t, `${cluster.watchLink}x`);
     await page.waitForSelector('#notice:has-text("token")');
-    assert.ok(await page.isDisabled('#language'));
+    assert.ok(await page.isDisabled("#language"));
   });
 });
