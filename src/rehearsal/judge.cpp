@@ -110,6 +110,8 @@ void judge::judge_answer(const answer_record& answer) {
   if (got == outcome::plain) {
     results_.add(count::plain, second);
     results_.add(count::unsure, 0, answer.preferences ? 0 : 1);
+    convict(answer,
+            {topic::plain, answer.preferences ? "it was plain" : "it was plain, and had no preferences"});
   }
   watch_.time_answer(answer, got);
 }

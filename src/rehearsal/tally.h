@@ -28,10 +28,12 @@ enum class topic : std::uint8_t {
   sequence,
   bystander,
   displaced,
+  plain,
   error
 };
-constexpr std::array<std::string_view, 9> topic_names = {
-    "bytes", "events", "preferences", "impressions", "delay", "sequence", "bystander", "displaced", "error"};
+constexpr std::array<std::string_view, 10> topic_names = {"bytes", "events",   "preferences", "impressions",
+                                                          "delay", "sequence", "bystander",   "displaced",
+                                                          "plain", "error"};
 constexpr std::size_t violation_kinds = 6;
 
 /// The step in which acknowledgements and confirmations are dated.
