@@ -1,0 +1,1 @@
+"""A check of Touchline Edge from outside, written from its documents alone. See PROMISES.md."""

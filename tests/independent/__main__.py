@@ -1,0 +1,109 @@
+"""Records what clients send and get back while nodes fail, and judges the record. See PROMISES.md."""
+import argparse
+import asyncio
+import resource
+import shutil
+import signal
+import sys
+import tempfile
+from pathlib import Path
+
+from . import record
+from .cluster import Cluster
+from .faults import launch
+from .faults.cases import CASES
+from .faults.driver import Driver
+from .faults.machines import Machines
+from .faults.network import Network
+from .judge import verdict
+from .judge.history import History
+from .recorder import recording
+
+
+def judge(options: argparse.Namespace) -> bool:
+    history = History(record.read(options.records), options.clock_slack_ms)
+    decided = verdict.decide(history, options.excuse_busy_host)
+    print(verdict.report(history, decided))
+    return not decided.violations
+
+
+def record_only(options: argparse.Namespace) -> bool:
+    asyncio.run(recording.record(Cluster(options.cluster), options.out, options.seed, options.viewers,
+                                 lambda day: asyncio.sleep(options.seconds)))
+    return True
+
+
+def run(options: argparse.Namespace) -> bool:
+    folder = Path(tempfile.mkdtemp(prefix=f"touchline-check-{options.seed}-"))
+    print(f"The record and the logs are in {folder}, which is kept if the check fails.", flush=True)
+    if options.partitions:
+        Network.prepare()
+    with launch.up(options.program, folder, "--no-feed", f"--sites={options.sites}",
+                   f"--machines={options.machines}", f"--capacity={options.viewers}",
+                   f"--port={launch.free_ports()}"):
+        cluster = Cluster(folder)
+    machines = Machines(cluster, folder, Network(cluster) if options.partitions else None)
+    options.records = [folder / "record.jsonl.gz"]
+    try:
+        machines.start(cluster.nodes)
+        asyncio.run(_record_faults(options, cluster, machines))
+    finally:
+        machines.kill(cluster.nodes)
+    passed = judge(options)
+    if passed and not options.keep:
+        shutil.rmtree(folder)
+    return passed
+
+
+async def _record_faults(options: argparse.Namespace, cluster: Cluster, machines: Machines) -> None:
+    async def break_things(day: recording.MatchDay) -> None:
+        driver = Driver(day, machines)
+        cases = options.cases + ["random_fault"] * options.random
+        for case in driver.dice.sample(cases, len(cases)):
+            await CASES[case](driver)
+        for name in machines.crashed():
+            day.stage.sink(record.Spell("crash", f"{name} ended by itself", record.now_ms(), record.now_ms()))
+
+    await asyncio.wait_for(machines.until_healthy(), 120)
+    await recording.record(cluster, options.records[0], options.seed, options.viewers, break_things)
+
+
+def _parser() -> argparse.ArgumentParser:
+    load = argparse.ArgumentParser(add_help=False)
+    load.add_argument("--seed", type=int, default=1)
+    load.add_argument("--viewers", type=int, default=300)
+    judging = argparse.ArgumentParser(add_help=False)
+    judging.add_argument("--clock-slack-ms", type=int, default=5, help="how far the nodes' clocks may be off")
+    judging.add_argument("--excuse-busy-host", action="store_true",
+                         help="do not judge slowness while the record shows that this host was overloaded")
+    parser = argparse.ArgumentParser("python3 -m independent", description=__doc__)
+    commands = parser.add_subparsers(required=True)
+
+    command = commands.add_parser("run", parents=[load, judging], help="start a cluster, break it and judge")
+    command.set_defaults(command=run)
+    command.add_argument("program", type=Path)
+    command.add_argument("--sites", type=int, default=6)
+    command.add_argument("--machines", type=int, default=2)
+    command.add_argument("--cases", nargs="*", choices=CASES, default=list(CASES), metavar="CASE",
+                         help=f"by default all of: {', '.join(CASES)}")
+    command.add_argument("--random", type=int, default=0, help="how many more faults to draw from the seed")
+    command.add_argument("--partitions", action="store_true", help="as root, under `unshare --net`")
+    command.add_argument("--keep", action="store_true", help="keep the record and the logs of a pass too")
+
+    command = commands.add_parser("record", parents=[load], help="record a cluster that others break")
+    command.set_defaults(command=record_only)
+    command.add_argument("cluster", type=Path, help="cluster.json, or its folder")
+    command.add_argument("out", type=Path)
+    command.add_argument("--seconds", type=int, default=120)
+
+    command = commands.add_parser("judge", parents=[judging], help="judge a record in one or more files")
+    command.set_defaults(command=judge)
+    command.add_argument("records", type=Path, nargs="+")
+    return parser
+
+
+if __name__ == "__main__":
+    signal.signal(signal.SIGTERM, signal.default_int_handler)  # So that the cluster is stopped.
+    resource.setrlimit(resource.RLIMIT_NOFILE, (resource.getrlimit(resource.RLIMIT_NOFILE)[1],) * 2)
+    arguments = _parser().parse_args()
+    sys.exit(0 if arguments.command(arguments) else 1)

@@ -1,0 +1,1 @@
+"""Asks a healthy cluster for every status, header and name of the outside interface."""

@@ -1,0 +1,1 @@
+"""Breaks a cluster on this host, knowing only its cluster.json."""

@@ -1,0 +1,91 @@
+"""What the fault cases are made of: targets within the fault model, ways to break them, and the record."""
+import asyncio
+from collections import Counter
+from contextlib import asynccontextmanager, suppress
+from typing import AsyncIterator
+
+from ..cluster import Node
+from ..record import Spell, now_ms
+from ..recorder.players import Player
+from ..recorder.recording import MatchDay
+from .machines import Machines
+
+PROCESS_FAULTS = ("kill", "freeze", "wipe", "rollback")
+NETWORK_FAULTS = ("cut", "isolate")
+_RECOVERY_S = 90
+_CALM_S = 3
+
+
+class Driver:
+    def __init__(self, day: MatchDay, machines: Machines) -> None:
+        self.day, self.machines, self.cluster = day, machines, day.stage.cluster
+        self.dice = day.stage.dice("faults")
+
+    def site(self) -> list[Node]:
+        """One site, or one machine in a network too small to lose a site."""
+        sites = list(self.cluster.sites.values())
+        return self.dice.choice(sites) if len(sites) >= 3 else [self.dice.choice(self.cluster.edges)]
+
+    def neighbours(self) -> list[Node]:
+        """A site and its viewers' commonest first fallback, if the network is large enough to lose two."""
+        site = self.site()
+        fallbacks = Counter(self.cluster.edge_at(player.session.urls[1]).site
+                            for player in self.players_at(site))
+        del fallbacks[site[0].site]
+        if len(self.cluster.sites) < 5:
+            return site
+        other = fallbacks.most_common(1)[0][0] if fallbacks else self.dice.choice(self.others(site)).site
+        return site + self.cluster.sites[other]
+
+    def origin_machine(self) -> list[Node]:
+        return list(self.dice.choice(list(zip(self.cluster.origins, self.cluster.etcd))))
+
+    def others(self, nodes: list[Node]) -> list[Node]:
+        return [edge for edge in self.cluster.edges if edge not in nodes]
+
+    def players_at(self, nodes: list[Node]) -> list[Player]:
+        return [player for player in self.day.audience.watching if player.session.machine in nodes]
+
+    @asynccontextmanager
+    async def spell(self, name: str, kind: str = "fault") -> AsyncIterator[None]:
+        """Records the spell, which lasts until every node is healthy again."""
+        began = now_ms()
+        print(f"{began} {name}", flush=True)
+        yield
+        with suppress(TimeoutError):
+            async with asyncio.timeout(_RECOVERY_S) as limit:
+                await self.machines.until_healthy()
+        if limit.expired():
+            self.day.stage.sink(Spell("no_recovery", name, began, now_ms()))
+        self.day.stage.sink(Spell(kind, name, began, now_ms()))
+        await asyncio.sleep(_CALM_S + self.dice.uniform(0, 2))
+
+    @asynccontextmanager
+    async def broken(self, how: str, nodes: list[Node]) -> AsyncIterator[None]:
+        machines = self.machines
+        if how == "freeze":
+            machines.freeze(nodes)
+            yield
+            machines.wake(nodes)
+        elif how in NETWORK_FAULTS:
+            assert machines.network
+            machines.network.cut(nodes, [node for node in self.cluster.nodes if node not in nodes])
+            if how == "isolate":
+                machines.network.cut_clients_from(nodes)
+            yield
+            machines.network.heal()
+        else:
+            if how == "rollback":
+                await machines.copy_disks(nodes)
+                await asyncio.sleep(6)
+            machines.kill(nodes)
+            if how == "wipe":
+                await machines.empty_disks(nodes)
+            elif how == "rollback":
+                await machines.restore_disks(nodes)
+            yield
+            machines.start(nodes)
+
+
+def names(nodes: list[Node]) -> str:
+    return " ".join(node.name for node in nodes)

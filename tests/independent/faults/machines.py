@@ -1,0 +1,99 @@
+"""Kills, freezes and restarts the nodes of this host, and tampers with their disks."""
+import asyncio
+import os
+import shutil
+import signal
+import subprocess
+from contextlib import suppress
+from pathlib import Path
+
+from ..client import Client
+from ..cluster import Cluster, Node
+from .network import Network
+
+
+def _state(pid: int) -> str:
+    """The kernel's letter for a process, or X once it has gone."""
+    try:
+        return Path(f"/proc/{pid}/stat").read_text().rsplit(")", 1)[1].split()[0]
+    except (FileNotFoundError, ProcessLookupError):
+        return "X"
+
+
+def is_running(pid: int) -> bool:
+    return _state(pid) not in "ZX"
+
+
+class Machines:
+    def __init__(self, cluster: Cluster, folder: Path, network: Network | None) -> None:
+        self.network = network
+        self._found_dead: list[str] = []
+        self._cluster, self._folder = cluster, folder
+        self._children: dict[Node, subprocess.Popen[bytes]] = {}
+
+    def start(self, nodes: list[Node]) -> None:
+        for node in nodes:
+            with (self._folder / "logs" / f"{node.name}.log").open("ab") as log:
+                self._children[node] = subprocess.Popen(
+                    node.argv, stdin=subprocess.DEVNULL, stdout=log, stderr=log,
+                    group=self.network.group_of(node) if self.network else None)
+            node.pid = self._children[node].pid
+
+    def kill(self, nodes: list[Node]) -> None:
+        running = [node for node in nodes if node in self._children]
+        self._found_dead += [node.name for node in running if not is_running(node.pid)]
+        self._signal(running, signal.SIGKILL)
+        for node in running:
+            self._children.pop(node).wait()
+
+    def crashed(self) -> list[str]:
+        """The nodes that have ended though nobody killed them."""
+        return self._found_dead + [node.name for node in self._children if not is_running(node.pid)]
+
+    def freeze(self, nodes: list[Node]) -> None:
+        self._signal(nodes, signal.SIGSTOP)
+
+    def wake(self, nodes: list[Node]) -> None:
+        self._signal(nodes, signal.SIGCONT)
+
+    async def empty_disks(self, nodes: list[Node]) -> None:
+        for node in nodes:
+            await asyncio.to_thread(shutil.rmtree, node.data_dir)
+            Path(node.data_dir).mkdir()
+
+    async def copy_disks(self, nodes: list[Node]) -> None:
+        """Each node is frozen while it is copied, so the copy is a state that its disk really had."""
+        for node in nodes:
+            self.freeze([node])
+            while _state(node.pid) not in "TZX":
+                await asyncio.sleep(0.002)
+            await asyncio.to_thread(shutil.copytree, node.data_dir, self._folder / f"{node.name}.copy")
+            self.wake([node])
+
+    async def restore_disks(self, nodes: list[Node]) -> None:
+        await self.empty_disks(nodes)
+        for node in nodes:
+            (self._folder / f"{node.name}.copy").replace(node.data_dir)
+
+    async def until_healthy(self) -> None:
+        """An etcd member has no health route that an outsider may ask, so it only has to listen."""
+        client = Client("fault driver", "operator", lambda entry: None, self._cluster.trust)
+        for node in self._cluster.nodes:
+            while not await (_listens(node) if node.role == "etcd" else _is_healthy(client, node)):
+                await asyncio.sleep(0.2)
+        client.close()
+
+    def _signal(self, nodes: list[Node], number: signal.Signals) -> None:
+        for node in nodes:
+            os.kill(node.pid, number)  # It is a child and not yet reaped, so the pid is still its own.
+
+
+async def _is_healthy(client: Client, node: Node) -> bool:
+    return (await client.ask("GET", f"{node.url}/healthz")).ok
+
+
+async def _listens(node: Node) -> bool:
+    with suppress(OSError):
+        (await asyncio.open_connection("127.0.0.1", node.port))[1].close()
+        return True
+    return False

@@ -1,0 +1,59 @@
+"""Partitions between processes on loopback, by nftables in a network namespace of the check's own.
+
+Each node runs under a group id of its own, which marks the connections that it opens. The ports say whom
+a connection leads to. Packets are dropped on arrival, so that the sender sees silence and no error.
+"""
+import socket
+import subprocess
+from typing import Iterable
+
+from ..cluster import Cluster, Node
+
+_FIRST_GROUP = 40_000
+_CLIENTS = 0
+
+
+def _nft(script: str) -> None:
+    subprocess.run(["nft", "-f", "-"], input=script, text=True, check=True)
+
+
+def _set(members: Iterable[int]) -> str:
+    return "{" + ",".join(map(str, members)) + "}"
+
+
+class Network:
+    @staticmethod
+    def prepare() -> None:
+        """Refuses any namespace but a fresh one, in which loopback is alone and still down."""
+        loopback = subprocess.run(["ip", "-o", "link", "show", "up"], capture_output=True, check=True)
+        if loopback.stdout or "lo" not in dict(socket.if_nameindex()).values():
+            raise SystemExit("--partitions needs a fresh network namespace: run it under `unshare --net`")
+        subprocess.run(["ip", "link", "set", "lo", "up"], check=True)
+
+    def __init__(self, cluster: Cluster) -> None:
+        self._nodes = cluster.nodes
+        marks = "\n".join(f"ct state new meta skgid {group} ct mark set {group}"
+                          for group in map(self.group_of, self._nodes))
+        _nft(f"""table ip check {{
+                   chain marks {{ type filter hook output priority 0; {marks}
+                   }}
+                   chain cuts {{ type filter hook input priority 0; }}
+                 }}""")
+
+    def group_of(self, node: Node) -> int:
+        return _FIRST_GROUP + self._nodes.index(node)
+
+    def cut(self, side: list[Node], other: list[Node]) -> None:
+        self._drop(map(self.group_of, side), other)
+        self._drop(map(self.group_of, other), side)
+
+    def cut_clients_from(self, side: list[Node]) -> None:
+        self._drop([_CLIENTS], side)
+
+    def heal(self) -> None:
+        _nft("flush chain ip check cuts")
+
+    def _drop(self, callers: Iterable[int], called: list[Node]) -> None:
+        ports = _set(port for node in called for port in (node.port, node.port + 1))
+        _nft(f"add rule ip check cuts meta l4proto tcp ct mark {_set(callers)} "
+             f"ct original proto-dst {ports} drop")

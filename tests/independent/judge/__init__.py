@@ -1,0 +1,1 @@
+"""Checks a record against each promise. It never talks to a cluster."""

@@ -1,0 +1,110 @@
+"""Promise 1: a segment shows a prefix of the feed, with no event from its future. And its bytes are right."""
+import hashlib
+from typing import Callable, Iterator
+
+from ..record import Json
+from .history import Delivery, Finding, History, Match, Stored, Viewer
+
+_INCIDENTS = ("goal", "card", "retract")
+CHOICES = ("language", "stats", "sponsor")
+
+
+def judge(history: History) -> Iterator[Finding]:
+    yield from history.malformed
+    for match in history.matches.values():
+        variants: dict[tuple[int, bytes, str], Delivery] = {}
+        for viewer in (viewer for viewer in history.viewers.values() if viewer.match is match):
+            for delivery in viewer.deliveries:
+                yield from _judge_copy(viewer, delivery)
+                variants[delivery.number, delivery.segment.descriptor, delivery.segment.proof] = delivery
+        yield from _judge_variants(match, [variants[key] for key in sorted(variants)])
+
+
+def _judge_copy(viewer: Viewer, delivery: Delivery) -> Iterator[Finding]:
+    own, overlay, where = delivery.segment.viewer, delivery.segment.overlay, delivery.exchange
+    if not own["segment"] == overlay["segment"] == delivery.number:
+        yield Finding("sequence.wrong_number", f"{where} holds {own['segment']} and {overlay['segment']}")
+    stored = viewer.match.segments.get(delivery.number)
+    if not stored or stored.value != (overlay["time"], delivery.segment.base):
+        yield Finding("bytes.base", f"{where} is not the base and time that were confirmed")
+    if own["session"] != viewer.session or overlay["match"] != viewer.match.name:
+        yield Finding("bytes.someone_elses", f"{where} is for {own['session']} of {overlay['match']}")
+    personal = [own.get("receipt") is not None, *(key in overlay for key in (*CHOICES, "layer"))]
+    if any(personal) if overlay["plain"] else not all(personal):
+        yield Finding("bytes.plain_or_not", f"{where} is neither wholly plain nor wholly personal")
+
+
+def _judge_variants(match: Match, variants: list[Delivery]) -> Iterator[Finding]:
+    """`variants` has each distinct descriptor once, in order of segment number."""
+    lengths: dict[int, int] = {}
+    descriptors: dict[tuple[Json, ...], bytes] = {}
+    feed = [match.events[seq] for seq in sorted(match.events)]
+    last_length = 0
+    for delivery in (variant for variant in variants if variant.number in match.segments):
+        parts, number, where = delivery.segment, delivery.number, delivery.exchange
+        length = parts.overlay["feed_seq"]
+        rounds = 1 if parts.overlay["plain"] else match.cost
+        if parts.proof != hashlib.pbkdf2_hmac("sha256", parts.base, parts.descriptor, rounds).hex():
+            yield Finding("bytes.proof", f"{where} has a wrong proof")
+        combination = (number, *map(parts.overlay.get, CHOICES))
+        if descriptors.setdefault(combination, parts.descriptor) != parts.descriptor:
+            yield Finding("bytes.descriptors_differ", f"{where} differs from another copy of {combination}")
+        if number not in lengths:
+            yield from _judge_length(feed, match.segments[number], delivery)
+        if lengths.setdefault(number, length) != length or length < last_length:
+            yield Finding("events.feed_seq_changes", f"{where} has feed_seq {length} after {last_length}")
+        last_length = length
+        prefix = [event.value for event in feed[:length]]
+        yield from _judge_figures(prefix, lengths.get(number - 1, length if number else 0), delivery)
+
+
+def _judge_length(feed: list[Stored], base: Stored, delivery: Delivery) -> Iterator[Finding]:
+    def longest(known: Callable[[Stored], bool]) -> int:
+        return next((place for place, event in enumerate(feed)
+                     if event.value["time"] > base.value[0] or not known(event)), len(feed))
+
+    length, where = delivery.segment.overlay["feed_seq"], delivery.exchange
+    if length > (most := longest(lambda event: event.sent <= base.confirmed)):
+        yield Finding("events.spoiler", f"{where} has feed_seq {length}, but only {most} may be shown")
+    if length < (least := longest(lambda event: event.confirmed < base.sent)):
+        yield Finding("events.left_out", f"{where} has feed_seq {length}, but {least} were confirmed")
+
+
+def _judge_figures(prefix: list[Json], earlier_length: int, delivery: Delivery) -> Iterator[Finding]:
+    overlay, where = delivery.segment.overlay, delivery.exchange
+    incidents = [event for event in prefix if event["type"] in _INCIDENTS]
+    retracted = {event["ref"] for event in incidents if event["type"] == "retract"}
+    standing = [event for event in incidents if event["seq"] not in retracted]
+    if overlay["score"] != (score := _tally(standing, "goal")):
+        yield Finding("events.score", f"{where} has {overlay['score']}, not {score}")
+
+    listed = [{key: value for key, value in event.items() if key != "text"} for event in overlay["events"]]
+    needed = incidents[-5:] + [event for event in incidents if event["seq"] > earlier_length]
+    seqs = {event["seq"] for event in listed + needed}
+    if listed != [event for event in incidents if event["seq"] in seqs]:
+        yield Finding("events.list", f"{where} lists {listed}; it needs {needed}")
+
+    layer = overlay.get("layer", {})
+    for key, value in _layer_figures(overlay.get("stats"), prefix, standing).items():
+        if layer.get(key) != value:
+            yield Finding("events.layer", f"{where} has {key} = {layer.get(key)}, not {value}")
+
+
+def _tally(standing: list[Json], kind: str) -> Json:
+    return {team: sum(event["type"] == kind and event["team"] == team for event in standing)
+            for team in ("home", "away")}
+
+
+def _layer_figures(stats: str | None, prefix: list[Json], standing: list[Json]) -> Json:
+    """Those figures of a layer that the documents fix exactly."""
+    frame: Json = next((event for event in reversed(prefix) if event["type"] == "tracking"), {})
+    if stats == "score":
+        return _tally(standing, "goal") | {"cards": _tally(standing, "card")}
+    if stats == "radar" and frame:
+        return {"ball": [frame["ball"]["x"], frame["ball"]["y"]] if "ball" in frame else None} | {
+            team: {one["id"]: [one["x"], one["y"]] for one in frame["players"] if one["team"] == team}
+            for team in ("home", "away")}
+    if stats and stats.startswith("player:") and frame:
+        own = [event["type"] for event in standing if event.get("player") == stats.removeprefix("player:")]
+        return {"goals": own.count("goal"), "cards": own.count("card")}
+    return {}

@@ -1,0 +1,73 @@
+"""Promise 2: a confirmed change is in every segment from 4 s later, and versions keep the order of time."""
+import json
+from typing import Iterator
+
+from ..record import Exchange, Json
+from .history import Delivery, Finding, History, Viewer
+from .overlays import CHOICES
+
+_GRACE_MS = 4000
+_TRANSIT_MS = 300  # The most that lies between a node starting to send and the viewer having it all.
+
+
+def judge(history: History) -> Iterator[Finding]:
+    for viewer in history.viewers.values():
+        yield from _Choices(viewer).judge()
+
+
+def _choices(fields: Json) -> tuple[str, ...]:
+    return tuple(fields[key] for key in CHOICES)
+
+
+class _Choices:
+    def __init__(self, viewer: Viewer) -> None:
+        self._viewer = viewer
+        changes = viewer.requests("PUT", "/preferences")
+        self._confirmed = [(change.ended, change.json()["version"]) for change in changes if change.ok]
+        self._asked = [(change.began, _choices(json.loads(change.sent))) for change in changes]
+        self._versions = {0: _choices(json.loads(viewer.join.sent))}
+
+    def judge(self) -> Iterator[Finding]:
+        viewer = self._viewer
+        yield from self._judge_meaning(viewer.join, viewer.join.json()["preferences"])
+        for change in (change for change in viewer.requests("PUT", "/preferences") if change.ok):
+            yield from self._judge_meaning(change, change.json())
+            if _choices(change.json()) != _choices(json.loads(change.sent)):
+                yield Finding("preferences.invented", f"{change} confirms other choices: {change.body}")
+            if change.json()["version"] <= (floor := self._floor(change.began - 1)):
+                yield Finding("preferences.order", f"{change} got {change.body} after version {floor}")
+        for reading in (reading for reading in viewer.requests("GET", "/preferences") if reading.ok):
+            yield from self._judge_meaning(reading, reading.json())
+            if reading.json()["version"] < (floor := self._floor(reading.began - 1)):
+                yield Finding("preferences.stale_read", f"{reading} got {reading.body} after version {floor}")
+        for delivery in viewer.deliveries:
+            yield from self._judge_segment(delivery)
+
+    def _floor(self, time_ms: int) -> int:
+        return max((version for confirmed, version in self._confirmed if confirmed <= time_ms), default=0)
+
+    def _judge_meaning(self, where: Exchange, shown: Json) -> Iterator[Finding]:
+        """A version stands for one set of choices, which the viewer had asked for."""
+        choices = _choices(shown)
+        asked = shown["version"] == 0 or any(began <= where.ended and wanted == choices
+                                             for began, wanted in self._asked)
+        if not asked or self._versions.setdefault(shown["version"], choices) != choices:
+            yield Finding("preferences.invented", f"{where} has {shown}")
+
+    def _judge_segment(self, delivery: Delivery) -> Iterator[Finding]:
+        shown, overlay = delivery.segment.viewer["preferences"], delivery.segment.overlay
+        where = delivery.exchange
+        if shown is None:
+            yield Finding("preferences.unknown", f"{where} has none",
+                          (where.began, where.ended) if overlay["plain"] else None)
+            return
+        yield from self._judge_meaning(where, shown)
+        if not overlay["plain"] and tuple(map(overlay.get, CHOICES)) != _choices(shown):
+            yield Finding("preferences.not_applied", f"{where} has the overlay of other choices than {shown}")
+        base = self._viewer.match.segments.get(delivery.number)
+        earliest = max(where.began, base.sent if base else 0)
+        if shown["version"] < (floor := self._floor(earliest - _GRACE_MS)):
+            yield Finding("preferences.stale_segment", f"{where} has {shown}, 4 s after version {floor}")
+        elif shown["version"] < (floor := self._floor(where.ended - _TRANSIT_MS - _GRACE_MS)):
+            yield Finding("preferences.sent_stale", f"{where} has {shown}, 4 s after version {floor}",
+                          (where.ended - _TRANSIT_MS, where.ended))

@@ -1,0 +1,79 @@
+"""Promise 4, and all else that must happen in time while faults stay within the model."""
+from dataclasses import dataclass
+from typing import Iterator
+
+from ..record import Exchange, Spell
+from .history import NEVER, Finding, History, Match, Viewer, number_in
+from .impressions import FRESH_MS, Book
+
+_LATE_MS = 2300  # The 300 ms in which a segment is on time, and 2 s more.
+_PUBLISH_MS = 2000
+_STORM_PER_VIEWER_S = 5
+_WRITE_MS = 15_000
+
+
+@dataclass
+class Wait:
+    began: int
+    ended: int
+    last: Exchange
+
+
+def waits(viewer: Viewer) -> Iterator[Wait]:
+    """For each segment of a live player, from when it was both asked for and confirmed to its last byte."""
+    attempts: dict[int, list[Exchange]] = {}
+    for exchange in viewer.requests("GET", ".m4s"):
+        if exchange.role == "live":
+            attempts.setdefault(number_in(exchange), []).append(exchange)
+    for number, tries in attempts.items():
+        if base := viewer.match.segments.get(number):
+            yield Wait(max(tries[0].began, base.confirmed), tries[-1].ended, tries[-1])
+
+
+def judge(history: History) -> Iterator[Finding]:
+    for viewer in history.viewers.values():
+        yield from _judge_viewer(viewer)
+    for match in history.matches.values():
+        yield from _judge_match(match)
+    for spell in history.spells:
+        yield from _judge_spell(history, spell)
+
+
+def _judge_viewer(viewer: Viewer) -> Iterator[Finding]:
+    for wait in waits(viewer):
+        if (waited := wait.ended - wait.began) > _LATE_MS:
+            yield Finding("delay.video", f"{wait.last} after {waited} ms", (wait.began, wait.ended))
+    for number, one in Book(viewer).impressions.items():
+        if one.confirmed == NEVER and viewer.exchanges[-1].ended > one.acknowledged + FRESH_MS + _WRITE_MS:
+            yield Finding("delay.confirmation", f"{viewer.join.actor} had no confirmation of {number}",
+                          (one.acknowledged, one.acknowledged + _WRITE_MS))
+        elif NEVER > one.confirmed > one.acknowledged + _WRITE_MS:
+            yield Finding("delay.confirmation", f"{viewer.join.actor} had {number} confirmed late: {one}",
+                          (one.acknowledged, one.confirmed))
+
+
+def _judge_match(match: Match) -> Iterator[Finding]:
+    for number, base in match.segments.items():
+        if (took := base.confirmed - base.sent) > _PUBLISH_MS:
+            yield Finding("delay.publishing", f"segment {number} of {match.name} took {took} ms from "
+                          f"{base.sent}", (base.sent, base.confirmed))
+    readable = sorted(reading.ended for reading in match.requests["impressions"] if reading.ok)
+    for began, ended in zip([match.created, *readable], readable):
+        if ended - began > FRESH_MS:
+            yield Finding("delay.totals", f"no node gave totals from {began} to {ended}", (began, ended))
+
+
+def _judge_spell(history: History, spell: Spell) -> Iterator[Finding]:
+    if spell.kind in ("no_recovery", "crash"):
+        yield Finding(f"nodes.{spell.kind}", spell.name)
+    live = [exchange for exchange in history.exchanges
+            if exchange.role == "live" and spell.began <= exchange.began <= spell.ended
+            ] if spell.kind in ("encoder_stall", "outage") else []
+    if spell.kind == "encoder_stall":
+        for failed in (exchange for exchange in live if exchange.status in (0, 503)):
+            yield Finding("delay.needless_failover", f"{failed} {failed.body}", (failed.began, failed.ended))
+    elif live:
+        seconds = max(10, (spell.ended - spell.began) / 1000)
+        rate = len(live) / len({exchange.actor for exchange in live}) / seconds
+        if rate > _STORM_PER_VIEWER_S:
+            yield Finding("delay.retry_storm", f"{rate:.1f} requests a viewer a second in: {spell.name}")

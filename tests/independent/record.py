@@ -1,0 +1,105 @@
+"""The record: all that the recorder hands to the judge, as JSON Lines (gzipped if the name ends in .gz).
+
+Times are Unix milliseconds by one steady clock. Bodies are Latin-1 text, so any bytes survive.
+"""
+import gzip
+import json
+import time
+from dataclasses import dataclass, field
+from pathlib import Path
+from typing import IO, Any, Iterable
+from urllib.parse import parse_qs, urlsplit
+
+Json = Any
+_EPOCH_S = time.time() - time.monotonic()
+
+
+def now_ms() -> int:
+    return int((_EPOCH_S + time.monotonic()) * 1000)
+
+
+@dataclass
+class Exchange:
+    """One request and its answer. Status 0 means that no whole answer came."""
+
+    actor: str  # A viewer is one actor, with one session.
+    role: str  # publisher, operator, live, stock, or aside: a viewer's request outside its playback
+    method: str
+    url: str
+    began: int
+    ended: int = 0
+    sent: str = ""
+    sent_headers: dict[str, str] = field(default_factory=dict)
+    status: int = 0
+    headers: dict[str, str] = field(default_factory=dict)  # Lower-case names; repeats are joined by commas.
+    body: str = ""
+    error: str = ""
+    connection: int = 0  # Answers on one connection come from one process.
+
+    @property
+    def ok(self) -> bool:
+        return 200 <= self.status < 300
+
+    @property
+    def path(self) -> str:
+        return urlsplit(self.url).path
+
+    @property
+    def node(self) -> str:
+        return urlsplit(self.url).netloc
+
+    @property
+    def content(self) -> bytes:
+        return self.body.encode("latin-1")
+
+    def parameter(self, name: str) -> str:
+        return parse_qs(urlsplit(self.url).query).get(name, [""])[0]
+
+    def json(self) -> Json:
+        return json.loads(self.content)
+
+    def __str__(self) -> str:
+        return (f"{self.actor} {self.method} {self.node}/…/{self.path.rsplit('/', 1)[-1][:24]} "
+                f"at {self.began}+{self.ended - self.began} ms: {self.status or self.error}")
+
+
+@dataclass
+class Spell:
+    """A stretch of time in which something was wrong."""
+
+    kind: str  # fault (within the model), outage (beyond it), encoder_stall or busy_host
+    name: str
+    began: int
+    ended: int
+
+    def touches(self, began: int, ended: int) -> bool:
+        return self.began <= ended and began <= self.ended
+
+
+Entry = Exchange | Spell
+
+
+def _open(path: Path, writing: bool) -> IO[str]:
+    if path.suffix == ".gz":
+        return gzip.open(path, "wt", compresslevel=1) if writing else gzip.open(path, "rt")
+    return path.open("w" if writing else "r")
+
+
+class Writer:
+    def __init__(self, path: Path) -> None:
+        self._file = _open(path, writing=True)
+
+    def write(self, entry: Entry) -> None:
+        self._file.write(json.dumps(vars(entry)) + "\n")
+
+    def close(self) -> None:
+        self._file.close()
+
+
+def read(paths: Iterable[Path]) -> list[Entry]:
+    entries: list[Entry] = []
+    for path in paths:
+        with _open(path, writing=False) as file:
+            for fields in map(json.loads, filter(str.strip, file)):
+                entries.append(Spell(**fields) if "kind" in fields else Exchange(**fields))
+    return entries

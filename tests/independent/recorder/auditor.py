@@ -1,0 +1,48 @@
+"""The operator, who reads the totals at every node all match long, and every session's count at the end."""
+import asyncio
+import itertools
+
+from ..cluster import Node
+from ..record import Exchange, now_ms
+from .session import Session
+from .stage import Stage
+
+
+class Auditor:
+    def __init__(self, stage: Stage, matches: list[str]) -> None:
+        self._stage, self._matches = stage, matches
+        self._client = stage.client("operator", "operator")
+        self._dice = stage.dice("operator")
+        self._nodes = stage.cluster.edges + stage.cluster.origins
+
+    async def watch(self, sessions: list[Session]) -> None:
+        await asyncio.gather(*(self._watch_at(node, sessions) for node in self._nodes))
+
+    async def close_books(self, sessions: list[Session]) -> None:
+        """Call it once nobody acknowledges any more."""
+        quiet_since = now_ms()
+        for match in self._matches:
+            while (await self._read_anywhere(f"{match}/impressions")).json()["complete_as_of"] < (
+                    quiet_since + 2000):
+                await asyncio.sleep(0.5)
+        for session in sessions:
+            await self._read_anywhere(f"{session.match}/impressions/{session.id}")
+        await asyncio.sleep(3)  # Every node is read once more.
+
+    async def _watch_at(self, node: Node, sessions: list[Session]) -> None:
+        for match in itertools.cycle(self._matches):
+            await asyncio.sleep(self._dice.uniform(0.2, 1))
+            await self._read(node, f"{match}/impressions")
+            if sessions and self._dice.random() < 0.2:
+                session = self._dice.choice(sessions)
+                await self._read(node, f"{session.match}/impressions/{session.id}")
+
+    async def _read_anywhere(self, path: str) -> Exchange:
+        while not (answer := await self._read(self._dice.choice(self._nodes), path, 3000)).ok:
+            await asyncio.sleep(0.2)
+        return answer
+
+    async def _read(self, node: Node, path: str, patience_ms: int = 60_000) -> Exchange:
+        """Long patience keeps the connection through a freeze, which shows that the process is the same."""
+        return await self._client.ask("GET", f"{node.url}/v1/matches/{path}",
+                                      token=self._stage.cluster.operator_token, patience_ms=patience_ms)

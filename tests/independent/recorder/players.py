@@ -1,0 +1,114 @@
+"""Two ways to play a session: by the player rules, and as a stock HLS player does."""
+import asyncio
+from abc import ABC, abstractmethod
+from contextlib import suppress
+from urllib.parse import urljoin
+
+from .. import segment
+from ..record import Exchange, now_ms
+from .publisher import SEGMENT_MS
+from .session import Session, receipt_in
+
+_SILENCE_MS = 500
+_LEAST_WAIT_MS = 200
+_STOCK_PATIENCE_MS = 2600
+
+
+class Player(ABC):
+    role: str
+
+    def __init__(self, session: Session) -> None:
+        self.session = session
+        self.client = session.stage.client(session.name, self.role)
+        self.hoard: list[tuple[int, str]] | None = None  # If set, receipts go here and are not sent.
+        self._failures = 0
+
+    @abstractmethod
+    async def step(self) -> bool:
+        """Makes one attempt at the next segment. False means that there will be no more."""
+
+    def _played(self, answer: Exchange) -> None:
+        session = self.session
+        receipt = receipt_in(answer)
+        if receipt and self.hoard is not None:
+            self.hoard.append((session.next_segment, receipt))
+        elif receipt and session.dice.random() > 0.03:  # The rest are fetched only, and must not count.
+            session.unconfirmed[session.next_segment] = receipt
+        session.next_segment += 1
+
+    async def _fail_over(self) -> None:
+        urls = self.session.urls
+        urls.append(urls.pop(0))
+        self._failures += 1
+        rounds, tried = divmod(self._failures, len(urls))
+        if tried == 0:
+            await asyncio.sleep(self.session.dice.uniform(0.5, 1) * min(4, 0.25 * 2 ** min(rounds, 4)))
+
+
+class LivePlayer(Player):
+    role = "live"
+    _due = 0
+    _least_lag_ms = 1 << 60
+
+    async def step(self) -> bool:
+        session = self.session
+        wait_ms = min(max(self._due + 100 - now_ms(), _LEAST_WAIT_MS), SEGMENT_MS + 100)
+        acks = ",".join(list(session.unconfirmed.values())[:50])
+        url = f"{session.urls[0]}/{session.next_segment}.m4s?wait={wait_ms}" + (acks and f"&ack={acks}")
+        answer = await self.client.ask("GET", url, patience_ms=wait_ms + _SILENCE_MS)
+        if answer.ok:
+            self._failures = 0
+            session.confirm([int(n) for n in answer.headers.get("touchline-acked", "").split(",") if n])
+        if answer.status == 200:
+            self._expect_next(answer)
+            self._played(answer)
+        elif answer.status == 307:
+            moved = urljoin(url, answer.headers["location"]).split("?")[0].rsplit("/", 1)[0]
+            session.urls = [moved, *(other for other in session.urls if other != moved)]
+        elif answer.status not in (204, 410):
+            await self._fail_over()
+        return answer.status != 410
+
+    def _expect_next(self, answer: Exchange) -> None:
+        with suppress(segment.Malformed, KeyError):
+            own_time = segment.parse(answer.content).overlay["time"]
+            self._least_lag_ms = min(self._least_lag_ms, int(answer.headers["touchline-arrived"]) - own_time)
+            self._due = own_time + self._least_lag_ms + SEGMENT_MS
+
+
+class StockPlayer(Player):
+    """Follows the playlist three segments behind, forgets redirects, and acknowledges by POST."""
+
+    role = "stock"
+    _newest = -1
+    _ended = False
+
+    async def step(self) -> bool:
+        session = self.session
+        if session.next_segment <= self._newest - (0 if self._ended else 3):
+            answer = await self._get(f"{session.next_segment}.m4s")
+            if answer.status == 200:
+                self._played(answer)
+                if session.unconfirmed:
+                    await session.acknowledge(session.urls[0], list(session.unconfirmed.values()))
+        else:
+            blocking = self._newest >= 0 and self._failures == 0
+            answer = await self._get(f"live.m3u8?_HLS_msn={self._newest + 1}" if blocking else "live.m3u8")
+            if answer.status == 200:
+                self._newest = max([self._newest, *segment.listed_numbers(answer.body)])
+                self._ended = "#EXT-X-ENDLIST" in answer.body
+                await asyncio.sleep(0 if blocking else 0.2)
+        if answer.status == 200:
+            self._failures = 0
+        else:
+            await self._fail_over()
+        return answer.status != 410 and not (self._ended and session.next_segment > self._newest)
+
+    async def _get(self, name: str) -> Exchange:
+        url = f"{self.session.urls[0]}/{name}"
+        for _ in range(5):
+            answer = await self.client.ask("GET", url, patience_ms=_STOCK_PATIENCE_MS)
+            if answer.status != 307:
+                break
+            url = urljoin(url, answer.headers["location"])
+        return answer

@@ -1,0 +1,52 @@
+"""One recording, from creating the matches to the last reading of the totals."""
+import asyncio
+from contextlib import closing, suppress
+from dataclasses import dataclass
+from pathlib import Path
+from typing import Awaitable, Callable
+
+from ..cluster import Cluster
+from ..record import Writer, now_ms
+from . import host
+from .audience import Audience
+from .auditor import Auditor
+from .publisher import Publisher
+from .stage import Stage
+
+_EVENT_LAGS_MS = (0, 2000, 3500)  # One match each.
+_WARM_UP_S = 8
+_WIND_DOWN_S = 90
+
+
+@dataclass
+class MatchDay:
+    stage: Stage
+    publishers: list[Publisher]
+    audience: Audience
+
+
+async def record(cluster: Cluster, path: Path, seed: int, viewers: int,
+                 meanwhile: Callable[[MatchDay], Awaitable[None]]) -> None:
+    """The matches last as long as `meanwhile` does. If the end cannot be reached, the judge says so."""
+    with closing(Writer(path)) as writer:
+        async with asyncio.TaskGroup() as tasks:
+            stage = Stage(cluster, writer.write, seed, tasks)
+            publishers = [Publisher(stage, f"check-{now_ms()}-{lag}", lag) for lag in _EVENT_LAGS_MS]
+            matches = [publisher.match for publisher in publishers]
+            audience, auditor = Audience(stage, matches), Auditor(stage, matches)
+            async with asyncio.timeout(_WIND_DOWN_S):
+                await asyncio.gather(*(publisher.create() for publisher in publishers))
+            playing = [stage.spawn(publisher.play()) for publisher in publishers]
+            playing.append(stage.spawn(audience.watch(viewers)))
+            stage.spawn(auditor.watch(audience.sessions))
+            stage.spawn(host.watch(writer.write, path.parent))
+            await asyncio.sleep(_WARM_UP_S)
+            await meanwhile(MatchDay(stage, publishers, audience))
+            for publisher in publishers:
+                publisher.finish()
+            with suppress(TimeoutError):
+                async with asyncio.timeout(_WIND_DOWN_S):
+                    await asyncio.wait(playing)
+                    await auditor.close_books(audience.sessions)
+            for task in asyncio.all_tasks() - {asyncio.current_task()}:
+                task.cancel()

@@ -1,0 +1,81 @@
+"""One viewer's session: the join, preferences, and receipts that wait to be confirmed."""
+import asyncio
+from contextlib import suppress
+from urllib.parse import urlsplit
+
+from .. import segment
+from ..cluster import Node
+from ..record import Exchange, Json
+from .publisher import CATALOGUE
+from .stage import Stage
+
+
+class Session:
+    def __init__(self, stage: Stage, name: str, match: str) -> None:
+        self.stage, self.name, self.match = stage, name, match
+        self.dice = stage.dice(name)
+        self.aside = stage.client(name, "aside")
+        self.id = ""
+        self.urls: list[str] = []  # The first is where the viewer is now.
+        self.next_segment = 0
+        self.unconfirmed: dict[int, str] = {}
+
+    @property
+    def machine(self) -> Node:
+        return self.stage.cluster.edge_at(self.urls[0])
+
+    def url_at(self, edge: Node) -> str:
+        return edge.url + urlsplit(self.urls[0]).path
+
+    def any_url(self) -> str:
+        return self.url_at(self.dice.choice(self.stage.cluster.edges))
+
+    def choices(self) -> Json:
+        return {key: self.dice.choice(CATALOGUE[options])
+                for key, options in (("language", "languages"), ("stats", "stats"), ("sponsor", "sponsors"))}
+
+    async def join(self) -> None:
+        cluster = self.stage.cluster
+        while True:
+            url = f"{self.dice.choice(cluster.edges).url}/v1/matches/{self.match}/sessions"
+            answer = await self.aside.ask("POST", url, self.choices(), cluster.member_token(self.name), 2500)
+            if answer.status == 201:
+                joined = answer.json()
+                self.id, self.urls, self.next_segment = (
+                    joined["session"], joined["urls"], joined["next_segment"])
+                return
+            await asyncio.sleep(int(answer.headers.get("retry-after", 1)))
+
+    async def change_preferences(self, url: str) -> None:
+        """Tries at `url`, and then at two other edges. What stays unconfirmed is left in doubt."""
+        choices = self.choices()
+        for place in (url, self.any_url(), self.any_url()):
+            if (await self.aside.ask("PUT", f"{place}/preferences", choices, patience_ms=2000)).ok:
+                return
+
+    async def acknowledge(self, url: str, receipts: list[str]) -> None:
+        answer = await self.aside.ask("POST", f"{url}/acks", {"receipts": receipts}, patience_ms=2000)
+        if answer.ok:
+            self.confirm(answer.json()["acked"])
+
+    def confirm(self, numbers: list[int]) -> None:
+        for number in numbers:
+            self.unconfirmed.pop(number, None)
+
+    async def settle_receipts(self) -> None:
+        while self.unconfirmed:
+            await self.acknowledge(self.any_url(), list(self.unconfirmed.values()))
+            await asyncio.sleep(0.5 if self.unconfirmed else 0)
+
+    async def fetch_aside(self, url: str, number: int, patience_ms: int = 2500) -> str:
+        """Asks for a segment outside playback, and returns its receipt, if any."""
+        wait_ms = min(patience_ms - 500, 25_000)
+        return receipt_in(await self.aside.ask("GET", f"{url}/{number}.m4s?wait={wait_ms}",
+                                               patience_ms=patience_ms))
+
+
+def receipt_in(answer: Exchange) -> str:
+    with suppress(segment.Malformed):  # The judge reports it.
+        if answer.status == 200:
+            return str(segment.parse(answer.content).viewer.get("receipt") or "")
+    return ""

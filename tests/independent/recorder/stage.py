@@ -1,0 +1,30 @@
+"""What every actor of one recording shares."""
+import asyncio
+import random
+from dataclasses import dataclass
+from typing import Any, Coroutine
+
+from ..client import Client, Sink
+from ..cluster import Cluster
+from ..record import now_ms
+
+
+async def sleep_until(time_ms: int) -> None:
+    await asyncio.sleep(max(0, time_ms - now_ms()) / 1000)
+
+
+@dataclass
+class Stage:
+    cluster: Cluster
+    sink: Sink
+    seed: int
+    tasks: asyncio.TaskGroup
+
+    def client(self, actor: str, role: str) -> Client:
+        return Client(actor, role, self.sink, self.cluster.trust)
+
+    def dice(self, actor: str) -> random.Random:
+        return random.Random(f"{self.seed} {actor}")
+
+    def spawn(self, work: Coroutine[Any, Any, Any]) -> asyncio.Task[Any]:
+        return self.tasks.create_task(work)

@@ -1,0 +1,67 @@
+"""Takes a served segment apart: two emsg boxes of ID3 text frames, and then the base."""
+import json
+import struct
+from dataclasses import dataclass
+
+from .record import Json
+
+SCHEME = b"https://aomedia.org/emsg/ID3"
+_EMSG_FIELDS = struct.Struct(">I4sB3xIQII")  # size, type, version, timescale, time, duration, id
+
+
+class Malformed(Exception):
+    pass
+
+
+@dataclass
+class Segment:
+    viewer: Json
+    descriptor: bytes
+    overlay: Json
+    proof: str
+    base: bytes
+
+
+def _require(condition: bool, fault: str) -> None:
+    if not condition:
+        raise Malformed(fault)
+
+
+def _syncsafe(data: bytes) -> int:
+    _require(len(data) == 4 and max(data) < 128, "an ID3 size is not syncsafe")
+    return data[0] << 21 | data[1] << 14 | data[2] << 7 | data[3]
+
+
+def _text_frames(tag: bytes) -> dict[str, bytes]:
+    _require(tag[:4] == b"ID3\x04" and _syncsafe(tag[6:10]) == len(tag) - 10, "not one ID3v2.4 tag")
+    frames, rest = {}, tag[10:]
+    while rest:
+        end = 10 + _syncsafe(rest[4:8])
+        _require(rest[:4] == b"TXXX" and rest[10:11] == b"\x03" and end <= len(rest), "not UTF-8 TXXX")
+        description, value = rest[11:end].split(b"\0", 1)
+        frames[description.decode()] = value.removesuffix(b"\0")
+        rest = rest[end:]
+    return frames
+
+
+def _emsg(data: bytes) -> tuple[dict[str, bytes], bytes]:
+    size, kind, version, timescale, *_ = _EMSG_FIELDS.unpack_from(data)
+    _require(kind == b"emsg" and version == 1 and size <= len(data) and timescale > 0, "not a version 1 emsg")
+    scheme, _, tag = data[_EMSG_FIELDS.size:size].split(b"\0", 2)
+    _require(scheme == SCHEME, "another emsg scheme")
+    return _text_frames(tag), data[size:]
+
+
+def parse(data: bytes) -> Segment:
+    try:
+        own, rest = _emsg(data)
+        shared, base = _emsg(rest)
+        descriptor = shared["touchline.overlay"]
+        return Segment(json.loads(own["touchline.viewer"]), descriptor, json.loads(descriptor),
+                       shared["touchline.proof"].decode(), base)
+    except (KeyError, ValueError, struct.error) as error:
+        raise Malformed(repr(error)) from error
+
+
+def listed_numbers(playlist: str) -> list[int]:
+    return [int(line.removesuffix(".m4s")) for line in playlist.splitlines() if line.endswith(".m4s")]

@@ -1,0 +1,1 @@
+"""Plants each kind of violation in an honest record, and expects the judge to find it."""
