@@ -11,6 +11,7 @@
 #include <chrono>
 #include <fstream>
 #include <iostream>
+#include <map>
 
 #include "base/bytes.h"
 #include "store/sqlite_file.h"
@@ -112,6 +113,7 @@ std::vector<edit> log_round(int round, std::size_t records) {
 
 std::vector<edit> row_round(int round, std::size_t records) {
   std::vector<edit> edits;
+  edits.reserve(records);
   for (std::uint64_t session = 0; session < records; ++session) {
     edits.push_back({edit::action::put, fmt::format("{:016x}", touchline::base::stable_hash(session, 0)),
                      fmt::format("{:013}", round)});
@@ -140,9 +142,9 @@ void compare(const std::string& store, const std::string& style, std::size_t vie
              const std::string& folder) {
   insist(std::filesystem::create_directories(folder));
   const double rss_before_kib = own_figure("status", "VmRSS:");
-  const commit_function commit = (store == "sqlite" ? open_sqlite
-                                  : store == "lmdb" ? open_lmdb
-                                                    : open_rocksdb)(folder);
+  const std::map<std::string, commit_function (*)(const std::string&)> openers{
+      {"sqlite", open_sqlite}, {"lmdb", open_lmdb}, {"rocksdb", open_rocksdb}};
+  const commit_function commit = openers.at(store)(folder);
   std::vector<double> commit_ms;
   double spent_us = -cpu_us();
   for (int round = 0; round < rounds; ++round) {

@@ -47,8 +47,8 @@ void best_rows::take(const wire::statement& statement, millis now_ms,
   for (const auto& [match, row] : statement.matches()) {
     held_row& held = rows_[match];
     const millis as_of_ms = std::min(now_ms, row.as_of_ms());
-    const std::pair best(sum(held.by_sponsor), std::min(now_ms, held.complete_as_of_ms));
-    if (as_of_ms == 0 || std::pair(sum(row.by_sponsor()), as_of_ms) < best) {
+    if (as_of_ms == 0 || as_of_ms < std::min(now_ms, held.complete_as_of_ms) ||
+        sum(row.by_sponsor()) < sum(held.by_sponsor)) {
       continue;
     }
     held.by_sponsor.assign(row.by_sponsor().begin(), row.by_sponsor().end());

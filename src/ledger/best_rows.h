@@ -1,5 +1,5 @@
 // The best that a stream of statements has said about each match. They may come from several makers and out
-// of order, so a row is taken only if it counts at least as much as the one held: a total never falls.
+// of order, so a row is taken only if it is as new as the one held and counts as much: neither ever falls.
 #pragma once
 
 #include <functional>

@@ -13,7 +13,7 @@ constexpr millis step_in_stagger_ms = 150;
 /// Audits fail when machines are swamped, which is also when they find most to repair and so cost most.
 constexpr millis max_back_off_ms = 3000;
 constexpr millis progress_period_ms = 300;
-/// A bulletin that is older than what is held by more than this is taken for a clock set back.
+/// Bulletins may overtake each other by this much.
 constexpr millis reordering_ms = 2000;
 
 /// The number of keepers, for a node that is none.
@@ -50,7 +50,7 @@ reporter::reporter(keeper& kept, cluster::gossip& gossip)
 }
 
 std::optional<totals> reporter::totals_of(match_id match) const {
-  const auto now_ms = origin_time_ms();
+  const auto now_ms = origins_.time_ms(clock_.now_ms());
   return now_ms ? totals_.totals_of(match, *now_ms) : std::nullopt;
 }
 
@@ -111,21 +111,17 @@ void reporter::hear_reporter(shard_id shard, node_id other) {
 
 void reporter::hear_bulletin(std::string_view bytes) {
   wire::bulletin bulletin;
-  if (!bulletin.ParseFromArray(bytes.data(), static_cast<int>(bytes.size()))) {
+  if (!bulletin.ParseFromArray(bytes.data(), static_cast<int>(bytes.size())) ||
+      !origins_.hear(bulletin.sent_ms(), clock_.now_ms())) {
     return;
   }
-  origin_offset_ms_ = bulletin.sent_ms() - clock_.now_ms();
   totals_.take(bulletin.totals(), bulletin.sent_ms() + reordering_ms);
   overdue_ = {bulletin.overdue_shards().begin(), bulletin.overdue_shards().end()};
 }
 
-std::optional<millis> reporter::origin_time_ms() const {
-  return origin_offset_ms_ ? std::optional(clock_.now_ms() + *origin_offset_ms_) : std::nullopt;
-}
-
 void reporter::start_audit(shard_id shard, const cluster::shard_entry& entry) {
   watch& watched = watch_of(shard);
-  const auto as_of_ms = origin_time_ms();
+  const auto as_of_ms = origins_.time_ms(clock_.now_ms());
   const bool failed = std::exchange(watched.outcome_due, true);
   const bool reporting = as_of_ms && !failed;
   watched.failures += failed ? 1 : 0;

@@ -12,6 +12,7 @@
 #include "ledger/best_rows.h"
 #include "ledger/cadence.h"
 #include "ledger/keeper.h"
+#include "ledger/origin_clock.h"
 
 namespace touchline::ledger {
 
@@ -40,7 +41,6 @@ class reporter {
   watch& watch_of(shard_id shard);
   void hear_reporter(shard_id shard, node_id other);
   void hear_bulletin(std::string_view bytes);
-  [[nodiscard]] std::optional<millis> origin_time_ms() const;
   void start_audit(shard_id shard, const cluster::shard_entry& entry);
   void report();
 
@@ -54,7 +54,7 @@ class reporter {
   bool has_news_ = false;
 
   best_rows totals_;
-  std::optional<millis> origin_offset_ms_;  // their Unix time less our monotonic time
+  origin_clock origins_;
   std::set<shard_id> overdue_;
 };
 

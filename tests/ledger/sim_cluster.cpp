@@ -106,10 +106,14 @@ void sim_cluster::spread(node_id from, bool upward, const std::string& bytes) {
     if (!world.connected(from, to) || world.chance(world.network.loss)) {
       continue;
     }
+    const auto deliver = [this, from, to, note] { machines_[to].hear(from, *note); };
     // A node's timers wait while it is paused, and go when it is killed, as its messages do.
     if (!world[to].killed()) {
-      world[to].after(upward ? world.between(50, 700) : world.between(10, 250),
-                      [this, from, to, note] { machines_[to].hear(from, *note); });
+      world[to].after(upward ? world.between(50, 700) : world.between(10, 250), deliver);
+    }
+    // As when a machine on its way has been frozen.
+    if (!world[to].killed() && world.chance(0.02)) {
+      world[to].after(world.between(0, 15'000), deliver);
     }
   }
 }

@@ -4,6 +4,7 @@
 #include <numeric>
 
 #include "ledger/accountant.h"
+#include "ledger/origin_clock.h"
 
 namespace touchline::ledger {
 namespace {
@@ -50,6 +51,23 @@ TEST(Totals, AreUnknownUntilEveryShardIsHeardOfAndAsOldAsTheOldest) {
   EXPECT_EQ(shown(origin, 2)->complete_as_of_ms, now_ms - 3000);
   EXPECT_EQ(origin.publish(2, now_ms).overdue_shards(0), 1);
   EXPECT_FALSE(shown(origin, 2, now_ms + 27'000));
+}
+
+TEST(Totals, DoNotAgeWhenAWokenKeeperReportsWithAnOldDate) {
+  accountant origin;
+  origin.take(report_of(0, 5, now_ms), now_ms);
+  origin.take(report_of(0, 6, now_ms - 12'000), now_ms);
+  EXPECT_EQ(shown(origin, 1)->complete_as_of_ms, now_ms);
+}
+
+TEST(OriginClock, IgnoresAStaleBulletinButFollowsAClockThatWasSetBack) {
+  origin_clock origins;
+  EXPECT_EQ(origins.time_ms(0), std::nullopt);
+  EXPECT_TRUE(origins.hear(now_ms, 0));
+  EXPECT_FALSE(origins.hear(now_ms + 400, 12'000));
+  EXPECT_EQ(origins.time_ms(12'000), now_ms + 12'000);
+  EXPECT_TRUE(origins.hear(now_ms + 2400, 14'000));
+  EXPECT_EQ(origins.time_ms(14'000), now_ms + 2400);
 }
 
 TEST(Totals, StayReadableWhileANewShardHasNotReported) {
