@@ -15,7 +15,7 @@ constexpr millis least_patience_ms = 150;
 constexpr millis most_patience_ms = 700;
 constexpr double patience_per_hiccup = 8;
 constexpr double hiccup_decay = 0.8;  // each segment
-constexpr std::uint32_t slower_than_us_by = 6;
+constexpr double slow_beside_ours = 5;
 // A composite with fewer viewers is dropped once they have it. Its maker keeps a copy for latecomers.
 constexpr std::size_t viewers_worth_keeping = 8;
 
@@ -112,8 +112,7 @@ void assembler::on_control(node_id from, const wire::control& message) {
   for (const std::uint64_t choice : refusal.combinations()) {
     settle({{refusal.match(), refusal.segment()}, combination::unpack(choice)}, nullptr);
   }
-  const std::uint32_t ours_us = maker_.bench().wall_us_each();
-  if (ours_us != 0 && !compositing() && message.working().wall_us_each() / slower_than_us_by > ours_us) {
+  if (!compositing() && message.working().stretch() > slow_beside_ours * maker_.bench().stretch()) {
     makers_.found_slow(from);
   }
 }

@@ -96,9 +96,13 @@ void maker::start(segment_key segment) {
                     for (const combination choice : choices) {
                       if (composer) {
                         queue({segment, choice}, books_[segment].items[choice], composer);
-                      } else {
-                        answer({segment, choice}, nullptr);
+                        continue;
                       }
+                      // Without the base this maker stays silent, so that its site-mates order from one that
+                      // has it.
+                      auto& customers = books_[segment].items[choice].customers;
+                      customers.assign(std::ranges::count(customers, self_), self_);
+                      answer({segment, choice}, nullptr);
                     }
                     workshop_.pump();
                   });
@@ -182,7 +186,7 @@ void maker::pulse() {
   }
   owed.erase(self_);
   wire::control message;
-  message.mutable_working()->set_wall_us_each(workshop_.wall_us_each());
+  message.mutable_working()->set_stretch(workshop_.stretch());
   for (const node_id customer : owed) {
     peers_.send_message(customer, net::channel::assembly, message);
   }

@@ -10,6 +10,8 @@ constexpr millis live_patience_ms = 1800;
 // For a viewer who asks late in that period, having just joined or been displaced.
 constexpr millis least_patience_ms = 350;
 constexpr millis catch_up_patience_ms = 1000;
+constexpr millis backlog_step_ms = 250;
+constexpr millis most_backlog_steps = 4;
 // The site's arrival time is by another machine's clock, so it is believed only this far.
 constexpr millis most_relay_delay_ms = 500;
 constexpr std::size_t most_prepared = 16;
@@ -46,11 +48,18 @@ bool shelf::past(segment_key segment, segment_number by) const {
 
 millis shelf::plain_at_ms(segment_key segment) const {
   const millis now_ms = clock_.now_ms();
-  const millis arrived_ms = newest_.at(segment.match).arrived_ms;
-  if (behind(segment) > 0 || now_ms - arrived_ms > segment_period_ms) {
+  const feed::match& known = *match(segment.match);
+  const auto held = known.find(segment.number);
+  const millis arrived_ms =
+      held ? newest_.at(segment.match).arrived_ms - (known.seals.back()->arrived_ms - held->arrived_ms) : 0;
+  const bool came_with_newest = newest_.at(segment.match).arrived_ms - arrived_ms < segment_period_ms / 2;
+  if (!held || !came_with_newest || now_ms - arrived_ms > segment_period_ms) {
     return now_ms + catch_up_patience_ms;
   }
-  return std::max(arrived_ms + live_patience_ms, now_ms + least_patience_ms);
+  // When a backlog comes all at once, its viewers still have the later segments to get in the same 2 s.
+  const millis steps_left = std::min<millis>(behind(segment), most_backlog_steps);
+  return std::max(arrived_ms + live_patience_ms - steps_left * backlog_step_ms,
+                  now_ms + (steps_left == 0 ? least_patience_ms : backlog_step_ms / 2));
 }
 
 void shelf::composer(segment_key segment, std::function<void(composer_ptr)> done) {

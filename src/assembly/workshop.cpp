@@ -10,16 +10,15 @@ constexpr double batch_us = 3000;
 constexpr std::size_t most_in_batch = 64;
 constexpr std::uint32_t batches_a_thread = 2;  // one running and one waiting, so a thread never idles
 constexpr double rest_after_spare_work = 4;
-constexpr double smoothing = 0.2;
+constexpr double estimate_rises_by = 0.2;
+constexpr double estimate_sinks_by = 0.05;
+// A process's first composite loads the library, and takes many times as long as the rest.
+constexpr std::uint32_t batches_before_trust = 3;
 
 double thread_cpu_us() {
   timespec now{};
   clock_gettime(CLOCK_THREAD_CPUTIME_ID, &now);
   return static_cast<double>(now.tv_sec) * 1e6 + static_cast<double>(now.tv_nsec) / 1e3;
-}
-
-void smooth(double& average, double sample) {
-  average = average == 0 ? sample : average + smoothing * (sample - average);
 }
 
 }  // namespace
@@ -48,8 +47,10 @@ workshop::rank workshop::add(job work, urgency kind, std::int64_t worth) {
 }
 
 double workshop::cpu_us_each(match_id match) const {
-  const auto measured = cpu_us_each_.find(match);
-  return measured == cpu_us_each_.end() ? 0 : measured->second;
+  const auto measured = costs_.find(match);
+  return measured == costs_.end() || measured->second.batches < batches_before_trust
+             ? 0
+             : measured->second.cpu_us;
 }
 
 void workshop::shed() {
@@ -69,8 +70,8 @@ void workshop::shed() {
   }
   if (idle()) {
     // Nothing will be measured, so let the estimates sink until a job is tried again.
-    for (auto& [match, estimate_us] : cpu_us_each_) {
-      estimate_us *= 1 - smoothing / 4;
+    for (auto& [match, measured] : costs_) {
+      measured.cpu_us *= 1 - estimate_sinks_by;
     }
   }
 }
@@ -127,12 +128,20 @@ void workshop::finish(const batch& done) {
   const millis now_ms = clock_.now_ms();
   const auto count = static_cast<double>(done.jobs.size());
   const auto wall_us = static_cast<double>(now_ms - std::max(done.queued_ms, last_finish_ms_)) * 1000;
+  if (resting_) {
+    spell_wall_us_ = spell_cpu_us_ = 0;
+  }
+  spell_wall_us_ += wall_us * std::min(running_, threads_);
+  spell_cpu_us_ += done.cpu_us;
   last_finish_ms_ = now_ms;
   --running_;
+  resting_ = idle();
   busy_us_ += done.cpu_us;
   made_.Increment(count);
-  smooth(cpu_us_each_[done.jobs.front().key.segment.match], done.cpu_us / count);
-  smooth(wall_us_each_, std::max(wall_us * threads_, done.cpu_us) / count);
+  cost& measured = costs_[done.jobs.front().key.segment.match];
+  const double each_us = done.cpu_us / count;
+  const double raised_us = measured.cpu_us + estimate_rises_by * (each_us - measured.cpu_us);
+  measured.cpu_us = measured.batches++ == 0 ? each_us : std::min(each_us, raised_us);
   if (done.kind == urgency::spare) {
     spare_from_ms_ = now_ms + 1 + static_cast<millis>(done.cpu_us * rest_after_spare_work / 1000);
   }

@@ -5,6 +5,7 @@
 
 #include <absl/container/flat_hash_map.h>
 
+#include <algorithm>
 #include <functional>
 #include <map>
 #include <vector>
@@ -51,13 +52,19 @@ class workshop {
   void pump();
 
   [[nodiscard]] bool idle() const { return queue_.empty() && running_ == 0; }
-  /// By the clock, and so including the time for which a thread was kept off its core. 0 if unknown.
-  [[nodiscard]] std::uint32_t wall_us_each() const { return static_cast<std::uint32_t>(wall_us_each_); }
+  /// Clock time over processor time in the current or the last spell of work: 1 on a core of its own.
+  [[nodiscard]] double stretch() const {
+    return spell_cpu_us_ == 0 ? 1 : std::max(1.0, spell_wall_us_ / spell_cpu_us_);
+  }
   /// Processor time since the last call, divided by the threads.
   millis take_busy_ms();
 
  private:
   struct batch;
+  struct cost {
+    double cpu_us = 0;  // leans low: it decides what is given up
+    std::uint32_t batches = 0;
+  };
 
   [[nodiscard]] double cpu_us_each(match_id match) const;
   std::vector<job> next_jobs(urgency& kind);
@@ -70,8 +77,10 @@ class workshop {
   std::map<rank, job> queue_;
   std::uint64_t arrivals_ = 0;
   std::uint32_t running_ = 0;
-  absl::flat_hash_map<match_id, double> cpu_us_each_;
-  double wall_us_each_ = 0;
+  absl::flat_hash_map<match_id, cost> costs_;
+  double spell_wall_us_ = 0;
+  double spell_cpu_us_ = 0;
+  bool resting_ = true;
   double busy_us_ = 0;
   millis last_finish_ms_ = 0;
   millis spare_from_ms_ = 0;

@@ -156,6 +156,30 @@ TEST(assembler, the_live_edge_goes_before_catching_up_and_that_before_the_greedy
   }
 }
 
+TEST(assembler, a_backlog_reaches_its_end_within_two_seconds) {
+  fake_site site(1);
+  fake_machine& machine = site.machines[0];
+  machine.batch_ms = 5000;
+  millis arrived_ms = 0;
+  for (int segment = 0; segment < 5; ++segment) {
+    arrived_ms = site.publish();
+  }
+  for (segment_number number = 0; number < 5; ++number) {
+    const waiter who = machine.ask(number, nth(1));
+    site.world.run_until([&] { return machine.answers.contains(who); }, 3000);
+  }
+  EXPECT_LT(site.world.now_ms() - arrived_ms, 2000);
+}
+
+TEST(assembler, a_maker_without_the_base_is_covered) {
+  fake_site site(3);
+  site.machines[1].has_base = false;
+  ask_for_many(site.machines[0], 0, 30);
+  const millis arrived_ms = site.publish();
+  site.world.run_for(1000);
+  expect_all_own(site.machines[0], 30, arrived_ms + 250);
+}
+
 TEST(assembler, says_so_when_the_base_cannot_be_had) {
   fake_site site(1);
   site.machines[0].has_base = false;
