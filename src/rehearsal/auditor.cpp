@@ -7,7 +7,7 @@ namespace {
 
 constexpr millis reading_period_ms = 330;
 constexpr millis patience_ms = 32'000;
-constexpr std::size_t sessions_at_once = 32;
+constexpr std::size_t sessions_at_once = 128;
 constexpr int attempts_a_session = 4;
 
 }  // namespace
@@ -77,7 +77,8 @@ void auditor::check_sessions() {
 
 void auditor::check_session(std::size_t index, int attempt) {
   const wire::session_record& session = show_.workers.sessions()[index];
-  show_.operate("GET", any_healthy_node(), fmt::format("/v1/matches/{}/impressions/{}", show_.match, session.session()),
+  show_.operate("GET", any_healthy_node(),
+                fmt::format("/v1/matches/{}/impressions/{}", show_.match, session.session()),
                 [this, &session, index, attempt](const net::client_response& answer) {
                   if (answer.status != 200 && attempt < attempts_a_session) {
                     show_.loop.after(200, [this, index, attempt] { check_session(index, attempt + 1); });
