@@ -14,6 +14,12 @@ namespace touchline::cluster {
 /// Part of the wire format: never renumber.
 enum class topic : std::uint8_t { ledger = 1, placement = 2, assembly = 3, status = 4 };
 
+/// These bulletins grow with the number of sites, and one origin's is as good as another's, so a site
+/// listens to one origin for as long as that one speaks.
+constexpr bool one_origin_suffices(topic about) {
+  return about == topic::placement || about == topic::status;
+}
+
 using note_handler = std::function<void(node_id from, std::string_view bytes)>;
 
 /// An edge's side. One handler a topic.

@@ -23,7 +23,7 @@ bool audience::admit(node_id from, const wire::pulse& pulse) {
            .pulsed_ms = now_ms,
            .probing = pulse.probe(),
            .wants_updates = pulse.wants_updates(),
-           .stranded = pulse.stranded()};
+           .wants_bulletins = pulse.wants_bulletins()};
   return fresh || was_probing || pulse.probe();
 }
 

@@ -24,7 +24,7 @@ class audience {
     millis pulsed_ms = 0;
     bool probing = false;
     bool wants_updates = false;
-    bool stranded = false;
+    bool wants_bulletins = false;
   };
 
   audience(const base::scheduler& clock, net::transport& peers) : clock_(clock), peers_(peers) {}

@@ -95,11 +95,14 @@ void heartbeats::pulse_relays(wire::packet packet) {
   send(peers_, choice_.probes(), packet);
   pulse.set_probe(false);
   *pulse.mutable_site_notes() = site_notes_up_.take();
+  // Reports and bulletins are the bulk of the traffic, and are soon sent again, so they take one route.
   *pulse.mutable_reports() = reports_up_.take();
+  pulse.set_wants_bulletins(true);
   for (const node_id relay : choice_.relays()) {
     if (relay != view_.self()) {
       send(peers_, relay, packet);
-      pulse.clear_reports();  // they are the bulk of the traffic, and are soon sent again
+      pulse.clear_reports();
+      pulse.clear_wants_bulletins();
     }
   }
 }
@@ -112,7 +115,7 @@ void heartbeats::pulse_outside(wire::packet packet) {
     base::counter("touchline_feed_stranded_total", "Times that this relay lost every origin.").Increment();
   }
   wire::pulse& pulse = *packet.mutable_up();
-  pulse.set_stranded(outside_.stranded());
+  pulse.set_wants_bulletins(outside_.stranded());
   *pulse.mutable_roll() = heard_.roll();
   *pulse.mutable_reports() = reports_up_.take();
   for (const node_id supplier : outside_.suppliers()) {
@@ -173,7 +176,7 @@ bool heartbeats::hear(node_id from, const wire::beat& beat) {
     }
   }
   for (const wire::note& note : beat.bulletins()) {
-    if (view_.knows(note.from()) && bulletins_.deliver(note) && next_beat_.pending()) {
+    if (view_.knows(note.from()) && bulletins_.deliver(note) && next_beat_.pending() && sieve_.passes(note)) {
       bulletins_down_.put(note);
     }
   }
@@ -197,18 +200,18 @@ wire::packet heartbeats::bare_beat() const {
 }
 
 void heartbeats::beat() {
-  wire::packet bare = bare_beat();
-  wire::packet for_stranded = bare;
-  *for_stranded.mutable_down()->mutable_bulletins() = bulletins_down_.take();
-  wire::packet for_mates = for_stranded;
+  wire::packet for_neighbours = bare_beat();
+  wire::packet for_mates = for_neighbours;
   *for_mates.mutable_down()->mutable_site_notes() = site_notes_down_.take();
   *for_mates.mutable_down()->mutable_roll() = heard_.roll();
+  const note_list bulletins = bulletins_down_.take();
+  const note_list none;
 
   const std::vector<node_id> listeners = audience_.regulars();
   for (const node_id listener : listeners) {
-    wire::packet& for_neighbour = audience_.at(listener).stranded ? for_stranded : bare;
-    audience_.send_beat(listener, kinship_of(view_, listener) == kinship::site ? for_mates : for_neighbour,
-                        vouched_ms_);
+    wire::packet& packet = kinship_of(view_, listener) == kinship::site ? for_mates : for_neighbours;
+    *packet.mutable_down()->mutable_bulletins() = audience_.at(listener).wants_bulletins ? bulletins : none;
+    audience_.send_beat(listener, packet, vouched_ms_);
   }
   vouch_passed_on_ms_ = vouched_ms_;
   next_beat_.stop();

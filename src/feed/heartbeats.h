@@ -70,6 +70,7 @@ class heartbeats {
   note_writer writer_{clock_, view_.self()};
   note_inbox site_notes_{clock_};
   note_inbox bulletins_{clock_};
+  bulletin_sieve sieve_{clock_};
   note_outbox site_notes_up_;
   note_outbox site_notes_down_;
   note_outbox reports_up_;

@@ -5,6 +5,8 @@ namespace {
 
 /// Longer than any detour, and short enough that a sender whose serials have gone back is soon heard again.
 constexpr millis duplicate_window_ms = 2000;
+/// Placement's bulletins come every 400 ms, and are trusted for 1,500.
+constexpr millis speaker_patience_ms = 700;
 
 }  // namespace
 
@@ -46,6 +48,19 @@ bool note_inbox::deliver(const wire::note& note) {
   if (const auto handler = handlers_.find(note.topic()); handler != handlers_.end()) {
     handler->second(note.from(), note.body());
   }
+  return true;
+}
+
+bool bulletin_sieve::passes(const wire::note& bulletin) {
+  if (!cluster::one_origin_suffices(static_cast<cluster::topic>(bulletin.topic()))) {
+    return true;
+  }
+  const speaker now{.origin = bulletin.from(), .at_ms = clock_.now_ms()};
+  speaker& last = speakers_.try_emplace(bulletin.topic(), now).first->second;
+  if (last.origin != now.origin && now.at_ms - last.at_ms < speaker_patience_ms) {
+    return false;
+  }
+  last = now;
   return true;
 }
 

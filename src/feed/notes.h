@@ -54,4 +54,21 @@ class note_inbox {
   absl::flat_hash_map<note_key, seen> latest_;
 };
 
+/// Picks out the bulletins that are worth passing on to a whole site.
+class bulletin_sieve {
+ public:
+  explicit bulletin_sieve(const base::scheduler& clock) : clock_(clock) {}
+
+  bool passes(const wire::note& bulletin);
+
+ private:
+  struct speaker {
+    node_id origin = 0;
+    millis at_ms = 0;
+  };
+
+  const base::scheduler& clock_;
+  absl::flat_hash_map<std::uint32_t, speaker> speakers_;  // by topic
+};
+
 }  // namespace touchline::feed

@@ -142,7 +142,18 @@ TEST(starvation, machines_that_all_run_late_do_not_all_turn_to_the_origins) {
   }
   world.run_for(20'000);
   EXPECT_EQ(world[0].contacted.size(), 4 * 2 + 2) << "two relays a site, and the other origins";
-  world.run_for(3000);
+
+  const auto relays_in_one_beat = [&] {
+    std::ranges::for_each(cluster.edges, [&](node_id id) { world[id].contacted.clear(); });
+    world.run_for(heartbeat_period_ms);
+    return std::ranges::count_if(cluster.edges, [&](node_id id) { return world[id].contacted.contains(0); });
+  };
+  for (millis waited_ms = 0; waited_ms < 3000; waited_ms += heartbeat_period_ms) {
+    EXPECT_LE(relays_in_one_beat(), 4 * (2 + 2)) << "two relays a site, and two that covered for them";
+  }
+  world[0].contacted.clear();
+  world.run_for(2000);
+  EXPECT_EQ(world[0].contacted.size(), 4 * 2 + 2);
   EXPECT_TRUE(cluster.all_current(cluster.edges));
 }
 

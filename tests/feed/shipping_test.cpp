@@ -157,6 +157,29 @@ TEST(gossip, notes_reach_the_site_and_the_origins_once_and_bulletins_come_back) 
   EXPECT_EQ(heard["bulletin"], 30);
 }
 
+TEST(gossip, a_site_hears_one_origin_on_placement_and_another_when_that_one_stops) {
+  simulated_feed cluster(2, 5);
+  std::map<node_id, int> heard;
+  cluster.edge(cluster.edges[4]).on_bulletin(cluster::topic::placement, [&](node_id from, std::string_view) { ++heard[from]; });
+  const auto announce_five_times = [&](std::optional<node_id> silent) {
+    for (int round = 0; round < 5; ++round) {
+      for (const node_id id : cluster.origins) {
+        if (id != silent) {
+          cluster.origin(id).announce(cluster::topic::placement, "loads");
+        }
+      }
+      cluster.world.run_for(400);
+    }
+  };
+  announce_five_times(std::nullopt);
+  ASSERT_EQ(heard.size(), 1);
+  const auto [speaker, count] = *std::exchange(heard, {}).begin();
+  EXPECT_EQ(count, 5);
+  announce_five_times(speaker);
+  ASSERT_EQ(heard.size(), 1);
+  EXPECT_EQ(heard.begin()->second, 4);
+}
+
 TEST(gossip, silence_is_noticed_in_the_site_and_at_the_origins) {
   simulated_feed cluster(2, 5);
   const std::vector<node_id> site = cluster.site(0);
