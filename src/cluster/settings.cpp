@@ -154,7 +154,8 @@ std::string settings_file::url_of(const node_section& node) const {
 node_settings load_node_settings(const std::filesystem::path& file, const std::string& node_name,
                                  const std::filesystem::path& data_root) {
   node_settings settings = settings_for(read_settings_file(file), node_name);
-  malloc_trim(0);  // the parsed text of a large cluster would stay resident in every node
+  // The parsed text of a large cluster would otherwise stay resident in every node.
+  static_cast<void>(malloc_trim(0));
   if (!data_root.empty()) {
     settings.data_dir = std::filesystem::absolute(data_root) / node_name;
   }

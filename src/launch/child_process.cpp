@@ -62,7 +62,7 @@ bool redirect(int stream, const char* path, int flags) {
 /// posix_spawn() cannot set a death signal, and fork() copies the page tables of a large parent.
 pid_t spawn(launch_plan& plan) {
   // NOLINTBEGIN(clang-analyzer-security.insecureAPI.vfork,clang-analyzer-unix.Vfork)
-  const pid_t pid = vfork();
+  const pid_t pid = vfork();  // NOLINT(bugprone-unsafe-functions,cert-msc24-c,cert-msc33-c)
   if (pid == 0) {
     become(plan);
   }
@@ -197,7 +197,7 @@ std::optional<std::filesystem::path> find_program(const std::string& name) {
   const char* path = std::getenv("PATH");  // NOLINT(concurrency-mt-unsafe): nothing sets the environment
   const std::string folders = std::string(path == nullptr ? "/usr/bin" : path) + ":/usr/sbin:/sbin";
   for (const auto folder : absl::StrSplit(folders, ':', absl::SkipEmpty())) {
-    const auto candidate = std::filesystem::path(std::string(folder)) / name;
+    auto candidate = std::filesystem::path(std::string(folder)) / name;
     if (access(candidate.c_str(), X_OK) == 0) {
       return candidate;
     }

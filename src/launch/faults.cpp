@@ -198,13 +198,13 @@ void faults::remember_disks(const std::vector<std::string>& names, const callbac
   state_->remember_disks(names, "", done);
 }
 
-faults::fault_id faults::apply(fault what, callback done) {
+faults::fault_id faults::apply(const fault& what, callback done) {
   if (const std::string problem = obstacle(what.kind); !problem.empty()) {
     state_->reply(done, problem);
     return 0;
   }
   const fault_id id = ++state_->last_id;
-  active_fault& each = state_->active.try_emplace(id, std::move(what), state_->loop).first->second;
+  active_fault& each = state_->active.try_emplace(id, what, state_->loop).first->second;
   const callback in_force = [&each, leak = state_->leak_in(each.what),
                              done = std::move(done)](const auto& problem) {
     each.in_force = true;

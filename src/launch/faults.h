@@ -41,7 +41,7 @@ class faults {
   /// newest copy, so call this 20 s ahead with every node that it might hit.
   void remember_disks(const std::vector<std::string>& names, const callback& done);
 
-  fault_id apply(fault what, callback done);
+  fault_id apply(const fault& what, callback done);
   void undo(fault_id id, callback done);
 
   /// The index of the origin machine with etcd's leader (see cluster_file::origin_machine), if there is one.

@@ -59,7 +59,7 @@ std::string enter_private_network() {
   if (in_private_network()) {
     return "";
   }
-  if (!(unshare(CLONE_NEWNET) == 0 || unshare_as_user()) || !raise_loopback()) {
+  if ((unshare(CLONE_NEWNET) != 0 && !unshare_as_user()) || !raise_loopback()) {
     return "this user may not make a network namespace: " + std::generic_category().message(errno);
   }
   entered = true;

@@ -43,9 +43,9 @@ class routes {
   void handle(const net::request& request, net::exchange reply);
 
  private:
-  void catalogue(const net::request& request, std::string_view match, net::exchange reply);
-  void totals(const net::request& request, std::string_view match, net::exchange reply);
-  void runs(std::string_view match, std::string_view session, net::exchange reply);
+  void catalogue(const net::request& request, std::string_view name, net::exchange reply);
+  void totals(const net::request& request, std::string_view name, net::exchange reply);
+  void runs(std::string_view name, std::string_view session_text, net::exchange reply);
 
   const cluster::keys& secrets_;
   ledger::accounts& accounts_;

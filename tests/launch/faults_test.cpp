@@ -19,8 +19,8 @@ class Faults : public ::testing::Test {
       loop.stop();
     };
   }
-  faults::fault_id apply(fault what) {
-    const faults::fault_id id = breaker.apply(std::move(what), expect_success());
+  faults::fault_id apply(const fault& what) {
+    const faults::fault_id id = breaker.apply(what, expect_success());
     loop.run();
     return id;
   }
