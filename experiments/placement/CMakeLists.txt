@@ -1,5 +1,5 @@
 add_library(placement_rivals OBJECT EXCLUDE_FROM_ALL rivals.cpp)
-target_link_libraries(placement_rivals PUBLIC touchline_assembly)
+target_link_libraries(placement_rivals PUBLIC touchline_placement)
 
 add_executable(simulate_cascade EXCLUDE_FROM_ALL cascade.cpp)
 target_include_directories(simulate_cascade PRIVATE ${CMAKE_SOURCE_DIR}/tests)

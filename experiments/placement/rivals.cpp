@@ -2,9 +2,7 @@
 
 #include <random>
 
-#include "assembly/deal.h"
 #include "placement/finder.h"
-#include "placement/ranking.h"
 #include "placement/router.h"
 
 namespace touchline::experiments {
@@ -14,18 +12,6 @@ using placement::need;
 
 constexpr std::uint32_t no_bound = 1'000'000;
 constexpr std::size_t fallbacks = 4;
-
-/// Only its size matters to the deal. This is the default of a scenario file.
-feed::catalogue default_catalogue() {
-  feed::catalogue choices;
-  for (int stats = 0; stats < 12; ++stats) {
-    choices.add_stats();
-  }
-  for (int sponsor = 0; sponsor < 20; ++sponsor) {
-    choices.add_sponsors();
-  }
-  return choices;
-}
 
 /// Each site's successor is the nearest that is not on the ring yet, so that a fallback is usually close by.
 std::map<site_id, site_id> ring_of(const cluster::cluster_map& map) {
@@ -58,19 +44,8 @@ class rival final : public placement::director {
         .session = {.match = match, .nearest_site = map_.own_site(), .first_choice = choice},
         .choice = choice,
         .joining = true,
-        .key = which_ == design::by_combination ? choice.packed() : random_()};
-    auto anywhere = [this, joiner, done](std::optional<placement::placed> found) {
-      if (found) {
-        done(found);
-      } else {
-        places_.find(joiner, {{need::seat}, {need::any_seat}}, {}, done);
-      }
-    };
-    if (const auto only_maker = maker_scope(choice)) {
-      places_.find(joiner, {{need::seat}}, *only_maker, anywhere);
-    } else {
-      anywhere(std::nullopt);
-    }
+        .key = random_()};
+    places_.find(joiner, {{need::seat}, {need::any_seat}}, {}, std::move(done));
   }
 
   int retry_after_s() override { return std::uniform_int_distribution(2, 8)(random_); }
@@ -115,22 +90,6 @@ class rival final : public placement::director {
     return next[(std::ranges::find(mates, machine) - mates.begin()) % next.size()];
   }
 
-  [[nodiscard]] std::optional<placement::scope> maker_scope(combination choice) const {
-    if (which_ != design::by_combination) {
-      return std::nullopt;
-    }
-    const auto& mates = map_.machines_of(map_.own_site());
-    const node_id maker = assembly::maker_of(choice, catalogue_, mates, [](node_id) { return true; });
-    const placement::load site = hints_.of_own_site();
-    const placement::load hint = hints_.of_mate(maker);
-    if (hint.viewers >= placement::fair_share(site.viewers, hint.bound, site.bound)) {
-      return std::nullopt;
-    }
-    placement::scope only{.only_site = map_.own_site()};
-    std::ranges::remove_copy(mates, std::back_inserter(only.asked_mates), maker);
-    return only;
-  }
-
   design which_;
   const cluster::map_view& map_;
   placement::venue& machine_;
@@ -140,7 +99,6 @@ class rival final : public placement::director {
   placement::router routes_;
   std::mt19937_64 random_;
   std::map<site_id, site_id> next_site_ = ring_of(map_.map());
-  feed::catalogue catalogue_ = default_catalogue();
 };
 
 }  // namespace

@@ -11,16 +11,16 @@ namespace touchline::experiments {
 
 enum class design : std::uint8_t {
   ring,  // a viewer's fallbacks are its successors on a ring of sites, and nobody is ever moved or refused
-  ring_bounded,    // the same ring, but a full machine redirects to its successor
-  scatter,         // the product's scattered fallbacks, with no bound
-  by_combination,  // a join goes to the machine that makes its combination, if that is under its fair share
+  ring_bounded,  // the same ring, but a full machine redirects to its successor
+  scatter,       // the product's scattered fallbacks, with no bound
+  by_hash,       // a join goes where its hash says, whichever machine makes its combination
 };
 
 inline std::map<std::string, design> designs() {
   return {{"ring", design::ring},
           {"ring-bounded", design::ring_bounded},
           {"scatter", design::scatter},
-          {"by-combination", design::by_combination}};
+          {"by-hash", design::by_hash}};
 }
 
 std::unique_ptr<placement::director> make_rival(design which, base::scheduler& clock, net::transport& peers,

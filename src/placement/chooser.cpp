@@ -107,7 +107,7 @@ std::optional<node_id> chooser::next_mate(const applicant& viewer, pass current,
     if (hopeful && home.value_or(mate) == mate && !absl::c_linear_search(left.asked_mates, mate) &&
         answers(mate, current.wanted)) {
       const bool over_share = hint.viewers >= fair_share(site.viewers, hint.bound, site.bound);
-      best.offer(mate, {over_share, !keeps(mate, viewer), machine_rank(viewer.key, mate, hint.bound)});
+      best.offer(mate, {over_share, !suits(mate, viewer), machine_rank(viewer.key, mate, hint.bound)});
     }
   }
   return best.id;
@@ -124,9 +124,12 @@ std::optional<node_id> chooser::awaiting_home(const applicant& viewer) const {
   return hint.machines > 0 && hint.viewers < roomy_below(hint.bound) ? std::optional(home) : std::nullopt;
 }
 
-bool chooser::keeps(node_id machine, const applicant& viewer) const {
+bool chooser::suits(node_id machine, const applicant& viewer) const {
+  if (viewer.joining) {
+    return viewer.maker == machine;
+  }
   const cluster::shard_entry* shard = shard_of(map_, viewer.session.session);
-  return !viewer.joining && shard != nullptr && absl::c_linear_search(shard->keepers(), machine);
+  return shard != nullptr && absl::c_linear_search(shard->keepers(), machine);
 }
 
 std::optional<node_id> chooser::gate_of(site_id site, need wanted) {

@@ -1,5 +1,6 @@
-// Picks whom to ask next for a place: the nearest site that hints say has room, then the first machine in the
-// viewer's order that is under its fair share. It steers round peers that have stopped answering.
+// Picks whom to ask next for a place: the nearest site that hints say has room, then, of the machines under
+// their fair share, the one that suits the viewer or else the first in its order. It steers round peers that
+// have stopped answering.
 //
 // Another site is asked through one of its machines, the gate, which searches that site. So a machine needs
 // one connection for each site that it spills to, and knows single machines' loads only in its own.
@@ -48,7 +49,8 @@ class chooser {
   std::optional<site_id> next_site(const applicant& viewer, pass current, const scope& left);
   std::optional<node_id> next_mate(const applicant& viewer, pass current, const scope& left);
   [[nodiscard]] std::optional<node_id> awaiting_home(const applicant& viewer) const;
-  [[nodiscard]] bool keeps(node_id machine, const applicant& viewer) const;
+  /// It makes a joiner's combination, or keeps a mover's session.
+  [[nodiscard]] bool suits(node_id machine, const applicant& viewer) const;
   std::optional<node_id> gate_of(site_id site, need wanted);
   bool answers(node_id peer, need wanted);
   void probe(node_id peer);

@@ -42,7 +42,8 @@ class bounded_director final : public director {
         .session = {.match = match, .nearest_site = map_.own_site(), .first_choice = choice},
         .choice = choice,
         .joining = true,
-        .key = random_()};
+        .key = random_(),
+        .maker = machine_.maker_of(match, choice)};
     places_.find(joiner, {{need::on_time}, {need::seat}, {need::any_seat}, {need::any_seat, true}}, {},
                  [this, done = std::move(done)](std::optional<placed> found) {
                    count_join(found);

@@ -43,6 +43,10 @@ class venue {
   /// Whether it has the feed and could serve a new viewer.
   [[nodiscard]] virtual bool serving() const = 0;
   [[nodiscard]] virtual strain measured() const = 0;
+  /// The machine of this site that makes that combination, if it is known.
+  [[nodiscard]] virtual std::optional<node_id> maker_of(match_id /*match*/, combination /*choice*/) const {
+    return std::nullopt;
+  }
   /// Visits the seats, reservations included, that are not already being moved,
   /// until the visitor returns false.
   virtual void for_each_seat(const std::function<bool(const seat&)>& visit) const = 0;

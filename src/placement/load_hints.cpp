@@ -12,7 +12,8 @@ constexpr int reporters_per_site = 2;
 
 constexpr millis hint_life_ms = 2500;
 constexpr millis bulletin_life_ms = 1500;
-/// A bulletin is about this old on arrival, so it must not replace a later answer.
+// Each can be this old on arrival, so it must not replace a later answer.
+constexpr millis note_age_ms = 400;
 constexpr millis bulletin_age_ms = 1000;
 
 constexpr millis calm_after_loss_ms = 35'000;
@@ -32,8 +33,11 @@ load_hints::load_hints(base::scheduler& clock, const cluster::map_view& map, clu
                        const doorkeeper& door)
     : clock_(clock), map_(map), notes_(notes), door_(door), publisher_(clock) {
   notes.on_site_note(cluster::topic::placement, [this](node_id from, std::string_view bytes) {
-    if (const auto told = parse_load(bytes)) {
-      mates_[from] = *told;
+    const auto told = parse_load(bytes);
+    hint& mate = mates_[from];
+    // In a surge the note would undo what later answers have said, and the mate would be overfilled.
+    if (told && (told->viewers >= mate.known.viewers || !within(mate.answered_ms, note_age_ms))) {
+      mate.known = *told;
     }
   });
   notes.on_bulletin(cluster::topic::placement,
@@ -48,7 +52,7 @@ load load_hints::of_mate(node_id mate) const {
   const auto found = mates_.find(mate);
   const bool usable =
       found != mates_.end() && map_.node(mate).state() == cluster::active && notes_.alive(mate);
-  return usable ? found->second : load{};
+  return usable ? found->second.known : load{};
 }
 
 load load_hints::of_own_site() const {
@@ -60,8 +64,8 @@ load load_hints::of_own_site() const {
 }
 
 bool load_hints::site_may_have_room(site_id site, need wanted) const {
-  if (const site_hint* hint = fresh_hint(site)) {
-    return hint->known.room_for(wanted) > 0;
+  if (const hint* about = fresh_hint(site)) {
+    return about->known.room_for(wanted) > 0;
   }
   return !site_missing(site);
 }
@@ -77,18 +81,14 @@ bool load_hints::network_calm() {
 
 void load_hints::told_by(node_id peer, const load& told) {
   const site_id site = map_.node(peer).site();
-  if (site == map_.own_site()) {
-    mates_[peer] = told;
-    return;
-  }
-  site_hint& hint = sites_[site];
-  hint.known = told;
-  hint.heard_ms = hint.answered_ms = clock_.now_ms();
+  hint& about = site == map_.own_site() ? mates_[peer] : sites_[site];
+  about.known = told;
+  about.heard_ms = about.answered_ms = clock_.now_ms();
 }
 
 void load_hints::expect_one(node_id peer) {
   const site_id site = map_.node(peer).site();
-  (site == map_.own_site() ? mates_[peer] : sites_[site].known).expect_one();
+  (site == map_.own_site() ? mates_[peer] : sites_[site]).known.expect_one();
 }
 
 void load_hints::publish() {
@@ -121,25 +121,25 @@ void load_hints::read_bulletin(std::string_view bytes) {
   }
   bulletin_ms_ = clock_.now_ms();
   for (const wire::site_load& entry : bulletin.sites()) {
-    site_hint& hint = sites_[entry.site()];
-    if (!within(hint.answered_ms, bulletin_age_ms)) {
-      hint.known = from_wire(entry.load());
-      hint.heard_ms = bulletin_ms_;
+    hint& about = sites_[entry.site()];
+    if (!within(about.answered_ms, bulletin_age_ms)) {
+      about.known = from_wire(entry.load());
+      about.heard_ms = bulletin_ms_;
     }
   }
 }
 
 void load_hints::watch_for_faults() {
   for (site_id site = 0; site < static_cast<site_id>(map_.map().sites_size()); ++site) {
-    site_hint& hint = sites_[site];
-    std::uint32_t machines = within(hint.heard_ms, hint_life_ms) ? hint.known.machines : 0;
+    hint& about = sites_[site];
+    std::uint32_t machines = within(about.heard_ms, hint_life_ms) ? about.known.machines : 0;
     if (site == map_.own_site()) {
       machines = of_own_site().machines;
     }
-    if (machines != hint.machines) {
-      const millis wait_ms = machines < hint.machines ? calm_after_loss_ms : calm_after_return_ms;
+    if (machines != about.machines) {
+      const millis wait_ms = machines < about.machines ? calm_after_loss_ms : calm_after_return_ms;
       unsettled_until_ms_ = std::max(unsettled_until_ms_, clock_.now_ms() + wait_ms);
-      hint.machines = machines;
+      about.machines = machines;
     }
   }
 }
@@ -148,7 +148,7 @@ bool load_hints::within(std::optional<millis> then_ms, millis span_ms) const {
   return then_ms && clock_.now_ms() - *then_ms < span_ms;
 }
 
-const load_hints::site_hint* load_hints::fresh_hint(site_id site) const {
+const load_hints::hint* load_hints::fresh_hint(site_id site) const {
   const auto found = sites_.find(site);
   return found != sites_.end() && within(found->second.heard_ms, hint_life_ms) ? &found->second : nullptr;
 }

@@ -35,7 +35,7 @@ class load_hints {
   void expect_one(node_id peer);
 
  private:
-  struct site_hint {
+  struct hint {
     load known;
     std::optional<millis> heard_ms;
     std::optional<millis> answered_ms;
@@ -47,14 +47,14 @@ class load_hints {
   void read_bulletin(std::string_view bytes);
   void watch_for_faults();
   [[nodiscard]] bool within(std::optional<millis> then_ms, millis span_ms) const;
-  [[nodiscard]] const site_hint* fresh_hint(site_id site) const;
+  [[nodiscard]] const hint* fresh_hint(site_id site) const;
 
   base::scheduler& clock_;
   const cluster::map_view& map_;
   cluster::gossip& notes_;
   const doorkeeper& door_;
-  absl::flat_hash_map<node_id, load> mates_;
-  absl::flat_hash_map<site_id, site_hint> sites_;
+  absl::flat_hash_map<node_id, hint> mates_;
+  absl::flat_hash_map<site_id, hint> sites_;
   std::optional<millis> bulletin_ms_;
   millis unsettled_until_ms_ = 0;
   load published_;

@@ -16,6 +16,15 @@ TEST_P(joins, stay_in_their_own_site_and_spread_evenly) {
   EXPECT_LE(day.fullest_machine(), 400 * 1.04);
 }
 
+TEST_P(joins, mostly_go_to_the_maker_of_their_combination) {
+  match_day day({.sites = 1, .machines = 5, .capacity = 500, .seed = GetParam()});
+  day.fill(400);
+  const auto at_maker = std::ranges::count_if(day.audience.viewers, [&](const auto& who) {
+    return who.at == day.sites[0].maker_of(1, who.session.first_choice);
+  });
+  EXPECT_GT(at_maker, 1500);  // of 2,000; chance would give 400
+}
+
 TEST_P(joins, fill_every_seat_through_one_site_and_then_are_refused) {
   match_day day({.sites = 12, .machines = 4, .capacity = 20, .seed = GetParam()});
   day.audience.join(0, 960, 1000);

@@ -26,6 +26,10 @@ class simulated_machine final : public placement::venue {
   [[nodiscard]] std::uint32_t seated() const override { return places.size(); }
   [[nodiscard]] bool serving() const override { return has_feed; }
   [[nodiscard]] placement::strain measured() const override { return last_burst_; }
+  [[nodiscard]] std::optional<node_id> maker_of(match_id /*match*/, combination choice) const override {
+    const std::vector<node_id>& mates = view.machines_of(view.own_site());
+    return mates[choice.language % mates.size()];
+  }
   void for_each_seat(const std::function<bool(const placement::seat&)>& visit) const override {
     for (const auto& [session, held] : places) {
       if (!held.moved_to && !visit(held.seat)) {
