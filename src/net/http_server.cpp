@@ -13,6 +13,7 @@
 namespace touchline::net {
 namespace {
 
+constexpr millis blocked_memory_ms = 1000;
 constexpr millis longest_sweep_period_ms = 1000;
 
 std::optional<tls_server> tls_for(const http_server_options& options) {
@@ -89,6 +90,7 @@ struct http_server::state {
   void resume_reading() {
     deferral.stop();
     commons.reading_deferred = false;
+    commons.owner.mute_background(false);
     for (served_connection* connection : commons.deferred) {
       connection->resume_reading();
     }
@@ -110,14 +112,19 @@ struct http_server::state {
 http_server::http_server(loop& owner, http_server_options options, handler on_request)
     : state_(std::make_unique<state>(owner, std::move(options), std::move(on_request))) {}
 
-http_server::~http_server() = default;
+http_server::~http_server() {
+  state_->commons.owner.mute_background(false);
+}
 
 void http_server::defer_reading(millis for_ms) {
   if (for_ms <= 0) {
     state_->resume_reading();
     return;
   }
-  state_->commons.reading_deferred = true;
+  server_commons& commons = state_->commons;
+  commons.reading_deferred = true;
+  // Being woken for each request only to put it aside is costly, but answers too large for one write need it.
+  commons.owner.mute_background(commons.owner.now_ms() - commons.last_blocked_ms > blocked_memory_ms);
   state_->deferral.once(for_ms, [this] { state_->resume_reading(); });
 }
 

@@ -11,6 +11,7 @@
 #include <limits>
 #include <map>
 #include <mutex>
+#include <thread>
 #include <vector>
 
 #include "net/poller.h"
@@ -23,6 +24,7 @@ constexpr int foreground_batch = poller::max_batch;
 constexpr int timer_batch = 256;
 constexpr int background_batch = 64;
 constexpr std::size_t read_buffer_bytes = std::size_t{256} << 10;
+constexpr std::chrono::microseconds gathering_time(500);
 constexpr std::size_t name_lookup_threads = 2;
 
 /// All that a signal handler may touch.
@@ -76,6 +78,8 @@ struct loop::state {
   poller foreground;
   poller background;
   ready_flag background_ready;
+  bool background_muted = false;
+  bool gathers_input = false;
   unique_fd doorbell = checked_fd(eventfd(0, EFD_NONBLOCK | EFD_CLOEXEC), "an eventfd");
   ready_flag doorbell_rung;
   timer_queue timers;
@@ -149,9 +153,15 @@ loop::~loop() {
 
 void loop::run() {
   state& self = *state_;
+  bool had_input = false;
   while (!self.stopping.exchange(false)) {
+    if (had_input && self.gathers_input && !self.foreground.has_queue() &&
+        self.time_to_wait_ms(now_ms()) != 0) {
+      std::this_thread::sleep_for(gathering_time);
+    }
     const timer_id newest_before_input = self.timers.newest();
-    self.foreground.dispatch(self.time_to_wait_ms(now_ms()), foreground_batch);
+    const int served = self.foreground.dispatch(self.time_to_wait_ms(now_ms()), foreground_batch);
+    had_input = served > 0 && served < foreground_batch;
     if (std::exchange(self.doorbell_rung.raised, false)) {
       self.run_signal_handlers();
       self.run_posted();
@@ -175,6 +185,10 @@ void loop::post(std::function<void()> task) {
     lock.unlock();
     eventfd_write(state_->doorbell.get(), 1);
   }
+}
+
+void loop::gather_input() {
+  state_->gathers_input = true;
 }
 
 void loop::on_signal(int signal, std::function<void()> handler) {
@@ -205,6 +219,12 @@ poller& loop::foreground() {
 
 poller& loop::background() {
   return state_->background;
+}
+
+void loop::mute_background(bool muted) {
+  if (std::exchange(state_->background_muted, muted) != muted) {
+    state_->foreground.change(state_->background.fd(), muted ? 0U : EPOLLIN, state_->background_ready);
+  }
 }
 
 std::span<char> loop::read_buffer() {

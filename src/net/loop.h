@@ -26,6 +26,10 @@ class loop final : public base::scheduler {
   void stop();
   void post(std::function<void()> task);
 
+  /// After handling input, naps for half a millisecond before it waits for more. For a load generator: on
+  /// loopback it is the sender that pays to wake a sleeping reader, which no real viewer would cost a server.
+  void gather_input();
+
   /// The handler runs on the loop.
   void on_signal(int signal, std::function<void()> handler);
 
@@ -37,6 +41,8 @@ class loop final : public base::scheduler {
   /// For this layer's sockets. The background gets what time the foreground and the timers leave.
   poller& foreground();
   poller& background();
+  /// While it is muted, the background's sockets do not wake the loop.
+  void mute_background(bool muted);
   /// Where every socket reads to. What a watcher needs beyond its call, it must copy.
   std::span<char> read_buffer();
   /// Threads that look up host names, started at the first use.

@@ -15,6 +15,11 @@ bool poller::add(int fd, std::uint32_t events, watcher& target) {
   return epoll_ctl(epoll_.get(), EPOLL_CTL_ADD, fd, &interest) == 0;
 }
 
+void poller::change(int fd, std::uint32_t events, watcher& target) {
+  epoll_event interest{.events = events, .data = {.ptr = &target}};
+  epoll_ctl(epoll_.get(), EPOLL_CTL_MOD, fd, &interest);
+}
+
 void poller::remove(int fd, watcher& target) {
   // Closing is not enough: a child between fork and exec keeps the registration alive.
   epoll_ctl(epoll_.get(), EPOLL_CTL_DEL, fd, nullptr);
@@ -43,10 +48,11 @@ void poller::collect(millis timeout_ms, int limit) {
   }
 }
 
-void poller::dispatch(millis timeout_ms, int limit) {
+int poller::dispatch(millis timeout_ms, int limit) {
   collect(has_queue() ? 0 : timeout_ms, limit);
   watcher_list batch;
-  for (int taken = 0; taken < limit && has_queue(); ++taken) {
+  int taken = 0;
+  for (; taken < limit && has_queue(); ++taken) {
     batch.splice(batch.end(), queue_, queue_.begin());
   }
   while (!batch.empty()) {
@@ -54,6 +60,7 @@ void poller::dispatch(millis timeout_ms, int limit) {
     batch.pop_front();
     target.on_ready(std::exchange(target.events_, 0));
   }
+  return taken;
 }
 
 }  // namespace touchline::net

@@ -32,13 +32,15 @@ class poller {
 
   /// On failure, errno says why.
   bool add(int fd, std::uint32_t events, watcher& target);
+  void change(int fd, std::uint32_t events, watcher& target);
   /// Also forgets the events that the watcher has not been told of.
   void remove(int fd, watcher& target);
   /// Puts the watcher at the back of the queue: for one that stopped early to let others have a turn.
   void revisit(watcher& target);
 
   /// Waits for events, for ever if `timeout_ms` is negative, and calls at most `limit` watchers.
-  void dispatch(millis timeout_ms, int limit);
+  /// Returns how many were due.
+  int dispatch(millis timeout_ms, int limit);
 
   [[nodiscard]] bool has_queue() const { return !queue_.empty(); }
   [[nodiscard]] int fd() const { return epoll_.get(); }

@@ -273,8 +273,13 @@ bool served_connection::account_for_buffers() {
 }
 
 void served_connection::wait_for(wait what) {
-  if (std::exchange(waiting_for_, what) != what) {
-    waiting_since_ms_ = server_.owner.now_ms();
+  if (std::exchange(waiting_for_, what) == what) {
+    return;
+  }
+  waiting_since_ms_ = server_.owner.now_ms();
+  if (what == wait::reader) {
+    server_.last_blocked_ms = waiting_since_ms_;
+    server_.owner.mute_background(false);
   }
 }
 

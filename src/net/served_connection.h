@@ -28,6 +28,7 @@ struct server_commons {
   write_threads* writers = nullptr;
   std::size_t buffered_bytes = 0;
   std::vector<served_connection*> unused;
+  millis last_blocked_ms = 0;  // when an answer last had to wait for its client
   bool reading_deferred = false;
   std::vector<served_connection*> deferred;
 };
