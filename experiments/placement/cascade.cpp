@@ -156,6 +156,6 @@ int run(int argc, char** argv) {
 int main(int argc, char** argv) try {
   return touchline::experiments::run(argc, argv);
 } catch (const std::exception& failure) {
-  std::fputs(failure.what(), stderr);
+  static_cast<void>(std::fputs(failure.what(), stderr));
   return 1;
 }

@@ -27,6 +27,10 @@ for path in sys.argv[1:]:
     figures["violations"] = {kind: count for kind, count in report["violations"].items() if count}
     figures["wait_ms"] = [report["wait_ms"][key] for key in ("p50", "p99", "max")]
     figures["video_wait_ms"] = [report["video_wait_ms"][key] for key in ("p50", "p99", "max")]
-    figures["fullest_machine_after_10_s"] = [each.get("fullest_machine_after_10_s") for each in report["happenings"]]
-    figures["last_plain_s"] = max((at for at, plain in enumerate(report["by_second"]["plain"]) if plain), default=None)
+    figures["fullest_machine_after_10_s"] = [
+        each.get("fullest_machine_after_10_s") for each in report["happenings"]
+    ]
+    figures["last_plain_s"] = max(
+        (at for at, plain in enumerate(report["by_second"]["plain"]) if plain), default=None
+    )
     print(path, *(f"{key}={value}" for key, value in figures.items()))
