@@ -32,6 +32,7 @@ class Book:
     def __init__(self, viewer: Viewer) -> None:
         self.impressions: dict[int, Impression] = {}
         self.findings: list[Finding] = []
+        confirmations: list[tuple[Exchange, int]] = []
         issued = {delivery.segment.viewer.get("receipt"): delivery for delivery in viewer.deliveries}
         for exchange in viewer.exchanges:
             receipts, confirmed = _receipts_and_confirmations(exchange)
@@ -40,11 +41,19 @@ class Book:
                 choices = delivery.segment.viewer["preferences"] or {"version": 0, "sponsor": ""}
                 impression.sponsors[choices["version"]] = choices["sponsor"]
                 if delivery.number in confirmed:
-                    impression.confirmed = min(impression.confirmed, exchange.ended)
                     impression.lowest_confirmed_version = min(impression.lowest_confirmed_version,
                                                               choices["version"])
-            if unsent := set(confirmed) - set(self.impressions):
-                self.findings.append(Finding("impressions.invented", f"{exchange} confirms {unsent}"))
+            confirmations += [(exchange, number) for number in confirmed]
+        for exchange, number in confirmations:
+            self._confirm(exchange, number)
+
+    def _confirm(self, exchange: Exchange, number: int) -> None:
+        """An answer may confirm a receipt that another request of the session carried."""
+        impression = self.impressions.get(number)
+        if impression and impression.acknowledged <= exchange.ended:
+            impression.confirmed = min(impression.confirmed, exchange.ended)
+        else:
+            self.findings.append(Finding("impressions.invented", f"{exchange} confirms {number} unasked"))
 
 
 def judge(history: History) -> Iterator[Finding]:

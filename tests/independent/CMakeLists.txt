@@ -1,0 +1,20 @@
+# The short form of the independent check. PROMISES.md has the long one.
+find_package(Python3 3.11 COMPONENTS Interpreter)
+if(NOT Python3_FOUND)
+  return()
+endif()
+
+function(independent_test name)
+  add_test(NAME independent.${name} COMMAND Python3::Interpreter -B -m ${ARGN}
+           WORKING_DIRECTORY ${PROJECT_SOURCE_DIR}/tests)
+  set_tests_properties(independent.${name} PROPERTIES
+                       TIMEOUT 600 ENVIRONMENT TOUCHLINE_PROGRAM=$<TARGET_FILE:touchline>)
+endfunction()
+
+independent_test(judge unittest independent.selftest.test_judge)
+independent_test(conformance unittest independent.conformance.test_publishing
+                 independent.conformance.test_watching independent.conformance.test_counting)
+independent_test(up unittest independent.conformance.test_up)
+independent_test(faults independent run $<TARGET_FILE:touchline> --sites 5 --machines 1 --viewers 60
+                 --excuse-busy-host --cases frozen_site_wakes_after_changes_elsewhere
+                 dead_sites_receipt_acknowledged_at_two_others two_neighbouring_sites_die whole_cluster_restarts)

@@ -1,0 +1,92 @@
+import os
+import signal
+import subprocess
+import tempfile
+from pathlib import Path
+
+from ..cluster import Cluster
+from ..faults import launch
+from ..faults.machines import is_running
+from .rig import CHOICES, OTHER_CHOICES, Case, ask_once, program, until
+
+
+class Up(Case):
+    def setUp(self) -> None:
+        self.folder = Path(self.enterContext(tempfile.TemporaryDirectory())).resolve()
+        self.port = launch.free_ports()
+
+    def up(self, *options: str) -> "subprocess.Popen[bytes]":
+        process = self.enterContext(launch.up(program(), self.folder, "--sites=1", "--machines=3",
+                                              f"--port={self.port}", *options))
+        self.cluster = Cluster(self.folder)
+        return process
+
+    def stop(self, process: "subprocess.Popen[bytes]", how: signal.Signals) -> None:
+        process.send_signal(how)
+        self.assertEqual(process.wait(90), 0)
+        self.assertEqual([node.name for node in self.cluster.nodes if is_running(node.pid)], [])
+
+    def test_cluster_json_describes_separate_processes_and_a_match_plays(self) -> None:
+        process = self.up()
+        cluster = self.cluster
+        self.assertEqual((self.folder / "cluster.json").stat().st_mode & 0o077, 0)
+        self.assertEqual([node.name for node in cluster.edges], ["s0-m0", "s0-m1", "s0-m2"])
+        self.assertEqual((list(cluster.sites), len(cluster.origins), len(cluster.etcd)), (["s0"], 3, 3))
+        self.assertEqual(len({node.pid for node in cluster.nodes if is_running(node.pid)}), 9)
+        self.assertEqual(min(node.port for node in cluster.nodes), self.port)
+        for node in cluster.nodes:
+            self.assertIn(self.folder, Path(node.data_dir).parents)
+            self.assertEqual(bool(node.site), node.role == "edge")
+        self.name = "final"
+        choices = until(lambda: ask_once("GET", self.at_edge(), token=cluster.member_token("ann")),
+                        lambda answer: answer.ok).json()
+        joined = self.join({"language": choices["languages"][0], "stats": choices["stats"][0],
+                            "sponsor": choices["sponsors"][0]})
+        self.assertEqual(self.fetch(joined["urls"][0], joined["next_segment"]).overlay["match"], "final")
+        self.stop(process, signal.SIGINT)
+
+    def test_a_dead_node_stays_dead_and_up_reopens_what_was_stored(self) -> None:
+        process = self.up("--no-feed")
+        self.use(self.cluster)
+        self.expect(404, "GET", f"{self.cluster.origins[0].url}/v1/matches/final/impressions",
+                    token=self.cluster.operator_token)
+        init = _init_segment()
+        self.expect(201, "PUT", self.at_origin("/init"), init, self.cluster.publisher_token, also=200)
+        self.put_segment(0)
+        joined = self.join()
+        dead, url = self.cluster.edge_at(joined["urls"][0]), joined["urls"][1]
+        os.kill(dead.pid, signal.SIGKILL)
+        receipt = self.fetch(url, 0).viewer["receipt"]
+        self.expect(200, "POST", f"{url}/acks", {"receipts": [receipt]})
+        changed = self.expect(200, "PUT", f"{url}/preferences", OTHER_CHOICES).json()
+        self.assertRaises(ConnectionRefusedError, ask_once, "GET", f"{dead.url}/healthz")
+        self.stop(process, signal.SIGTERM)
+
+        self.up("--no-feed")
+        self.put_segment(0, 200)
+        self.assertEqual(self.fetch(joined["urls"][0], 0).viewer["preferences"], changed)
+        self.assertEqual(self.expect(200, "GET", f"{url}/init.mp4").content, init)
+        counted = self.expect(200, "GET", self.at_edge(f"/impressions/{joined['session']}"),
+                              token=self.cluster.operator_token)
+        self.assertEqual(counted.json()["runs"], [{"first": 0, "last": 0, "sponsor": "aurora"}])
+
+    def test_joins_stop_at_capacity_until_a_viewer_leaves_or_falls_silent(self) -> None:
+        self.up("--no-feed", "--capacity=2")
+        self.use(self.cluster)
+        self.put_segment(0)
+        urls = [self.join()["urls"][0] for _ in range(6)]
+        token = self.cluster.member_token("bo")
+        refusal = self.expect(503, "POST", self.at_edge("/sessions"), CHOICES, token)
+        self.assertGreater(int(refusal.headers["retry-after"]), 0)
+        self.expect(204, "DELETE", urls[0])
+        self.join()
+        self.assertEqual(self.fetch(urls[0], 0).base, b"video 0", "one who has joined is never refused")
+        until(lambda: self.metric("touchline_viewers"), lambda viewers: viewers == [0, 0, 0])
+        self.join()
+
+
+def _init_segment() -> bytes:
+    video = subprocess.run("ffmpeg -v error -f lavfi -i color=size=64x64 -frames:v 1 -c:v libx264 "
+                           "-movflags empty_moov+frag_keyframe -f mp4 -".split(),
+                           stdin=subprocess.DEVNULL, capture_output=True, check=True).stdout
+    return video[:video.index(b"moof") - 4]
