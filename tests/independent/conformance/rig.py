@@ -13,7 +13,7 @@ import time
 import unittest
 from contextlib import ExitStack, closing
 from pathlib import Path
-from typing import Any, Callable, TypeVar
+from typing import Any, Callable
 from urllib.parse import urlsplit
 
 from .. import segment
@@ -21,7 +21,6 @@ from ..cluster import Cluster
 from ..faults import launch
 from ..record import Exchange, Json, now_ms
 
-T = TypeVar("T")
 CATALOGUE = {"languages": ["en", "es", "cy"], "stats": ["none", "score", "radar", "player:h9"],
              "sponsors": ["aurora", "kestrel"], "cost": 50}
 CHOICES: Json = {"language": "es", "stats": "radar", "sponsor": "aurora"}
@@ -44,7 +43,7 @@ def shared_cluster() -> Cluster:
     return Cluster(folder)
 
 
-def until(attempt: Callable[[], T], good: Callable[[Any], Any] = bool) -> T:
+def until(attempt: Callable[[], Any], good: Callable[[Any], Any] = bool) -> Any:
     deadline = time.monotonic() + _PATIENCE_S
     while not good(result := attempt()):
         if time.monotonic() > deadline:
@@ -151,8 +150,7 @@ class Case(unittest.TestCase):
             url = answer.headers.get("location", f"{url}/").split("?")[0].rsplit("/", 1)[0]
             return segment.parse(answer.content) if answer.status == 200 else None
 
-        found = until(attempt, lambda parts: parts and not parts.overlay["plain"])
-        assert found
+        found: segment.Segment = until(attempt, lambda parts: parts and not parts.overlay["plain"])
         return found
 
     def metric(self, name: str, label: str = "") -> list[float]:

@@ -1,5 +1,6 @@
 """What the fault cases are made of: targets within the fault model, ways to break them, and the record."""
 import asyncio
+import random
 from collections import Counter
 from contextlib import asynccontextmanager, suppress
 from typing import AsyncIterator
@@ -10,7 +11,7 @@ from ..recorder.players import Player
 from ..recorder.recording import MatchDay
 from .machines import Machines
 
-PROCESS_FAULTS = ("kill", "freeze", "wipe", "rollback")
+PROCESS_FAULTS = ("kill", "freeze", "wipe", "rollback", "corrupt")
 NETWORK_FAULTS = ("cut", "isolate")
 _RECOVERY_S = 90
 _CALM_S = 3
@@ -83,6 +84,8 @@ class Driver:
                 await machines.empty_disks(nodes)
             elif how == "rollback":
                 await machines.restore_disks(nodes)
+            elif how == "corrupt":
+                machines.corrupt_disks(nodes, random.Random(self.dice.random()))
             yield
             machines.start(nodes)
 

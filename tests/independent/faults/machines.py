@@ -1,6 +1,7 @@
 """Kills, freezes and restarts the nodes of this host, and tampers with their disks."""
 import asyncio
 import os
+import random
 import shutil
 import signal
 import subprocess
@@ -60,6 +61,15 @@ class Machines:
         for node in nodes:
             await asyncio.to_thread(shutil.rmtree, node.data_dir)
             Path(node.data_dir).mkdir()
+
+    def corrupt_disks(self, nodes: list[Node], dice: random.Random) -> None:
+        """Spoils a few short stretches of every file."""
+        for path in sorted(path for node in nodes for path in Path(node.data_dir).rglob("*")):
+            if path.is_file() and (size := path.stat().st_size):
+                with path.open("r+b") as file:
+                    for _ in range(dice.choice([1, 1, 20])):
+                        file.seek(dice.randrange(size))
+                        file.write(dice.randbytes(min(size - file.tell(), dice.choice([1, 64]))))
 
     async def copy_disks(self, nodes: list[Node]) -> None:
         """Each node is frozen while it is copied, so the copy is a state that its disk really had."""
