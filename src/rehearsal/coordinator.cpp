@@ -168,6 +168,9 @@ class coordinator::state {
       cut_short("publishing failed: " + error);
     }
     enter(phase::last_answers);
+    wire::news news;
+    news.set_off_air(true);
+    hub_.tell(std::move(news));
   }
 
   void send_everyone_home() {

@@ -21,6 +21,8 @@ void match_facts::learn(const wire::news& news) {
     segments_.push_back(news.segment());
   } else if (news.has_incident()) {
     learn(news.incident());
+  } else if (news.has_off_air()) {
+    off_air_ = true;
   } else if (news.has_fault()) {
     faults_[news.fault().id()] = news.fault();
   }
@@ -38,7 +40,8 @@ void match_facts::learn(const wire::incident& incident) {
     known.counts_for = event.at("team");
     ++(known.counts_for == "home" ? known.home : known.away);
   } else if (event.at("type") == "retract") {
-    const auto cancelled = std::ranges::find(incidents_, event.at("ref").get<std::uint64_t>(), &known_incident::seq);
+    const auto cancelled =
+        std::ranges::find(incidents_, event.at("ref").get<std::uint64_t>(), &known_incident::seq);
     if (cancelled != incidents_.end() && !cancelled->counts_for.empty()) {
       --(std::exchange(cancelled->counts_for, {}) == "home" ? known.home : known.away);
     }

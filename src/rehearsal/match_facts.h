@@ -37,6 +37,7 @@ class match_facts {
   /// Null until its PUT has been confirmed.
   [[nodiscard]] const wire::segment* segment(segment_number number) const;
   [[nodiscard]] segment_number segment_count() const { return static_cast<segment_number>(segments_.size()); }
+  [[nodiscard]] bool off_air() const { return off_air_; }
   [[nodiscard]] const std::vector<known_incident>& incidents() const { return incidents_; }
 
   /// Whether a fault held this node at any time in the span, or had only just let it go.
@@ -51,6 +52,7 @@ class match_facts {
   void learn(const wire::incident& incident);
 
   millis start_ms_ = 0;
+  bool off_air_ = false;
   std::vector<wire::segment> segments_;
   std::vector<known_incident> incidents_;
   std::map<std::uint32_t, wire::fault> faults_;

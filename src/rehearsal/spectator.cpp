@@ -197,6 +197,11 @@ void spectator::undelivered(segment_number number, int status, std::string_view 
   }
   record_.misses.push_back({ground_.names.node_at(origin), status, ground_.time.now_ms()});
   if (status == 204) {
+    if (ground_.facts.off_air() && number >= ground_.facts.segment_count()) {
+      constexpr millis until_sent_home_ms = 600'000;
+      stall_timer_.stop();
+      viewer_.stall(until_sent_home_ms, false);
+    }
     return;
   }
   ground_.results.add(count::failures, ground_.facts.second(ground_.time.now_ms()));
