@@ -81,7 +81,7 @@ TEST(Simulation, NoSeedBreaksAPromise) {
   const std::uint64_t count = setting("TOUCHLINE_SEEDS", 300);
   for (std::uint64_t seed = first; seed < first + count; ++seed) {
     const verdict result = simulate(seed);
-    EXPECT_TRUE(result.violations.empty()) << "seed " << seed << ": " << result.violations << "\n"
+    ASSERT_TRUE(result.violations.empty()) << "seed " << seed << ": " << result.violations << "\n"
                                            << result.story;
   }
 }
