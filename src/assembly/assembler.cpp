@@ -112,7 +112,7 @@ void assembler::on_control(node_id from, const wire::control& message) {
   for (const std::uint64_t choice : refusal.combinations()) {
     settle({{refusal.match(), refusal.segment()}, combination::unpack(choice)}, nullptr);
   }
-  if (!compositing() && message.working().stretch() > slow_beside_ours * maker_.bench().stretch()) {
+  if (maker_.bench().idle() && message.working().stretch() > slow_beside_ours * maker_.bench().stretch()) {
     makers_.found_slow(from);
   }
 }
@@ -130,6 +130,7 @@ void assembler::settle(const composite_key& key, const shared_bytes& bytes) {
   need& wanted = entry->second;
   delivery ready{std::exchange(wanted.waiters, {}), key.choice, bytes};
   wanted.settled = true;
+  burst_needs_ -= std::exchange(wanted.in_burst, false) && burst_needs_ > 0 ? 1 : 0;
   wanted.bytes = bytes;
   // The maker may have had the base before this machine did. Then the answer waits here for the seal.
   if (!shelf_.exists(key.segment)) {
@@ -204,16 +205,35 @@ void assembler::place_orders() {
   }
 }
 
-void assembler::review() {
-  const millis now_ms = clock_.now_ms();
+millis assembler::note_own_hiccups(millis now_ms) {
   // Silence means nothing if it was this machine that was not running.
   const millis hiccup_ms = now_ms - std::exchange(reviewed_ms_, now_ms) - review_every_ms;
   if (hiccup_ms > 2 * review_every_ms) {
     listening_since_ms_ = now_ms;
   }
   worst_hiccup_ms_ = std::max(worst_hiccup_ms_, static_cast<double>(std::min(hiccup_ms, most_patience_ms)));
-  const millis patience_ms = std::clamp(static_cast<millis>(patience_per_hiccup * worst_hiccup_ms_),
-                                        least_patience_ms, most_patience_ms);
+  return std::clamp(static_cast<millis>(patience_per_hiccup * worst_hiccup_ms_), least_patience_ms,
+                    most_patience_ms);
+}
+
+bool assembler::must_order_again(const need& wanted, millis silent_since_ms,
+                                 absl::flat_hash_map<node_id, bool>& usable) {
+  const node_id from = wanted.ordered_from.value_or(self_);
+  if (from != self_ &&
+      std::max({wanted.ordered_ms, makers_.heard_ms(from), listening_since_ms_}) < silent_since_ms) {
+    makers_.found_silent(from);
+    usable[from] = false;
+  }
+  const auto [known, is_new] = usable.try_emplace(from);
+  if (is_new) {
+    known->second = makers_.usable(from);
+  }
+  return !known->second;
+}
+
+void assembler::review() {
+  const millis now_ms = clock_.now_ms();
+  const millis patience_ms = note_own_hiccups(now_ms);
   std::vector<std::pair<composite_key, shared_bytes>> finished;
   absl::flat_hash_map<node_id, bool> usable;
   bool open = false;
@@ -226,27 +246,16 @@ void assembler::review() {
       if (wanted.plain_at_ms == 0) {  // ordered ahead, and the segment has just come
         wanted.plain_at_ms = plain_at_ms;
         wanted.ordered_ms = now_ms;
+        wanted.in_burst = true;
+        ++burst_needs_;
       }
+      open = open || !wanted.settled;
       if (wanted.settled ? !wanted.waiters.empty() : now_ms >= wanted.plain_at_ms) {
         finished.emplace_back(composite_key{segment, choice}, std::exchange(wanted.bytes, nullptr));
-      } else if (!wanted.settled) {
-        open = true;
-        const node_id from = wanted.ordered_from.value_or(self_);
-        const millis quiet_since_ms =
-            std::max({wanted.ordered_ms, makers_.heard_ms(from), listening_since_ms_});
-        if (from != self_ && now_ms - quiet_since_ms > patience_ms) {
-          makers_.found_silent(from);
-          usable[from] = false;
-        }
-        const auto [known, is_new] = usable.try_emplace(from);
-        if (is_new) {
-          known->second = makers_.usable(from);
-        }
-        if (!known->second) {
-          wanted.ordered_from.reset();
-          wanted.told = 0;
-          list(asked, choice, wanted, true);
-        }
+      } else if (!wanted.settled && must_order_again(wanted, now_ms - patience_ms, usable)) {
+        wanted.ordered_from.reset();
+        wanted.told = 0;
+        list(asked, choice, wanted, true);
       }
     }
   }
@@ -255,7 +264,14 @@ void assembler::review() {
   }
   if (open) {
     review_timer_.once(review_every_ms, [this] { review(); });
+  } else {
+    burst_needs_ = 0;
   }
+}
+
+std::optional<node_id> assembler::maker_of(match_id match, combination choice) const {
+  const feed::match* known = shelf_.match(match);
+  return known != nullptr ? std::optional(makers_.choose(choice, known->info.choices())) : std::nullopt;
 }
 
 }  // namespace touchline::assembly

@@ -54,7 +54,10 @@ class assembler {
   /// True if the match has a new segment.
   bool match_changed(const feed::match& match);
 
-  [[nodiscard]] bool compositing() const { return !maker_.bench().idle(); }
+  /// Composites that were ordered ahead of the newest segment are still to come.
+  [[nodiscard]] bool in_burst() const { return burst_needs_ > 0; }
+  /// Nothing for a match that is not known here.
+  [[nodiscard]] std::optional<node_id> maker_of(match_id match, combination choice) const;
   millis take_compose_ms() { return maker_.bench().take_busy_ms(); }
   /// Distinct combinations that were waited for when the newest segment came.
   [[nodiscard]] std::uint32_t combinations() const { return combinations_; }
@@ -66,6 +69,7 @@ class assembler {
     std::uint32_t told = 0;     // of those, how many the maker knows of
     std::optional<node_id> ordered_from;
     bool listed = false;  // in `unordered`
+    bool in_burst = false;
     millis ordered_ms = 0;
     millis plain_at_ms = 0;  // 0 until the segment exists
     bool settled = false;    // `bytes` is the answer, or plain if that is null
@@ -82,6 +86,10 @@ class assembler {
   void list(demand& segment, combination choice, need& wanted, bool exists);
   void place_orders();
   void review();
+  /// Returns how long a maker may be silent.
+  millis note_own_hiccups(millis now_ms);
+  bool must_order_again(const need& wanted, millis silent_since_ms,
+                        absl::flat_hash_map<node_id, bool>& usable);
 
   base::scheduler& clock_;
   net::transport& peers_;
@@ -92,6 +100,7 @@ class assembler {
   maker maker_;
   std::map<segment_key, demand> demands_;
   std::uint32_t combinations_ = 0;
+  std::uint32_t burst_needs_ = 0;
   base::timer order_timer_;
   bool ordering_now_ = false;
   base::timer review_timer_;

@@ -26,8 +26,7 @@ bool in_catalogue(combination choice, const feed::catalogue& choices) {
 
 maker::maker(base::scheduler& clock, net::transport& peers, node_id self, shelf& segments, offload run,
              std::uint32_t threads, workshop::result_handler for_self)
-    : clock_(clock),
-      peers_(peers),
+    : peers_(peers),
       self_(self),
       shelf_(segments),
       for_self_(std::move(for_self)),

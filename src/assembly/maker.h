@@ -49,7 +49,6 @@ class maker {
   void pulse();
   void forget_old();
 
-  base::scheduler& clock_;
   net::transport& peers_;
   node_id self_;
   shelf& shelf_;

@@ -1,6 +1,7 @@
 // Counts what viewers were sent and how late, for placement, the metrics and the log.
 #pragma once
 
+#include <cmath>
 #include <cstdint>
 #include <functional>
 
@@ -21,8 +22,8 @@ class burst_meter {
   void roll(std::uint32_t combinations, millis compose_ms);
 
   [[nodiscard]] const placement::strain& last() const { return last_; }
-  [[nodiscard]] std::uint64_t segments_sent() const { return own_.Value() + plain_.Value(); }
-  [[nodiscard]] std::uint64_t plain_sent() const { return plain_.Value(); }
+  [[nodiscard]] std::uint64_t segments_sent() const { return std::llround(own_.Value() + plain_.Value()); }
+  [[nodiscard]] std::uint64_t plain_sent() const { return std::llround(plain_.Value()); }
 
  private:
   std::function<void(millis)> on_wait_;

@@ -8,11 +8,19 @@ namespace {
 constexpr millis slice_ms = 2;
 constexpr std::size_t group_size = 32;
 // Viewers ask again as soon as they are answered. Those requests can wait for this much of the burst.
-constexpr millis defer_reading_ms = 280;
-// Reading resumes this long after the last write, unless there is another.
-constexpr millis defer_after_write_ms = 20;
+constexpr millis defer_reading_ms = 350;
 
 }  // namespace
+
+void burst_writer::burst_began() {
+  burst_began_ms_ = clock_.now_ms();
+  pace_reading(burst_began_ms_);
+}
+
+void burst_writer::pace_reading(millis now_ms) {
+  const millis left_ms = std::max<millis>(burst_began_ms_ + defer_reading_ms - now_ms, 0);
+  server_.defer_reading(writing() || assembler_.in_burst() ? left_ms : 0);
+}
 
 void burst_writer::add(assembly::delivery ready) {
   residents_.push_back({std::move(ready)});
@@ -29,9 +37,7 @@ void burst_writer::write_slice() {
     now_ms = clock_.now_ms();
   }
   meter_.spent_writing(now_ms - began_ms);
-  const millis left_ms =
-      std::clamp<millis>(burst_began_ms_ + defer_reading_ms - now_ms, 0, defer_after_write_ms);
-  server_.defer_reading(writing() || assembler_.compositing() ? left_ms : 0);
+  pace_reading(now_ms);
   if (writing()) {
     timer_.once(server_.saturated() ? 1 : 0, [this] { write_slice(); });
   }

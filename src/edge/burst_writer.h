@@ -26,7 +26,7 @@ class burst_writer {
         write_(std::move(write)),
         timer_(clock) {}
 
-  void burst_began() { burst_began_ms_ = clock_.now_ms(); }
+  void burst_began();
   void add(assembly::delivery ready);
   [[nodiscard]] bool writing() const { return !residents_.empty() || !displaced_.empty(); }
 
@@ -36,6 +36,7 @@ class burst_writer {
     std::size_t next = 0;  // the first waiter still to be written
   };
 
+  void pace_reading(millis now_ms);
   void write_slice();
   void write_some(std::deque<outgoing>& queue);
 

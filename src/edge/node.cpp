@@ -42,8 +42,7 @@ class node {
         signer_(context.settings.secrets.session_key),
         addresses_(context.view, signer_),
         seats_(context.loop, *ledger_),
-        venue_(context.loop, *feed_, seats_, meter_.last(),
-               [this](seat& viewer) { segments_.hurry_move(viewer); }),
+        venue_(context.loop, *feed_, seats_, meter_.last(), segments_),
         director_(placement::make_director(
             context.loop, context.peers, context.view, *feed_, venue_,
             {context.settings.capacity, context.settings.cores, file_limit(), base::random_u64()})),

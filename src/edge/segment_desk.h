@@ -20,6 +20,7 @@ class segment_desk final : assembly::audience {
   void match_changed(const feed::match& match);
   /// Redirects the held request of a viewer who is being moved, instead of waiting for its next one.
   void hurry_move(seat& viewer);
+  [[nodiscard]] const assembly::assembler& assembler() const { return assembler_; }
 
  private:
   using name = held_requests::name;

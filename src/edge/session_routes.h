@@ -1,6 +1,7 @@
 // The requests about a session that are not video: joining, preferences, acknowledgements and leaving.
 #pragma once
 
+#include <cmath>
 #include <string>
 
 #include "edge/services.h"
@@ -18,8 +19,8 @@ class session_routes {
   void post_acks(const session_request& asked);
   void leave(const session_request& asked);
 
-  [[nodiscard]] std::uint64_t joins() const { return joined_.Value(); }
-  [[nodiscard]] std::uint64_t joins_refused() const { return refused_.Value(); }
+  [[nodiscard]] std::uint64_t joins() const { return std::llround(joined_.Value()); }
+  [[nodiscard]] std::uint64_t joins_refused() const { return std::llround(refused_.Value()); }
 
  private:
   void place(const feed::match& match, combination choice, net::exchange reply);

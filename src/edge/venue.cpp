@@ -17,7 +17,7 @@ void venue::move(const session_id& session, node_id to) {
   if (seat* viewer = seats_.find(session)) {
     viewer->moving_to = to;
     if (viewer->place.displaced) {  // or this machine would carry it through the next burst
-      hurry_move_(*viewer);
+      desk_.hurry_move(*viewer);
     }
   }
 }

@@ -4,6 +4,7 @@
 #include <functional>
 
 #include "edge/seats.h"
+#include "edge/segment_desk.h"
 #include "feed/follower.h"
 #include "placement/director.h"
 
@@ -11,19 +12,20 @@ namespace touchline::edge {
 
 class venue final : public placement::venue {
  public:
+  /// The desk needs the director, which needs this: so the desk may still be unbuilt, and is used only later.
   venue(base::scheduler& clock, const feed::follower& feed, seats& seated,
-        const placement::strain& last_burst, std::function<void(seat&)> hurry_move)
-      : clock_(clock),
-        feed_(feed),
-        seats_(seated),
-        last_burst_(last_burst),
-        hurry_move_(std::move(hurry_move)) {}
+        const placement::strain& last_burst, segment_desk& desk)
+      : clock_(clock), feed_(feed), seats_(seated), last_burst_(last_burst), desk_(desk) {}
 
   [[nodiscard]] std::uint32_t seated() const override { return seats_.count(); }
   [[nodiscard]] bool serving() const override { return feed_.current(); }
   [[nodiscard]] placement::strain measured() const override { return last_burst_; }
   void for_each_seat(const std::function<bool(const placement::seat&)>& visit) const override {
     seats_.for_each(visit);
+  }
+
+  [[nodiscard]] std::optional<node_id> maker_of(match_id match, combination choice) const override {
+    return desk_.assembler().maker_of(match, choice);
   }
 
   void reserve(const ticket& session, combination choice, bool just_joined) override;
@@ -36,7 +38,7 @@ class venue final : public placement::venue {
   const feed::follower& feed_;
   seats& seats_;
   const placement::strain& last_burst_;
-  std::function<void(seat&)> hurry_move_;
+  segment_desk& desk_;
 };
 
 }  // namespace touchline::edge
