@@ -102,6 +102,9 @@ void segment_desk::get(const session_request& asked, std::uint64_t number) {
     return;
   }
   const std::uint64_t hops = ops::parse_number(asked.http.parameter("hops").value_or("")).value_or(0);
+  // The viewer's clock has been running since it sent the request, not since this machine read it.
+  const millis left_ms = static_cast<millis>(std::min<std::uint64_t>(*wait_ms, longest_hold_ms)) -
+                         burst_.unread_ms(viewer->answered_ms);
   ++viewer->requests;
   viewer->newest_request =
       held_.hold({.reply = asked.reply,
@@ -111,8 +114,7 @@ void segment_desk::get(const session_request& asked, std::uint64_t number) {
                   .has_wait = wait_text.has_value(),
                   .early = early,
                   .hops = static_cast<std::uint8_t>(std::min<std::uint64_t>(hops, most_hops))},
-                 static_cast<millis>(std::clamp<std::uint64_t>(
-                     *wait_ms, early ? 0 : least_hold_for_present_ms, longest_hold_ms)));
+                 std::max(left_ms, early ? 0 : least_hold_for_present_ms));
   if (early && !feed_check_.pending()) {
     feed_check_.every(feed_check_ms, [this] { turn_away_the_waiting(); });
   }
@@ -262,7 +264,8 @@ void segment_desk::write(name request, const assembly::delivery& ready) {
     return;
   }
   seat& viewer = *held->viewer;
-  const auto chosen = edge_.sessions.leased(viewer.lease, edge_.clock.now_ms());
+  viewer.answered_ms = edge_.clock.now_ms();
+  const auto chosen = edge_.sessions.leased(viewer.lease, viewer.answered_ms);
   const millis wait_ms = held->early ? std::max<millis>(edge_.clock.wall_ms() - seal->arrived_ms, 0) : -1;
   if (!chosen && !(ready.plain && viewer.unsure)) {
     renew_lease(request);
