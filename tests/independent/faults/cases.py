@@ -111,6 +111,17 @@ async def another_site_goes_after_repair(driver: Driver) -> None:
                 await asyncio.sleep(8)
 
 
+async def sites_return_as_repair_starts(driver: Driver) -> None:
+    """They come back empty just after being declared dead, and once they are healthy two others go."""
+    first = driver.neighbours()
+    async with driver.spell(f"{names(first)} return as repair starts"), driver.broken("wipe", first):
+        await asyncio.sleep(driver.dice.uniform(20.3, 22))
+    rest = [site for site in driver.cluster.sites.values() if site[0] not in first]
+    second = sum(driver.dice.sample(rest, 2), []) if len(driver.cluster.sites) >= 5 else driver.site()
+    async with driver.spell(f"and then {names(second)} go"), driver.broken("wipe", second):
+        await asyncio.sleep(6)
+
+
 async def site_loses_the_origins(driver: Driver) -> None:
     if network := driver.machines.network:
         site = driver.site()
@@ -137,4 +148,4 @@ CASES: dict[str, Callable[[Driver], Awaitable[None]]] = {case.__name__: case for
     frozen_site_wakes_after_changes_elsewhere, dead_sites_receipt_acknowledged_at_two_others,
     site_dies_between_flush_and_answer, two_neighbouring_sites_die, machine_restarts_while_site_is_down,
     encoder_stalls_for_7_s, every_origin_down_for_20_s, whole_cluster_restarts,
-    another_site_goes_after_repair, site_loses_the_origins, random_fault)}
+    another_site_goes_after_repair, sites_return_as_repair_starts, site_loses_the_origins, random_fault)}
