@@ -18,8 +18,8 @@ struct rehearse_worker_options {
 };
 
 int run_several(const rehearse_worker_options& options) {
-  launch::child_options one{
-      .argv = {launch::this_program(), "rehearse-worker", "--cluster", options.cluster, "--coordinator", options.coordinator}};
+  launch::child_options one{.argv = {launch::this_program(), "rehearse-worker", "--cluster", options.cluster,
+                                     "--coordinator", options.coordinator}};
   if (!options.sites.empty()) {
     one.argv.push_back(fmt::format("--sites={}", fmt::join(options.sites, ",")));
   }
@@ -51,6 +51,7 @@ int run(const rehearse_worker_options& options) {
   }
   work.tls = work.cluster.ca_file.empty() ? nullptr : net::make_tls_client(work.cluster.ca_file);
   net::loop loop;
+  loop.gather_input();
   std::string failure;
   const rehearsal::worker one(loop, std::move(work), [&](const std::string& error) {
     failure = error;
@@ -75,7 +76,8 @@ action declare(CLI::App& app) {
   return [options] { return run(*options); };
 }
 
-const command rehearse_worker("rehearse-worker", "Play some of a rehearsal's viewers from this host", declare);
+const command rehearse_worker("rehearse-worker", "Play some of a rehearsal's viewers from this host",
+                              declare);
 
 }  // namespace
 }  // namespace touchline::cli

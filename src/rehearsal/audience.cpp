@@ -33,7 +33,8 @@ std::uint64_t audience::seats_taken(double at_s) const {
 }
 
 std::uint64_t audience::seats() const {
-  return static_cast<std::uint64_t>(std::ranges::max(play_.audience.viewers, {}, &audience_point::viewers).viewers);
+  return static_cast<std::uint64_t>(
+      std::ranges::max(play_.audience.viewers, {}, &audience_point::viewers).viewers);
 }
 
 site_id audience::site_of(std::uint64_t seat) const {
@@ -56,7 +57,8 @@ manner audience::draw_manner(dice& from) const {
 combination audience::draw_choice(dice& from, site_id site) const {
   combination choice{languages_.draw(from), stats_.draw(from), sponsors_.draw(from)};
   if (from.chance(play_.audience.local_taste)) {
-    choice.language = static_cast<std::uint16_t>(seeded_.fork(favourites).fork(site).below(play_.match.languages));
+    choice.language =
+        static_cast<std::uint16_t>(seeded_.fork(favourites).fork(site).below(play_.match.languages));
   }
   return choice;
 }

@@ -1,5 +1,6 @@
 // Who watches, as a pure function of the scenario. The audience is a row of seats: seat i is taken while the
-// curve is above i. A seat's site and its occupants' tastes do not depend on how seats are split among workers.
+// curve is above i. A seat's site and its occupants' tastes do not depend on how seats are split among
+// workers.
 #pragma once
 
 #include <cstdint>

@@ -1,5 +1,5 @@
-// Reads the network's impression totals all through a rehearsal, from a different healthy node each time, and at
-// the end asks for the runs of the sampled sessions.
+// Reads the network's impression totals all through a rehearsal, from a different healthy node each time, and
+// at the end asks for the runs of the sampled sessions.
 #pragma once
 
 #include <functional>

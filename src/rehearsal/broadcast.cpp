@@ -2,7 +2,8 @@
 
 namespace touchline::rehearsal {
 
-broadcast::broadcast(production& show, std::function<void()> on_air, std::function<void(const std::string&)> off_air)
+broadcast::broadcast(production& show, std::function<void()> on_air,
+                     std::function<void(const std::string&)> off_air)
     : show_(show),
       on_air_(std::move(on_air)),
       video_(show.play.match),
@@ -42,7 +43,8 @@ void broadcast::segment_confirmed(segment_number number) {
   const millis now_ms = show_.loop.wall_ms();
   published.set_base_digest(digest_of(client::synthetic_base(show_.play.match, number)));
   // What piles up while the origins are down is flushed at once, like what an encoder held back.
-  published.set_backlog(published.backlog() || show_.workers.facts().origins_lost(published.published_ms(), now_ms));
+  published.set_backlog(published.backlog() ||
+                        show_.workers.facts().origins_lost(published.published_ms(), now_ms));
   show_.results.time(timing::publish, now_ms - published.published_ms(), number);
   show_.workers.tell(std::move(news));
   if (number == 0) {

@@ -1,5 +1,5 @@
-// Puts a worker's own times, and the servers' Touchline-Arrived, on the coordinator's clock. On one host there
-// is one clock, and nothing is measured or corrected.
+// Puts a worker's own times, and the servers' Touchline-Arrived, on the coordinator's clock. On one host
+// there is one clock, and nothing is measured or corrected.
 #pragma once
 
 #include <map>
@@ -26,8 +26,8 @@ class clocks {
   void follow(node_index node);
 
   [[nodiscard]] millis own_error_ms() const { return coordinator_ == nullptr ? 0 : coordinator_->error_ms(); }
-  /// Of the nodes in these sites. An arrival may have been stamped by any machine of the site, so this includes
-  /// how far their clocks disagree.
+  /// Of the nodes in these sites. An arrival may have been stamped by any machine of the site, so this
+  /// includes how far their clocks disagree.
   [[nodiscard]] millis server_error_ms(const std::vector<site_id>& sites) const;
 
  private:

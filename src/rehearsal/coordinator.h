@@ -1,5 +1,5 @@
-// Runs one rehearsal from start to finish: gathers the workers, publishes the match, has the happenings happen,
-// shows progress, waits for the last impression to be counted, and makes the report.
+// Runs one rehearsal from start to finish: gathers the workers, publishes the match, has the happenings
+// happen, shows progress, waits for the last impression to be counted, and makes the report.
 #pragma once
 
 #include <functional>

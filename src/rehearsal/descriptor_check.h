@@ -35,6 +35,7 @@ struct descriptor_context {
 descriptor_verdict check_descriptor(std::string_view descriptor, const descriptor_context& context);
 
 /// Costs as much as making the composite.
-bool proof_holds(std::string_view base, std::string_view descriptor, std::uint32_t rounds, std::string_view proof);
+bool proof_holds(std::string_view base, std::string_view descriptor, std::uint32_t rounds,
+                 std::string_view proof);
 
 }  // namespace touchline::rehearsal

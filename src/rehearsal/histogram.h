@@ -26,8 +26,8 @@ class histogram {
   void write(wire::series& out) const;
 
   [[nodiscard]] std::uint64_t count() const { return count_; }
-  /// The least wait that this share of the samples do not exceed: 0 if there are none, and nothing if it falls
-  /// among those that never arrived.
+  /// The least wait that this share of the samples do not exceed: 0 if there are none, and nothing if it
+  /// falls among those that never arrived.
   [[nodiscard]] std::optional<millis> quantile(double share) const;
 
  private:

@@ -6,8 +6,8 @@
 
 namespace touchline::rehearsal {
 
-hub::hub(net::loop& owner, const std::string& listen, std::size_t workers, wire::plan plan, const venue& names,
-         tally& results)
+hub::hub(net::loop& owner, const std::string& listen, std::size_t workers, wire::plan plan,
+         const venue& names, tally& results)
     : loop_(owner),
       expected_(workers),
       plan_(std::move(plan)),
@@ -28,7 +28,8 @@ void hub::serve(const net::request& request, net::exchange asker) {
   const std::optional<std::string> opened = incoming_.open(request.body);
   wire::report report;
   if (request.path != exchange_path || !opened || !report.ParseFromString(*opened)) {
-    asker.problem(401, "This port is for a rehearsal's workers. Start them with the coordinator's cluster file.");
+    asker.problem(401,
+                  "This port is for a rehearsal's workers. Start them with the coordinator's cluster file.");
     return;
   }
   wire::reply reply;
@@ -38,11 +39,13 @@ void hub::serve(const net::request& request, net::exchange asker) {
   if (report.version() != wire_version) {
     reply.set_refusal("the coordinator is another release of touchline; use the same one everywhere");
   } else if (!members_.contains(report.worker()) && (members_.size() == expected_ || report.serial() > 1)) {
-    reply.set_refusal(fmt::format("this worker is not one of the coordinator's {}; check --workers", expected_));
+    reply.set_refusal(
+        fmt::format("this worker is not one of the coordinator's {}; check --workers", expected_));
   } else {
     answer(report, reply);
   }
-  asker.respond({.content_type = "application/octet-stream", .body = outgoing_.seal(reply.SerializeAsString())});
+  asker.respond(
+      {.content_type = "application/octet-stream", .body = outgoing_.seal(reply.SerializeAsString())});
 }
 
 void hub::answer(wire::report& report, wire::reply& reply) {
@@ -68,7 +71,8 @@ void hub::answer(wire::report& report, wire::reply& reply) {
 void hub::add_up(wire::report& report, wire::reply& reply) {
   results_.merge(report.tally());
   for (const wire::sighting& seen : report.sightings()) {
-    if (overlays_.enter(seen, static_cast<std::uint32_t>(reply.proofs_to_check_size()) < report.proofs_wanted())) {
+    if (overlays_.enter(seen,
+                        static_cast<std::uint32_t>(reply.proofs_to_check_size()) < report.proofs_wanted())) {
       *reply.add_proofs_to_check() = seen;
     }
   }
@@ -105,8 +109,8 @@ void hub::share_out() {
 }
 
 std::size_t hub::workers_at(wire::stage stage) const {
-  return static_cast<std::size_t>(
-      std::ranges::count_if(members_, [&](const auto& entry) { return entry.second.latest.stage() == stage; }));
+  return static_cast<std::size_t>(std::ranges::count_if(
+      members_, [&](const auto& entry) { return entry.second.latest.stage() == stage; }));
 }
 
 std::size_t hub::workers_lost() const {

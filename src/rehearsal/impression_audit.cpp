@@ -86,7 +86,8 @@ void impression_audit::take(totals_reading reading) {
 }
 
 void impression_audit::take_silence(millis at_ms) {
-  take_lag(at_ms, readings_.empty() ? facts_.start_ms() : readings_.back().complete_as_of_ms, "the last node to answer");
+  take_lag(at_ms, readings_.empty() ? facts_.start_ms() : readings_.back().complete_as_of_ms,
+           "the last node to answer");
 }
 
 void impression_audit::take_lag(millis at_ms, millis complete_as_of_ms, std::string_view where) {
@@ -108,7 +109,8 @@ void impression_audit::conclude() {
   }
 }
 
-void impression_audit::check_bounds(const totals_reading& reading, const std::vector<std::uint64_t>& acknowledged,
+void impression_audit::check_bounds(const totals_reading& reading,
+                                    const std::vector<std::uint64_t>& acknowledged,
                                     const std::vector<std::uint64_t>& confirmed) {
   const auto before = [](const std::vector<std::uint64_t>& sums, std::size_t tick) {
     return sums[std::min(tick, sums.size() - 1)];
@@ -116,8 +118,8 @@ void impression_audit::check_bounds(const totals_reading& reading, const std::ve
   const std::uint64_t least = before(confirmed, facts_.steps(reading.complete_as_of_ms - slack_ms_, tick_ms));
   const std::uint64_t most = before(acknowledged, facts_.steps(reading.received_ms + slack_ms_, tick_ms) + 1);
   if (reading.total < least) {
-    convict(fmt::format("{}, but {} were confirmed before its complete_as_of, {} ms earlier", describe(reading), least,
-                        reading.received_ms - reading.complete_as_of_ms));
+    convict(fmt::format("{}, but {} were confirmed before its complete_as_of, {} ms earlier",
+                        describe(reading), least, reading.received_ms - reading.complete_as_of_ms));
   } else if (reading.total > most) {
     convict(fmt::format("{}, but only {} had been acknowledged", describe(reading), most));
   }
@@ -128,8 +130,8 @@ void impression_audit::check_last() {
   const std::uint64_t confirmed = results_.total(count::confirmed_at);
   const totals_reading last = readings_.empty() ? totals_reading{} : readings_.back();
   if (readings_.empty() || acknowledged != confirmed || acknowledged != last.total) {
-    convict(fmt::format("at the end {} were acknowledged, {} confirmed and {} counted{}", acknowledged, confirmed,
-                        last.total, readings_.empty() ? ", and no node gave totals" : ""));
+    convict(fmt::format("at the end {} were acknowledged, {} confirmed and {} counted{}", acknowledged,
+                        confirmed, last.total, readings_.empty() ? ", and no node gave totals" : ""));
     return;
   }
   for (int index = 0; index < names_.catalogue().sponsors_size(); ++index) {
@@ -146,8 +148,8 @@ void impression_audit::check_session(const wire::session_record& acknowledged, s
   ++sessions_checked_;
   const std::optional<wire::session_record> counted = read_runs(body);
   if (!counted || spell(*counted) != spell(acknowledged)) {
-    convict(fmt::format("session {} acknowledged{} but is counted with{}", acknowledged.session(), spell(acknowledged),
-                        counted ? spell(*counted) : " no readable answer"));
+    convict(fmt::format("session {} acknowledged{} but is counted with{}", acknowledged.session(),
+                        spell(acknowledged), counted ? spell(*counted) : " no readable answer"));
   }
 }
 
@@ -156,8 +158,8 @@ void impression_audit::convict(const std::string& detail) {
 }
 
 std::string impression_audit::describe(const totals_reading& reading) const {
-  return fmt::format("at {} s the total of {} was {}", facts_.second(reading.received_ms), names_.name(reading.node),
-                     reading.total);
+  return fmt::format("at {} s the total of {} was {}", facts_.second(reading.received_ms),
+                     names_.name(reading.node), reading.total);
 }
 
 }  // namespace touchline::rehearsal

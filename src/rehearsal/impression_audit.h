@@ -39,7 +39,9 @@ class impression_audit {
   /// `body` is the answer about that session, or empty if there was none.
   void check_session(const wire::session_record& acknowledged, std::string_view body);
 
-  [[nodiscard]] const totals_reading* latest() const { return readings_.empty() ? nullptr : &readings_.back(); }
+  [[nodiscard]] const totals_reading* latest() const {
+    return readings_.empty() ? nullptr : &readings_.back();
+  }
   [[nodiscard]] millis lag_max_ms() const { return lag_max_ms_; }
   [[nodiscard]] std::size_t sessions_checked() const { return sessions_checked_; }
 

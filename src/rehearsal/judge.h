@@ -37,7 +37,8 @@ class judge {
   [[nodiscard]] std::optional<flaw> read_box(const client::delivery& got, answer_record& answer) const;
   void judge_answer(const answer_record& answer);
   const descriptor_verdict& verdict_on(shelved_overlay& overlay, const wire::segment& published);
-  [[nodiscard]] std::optional<flaw> check_personal(const answer_record& answer, const wire::segment& published) const;
+  [[nodiscard]] std::optional<flaw> check_personal(const answer_record& answer,
+                                                   const wire::segment& published) const;
   void report_sighting(const answer_record& answer);
   void convict(const answer_record& answer, const flaw& wrong);
 

@@ -83,12 +83,12 @@ void meters::take_moment() {
   }
 
   audience_now now = show_.workers.audience();
-  moment& taken = moments_.emplace_back(moment{
-      .viewers = now.viewers,
-      .by_site = std::move(now.by_site),
-      .fullest_machine = std::ranges::max(now.by_node),
-      .server_cpu_s = cpu_s_.sum,
-      .generator_cpu_s = now.cpu_s + static_cast<double>(std::clock()) / CLOCKS_PER_SEC});
+  moment& taken = moments_.emplace_back(
+      moment{.viewers = now.viewers,
+             .by_site = std::move(now.by_site),
+             .fullest_machine = std::ranges::max(now.by_node),
+             .server_cpu_s = cpu_s_.sum,
+             .generator_cpu_s = now.cpu_s + static_cast<double>(std::clock()) / CLOCKS_PER_SEC});
   const std::uint32_t capacity = show_.play.network.capacity;
   for (site_id site = 0; site < show_.names.site_count(); ++site) {
     double free_seats = 0;
@@ -96,8 +96,8 @@ void meters::take_moment() {
       taken.machines_over_capacity += now.by_node[node] > capacity ? 1 : 0;
       free_seats += show_.healthy(node) ? capacity - std::min(capacity, now.by_node[node]) : 0;
     }
-    taken.most_room =
-        std::max(taken.most_room, free_seats / capacity / static_cast<double>(show_.names.machines(site).size()));
+    taken.most_room = std::max(
+        taken.most_room, free_seats / capacity / static_cast<double>(show_.names.machines(site).size()));
   }
 }
 

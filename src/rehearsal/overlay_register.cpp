@@ -7,14 +7,17 @@
 namespace touchline::rehearsal {
 
 overlay_register::segment_entry& overlay_register::enter_segment(const wire::sighting& seen) {
-  const auto [entry, added] = segments_.try_emplace(seen.segment(), segment_entry{.feed_seq = seen.feed_seq()});
+  const auto [entry, added] =
+      segments_.try_emplace(seen.segment(), segment_entry{.feed_seq = seen.feed_seq()});
   const auto next = std::next(entry);
-  const bool falls = added && ((entry != segments_.begin() && std::prev(entry)->second.feed_seq > seen.feed_seq()) ||
-                               (next != segments_.end() && next->second.feed_seq < seen.feed_seq()));
+  const bool falls =
+      added && ((entry != segments_.begin() && std::prev(entry)->second.feed_seq > seen.feed_seq()) ||
+                (next != segments_.end() && next->second.feed_seq < seen.feed_seq()));
   if (falls || entry->second.feed_seq != seen.feed_seq()) {
     results_.find(topic::events, [&] {
-      return fmt::format("segment {} at {} has feed_seq {}, which {}", seen.segment(), names_.site_name(seen.site()),
-                         seen.feed_seq(), falls ? "is out of order with its neighbours'" : "other viewers' has not");
+      return fmt::format("segment {} at {} has feed_seq {}, which {}", seen.segment(),
+                         names_.site_name(seen.site()), seen.feed_seq(),
+                         falls ? "is out of order with its neighbours'" : "other viewers' has not");
     });
   }
   constexpr segment_number servable_segments = 160;
@@ -32,7 +35,8 @@ bool overlay_register::enter(const wire::sighting& seen, bool may_check) {
   segment_entry& segment = enter_segment(seen);
   overlay_entry& overlay = segment.overlays[seen.combination()];
   if (overlay.sites.empty()) {
-    overlay = {.digest = seen.digest(), .first_site = seen.site(), .sites = std::vector<bool>(names_.site_count())};
+    overlay = {
+        .digest = seen.digest(), .first_site = seen.site(), .sites = std::vector<bool>(names_.site_count())};
     used_.insert(seen.combination());
     ++overlays_;
   }

@@ -4,7 +4,8 @@
 
 namespace touchline::rehearsal {
 
-std::shared_ptr<shelved_overlay> overlay_shelf::keep(segment_number number, const client::segment_parts& parts) {
+std::shared_ptr<shelved_overlay> overlay_shelf::keep(segment_number number,
+                                                     const client::segment_parts& parts) {
   shelved_segment& segment = segments_[number];
   const std::uint64_t base_digest = digest_of(parts.base);
   const std::uint64_t digest = digest_of(parts.descriptor, digest_of(parts.proof, base_digest));
@@ -23,7 +24,8 @@ std::shared_ptr<shelved_overlay> overlay_shelf::keep(segment_number number, cons
   return kept;
 }
 
-std::shared_ptr<const shelved_overlay> overlay_shelf::find(segment_number number, std::uint64_t digest) const {
+std::shared_ptr<const shelved_overlay> overlay_shelf::find(segment_number number,
+                                                           std::uint64_t digest) const {
   const auto segment = segments_.find(number);
   if (segment == segments_.end()) {
     return nullptr;

@@ -37,8 +37,11 @@ class overlay_shelf {
  public:
   std::shared_ptr<shelved_overlay> keep(segment_number number, const client::segment_parts& parts);
   /// Null once it has been forgotten.
-  [[nodiscard]] std::shared_ptr<const shelved_overlay> find(segment_number number, std::uint64_t digest) const;
-  void forget_before(segment_number number) { segments_.erase(segments_.begin(), segments_.lower_bound(number)); }
+  [[nodiscard]] std::shared_ptr<const shelved_overlay> find(segment_number number,
+                                                            std::uint64_t digest) const;
+  void forget_before(segment_number number) {
+    segments_.erase(segments_.begin(), segments_.lower_bound(number));
+  }
 
  private:
   std::map<segment_number, shelved_segment> segments_;

@@ -19,7 +19,8 @@ struct evidence {
   bool complete = true;  // false if it was cut short, or a worker's records are missing
 };
 
-/// The wait of the slowest 1% in the worst five consecutive segments. Nothing if over 1% of some never arrived.
+/// The wait of the slowest 1% in the worst five consecutive segments. Nothing if over 1% of some never
+/// arrived.
 std::optional<millis> worst_window_p99_ms(const tally& results, segment_number segments);
 
 base::json make_report(const evidence& from);

@@ -9,8 +9,8 @@ namespace touchline::rehearsal {
 namespace {
 
 constexpr std::array<std::string_view, 12> left_out = {
-    "format", "match", "start_ms", "scenario", "conditions", "happenings",
-    "findings", "by_second", "by_segment", "violations", "complete", "worst_window_p99_ms"};
+    "format",   "match",     "start_ms",   "scenario",   "conditions", "happenings",
+    "findings", "by_second", "by_segment", "violations", "complete",   "worst_window_p99_ms"};
 
 std::string in_words(const base::json& value) {
   if (value.is_number_float()) {
@@ -57,16 +57,33 @@ base::json scenario_json(const scenario& play) {
   return {{"name", name},
           {"seed", seed},
           {"duration_s", duration_s},
-          {"network", {{"sites", network.sites}, {"machines_per_site", network.machines_per_site}, {"capacity", network.capacity},
+          {"network",
+           {{"sites", network.sites},
+            {"machines_per_site", network.machines_per_site},
+            {"capacity", network.capacity},
             {"rtt_ms", {network.least_rtt_ms, network.most_rtt_ms}}}},
-          {"match", {{"segment_bytes", {match.least_segment_bytes, match.most_segment_bytes}}, {"cost", match.cost},
-            {"languages", match.languages}, {"stats", match.stats}, {"sponsors", match.sponsors}, {"tracking_hz", match.tracking_hz},
-            {"incidents_per_minute", match.incidents_per_minute}, {"late_incident_share", match.late_incident_share},
-            {"retracted_goal_share", match.retracted_goal_share}, {"feed_lead_ms", match.feed_lead_ms}}},
-          {"audience", {{"viewers", curve}, {"site_skew", people.site_skew}, {"choice_skew", people.choice_skew},
-            {"local_taste", people.local_taste}, {"changes_per_hour", people.changes_per_hour},
-            {"other_device_share", people.other_device_share}, {"leaves_per_hour", people.leaves_per_hour},
-            {"playlist_share", people.playlist_share}, {"slow_share", people.slow_share}, {"repeat_ack_share", people.repeat_ack_share}}},
+          {"match",
+           {{"segment_bytes", {match.least_segment_bytes, match.most_segment_bytes}},
+            {"cost", match.cost},
+            {"languages", match.languages},
+            {"stats", match.stats},
+            {"sponsors", match.sponsors},
+            {"tracking_hz", match.tracking_hz},
+            {"incidents_per_minute", match.incidents_per_minute},
+            {"late_incident_share", match.late_incident_share},
+            {"retracted_goal_share", match.retracted_goal_share},
+            {"feed_lead_ms", match.feed_lead_ms}}},
+          {"audience",
+           {{"viewers", curve},
+            {"site_skew", people.site_skew},
+            {"choice_skew", people.choice_skew},
+            {"local_taste", people.local_taste},
+            {"changes_per_hour", people.changes_per_hour},
+            {"other_device_share", people.other_device_share},
+            {"leaves_per_hour", people.leaves_per_hour},
+            {"playlist_share", people.playlist_share},
+            {"slow_share", people.slow_share},
+            {"repeat_ack_share", people.repeat_ack_share}}},
           {"happening", list}};
 }
 

@@ -41,12 +41,12 @@ std::size_t workers_here(const scenario& play, const run_options& options) {
   rlimit files{};
   sched_getaffinity(0, sizeof allowed, &allowed);
   getrlimit(RLIMIT_NOFILE, &files);
-  const std::size_t cores =
-      options.worker_cores.empty() ? static_cast<std::size_t>(CPU_COUNT(&allowed)) / 2 : options.worker_cores.size();
+  const std::size_t cores = options.worker_cores.empty() ? static_cast<std::size_t>(CPU_COUNT(&allowed)) / 2
+                                                         : options.worker_cores.size();
   const std::size_t least = workers_needed(play, 0, files.rlim_max);
   if (options.workers != 0 && options.workers < least) {
-    throw std::runtime_error(fmt::format("{} viewers need at least {} workers; raise --workers or leave it out",
-                                         peak_audience(play), least));
+    throw std::runtime_error(fmt::format(
+        "{} viewers need at least {} workers; raise --workers or leave it out", peak_audience(play), least));
   }
   return options.workers != 0 ? options.workers : workers_needed(play, cores, files.rlim_max);
 }
@@ -63,7 +63,8 @@ void fit_to_cluster(resizing& changes, const launch::cluster_file& file) {
   changes.machines = changes.machines.value_or(machines);
 }
 
-/// The cluster that a rehearsal starts. A temporary folder goes with it, unless there is something to look into.
+/// The cluster that a rehearsal starts. A temporary folder goes with it, unless there is something to look
+/// into.
 class own_cluster {
  public:
   own_cluster(const scenario& play, const run_options& options)
@@ -71,8 +72,8 @@ class own_cluster {
                                        ("touchline-rehearsal-" + base::to_hex(base::random_bytes(4)))
                                  : options.dir),
         temporary_(options.dir.empty()) {
-    say(fmt::format("starting {} sites of {} machines in {}", play.network.sites, play.network.machines_per_site,
-                    dir_.string()));
+    say(fmt::format("starting {} sites of {} machines in {}", play.network.sites,
+                    play.network.machines_per_site, dir_.string()));
     nodes_.emplace(launch::local_cluster_options{.dir = dir_,
                                                  .sites = play.network.sites,
                                                  .machines = play.network.machines_per_site,
@@ -108,8 +109,11 @@ class own_cluster {
 };
 
 void prepare_for_partitions(const scenario& play) {
-  const auto partitions = [](const happening& each) { return each.what == action::isolate || each.what == action::cut; };
-  const std::string problem = std::ranges::any_of(play.happenings, partitions) ? launch::enter_private_network() : "";
+  const auto partitions = [](const happening& each) {
+    return each.what == action::isolate || each.what == action::cut;
+  };
+  const std::string problem =
+      std::ranges::any_of(play.happenings, partitions) ? launch::enter_private_network() : "";
   if (!problem.empty()) {
     throw std::runtime_error("isolate and cut cannot be applied here: " + problem);
   }
@@ -118,30 +122,37 @@ void prepare_for_partitions(const scenario& play) {
 std::vector<std::string> conditions_of(const scenario& play, const run_options& options) {
   std::vector<std::string> conditions;
   if (!options.cluster_file.empty()) {
-    conditions.emplace_back("the cluster was already up: its capacity and round trips are its own, and etcd's CPU and memory are not counted");
+    conditions.emplace_back(
+        "the cluster was already up: its capacity and round trips are its own, and etcd's CPU and memory are "
+        "not counted");
   } else if (play.network.sites > 1) {
-    conditions.emplace_back(options.no_distance ? "there was no delay between sites"
-                                                : "round trips were applied between nodes, not to viewers or to the publisher");
+    conditions.emplace_back(
+        options.no_distance ? "there was no delay between sites"
+                            : "round trips were applied between nodes, not to viewers or to the publisher");
   }
   if (options.peer) {
-    conditions.emplace_back("a peer has no sessions: joins, events, preferences and impressions were not checked");
+    conditions.emplace_back(
+        "a peer has no sessions: joins, events, preferences and impressions were not checked");
   }
   return conditions;
 }
 
-base::json play_out(coordinator_options plan, const run_options& options, const std::filesystem::path& cluster_file) {
+base::json play_out(coordinator_options plan, const run_options& options,
+                    const std::filesystem::path& cluster_file) {
   net::loop loop;
   const std::size_t to_start = plan.many_hosts ? 0 : plan.workers;
   coordinator conductor(loop, std::move(plan));
   std::deque<launch::child_process> workers;
   while (workers.size() < to_start) {
-    workers.emplace_back(launch::child_options{.argv = {launch::this_program(), "rehearse-worker", "--cluster", cluster_file,
-                                                        "--coordinator", fmt::format("http://127.0.0.1:{}", conductor.port())},
-                                               .cores = options.worker_cores});
+    workers.emplace_back(
+        launch::child_options{.argv = {launch::this_program(), "rehearse-worker", "--cluster", cluster_file,
+                                       "--coordinator", fmt::format("http://127.0.0.1:{}", conductor.port())},
+                              .cores = options.worker_cores});
   }
   base::timer watch(loop);
   watch.every(1000, [&] {
-    if (std::ranges::any_of(workers, [](launch::child_process& each) { return !each.running() && each.wait() != 0; })) {
+    if (std::ranges::any_of(
+            workers, [](launch::child_process& each) { return !each.running() && each.wait() != 0; })) {
       watch.stop();
       conductor.cut_short("a worker failed");
     }
@@ -160,8 +171,8 @@ std::optional<std::vector<int>> parse_cores(const std::string& text) {
     const std::size_t dash = range.find('-');
     int first = 0;
     int last = 0;
-    if (!absl::SimpleAtoi(range.substr(0, dash), &first) || !absl::SimpleAtoi(range.substr(dash + 1), &last) ||
-        last < first || last >= CPU_SETSIZE) {
+    if (!absl::SimpleAtoi(range.substr(0, dash), &first) ||
+        !absl::SimpleAtoi(range.substr(dash + 1), &last) || last < first || last >= CPU_SETSIZE) {
       return std::nullopt;
     }
     while (first <= last) {
@@ -196,8 +207,8 @@ base::json run_rehearsal(run_options options) {
   plan.workers = plan.many_hosts ? options.workers : workers_here(play, options);
   plan.listen = plan.many_hosts ? options.listen : plan.listen;
   plan.tls = plan.cluster.ca_file.empty() ? nullptr : net::make_tls_client(plan.cluster.ca_file);
-  say(fmt::format("{}: up to {} viewers for {} s, from {} workers", base::dump(play.name), peak_audience(play),
-                  play.duration_s, plan.workers));
+  say(fmt::format("{}: up to {} viewers for {} s, from {} workers", base::dump(play.name),
+                  peak_audience(play), play.duration_s, plan.workers));
   if (!options.cluster_file.empty()) {
     return play_out(std::move(plan), options, options.cluster_file);
   }

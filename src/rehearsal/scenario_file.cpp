@@ -32,14 +32,16 @@ constexpr std::array<std::pair<std::string_view, aim>, 8> named_targets = {{
 }};
 
 [[noreturn]] void refuse(const toml::source_region& where, std::string_view why) {
-  throw std::runtime_error(fmt::format("{}, line {}: {}", where.path ? *where.path : "", where.begin.line, why));
+  throw std::runtime_error(
+      fmt::format("{}, line {}: {}", where.path ? *where.path : "", where.begin.line, why));
 }
 
 template <class Number>
 Number number_in(const toml::node& node, std::string_view key, double least, double most) {
   const std::optional<double> value = node.is_number() ? node.value<double>() : std::nullopt;
   constexpr bool whole = std::is_integral_v<Number>;
-  if (!value || std::isnan(*value) || *value < least || *value > most || (whole && *value != std::floor(*value))) {
+  if (!value || std::isnan(*value) || *value < least || *value > most ||
+      (whole && *value != std::floor(*value))) {
     refuse(node.source(), fmt::format("`{}` must be a {}number from {} to {}, without quotes", key,
                                       whole ? "whole " : "", least, most));
   }
@@ -118,9 +120,10 @@ void read_network(const toml::node& node, network_settings& network) {
 }
 
 void read_match(const toml::node& node, client::match_settings& match) {
-  const section table(node, "[match]",
-                      {"segment_bytes", "cost", "languages", "stats", "sponsors", "tracking_hz",
-                       "incidents_per_minute", "late_incident_share", "retracted_goal_share", "feed_lead_ms"});
+  const section table(
+      node, "[match]",
+      {"segment_bytes", "cost", "languages", "stats", "sponsors", "tracking_hz", "incidents_per_minute",
+       "late_incident_share", "retracted_goal_share", "feed_lead_ms"});
   table.range("segment_bytes", match.least_segment_bytes, match.most_segment_bytes, 1, 8 << 20);
   table.optional("cost", match.cost, 1, 1e8);
   table.optional("languages", match.languages, 1, 1000);
@@ -149,10 +152,10 @@ std::vector<audience_point> read_curve(const toml::node& node) {
 }
 
 void read_audience(const toml::node& node, audience_settings& audience) {
-  const section table(node, "[audience]",
-                      {"viewers", "site_skew", "choice_skew", "local_taste", "changes_per_hour",
-                       "other_device_share", "leaves_per_hour", "playlist_share", "slow_share",
-                       "repeat_ack_share"});
+  const section table(
+      node, "[audience]",
+      {"viewers", "site_skew", "choice_skew", "local_taste", "changes_per_hour", "other_device_share",
+       "leaves_per_hour", "playlist_share", "slow_share", "repeat_ack_share"});
   audience.viewers = read_curve(table.at("viewers"));
   table.optional("site_skew", audience.site_skew, 0, 100);
   table.optional("choice_skew", audience.choice_skew, 0, 100);
@@ -186,7 +189,8 @@ void read_target(const section& table, const network_settings& network, happenin
                               text));
   }
   if (each.target >= aim::random_origin && (each.what == action::crowd || each.what == action::drain)) {
-    refuse(where, fmt::format("{} needs a site or machines as its target, not an origin", name_of(each.what)));
+    refuse(where,
+           fmt::format("{} needs a site or machines as its target, not an origin", name_of(each.what)));
   }
 }
 
@@ -207,8 +211,9 @@ happening read_happening(const toml::node& node, const scenario& play) {
   const bool aimed = hits_machines(each.what) || each.what == action::crowd;
   const bool shared = instant || each.what == action::slow;
   std::vector<std::string_view> keys = {"at_s", "do"};
-  for (const auto& [key, taken] : {std::pair{"for_s", !instant}, std::pair{"target", aimed},
-                                   std::pair{"share", shared}, std::pair{"viewers", each.what == action::crowd}}) {
+  for (const auto& [key, taken] :
+       {std::pair{"for_s", !instant}, std::pair{"target", aimed}, std::pair{"share", shared},
+        std::pair{"viewers", each.what == action::crowd}}) {
     if (taken) {
       keys.emplace_back(key);
     }
@@ -263,9 +268,11 @@ std::string_view name_of(action what) {
 }
 
 std::string target_name(const happening& what) {
-  const auto* named = std::ranges::find(named_targets, what.target, &std::pair<std::string_view, aim>::second);
-  return named != named_targets.end() ? std::string(named->first)
-                                      : fmt::format("{}:{}", what.target == aim::numbered_site ? "site" : "machines", what.number);
+  const auto* named =
+      std::ranges::find(named_targets, what.target, &std::pair<std::string_view, aim>::second);
+  return named != named_targets.end()
+             ? std::string(named->first)
+             : fmt::format("{}:{}", what.target == aim::numbered_site ? "site" : "machines", what.number);
 }
 
 scenario parse_scenario(std::string_view text, const std::string& source) {

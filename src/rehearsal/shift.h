@@ -1,5 +1,5 @@
-// What a worker does once it has its plan: plays its viewers, judges their answers between bursts, and times its
-// own loop, so that a report can tell when the load generator was the bottleneck.
+// What a worker does once it has its plan: plays its viewers, judges their answers between bursts, and times
+// its own loop, so that a report can tell when the load generator was the bottleneck.
 #pragma once
 
 #include "rehearsal/proof_checker.h"
@@ -10,7 +10,8 @@ namespace touchline::rehearsal {
 
 class shift {
  public:
-  shift(net::loop& owner, const worker_options& options, const wire::plan& plan, const clock_offset& coordinator);
+  shift(net::loop& owner, const worker_options& options, const wire::plan& plan,
+        const clock_offset& coordinator);
 
   void hear(const wire::reply& reply);
   /// Adds everything since the last report.

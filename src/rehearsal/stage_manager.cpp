@@ -32,13 +32,16 @@ millis to_ms(double seconds) {
 
 stage_manager::stage_manager(production& show)
     : show_(show),
-      faults_(show.own_cluster == nullptr ? nullptr : std::make_unique<launch::faults>(show.loop, *show.own_cluster)),
+      faults_(show.own_cluster == nullptr ? nullptr
+                                          : std::make_unique<launch::faults>(show.loop, *show.own_cluster)),
       targets_(show.names, std::bind_front(&stage_manager::running, this)),
       progress_(show.play.happenings.size()) {
   for (const happening& each : show.play.happenings) {
-    const std::string obstacle = faults_ && needs_the_host(each.what) ? faults_->obstacle(kind_of(each.what)) : "";
+    const std::string obstacle =
+        faults_ && needs_the_host(each.what) ? faults_->obstacle(kind_of(each.what)) : "";
     if (!obstacle.empty()) {
-      throw std::runtime_error(fmt::format("the happening {} cannot be applied here: {}", name_of(each.what), obstacle));
+      throw std::runtime_error(
+          fmt::format("the happening {} cannot be applied here: {}", name_of(each.what), obstacle));
     }
   }
 }
@@ -121,7 +124,8 @@ void stage_manager::announce(std::uint32_t index) {
     hit.label = "the origin machine with etcd's leader";
   }
   const millis at_ms = show_.workers.facts().start_ms() + to_ms(each.at_s);
-  base::json notice = {{"do", name_of(each.what)}, {"target", hit.label}, {"nodes", names_of(hit.nodes)}, {"at_ms", at_ms}};
+  base::json notice = {
+      {"do", name_of(each.what)}, {"target", hit.label}, {"nodes", names_of(hit.nodes)}, {"at_ms", at_ms}};
   if (each.for_s) {
     notice["undo_at_ms"] = at_ms + to_ms(*each.for_s);
   }
@@ -173,7 +177,8 @@ void stage_manager::strike(std::uint32_t index) {
     return;
   }
   state.begun = true;
-  show_.say(fmt::format("{:6.1f} s  ** {} {}", each.at_s, name_of(each.what), state.hit ? state.hit->label : ""));
+  show_.say(
+      fmt::format("{:6.1f} s  ** {} {}", each.at_s, name_of(each.what), state.hit ? state.hit->label : ""));
   if (each.what == action::stall_video) {
     feed_->publisher().stall_video(true);
   } else if (each.what == action::stall_events) {
@@ -185,8 +190,9 @@ void stage_manager::strike(std::uint32_t index) {
     drain(*state.hit, "drain");
   } else if (faults_) {
     tell_fault(index);
-    state.applied = faults_->apply(
-        {.kind = kind_of(each.what), .nodes = names_of(state.hit->nodes), .share = each.share}, note_problem(index));
+    state.applied =
+        faults_->apply({.kind = kind_of(each.what), .nodes = names_of(state.hit->nodes), .share = each.share},
+                       note_problem(index));
   }
 }
 
@@ -266,15 +272,16 @@ void stage_manager::drain(const victims& hit, std::string_view verb) {
 void stage_manager::operate(const std::string& target, std::size_t attempt) {
   constexpr std::size_t most_attempts = 30;
   const std::vector<node_index>& origins = show_.names.origins();
-  show_.operate("POST", origins[attempt % origins.size()], target,
-                [this, target, attempt](const net::client_response& answer) {
-                  if ((answer.status == 0 || answer.status == 503) && attempt < most_attempts) {
-                    show_.loop.after(250, [this, target, attempt] { operate(target, attempt + 1); });
-                  } else if (answer.status != 200) {
-                    show_.conditions.push_back(fmt::format("POST {} got {}: {}", target, answer.status, answer.body));
-                    show_.say(show_.conditions.back());
-                  }
-                });
+  show_.operate(
+      "POST", origins[attempt % origins.size()], target,
+      [this, target, attempt](const net::client_response& answer) {
+        if ((answer.status == 0 || answer.status == 503) && attempt < most_attempts) {
+          show_.loop.after(250, [this, target, attempt] { operate(target, attempt + 1); });
+        } else if (answer.status != 200) {
+          show_.conditions.push_back(fmt::format("POST {} got {}: {}", target, answer.status, answer.body));
+          show_.say(show_.conditions.back());
+        }
+      });
 }
 
 std::vector<happened> stage_manager::history() const {

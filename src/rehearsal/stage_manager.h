@@ -1,6 +1,6 @@
 // Makes the scenario's happenings happen, on time. Workers hear of a fault before it is applied, so that they
-// can tell whom it displaced. On a cluster that it did not start, it announces each fault ahead for someone else
-// to apply, and has it judged all the same.
+// can tell whom it displaced. On a cluster that it did not start, it announces each fault ahead for someone
+// else to apply, and has it judged all the same.
 #pragma once
 
 #include <memory>

@@ -41,7 +41,8 @@ void stand::fill(seat& place) {
   if (closing_) {
     return;
   }
-  place.occupant = &everyone_.emplace_back(ground_, place.site, ground_.people.occupant(place.number, place.occupants++));
+  place.occupant =
+      &everyone_.emplace_back(ground_, place.site, ground_.people.occupant(place.number, place.occupants++));
   const millis stay_ms = place.occupant->arrive();
   if (static_cast<double>(stay_ms) < ground_.play.duration_s * 1000) {
     ground_.group.loop().after(stay_ms, [this, &place, occupant = place.occupant] {
@@ -107,11 +108,12 @@ void stand::admit_crowd(const wire::cue& cue, const happening& what) {
     }
     seat& place = seats_.emplace_back(seat{.number = number, .site = cue.site()});
     crowds_[cue.happening()].push_back(&place);
-    ground_.group.loop().after(dice_for(cue, place).between(0, 10'000), [this, &place, crowd = cue.happening()] {
-      if (crowds_.contains(crowd)) {
-        fill(place);
-      }
-    });
+    ground_.group.loop().after(dice_for(cue, place).between(0, 10'000),
+                               [this, &place, crowd = cue.happening()] {
+                                 if (crowds_.contains(crowd)) {
+                                   fill(place);
+                                 }
+                               });
   }
 }
 
@@ -133,7 +135,8 @@ std::vector<wire::session_record> stand::sample_sessions() const {
   std::size_t displaced = 0;
   for (std::size_t i = 0; i < everyone_.size(); ++i) {
     const viewer_record& record = everyone_[i].record();
-    if (!record.session.empty() && (i % stride == 0 || (record.displaced_ms != 0 && displaced++ < sessions_a_kind))) {
+    if (!record.session.empty() &&
+        (i % stride == 0 || (record.displaced_ms != 0 && displaced++ < sessions_a_kind))) {
       sampled.push_back(everyone_[i].acknowledged_runs());
     }
   }

@@ -31,7 +31,9 @@ class stopwatch {
   /// Counts what the viewer should have had by the time that it left.
   void time_departure(const answer_record& departure);
 
-  [[nodiscard]] const absl::flat_hash_map<node_index, std::uint32_t>& viewers_by_node() const { return viewers_; }
+  [[nodiscard]] const absl::flat_hash_map<node_index, std::uint32_t>& viewers_by_node() const {
+    return viewers_;
+  }
   void note_join(const viewer_record& who) { ++viewers_[who.node]; }
 
  private:

@@ -21,9 +21,11 @@ struct victims {
 
 class targets {
  public:
-  targets(const venue& names, std::function<bool(node_index)> running) : names_(names), running_(std::move(running)) {}
+  targets(const venue& names, std::function<bool(node_index)> running)
+      : names_(names), running_(std::move(running)) {}
 
-  /// No nodes if nothing that fits is running. `leader` is the index of the origin machine with etcd's leader.
+  /// No nodes if nothing that fits is running. `leader` is the index of the origin machine with etcd's
+  /// leader.
   victims choose(const happening& what, dice own, const std::vector<std::uint32_t>& viewers_by_node,
                  std::optional<std::size_t> leader = std::nullopt);
 

@@ -11,14 +11,17 @@ std::string preference_history::objection(const preference_state& shown, millis 
   bool known = false;
   for (const preference_state& change : confirmed) {
     if (change.version > shown.version && change.confirmed_ms + promised_ms <= at_ms) {
-      return fmt::format("version {} had been confirmed {} ms before", change.version, at_ms - change.confirmed_ms);
+      return fmt::format("version {} had been confirmed {} ms before", change.version,
+                         at_ms - change.confirmed_ms);
     }
     if (change.version == shown.version && change.choice != shown.choice) {
       return "that version was confirmed with other choices";
     }
     known = known || change.version == shown.version;
   }
-  return known || std::ranges::find(doubtful, shown.choice) != doubtful.end() ? "" : "the viewer made no such change";
+  return known || std::ranges::find(doubtful, shown.choice) != doubtful.end()
+             ? ""
+             : "the viewer made no such change";
 }
 
 }  // namespace touchline::rehearsal

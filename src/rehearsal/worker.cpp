@@ -45,8 +45,9 @@ class worker::state {
   }
 
   void send() {
-    line_.send({.verb = "POST", .target = exchange_path, .body = unanswered_},
-               [this, sent_ms = loop_.wall_ms()](const net::client_response& answer) { answered(answer, sent_ms); });
+    line_.send(
+        {.verb = "POST", .target = exchange_path, .body = unanswered_},
+        [this, sent_ms = loop_.wall_ms()](const net::client_response& answer) { answered(answer, sent_ms); });
   }
 
   void answered(const net::client_response& answer, millis sent_ms) {

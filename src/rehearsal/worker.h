@@ -1,6 +1,6 @@
-// One process's share of a rehearsal's audience. It asks the coordinator for news four times a second, and hands
-// over what it has counted with each request. It connects only to the coordinator and to the cluster in its own
-// cluster file, and all that it can be told is in wire.proto.
+// One process's share of a rehearsal's audience. It asks the coordinator for news four times a second, and
+// hands over what it has counted with each request. It connects only to the coordinator and to the cluster in
+// its own cluster file, and all that it can be told is in wire.proto.
 #pragma once
 
 #include <functional>
@@ -22,7 +22,8 @@ struct worker_options {
 
 class worker {
  public:
-  /// `done` runs once, on the loop, with an error or empty text. The loop must not run after the worker has gone.
+  /// `done` runs once, on the loop, with an error or empty text. The loop must not run after the worker has
+  /// gone.
   worker(net::loop& owner, worker_options options, std::function<void(const std::string& error)> done);
   ~worker();
 
