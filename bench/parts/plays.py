@@ -105,9 +105,21 @@ class Play:
             return json.loads((folder / "report.json").read_text()), found
 
 
+def shortest_first(values: list[float | None]) -> list[float | None]:
+    return sorted(values, key=lambda value: float("inf") if value is None else value)
+
+
 def verdict(report: Any) -> Figures:
+    """`usual_p99_ms` is the median segment's, once all have joined. The headline includes the joining."""
+    series = report["by_segment"]
+    steady = [
+        p99_ms
+        for at_s, due, p99_ms in zip(series["at_s"], series["due"], series["wait_p99_ms"])
+        if at_s >= STEADY_FROM_S and due
+    ]
     return {
         "p50_ms": report["wait_ms"]["p50"],
+        "usual_p99_ms": shortest_first(steady)[len(steady) // 2],
         "headline_ms": report["worst_window_p99_ms"],
         "plain_%": 100 * report["plain_share"],
         "violations": sum(report["violations"].values()),
@@ -115,7 +127,7 @@ def verdict(report: Any) -> Figures:
 
 
 def range_of(values: list[float | None]) -> str:
-    ordered = sorted(values, key=lambda value: float("inf") if value is None else value)
+    ordered = shortest_first(values)
     ends = (
         "never" if end is None else f"{end:,.{0 if end >= 100 or end % 1 == 0 else 1}f}" for end in ordered
     )

@@ -14,7 +14,7 @@ from harness import Node
 from plays import Figures, Play, Stage, compare, parser, verdict
 
 CLONE_NEWNET = 0x40000000
-DESIGNS = ("none", "machine", "site", "placed", "pooled")
+DESIGNS = ("none", "machine", "unplaced", "site", "pooled")
 SKEWS = {"skewed": 1.1, "flat": 0.0}
 SIZES: dict[str, tuple[int, dict[str, float]]] = {
     "4 KB": (7200, {"segment_bytes": 4096, "languages": 10, "stats": 6, "sponsors": 10}),
