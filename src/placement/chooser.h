@@ -20,6 +20,7 @@ struct pass {
   need wanted = need::on_time;
   /// Asks those whom hints call full, in case a place has just come free. Only a few a second may.
   bool doubts_hints = false;
+  bool own_site_only = false;
 };
 
 /// Where a search may still look.

@@ -22,6 +22,18 @@ prometheus::Counter& joins_counter(const char* outcome) {
   return base::counter("touchline_joins_total", "Joins that this machine received.", {{"outcome", outcome}});
 }
 
+/// A join leaves a site that has seats only if that site is very late, and then only for one that is at ease.
+plan join_plan(const load& own_site) {
+  const pass first = own_site.full_by_lateness() ? pass{.wanted = need::roomy}
+                                                 : pass{.wanted = need::on_time, .own_site_only = true};
+  return {first,
+          {.wanted = need::seat, .own_site_only = true},
+          {.wanted = need::on_time},
+          {.wanted = need::seat},
+          {.wanted = need::any_seat},
+          {.wanted = need::any_seat, .doubts_hints = true}};
+}
+
 class bounded_director final : public director {
  public:
   bounded_director(base::scheduler& clock, net::transport& peers, cluster::map_view& map,
@@ -44,7 +56,7 @@ class bounded_director final : public director {
         .joining = true,
         .key = random_(),
         .maker = machine_.maker_of(match, choice)};
-    places_.find(joiner, {{need::on_time}, {need::seat}, {need::any_seat}, {need::any_seat, true}}, {},
+    places_.find(joiner, join_plan(hints_.of_own_site()), {},
                  [this, done = std::move(done)](std::optional<placed> found) {
                    count_join(found);
                    done(found);

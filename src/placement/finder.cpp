@@ -111,7 +111,8 @@ std::optional<node_id> finder::next_candidate(search& active) {
   while (!active.passes.empty()) {
     const pass current = active.passes.front();
     // Out of hops or of time, a search still looks in its own site, which costs next to nothing.
-    if (active.sites_asked >= (current.doubts_hints ? most_sites_doubted : most_sites_asked) ||
+    if (current.own_site_only ||
+        active.sites_asked >= (current.doubts_hints ? most_sites_doubted : most_sites_asked) ||
         clock_.now_ms() >= active.deadline_ms) {
       active.left.only_site = active.whole.only_site.value_or(map_.own_site());
     }

@@ -20,7 +20,7 @@ class ask;
 class envelope;
 }  // namespace wire
 
-using plan = absl::InlinedVector<pass, 4>;
+using plan = absl::InlinedVector<pass, 8>;
 
 class finder {
  public:

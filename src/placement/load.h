@@ -30,6 +30,10 @@ struct load {
   [[nodiscard]] std::uint32_t room_for(need wanted) const {
     return room.at(static_cast<std::size_t>(wanted));
   }
+  /// It has seats, but is too late to fill them.
+  [[nodiscard]] bool full_by_lateness() const {
+    return room_for(need::on_time) == 0 && room_for(need::seat) > 0;
+  }
   /// Counts a viewer who has been sent there, ahead of the next report.
   void expect_one();
   load& operator+=(const load& other);

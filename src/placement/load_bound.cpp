@@ -12,10 +12,14 @@ constexpr double viewers_per_core = 4000;
 constexpr std::uint64_t most_files_for_peers = 2000;
 
 constexpr std::size_t bursts_remembered = 3;
-// Nothing changes between the last two: that gap is the hysteresis.
-constexpr millis aim_ms = 240;
-constexpr millis late_above_ms = 300;
-constexpr millis calm_below_ms = 200;
+// A move saves little compositing here and adds some there, so only a machine far past the goal gives viewers
+// up, and only to one that is three times as quick. Between `recovers_below_ms` and `late_above_ms` nothing
+// changes.
+constexpr millis late_above_ms = 600;
+constexpr millis aim_ms = 450;
+constexpr millis recovers_below_ms = 400;
+constexpr millis at_ease_below_ms = 200;
+constexpr millis telling_write_ms = 300;
 constexpr millis longest_write_ms = 1000;
 
 constexpr double steepest_fall = 0.7;
@@ -37,7 +41,7 @@ double viewers_on_time(const strain& burst, std::uint32_t viewers) {
 /// The viewers that could be written to in longest_write_ms. A short burst is mostly fixed cost, and sets no
 /// limit.
 double viewers_written(const strain& burst, std::uint32_t viewers) {
-  if (burst.write_ms < late_above_ms) {
+  if (burst.write_ms < telling_write_ms) {
     return std::numeric_limits<double>::infinity();
   }
   return static_cast<double>(viewers) * longest_write_ms / static_cast<double>(burst.write_ms);
@@ -65,10 +69,10 @@ void load_bound::observe(const strain& burst, std::uint32_t viewers) {
   const auto [soonest, latest] = std::ranges::minmax(recent_, {}, &verdict::late_ms);
   const auto [fewest, most] = std::ranges::minmax(recent_, {}, &verdict::on_time);
   running_late_ = soonest.late_ms > late_above_ms;
-  at_ease_ = latest.late_ms < aim_ms;
+  at_ease_ = latest.late_ms < at_ease_below_ms;
   if (running_late_) {
     bound_ = std::min(bound_, within_range(std::max(most.on_time, served * steepest_fall)));
-  } else if (latest.late_ms < calm_below_ms) {
+  } else if (latest.late_ms < recovers_below_ms) {
     const double predicted = served < lowest_bound ? capacity_ : fewest.on_time;
     bound_ = std::max(bound_, within_range(std::min(predicted, bound_ * steepest_rise)));
   }

@@ -29,7 +29,7 @@ class load_bound {
   [[nodiscard]] std::uint32_t capacity() const { return capacity_; }
   [[nodiscard]] std::uint32_t limit() const { return limit_; }
   [[nodiscard]] std::uint32_t bound() const { return bound_; }
-  /// Every one of the last few bursts was late.
+  /// Every one of the last few bursts was very late.
   [[nodiscard]] bool running_late() const { return running_late_; }
   /// Every one of them ended with time in hand.
   [[nodiscard]] bool at_ease() const { return at_ease_; }

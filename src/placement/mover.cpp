@@ -22,7 +22,15 @@ constexpr millis dwell_ms = 30'000;
 /// Each second, at most one viewer in this many of the capacity is sent home.
 constexpr std::uint32_t drift_divisor = 25;
 
+/// And at most one in this many of its viewers is moved for lateness.
+constexpr std::uint32_t shed_divisor = 50;
+
 constexpr std::array reason_names{"drain", "displaced", "late", "homeward"};
+
+/// Viewers of a late machine leave its site only if the whole site is late.
+plan relief_plan(const load& own_site) {
+  return {{.wanted = need::roomy, .own_site_only = own_site.room_for(need::on_time) > 0}};
+}
 
 }  // namespace
 
@@ -105,11 +113,12 @@ void mover::rehouse_displaced() {
   std::size_t over_limit = staying_over(door_.bounds().limit());
   std::size_t over_bound = staying_over(door_.bounds().bound());
   std::ranges::sort(displaced, std::greater{}, &seat::since_ms);
+  const plan relief = relief_plan(hints_.of_own_site());
   bool hopeful = true;
   for (const seat& viewer : displaced) {
     if (hopeful && over_bound > 0 && viewer.movable) {
-      hopeful = start(viewer, reason::displaced,
-                      over_limit > 0 ? plan{{need::on_time}, {need::seat}} : plan{{need::on_time}});
+      hopeful =
+          start(viewer, reason::displaced, over_limit > 0 ? plan{{need::on_time}, {need::seat}} : relief);
       over_bound -= hopeful ? 1 : 0;
       over_limit -= hopeful && over_limit > 0 ? 1 : 0;
     } else if (over_limit == 0 && searching_.empty() &&
@@ -132,9 +141,11 @@ void mover::shed() {
     return has_dwelt(viewer);
   });
   std::ranges::sort(candidates, {}, [&](const seat& viewer) { return audience.at(viewer.choice); });
-  candidates.resize(std::min(candidates.size(), excess));
+  const std::size_t budget = std::max(1U, machine_.seated() / shed_divisor);
+  candidates.resize(std::min({candidates.size(), excess, budget}));
+  const plan relief = relief_plan(hints_.of_own_site());
   for (const seat& viewer : candidates) {
-    if (!start(viewer, reason::late, {{need::roomy}})) {
+    if (!start(viewer, reason::late, relief)) {
       return;
     }
   }

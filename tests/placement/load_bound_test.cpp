@@ -49,21 +49,21 @@ TEST(load_bound, falls_under_compositing_overload_but_refuses_nobody) {
 TEST(load_bound, falls_further_when_viewers_share_their_combinations) {
   load_bound shared(1500);
   load_bound distinct(1500);
-  observe(shared, 5, {.combinations = 50, .write_ms = 20, .compose_ms = 290, .late_ms = 310}, 1200);
-  observe(distinct, 5, {.combinations = 1190, .write_ms = 20, .compose_ms = 290, .late_ms = 310}, 1200);
+  observe(shared, 5, {.combinations = 50, .write_ms = 20, .compose_ms = 590, .late_ms = 610}, 1200);
+  observe(distinct, 5, {.combinations = 1190, .write_ms = 20, .compose_ms = 590, .late_ms = 610}, 1200);
   EXPECT_LT(shared.bound(), distinct.bound());
 }
 
 TEST(load_bound, stops_joins_short_of_a_capacity_that_is_far_too_high) {
   load_bound bounds(1'000'000);
-  observe(bounds, 5, {.write_ms = 500, .late_ms = 520}, 20'000);
-  EXPECT_EQ(bounds.limit(), 40'000);
+  observe(bounds, 5, {.write_ms = 800, .late_ms = 820}, 20'000);
+  EXPECT_EQ(bounds.limit(), 25'000);
   EXPECT_LT(bounds.bound(), 20'000);
 }
 
 TEST(load_bound, recovers_gradually) {
   load_bound bounds(1500);
-  observe(bounds, 10, {.write_ms = 600, .late_ms = 600}, 600);
+  observe(bounds, 10, {.write_ms = 700, .late_ms = 700}, 600);
   const std::uint32_t lowest = bounds.bound();
   observe(bounds, 4, {.write_ms = 20, .late_ms = 20}, 400);
   EXPECT_GT(bounds.bound(), lowest);

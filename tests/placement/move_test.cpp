@@ -109,37 +109,57 @@ TEST_P(moves, empty_a_drained_machine_into_the_reserve_when_all_is_full) {
   EXPECT_EQ(day.served(), 1200);
 }
 
-TEST_P(moves, relieve_a_slow_site_without_bouncing) {
+void slow_down(simulated_machine& machine, double times) {
+  machine.ms_per_write *= times;
+  machine.silent_when_behind = false;
+}
+
+TEST_P(moves, relieve_a_slow_site_gradually_and_without_bouncing) {
   match_day day({.capacity = 1000, .seed = GetParam()});
   day.fill(600);
   day.run_s(30);
   for (const node_id id : day.sites.machines_of(0)) {
-    day.sites[id].ms_per_write *= 8;
+    slow_down(day.sites[id], 16);
   }
-  day.run_s(20);
-  const std::uint64_t late = day.audience.seen.late;
+  day.run_s(12);
+  EXPECT_GT(day.sites.seated_at(0), 1500);
   day.audience.join(0, 100, 1000);
   day.run_s(120);
-  EXPECT_EQ(day.audience.seen.late, late);
-  EXPECT_GT(day.sites.seated_at(0), 600);
+  EXPECT_LT(day.sites.seated_at(0), 1130);  // a burst of 600 ms
+  EXPECT_GT(day.sites.seated_at(0), 800);
   EXPECT_LE(day.most_moves(), 1);
 
   for (const node_id id : day.sites.machines_of(0)) {
-    day.sites[id].ms_per_write /= 8;
+    slow_down(day.sites[id], 1.0 / 16);
   }
   day.run_s(90);
   EXPECT_EQ(day.audience.away_from_home(), 0);
 }
 
-TEST_P(moves, do_not_shuffle_viewers_when_every_machine_is_late_or_nearly) {
+TEST_P(moves, relieve_one_slow_machine_inside_its_site) {
   match_day day({.capacity = 1000, .seed = GetParam()});
   day.fill(600);
   day.run_s(30);
+  slow_down(day.sites[1], 16);
+  day.run_s(60);
+  EXPECT_LT(day.sites[1].seated(), 380);
+  EXPECT_EQ(day.audience.away_from_home(), 0);
+}
+
+TEST_P(moves, neither_move_nor_spill_to_a_site_that_is_only_somewhat_quicker) {
+  match_day day({.capacity = 1000, .seed = GetParam()});
+  day.fill(600);
+  day.run_s(30);
+  const std::array times{11.0, 5.5, 4.0, 4.0};  // bursts of 660, 330 and 240 ms
   for (node_id id = 0; id < day.sites.count(); ++id) {
-    day.sites[id].ms_per_write *= id % 2 == 0 ? 4.7 : 5.5;
+    slow_down(day.sites[id], times.at(day.sites.site_of(id)));
   }
+  day.run_s(20);
+  day.fill(50);
   day.run_s(60);
   EXPECT_EQ(day.audience.seen.moves, 0);
+  EXPECT_EQ(day.audience.away_from_home(), 0);
+  EXPECT_EQ(day.audience.seen.joins_refused, 0);
 }
 
 TEST_P(moves, count_nobody_twice_for_long_after_a_mass_reconnect) {

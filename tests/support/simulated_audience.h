@@ -132,7 +132,7 @@ class simulated_audience {
       return;
     }
     const auto queued_ms = static_cast<millis>(sites_[who.at].write_ms());
-    if (queued_ms > patience_ms) {
+    if (queued_ms > patience_ms && sites_[who.at].silent_when_behind) {
       ++seen.timeouts_at_healthy_machines;
       fail_over(who, patience_ms);
       return;

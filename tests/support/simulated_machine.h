@@ -89,6 +89,7 @@ class simulated_machine final : public placement::venue {
   std::unique_ptr<placement::director> director;
   std::function<void(std::size_t viewer, node_id to)> redirect_now;
   bool has_feed = true;
+  bool silent_when_behind = true;  // false for one that is slow at compositing, and still answers 204
   double ms_per_write = 0;
 
  private:
