@@ -41,7 +41,9 @@ class Viewer:
 
     def send(self, url: str, verb: str, body: Any) -> tuple[int, bytes, str]:
         parts = urlsplit(url)
-        connection = self.connections.setdefault(parts.netloc, http.client.HTTPConnection(parts.netloc, timeout=3))
+        connection = self.connections.setdefault(
+            parts.netloc, http.client.HTTPConnection(parts.netloc, timeout=3)
+        )
         try:
             connection.request(
                 verb,
@@ -81,7 +83,9 @@ class Viewer:
     def acknowledge(self, receipts: list[str]) -> None:
         if receipts:
             self.tally["acknowledged"] += len(receipts)
-            self.tally["confirmed"] += len(json.loads(self.ask("POST", "/acks", {"receipts": receipts})[1])["acked"])
+            self.tally["confirmed"] += len(
+                json.loads(self.ask("POST", "/acks", {"receipts": receipts})[1])["acked"]
+            )
             receipts.clear()
 
     def take(self, number: int) -> list[str]:

@@ -57,19 +57,23 @@ def play_fast(cluster: Cluster, args: argparse.Namespace) -> dict[str, Any]:
     length = ["--duration", str(args.minutes * 60), "--speed", str(args.speed)]
     with (
         ProcessPoolExecutor(AUDIENCE_PROCESSES) as pool,
-        started([args.program, "feed", *where, "--match", "final", *length], cluster.folder / "logs/feed.log"),
+        started(
+            [args.program, "feed", *where, "--match", "final", *length], cluster.folder / "logs/feed.log"
+        ),
     ):
         seconds_until(lambda: cluster.get(origin, "/v1/matches/final") is not None)
         edges = [node.url for node in cluster.having("edge")]
         show = Show(edges, token, cluster.get(origin, "/v1/matches/final"), args.minutes * 30)
         shares = [range(first, args.viewers, AUDIENCE_PROCESSES) for first in range(AUDIENCE_PROCESSES)]
         watching = [pool.submit(watch_together, show, seeds) for seeds in shares]
-        samples = observe(cluster, args.speed, 180 / args.speed, lambda: all(each.done() for each in watching))
+        samples = observe(
+            cluster, args.speed, 180 / args.speed, lambda: all(each.done() for each in watching)
+        )
         tally = sum((each.result() for each in watching), Counter[str]())
     ended_ms = time.time() * 1000
 
     def totals() -> dict[str, Any]:
-        return cluster.get(origin, "/v1/matches/final/impressions") or {"complete_as_of": 0}
+        return dict(cluster.get(origin, "/v1/matches/final/impressions") or {"complete_as_of": 0})
 
     seconds_until(lambda: totals()["complete_as_of"] > ended_ms)
     counted = totals()["total"]
@@ -79,7 +83,15 @@ def play_fast(cluster: Cluster, args: argparse.Namespace) -> dict[str, Any]:
 
 def play_scenario(cluster: Cluster, args: argparse.Namespace) -> dict[str, Any]:
     report = cluster.folder / "report.json"
-    command = [args.program, "rehearse", args.scenario, "--cluster", str(cluster.folder), "--report", str(report)]
+    command = [
+        args.program,
+        "rehearse",
+        args.scenario,
+        "--cluster",
+        str(cluster.folder),
+        "--report",
+        str(report),
+    ]
     with started(command, cluster.folder / "logs/rehearse.log") as rehearsal:
         samples = observe(cluster, 1, 45, lambda: rehearsal.poll() is not None)
     return {"passed": rehearsal.returncode == 0, "report": json.loads(report.read_text()), "samples": samples}

@@ -37,7 +37,9 @@ def main() -> int:
     with running_cluster(args.program, args.dir, *shape, "--emulate-distance"):
         (args.dir / "scenario.toml").write_text(SCENARIO.format(**vars(args)))
         command = [args.program, "rehearse", str(args.dir / "scenario.toml"), *where]
-        with started([*command, "--report", str(args.dir / "report.json")], args.dir / "logs/rehearse.log") as rehearsal:
+        with started(
+            [*command, "--report", str(args.dir / "report.json")], args.dir / "logs/rehearse.log"
+        ) as rehearsal:
             time.sleep(15)
             began = time.monotonic()
             subprocess.run([args.program, "restart", *where, "--at-once", "3"], check=True)

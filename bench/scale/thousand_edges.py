@@ -16,6 +16,7 @@ from harness import Cluster, Metrics, Node, on_each, running_cluster, seconds_un
 
 MACHINES = 25
 WINDOW_S = 20
+CHANNELS = ("feed", "ledger", "assembly", "placement")
 SCENARIO = """
 name = "light"
 seed = {seed}
@@ -32,7 +33,12 @@ viewers = [[0, 0], [8, {viewers}]]
 
 
 def read(cluster: Cluster, node: Node) -> Metrics:
-    return {**cluster.metrics(node), "cpu_s": node.cpu_s(), "rss_mib": node.rss_mib(), "at_s": time.monotonic()}
+    return {
+        **cluster.metrics(node),
+        "cpu_s": node.cpu_s(),
+        "rss_mib": node.rss_mib(),
+        "at_s": time.monotonic(),
+    }
 
 
 def figures(before: Metrics, after: Metrics) -> dict[str, float]:
@@ -43,7 +49,10 @@ def figures(before: Metrics, after: Metrics) -> dict[str, float]:
         "connections": total(after, "touchline_mesh_links"),
         "messages_a_s": rate("touchline_mesh_messages_total"),
         "kb_a_s": rate("touchline_mesh_bytes_total") / 1000,
-        "feed_messages_a_s": rate("touchline_mesh_messages_total", 'channel="feed"'),
+        **{
+            f"{name}_messages_a_s": rate("touchline_mesh_messages_total", f'channel="{name}')
+            for name in CHANNELS
+        },
         "feed_kb_a_s": rate("touchline_mesh_bytes_total", 'channel="feed"') / 1000,
         "cpu_percent": rate("cpu_s") * 100,
         "rss_mib": after["rss_mib"],
@@ -60,7 +69,9 @@ def measure(cluster: Cluster, window_s: float) -> dict[str, Any]:
     for role in ("edge", "origin"):
         rows = [figures(old, new) for node, old, new in zip(nodes, before, after) if node.role == role]
         columns = {key: [row[key] for row in rows] for key in rows[0]}
-        summary[role] = {key: [round(statistics.median(v), 2), round(max(v), 2)] for key, v in columns.items()}
+        summary[role] = {
+            key: [round(statistics.median(v), 2), round(max(v), 2)] for key, v in columns.items()
+        }
     return summary
 
 
@@ -75,7 +86,9 @@ def copies_of_each_base(cluster: Cluster) -> dict[str, float]:
     edges = cluster.having("edge")
     rows = on_each(edges, counts)
     segments = statistics.median(row[1] for row in rows)
-    by_site = [sum(row[0] for row in rows[first : first + MACHINES]) for first in range(0, len(rows), MACHINES)]
+    by_site = [
+        sum(row[0] for row in rows[first : first + MACHINES]) for first in range(0, len(rows), MACHINES)
+    ]
     return {
         "segments": segments,
         "least_into_a_site": min(by_site),
@@ -106,7 +119,9 @@ def run(args: argparse.Namespace, sites: int) -> dict[str, Any]:
         viewers = sites * MACHINES * args.viewers
         (folder / "light.toml").write_text(SCENARIO.format(seed=args.seed, sites=sites, viewers=viewers))
         command = [args.program, "rehearse", str(folder / "light.toml"), "--cluster", str(folder)]
-        with started([*command, "--report", str(folder / "report.json")], folder / "logs/rehearse.log") as rehearsal:
+        with started(
+            [*command, "--report", str(folder / "report.json")], folder / "logs/rehearse.log"
+        ) as rehearsal:
             time.sleep(15)
             result["playing"] = measure(cluster, WINDOW_S)
             result["bases"] = copies_of_each_base(cluster)

@@ -25,7 +25,8 @@ void measure(const char* name, const std::function<void(simulated_feed&)>& fault
              std::max(worst.not_current_ms, seen.not_current_ms)};
     runs_with_a_lapse += seen.not_current_ms > 0 ? 1 : 0;
   }
-  fmt::print("| {} | {} | {} | {} |\n", name, worst.slowest_segment_ms, runs_with_a_lapse, worst.not_current_ms);
+  fmt::print("| {} | {} | {} | {} |\n", name, worst.slowest_segment_ms, runs_with_a_lapse,
+             worst.not_current_ms);
 }
 
 void freeze(simulated_feed& cluster, int machines) {
@@ -35,7 +36,8 @@ void freeze(simulated_feed& cluster, int machines) {
 }
 
 void print_table() {
-  fmt::print("| Fault | Seal to last machine, ms | Runs with a lapse | Longest lapse, ms |\n|---|---|---|---|\n");
+  fmt::print(
+      "| Fault | Seal to last machine, ms | Runs with a lapse | Longest lapse, ms |\n|---|---|---|---|\n");
   measure("None", [](simulated_feed&) {});
   measure("Relay killed", [](simulated_feed& cluster) { cluster.kill(cluster.site(far_site).front()); });
   measure("Relay frozen", [](simulated_feed& cluster) { freeze(cluster, 1); });

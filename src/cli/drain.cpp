@@ -22,7 +22,8 @@ action declare(CLI::App& app, const char* examples, step run) {
 
 int drain(launch::maintenance& cluster, const launch::name_list& names) {
   if (const std::uint64_t viewers = cluster.drain(names); viewers > 0) {
-    fmt::print("No stored data depends on {} now, but {} viewers would not be moved.\n", fmt::join(names, ", "), viewers);
+    fmt::print("No stored data depends on {} now, but {} viewers would not be moved.\n",
+               fmt::join(names, ", "), viewers);
     fmt::print("Stopping it sends them to their fallbacks.\n");
     return 1;
   }
@@ -43,21 +44,27 @@ int remove(launch::maintenance& cluster, const launch::name_list& names) {
   return 0;
 }
 
-const command drain_command("drain", "Move viewers and data off machines or sites, and wait until they can be stopped",
+const command drain_command("drain",
+                            "Move viewers and data off machines or sites, and wait until they can be stopped",
                             [](CLI::App& app) {
                               return declare(app, R"(Examples:
   touchline drain --cluster /tmp/touchline s0-m1
-  touchline drain --cluster /etc/touchline london paris)", drain);
+  touchline drain --cluster /etc/touchline london paris)",
+                                             drain);
                             });
 
 const command undrain_command("undrain", "Put drained machines or sites back, once they are healthy",
                               [](CLI::App& app) {
-                                return declare(app, "Example:\n  touchline undrain --cluster /tmp/touchline s0-m1", undrain);
+                                return declare(app,
+                                               "Example:\n  touchline undrain --cluster /tmp/touchline s0-m1",
+                                               undrain);
                               });
 
-const command remove_command("remove", "Drain machines or sites, and retire them for good", [](CLI::App& app) {
-  return declare(app, "Example:\n  touchline remove --cluster /tmp/touchline s2", remove);
-});
+const command remove_command("remove", "Drain machines or sites, and retire them for good",
+                             [](CLI::App& app) {
+                               return declare(app, "Example:\n  touchline remove --cluster /tmp/touchline s2",
+                                              remove);
+                             });
 
 }  // namespace
 }  // namespace touchline::cli

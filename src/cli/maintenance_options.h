@@ -15,7 +15,8 @@ struct maintenance_options {
 
   void declare(CLI::App& app) {
     add_cluster_option(app, cluster);
-    app.add_option("--timeout", timeout_s, "Seconds to wait for any one step (300)")->check(CLI::Range(1, 86400));
+    app.add_option("--timeout", timeout_s, "Seconds to wait for any one step (300)")
+        ->check(CLI::Range(1, 86400));
   }
   [[nodiscard]] std::filesystem::path cluster_json() const {
     return std::filesystem::is_directory(cluster) ? cluster / "cluster.json" : cluster;

@@ -23,11 +23,13 @@ void restart_locally(const std::filesystem::path& cluster_json, const std::strin
 void insist_all_run_here(launch::maintenance& cluster, const launch::cluster_file& file) {
   const launch::name_list active = cluster.machines_in_state("active");
   for (const launch::node_record& node : file.nodes) {
-    const bool restarted = node.role != launch::process_role::edge || std::ranges::count(active, node.name) > 0;
+    const bool restarted =
+        node.role != launch::process_role::edge || std::ranges::count(active, node.name) > 0;
     if (restarted && !launch::is_running_node(node)) {
-      throw std::runtime_error(fmt::format(
-          "{} is not running on this host with the pid in cluster.json; say how to restart a node, with --with",
-          node.name));
+      throw std::runtime_error(
+          fmt::format("{} is not running on this host with the pid in cluster.json; say how to restart a "
+                      "node, with --with",
+                      node.name));
     }
   }
 }
@@ -38,16 +40,17 @@ int run(const restart_options& options) {
   if (options.command.empty()) {
     insist_all_run_here(cluster, file);
   }
-  const launch::rolling_restart roll{.at_once = options.at_once,
-                                     .restart =
-                                         [&](const std::string& name) {
-                                           if (options.command.empty()) {
-                                             restart_locally(options.common.cluster_json(), name);
-                                           } else {
-                                             launch::restart_with(options.command, file.node(name));
-                                           }
-                                         },
-                                     .report = [](const std::string& line) { fmt::print(stderr, "{}\n", line); }};
+  const launch::rolling_restart roll{
+      .at_once = options.at_once,
+      .restart =
+          [&](const std::string& name) {
+            if (options.command.empty()) {
+              restart_locally(options.common.cluster_json(), name);
+            } else {
+              launch::restart_with(options.command, file.node(name));
+            }
+          },
+      .report = [](const std::string& line) { fmt::print(stderr, "{}\n", line); }};
   roll.run(cluster, file);
   fmt::print("The restart is complete.\n");
   return 0;
