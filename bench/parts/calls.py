@@ -24,12 +24,14 @@ Rows = Iterator[tuple[str, Figures]]
 RECEIPT = re.compile(rb'"receipt":"([^"]+)"')
 MOST_RECEIPTS = 1000
 SESSIONS = 2000
+PAUSE_S = 0.05
 
 
 def time_each(calls: list[Call]) -> Figures:
-    """For calls that would be cheaper if repeated. The times include Python's new connection."""
+    """Each once, with a pause longer than the spacing of flushes. The times include a new connection."""
     times_ms, failed = [], 0
     for verb, url, body in calls:
+        time.sleep(PAUSE_S)
         began = time.monotonic()
         failed += request(url, "", verb, body)[0] != 200
         times_ms.append((time.monotonic() - began) * 1000)
@@ -76,7 +78,7 @@ def acknowledgements(program: str, cluster: Cluster) -> Rows:
     batches: list[Call] = [
         ("POST", f"{url}/acks", {"receipts": each}) for url, each in zip(urls[1:], gathered[1:])
     ]
-    yield "acknowledge 1, new", time_each(singles[:200])
+    yield "acknowledge 1, new", time_each(singles[:50])
     yield f"acknowledge {min(map(len, gathered)):,}, new", time_each(batches)
     yield from alone_and_together("acknowledge 1, repeated", singles)
     yield from alone_and_together("acknowledge 1,000, repeated", batches)
@@ -85,9 +87,10 @@ def acknowledgements(program: str, cluster: Cluster) -> Rows:
 def sessions(members: Members, cluster: Cluster) -> Rows:
     edge = cluster.having("edge")[0]
     urls = [url for url, _ in (members.join(edge) for _ in range(SESSIONS)) if url.startswith(edge.url)]
-    yield from alone_and_together(
-        "change preferences", [("PUT", f"{url}/preferences", members.choose()) for url in urls]
-    )
+    changes: list[Call] = [("PUT", f"{url}/preferences", members.choose()) for url in urls]
+    yield "change preferences, now and then", time_each(changes[:50])
+    yield from alone_and_together("change preferences", changes)
+    yield "change preferences, 1,000 at once", loop_over(changes, 1000, 3)
     for resource in ("preferences", "master.m3u8", "live.m3u8"):
         yield from alone_and_together(f"GET {resource}", [("GET", f"{url}/{resource}", None) for url in urls])
 
