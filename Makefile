@@ -37,8 +37,10 @@ sanitize: test-tools
 	cmake --build $(SANITIZE) --parallel $(JOBS)
 	$(CTEST) $(SANITIZE)
 
-lint: test-tools everything
+lint: test-tools configure
 	scripts/install-packages lint
+	cmake -S . -B $(RELEASE) --log-level=WARNING
+	cmake --build $(RELEASE) --target touchline_generated
 	scripts/lint $(RELEASE)
 
 format: test-tools

@@ -9,7 +9,7 @@ find_package(spdlog REQUIRED)
 find_package(nlohmann_json REQUIRED)
 find_package(GTest REQUIRED)
 find_package(PkgConfig REQUIRED)
-pkg_check_modules(system_libraries REQUIRED IMPORTED_TARGET libsodium libxxhash lmdb sqlite3 simdjson
+pkg_check_modules(system_libraries REQUIRED IMPORTED_TARGET libsodium libxxhash sqlite3 simdjson
                   tomlplusplus)
 find_library(prometheus_core prometheus-cpp-core REQUIRED)
 find_library(rapidcheck rapidcheck REQUIRED)

@@ -2,6 +2,13 @@
 set(touchline_layers touchline_dependencies)
 file(MAKE_DIRECTORY ${CMAKE_BINARY_DIR}/generated)
 
+# Every generated source. Without a target of their own, each layer's would wait for the layers before it.
+add_custom_target(touchline_generated)
+function(touchline_generate name)
+  add_custom_target(touchline_generated_${name} DEPENDS ${ARGN})
+  add_dependencies(touchline_generated touchline_generated_${name})
+endfunction()
+
 # Builds tests/NAME/*.cpp into NAME_tests, against the layers declared so far.
 function(touchline_tests name)
   file(GLOB sources CONFIGURE_DEPENDS tests/${name}/*.cpp)
@@ -26,11 +33,13 @@ function(touchline_layer name)
     add_custom_command(OUTPUT ${out}.cc ${out}.h DEPENDS ${proto}
       COMMAND protobuf::protoc -I ${CMAKE_SOURCE_DIR}/src --cpp_out=lite:${CMAKE_BINARY_DIR}/generated ${proto})
     list(APPEND sources ${out}.cc)
+    touchline_generate(${name}_${stem} ${out}.cc)
   endforeach()
   if(NOT sources)
     return()
   endif()
   add_library(touchline_${name} STATIC ${sources})
+  add_dependencies(touchline_${name} touchline_generated)
   target_link_libraries(touchline_${name} PUBLIC ${touchline_layers})
   file(GLOB additions CONFIGURE_DEPENDS src/${name}/layer.cmake)
   if(additions)

@@ -11,6 +11,7 @@ add_custom_command(OUTPUT ${hls_js}
   WORKING_DIRECTORY ${npm_dir}
   COMMENT "Fetching hls.js")
 file(MAKE_DIRECTORY ${npm_dir})
+touchline_generate(hls_js ${hls_js})
 
 file(GLOB pages CONFIGURE_DEPENDS web/*.html web/*.js web/*.css web/*.svg)
 touchline_embed(touchline_ops web_files ${pages} ${hls_js})
