@@ -1,0 +1,48 @@
+# Fault runs
+
+Every rehearsal with faults that was run to test the promises, in order, failures included. `faults` is
+`scenarios/faults.toml --sites 6 --machines 3`: 21,600 viewers for 420 s. "VM" is one machine of 8 cores that runs
+the whole cluster and the viewers, which needs `--cost 100`. "Host" is a shared machine of 32 cores.
+Acknowledged, confirmed and counted were equal at the end of every run, and no run had a `bytes`, `events`,
+`preferences` or `sequence` violation.
+
+| Commit | Run | Where | Late segments | Longest displaced wait, ms | Plain | Totals' lag, s | Found |
+|---|---|---|---|---|---|---|---|
+| before 6bd1c0e | `faults`, density 0.2, 240 s, seed 101 | host, busy | 2 | 911 | 0 | 7.1 | 1 |
+| aa0e8b4 | `faults`, seed 201 | VM | 176 | 1,104 | 77 | 12.6 | 2, 3, 4, 5 |
+| aa0e8b4 | `faults`, seed 202 | VM | 6 | 1,010 | 0 | 12.6 | 2, 3 |
+| aa0e8b4 | `faults`, seed 203 | VM | 5 | 1,030 | 0 | 12.7 | 2, 3 |
+| aa0e8b4 | `faults`, seed 204 | VM | 485 | 1,072 | 0 | 3.0 | 2, 5 |
+| aa0e8b4 | the seven `cases/` | VM | 0 | 963 | 0 | 3.2; 21.8 with every origin down | |
+| cc26f74 | `faults`, seed 211 | VM | 26 | 1,072 | 37 | 2.9 | 5 |
+| cc26f74 | `faults`, density 0.4, 409 s, seed 212 | VM | 0 | 917 | 0 | 3.1 | |
+| cc26f74 | `mid-seal` | VM | 0 | 1,040 | 0 | 2.5 | |
+| cc26f74 | `two-at-once` | VM | 0 | 1,816 | 5 | 2.8 | 6 |
+| 7151e2c | `faults`, seeds 301 to 305 at once, stopped within a minute | host, saturated | 283,297 to 394,417 each | | thousands | 42 to 53 | 7 |
+
+## What they found
+
+1. **The test's own viewer.** One that had stopped reading was slow to give up a frozen machine
+   ([rehearsal-judge.md](rehearsal-judge.md)). The second late segment, at a cut-off site, was not explained then;
+   it looks like 2.
+2. **A cut-off machine answered 204 for ever.** A viewer who was catching up asked for a segment that the machine
+   had, but the session's lease had lapsed. Each request began a refresh, its `wait` ran out before the refresh
+   failed, and so the viewer was never sent on. Waits reached 12.9 s. Mended in the edge.
+3. **`complete_as_of` went back by 12 s when a frozen site woke**, at nodes that had never been frozen. A woken
+   keeper dated its rows by stale bulletins. Mended in the ledger.
+4. **73 plain segments beside a restarted machine.** A site-mate ordered composites from it a second after it came
+   back, and they were neither made nor covered. Mended in assembly.
+5. **The backlog after a stalled encoder was late.** Five segments arrive together, and each viewer fetches them in
+   turn. On a VM where one burst takes 300 ms, the last came 2,301 to 2,445 ms after its PUT. A tighter deadline
+   for backlogs left 26 late and 37 plain in the one run since; at 0.4 of the audience there were none.
+6. **Two frozen neighbours cost two time-outs.** A viewer whose first fallback is the other frozen site waits
+   1.8 s: inside the promise, over the goal for a single fault. Five segments were plain, at sites that had just
+   come back from a wipe or a rollback.
+7. **Starved of CPU, service collapsed and did not recover while the starvation lasted.** Five clusters, 58
+   compilers and four simulations shared 32 cores. From second 22, before any fault, answers took longer than
+   viewers wait; each time-out was a new connection at another site, and by second 45 almost nothing was delivered.
+   Totals went over 30 s old. The viewers' own loops were up to 2 s behind, so this does not show what the servers
+   would do alone. No answer was wrong.
+
+On the VMs `bystanders_hurt` was in the thousands at full density, because 21,600 viewers and 24 servers on 8 cores
+put the 99th percentile near 300 ms with no fault at all. At density 0.4 it was 1.
