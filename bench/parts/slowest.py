@@ -15,6 +15,7 @@ from functools import partial
 from statistics import median
 
 from callers import Call, Members, loop_over
+from harness import request
 from plays import SEGMENT_S, Figures, Play, Stage, compare, parser, verdict
 
 DURATION_S = 26
@@ -39,16 +40,20 @@ def with_probes(play: Play, seed: int) -> Figures:
     probes = []
 
     def meanwhile(stage: Stage) -> Figures:
-        stage.sleep_until(6)
+        stage.sleep_until(5)
         members, edges = Members(play.program, stage.cluster, stage.match), stage.cluster.having("edge")
         with ThreadPoolExecutor(PROBES) as pool:
             for _ in range(PROBES):
                 url, newest = members.join(random.choice(edges))
+                # A joiner is placed on its own maker. After a change it depends on any machine.
+                request(f"{url}/preferences", verb="PUT", body=members.choose())
                 machine = next(edge.name for edge in edges if url.startswith(edge.url))
                 probes.append((machine, pool.submit(probe, stage, url, newest)))
         return {}
 
     report, _ = play.perform(seed, meanwhile)
+    for finding in report["findings"][:4]:
+        print(" ", finding["kind"], finding["detail"])
     hit = {word for each in report["happenings"] for word in each["target"].split()}
     waits_ms = [waits.result() for machine, waits in probes if machine not in hit]
     worst_ms = [max(segment) for segment in zip(*waits_ms)]
