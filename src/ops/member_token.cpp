@@ -13,11 +13,12 @@ std::optional<std::string_view> member_token_fault(std::string_view token, const
   if (token.empty()) {
     return "There is no member token. Send it as 'Authorization: Bearer TOKEN'.";
   }
-  // The library trusts its input to be base64url.
+  // The library trusts its input to be base64url, and to have a signature.
   const auto allowed = [](unsigned char c) {
     return std::isalnum(c) != 0 || c == '-' || c == '_' || c == '.';
   };
-  if (token.size() > longest || !std::ranges::all_of(token, allowed) || std::ranges::count(token, '.') != 2) {
+  if (token.size() > longest || !std::ranges::all_of(token, allowed) || std::ranges::count(token, '.') != 2 ||
+      token.ends_with('.')) {
     return not_valid;
   }
   try {
