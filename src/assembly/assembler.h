@@ -56,6 +56,7 @@ class assembler {
 
   /// Composites that were ordered ahead of the newest segment are still to come.
   [[nodiscard]] bool in_burst() const { return burst_needs_ > 0; }
+  [[nodiscard]] const shelf& segments() const { return shelf_; }
   /// Nothing for a match that is not known here.
   [[nodiscard]] std::optional<node_id> maker_of(match_id match, combination choice) const;
   millis take_compose_ms() { return maker_.bench().take_busy_ms(); }

@@ -23,9 +23,9 @@ bool shelf::note(const feed::match& match) {
   if (match.next() <= newest.next) {
     return false;
   }
-  const millis relay_delay_ms =
-      std::clamp<millis>(clock_.wall_ms() - match.seals.back()->arrived_ms, 0, most_relay_delay_ms);
-  newest = {match.next(), clock_.now_ms() - relay_delay_ms};
+  const millis relay_delay_ms = clock_.wall_ms() - match.seals.back()->arrived_ms;
+  const bool believable = relay_delay_ms >= 0 && relay_delay_ms <= most_relay_delay_ms;
+  newest = {match.next(), clock_.now_ms() - (believable ? relay_delay_ms : 0)};
   return true;
 }
 
@@ -46,14 +46,20 @@ bool shelf::past(segment_key segment, segment_number by) const {
   return known != nullptr && known->info.ended_ms() != 0 && segment.number >= known->info.segment_count();
 }
 
-millis shelf::plain_at_ms(segment_key segment) const {
-  const millis now_ms = clock_.now_ms();
+std::optional<millis> shelf::arrived_ms(segment_key segment) const {
   const feed::match& known = *match(segment.match);
   const auto held = known.find(segment.number);
-  const millis arrived_ms =
-      held ? newest_.at(segment.match).arrived_ms - (known.seals.back()->arrived_ms - held->arrived_ms) : 0;
+  if (!held || !exists(segment)) {
+    return std::nullopt;
+  }
+  return newest_.at(segment.match).arrived_ms - (known.seals.back()->arrived_ms - held->arrived_ms);
+}
+
+millis shelf::plain_at_ms(segment_key segment) const {
+  const millis now_ms = clock_.now_ms();
+  const millis arrived_ms = this->arrived_ms(segment).value_or(now_ms - feed::retention_ms);
   const bool came_with_newest = newest_.at(segment.match).arrived_ms - arrived_ms < segment_period_ms / 2;
-  if (!held || !came_with_newest || now_ms - arrived_ms > segment_period_ms) {
+  if (!came_with_newest || now_ms - arrived_ms > segment_period_ms) {
     return now_ms + catch_up_patience_ms;
   }
   // When a backlog comes all at once, its viewers still have the later segments to get in the same 2 s.

@@ -6,6 +6,7 @@
 #include <functional>
 #include <map>
 #include <memory>
+#include <optional>
 
 #include "assembly/keys.h"
 #include "base/scheduler.h"
@@ -31,6 +32,8 @@ class shelf {
   /// It is not the newest and never will be again, or it can no longer come.
   [[nodiscard]] bool past(segment_key segment, segment_number by) const;
 
+  /// When the site got it, on this machine's monotonic clock. Its match must be known.
+  [[nodiscard]] std::optional<millis> arrived_ms(segment_key segment) const;
   /// When whoever asks for this segment now must be given the plain one instead.
   [[nodiscard]] millis plain_at_ms(segment_key segment) const;
 

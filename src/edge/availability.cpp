@@ -6,17 +6,18 @@
 
 namespace touchline::edge {
 
-availability availability_of(const feed::match& match, std::uint64_t number, bool current, millis wall_ms) {
+availability availability_of(const feed::match& match, std::uint64_t number, bool current) {
   constexpr segment_number most_ahead = 3;
   const bool ended = match.info.ended_ms() != 0;
   if (ended && number >= match.info.segment_count()) {
     return availability::after_the_end;
   }
   if (number < match.next()) {
-    // A backlog sealed all at once ages by its own times, and the tail of a stalled match by the clock.
+    // This machine's clock has no say. The origins retire segments by theirs, and a backlog ages by its own
+    // times.
     const auto held = match.find(number);
-    const bool fresh = held && wall_ms - held->sealed.sealed_ms() <= feed::retention_ms &&
-                       match.seals.back()->sealed.time_ms() - held->sealed.time_ms() <= feed::retention_ms;
+    const bool fresh =
+        held && match.seals.back()->sealed.time_ms() - held->sealed.time_ms() <= feed::retention_ms;
     if (fresh) {
       return availability::present;
     }

@@ -15,7 +15,7 @@ inline segment_number newest(const feed::match& match) {
   return match.next() == 0 ? 0 : match.next() - 1;
 }
 
-availability availability_of(const feed::match& match, std::uint64_t number, bool current, millis wall_ms);
+availability availability_of(const feed::match& match, std::uint64_t number, bool current);
 
 /// Answers a request for a segment that is neither present nor coming.
 void refuse(const net::exchange& reply, availability why, const feed::match& match);

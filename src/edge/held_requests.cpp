@@ -31,14 +31,14 @@ held_requests::name held_requests::hold(const held_request& request, millis for_
 }
 
 void held_requests::release(name request) {
-  slots_[index_of(request)].current = 0;
+  slots_[index_of(request)].current = none;
   spare_.push_back(index_of(request));
 }
 
 std::vector<held_requests::name> held_requests::all() const {
   std::vector<name> names;
   for (const slot& each : slots_) {
-    if (each.current != 0) {
+    if (each.current != none) {
       names.push_back(each.current);
     }
   }

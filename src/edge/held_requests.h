@@ -31,6 +31,8 @@ struct held_request {
 class held_requests {
  public:
   using name = assembly::waiter;
+  /// Never live.
+  static constexpr name none = 0;
 
   /// While `busy`, expiry waits a little: a segment that is ready is a better use of a write than a 204.
   held_requests(base::scheduler& clock, std::function<bool()> busy, std::function<void(name)> on_expiry)
@@ -40,7 +42,8 @@ class held_requests {
   /// Null once it has been released.
   held_request* find(name request) { return live(request) ? &slots_[index_of(request)].request : nullptr; }
   [[nodiscard]] bool live(name request) const {
-    return index_of(request) < slots_.size() && slots_[index_of(request)].current == request;
+    return request != none && index_of(request) < slots_.size() &&
+           slots_[index_of(request)].current == request;
   }
   void prefetch(name request) const { __builtin_prefetch(&slots_[index_of(request)]); }
   void release(name request);
@@ -51,7 +54,7 @@ class held_requests {
  private:
   struct alignas(64) slot {
     held_request request;
-    name current = 0;  // 0 while it is spare
+    name current = none;  // while it is spare
   };
 
   static std::uint32_t index_of(name request) { return static_cast<std::uint32_t>(request); }

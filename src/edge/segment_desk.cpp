@@ -79,8 +79,7 @@ void segment_desk::get(const session_request& asked, std::uint64_t number) {
     asked.reply.problem(400, "'wait' is not a number. Give whole milliseconds, such as wait=2100.");
     return;
   }
-  const availability state =
-      availability_of(asked.match, number, edge_.feed.current(), edge_.clock.wall_ms());
+  const availability state = availability_of(asked.match, number, edge_.feed.current());
   if (state != availability::present && state != availability::coming) {
     acknowledge(asked, edge_.seated.find(asked.session.session));
     refuse(asked.reply, state, asked.match);
@@ -202,7 +201,10 @@ void segment_desk::renew_lease(name request) {
 void segment_desk::without_lease(name request) {
   const held_request& held = *held_.find(request);
   const ticket& session = held.viewer->place.session;
-  const auto other = held.hops < most_hops ? edge_.director.alternative(session) : std::nullopt;
+  // A viewer at the live edge who has been sent round this long needs video more than another try.
+  const bool out_of_time = age_ms(held) > too_late_to_reorder_ms && age_ms(held) < 2 * segment_period_ms;
+  const auto other =
+      held.hops < most_hops && !out_of_time ? edge_.director.alternative(session) : std::nullopt;
   if (edge_.feed.current() && other && edge_.view.knows(*other)) {
     count_sent_on("no_lease");
     edge_.where.redirect(held.reply, session, *other, resource_of(held.number),
@@ -266,7 +268,7 @@ void segment_desk::write(name request, const assembly::delivery& ready) {
   seat& viewer = *held->viewer;
   viewer.answered_ms = edge_.clock.now_ms();
   const auto chosen = edge_.sessions.leased(viewer.lease, viewer.answered_ms);
-  const millis wait_ms = held->early ? std::max<millis>(edge_.clock.wall_ms() - seal->arrived_ms, 0) : -1;
+  const millis wait_ms = held->early ? age_ms(*held) : -1;
   if (!chosen && !(ready.plain && viewer.unsure)) {
     renew_lease(request);
     return;
@@ -317,6 +319,11 @@ void segment_desk::turn_away_the_waiting() {
     feed_was_lost_ = false;
     feed_check_.stop();
   }
+}
+
+millis segment_desk::age_ms(const held_request& held) const {
+  const auto arrived_ms = assembler_.segments().arrived_ms(key_of(held).segment);
+  return arrived_ms ? std::max<millis>(edge_.clock.now_ms() - *arrived_ms, 0) : 0;
 }
 
 void segment_desk::finish(name request) {

@@ -36,6 +36,8 @@ class segment_desk final : assembly::audience {
   void write(name request, const assembly::delivery& ready);
   void expire(name request);
   void turn_away_the_waiting();
+  /// Since its segment reached the site.
+  [[nodiscard]] millis age_ms(const held_request& held) const;
   void finish(name request);
 
   services edge_;

@@ -23,35 +23,35 @@ feed::match holding(segment_number first, segment_number last) {
 
 TEST(availability, three_past_the_newest_are_waited_for) {
   const feed::match match = holding(10, 17);
-  EXPECT_EQ(availability_of(match, 9, true, now_ms), too_old);
-  EXPECT_EQ(availability_of(match, 17, true, now_ms), present);
-  EXPECT_EQ(availability_of(match, 20, true, now_ms), coming);
-  EXPECT_EQ(availability_of(match, 21, true, now_ms), too_far_ahead);
-  EXPECT_EQ(availability_of(match, (std::uint64_t{1} << 32) + 17, true, now_ms), too_far_ahead);
-  EXPECT_EQ(availability_of({}, 0, true, now_ms), coming);
+  EXPECT_EQ(availability_of(match, 9, true), too_old);
+  EXPECT_EQ(availability_of(match, 17, true), present);
+  EXPECT_EQ(availability_of(match, 20, true), coming);
+  EXPECT_EQ(availability_of(match, 21, true), too_far_ahead);
+  EXPECT_EQ(availability_of(match, (std::uint64_t{1} << 32) + 17, true), too_far_ahead);
+  EXPECT_EQ(availability_of({}, 0, true), coming);
 }
 
 TEST(availability, a_node_that_is_not_current_vouches_only_for_what_it_holds) {
   const feed::match match = holding(10, 17);
-  EXPECT_EQ(availability_of(match, 17, false, now_ms), present);
+  EXPECT_EQ(availability_of(match, 17, false), present);
   for (const segment_number number : {9, 18, 99}) {
-    EXPECT_EQ(availability_of(match, number, false, now_ms), unknown);
+    EXPECT_EQ(availability_of(match, number, false), unknown);
   }
 }
 
-TEST(availability, five_minutes_pass_by_the_clock_or_by_the_match) {
+TEST(availability, a_backlog_ages_by_its_own_times) {
   const feed::match match = holding(0, 151);
-  EXPECT_EQ(availability_of(match, 0, true, now_ms), too_old);
-  EXPECT_EQ(availability_of(match, 1, true, now_ms), present);
-  EXPECT_EQ(availability_of(match, 151, true, now_ms + feed::retention_ms + 1), too_old);
+  EXPECT_EQ(availability_of(match, 0, true), too_old);
+  EXPECT_EQ(availability_of(match, 1, true), present);
+  EXPECT_EQ(availability_of(match, 151, true), present);
 }
 
 TEST(availability, nothing_follows_the_end) {
   feed::match match = holding(0, 4);
   match.info.set_ended_ms(now_ms);
   match.info.set_segment_count(6);
-  EXPECT_EQ(availability_of(match, 5, true, now_ms), coming);
-  EXPECT_EQ(availability_of(match, 6, false, now_ms), after_the_end);
+  EXPECT_EQ(availability_of(match, 5, true), coming);
+  EXPECT_EQ(availability_of(match, 6, false), after_the_end);
 }
 
 }  // namespace
