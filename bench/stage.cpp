@@ -32,7 +32,10 @@ stage::stage(const workload& load)
       folder_(load.scratch / "trial"),
       memory_("/dev/shm/touchline-bench-" + base::to_hex(base::random_bytes(4))),
       // A new address each time, so that no trial meets the closing connections of the last.
-      host_(fmt::format("127.77.{}.{}", base::random_u64() % 256, 1 + base::random_u64() % 250)) {
+      // A certificate has to name it beforehand, though.
+      host_(load.ca_file.empty()
+                ? fmt::format("127.77.{}.{}", base::random_u64() % 256, 1 + base::random_u64() % 250)
+                : "127.0.0.1") {
   std::filesystem::remove_all(folder_);
   std::filesystem::create_directories(folder_);
   std::filesystem::create_directories(memory("segments"));

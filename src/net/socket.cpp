@@ -14,6 +14,9 @@ namespace {
 
 constexpr int listen_backlog = 65535;  // the kernel lowers it to net.core.somaxconn
 
+constexpr int ip_local_port_range = 51;  // newer than Debian 12's headers
+constexpr int every_port = static_cast<int>(0xffff0000);
+
 std::vector<socket_address> addresses_of(const endpoint& where, int flags) {
   const addrinfo hints{.ai_flags = flags | AI_NUMERICSERV, .ai_socktype = SOCK_STREAM};
   addrinfo* first = nullptr;
@@ -127,6 +130,11 @@ unique_fd listen_on(const std::string& host_and_port) {
 
 unique_fd start_connect(const socket_address& to, const std::string& source_host) {
   unique_fd fd = tcp_socket(to);
+  if (fd) {
+    // Naming any range, even all ports, stops Linux 6.8 and later from trying every even port before the odd
+    // ones, which makes each connect() slow once half of the ports toward one address are taken.
+    set_option(fd.get(), IPPROTO_IP, ip_local_port_range, every_port);
+  }
   if (!fd || (!source_host.empty() && !bind_source(fd.get(), source_host, to.storage.ss_family)) ||
       (connect(fd.get(), to.get(), to.size) != 0 && errno != EINPROGRESS)) {
     return {};
