@@ -27,12 +27,30 @@ Three details matter:
 - **The wanted layout is a pure function of the map.** Any origin can continue another's work, a dead site changes only the shards
   that it kept, and it gets exactly those back.
 
-A machine has four shards, or up to eight in a small site. With more, a lost machine would scatter better, but each shard adds up to
-eight peers. At 25 machines a site, no machine has over 60 peers at 10, 20, 40 or 80 sites (`tests/ledger/layout_test.cpp`).
-
 ## A restart of everything, with a site still down
 
 The starting design lets a keeper count after merging from a majority that count, or from *all* the others. After a power cut in which one site
 never returns, neither can happen, and repair cannot start either. One of five keepers may now be left out once the map says that it is
 dead. That uses one of the two faults allowed, and leaves one for a bad disk. With three keepers there is none to spare, so it takes an
 operator's `remove`.
+
+## Five keepers while four sites run
+
+The first planner chose the number of keepers from the sites that were running, so two dead sites of six shrank every shard to three.
+The independent check (6 × 2, seeds 103 and 105) then brought the two back and, once all were healthy, killed two others. Shards were still growing
+back, a few at a time, and many had no majority: 1,006 segments went out without preferences in one run. Nothing was lost, but with both disks
+gone it could have been. The simulation had allowed two faults only in networks of seven sites, which hid exactly this.
+
+Four running keepers and a dead fifth survive one more site, just as three do, so shards now keep five until only three sites run. Growing
+back counts as a repair, and a machine is not healthy while a shard is short of it. The simulation now allows two faults from five sites up,
+but 600 seeds of that did not find the bug, so it also has a scripted case.
+
+## Sharing keepers between a machine's shards
+
+At first each shard drew its own keepers, which gave a machine up to 60 peers. With 1,000 edges on one host, each had 84 links, and
+the ledger's messages were the largest part of their traffic. Only the *first* fallbacks need to differ. A machine's four shards now share
+four keepers, each putting another first, so their batches share one message. No machine has over 16 such peers at 10, 20, 40 or 80 sites of 25
+(`tests/ledger/layout_test.cpp`), and a lost site still falls evenly on twelve others.
+
+A new test then showed a machine in the middle of the map keeping twice its share, since its site is among the nearest dozen of most others. No
+site is now chosen by more than 15.

@@ -52,7 +52,7 @@ wire::bulletin accountant::publish(std::size_t shards_in_map, millis now_ms) {
       bulletin.add_overdue_shards(shard);
     }
   }
-  if (!shards_.empty()) {
+  if (shards_in_map > 0) {  // without a map, the shards heard of may not be all
     *bulletin.mutable_totals() = add_up(now_ms);
     totals_.take(bulletin.totals(), now_ms);
   }

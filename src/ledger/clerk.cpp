@@ -12,6 +12,7 @@ namespace {
 constexpr int writer_bits = 12;
 constexpr millis tick_origin_ms = 1'735'689'600'000;
 constexpr millis max_clock_tick = (millis{1} << 41) - (millis{1} << 32);
+constexpr std::uint64_t max_step_ticks = 1000;
 constexpr std::uint64_t remember_ticks = 10'000;
 
 wire::batch batch_of(match_id match, const session_id& session, const record& facts = {}) {
@@ -44,8 +45,8 @@ std::vector<impression_run> by_sponsor(const run_list& runs) {
 
 }  // namespace
 
-clerk::clerk(base::scheduler& clock, caller& keepers, node_id self)
-    : clock_(clock), keepers_(keepers), self_(self) {}
+clerk::clerk(const environment& world, caller& keepers)
+    : clock_(world.clock), keepers_(keepers), self_(world.view.self()), random_(world.random) {}
 
 void clerk::read(const ticket& session, std::function<void(std::optional<preferences>)> done) {
   wire::batch batch = batch_of(session.match, session.session);
@@ -119,8 +120,12 @@ std::uint64_t clerk::next_version(const session_id& session, std::uint64_t highe
     absl::erase_if(issued_, [&](const auto& each) { return each.second + remember_ticks < clock_tick; });
     pruned_tick_ = clock_tick;
   }
+  // Far above the clock, only chance keeps this node from repeating a version that an earlier life of it
+  // gave.
+  const std::uint64_t highest_tick = highest_read >> writer_bits;
+  const std::uint64_t step = 1 + (highest_tick > clock_tick + max_step_ticks ? random_ % max_step_ticks : 0);
   std::uint64_t& tick = issued_[session];
-  tick = std::max({tick + 1, (highest_read >> writer_bits) + 1, clock_tick});
+  tick = std::max({tick + 1, highest_tick + step, clock_tick});
   return tick << writer_bits | self_ % (1U << writer_bits);
 }
 

@@ -4,6 +4,7 @@
 #include <absl/container/flat_hash_map.h>
 
 #include "ledger/caller.h"
+#include "ledger/environment.h"
 #include "ledger/record.h"
 
 namespace touchline::ledger {
@@ -11,7 +12,7 @@ namespace touchline::ledger {
 /// The methods are those of `sessions` and `accounts`.
 class clerk {
  public:
-  clerk(base::scheduler& clock, caller& keepers, node_id self);
+  clerk(const environment& world, caller& keepers);
 
   void read(const ticket& session, std::function<void(std::optional<preferences>)> done);
   void change(const ticket& session, combination choice,
@@ -27,6 +28,7 @@ class clerk {
   base::scheduler& clock_;
   caller& keepers_;
   node_id self_;
+  std::uint64_t random_;
   /// The last tick given to each session lately, so that this node never gives one twice.
   absl::flat_hash_map<session_id, std::uint64_t> issued_;
   std::uint64_t pruned_tick_ = 0;

@@ -2,6 +2,7 @@
 
 #include "base/bytes.h"
 #include "ledger/clerk.h"
+#include "ledger/layout.h"
 #include "ledger/lease_table.h"
 #include "ledger/reporter.h"
 #include "store/sqlite_disk.h"
@@ -21,7 +22,7 @@ class assembled_edge_ledger final : public edge_ledger {
         box_(world.clock, world.peers, shards_, world.random),
         caller_(world.clock, box_, shards_),
         leases_(world.clock, caller_, bursts_),
-        clerk_(world.clock, caller_, world.view.self()),
+        clerk_(world, caller_),
         keeper_(world.clock, world.view, shards_, box_, caller_, *disk_, limits),
         reporter_(keeper_, gossip),
         timer_(world.clock) {
@@ -32,7 +33,9 @@ class assembled_edge_ledger final : public edge_ledger {
   }
 
   [[nodiscard]] bool ready() const override {
-    return world_.view.map().shards_size() > 0 && keeper_.recovered();
+    const cluster::map_view& view = world_.view;
+    return view.map().shards_size() > 0 && view.node(view.self()).state() != cluster::dead &&
+           keeper_.recovered() && !is_awaited(view.map(), view.self());
   }
 
   lease_id attach(const ticket& session, bool just_joined) override {

@@ -13,7 +13,8 @@ namespace touchline::ledger {
 
 class edge_ledger : public sessions, public accounts {
  public:
-  /// The map has shards, and every one that this machine keeps has recovered and counts toward a majority.
+  /// The network can rely on this machine: every shard that it keeps has recovered and counts toward a
+  /// majority, and none is short of keepers for want of it.
   [[nodiscard]] virtual bool ready() const = 0;
 };
 

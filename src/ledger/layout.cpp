@@ -1,8 +1,10 @@
 #include "ledger/layout.h"
 
 #include <algorithm>
+#include <bit>
 #include <set>
 #include <span>
+#include <utility>
 
 #include "base/bytes.h"
 #include "cluster/map_view.h"
@@ -11,6 +13,7 @@ namespace touchline::ledger {
 namespace {
 
 constexpr std::size_t nearby_sites = 12;
+constexpr std::size_t max_chosen = 15;
 
 struct census {
   std::set<site_id> sites;
@@ -38,7 +41,32 @@ std::size_t keeper_count(const cluster::cluster_map& map) {
   if (running.machines < least_machines || (least_sites == 3 && running.sites.size() < 3)) {
     return 0;
   }
-  return running.sites.size() >= 5 ? 5 : least_machines;
+  // With four sites running, a dead fifth keeper survives as much as three keepers would, and is back sooner.
+  return meant.sites.size() >= 5 && running.sites.size() >= 4 ? 5 : least_machines;
+}
+
+/// By site: the others that have machines, the nearby ones first. A site in the middle of the map is near to
+/// most, so sites take turns to choose, and pass over one that has been chosen often enough.
+std::vector<std::vector<site_id>> neighbours(const cluster::cluster_map& map) {
+  const census present = count_edges(map, {cluster::active, cluster::draining, cluster::dead});
+  std::vector<std::vector<site_id>> all;
+  for (site_id site = 0; site < static_cast<site_id>(map.sites_size()); ++site) {
+    all.push_back(cluster::sites_near(map, site));
+    std::erase_if(all.back(), [&](site_id other) { return !present.sites.contains(other); });
+  }
+  std::vector<std::size_t> chosen(all.size());
+  for (std::size_t turn = 0; turn < nearby_sites; ++turn) {
+    for (std::vector<site_id>& sites : all) {
+      const std::span rest = std::span(sites).subspan(std::min(turn, sites.size()));
+      const auto choice =
+          std::ranges::find_if(rest, [&](site_id other) { return chosen[other] < max_chosen; });
+      if (choice != rest.end()) {
+        ++chosen[*choice];
+        std::rotate(rest.begin(), choice, choice + 1);
+      }
+    }
+  }
+  return all;
 }
 
 }  // namespace
@@ -50,73 +78,101 @@ layout::layout(const cluster::cluster_map& map)
       machines_.at(map.nodes(id).site()).push_back(id);
     }
   }
-  const census present = count_edges(map, {cluster::active, cluster::draining, cluster::dead});
-  for (site_id site = 0; site < machines_.size(); ++site) {
-    near_.push_back(cluster::sites_near(map, site));
-    std::erase_if(near_.back(), [&](site_id other) { return !present.sites.contains(other); });
+  std::vector<std::size_t> dealt(machines_.size());  // by site: each neighbour starts where the last left off
+  for (std::vector<site_id>& sites : neighbours(map)) {
+    const std::size_t site = others_.size();
+    const std::size_t nearby = std::min(sites.size(), nearby_sites);
+    std::ranges::sort(std::span(sites).first(nearby), {},
+                      [site](site_id other) { return base::stable_hash(other, site); });
+    std::vector<place>& others = others_.emplace_back();
+    for (const site_id other : sites) {
+      others.push_back({other, dealt[other] / nearby});
+      dealt[other] += others.size() <= nearby ? shards_a_machine(other) * machines_[other].size() : 0;
+    }
   }
 }
 
-/// Small sites have more, so that even they scatter over a couple of dozen machines.
+/// Small sites have more, so that even they scatter over many machines.
 std::size_t layout::shards_a_machine(site_id site) const {
-  return std::clamp<std::size_t>(24 / machines_.at(site).size(), 4, 8);
+  return machines_.at(site).size() <= 4 ? 8 : 4;
 }
 
 node_set layout::keepers_for(node_id home, std::size_t ordinal) const {
   node_set keepers;
-  if (keeper_count_ == 0) {
-    return keepers;
-  }
-  const site_id home_site = map_.nodes(static_cast<int>(home)).site();
-  if (running(home)) {
+  if (keeper_count_ > 0 && node(home).state() == cluster::active) {
     keepers.push_back(home);
   }
-  const std::vector<site_id> sites = site_order(home_site, ordinal);
-  const std::size_t deal = ordinal / std::clamp<std::size_t>(near_[home_site].size(), 1, nearby_sites);
-  const std::size_t home_place = std::ranges::find(machines_[home_site], home) - machines_[home_site].begin();
-  // A second pass, which doubles up in sites, is needed only in a network of fewer than three.
-  for (std::size_t pass = 0; keepers.size() < keeper_count_; ++pass) {
-    for (const site_id site : sites) {
-      if (keepers.size() == keeper_count_ || (site == home_site && pass == 0 && running(home))) {
-        continue;
+  const std::vector<place> places = places_for(home, ordinal);
+  const auto add_from_each_site = [&](cluster::node_state state, bool double_up) {
+    for (const place& each : places) {
+      const auto is_there = [&](node_id keeper) { return node(keeper).site() == each.site; };
+      if (keepers.size() < keeper_count_ && (double_up || std::ranges::none_of(keepers, is_there))) {
+        add_machine(keepers, each, state);
       }
-      const bool first_fallback = pass == 0 && site == sites.front();
-      const std::size_t elsewhere = first_fallback ? base::stable_hash(home_site, site) % 1024 + deal
-                                                   : base::stable_hash(home_site, site + 1) % 1024 + ordinal;
-      const std::size_t start =
-          site == home_site ? home_place + 1 + ordinal % shards_a_machine(site) : elsewhere;
-      add_machine(keepers, site, start);
     }
+  };
+  add_from_each_site(cluster::active, false);
+  if (keeper_count_ == 5) {
+    add_from_each_site(cluster::dead, false);
+  }
+  while (keepers.size() < keeper_count_) {  // only in a network of fewer than three sites
+    add_from_each_site(cluster::active, true);
   }
   return keepers;
 }
 
-/// The shard's turn among the nearby sites, the rest of them shuffled, the distant ones, and last its own.
-std::vector<site_id> layout::site_order(site_id home_site, std::size_t ordinal) const {
-  std::vector<site_id> sites = near_[home_site];
-  if (!sites.empty()) {
-    const std::span nearby = std::span(sites).first(std::min(sites.size(), nearby_sites));
-    std::swap(nearby.front(), nearby[ordinal % nearby.size()]);
-    const std::uint64_t salt = base::stable_hash(ordinal, home_site);
-    std::ranges::sort(nearby.subspan(1), {}, [salt](site_id site) { return base::stable_hash(site, salt); });
+/// The shard's own turn among the nearby sites, the turns of the shards that share its keepers, the other
+/// nearby sites, the distant ones, and last its home's.
+std::vector<layout::place> layout::places_for(node_id home, std::size_t ordinal) const {
+  const site_id home_site = node(home).site();
+  std::vector<place> places = others_[home_site];
+  if (const std::size_t nearby = std::min(places.size(), nearby_sites); nearby > 0) {
+    const std::size_t sharing = std::bit_floor(std::min<std::size_t>(nearby, 4));
+    const std::size_t first_turn = ordinal - ordinal % sharing;
+    for (std::size_t step = 0; step < places.size(); ++step) {
+      const std::size_t turn = first_turn + step;
+      places[step] = others_[home_site][step < nearby ? turn % nearby : step];
+      places[step].start += turn / nearby;
+    }
+    const auto shuffle = [&](std::size_t from, std::size_t to, std::uint64_t salt) {
+      std::ranges::sort(std::span(places).subspan(from, to - from), {},
+                        [salt](const place& each) { return base::stable_hash(each.site, salt); });
+    };
+    std::swap(places.front(), places[ordinal % sharing]);
+    shuffle(1, sharing, ordinal);
+    shuffle(sharing, nearby, first_turn);
   }
-  sites.push_back(home_site);
-  return sites;
+  const std::vector<node_id>& mates = machines_[home_site];
+  const std::size_t after_home = std::ranges::find(mates, home) - mates.begin() + 1;
+  places.push_back({home_site, after_home + ordinal % shards_a_machine(home_site)});
+  return places;
 }
 
-void layout::add_machine(node_set& keepers, site_id site, std::size_t start) const {
-  const std::vector<node_id>& machines = machines_[site];
+void layout::add_machine(node_set& keepers, place where, cluster::node_state state) const {
+  const std::vector<node_id>& machines = machines_[where.site];
   for (std::size_t step = 0; step < machines.size(); ++step) {
-    const node_id candidate = machines[(start + step) % machines.size()];
-    if (running(candidate) && !holds(keepers, candidate)) {
+    const node_id candidate = machines[(where.start + step) % machines.size()];
+    if (node(candidate).state() == state && !holds(keepers, candidate)) {
       keepers.push_back(candidate);
       return;
     }
   }
 }
 
-bool layout::running(node_id node) const {
-  return map_.nodes(static_cast<int>(node)).state() == cluster::active;
+bool is_awaited(const cluster::cluster_map& map, node_id machine) {
+  const auto is_short = [wanted = keeper_count(map)](const cluster::shard_entry& entry) {
+    return std::cmp_less(entry.keepers_size(), wanted);
+  };
+  if (std::ranges::none_of(map.shards(), is_short)) {
+    return false;
+  }
+  const layout plan(map);
+  std::vector<std::size_t> in_site(map.sites_size());
+  return std::ranges::any_of(map.shards(), [&](const cluster::shard_entry& entry) {
+    const std::size_t ordinal = in_site[map.nodes(static_cast<int>(entry.home())).site()]++;
+    return is_short(entry) && !holds(entry.keepers(), machine) &&
+           holds(plan.keepers_for(entry.home(), ordinal), machine);
+  });
 }
 
 }  // namespace touchline::ledger

@@ -160,11 +160,12 @@ void lease_table::add_record(round& batch, lease_ref ref, const session_key& key
 
 lease_table::round lease_table::take_acks(group& from, millis now_ms) {
   round batch{.sent_ms = now_ms};
-  for (const queued_ack& ack : std::exchange(from.acks, {})) {
+  for (const queued_ack& ack : from.acks) {
     const run seen = run::of(ack.seen);
     add_record(batch, ack.of, ack.key, {&seen, 1});
     batch.segments.push_back(ack.seen.segment);
   }
+  from.acks.clear();  // it keeps its room, since the next ones come during the burst
   from.acks_sent_ms = now_ms;
   return batch;
 }

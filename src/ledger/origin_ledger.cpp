@@ -22,7 +22,7 @@ class assembled_origin_ledger final : public origin_ledger {
         shards_(world.view),
         box_(world.clock, world.peers, shards_, world.random),
         caller_(world.clock, box_, shards_),
-        clerk_(world.clock, caller_, world.view.self()),
+        clerk_(world, caller_),
         timer_(world.clock) {
     board_.on_report(cluster::topic::ledger,
                      [this](node_id from, std::string_view bytes) { hear(from, bytes); });

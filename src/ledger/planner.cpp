@@ -1,6 +1,7 @@
 #include "ledger/planner.h"
 
 #include <algorithm>
+#include <utility>
 
 #include "ledger/layout.h"
 
@@ -13,9 +14,12 @@ constexpr int max_rebalances = 3;
 /// A joint stage waits this long for every successor, and then makes do with a majority.
 constexpr millis straggler_wait_ms = 10'000;
 
-bool all_running(const cluster::cluster_map& map, const node_list& nodes) {
-  return std::ranges::all_of(
-      nodes, [&](node_id node) { return map.nodes(static_cast<int>(node)).state() == cluster::active; });
+bool running(const cluster::cluster_map& map, node_id node) {
+  return map.nodes(static_cast<int>(node)).state() == cluster::active;
+}
+
+bool all_running_or_wanted(const cluster::cluster_map& map, const node_list& nodes, const node_set& wanted) {
+  return std::ranges::all_of(nodes, [&](node_id node) { return running(map, node) || holds(wanted, node); });
 }
 
 /// By shard. Shards that a machine should have and lacks are added to the map.
@@ -112,11 +116,12 @@ bool planner::revise(cluster::cluster_map& map, millis now_ms) {
     if (entry.successors().empty()) {
       continue;
     }
-    if (!all_running(map, entry.successors()) || std::ranges::equal(wanted[shard], entry.keepers())) {
+    if (!all_running_or_wanted(map, entry.successors(), wanted[shard]) ||
+        std::ranges::equal(wanted[shard], entry.keepers())) {
       name_successors(entry, {});
       changed = true;
     } else {
-      changed |= advance(shard, entry, now_ms);
+      changed |= advance(map, shard, now_ms);
     }
   }
 
@@ -124,26 +129,30 @@ bool planner::revise(cluster::cluster_map& map, millis now_ms) {
   starter handovers(map);
   const auto start_where = [&](int limit, const auto& chosen) {
     for (int shard = 0; shard < shards.size(); ++shard) {
-      changed |= chosen(shards[shard]) && handovers.start(shards[shard], wanted[shard], limit);
+      changed |= chosen(shards[shard], wanted[shard]) && handovers.start(shards[shard], wanted[shard], limit);
     }
   };
-  start_where(max_repairs, [&](const auto& entry) { return !all_running(map, entry.keepers()); });
-  start_where(max_rebalances, [](const auto& entry) { return !holds(entry.keepers(), entry.home()); });
-  start_where(max_rebalances, [](const auto&) { return true; });
+  start_where(max_repairs, [&](const auto& entry, const node_set& keepers) {
+    return std::cmp_less(entry.keepers_size(), keepers.size()) ||
+           !all_running_or_wanted(map, entry.keepers(), {});
+  });
+  start_where(max_rebalances,
+              [](const auto& entry, const auto&) { return !holds(entry.keepers(), entry.home()); });
+  start_where(max_rebalances, [](const auto&, const auto&) { return true; });
   return changed;
 }
 
-bool planner::advance(shard_id shard, cluster::shard_entry& entry, millis now_ms) {
+bool planner::advance(cluster::cluster_map& map, shard_id shard, millis now_ms) {
+  cluster::shard_entry& entry = *map.mutable_shards(static_cast<int>(shard));
   const auto found = progress_.find(shard);
   if (found == progress_.end() || found->second.term != entry.term()) {
     return false;
   }
   const progress& known = found->second;
-  const bool everyone =
-      std::ranges::all_of(entry.successors(), [&](node_id node) { return holds(known.ready, node); });
-  const bool enough = entry.joint() && now_ms - known.since_ms >= straggler_wait_ms &&
-                      is_majority(entry.successors(), known.ready);
-  if (!everyone && !enough) {
+  const bool everyone = std::ranges::all_of(
+      entry.successors(), [&](node_id node) { return holds(known.ready, node) || !running(map, node); });
+  const bool waited = entry.joint() && now_ms - known.since_ms >= straggler_wait_ms;
+  if (!(everyone || waited) || !is_majority(entry.successors(), known.ready)) {
     return false;
   }
   if (entry.joint()) {

@@ -25,7 +25,7 @@ class planner {
     millis since_ms = 0;
   };
 
-  bool advance(shard_id shard, cluster::shard_entry& entry, millis now_ms);
+  bool advance(cluster::cluster_map& map, shard_id shard, millis now_ms);
 
   std::map<shard_id, progress> progress_;
 };

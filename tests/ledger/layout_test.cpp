@@ -105,7 +105,7 @@ TEST(Layout, ALostSiteFallsEvenlyOnADozenOthers) {
 
 TEST(Layout, PeersDoNotGrowWithTheNetwork) {
   for (const std::uint32_t sites : {10, 20, 40, 80}) {
-    EXPECT_LE(most_peers(planned(sites, 25)), 60) << sites;
+    EXPECT_LE(most_peers(planned(sites, 25)), 16) << sites;
   }
 }
 
@@ -125,6 +125,20 @@ TEST(Layout, ADeadSiteIsReplacedAndLaterGetsItsShardsBack) {
   EXPECT_GT(settle(map), 10);  // gradually
   for (int shard = 0; shard < map.shards_size(); ++shard) {
     ASSERT_TRUE(std::ranges::equal(map.shards(shard).keepers(), before.shards(shard).keepers()));
+  }
+}
+
+TEST(Layout, NoMachineKeepsTwiceItsShare) {
+  for (const auto& [sites, machines] : {std::pair{4U, 3U}, {6U, 3U}, {8U, 3U}, {10U, 25U}, {40U, 25U}}) {
+    const cluster_map map = planned(sites, machines);
+    std::vector<int> kept(map.nodes_size());
+    for (const cluster::shard_entry& entry : map.shards()) {
+      for (const node_id keeper : entry.keepers()) {
+        ++kept[keeper];
+      }
+    }
+    EXPECT_LT(std::ranges::max(kept),
+              2 * map.shards_size() * map.shards(0).keepers_size() / map.nodes_size());
   }
 }
 

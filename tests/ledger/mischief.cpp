@@ -11,10 +11,10 @@ constexpr millis healed_after_ms = 3000;
 
 mischief::mischief(sim_cluster& cluster, audience& viewers, bool bounded)
     : cluster_(cluster), world_(cluster.world), viewers_(viewers), bounded_(bounded) {
-  // Of seven sites, five remain after repair. With two machines, a lost disk is survived but a pause is felt.
+  // With two machines, a lost disk is survived but a pause is felt.
   const std::size_t least_machines = bounded ? 3 : 2;
   tolerated_ = cluster.edges().size() >= least_machines ? 1 : 0;
-  tolerated_ += bounded && cluster.map().sites_size() >= 7 ? 1 : 0;
+  tolerated_ += bounded && cluster.map().sites_size() >= 5 ? 1 : 0;
   draw();
   watch_healing();
 }

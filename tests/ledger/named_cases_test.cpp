@@ -276,5 +276,27 @@ TEST_F(NamedCase, AWipedKeeperCopiesALargeShardInPages) {
   world.filter = nullptr;
 }
 
+TEST(NamedCaseInSmallNetworks, TwoSitesReturnAfterRepairAndAsSoonAsTheyAreReadyTwoOthersDie) {
+  for (const std::uint32_t sites : {5, 6}) {
+    sim_cluster cluster(1, {.sites = sites, .machines = 2, .few_shards = false});
+    cluster.world.run_for(5000);
+    const std::vector<node_id> first{0, 1, 2, 3};
+    std::ranges::for_each(first, [&](node_id id) { cluster.kill(id); });
+    cluster.world.run_for(40'000);
+    std::ranges::for_each(first, [&](node_id id) { cluster.start(id); });
+    const auto ready = [&](node_id id) { return cluster[id].edge->ready(); };
+    ASSERT_LT(cluster.world.run_until([&] { return std::ranges::all_of(first, ready); }, 30'000), 30'000);
+
+    std::ranges::for_each(std::array{4, 5, 6, 7}, [&](node_id id) { cluster.kill(id); });
+    int confirmed = 0;
+    for (shard_id shard = 0; shard < static_cast<shard_id>(cluster.map().shards_size()); ++shard) {
+      cluster[0].edge->record({.session = {shard, 1, 2}, .match = match}, {{5, 0, 0}},
+                              [&](bool stored) { confirmed += stored ? 1 : 0; });
+    }
+    cluster.world.run_for(2000);
+    EXPECT_EQ(confirmed, cluster.map().shards_size()) << sites << " sites";
+  }
+}
+
 }  // namespace
 }  // namespace touchline::testing

@@ -70,6 +70,12 @@ TEST(OriginClock, IgnoresAStaleBulletinButFollowsAClockThatWasSetBack) {
   EXPECT_EQ(origins.time_ms(14'000), now_ms + 2400);
 }
 
+TEST(Totals, AreUnknownWithoutAMap) {
+  accountant origin;
+  origin.take(report_of(0, 5, now_ms), now_ms);
+  EXPECT_FALSE(shown(origin, 0));
+}
+
 TEST(Totals, StayReadableWhileANewShardHasNotReported) {
   accountant origin;
   origin.take(report_of(0, 5, now_ms), now_ms);
