@@ -67,10 +67,12 @@ class node {
   }
 
   ops::node_facts facts() {
-    return {.healthy = [this] { return publishing_.healthy() && view_.map().epoch() > 0; },
-            .with_match = [this](std::string_view name, net::exchange reply,
-                                 const match_user& use) { with_match(std::string(name), reply, use); },
-            .status = [this](net::exchange reply) { status_.serve(reply); }};
+    return {
+        .healthy = [this] { return publishing_.healthy() && view_.map().epoch() > 0; },
+        .with_match = [this](std::string_view name, net::exchange reply,
+                             const match_user& use) { with_match(std::string(name), reply, use); },
+        .status = [this](net::exchange reply) { status_.serve(reply); },
+        .stretches = [this](match_id match, auto done) { ledger_->stretches_of(match, std::move(done)); }};
   }
 
   void with_match(const std::string& name, const net::exchange& reply, const match_user& use) {
