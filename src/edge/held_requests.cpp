@@ -5,7 +5,7 @@ namespace {
 
 // Requests that are due within this much of each other share a timer.
 constexpr millis granularity_ms = 4;
-constexpr millis most_put_off_ms = 150;
+constexpr millis most_put_off_ms = 220;
 
 }  // namespace
 

@@ -46,7 +46,8 @@ class node {
         director_(placement::make_director(
             context.loop, context.peers, context.view, *feed_, venue_,
             {context.settings.capacity, context.settings.cores, file_limit(), base::random_u64()})),
-        services_{context.loop, context.view, *feed_, *ledger_, *director_, signer_, addresses_, seats_},
+        services_{context.loop, context.view, *feed_,     *ledger_, *ledger_,
+                  *director_,   signer_,      addresses_, seats_},
         status_(context.loop, *feed_, [this] { return figures(); }),
         compositors_(context.loop, context.settings.threads, "composite"),
         segments_(services_,

@@ -2,6 +2,7 @@
 
 #include "ops/member_token.h"
 #include "ops/numbers.h"
+#include "ops/totals_json.h"
 
 namespace touchline::edge {
 namespace {
@@ -10,6 +11,17 @@ constexpr std::string_view session_prefix = "/v1/s/";
 constexpr std::string_view segment_suffix = ".m4s";
 constexpr std::string_view challenge = "WWW-Authenticate: Bearer\r\n";
 constexpr millis new_match_allowance_ms = 300;
+
+/// A session works, and its receipts are taken, until an hour after the match ends. The totals' time is the
+/// whole network's, so it is trusted before this machine's clock.
+bool closed(const feed::match_info& match, const services& edge) {
+  if (match.ended_ms() == 0) {
+    return false;
+  }
+  const auto counted = edge.accounts.totals_of(match.id());
+  return (counted ? counted->complete_as_of_ms : edge.clock.wall_ms()) >
+         match.ended_ms() + ops::receipt_window_ms;
+}
 
 void refuse_unknown_match(const feed::follower& feed, const net::exchange& reply) {
   if (feed.current()) {
@@ -72,7 +84,7 @@ void router::of_session(const net::request& request, std::string_view rest, net:
   const feed::match* match = edge_.feed.find(session->match);
   if (match == nullptr || std::cmp_greater_equal(session->session.shard, edge_.view.map().shards_size())) {
     refuse_not_current(reply);
-  } else if (!sessions_open(*match, edge_.clock)) {
+  } else if (closed(match->info, edge_)) {
     reply.problem(410, "The match ended over an hour ago, and its sessions have closed.");
   } else {
     dispatch({request, reply, *session, *match}, rest.substr(std::min(rest.size(), token.size() + 1)));

@@ -8,7 +8,6 @@
 #include "edge/seats.h"
 #include "feed/follower.h"
 #include "ledger/sessions.h"
-#include "ops/totals_json.h"
 #include "placement/director.h"
 
 namespace touchline::edge {
@@ -18,6 +17,7 @@ struct services {
   const cluster::map_view& view;
   feed::follower& feed;
   ledger::sessions& sessions;
+  const ledger::accounts& accounts;
   placement::director& director;
   const credentials& signer;
   const addresses& where;
@@ -35,11 +35,6 @@ struct session_request {
 constexpr std::string_view no_store = "Cache-Control: no-store\r\n";
 /// In one query, or one header of confirmations.
 constexpr std::size_t max_receipts = 256;
-
-/// A session works, and its receipts are taken, until an hour after the match ends.
-inline bool sessions_open(const feed::match& match, const base::scheduler& clock) {
-  return match.info.ended_ms() == 0 || clock.wall_ms() <= match.info.ended_ms() + ops::receipt_window_ms;
-}
 
 inline void refuse_not_current(const net::exchange& reply) {
   reply.problem(503, "This machine has lost the feed or is catching up. Ask the next URL.",

@@ -39,7 +39,7 @@ TEST_F(held_requests_test, a_burst_puts_expiry_off_only_briefly) {
   held.hold({}, 100);
   world.run_for(200);
   EXPECT_TRUE(expired.empty());
-  world.run_for(60);
+  world.run_for(130);
   EXPECT_EQ(expired.size(), 1);
 }
 
