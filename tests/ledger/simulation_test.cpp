@@ -12,6 +12,12 @@
 namespace touchline::testing {
 namespace {
 
+#ifdef __SANITIZE_ADDRESS__
+constexpr std::uint64_t usual_seeds = 60;  // each takes over ten times as long
+#else
+constexpr std::uint64_t usual_seeds = 300;
+#endif
+
 std::uint64_t setting(const char* name, std::uint64_t otherwise) {
   const char* text = std::getenv(name);  // NOLINT(concurrency-mt-unsafe): there is one thread
   std::uint64_t value = 0;
@@ -78,7 +84,7 @@ verdict simulate(std::uint64_t seed) {
 
 TEST(Simulation, NoSeedBreaksAPromise) {
   const std::uint64_t first = setting("TOUCHLINE_FIRST_SEED", 1);
-  const std::uint64_t count = setting("TOUCHLINE_SEEDS", 300);
+  const std::uint64_t count = setting("TOUCHLINE_SEEDS", usual_seeds);
   for (std::uint64_t seed = first; seed < first + count; ++seed) {
     const verdict result = simulate(seed);
     ASSERT_TRUE(result.violations.empty()) << "seed " << seed << ": " << result.violations << "\n"

@@ -19,7 +19,8 @@ function(plant_bug name file right wrong symptom)
   target_compile_options(planted_${name} PRIVATE -w)
   target_link_libraries(planted_${name} PRIVATE ledger_simulation)
   add_test(NAME planted_${name} COMMAND planted_${name} --gtest_filter=Simulation.*)
-  set_tests_properties(planted_${name} PROPERTIES PASS_REGULAR_EXPRESSION "seed [0-9]+: (${symptom})")
+  set_tests_properties(planted_${name} PROPERTIES ENVIRONMENT TOUCHLINE_SEEDS=300
+                                                  PASS_REGULAR_EXPRESSION "seed [0-9]+: (${symptom})")
 endfunction()
 
 set(stale "a (lease|read|change) ")
