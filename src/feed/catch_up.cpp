@@ -43,24 +43,47 @@ void catch_up::review() {
     asked_.clear();
     next_ask_.stop();
   }
+  // A large base is on its way to every other machine too, so sending viewers on would gain them nothing.
+  const millis allowed_ms = transfer_ms();
+  const bool in_transit = beats_.current() && !unmet_.empty() && now_ms - waiting_since_ms() < allowed_ms;
   std::optional<millis> vouched_ms;
   std::erase_if(unmet_, [&](const claim& made) {
     const bool done = met(made);
-    vouched_ms = std::max(vouched_ms, done ? made.vouched_ms : std::nullopt);
-    return done || now_ms - made.heard_ms > claim_life_ms + 2 * transfer_ms();
+    vouched_ms = std::max(vouched_ms, done || in_transit ? made.vouched_ms : std::nullopt);
+    return done || now_ms - made.heard_ms > claim_life_ms + 2 * allowed_ms;
   });
   if (vouched_ms) {
     beats_.caught_up_to(*vouched_ms);
   }
   if (!unmet_.empty() && !next_ask_.pending()) {
-    // A timer that is overdue because this node was busy runs before the waiting update has been read.
-    next_ask_.once(std::max<millis>(0, unmet_.front().heard_ms + patience_ms() - now_ms),
-                   [this] { next_ask_.once(1, [this] { ask(); }); });
+    ask_when_due();
   }
 }
 
+void catch_up::ask_when_due() {
+  if (unmet_.empty()) {
+    return;
+  }
+  if (const millis left_ms = waiting_since_ms() + patience_ms() - clock_.now_ms(); left_ms > 0) {
+    next_ask_.once(left_ms, [this] { ask_when_due(); });
+  } else {
+    next_ask_.once(1, [this] { ask(); });  // if this node was busy, the update may be waiting unread
+  }
+}
+
+// Once a site-mate has it, a second journey begins, inside the site.
+millis catch_up::waiting_since_ms() const {
+  const auto by_mate =
+      std::ranges::find(unmet_, kinship::site, [&](const claim& made) { return kinship_of(view_, made.by); });
+  return (by_mate == unmet_.end() ? unmet_.front() : *by_mate).heard_ms;
+}
+
 millis catch_up::transfer_ms() const {
-  return static_cast<millis>(replica_.largest_recent_base_bytes() / bytes_a_ms);
+  std::uint64_t largest = 0;
+  for (const claim& made : unmet_) {
+    largest = std::max(largest, made.held.base_bytes());
+  }
+  return static_cast<millis>(largest / bytes_a_ms);
 }
 
 millis catch_up::patience_ms() const {

@@ -31,6 +31,8 @@ class catch_up {
   [[nodiscard]] millis transfer_ms() const;
   [[nodiscard]] millis patience_ms() const;
   [[nodiscard]] const claim& best_claim() const;
+  [[nodiscard]] millis waiting_since_ms() const;
+  void ask_when_due();
   void ask();
 
   base::scheduler& clock_;
@@ -38,7 +40,7 @@ class catch_up {
   const cluster::map_view& view_;
   const replica& replica_;
   heartbeats& beats_;
-  std::deque<claim> unmet_;  // oldest first
+  std::deque<claim> unmet_;     // oldest first
   std::vector<node_id> asked_;  // since the last claim was met
   base::timer next_ask_{clock_};
 };

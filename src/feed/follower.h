@@ -38,7 +38,8 @@ class follower {
  public:
   virtual ~follower() = default;
 
-  /// An origin's heartbeat has come, by any route, in the last 700 ms, and this node holds all that it named.
+  /// An origin's heartbeat has come, by any route, in the last 700 ms, and this node holds all that it named,
+  /// apart from a base so large that it may still be on its way (100 ms a MiB).
   [[nodiscard]] virtual bool current() const = 0;
 
   [[nodiscard]] virtual const match* find(match_id id) const = 0;

@@ -153,6 +153,7 @@ std::vector<const match*> replica::take_changed() {
 wire::position replica::position() const {
   wire::position held;
   held.set_listing_version(listing_version_);
+  held.set_base_bytes(largest_newest_base_bytes());
   for (const match_id id : live_) {
     if (const track& copy = tracks_.at(id); !copy.ended()) {
       *held.add_running() = copy.head();
@@ -202,11 +203,11 @@ const match* replica::find(std::string_view name) const {
   return found == by_name_.end() ? nullptr : find(found->second);
 }
 
-std::size_t replica::largest_recent_base_bytes() const {
+std::size_t replica::largest_newest_base_bytes() const {
   std::size_t largest = 0;
   for (const match_id id : live_) {
-    for (const shared_bytes& base : tracks_.at(id).newest_bases) {
-      largest = std::max(largest, base->size());
+    if (const track& copy = tracks_.at(id); !copy.ended() && !copy.newest_bases.empty()) {
+      largest = std::max(largest, copy.newest_bases.back()->size());
     }
   }
   return largest;

@@ -37,7 +37,6 @@ class replica final : public stock {
   [[nodiscard]] const match* find(match_id id) const;
   [[nodiscard]] const match* find(std::string_view name) const;
   [[nodiscard]] std::uint32_t listing_version() const { return listing_version_; }
-  [[nodiscard]] std::size_t largest_recent_base_bytes() const;
 
   [[nodiscard]] std::vector<match_id> matches() const override;
   [[nodiscard]] std::optional<wire::match_entry> entry(match_id id) const override;
@@ -61,6 +60,7 @@ class replica final : public stock {
   bool apply(const wire::shipped_seal& shipped);
   void skip_to(track& copy, segment_number first);
   void advance(track& copy);
+  [[nodiscard]] std::size_t largest_newest_base_bytes() const;
   [[nodiscard]] bool covers(const wire::head& named) const;
 
   const base::scheduler& clock_;

@@ -121,7 +121,8 @@ class shipper::state final : public stock {
       const auto [place, added] = heads_.try_emplace(id);
       const match_head before = std::exchange(place->second, std::move(head));
       const match_head& now = place->second;
-      if (added || now.init_revision != before.init_revision || now.info.ended_ms() != before.info.ended_ms()) {
+      if (added || now.init_revision != before.init_revision ||
+          now.info.ended_ms() != before.info.ended_ms()) {
         supplier_.send_match(audience_.wanting_updates(), id, now.next);
         beat_soon();
       }
@@ -134,6 +135,7 @@ class shipper::state final : public stock {
       return;
     }
     beat_soon();
+    note_base_size(head);
     // An origin that is catching up has nothing new to tell: sites that lack anything will ask.
     if (!source_.current() || head.next - from > max_pushed_at_once) {
       return;
@@ -142,6 +144,14 @@ class shipper::state final : public stock {
     for (; from < head.next && !sites.empty(); ++from) {
       supplier_.send_segment(sites, head.info.id(), from);
       shipped_.Increment(static_cast<double>(sites.size()));
+    }
+  }
+
+  void note_base_size(const match_head& head) {
+    if (const std::shared_ptr<const seal> newest = source_.find(head.info.id(), head.next - 1)) {
+      source_.read(newest->base_hash(), [this, id = head.info.id()](const shared_bytes& base) {
+        base_bytes_[id] = base ? base->size() : 0;
+      });
     }
   }
 
@@ -159,6 +169,8 @@ class shipper::state final : public stock {
       held.set_listing_version(held.listing_version() + (ended ? 2 : 1));
       if (!ended) {
         *held.add_running() = head_of(head);
+        const auto size = base_bytes_.find(id);
+        held.set_base_bytes(std::max(held.base_bytes(), size == base_bytes_.end() ? 0 : size->second));
       }
     }
     return packet;
@@ -198,6 +210,7 @@ class shipper::state final : public stock {
   cluster::map_view& view_;
   source& source_;
   absl::btree_map<match_id, match_head> heads_;
+  absl::btree_map<match_id, std::uint64_t> base_bytes_;  // of each match's newest
   audience audience_{clock_, peers_};
   supplier supplier_{peers_, view_, *this, std::bind_front(&source::read, &source_)};
   sightings heard_here_{clock_};

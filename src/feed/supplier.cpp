@@ -85,6 +85,11 @@ void supplier::send_segment(std::vector<node_id> to, match_id match, segment_num
 // Seals go even if the base cannot be read just now: one lost base must not stop the feed behind it.
 void supplier::send_with_base(std::vector<node_id> to, wire::packet packet) {
   const auto& seals = packet.news().seals();
+  if (!seals.empty() && packet.news().init().body().size() > bulk_bytes) {
+    wire::packet alone;  // with the base it could exceed the largest message
+    alone.mutable_news()->set_allocated_init(packet.mutable_news()->release_init());
+    send(peers_, to, alone);
+  }
   std::string hash = seals.empty() ? std::string() : seals.rbegin()->sealed().base_hash();
   attach(std::move(packet), std::move(hash), &wire::update::mutable_base,
          [this, to = std::move(to)](wire::packet& filled) { send(peers_, to, filled); });
@@ -95,15 +100,15 @@ void supplier::attach(wire::packet packet, std::string hash, blob_field field, p
     then(packet);
     return;
   }
-  read_(hash, [packet = std::move(packet), hash, field,
-               then = std::move(then)](const shared_bytes& bytes) mutable {
-    if (bytes) {
-      wire::blob& blob = *(packet.mutable_news()->*field)();
-      blob.set_hash(hash);
-      blob.set_body(*bytes);
-    }
-    then(packet);
-  });
+  read_(hash,
+        [packet = std::move(packet), hash, field, then = std::move(then)](const shared_bytes& bytes) mutable {
+          if (bytes) {
+            wire::blob& blob = *(packet.mutable_news()->*field)();
+            blob.set_hash(hash);
+            blob.set_body(*bytes);
+          }
+          then(packet);
+        });
 }
 
 }  // namespace touchline::feed

@@ -8,7 +8,8 @@ namespace {
 using shape = std::pair<site_id, node_id>;
 class shipping_by_shape : public ::testing::TestWithParam<shape> {};
 INSTANTIATE_TEST_SUITE_P(shapes, shipping_by_shape,
-                         ::testing::Values(shape{1, 1}, shape{1, 25}, shape{2, 1}, shape{6, 3}, shape{40, 25}));
+                         ::testing::Values(shape{1, 1}, shape{1, 25}, shape{2, 1}, shape{6, 3},
+                                           shape{40, 25}));
 
 TEST_P(shipping_by_shape, each_site_and_each_machine_gets_each_base_once) {
   const auto [sites, machines] = GetParam();
@@ -115,6 +116,31 @@ TEST(shipping, large_segments_take_a_tree_and_old_ones_are_fetched) {
   EXPECT_EQ(cluster.bases_entering[0], 6);
 }
 
+TEST(shipping, a_large_base_that_takes_long_to_come_is_sent_once_and_moves_no_viewer) {
+  simulated_feed cluster(2, 3);
+  auto& world = cluster.world;
+  const match_id final = cluster.create("final");
+  world.run_for(100);
+  bool held_up = false;
+  world.filter = [&, observe = world.filter](node_id from, node_id to, net::channel on,
+                                             std::string_view bytes) {
+    if (on != net::channel::feed_bulk || held_up) {
+      return observe(from, to, on, bytes);
+    }
+    world.at(world.now_ms() + 650, [&, from, to, on, copy = share(std::string(bytes))] {
+      held_up = true;
+      world[from].send(to, on, *copy);
+      held_up = false;
+    });
+    return false;
+  };
+  const std::string hash = cluster.publish(final, std::size_t{8} << 20);
+  EXPECT_GT(world.run_until([&] { return !cluster.all_current(cluster.edges); }, 3000), 3000);
+  EXPECT_TRUE(cluster.all_hold(cluster.edges, hash));
+  EXPECT_EQ(cluster.bases_entering[1], 1);
+  EXPECT_EQ(cluster.bases_within_sites, 2 * 2);
+}
+
 TEST(shipping, a_base_that_nobody_has_gives_null_within_a_second) {
   simulated_feed cluster(2, 3);
   int nulls = 0;
@@ -160,7 +186,9 @@ TEST(gossip, notes_reach_the_site_and_the_origins_once_and_bulletins_come_back) 
 TEST(gossip, a_site_hears_one_origin_on_placement_and_another_when_that_one_stops) {
   simulated_feed cluster(2, 5);
   std::map<node_id, int> heard;
-  cluster.edge(cluster.edges[4]).on_bulletin(cluster::topic::placement, [&](node_id from, std::string_view) { ++heard[from]; });
+  cluster.edge(cluster.edges[4]).on_bulletin(cluster::topic::placement, [&](node_id from, std::string_view) {
+    ++heard[from];
+  });
   const auto announce_five_times = [&](std::optional<node_id> silent) {
     for (int round = 0; round < 5; ++round) {
       for (const node_id id : cluster.origins) {
