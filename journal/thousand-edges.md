@@ -1,0 +1,55 @@
+# A thousand edges on one host
+
+**Problem.** A node's connections and traffic must not grow with the network, and 40 sites of 25 must start on
+one host in a minute. `bench/scale/thousand_edges.py` measures this from outside the processes, while a rehearsal
+of 10 viewers a machine at cost 10 judges every answer, and kills one site in the middle. The host had 32 cores,
+but was never free of other work.
+
+## Runs at 40 sites
+
+| Run | Start | What happened |
+|---|---|---|
+| 1 | 152 s | Collapse: 225,044 handshakes came to nothing, 88,226 violations (delay, and stale totals). |
+| 2 | 37 s | Compilers took over half the cores. 228,377 late segments; impressions exact. |
+| 3 | 8.9 s | Other jobs held 12 cores. 109,008 late segments, 4,444 lapses of the feed; impressions exact (383,320). |
+
+No run at 40 sites served its viewers on time. In run 3 the edges wanted more than the 14 cores that they got, all
+in the same instant of each segment. No other promise was broken in runs 2 and 3. The killed site's shards were
+repaired 24.6 s after the kill, and all 1,000 edges, killed together, were healthy 11 s after their restart.
+
+## What they found
+
+1. **Handshakes.** A profile of the start put three quarters of the edges' CPU in libcrypto, in generic big-number
+   code. The host's OpenSSL settings chose a slow curve for the links (P-384 makes 1,128 exchanges a second there,
+   X25519 32,844). Handshakes timed out in the queue and were dialled again. The links now choose their own curve,
+   and wait for a busy peer. My first guess, the kernel's search for free ports, was wrong.
+2. **Relay duty spread** under starvation: see [feed-heartbeats.md](feed-heartbeats.md).
+3. **Bulletins.** Each origin's table of site loads reached each machine by both relays: six copies of something
+   that grows with the sites. An idle edge's feed traffic was 4.8 kB/s at 4 sites and 16.4 at 40. With one origin
+   and one relay it is 3.5 and 5.7. It still grows, by about 60 bytes a second for each site.
+4. **The ledger** sent most of the messages: 177 of 219 a second at 20 sites, because a machine's four shards each
+   had keepers of their own. They have shared them since. The table below is from before that change.
+
+## By size
+
+The median edge, with the highest in brackets; the highest is a relay. Traffic counts both directions.
+
+| Sites | 4 | 10 | 20 | 40 (run 3) |
+|---|---|---|---|---|
+| Start, s | 2.8 | 2.1 | 3.2 | 8.9 |
+| Idle: connections | 23 (55) | 69 (110) | 73 (156) | 84 (194) |
+| Idle: messages a second | 55 (350) | 87 (405) | 86 (397) | 87 (411) |
+| Idle: kB a second | 4.8 (66) | 6.2 (82) | 6.9 (96) | 8.0 (126) |
+| Idle: % of a core | 0.49 (2.4) | 0.62 (2.5) | 0.69 (2.8) | 0.64 (2.6) |
+| Idle: MiB | 18 (19) | 21 (23) | 22 (25) | 23 (35) |
+| Playing: connections | 54 (71) | 99 (126) | 85 (180) | 117 (194) |
+| Playing: messages a second | 118 (415) | 201 (535) | 219 (570) | 378 (832), starved |
+| Playing: kB a second | 69 (216) | 83 (269) | 84 (277) | 131 (514), starved |
+| An origin, playing: connections | 11 | 24 | 43 | 92 |
+| An origin, playing: kB a second | 52 | 115 | 250 | 882, starved |
+| Bases into the worst site / segments | 19 / 19 | 20 / 19 | 21 / 21 | 65 / 44, starved |
+| Worst 10 s, p99 in ms | 60 | 94 | 531 | over 1% never on time |
+| Violations | 0 | 0 | 0 | 109,008 |
+
+The step from 4 sites to 10 is five keepers a shard taking the place of three. An ordinary idle edge meets the goal
+of 1% of a core. The two relays of a site do not: each handles over 300 messages a second.
