@@ -23,8 +23,10 @@ TROUBLE_AT_S, TROUBLE_FOR_S = 11, 10
 PROBES = 60
 
 
-def probe(stage: Stage, url: str, number: int) -> list[float]:
+def probe(stage: Stage, url: str, number: int, choices: dict[str, str]) -> list[float]:
     """The waits of the segments that came during the trouble."""
+    # A joiner is placed on its own maker. After a change it depends on any machine.
+    request(f"{url}/preferences", verb="PUT", body=choices)
     waits_ms = []
     while time.time() < stage.start_s + TROUBLE_AT_S + TROUBLE_FOR_S - SEGMENT_S / 2:
         with urllib.request.urlopen(f"{url}/{number}.m4s", timeout=DURATION_S) as answer:
@@ -45,10 +47,8 @@ def with_probes(play: Play, seed: int) -> Figures:
         with ThreadPoolExecutor(PROBES) as pool:
             for _ in range(PROBES):
                 url, newest = members.join(random.choice(edges))
-                # A joiner is placed on its own maker. After a change it depends on any machine.
-                request(f"{url}/preferences", verb="PUT", body=members.choose())
                 machine = next(edge.name for edge in edges if url.startswith(edge.url))
-                probes.append((machine, pool.submit(probe, stage, url, newest)))
+                probes.append((machine, pool.submit(probe, stage, url, newest, members.choose())))
         return {}
 
     report, _ = play.perform(seed, meanwhile)
