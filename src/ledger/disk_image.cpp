@@ -16,7 +16,7 @@ class image_reader : public std::enable_shared_from_this<image_reader> {
  private:
   void read(std::string prefix, store::fetch wanted, void (image_reader::*next)(items&&)) {
     disk_.read(std::move(prefix), wanted,
-               [self = shared_from_this(), next](const store::outcome& result, items found) {
+               [self = shared_from_this(), next](const store::outcome& result, items&& found) {
                  if (result.state == store::health::good) {
                    std::invoke(next, *self, std::move(found));
                  } else {
