@@ -13,8 +13,7 @@ availability availability_of(const feed::match& match, std::uint64_t number, boo
     return availability::after_the_end;
   }
   if (number < match.next()) {
-    // This machine's clock has no say. The origins retire segments by theirs, and a backlog ages by its own
-    // times.
+    // A backlog that was sealed all at once ages by its own times.
     const auto held = match.find(number);
     const bool fresh =
         held && match.seals.back()->sealed.time_ms() - held->sealed.time_ms() <= feed::retention_ms;
@@ -30,6 +29,11 @@ availability availability_of(const feed::match& match, std::uint64_t number, boo
     return availability::too_old;
   }
   return number > newest(match) + most_ahead ? availability::too_far_ahead : availability::coming;
+}
+
+bool aged_out(const feed::match& match, std::uint64_t number, millis network_ms) {
+  const auto held = number < match.next() ? match.find(number) : nullptr;
+  return held && network_ms - held->sealed.sealed_ms() > feed::retention_ms;
 }
 
 void refuse(const net::exchange& reply, availability why, const feed::match& match) {

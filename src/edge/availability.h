@@ -17,6 +17,9 @@ inline segment_number newest(const feed::match& match) {
 
 availability availability_of(const feed::match& match, std::uint64_t number, bool current);
 
+/// It is held here, but was sealed over five minutes before `network_ms`.
+bool aged_out(const feed::match& match, std::uint64_t number, millis network_ms);
+
 /// Answers a request for a segment that is neither present nor coming.
 void refuse(const net::exchange& reply, availability why, const feed::match& match);
 

@@ -1,5 +1,6 @@
 #include "edge/router.h"
 
+#include "edge/availability.h"
 #include "ops/member_token.h"
 #include "ops/numbers.h"
 #include "ops/totals_json.h"
@@ -12,15 +13,16 @@ constexpr std::string_view segment_suffix = ".m4s";
 constexpr std::string_view challenge = "WWW-Authenticate: Bearer\r\n";
 constexpr millis new_match_allowance_ms = 300;
 
-/// A session works, and its receipts are taken, until an hour after the match ends. The totals' time is the
-/// whole network's, so it is trusted before this machine's clock.
-bool closed(const feed::match_info& match, const services& edge) {
-  if (match.ended_ms() == 0) {
-    return false;
-  }
+/// The totals' time is the whole network's and a few seconds old, so it is trusted before this machine's
+/// clock.
+millis network_ms(const feed::match_info& match, const services& edge) {
   const auto counted = edge.accounts.totals_of(match.id());
-  return (counted ? counted->complete_as_of_ms : edge.clock.wall_ms()) >
-         match.ended_ms() + ops::receipt_window_ms;
+  return counted ? counted->complete_as_of_ms : edge.clock.wall_ms();
+}
+
+/// A session works, and its receipts are taken, until an hour after the match ends.
+bool closed(const feed::match_info& match, const services& edge) {
+  return match.ended_ms() != 0 && network_ms(match, edge) > match.ended_ms() + ops::receipt_window_ms;
 }
 
 void refuse_unknown_match(const feed::follower& feed, const net::exchange& reply) {
@@ -91,15 +93,23 @@ void router::of_session(const net::request& request, std::string_view rest, net:
   }
 }
 
+void router::segment(const session_request& asked, std::string_view name) {
+  const auto number = ops::parse_number(name);
+  if (!number) {
+    asked.reply.problem(400, "A segment's name is its number, such as 17.m4s.");
+  } else if (*number < asked.match.next() &&
+             aged_out(asked.match, *number, network_ms(asked.match.info, edge_))) {
+    refuse(asked.reply, availability::too_old, asked.match);
+  } else {
+    to_.segments.get(asked, *number);
+  }
+}
+
 void router::dispatch(const session_request& asked, std::string_view resource) {
   using enum net::method;
   const net::method verb = asked.http.verb;
   if (verb == get && resource.ends_with(segment_suffix)) {
-    if (const auto number = ops::parse_number(resource.substr(0, resource.size() - segment_suffix.size()))) {
-      to_.segments.get(asked, *number);
-    } else {
-      asked.reply.problem(400, "A segment's name is its number, such as 17.m4s.");
-    }
+    segment(asked, resource.substr(0, resource.size() - segment_suffix.size()));
   } else if (verb == get && resource == "live.m3u8") {
     to_.playlists.live(asked);
   } else if (verb == get && resource == "master.m3u8") {

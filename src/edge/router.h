@@ -29,6 +29,7 @@ class router {
  private:
   void join(const net::request& request, std::string_view match, net::exchange reply);
   void of_session(const net::request& request, std::string_view rest, net::exchange reply);
+  void segment(const session_request& asked, std::string_view name);
   void dispatch(const session_request& asked, std::string_view resource);
 
   services edge_;

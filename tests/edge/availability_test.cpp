@@ -46,6 +46,13 @@ TEST(availability, a_backlog_ages_by_its_own_times) {
   EXPECT_EQ(availability_of(match, 151, true), present);
 }
 
+TEST(availability, even_the_newest_ages_out_by_the_networks_clock) {
+  const feed::match match = holding(0, 3);
+  EXPECT_FALSE(aged_out(match, 3, now_ms + feed::retention_ms));
+  EXPECT_TRUE(aged_out(match, 3, now_ms + feed::retention_ms + 1));
+  EXPECT_FALSE(aged_out(match, 4, now_ms + feed::retention_ms + 1));
+}
+
 TEST(availability, nothing_follows_the_end) {
   feed::match match = holding(0, 4);
   match.info.set_ended_ms(now_ms);
