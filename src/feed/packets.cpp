@@ -1,5 +1,8 @@
 #include "feed/packets.h"
 
+#include "base/log.h"
+#include "cluster/map_check.h"
+
 namespace touchline::feed {
 
 void send(net::transport& peers, std::span<const node_id> to, const wire::packet& packet) {
@@ -16,6 +19,20 @@ void send(net::transport& peers, std::span<const node_id> to, const wire::packet
 void listen(net::transport& peers, const std::function<void(node_id from, wire::packet&)>& handler) {
   peers.listen_for<wire::packet>(net::channel::feed, handler);
   peers.listen_for<wire::packet>(net::channel::feed_bulk, handler);
+}
+
+void adopt_map(cluster::map_view& view, const wire::update& update) {
+  if (update.map_epoch() <= view.map().epoch()) {
+    return;
+  }
+  cluster::cluster_map map;
+  const std::string fault =
+      map.ParseFromString(update.map()) ? cluster::fault_in(map, view) : "it is garbled";
+  if (fault.empty()) {
+    view.adopt(std::move(map));
+  } else {
+    log::error("the origins' map cannot be used", {{"cause", fault}});
+  }
 }
 
 }  // namespace touchline::feed

@@ -4,6 +4,7 @@
 #include <functional>
 #include <span>
 
+#include "cluster/map_view.h"
 #include "feed/wire.pb.h"
 #include "net/transport.h"
 
@@ -21,5 +22,8 @@ inline void send(net::transport& peers, node_id to, const wire::packet& packet) 
 }
 
 void listen(net::transport& peers, const std::function<void(node_id from, wire::packet&)>& handler);
+
+/// Takes the update's map, if it has one that is newer and sound.
+void adopt_map(cluster::map_view& view, const wire::update& update);
 
 }  // namespace touchline::feed

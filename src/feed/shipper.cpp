@@ -34,6 +34,8 @@ class shipper::state final : public stock {
     source_.watch([this](match_id) { ship_changes(); });
     view_.watch([this] {
       supplier_.send_map(audience_.wanting_updates());
+      supplier_.send_map(
+          other_origins());  // or their sites would hear of it before they had read it from etcd
       beat_soon();
     });
     ship_changes();
@@ -94,6 +96,8 @@ class shipper::state final : public stock {
       requests_.Increment();
       ship_changes();  // retention moves `first` without a word from the source
       supplier_.answer(from, packet.wanted());
+    } else if (packet.has_news()) {
+      adopt_map(view_, packet.news());
     } else if (packet.has_heard()) {
       heard_elsewhere_.heard(from);
       heard_elsewhere_.merge(packet.heard());
@@ -198,9 +202,13 @@ class shipper::state final : public stock {
   void share_roll() {
     wire::packet packet;
     *packet.mutable_heard() = heard_here_.roll();
+    send(peers_, other_origins(), packet);
+  }
+
+  [[nodiscard]] std::vector<node_id> other_origins() const {
     std::vector<node_id> others = view_.origins();
     std::erase(others, view_.self());
-    send(peers_, others, packet);
+    return others;
   }
 
   static constexpr segment_number max_pushed_at_once = 16;

@@ -4,7 +4,6 @@
 
 #include "base/log.h"
 #include "base/metrics.h"
-#include "cluster/map_check.h"
 
 namespace touchline::feed {
 namespace {
@@ -93,7 +92,8 @@ void site_member::take(node_id from, wire::packet& packet) {
     bases_received_.at(static_cast<std::size_t>(sender))->Increment();
     base = blobs_.put(update.base().hash(), update.base().body());
   }
-  const shared_bytes init = update.has_init() ? blobs_.put(update.init().hash(), update.init().body()) : nullptr;
+  const shared_bytes init =
+      update.has_init() ? blobs_.put(update.init().hash(), update.init().body()) : nullptr;
 
   const bool news = replica_.apply(update) || update.map_epoch() > view_.map().epoch();
   if (news && sender != kinship::site) {
@@ -106,7 +106,7 @@ void site_member::take(node_id from, wire::packet& packet) {
     send(peers_, beats_.dependants(), packet);
   }
 
-  adopt_map(update);
+  adopt_map(view_, update);
   if (init || base) {
     replica_.missing_inits();
   }
@@ -137,19 +137,6 @@ void site_member::spread(std::vector<node_id> mates, wire::packet& packet) {
       pass_to.Add(mates[below]);
     }
     send(peers_, mates[branch], packet);
-  }
-}
-
-void site_member::adopt_map(const wire::update& update) {
-  if (update.map_epoch() <= view_.map().epoch()) {
-    return;
-  }
-  cluster::cluster_map map;
-  const std::string fault = map.ParseFromString(update.map()) ? cluster::fault_in(map, view_) : "it is garbled";
-  if (fault.empty()) {
-    view_.adopt(std::move(map));
-  } else {
-    log::error("the origins' map cannot be used", {{"cause", fault}});
   }
 }
 

@@ -41,7 +41,6 @@ class site_member : public edge_feed {
   void take(node_id from, wire::packet& packet);
   void spread(std::vector<node_id> mates, wire::packet& packet);
   [[nodiscard]] std::vector<node_id> living_mates() const;
-  void adopt_map(const wire::update& update);
   void report_changes();
   void do_chores();
 

@@ -133,9 +133,7 @@ class simulated_feed {
   }
   void publish_map() {
     map.set_epoch(map.epoch() + 1);
-    for (const node_id id : origins) {
-      view(id).adopt(map);
-    }
+    view(origins.front()).adopt(map);
   }
 
   bool all_current(const std::vector<node_id>& ids) {
