@@ -56,6 +56,7 @@ class Up(Case):
         joined = self.join()
         dead, url = self.cluster.edge_at(joined["urls"][0]), joined["urls"][1]
         os.kill(dead.pid, signal.SIGKILL)
+        until(lambda: not Path(f"/proc/{dead.pid}").exists())
         receipt = self.fetch(url, 0).viewer["receipt"]
         self.expect(200, "POST", f"{url}/acks", {"receipts": [receipt]})
         changed = self.expect(200, "PUT", f"{url}/preferences", OTHER_CHOICES).json()
