@@ -16,7 +16,14 @@ namespace touchline::bench {
 namespace {
 
 constexpr std::size_t most_server_cores = 12;
-constexpr std::size_t first_viewers_a_core = 4000;
+
+/// Only where a search starts. It should be near the answer, since that is where tunings are compared.
+std::size_t first_viewers_a_core(std::string_view name) {
+  if (name == "nginx") {
+    return 1800;
+  }
+  return name == "varnish" ? 900 : 6000;
+}
 
 struct options {
   workload load;
@@ -35,7 +42,8 @@ void declare(CLI::App& app, options& chosen) {
   app.add_option("--cores", chosen.cores, "Cores that serve; 0 takes three in eight, up to 12");
   app.add_option("--only", chosen.only, "What to measure")->delimiter(',')->check(CLI::IsMember(chosen.only));
   app.add_option("--tuning", chosen.tuning, "Only the tunings whose names contain this");
-  app.add_option("--viewers", chosen.plan.first_viewers, "The first audience to try; 0 takes 4,000 a core");
+  app.add_option("--viewers", chosen.plan.first_viewers,
+                 "The first audience to try; 0 takes a guess for each server");
   app.add_option("--trials", chosen.plan.most_trials, "Most further audiences to try");
   app.add_option("--seconds", chosen.load.peak_s, "Length of a trial once everyone has joined");
   app.add_option("--segment-bytes", chosen.load.match.most_segment_bytes, "Size of a base segment");
@@ -68,14 +76,22 @@ void share_out_cores(options& chosen) {
   }
 }
 
+search_plan plan_for(const options& chosen, std::string_view name) {
+  search_plan plan = chosen.plan;
+  if (plan.first_viewers == 0) {
+    plan.first_viewers = first_viewers_a_core(name) * chosen.load.server_cores.size();
+  }
+  return plan;
+}
+
 results measure(const options& chosen) {
   results found;
   if (!chosen.server.empty()) {
     const contender server = file_server("server", absl::StrSplit(chosen.server, ' '), chosen.processes);
-    found.searches.push_back(search(chosen.load, {server}, chosen.plan));
+    found.searches.push_back(search(chosen.load, {server}, plan_for(chosen, server.name)));
     return found;
   }
-  std::size_t largest_audience = chosen.plan.first_viewers;
+  std::size_t largest_audience = plan_for(chosen, "floor").first_viewers;
   for (const std::string& name : chosen.only) {
     std::vector<contender> tunings = all_contenders();
     std::erase_if(tunings, [&](const contender& each) {
@@ -84,7 +100,8 @@ results measure(const options& chosen) {
     if (name == "floor") {
       found.floor = measure_floor(chosen.load, largest_audience);
     } else if (!tunings.empty()) {
-      const trial* best = best_of(found.searches.emplace_back(search(chosen.load, tunings, chosen.plan)));
+      const trial* best =
+          best_of(found.searches.emplace_back(search(chosen.load, tunings, plan_for(chosen, name))));
       largest_audience = std::max(largest_audience, best != nullptr ? best->viewers : 0);
     }
   }
@@ -102,9 +119,7 @@ int run(options& chosen) {
   load.scratch = keep_scratch ? std::filesystem::absolute(load.scratch)
                               : std::filesystem::temp_directory_path() /
                                     ("touchline-bench-" + base::to_hex(base::random_bytes(4)));
-  if (chosen.plan.first_viewers == 0) {
-    chosen.plan.first_viewers = first_viewers_a_core * load.server_cores.size();
-  }
+
   const results found = measure(chosen);
   std::cout << results_table(load, found);
   if (!chosen.out.empty()) {

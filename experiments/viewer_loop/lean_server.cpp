@@ -41,22 +41,25 @@ class lean_server final : net::watcher {
 
   void on_ready(std::uint32_t /*events*/) override {
     folder_.refresh();
-    log_.begin();
-    write_slice();
+    if (written_ == due_.size()) {
+      due_ = std::exchange(held_, {});
+      written_ = 0;
+      log_.begin();
+      write_slice();
+    }
   }
 
   void write_slice() {
     const millis until_ms = loop_.now_ms() + slice_ms;
-    for (; written_ < held_.size() && !server_.saturated() && loop_.now_ms() < until_ms; ++written_) {
-      answer(held_[written_].first, folder_.find(held_[written_].second));
+    for (; written_ < due_.size() && !server_.saturated() && loop_.now_ms() < until_ms; ++written_) {
+      answer(due_[written_].first, folder_.find(due_[written_].second));
     }
-    const bool more = written_ < held_.size();
+    const bool more = written_ < due_.size();
     server_.defer_reading(defer_ && more ? 10 * slice_ms : 0);
     if (more) {
       loop_.after(server_.saturated() ? 1 : 0, [this] { write_slice(); });
     } else {
-      log_.end(std::exchange(written_, 0));
-      held_.clear();
+      log_.end(written_);
     }
   }
 
@@ -65,6 +68,7 @@ class lean_server final : net::watcher {
   net::http_server server_;
   bool defer_;
   std::vector<std::pair<net::exchange, std::size_t>> held_;
+  std::vector<std::pair<net::exchange, std::size_t>> due_;  // in the burst that is being written
   std::size_t written_ = 0;
   burst_log log_;
 };

@@ -37,7 +37,8 @@ struct http_server::state {
   state(loop& owner, http_server_options options, handler on_request)
       : commons{.owner = owner, .options = std::move(options), .on_request = std::move(on_request)},
         tls(tls_for(commons.options)),
-        door(owner, commons.options.listen,
+        // Queued with the requests, so that connections are accepted no faster than they are served.
+        door(owner, owner.background(), commons.options.listen,
              [this](unique_fd socket, bool out_of_files) { admit(std::move(socket), out_of_files); }),
         sweeper(owner),
         deferral(owner) {

@@ -23,8 +23,8 @@ unique_fd copy_of(const unique_fd& fd) {
 
 }  // namespace
 
-listener::listener(loop& owner, const std::string& host_and_port, acceptor on_accept)
-    : events_(owner.foreground()),
+listener::listener(loop& owner, poller& events, const std::string& host_and_port, acceptor on_accept)
+    : events_(events),
       socket_(listen_on(host_and_port)),
       reserve_(copy_of(socket_)),
       on_accept_(std::move(on_accept)),

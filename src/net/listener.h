@@ -16,7 +16,7 @@ class listener final : public watcher {
   using acceptor = std::function<void(unique_fd socket, bool out_of_files)>;
 
   /// Throws if it cannot listen.
-  listener(loop& owner, const std::string& host_and_port, acceptor on_accept);
+  listener(loop& owner, poller& events, const std::string& host_and_port, acceptor on_accept);
   ~listener() override;
 
   [[nodiscard]] int fd() const { return socket_.get(); }

@@ -23,6 +23,9 @@ namespace {
 constexpr int foreground_batch = poller::max_batch;
 constexpr int timer_batch = 256;
 constexpr int background_batch = 64;
+// A count is not enough, since one TLS handshake costs as much as hundreds of requests. The foreground has no
+// such limit: a process that was kept off its core must still read its input before its timers fire.
+constexpr std::chrono::milliseconds background_budget(2);
 constexpr std::size_t read_buffer_bytes = std::size_t{256} << 10;
 constexpr std::chrono::microseconds gathering_time(500);
 constexpr std::size_t name_lookup_threads = 2;
@@ -168,7 +171,7 @@ void loop::run() {
     }
     self.run_timers(now_ms(), newest_before_input);
     if (std::exchange(self.background_ready.raised, false) || self.background.has_queue()) {
-      self.background.dispatch(0, background_batch);
+      self.background.dispatch(0, background_batch, background_budget);
     }
   }
 }

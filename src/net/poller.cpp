@@ -48,17 +48,21 @@ void poller::collect(millis timeout_ms, int limit) {
   }
 }
 
-int poller::dispatch(millis timeout_ms, int limit) {
+int poller::dispatch(millis timeout_ms, int limit, std::chrono::microseconds budget) {
   collect(has_queue() ? 0 : timeout_ms, limit);
   watcher_list batch;
   int taken = 0;
   for (; taken < limit && has_queue(); ++taken) {
     batch.splice(batch.end(), queue_, queue_.begin());
   }
+  const auto deadline = std::chrono::steady_clock::now() + budget;
   while (!batch.empty()) {
     watcher& target = batch.front();
     batch.pop_front();
     target.on_ready(std::exchange(target.events_, 0));
+    if (std::chrono::steady_clock::now() > deadline) {
+      queue_.splice(queue_.begin(), batch);
+    }
   }
   return taken;
 }

@@ -3,6 +3,7 @@
 #pragma once
 
 #include <boost/intrusive/list.hpp>
+#include <chrono>
 #include <cstdint>
 
 #include "base/types.h"
@@ -39,8 +40,8 @@ class poller {
   void revisit(watcher& target);
 
   /// Waits for events, for ever if `timeout_ms` is negative, and calls at most `limit` watchers.
-  /// Returns how many were due.
-  int dispatch(millis timeout_ms, int limit);
+  /// It stops early once they have taken `budget`. Returns how many were due.
+  int dispatch(millis timeout_ms, int limit, std::chrono::microseconds budget = std::chrono::hours(1));
 
   [[nodiscard]] bool has_queue() const { return !queue_.empty(); }
   [[nodiscard]] int fd() const { return epoll_.get(); }

@@ -122,6 +122,20 @@ TEST_F(HttpLimits, SurvivesRunningOutOfFiles) {
   EXPECT_THAT(client_that_sent("GET /a HTTP/1.0\r\n\r\n").receive_all(), StartsWith("HTTP/1.1 200"));
 }
 
+TEST_F(HttpLimits, TimersKeepTheirTurnBetweenCostlyRequests) {
+  start();
+  std::vector<harness::raw_client> clients;
+  clients.reserve(30);
+  for (int i = 0; i < 30; ++i) {
+    clients.push_back(client_that_sent("GET /v1/costly HTTP/1.1\r\n\r\n"));
+  }
+  while (bodies.size() < clients.size()) {
+    const std::size_t before = bodies.size();
+    run_for(events, 0);
+    ASSERT_LE(bodies.size() - before, 1);
+  }
+}
+
 TEST_F(HttpLimits, TimersKeepTheirTurnUnderAFloodOfRequests) {
   start();
   std::string requests;
@@ -130,11 +144,10 @@ TEST_F(HttpLimits, TimersKeepTheirTurnUnderAFloodOfRequests) {
   }
   std::vector<harness::raw_client> clients;
   clients.reserve(200);
-  server->defer_reading(60'000);
   for (int i = 0; i < 200; ++i) {
     clients.push_back(client_that_sent(requests));
   }
-  server->defer_reading(0);
+
   std::size_t most_in_a_turn = 0;
   while (bodies.size() < 20'000) {
     const std::size_t before = bodies.size();

@@ -5,6 +5,7 @@
 
 #include <optional>
 #include <stdexcept>
+#include <thread>
 
 #include "net/harness.h"
 #include "net/http_client.h"
@@ -27,6 +28,8 @@ struct server_fixture : ::testing::Test {
       answer.respond({.body = "head", .tail = large});
     } else if (asked.path == "/v1/copied") {
       answer.respond({.body = *large});
+    } else if (asked.path == "/v1/costly") {
+      std::this_thread::sleep_for(std::chrono::milliseconds(5));
     } else if (asked.path == "/v1/throw") {
       throw std::runtime_error("planted");
     } else {
