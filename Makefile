@@ -15,7 +15,7 @@ TEST_JOBS ?= $(shell echo $$(( ($$(nproc) + 7) / 8 )))
 PREFIX ?= /usr/local
 RELEASE := build/release
 SANITIZE := build/sanitize
-CTEST := ctest --output-on-failure --no-tests=error --parallel $(TEST_JOBS) --test-dir
+CTEST := ctest --output-on-failure --no-tests=error --timeout 900 --parallel $(TEST_JOBS) --test-dir
 
 .PHONY: build everything demo test sanitize lint format bench package install clean configure test-tools
 .NOTPARALLEL:

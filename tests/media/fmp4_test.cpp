@@ -58,8 +58,9 @@ RC_GTEST_PROP(fmp4, damage_never_gives_an_impossible_answer,
   }
   if (const auto init = read_init(init_bytes)) {
     RC_ASSERT(init->timescale > 0U);
-    const auto timing = read_segment(segment, *init);
-    RC_ASSERT(!timing || (timing->duration > 0 && timing->duration_ms <= 3'600'000));
+    if (const auto timing = read_segment(segment, *init)) {
+      RC_ASSERT(timing->duration > 0 && timing->duration_ms <= 3'600'000);
+    }
   }
 }
 

@@ -19,7 +19,10 @@ async function sessionOn(t, ...handlers) {
       handler(response, request, urls);
     }).listen(0, "127.0.0.1");
     await once(server, "listening");
-    t.after(() => server.close().closeAllConnections());
+    t.after(() => {
+      server.close();
+      server.closeAllConnections();
+    });
     urls.push(`http://127.0.0.1:${server.address().port}${PATH}`);
   }
   return { asked, urls, session: new Session({ session: "s", next_segment: 7, urls }) };

@@ -8,6 +8,9 @@ import { test } from "node:test";
 import { readMetadata } from "../../web/metadata.js";
 import { assertConsecutive, openBarePage, run, startCluster } from "./support.js";
 
+/** The encoder shows each frame two frames after it is decoded. */
+const B_FRAME_DELAY_S = 2 / 25;
+
 const ffmpeg = (...args) => run("ffmpeg", "-v", "error", ...args);
 
 /** H.264 with B-frames, and AAC, in 2 s segments. Returns its playlist. */
@@ -58,10 +61,13 @@ test("stock players", async (t) => {
       await page.evaluate((source) => {
         const hls = new Hls();
         const log = (window.log = { played: [], parsed: [] });
+        // hls.js shifts the stream by an amount that depends on the segment at which it starts.
+        let shift = NaN;
+        hls.on(Hls.Events.INIT_PTS_FOUND, (_, { initPTS, timescale }) => (shift = initPTS / timescale));
         hls.on(Hls.Events.FRAG_CHANGED, (_, { frag }) => log.played.push(frag.sn));
         hls.on(Hls.Events.FRAG_PARSING_METADATA, (_, { frag, samples }) => {
           const tags = samples.map(({ data }) => [...data]);
-          log.parsed.push({ sn: frag.sn, date: frag.programDateTime, pts: samples[0].pts, tags, frag });
+          log.parsed.push({ sn: frag.sn, date: frag.programDateTime, pts: samples[0].pts, tags, shift });
         });
         hls.loadSource(source);
         hls.attachMedia(document.querySelector("video"));
@@ -70,15 +76,13 @@ test("stock players", async (t) => {
       process.kill(cluster.edges.find(({ url }) => urls[0].startsWith(url)).pid, "SIGKILL");
       await page.waitForFunction(() => window.log.played.length >= 10);
 
-      const { played, parsed } = await page.evaluate(() => ({
-        played: window.log.played,
-        parsed: window.log.parsed.map(({ frag, ...rest }) => ({ ...rest, start: frag.start })),
-      }));
+      const { played, parsed } = await page.evaluate(() => window.log);
       assertConsecutive(played);
-      for (const { sn, date, pts, start, tags } of parsed) {
+      for (const { sn, date, pts, shift, tags } of parsed) {
         const { viewer, overlay } = readMetadata(tags.map((tag) => Uint8Array.from(tag)));
         assert.deepEqual([viewer.segment, overlay.segment, overlay.time], [sn, sn, date]);
-        assert.ok(Math.abs(pts - start) < 0.1, `metadata at ${pts} s for a segment at ${start} s`);
+        const picture = 2 * sn + B_FRAME_DELAY_S - shift;
+        assert.ok(Math.abs(pts - picture) < 0.001, `metadata at ${pts} s for a first frame at ${picture} s`);
       }
     },
   );
