@@ -75,7 +75,7 @@ def play_fast(cluster: Cluster, args: argparse.Namespace) -> dict[str, Any]:
     def totals() -> dict[str, Any]:
         return dict(cluster.get(origin, "/v1/matches/final/impressions") or {"complete_as_of": 0})
 
-    seconds_until(lambda: totals()["complete_as_of"] > ended_ms)
+    seconds_until(lambda: int(totals()["complete_as_of"]) > ended_ms)
     counted = totals()["total"]
     passed = tally["delivered"] == args.viewers * show.segments and tally["acknowledged"] == counted
     return {"passed": passed, "audience": {**tally, "counted": counted}, "samples": samples}

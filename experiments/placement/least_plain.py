@@ -1,8 +1,8 @@
 """Sets the plain share in a report of scenarios/overload.toml against the least that the CPU allowed.
 
 Usage: least_plain.py REPORT.json COMPOSITES
-COMPOSITES is how many one site can make before a segment's deadline. The least is found by drawing each site's
-viewers as the scenario does, and making that many of their combinations, the most watched first.
+COMPOSITES is how many one site can make before a segment's deadline. The least is found by drawing each
+site's viewers as the scenario does, and making that many of their combinations, the most watched first.
 """
 
 import json

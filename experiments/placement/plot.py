@@ -58,7 +58,10 @@ def main(capacity: float, panels: list[str]) -> None:
             rows = [[float(cell) for cell in row] for row in csv.reader(file)]
         left, top = LEFT + place % 2 * (WIDTH + GAP), TOP + place // 2 * (HEIGHT + GAP)
         print(f'<g transform="translate({left} {top})">', *panel(title, rows, capacity), "</g>", sep="\n")
-    legend = "Each line is a site's viewers as a share of its capacity. Black: lost. Red: over capacity for more than 10 s."
+    legend = (
+        "Each line is a site's viewers as a share of its capacity. "
+        "Black: lost. Red: over capacity for more than 10 s."
+    )
     print(f'<text x="{LEFT}" y="{height - 10}">{legend}</text></svg>')
 
 

@@ -30,7 +30,9 @@ PLAYERS = json.dumps(
 
 def frames(first: int, count: int) -> bytes:
     line = '{{"seq":{},"time":{},"type":"tracking","ball":{{"x":1.5,"y":2}},"players":{}}}\n'
-    return "".join(line.format(seq, KICKOFF_MS + seq * 100, PLAYERS) for seq in range(first, first + count)).encode()
+    return "".join(
+        line.format(seq, KICKOFF_MS + seq * 100, PLAYERS) for seq in range(first, first + count)
+    ).encode()
 
 
 def timed_ms(action: Callable[[], object]) -> float:
@@ -42,7 +44,10 @@ def timed_ms(action: Callable[[], object]) -> float:
 def report(what: str, samples_ms: list[float]) -> None:
     ordered = sorted(samples_ms)
     median, p99 = ordered[len(ordered) // 2], ordered[len(ordered) * 99 // 100]
-    print(f"{what:58} median {median:7.1f}  p99 {p99:7.1f}  max {ordered[-1]:7.1f} ms  (n={len(ordered)})", flush=True)
+    print(
+        f"{what:58} median {median:7.1f}  p99 {p99:7.1f}  max {ordered[-1]:7.1f} ms  (n={len(ordered)})",
+        flush=True,
+    )
 
 
 def until(condition: Callable[[], bool]) -> None:
@@ -55,7 +60,19 @@ def until(condition: Callable[[], bool]) -> None:
 
 class Cluster:
     def __init__(self, program: str, folder: Path, port: str) -> None:
-        up = [program, "up", "--sites", "1", "--machines", "3", "--no-feed", "--dir", str(folder), "--port", port]
+        up = [
+            program,
+            "up",
+            "--sites",
+            "1",
+            "--machines",
+            "3",
+            "--no-feed",
+            "--dir",
+            str(folder),
+            "--port",
+            port,
+        ]
         self.started = [subprocess.Popen(up, stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL)]
         self.folder = folder
         until((folder / "cluster.json").exists)
@@ -73,7 +90,9 @@ class Cluster:
     def connect(self, name: str) -> http.client.HTTPConnection:
         return http.client.HTTPConnection(self.nodes[name]["url"].split("//")[1], timeout=10)
 
-    def ask(self, line: http.client.HTTPConnection, verb: str, path: str, body: bytes, time_ms: int = 0) -> None:
+    def ask(
+        self, line: http.client.HTTPConnection, verb: str, path: str, body: bytes, time_ms: int = 0
+    ) -> None:
         token = self.file["publisher_token" if "/" in path else "operator_token"]
         headers = {"Authorization": f"Bearer {token}", "Touchline-Time": str(time_ms)}
         line.request(verb, f"/v1/matches/{path}", body, headers)
@@ -107,7 +126,9 @@ class Cluster:
 
     def leader(self) -> int:
         states = [self.ask_etcd(index, "/v3/maintenance/status", "{}") for index in range(3)]
-        return next(index for index, state in enumerate(states) if state["leader"] == state["header"]["member_id"])
+        return next(
+            index for index, state in enumerate(states) if state["leader"] == state["header"]["member_id"]
+        )
 
     def signal(self, name: str, number: int) -> None:
         os.kill(self.nodes[name]["pid"], number)
@@ -131,7 +152,9 @@ def single_requests(cluster: Cluster) -> None:
     number = 0
     for size, count in ((4096, 300), (500_000, 50), (8 << 20, 10)):
         puts = [
-            cluster.time_request(n % 3, "PUT", f"single/segments/{n}", os.urandom(size), KICKOFF_MS + n * 2000)
+            cluster.time_request(
+                n % 3, "PUT", f"single/segments/{n}", os.urandom(size), KICKOFF_MS + n * 2000
+            )
             for n in range(number, number + count)
         ]
         report(f"a segment of {size} bytes, origins in turn", puts)
@@ -144,7 +167,9 @@ def whole_match(cluster: Cluster) -> None:
     for n in range(MATCH_SEGMENTS):
         batch = frames(n * FRAMES_A_SEGMENT + 1, FRAMES_A_SEGMENT)
         posts.append(cluster.time_request(1, "POST", "whole/events", batch))
-        puts.append(cluster.time_request(0, "PUT", f"whole/segments/{n}", os.urandom(4096), KICKOFF_MS + n * 2000))
+        puts.append(
+            cluster.time_request(0, "PUT", f"whole/segments/{n}", os.urandom(4096), KICKOFF_MS + n * 2000)
+        )
     report("a whole match at speed: 20 frames", posts)
     report("a whole match at speed: a segment", puts)
     cluster.report_size()
@@ -153,10 +178,16 @@ def whole_match(cluster: Cluster) -> None:
 def backlog(cluster: Cluster) -> None:
     cluster.ask(cluster.lines[0], "PUT", "backlog", CATALOGUE)
     firsts = range(1, MATCH_SEGMENTS * FRAMES_A_SEGMENT, 4000)
-    report("a match's frames, 4,000 at a time", [cluster.time_request(0, "POST", "backlog/events", frames(n, 4000)) for n in firsts])
+    report(
+        "a match's frames, 4,000 at a time",
+        [cluster.time_request(0, "POST", "backlog/events", frames(n, 4000)) for n in firsts],
+    )
     cluster.report_size()
     end_ms = KICKOFF_MS + MATCH_SEGMENTS * 2000
-    report("the segment that shows them all", [cluster.time_request(1, "PUT", "backlog/segments/0", b"video", end_ms)])
+    report(
+        "the segment that shows them all",
+        [cluster.time_request(1, "PUT", "backlog/segments/0", b"video", end_ms)],
+    )
 
 
 def restarts(cluster: Cluster) -> None:
@@ -175,7 +206,9 @@ def seal_at_any(cluster: Cluster, pool: ThreadPoolExecutor, origins: list[int], 
     attempts: set[Future[None]] = set()
     for origin in origins * 3:
         line = cluster.connect(f"origin{origin}")
-        attempts.add(pool.submit(cluster.ask, line, "PUT", f"faults/segments/{number}", b"%d" % number, number + 1))
+        attempts.add(
+            pool.submit(cluster.ask, line, "PUT", f"faults/segments/{number}", b"%d" % number, number + 1)
+        )
         done, attempts = wait(attempts, 0.5, FIRST_COMPLETED)
         if any(attempt.exception() is None for attempt in done):
             return
@@ -199,8 +232,14 @@ def leader_faults(cluster: Cluster) -> None:
                 samples.append((time.monotonic() - began) * 1000)
                 for name in machine:
                     cluster.start(name) if fault == signal.SIGKILL else cluster.signal(name, signal.SIGCONT)
-                until(lambda: all(cluster.member_works(n) and cluster.healthy(f"origin{n}") for n in range(3)))
-            report(f"a seal after {fault.name} of the leader's machine, asked {'later' if tried_first else 'first'}", samples)
+                until(
+                    lambda: all(cluster.member_works(n) and cluster.healthy(f"origin{n}") for n in range(3))
+                )
+            report(
+                f"a seal after {fault.name} of the leader's machine, "
+                f"asked {'later' if tried_first else 'first'}",
+                samples,
+            )
 
 
 def main() -> None:

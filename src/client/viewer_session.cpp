@@ -36,7 +36,9 @@ bool viewer_session::open(const std::vector<std::string>& urls) {
 }
 
 void viewer_session::fail_over() {
-  const auto advance = [this] { url_index_ = static_cast<std::uint32_t>((url_index_ + 1) % origins_.size()); };
+  const auto advance = [this] {
+    url_index_ = static_cast<std::uint32_t>((url_index_ + 1) % origins_.size());
+  };
   if (origin_ == origins_.front()) {
     url_index_ = 0;  // it has been sent home since it last failed over
   }
@@ -127,14 +129,17 @@ void viewer_session::repeat_ack(segment_number number) {
   }
   const std::string target = path_ + "/acks";
   const std::string body = base::dump({{"receipts", base::json::array({found->text})}});
-  group_.side().send(
-      another_site(),
-      {.verb = "POST", .target = target, .headers = json_header, .body = body, .timeout_ms = write_timeout_ms},
-      [this](const net::client_response& answer) {
-        if (answer.status == 200) {
-          confirm_posted(answer.body);
-        }
-      });
+  group_.side().send(another_site(),
+                     {.verb = "POST",
+                      .target = target,
+                      .headers = json_header,
+                      .body = body,
+                      .timeout_ms = write_timeout_ms},
+                     [this](const net::client_response& answer) {
+                       if (answer.status == 200) {
+                         confirm_posted(answer.body);
+                       }
+                     });
 }
 
 void viewer_session::forget_unsent() {

@@ -8,8 +8,8 @@
 
 namespace touchline::cluster {
 
-/// {"epoch", "sites": [{"name", "x", "y"}], "nodes": [{"name", "role", "site", "url", "peer_address", "state",
-/// "shards"}]}. `shards` counts those that the node keeps, or is about to.
+/// {"epoch", "sites": [{"name", "x", "y"}], "nodes": [{"name", "role", "site", "url", "peer_address",
+/// "state", "shards"}]}. `shards` counts those that the node keeps, or is about to.
 base::json to_json(const cluster_map& map);
 
 /// Reads back the sites and nodes alone. Nothing if a member is missing or wrong, or a name is repeated.

@@ -2,8 +2,9 @@
 //
 // A heartbeat can sit in a socket buffer for a minute, or go round between sites, so its arrival proves
 // nothing. Instead it says when an origin vouched for it, by the receiver's clock. A pulse sent at the
-// receiver's t and read here at u shows that the receiver's clock is ahead of ours by at least t - u, whatever
-// the delay. So a translated time is never later than the truth, and each hop can only make a heartbeat older.
+// receiver's t and read here at u shows that the receiver's clock is ahead of ours by at least t - u,
+// whatever the delay. So a translated time is never later than the truth, and each hop can only make a
+// heartbeat older.
 #pragma once
 
 #include <absl/container/btree_map.h>

@@ -20,8 +20,8 @@ void outside_routes::next_round(bool standby) {
   const auto vouching = [&](node_id node) { return vouching_.within(node, vouching_ms); };
   suppliers_ = view_.origins();
   if (!suppliers_.empty()) {
-    std::ranges::rotate(suppliers_,
-                        suppliers_.begin() + static_cast<std::ptrdiff_t>(view_.own_site() % suppliers_.size()));
+    std::ranges::rotate(
+        suppliers_, suppliers_.begin() + static_cast<std::ptrdiff_t>(view_.own_site() % suppliers_.size()));
   }
   stranded_ = rounds_ > rounds_to_connect && std::ranges::none_of(suppliers_, vouching);
   choose_neighbour(standby);

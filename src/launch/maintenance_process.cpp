@@ -23,7 +23,8 @@ constexpr std::chrono::seconds stop_patience{10};
 bool has_gone(pid_t pid) {
   std::ifstream status(fmt::format("/proc/{}/status", pid));
   const std::string text{std::istreambuf_iterator<char>(status), {}};
-  return text.empty() || (text.find("State:\tZ") != std::string::npos && text.find("Threads:\t1\n") != std::string::npos);
+  return text.empty() ||
+         (text.find("State:\tZ") != std::string::npos && text.find("Threads:\t1\n") != std::string::npos);
 }
 
 bool end_with(pid_t pid, int signal) {
@@ -69,9 +70,12 @@ bool is_running_node(const node_record& node) {
     words.push_back(word);
   }
   // An etcd member replaces its command line with etcd's, which names its folder.
-  const auto names_folder = [&](const std::string& word) { return word.find(node.data_dir) != std::string::npos; };
-  return !words.empty() && (words == node.argv || (node.role == process_role::etcd && !node.data_dir.empty() &&
-                                                   std::ranges::any_of(words, names_folder)));
+  const auto names_folder = [&](const std::string& word) {
+    return word.find(node.data_dir) != std::string::npos;
+  };
+  return !words.empty() &&
+         (words == node.argv || (node.role == process_role::etcd && !node.data_dir.empty() &&
+                                 std::ranges::any_of(words, names_folder)));
 }
 
 pid_t restart_here(const node_record& node, const std::filesystem::path& log) {

@@ -30,7 +30,8 @@ name_list across_sites(name_list edges, const cluster_file& file) {
 void rolling_restart::run(maintenance& cluster, const cluster_file& file) const {
   const name_list edges = across_sites(cluster.machines_in_state("active"), file);
   if (edges.size() < 2) {
-    throw std::runtime_error("a rolling restart needs two active edges, so that viewers have somewhere to go");
+    throw std::runtime_error(
+        "a rolling restart needs two active edges, so that viewers have somewhere to go");
   }
   name_list centre = file.names(process_role::etcd);
   std::ranges::copy(file.names(process_role::origin), std::back_inserter(centre));
@@ -44,10 +45,13 @@ void rolling_restart::run(maintenance& cluster, const cluster_file& file) const 
     std::this_thread::sleep_for(settling_time);
   }
 
-  const std::size_t size = std::clamp<std::size_t>(at_once == 0 ? edges.size() / 10 : at_once, 1, edges.size() / 2);
+  const std::size_t size =
+      std::clamp<std::size_t>(at_once == 0 ? edges.size() / 10 : at_once, 1, edges.size() / 2);
   for (std::span left(edges); !left.empty(); left = left.subspan(std::min(size, left.size()))) {
-    const name_list wave(left.begin(), left.begin() + static_cast<std::ptrdiff_t>(std::min(size, left.size())));
-    report(fmt::format("draining and restarting {} ({} to go)", fmt::join(wave, " "), left.size() - wave.size()));
+    const name_list wave(left.begin(),
+                         left.begin() + static_cast<std::ptrdiff_t>(std::min(size, left.size())));
+    report(fmt::format("draining and restarting {} ({} to go)", fmt::join(wave, " "),
+                       left.size() - wave.size()));
     if (const std::uint64_t viewers = cluster.drain(wave); viewers > 0) {
       report(fmt::format("{} viewers would not be moved, and will use their fallbacks", viewers));
     }

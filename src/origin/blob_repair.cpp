@@ -50,8 +50,8 @@ void blob_repair::fetch_more() {
 }
 
 void blob_repair::on_read(const std::string& hash, const shared_bytes& bytes) {
-  static auto& repaired =
-      base::counter("touchline_origin_repairs_total", "Segments that this origin lacked and has stored again");
+  static auto& repaired = base::counter("touchline_origin_repairs_total",
+                                        "Segments that this origin lacked and has stored again");
   if (!bytes) {
     log::warn("no origin in reach has a needed segment", {{"hash", base::to_hex(hash)}});
   }

@@ -51,7 +51,9 @@ blob_shelf::blob_shelf(base::scheduler& clock, fs::path folder, offload writer, 
   list_files();
 }
 
-fs::path blob_shelf::path_of(const std::string& hash) const { return folder_ / base::to_hex(hash); }
+fs::path blob_shelf::path_of(const std::string& hash) const {
+  return folder_ / base::to_hex(hash);
+}
 
 void blob_shelf::list_files() {
   std::error_code ignored;
@@ -113,7 +115,8 @@ void blob_shelf::read(const std::string& hash, read_callback done) {
           still->second.sound = bytes != nullptr;
           if (!bytes) {
             damaged.Increment();
-            log::warn("a stored segment is damaged, and will be fetched again", {{"file", path_of(hash).string()}});
+            log::warn("a stored segment is damaged, and will be fetched again",
+                      {{"file", path_of(hash).string()}});
           }
         }
         done(bytes);

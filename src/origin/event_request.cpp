@@ -16,7 +16,9 @@ constexpr std::size_t max_body_on_loop_bytes = std::size_t{8} << 10;
 /// Of events that no segment shows yet. A whole match of tracking is about half of it.
 constexpr std::size_t max_backlog_bytes = std::size_t{256} << 20;
 
-verdict stored(std::uint64_t through) { return {200, fmt::format(R"({{"stored_through":{}}})", through)}; }
+verdict stored(std::uint64_t through) {
+  return {200, fmt::format(R"({{"stored_through":{}}})", through)};
+}
 
 class event_post final : public operation {
  public:
@@ -76,7 +78,8 @@ class event_post final : public operation {
     if (line.seq > match.video().dropped_events()) {
       return match.batch_with(line.seq).at(line.seq).canonical() == line.canonical;
     }
-    const std::string* page = page_of_prints(record::event_prints, match.id(), (line.seq - 1) / events_a_page);
+    const std::string* page =
+        page_of_prints(record::event_prints, match.id(), (line.seq - 1) / events_a_page);
     if (page == nullptr) {
       return std::nullopt;
     }
@@ -95,16 +98,24 @@ class event_post final : public operation {
     for (const overlay::event& line : parsed_.events) {
       const std::uint64_t next = first + static_cast<std::uint64_t>(fresh.events_size());
       if (line.seq > next) {
-        return verdict{409, fmt::format("Event {} is missing before event {}. Nothing was stored: send the events from `expected` on.", next, line.seq), first};
+        return verdict{409,
+                       fmt::format("Event {} is missing before event {}. Nothing was stored: send the events "
+                                   "from `expected` on.",
+                                   next, line.seq),
+                       first};
       }
       if (line.seq == next && line.time_ms > now_ms + max_lead_ms) {
-        return verdict{422, fmt::format("Event {} is stamped {} ms ahead of this origin's clock, and the limit is {}. Nothing was stored: use Unix milliseconds, and check both clocks.", line.seq, line.time_ms - now_ms, max_lead_ms)};
+        return verdict{422,
+                       fmt::format("Event {} is stamped {} ms ahead of this origin's clock, and the limit is "
+                                   "{}. Nothing was stored: use Unix milliseconds, and check both clocks.",
+                                   line.seq, line.time_ms - now_ms, max_lead_ms)};
       }
       if (line.seq == next) {
         stored_event& added = *fresh.add_events();
         added.set_time_ms(line.time_ms);
         added.set_canonical(line.canonical);
-      } else if (line.seq >= first && fresh.events(static_cast<int>(line.seq - first)).canonical() != line.canonical) {
+      } else if (line.seq >= first &&
+                 fresh.events(static_cast<int>(line.seq - first)).canonical() != line.canonical) {
         return taken(match, line.seq);
       }
     }
@@ -123,7 +134,8 @@ class event_post final : public operation {
       return;
     }
     if (match.event_bytes() > max_backlog_bytes) {
-      answer({503, "256 MiB of events are waiting for their video. Publish segments, then repeat this batch."});
+      answer(
+          {503, "256 MiB of events are waiting for their video. Publish segments, then repeat this batch."});
       return;
     }
     if (added.list().ByteSizeLong() > max_inline_bytes) {
@@ -136,11 +148,12 @@ class event_post final : public operation {
     event_head head;
     head.set_stored_through(match.stored_through() + added.count());
     const std::string head_key = key_of(record::event_head, match.id());
-    commit(match.id(),
-           {.conditions = {{head_key, match.events_at()}},
-            .puts = {{key_of(record::batch, match.id(), match.stored_through() + 1), added.SerializeAsString()},
-                     {head_key, head.SerializeAsString()}}},
-           stored(head.stored_through()));
+    commit(
+        match.id(),
+        {.conditions = {{head_key, match.events_at()}},
+         .puts = {{key_of(record::batch, match.id(), match.stored_through() + 1), added.SerializeAsString()},
+                  {head_key, head.SerializeAsString()}}},
+        stored(head.stored_through()));
   }
 
   shared_bytes body_;  // until it is parsed
@@ -153,7 +166,8 @@ class event_post final : public operation {
 
 submission post_events(const desk& at, std::string name, std::string json_lines) {
   const std::size_t size = json_lines.size();
-  return {std::make_shared<event_post>(at.parts(), std::move(name), std::move(json_lines)), lane::events, size};
+  return {std::make_shared<event_post>(at.parts(), std::move(name), std::move(json_lines)), lane::events,
+          size};
 }
 
 }  // namespace touchline::origin

@@ -15,7 +15,7 @@ constexpr std::string_view root_path = "/v1/cluster";
 /// From /{machines|sites}/NAME/{drain|undrain|remove}.
 map_keeper::edit parse_order(std::string_view path) {
   static const std::map<std::string_view, map_scope> scopes{{"machines", map_scope::machine},
-                                                       {"sites", map_scope::site}};
+                                                            {"sites", map_scope::site}};
   static const std::map<std::string_view, map_order> orders{
       {"drain", map_order::drain}, {"undrain", map_order::undrain}, {"remove", map_order::remove}};
   const ops::path_parts parts = ops::split_path(path);
@@ -54,7 +54,8 @@ class map_authority::state {
 
  private:
   [[nodiscard]] std::optional<millis> silence_ms(node_id id) const {
-    const std::optional<millis> heard_ms = id == node_.view.self() ? node_.loop.now_ms() : sites_.last_heard_ms(id);
+    const std::optional<millis> heard_ms =
+        id == node_.view.self() ? node_.loop.now_ms() : sites_.last_heard_ms(id);
     return heard_ms ? std::optional(node_.loop.now_ms() - *heard_ms) : std::nullopt;
   }
 

@@ -62,9 +62,10 @@ template <class Entries>
 std::optional<map_refusal> misplaced(const Entries& in_map, const Entries& in_roster) {
   for (int place = 0; place < std::min(in_map.size(), in_roster.size()); ++place) {
     if (in_map[place].name() != in_roster[place].name()) {
-      return map_refusal{409, fmt::format("The settings have {} where the cluster has {}. Keep what is there in "
-                                          "its order, removed ones too, and put new entries last.",
-                                          in_roster[place].name(), in_map[place].name())};
+      return map_refusal{409,
+                         fmt::format("The settings have {} where the cluster has {}. Keep what is there in "
+                                     "its order, removed ones too, and put new entries last.",
+                                     in_roster[place].name(), in_map[place].name())};
     }
   }
   return std::nullopt;
@@ -93,7 +94,8 @@ std::optional<map_refusal> carry_out(cluster::cluster_map& map, map_order order,
 }
 
 std::optional<map_refusal> extend(cluster::cluster_map& map, const cluster::cluster_map& roster) {
-  for (const auto& refusal : {misplaced(map.nodes(), roster.nodes()), misplaced(map.sites(), roster.sites())}) {
+  for (const auto& refusal :
+       {misplaced(map.nodes(), roster.nodes()), misplaced(map.sites(), roster.sites())}) {
     if (refusal) {
       return refusal;
     }

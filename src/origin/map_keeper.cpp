@@ -20,7 +20,8 @@ void log_changes(const cluster::cluster_map& before, const cluster::cluster_map&
     if (const cluster::node_state now = after.nodes(id).state(); now != before.nodes(id).state()) {
       const std::string& state = cluster::node_state_Name(now);
       log::info("a machine changed state", {{"machine", after.nodes(id).name()}, {"state", state}});
-      base::counter("touchline_machine_changes_total", "Machines that entered each state.", {{"state", state}})
+      base::counter("touchline_machine_changes_total", "Machines that entered each state.",
+                    {{"state", state}})
           .Increment();
     }
   }
@@ -88,7 +89,8 @@ millis map_keeper::watched_ms() {
   const millis now_ms = clock_.now_ms();
   bool hears_any = false;
   for (node_id id = 0; view_.knows(id) && !hears_any; ++id) {
-    hears_any = view_.node(id).role() == cluster::edge && silence_ms_(id).value_or(blind_gap_ms) < blind_gap_ms;
+    hears_any =
+        view_.node(id).role() == cluster::edge && silence_ms_(id).value_or(blind_gap_ms) < blind_gap_ms;
   }
   if (!hears_any || now_ms - answered_ms_ > blind_gap_ms) {
     watching_since_ms_ = now_ms;
@@ -103,8 +105,9 @@ void map_keeper::conclude(const outcome& result, std::size_t orders_tried) {
     answered_ms_ = clock_.now_ms();
     take_stored(result);
   } else {
-    finish(orders_tried, map_refusal{503, "etcd did not answer, so the change may or may not have been made. "
-                                          "Repeat it at another origin."});
+    finish(orders_tried, map_refusal{503,
+                                     "etcd did not answer, so the change may or may not have been made. "
+                                     "Repeat it at another origin."});
   }
   if (result.held && proposed) {
     roster_.reset();
@@ -122,7 +125,8 @@ void map_keeper::take_stored(const outcome& result) {
   }
   const key_value& stored = result.reads.at(0).front();
   cluster::cluster_map map;
-  const std::string fault = map.ParseFromString(stored.value) ? cluster::fault_in(map, view_) : "it is garbled";
+  const std::string fault =
+      map.ParseFromString(stored.value) ? cluster::fault_in(map, view_) : "it is garbled";
   if (!fault.empty()) {
     log::error("the map in etcd cannot be used", {{"cause", fault}});
     stored_at_.reset();

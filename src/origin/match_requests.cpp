@@ -10,7 +10,9 @@
 namespace touchline::origin {
 namespace {
 
-std::string describe(const std::string& name) { return base::dump({{"match", name}}); }
+std::string describe(const std::string& name) {
+  return base::dump({{"match", name}});
+}
 
 class creation final : public operation {
  public:
@@ -93,7 +95,8 @@ class retirement final : public operation {
     transaction work = replace_head(match, head);
     work.conditions.push_back({events_key, match.events_at()});
     work.puts.emplace_back(events_key, events.SerializeAsString());
-    work.erases = {range_of(record::batch, match.id(), 0, all), range_of(record::event_prints, match.id(), 0, all)};
+    work.erases = {range_of(record::batch, match.id(), 0, all),
+                   range_of(record::event_prints, match.id(), 0, all)};
     if (head.first() > 0) {
       work.erases.push_back(range_of(record::seal, match.id(), 0, head.first()));
     }
@@ -104,7 +107,9 @@ class retirement final : public operation {
 class init_change final : public operation {
  public:
   init_change(const publishing_parts& parts, std::string name, std::string bytes, bool encoder_started)
-      : operation(parts, std::move(name)), init_(blob::of(std::move(bytes))), encoder_started_(encoder_started) {}
+      : operation(parts, std::move(name)),
+        init_(blob::of(std::move(bytes))),
+        encoder_started_(encoder_started) {}
 
  private:
   void step(const match_copy& match) override {
@@ -160,13 +165,14 @@ submission retire_match(const desk& at, std::string name) {
 
 submission put_init(const desk& at, std::string name, std::string bytes) {
   const std::size_t size = bytes.size();
-  return {std::make_shared<init_change>(at.parts(), std::move(name), std::move(bytes), false), lane::video, size};
+  return {std::make_shared<init_change>(at.parts(), std::move(name), std::move(bytes), false), lane::video,
+          size};
 }
 
 submission ingest_init(const desk& at, std::string name, std::string bytes) {
   const std::size_t size = bytes.size();
-  return {std::make_shared<init_change>(at.parts(), std::move(name), std::move(bytes), true), lane::video, size,
-          encoder_patience_ms};
+  return {std::make_shared<init_change>(at.parts(), std::move(name), std::move(bytes), true), lane::video,
+          size, encoder_patience_ms};
 }
 
 }  // namespace touchline::origin

@@ -22,7 +22,8 @@ void operation::begin(millis patience_ms, std::function<void()> wake, callback d
   wake_ = std::move(wake);
   done_ = std::move(done);
   deadline_.once(patience_ms, [this] {
-    answer({503, fmt::format("The request is not confirmed: {}. Repeat it, here or at another origin.", obstacle_)});
+    answer({503, fmt::format("The request is not confirmed: {}. Repeat it, here or at another origin.",
+                             obstacle_)});
   });
 }
 
@@ -58,14 +59,15 @@ void operation::answer_if_fresh(const verdict& result) {
 
 void operation::commit(match_id id, transaction work, verdict if_held) {
   obstacle_ = "etcd has not answered";
-  parts_.feed.commit(id, std::move(work), then([this, id, if_held = std::move(if_held)](const outcome& result) {
-    note(result);
-    if (result.held) {
-      answer(if_held);
-    } else if (result.answered() && !events_at_conflict_) {
-      events_at_conflict_ = parts_.feed.matches().at(id).stored_through();
-    }
-  }));
+  parts_.feed.commit(id, std::move(work),
+                     then([this, id, if_held = std::move(if_held)](const outcome& result) {
+                       note(result);
+                       if (result.held) {
+                         answer(if_held);
+                       } else if (result.answered() && !events_at_conflict_) {
+                         events_at_conflict_ = parts_.feed.matches().at(id).stored_through();
+                       }
+                     }));
 }
 
 bool operation::secure(const blob& item) {
@@ -73,13 +75,16 @@ bool operation::secure(const blob& item) {
     return true;
   }
   obstacle_ = "two origins have not flushed the bytes";
-  parts_.blobs.secure(item, then([this, hash = item.hash](const std::string& error) {
-    if (error.empty()) {
-      secured_hash_ = hash;
-    } else {
-      answer({503, fmt::format("Nothing was stored: {}. Mend those origins or their disks, and repeat it.", error)});
-    }
-  }));
+  parts_.blobs.secure(
+      item, then([this, hash = item.hash](const std::string& error) {
+        if (error.empty()) {
+          secured_hash_ = hash;
+        } else {
+          answer(
+              {503, fmt::format("Nothing was stored: {}. Mend those origins or their disks, and repeat it.",
+                                error)});
+        }
+      }));
   return false;
 }
 
@@ -90,11 +95,11 @@ const std::string* operation::page_of_prints(record kind, match_id id, std::uint
   }
   obstacle_ = "etcd has not answered";
   parts_.feed.refresh({{.first = key}}, then([this, key](const outcome& read) {
-    note(read);
-    if (read.answered()) {
-      pages_[key] = read.reads.front().empty() ? "" : read.reads.front().front().value;
-    }
-  }));
+                        note(read);
+                        if (read.answered()) {
+                          pages_[key] = read.reads.front().empty() ? "" : read.reads.front().front().value;
+                        }
+                      }));
   return nullptr;
 }
 

@@ -26,7 +26,8 @@ inline std::string segment_print(const std::string& base_hash, millis time_ms) {
 
 /// Empty if the page is too short.
 inline std::string_view print_at(std::string_view page, std::uint64_t place) {
-  return place < page.size() / print_bytes ? page.substr(place * print_bytes, print_bytes) : std::string_view();
+  return place < page.size() / print_bytes ? page.substr(place * print_bytes, print_bytes)
+                                           : std::string_view();
 }
 
 }  // namespace touchline::origin

@@ -20,7 +20,8 @@ submission retire_match(const desk& at, std::string name);
 submission post_events(const desk& at, std::string name, std::string json_lines);
 
 submission put_init(const desk& at, std::string name, std::string bytes);
-submission put_segment(const desk& at, std::string name, std::uint64_t number, millis time_ms, std::string bytes);
+submission put_segment(const desk& at, std::string name, std::uint64_t number, millis time_ms,
+                       std::string bytes);
 
 /// From an encoder that numbers as it likes and gives no times. It sends its init each time that it starts.
 submission ingest_init(const desk& at, std::string name, std::string bytes);

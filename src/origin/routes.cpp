@@ -25,7 +25,8 @@ constexpr std::array<const char*, 7> route_names{"none",   "match", "segment", "
 
 std::optional<millis> parse_millis(std::string_view text) {
   const auto number = ops::parse_number(text);
-  return number && std::in_range<millis>(*number) ? std::optional(static_cast<millis>(*number)) : std::nullopt;
+  return number && std::in_range<millis>(*number) ? std::optional(static_cast<millis>(*number))
+                                                  : std::nullopt;
 }
 
 bool valid_name(std::string_view name) {
@@ -161,8 +162,7 @@ publishing_routes::reading publishing_routes::read_segment(const net::request& r
   if (request.body.empty()) {
     return verdict{400, "The body is empty. Send the segment's bytes."};
   }
-  return put_segment(desk_, match, *parsed_number, *time_ms,
-                     std::string(request.body));
+  return put_segment(desk_, match, *parsed_number, *time_ms, std::string(request.body));
 }
 
 /// A playlist says nothing that the segments do not. Its end does not end the match: a stopped encoder writes
@@ -189,8 +189,7 @@ publishing_routes::reading publishing_routes::read_encoder_file(const net::reque
   if (!number) {
     return verdict{400, "A segment's file name must end in its number, as in live17.m4s."};
   }
-  return ingest_segment(desk_, match, *number, *delay_ms,
-                        std::string(request.body));
+  return ingest_segment(desk_, match, *number, *delay_ms, std::string(request.body));
 }
 
 }  // namespace touchline::origin

@@ -41,7 +41,8 @@ std::string_view media_break(const video_head& head, const std::optional<media::
   return {};
 }
 
-std::string_view encoder_break(const video_head& head, const media::segment_timing& timing, std::uint64_t number) {
+std::string_view encoder_break(const video_head& head, const media::segment_timing& timing,
+                               std::uint64_t number) {
   const previous_segment& previous = head.previous();
   if (head.next() == 0) {
     return {};
@@ -78,7 +79,8 @@ std::optional<placing> place_ingested(const video_head& head, std::string_view b
                 .encoder_number = encoder_number,
                 .break_cause = encoder_break(head, *timing, encoder_number)};
   if (head.next() > 0 && place.break_cause.empty()) {
-    place.time_ms = previous.run_time_ms() + std::llround(span_ms(head, previous.run_decode_start(), timing->decode_time));
+    place.time_ms = previous.run_time_ms() +
+                    std::llround(span_ms(head, previous.run_decode_start(), timing->decode_time));
     place.time_ms = std::max(place.time_ms, previous.time_ms() + 1);
   } else if (head.next() > 0) {
     place.time_ms = std::max(place.time_ms, previous.time_ms() + std::max<millis>(previous.duration_ms(), 1));

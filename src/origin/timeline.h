@@ -22,8 +22,8 @@ struct placing {
 /// For a publisher that gives the own time.
 placing place_published(const video_head& head, std::string_view bytes, millis time_ms);
 
-/// For an encoder that does not. A run of segments is anchored once, by the time at which its first one's last
-/// frame was filmed, and the media timeline gives the rest. Nothing if the segment is not fMP4.
+/// For an encoder that does not. A run of segments is anchored once, by the time at which its first one's
+/// last frame was filmed, and the media timeline gives the rest. Nothing if the segment is not fMP4.
 std::optional<placing> place_ingested(const video_head& head, std::string_view bytes,
                                       std::uint64_t encoder_number, millis filmed_until_ms);
 

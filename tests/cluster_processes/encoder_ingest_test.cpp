@@ -27,28 +27,39 @@ class EncoderIngest : public ::testing::Test {
     // NOLINTNEXTLINE(cert-env33-c,concurrency-mt-unsafe): the command is the test's own
     ASSERT_EQ(std::system(("ffmpeg -nostdin -v error " + arguments).c_str()), 0);
   }
-  static std::string encoding(int seconds, std::string_view size, std::string_view key_frames = "expr:gte(t,n_forced*2)") {
-    return fmt::format("-f lavfi -i testsrc=size={}:rate=25 -f lavfi -i sine -t {} -c:v libx264 -preset veryfast -pix_fmt yuv420p "
-        "-sc_threshold 0 -force_key_frames '{}' -c:a aac -f hls -hls_time 2 -hls_list_size 0 ", size, seconds, key_frames);
+  static std::string encoding(int seconds, std::string_view size,
+                              std::string_view key_frames = "expr:gte(t,n_forced*2)") {
+    return fmt::format(
+        "-f lavfi -i testsrc=size={}:rate=25 -f lavfi -i sine -t {} -c:v libx264 -preset veryfast -pix_fmt "
+        "yuv420p "
+        "-sc_threshold 0 -force_key_frames '{}' -c:a aac -f hls -hls_time 2 -hls_list_size 0 ",
+        size, seconds, key_frames);
   }
   [[nodiscard]] std::string folder_url() const { return cluster.url("origin1") + "/v1/matches/final/hls/"; }
   void publish(const std::string& options, std::string_view token) const {
-    ffmpeg(fmt::format("{} -method PUT -headers 'Authorization: Bearer {}\r\n' {}live.m3u8", options, token, folder_url()));
+    ffmpeg(fmt::format("{} -method PUT -headers 'Authorization: Bearer {}\r\n' {}live.m3u8", options, token,
+                       folder_url()));
   }
   void publish(const std::string& options) const {
     publish(options + "-hls_segment_type fmp4", cluster.file().publisher_token);
   }
   void expect_metric(const std::string& line) const {
     std::string metrics;
-    EXPECT_TRUE(eventually([&] { return occurrences(metrics = cluster.operate("origin1", "/metrics").body, line) > 0; }, 10'000))
-        << line << " is not in\n" << metrics;
+    EXPECT_TRUE(eventually(
+        [&] { return occurrences(metrics = cluster.operate("origin1", "/metrics").body, line) > 0; }, 10'000))
+        << line << " is not in\n"
+        << metrics;
   }
   [[nodiscard]] std::string playlist_up_to(segment_number last) const {
     const std::string session = cluster.join("s0-m0", "final")["urls"][0];
     std::string playlist;
-    EXPECT_TRUE(eventually([&] {
-      return occurrences(playlist = http("GET", session + "/live.m3u8").body, fmt::format("\n{}.m4s", last)) > 0;
-    }, 10'000)) << playlist;
+    EXPECT_TRUE(eventually(
+        [&] {
+          return occurrences(playlist = http("GET", session + "/live.m3u8").body,
+                             fmt::format("\n{}.m4s", last)) > 0;
+        },
+        10'000))
+        << playlist;
     EXPECT_EQ(occurrences(playlist, fmt::format("\n{}.m4s", last + 1)), 0U) << playlist;
     EXPECT_EQ(occurrences(playlist, "ENDLIST"), 0U);
     return playlist;
@@ -82,7 +93,8 @@ TEST_F(EncoderIngest, ASkippedNumberIsClosedUpAndARepeatIsIgnored) {
   std::filesystem::create_directory(made);
   ffmpeg(encoding(8, "160x90") + "-hls_segment_type fmp4 " + (made / "live.m3u8").string());
   const auto put = [&](const std::string& file) {
-    return http("PUT", folder_url() + file, cluster.file().publisher_token, base::read_file(made / file)).status;
+    return http("PUT", folder_url() + file, cluster.file().publisher_token, base::read_file(made / file))
+        .status;
   };
   EXPECT_EQ(put("live0.m4s"), 409);
   EXPECT_EQ(put("init.mp4"), 201);

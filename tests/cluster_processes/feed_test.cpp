@@ -11,7 +11,8 @@ using launch::process_role;
 double bases_from(const running_cluster& cluster, const std::string& site, const std::string& sender) {
   double sum = 0;
   for (const std::string& machine : cluster.file().machines_of(site)) {
-    sum += metric(cluster, machine, fmt::format("touchline_base_segments_received_total{{from=\"{}\"", sender));
+    sum +=
+        metric(cluster, machine, fmt::format("touchline_base_segments_received_total{{from=\"{}\"", sender));
   }
   return sum;
 }
@@ -101,13 +102,15 @@ TEST(feed, every_origin_is_down_for_twenty_seconds_and_there_is_no_retry_storm) 
   std::ranges::for_each(origins, [&](const std::string& name) { cluster.kill(name); });
   EXPECT_LT(messages_in(20), usual * 1.25);
   constexpr int relay_links = 6 * 3;
-  EXPECT_LT(over_edges(cluster, "touchline_mesh_failures_total"), 20 * relay_links * 3) << "three dials a second";
+  EXPECT_LT(over_edges(cluster, "touchline_mesh_failures_total"), 20 * relay_links * 3)
+      << "three dials a second";
   EXPECT_EQ(cluster.operate("s1-m1", "/healthz").status, 503);
 
   std::ranges::for_each(origins, [&](const std::string& name) { cluster.restart(name); });
   cluster.wait_until_healthy();
   const base::json map = cluster.operate("origin0", "/v1/cluster").json();
-  EXPECT_TRUE(std::ranges::all_of(map.at("nodes"), [](const base::json& node) { return node.at("state") == "active"; }));
+  EXPECT_TRUE(std::ranges::all_of(map.at("nodes"),
+                                  [](const base::json& node) { return node.at("state") == "active"; }));
   match.seat_viewers({"s0-m0", "s2-m1"});
   ASSERT_TRUE(match.play(2));
   expect_undisturbed(match);

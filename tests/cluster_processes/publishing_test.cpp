@@ -21,12 +21,13 @@ class Publishing : public ::testing::Test {
  protected:
   void SetUp() override { cluster.create_match("final"); }
 
-  [[nodiscard]] answer ask(std::size_t origin, std::string_view verb, const std::string& target, std::string_view body = {},
-             const std::string& headers = {}) const {
+  [[nodiscard]] answer ask(std::size_t origin, std::string_view verb, const std::string& target,
+                           std::string_view body = {}, const std::string& headers = {}) const {
     return http(verb, fmt::format("{}/v1/matches/{}", cluster.url(fmt::format("origin{}", origin)), target),
                 cluster.file().publisher_token, body, headers);
   }
-  [[nodiscard]] answer put(std::size_t origin, std::uint64_t number, millis time_ms, std::string_view bytes = "video") const {
+  [[nodiscard]] answer put(std::size_t origin, std::uint64_t number, millis time_ms,
+                           std::string_view bytes = "video") const {
     return ask(origin, "PUT", fmt::format("final/segments/{}", number), bytes,
                fmt::format("Touchline-Time: {}\r\n", time_ms));
   }
@@ -46,7 +47,8 @@ class Publishing : public ::testing::Test {
     for (segment_number number = 0; number < played; ++number) {
       EXPECT_EQ(put(number % 3, number, own_time_ms(number), picture(number)).status, 200);
       answer got;
-      eventually([&] { return (got = http("GET", fmt::format("{}/{}.m4s", session, number))).status == 200; });
+      eventually(
+          [&] { return (got = http("GET", fmt::format("{}/{}.m4s", session, number))).status == 200; });
       EXPECT_TRUE(got.body.ends_with(picture(number))) << number;
       EXPECT_THAT(got.body, HasSubstr(fmt::format(R"("feed_seq":{},)", number + 1)));
     }
@@ -61,9 +63,11 @@ class Publishing : public ::testing::Test {
   void await_member(std::size_t index) {
     const auto& member = cluster.file().node(fmt::format("etcd{}", index));
     const auto access = cluster::load_node_settings(cluster.file().settings_file, member.name).etcd;
-    const net::http_client_options client{net::make_tls_client(access.ca_file, access.certificate_file, access.key_file)};
+    const net::http_client_options client{
+        net::make_tls_client(access.ca_file, access.certificate_file, access.key_file)};
     ASSERT_TRUE(eventually([&] {
-      return net::fetch(member.url, {"POST", "/v3/kv/range", "", R"({"key":"AA=="})", 1000}, client).status == 200;
+      return net::fetch(member.url, {"POST", "/v3/kv/range", "", R"({"key":"AA=="})", 1000}, client).status ==
+             200;
     }));
   }
 
@@ -85,7 +89,8 @@ TEST_F(Publishing, AnswersWithEveryStatusThatIsPromised) {
   EXPECT_EQ(ask(0, "POST", "semi/events", goal(1, 0)).status, 404);
   EXPECT_EQ(http("PUT", semi, token, small_catalogue).status, 201);
   EXPECT_EQ(http("PUT", semi, token, small_catalogue).status, 200);
-  EXPECT_EQ(http("PUT", semi, token, R"({"languages":["fr"],"stats":["none"],"sponsors":["a"]})").status, 409);
+  EXPECT_EQ(http("PUT", semi, token, R"({"languages":["fr"],"stats":["none"],"sponsors":["a"]})").status,
+            409);
 
   EXPECT_EQ(ask(0, "PUT", "final/init", "init").status, 201);
   EXPECT_EQ(ask(1, "PUT", "final/init", "init").status, 200);

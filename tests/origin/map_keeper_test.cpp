@@ -48,7 +48,9 @@ class keeping_the_map : public ::testing::Test {
     origin.store = std::make_unique<testing::fake_etcd>(world[id], data);
     origin.keeper = std::make_unique<map_keeper>(
         world[id], *origin.store, *origin.view,
-        [this](node_id edge) { return silent_since_ms.contains(edge) ? world.now_ms() - silent_since_ms[edge] : 0; },
+        [this](node_id edge) {
+          return silent_since_ms.contains(edge) ? world.now_ms() - silent_since_ms[edge] : 0;
+        },
         [](cluster_map& next) { return next.shards().empty() && (next.add_shards()->add_keepers(3), true); });
   }
   void silence(const std::vector<node_id>& edges) {
@@ -57,7 +59,8 @@ class keeping_the_map : public ::testing::Test {
   /// 200, or the refusal's status.
   int submit(map_keeper::edit change) {
     int status = 0;
-    origins[0].keeper->submit(std::move(change), [&](const auto& refusal) { status = refusal ? refusal->status : 200; });
+    origins[0].keeper->submit(std::move(change),
+                              [&](const auto& refusal) { status = refusal ? refusal->status : 200; });
     world.run_for(600);
     return status;
   }
@@ -145,7 +148,8 @@ TEST_F(keeping_the_map, unsafe_orders_are_refused) {
 
 TEST_F(keeping_the_map, a_new_site_is_in_service_once_it_is_heard) {
   silent_since_ms = {{7, 0}, {8, 0}};
-  const cluster_map roster = cluster::roster_from_json(cluster::to_json(roster_with(3))).value_or(cluster_map());
+  const cluster_map roster =
+      cluster::roster_from_json(cluster::to_json(roster_with(3))).value_or(cluster_map());
   EXPECT_EQ(submit([&](cluster_map& map) { return extend(map, roster); }), 200);
   EXPECT_EQ(map().nodes(8).site(), 2);
   EXPECT_EQ(state(7), cluster::dead);

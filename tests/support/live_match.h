@@ -102,7 +102,7 @@ class live_match {
     return true;
   }
 
-  [[nodiscard]] int total(std::atomic<int> loyal_viewer::*count) const {
+  [[nodiscard]] int total(std::atomic<int> loyal_viewer::* count) const {
     int sum = 0;
     for (const loyal_viewer& viewer : viewers) {
       sum += viewer.*count;
