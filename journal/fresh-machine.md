@@ -1,0 +1,35 @@
+# Building and testing on a machine that has nothing
+
+## The problem
+
+`make demo` and `make test` must work on a fresh Debian 12 with two cores. A development machine hides every
+missing package, and has a newer Node.js than Debian's. So the set-up was run in a minimal root made by
+`debootstrap`, and the browser tests were run there. The C++ was configured there but not compiled; every system
+header and library that the build uses was checked to be present.
+
+## What it found
+
+| Finding | Mend |
+|---|---|
+| The newest Playwright wants Node.js 20, and Debian has 18 | Pinned to 1.56, which drives Debian's Chromium |
+| A test chained a call that returns nothing in Node.js 18, and the run then hung for ever | The test was mended, and every test now has a time limit |
+| The stock player test failed whenever hls.js began at segment 1 or later | The test was wrong. It compared the metadata's time with the fragment's start, which mid-stream is the audio's, 0.13 s before the first frame. It now compares with the first frame, within 1 ms in place of 100. |
+
+## The demo's size
+
+Viewers and servers share the machine, and a small site has little to share its composites over. On two pinned
+cores of a busy host, 400 viewers a core on 4 sites of 2 gave a headline figure of 254 ms in 120 s, with no
+violation. That is too near 300 ms for a slower machine, so the demo uses 300 a core.
+
+## A wrong guess about the build
+
+Each layer is a static library, so all were expected to compile side by side. They did not: CMake makes a
+target's generated sources wait for the libraries that it links, so each layer with a `.proto` waited for every
+layer before it. Generated sources now have targets of their own.
+
+## Starting 1,000 edges
+
+The launcher was expected to be the slow part, and was not: the edges that were sampled had all started within
+17 s. The first run still was not healthy after 180 s. The logs held 312,538 calls that gave no hello in time
+and 42,485 that reached their peer: handshakes timed out while they queued for a core, and were made again at
+once. The mends belong to the links between nodes and to the choice of keepers, and are in their own files here.
