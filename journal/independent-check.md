@@ -32,6 +32,14 @@ other faults after the list of cases changes, so a seed goes with its commit.
 | 8eff215 | 105 | 20 | 47,748 | **Failed:** 2,404 segments without preferences, 127 late confirmations (2), 24 waits of up to 3.8 s (4) |
 | 8eff215 | 106 | 15 | 45,442 | **Failed:** a wrong 429 and two requests never answered (5) |
 | 8eff215 | 202, real hosts | 3 | 71,936 | **Failed:** 39 wrong 410s (6) |
+| 4bca605 | 107 | 9 | 30,343 | **Failed:** 1,936 without preferences, 127 late confirmations (2), 44 waits of up to 6.8 s (4) |
+| 4bca605 | 108 | 9 | 28,474 | **Failed:** 305 without preferences (2) |
+| 595493b | 109 | 20 | 44,058 | Passed, with six encoder stalls |
+| 595493b | 110, 3 sites of 3 | 20 | 34,878 | Passed |
+| 595493b | 111, 1 site of 4 | 19 | 40,378 | Passed |
+| 595493b | 301, 5 sites of 1 | two clocks 2 h off | 1,274 | **Failed:** 25 receipts refused (7) |
+| d4452a1 | 105, 107, 108 again | 38 | 106,807 | Passed |
+| d4452a1 | 112, 5 sites of 2 | 10 | 32,625 | Passed |
 
 The real hosts were 12 one-core VMs for the edges and three two-core VMs for the origins, with clocks up to 75 ms apart.
 A power loss there drops whatever was not flushed.
@@ -43,3 +51,32 @@ A power loss there drops whatever was not flushed.
   sites and an origin machine for 55 s; then power loss of everything. Only the clock step found anything.
 
 ## What the failures were
+
+1. **The judge was wrong.** It wanted each number in `Touchline-Acked` to come from a request that *began* earlier. A slow
+   request can rightly be answered with a number that a later one carried. Now the receipt must have been sent before the answer
+   *ended*, and such an answer binds the totals like any other. Someone else checked that this is as strict.
+2. **Two sites die soon after two others came back.** Repair had shrunk shards to three keepers, and they grew back slowly while
+   every node said that it was healthy. Many shards then had no majority. Nothing was lost in these runs, which made me
+   wrongly withdraw that explanation. Fixed in e8ced75; see [ledger-handover.md](ledger-handover.md). It became the case
+   `sites_return_as_repair_starts`.
+3. **Endless 204s.** An edge that had the segment but no lease gave up only after longer than the viewer's `wait`, and began
+   again with each request. Fixed in 61a9dde.
+4. **Viewers bounce while a shard has no majority.** An edge redirects to a keeper that is cut off, the player goes on to its
+   next URL, and the count of hops is lost. It takes (2) or a fault beyond the model, and went away with (2).
+5. **A moved viewer corrupted another's seat,** during the flush after an encoder stall: an empty request name matched a spare
+   slot. It showed three times in 115,924 exchanges. Fixed in 595493b.
+6. **An edge with a fast clock** called fresh segments five minutes old. The first fix (595493b) dropped the clock, and a
+   stalled or ended match's segments were then still served after 315 s. edbed84 uses the network's time.
+7. **The same edge closed sessions** as soon as the match ended. Found with libfaketime. Fixed in ab8fd20.
+
+Under the sanitizers, the conformance pass made an edge abort with a JWT that has no signature (a build from before 0f2c9d1,
+which fixes it). It also showed a race in the check itself: a killed node held its port a moment longer. The test now waits for
+the process to go, and asserts the same.
+
+## Goals that are missed
+
+These are not promises, so the judge only reports them.
+
+- One silent site costs its viewers 600 to 700 ms. When their first fallback is silent too, they wait out two deadlines: 1,200
+  to 1,550 ms, against a goal of 1,200.
+- In seed 111, one frozen machine in a site of four led to 7 plain segments. In seed 202 there was one, during the clock steps.

@@ -28,8 +28,15 @@ def judge(options: argparse.Namespace) -> bool:
 
 
 def record_only(options: argparse.Namespace) -> bool:
-    asyncio.run(recording.record(Cluster(options.cluster), options.out, options.seed, options.viewers,
-                                 lambda day: asyncio.sleep(options.seconds)))
+    asyncio.run(
+        recording.record(
+            Cluster(options.cluster),
+            options.out,
+            options.seed,
+            options.viewers,
+            lambda day: asyncio.sleep(options.seconds),
+        )
+    )
     return True
 
 
@@ -38,9 +45,15 @@ def run(options: argparse.Namespace) -> bool:
     print(f"The record and the logs are in {folder}, which is kept if the check fails.", flush=True)
     if options.partitions:
         Network.prepare()
-    with launch.up(options.program, folder, "--no-feed", f"--sites={options.sites}",
-                   f"--machines={options.machines}", f"--capacity={options.viewers}",
-                   f"--port={launch.free_ports()}"):
+    with launch.up(
+        options.program,
+        folder,
+        "--no-feed",
+        f"--sites={options.sites}",
+        f"--machines={options.machines}",
+        f"--capacity={options.viewers}",
+        f"--port={launch.free_ports()}",
+    ):
         cluster = Cluster(folder)
     machines = Machines(cluster, folder, Network(cluster) if options.partitions else None)
     options.records = [folder / "record.jsonl.gz"]
@@ -74,8 +87,11 @@ def _parser() -> argparse.ArgumentParser:
     load.add_argument("--viewers", type=int, default=300)
     judging = argparse.ArgumentParser(add_help=False)
     judging.add_argument("--clock-slack-ms", type=int, default=5, help="how far the nodes' clocks may be off")
-    judging.add_argument("--excuse-busy-host", action="store_true",
-                         help="do not judge slowness while the record shows that this host was overloaded")
+    judging.add_argument(
+        "--excuse-busy-host",
+        action="store_true",
+        help="do not judge slowness while the record shows that this host was overloaded",
+    )
     parser = argparse.ArgumentParser("python3 -m independent", description=__doc__)
     commands = parser.add_subparsers(required=True)
 
@@ -84,8 +100,14 @@ def _parser() -> argparse.ArgumentParser:
     command.add_argument("program", type=Path)
     command.add_argument("--sites", type=int, default=6)
     command.add_argument("--machines", type=int, default=2)
-    command.add_argument("--cases", nargs="*", choices=CASES, default=list(CASES), metavar="CASE",
-                         help=f"by default all of: {', '.join(CASES)}")
+    command.add_argument(
+        "--cases",
+        nargs="*",
+        choices=CASES,
+        default=list(CASES),
+        metavar="CASE",
+        help=f"by default all of: {', '.join(CASES)}",
+    )
     command.add_argument("--random", type=int, default=0, help="how many more faults to draw from the seed")
     command.add_argument("--partitions", action="store_true", help="as root, under `unshare --net`")
     command.add_argument("--keep", action="store_true", help="keep the record and the logs of a pass too")

@@ -27,12 +27,27 @@ class Client:
         self._actor, self._role, self._sink, self._trust = actor, role, sink, trust
         self._idle: dict[str, _Connection] = {}
 
-    async def ask(self, method: str, url: str, body: Json = b"", token: str = "", patience_ms: int = 5000,
-                  headers: dict[str, str] | None = None) -> Exchange:
+    async def ask(
+        self,
+        method: str,
+        url: str,
+        body: Json = b"",
+        token: str = "",
+        patience_ms: int = 5000,
+        headers: dict[str, str] | None = None,
+    ) -> Exchange:
         """`body` is bytes, or a value to send as JSON."""
         payload = body if isinstance(body, bytes) else json.dumps(body).encode()
-        exchange = Exchange(self._actor, self._role, method, url, now_ms(), sent=payload.decode("latin-1"),
-                            sent_headers=headers or {}, error="abandoned")
+        exchange = Exchange(
+            self._actor,
+            self._role,
+            method,
+            url,
+            now_ms(),
+            sent=payload.decode("latin-1"),
+            sent_headers=headers or {},
+            error="abandoned",
+        )
         try:
             async with asyncio.timeout(patience_ms / 1000):
                 await self._converse(exchange, token)
@@ -54,8 +69,9 @@ class Client:
                 return kept
             kept.writer.transport.abort()
         secure = target.scheme == "https"
-        streams = await asyncio.open_connection(target.hostname, target.port or (443 if secure else 80),
-                                                ssl=self._trust if secure else None)
+        streams = await asyncio.open_connection(
+            target.hostname, target.port or (443 if secure else 80), ssl=self._trust if secure else None
+        )
         return _Connection(*streams, next(_serials))
 
     async def _converse(self, exchange: Exchange, token: str) -> None:
@@ -78,9 +94,12 @@ def _request(exchange: Exchange, target: SplitResult, token: str) -> bytes:
         headers["Content-Length"] = str(len(exchange.sent))
     if token:
         headers["Authorization"] = f"Bearer {token}"
-    lines = [f"{exchange.method} {target.path}{'?' if target.query else ''}{target.query} HTTP/1.1",
-             *(f"{name}: {value}" for name, value in (headers | exchange.sent_headers).items()),
-             "", exchange.sent]
+    lines = [
+        f"{exchange.method} {target.path}{'?' if target.query else ''}{target.query} HTTP/1.1",
+        *(f"{name}: {value}" for name, value in (headers | exchange.sent_headers).items()),
+        "",
+        exchange.sent,
+    ]
     return "\r\n".join(lines).encode("latin-1")
 
 

@@ -31,8 +31,9 @@ def _base64url(data: bytes) -> str:
 
 
 def jwt(claims: Json, secret: str, algorithm: str = "HS256") -> str:
-    head = ".".join(_base64url(json.dumps(part).encode())
-                    for part in ({"alg": algorithm, "typ": "JWT"}, claims))
+    head = ".".join(
+        _base64url(json.dumps(part).encode()) for part in ({"alg": algorithm, "typ": "JWT"}, claims)
+    )
     if algorithm == "none":
         return head + "."
     return head + "." + _base64url(hmac.digest(secret.encode(), head.encode(), "sha" + algorithm[2:]))
@@ -45,12 +46,24 @@ class Cluster:
         self.operator_token: str = file["operator_token"]
         self.member_secret: str = file["member_secret"]
         self.trust = ssl.create_default_context(cafile=file.get("ca_file") or None)
-        self.nodes = [Node(node["name"], node["role"], node.get("site", ""), node["url"], node.get("pid", 0),
-                           node.get("data_dir", ""), node.get("argv", [])) for node in file["nodes"]]
+        self.nodes = [
+            Node(
+                node["name"],
+                node["role"],
+                node.get("site", ""),
+                node["url"],
+                node.get("pid", 0),
+                node.get("data_dir", ""),
+                node.get("argv", []),
+            )
+            for node in file["nodes"]
+        ]
         self.edges, self.origins, self.etcd = (
-            [node for node in self.nodes if node.role == role] for role in ("edge", "origin", "etcd"))
-        self.sites = {edge.site: [mate for mate in self.edges if mate.site == edge.site]
-                      for edge in self.edges}
+            [node for node in self.nodes if node.role == role] for role in ("edge", "origin", "etcd")
+        )
+        self.sites = {
+            edge.site: [mate for mate in self.edges if mate.site == edge.site] for edge in self.edges
+        }
 
     def member_token(self, name: str) -> str:
         return jwt({"sub": name, "exp": int(time.time()) + 6 * 3600}, self.member_secret)

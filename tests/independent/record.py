@@ -59,8 +59,10 @@ class Exchange:
         return json.loads(self.content)
 
     def __str__(self) -> str:
-        return (f"{self.actor} {self.method} {self.node}/…/{self.path.rsplit('/', 1)[-1][:24]} "
-                f"at {self.began}+{self.ended - self.began} ms: {self.status or self.error}")
+        return (
+            f"{self.actor} {self.method} {self.node}/…/{self.path.rsplit('/', 1)[-1][:24]} "
+            f"at {self.began}+{self.ended - self.began} ms: {self.status or self.error}"
+        )
 
 
 @dataclass

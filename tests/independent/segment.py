@@ -47,7 +47,7 @@ def _text_frames(tag: bytes) -> dict[str, bytes]:
 def _emsg(data: bytes) -> tuple[dict[str, bytes], bytes]:
     size, kind, version, timescale, *_ = _EMSG_FIELDS.unpack_from(data)
     _require(kind == b"emsg" and version == 1 and size <= len(data) and timescale > 0, "not a version 1 emsg")
-    scheme, _, tag = data[_EMSG_FIELDS.size:size].split(b"\0", 2)
+    scheme, _, tag = data[_EMSG_FIELDS.size : size].split(b"\0", 2)
     _require(scheme == SCHEME, "another emsg scheme")
     return _text_frames(tag), data[size:]
 
@@ -57,8 +57,13 @@ def parse(data: bytes) -> Segment:
         own, rest = _emsg(data)
         shared, base = _emsg(rest)
         descriptor = shared["touchline.overlay"]
-        return Segment(json.loads(own["touchline.viewer"]), descriptor, json.loads(descriptor),
-                       shared["touchline.proof"].decode(), base)
+        return Segment(
+            json.loads(own["touchline.viewer"]),
+            descriptor,
+            json.loads(descriptor),
+            shared["touchline.proof"].decode(),
+            base,
+        )
     except (KeyError, ValueError, struct.error) as error:
         raise Malformed(repr(error)) from error
 

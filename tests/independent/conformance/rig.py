@@ -21,8 +21,12 @@ from ..cluster import Cluster
 from ..faults import launch
 from ..record import Exchange, Json, now_ms
 
-CATALOGUE = {"languages": ["en", "es", "cy"], "stats": ["none", "score", "radar", "player:h9"],
-             "sponsors": ["aurora", "kestrel"], "cost": 50}
+CATALOGUE = {
+    "languages": ["en", "es", "cy"],
+    "stats": ["none", "score", "radar", "player:h9"],
+    "sponsors": ["aurora", "kestrel"],
+    "cost": 50,
+}
 CHOICES: Json = {"language": "es", "stats": "radar", "sponsor": "aurora"}
 OTHER_CHOICES: Json = {"language": "en", "stats": "score", "sponsor": "kestrel"}
 _PATIENCE_S = 90
@@ -38,8 +42,11 @@ def shared_cluster() -> Cluster:
     stack = ExitStack()
     atexit.register(stack.close)
     folder = Path(stack.enter_context(tempfile.TemporaryDirectory()))
-    stack.enter_context(launch.up(program(), folder, "--sites=3", "--machines=2", "--no-feed",
-                                  f"--port={launch.free_ports()}"))
+    stack.enter_context(
+        launch.up(
+            program(), folder, "--sites=3", "--machines=2", "--no-feed", f"--port={launch.free_ports()}"
+        )
+    )
     return Cluster(folder)
 
 
@@ -52,15 +59,19 @@ def until(attempt: Callable[[], Any], good: Callable[[Any], Any] = bool) -> Any:
     return result
 
 
-def ask_once(method: str, url: str, body: Json = None, token: str = "",
-             headers: dict[str, str] | None = None) -> Exchange:
+def ask_once(
+    method: str, url: str, body: Json = None, token: str = "", headers: dict[str, str] | None = None
+) -> Exchange:
     target = urlsplit(url)
     exchange = Exchange("conformance", "aside", method, url, now_ms())
     with closing(http.client.HTTPConnection(target.netloc, timeout=_PATIENCE_S)) as connection:
         try:
-            connection.request(method, url.removeprefix(f"http://{target.netloc}"),
-                               body if body is None or isinstance(body, bytes) else json.dumps(body),
-                               (headers or {}) | ({"Authorization": f"Bearer {token}"} if token else {}))
+            connection.request(
+                method,
+                url.removeprefix(f"http://{target.netloc}"),
+                body if body is None or isinstance(body, bytes) else json.dumps(body),
+                (headers or {}) | ({"Authorization": f"Bearer {token}"} if token else {}),
+            )
         except (BrokenPipeError, ConnectionResetError):
             pass  # A refusal may come before the whole body is sent.
         answer = connection.getresponse()
@@ -84,8 +95,12 @@ class Case(unittest.TestCase):
         self.start_ms = now_ms() - 20_000
         self.expect(201, "PUT", self.at_origin(), CATALOGUE, cluster.operator_token, also=200)
         for edge in cluster.edges:
-            until(functools.partial(ask_once, "GET", f"{edge.url}/v1/matches/{self.name}", None,
-                                    cluster.member_token("ann")), lambda answer: answer.ok)
+            until(
+                functools.partial(
+                    ask_once, "GET", f"{edge.url}/v1/matches/{self.name}", None, cluster.member_token("ann")
+                ),
+                lambda answer: answer.ok,
+            )
 
     def at_origin(self, path: str = "", origin: int = 0) -> str:
         return f"{self.cluster.origins[origin].url}/v1/matches/{self.name}{path}"
@@ -93,8 +108,16 @@ class Case(unittest.TestCase):
     def at_edge(self, path: str = "", edge: int = 0) -> str:
         return f"{self.cluster.edges[edge].url}/v1/matches/{self.name}{path}"
 
-    def expect(self, status: int, method: str, url: str, body: Json = None, token: str = "",
-               headers: dict[str, str] | None = None, also: int = 0) -> Exchange:
+    def expect(
+        self,
+        status: int,
+        method: str,
+        url: str,
+        body: Json = None,
+        token: str = "",
+        headers: dict[str, str] | None = None,
+        also: int = 0,
+    ) -> Exchange:
         """Repeats the request on 503, after which a write may be found done: that is `also`."""
         answers: list[Exchange] = []
 
@@ -119,17 +142,24 @@ class Case(unittest.TestCase):
             self.assertEqual(answer.headers["content-type"].split(";")[0], "application/problem+json")
             self.assertGreater(len(answer.json()["detail"]), 10)
 
-    def put_segment(self, number: int, status: int = 201, body: bytes = b"", own_time: int = 0,
-                    origin: int = 0) -> Exchange:
-        return self.expect(status, "PUT", self.at_origin(f"/segments/{number}", origin),
-                           body or b"video %d" % number, self.cluster.publisher_token,
-                           {"Touchline-Time": str(own_time or self.start_ms + 2000 * number)},
-                           also=200 if status == 201 else 0)
+    def put_segment(
+        self, number: int, status: int = 201, body: bytes = b"", own_time: int = 0, origin: int = 0
+    ) -> Exchange:
+        return self.expect(
+            status,
+            "PUT",
+            self.at_origin(f"/segments/{number}", origin),
+            body or b"video %d" % number,
+            self.cluster.publisher_token,
+            {"Touchline-Time": str(own_time or self.start_ms + 2000 * number)},
+            also=200 if status == 201 else 0,
+        )
 
     def post_events(self, events: list[Json] | bytes, status: int = 200, origin: int = 0) -> Json:
         body = events if isinstance(events, bytes) else "\n".join(map(json.dumps, events)).encode()
-        return self.expect(status, "POST", self.at_origin("/events", origin), body,
-                           self.cluster.publisher_token).json()
+        return self.expect(
+            status, "POST", self.at_origin("/events", origin), body, self.cluster.publisher_token
+        ).json()
 
     def goal(self, seq: int, after_ms: int = 0, team: str = "home") -> Json:
         return {"seq": seq, "time": self.start_ms + after_ms, "type": "goal", "team": team, "player": "h9"}
@@ -138,11 +168,13 @@ class Case(unittest.TestCase):
         self.expect(200, "POST", self.at_origin("/end"), b"", self.cluster.publisher_token)
 
     def join(self, choices: Json = CHOICES, status: int = 201, edge: int = 0) -> Json:
-        return self.expect(status, "POST", self.at_edge("/sessions", edge), choices,
-                           self.cluster.member_token("ann")).json()
+        return self.expect(
+            status, "POST", self.at_edge("/sessions", edge), choices, self.cluster.member_token("ann")
+        ).json()
 
     def fetch(self, url: str, number: int) -> segment.Segment:
         """The viewer's own overlay, even if a slow host first gives a plain one."""
+
         def attempt() -> segment.Segment | None:
             nonlocal url
             answer = ask_once("GET", f"{url}/{number}.m4s?wait=2000")
@@ -155,7 +187,15 @@ class Case(unittest.TestCase):
 
     def metric(self, name: str, label: str = "") -> list[float]:
         """Its value at each edge."""
-        pages = (self.expect(200, "GET", f"{edge.url}/metrics", token=self.cluster.operator_token).body
-                 for edge in self.cluster.edges)
-        return [sum(float(line.rsplit(" ", 1)[1]) for line in page.splitlines()
-                    if line.startswith((f"{name} ", f"{name}{{")) and label in line) for page in pages]
+        pages = (
+            self.expect(200, "GET", f"{edge.url}/metrics", token=self.cluster.operator_token).body
+            for edge in self.cluster.edges
+        )
+        return [
+            sum(
+                float(line.rsplit(" ", 1)[1])
+                for line in page.splitlines()
+                if line.startswith((f"{name} ", f"{name}{{")) and label in line
+            )
+            for page in pages
+        ]

@@ -18,11 +18,15 @@ class Counting(Case):
         token, since = self.cluster.operator_token, now_ms()
         sponsors = {sponsor: last - first + 1 for first, last, sponsor in runs}
         for url in (self.at_edge("/impressions", 4), self.at_origin("/impressions", 1)):
-            totals = until(lambda: self.expect(200, "GET", url, token=token).json(),
-                           lambda totals: totals["complete_as_of"] > since)
+            totals = until(
+                lambda: self.expect(200, "GET", url, token=token).json(),
+                lambda totals: totals["complete_as_of"] > since,
+            )
             self.assertEqual((totals["total"], totals["sponsors"]), (sum(sponsors.values()), sponsors))
-            self.assertEqual(self.expect(200, "GET", f"{url}/{self.joined['session']}", token=token).json(),
-                             {"runs": [dict(zip(("first", "last", "sponsor"), run)) for run in runs]})
+            self.assertEqual(
+                self.expect(200, "GET", f"{url}/{self.joined['session']}", token=token).json(),
+                {"runs": [dict(zip(("first", "last", "sponsor"), run)) for run in runs]},
+            )
 
     def test_only_what_is_acknowledged_counts_and_once(self) -> None:
         self.end_match()
@@ -38,8 +42,10 @@ class Counting(Case):
 
     def test_forged_and_borrowed_receipts_count_nothing(self) -> None:
         receipt = self.receipts[0]
-        forged = [receipt[:place] + ("A" if receipt[place] != "A" else "B") + receipt[place + 1:]
-                  for place in range(0, len(receipt) - 1, 3)]
+        forged = [
+            receipt[:place] + ("A" if receipt[place] != "A" else "B") + receipt[place + 1 :]
+            for place in range(0, len(receipt) - 1, 3)
+        ]
         borrowed = self.fetch(self.join()["urls"][0], 0).viewer["receipt"]
         for bad in (*forged, borrowed, "x"):
             self.acknowledge(self.urls[0], [self.receipts[1], bad], 403)
@@ -50,8 +56,12 @@ class Counting(Case):
 
     def test_the_lower_version_wins_in_either_order(self) -> None:
         self.expect(200, "PUT", f"{self.urls[0]}/preferences", OTHER_CHOICES)
-        later = [until(lambda: self.fetch(self.urls[0], number).viewer,
-                       lambda own: own["preferences"]["version"])["receipt"] for number in range(3)]
+        later = [
+            until(lambda: self.fetch(self.urls[0], number).viewer, lambda own: own["preferences"]["version"])[
+                "receipt"
+            ]
+            for number in range(3)
+        ]
         for turn, receipt in enumerate([self.receipts[0], *later, self.receipts[1]]):
             self.acknowledge(self.urls[turn % len(self.urls)], [receipt])
         self.expect_counted((0, 1, "aurora"), (2, 2, "kestrel"))
@@ -74,8 +84,9 @@ class Operating(Case):
 
     def test_edges_count_viewers_composites_and_bases(self) -> None:
         bases = "touchline_base_segments_received_total"
-        page = self.expect(200, "GET", f"{self.cluster.edges[0].url}/metrics",
-                           token=self.cluster.operator_token).body
+        page = self.expect(
+            200, "GET", f"{self.cluster.edges[0].url}/metrics", token=self.cluster.operator_token
+        ).body
         for source in ("origin", "site", "neighbour"):
             self.assertIn(f'{bases}{{from="{source}"}}', page)
         composites, received = sum(self.metric("touchline_composites_total")), self.metric(bases)

@@ -71,15 +71,23 @@ class Publishing(Case):
         self.assertEqual(self.post_events([self.goal(1), self.goal(2)], origin=1), {"stored_through": 2})
 
     def test_a_segment_shows_the_longest_prefix_up_to_its_time(self) -> None:
-        self.post_events([self.goal(1) | {"assist": "h4"}, self.goal(2, -9000) | {"type": "rain"},
-                          self.goal(3, 1), self.goal(4, -1, "away"),
-                          {"seq": 5, "time": self.start_ms + 4000, "type": "retract", "ref": 1}])
+        self.post_events(
+            [
+                self.goal(1) | {"assist": "h4"},
+                self.goal(2, -9000) | {"type": "rain"},
+                self.goal(3, 1),
+                self.goal(4, -1, "away"),
+                {"seq": 5, "time": self.start_ms + 4000, "type": "retract", "ref": 1},
+            ]
+        )
         for number in range(3):
             self.put_segment(number, origin=number)
         url = self.join()["urls"][0]
         shown = [self.fetch(url, number).overlay for number in range(3)]
-        self.assertEqual([(one["feed_seq"], one["score"]["home"], one["score"]["away"]) for one in shown],
-                         [(2, 1, 0), (4, 2, 1), (5, 1, 1)])
+        self.assertEqual(
+            [(one["feed_seq"], one["score"]["home"], one["score"]["away"]) for one in shown],
+            [(2, 1, 0), (4, 2, 1), (5, 1, 1)],
+        )
         self.assertEqual([event["seq"] for event in shown[2]["events"]], [1, 3, 4, 5])
 
     def test_all_new_events_are_listed_and_then_at_least_five(self) -> None:
@@ -88,5 +96,6 @@ class Publishing(Case):
         self.put_segment(1)
         url = self.join()["urls"][0]
         self.assertEqual([event["seq"] for event in self.fetch(url, 0).overlay["events"]], [*range(1, 41)])
-        self.assertEqual([event["seq"] for event in self.fetch(url, 1).overlay["events"]][-5:],
-                         [*range(36, 41)])
+        self.assertEqual(
+            [event["seq"] for event in self.fetch(url, 1).overlay["events"]][-5:], [*range(36, 41)]
+        )

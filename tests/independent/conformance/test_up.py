@@ -16,8 +16,9 @@ class Up(Case):
         self.port = launch.free_ports()
 
     def up(self, *options: str) -> "subprocess.Popen[bytes]":
-        process = self.enterContext(launch.up(program(), self.folder, "--sites=1", "--machines=3",
-                                              f"--port={self.port}", *options))
+        process = self.enterContext(
+            launch.up(program(), self.folder, "--sites=1", "--machines=3", f"--port={self.port}", *options)
+        )
         self.cluster = Cluster(self.folder)
         return process
 
@@ -38,18 +39,29 @@ class Up(Case):
             self.assertIn(self.folder, Path(node.data_dir).parents)
             self.assertEqual(bool(node.site), node.role == "edge")
         self.name = "final"
-        choices = until(lambda: ask_once("GET", self.at_edge(), token=cluster.member_token("ann")),
-                        lambda answer: answer.ok).json()
-        joined = self.join({"language": choices["languages"][0], "stats": choices["stats"][0],
-                            "sponsor": choices["sponsors"][0]})
+        choices = until(
+            lambda: ask_once("GET", self.at_edge(), token=cluster.member_token("ann")),
+            lambda answer: answer.ok,
+        ).json()
+        joined = self.join(
+            {
+                "language": choices["languages"][0],
+                "stats": choices["stats"][0],
+                "sponsor": choices["sponsors"][0],
+            }
+        )
         self.assertEqual(self.fetch(joined["urls"][0], joined["next_segment"]).overlay["match"], "final")
         self.stop(process, signal.SIGINT)
 
     def test_a_dead_node_stays_dead_and_up_reopens_what_was_stored(self) -> None:
         process = self.up("--no-feed")
         self.use(self.cluster)
-        self.expect(404, "GET", f"{self.cluster.origins[0].url}/v1/matches/final/impressions",
-                    token=self.cluster.operator_token)
+        self.expect(
+            404,
+            "GET",
+            f"{self.cluster.origins[0].url}/v1/matches/final/impressions",
+            token=self.cluster.operator_token,
+        )
         init = _init_segment()
         self.expect(201, "PUT", self.at_origin("/init"), init, self.cluster.publisher_token, also=200)
         self.put_segment(0)
@@ -67,8 +79,9 @@ class Up(Case):
         self.put_segment(0, 200)
         self.assertEqual(self.fetch(joined["urls"][0], 0).viewer["preferences"], changed)
         self.assertEqual(self.expect(200, "GET", f"{url}/init.mp4").content, init)
-        counted = self.expect(200, "GET", self.at_edge(f"/impressions/{joined['session']}"),
-                              token=self.cluster.operator_token)
+        counted = self.expect(
+            200, "GET", self.at_edge(f"/impressions/{joined['session']}"), token=self.cluster.operator_token
+        )
         self.assertEqual(counted.json()["runs"], [{"first": 0, "last": 0, "sponsor": "aurora"}])
 
     def test_joins_stop_at_capacity_until_a_viewer_leaves_or_falls_silent(self) -> None:
@@ -87,7 +100,11 @@ class Up(Case):
 
 
 def _init_segment() -> bytes:
-    video = subprocess.run("ffmpeg -v error -f lavfi -i color=size=64x64 -frames:v 1 -c:v libx264 "
-                           "-movflags empty_moov+frag_keyframe -f mp4 -".split(),
-                           stdin=subprocess.DEVNULL, capture_output=True, check=True).stdout
-    return video[:video.index(b"moof") - 4]
+    video = subprocess.run(
+        "ffmpeg -v error -f lavfi -i color=size=64x64 -frames:v 1 -c:v libx264 "
+        "-movflags empty_moov+frag_keyframe -f mp4 -".split(),
+        stdin=subprocess.DEVNULL,
+        capture_output=True,
+        check=True,
+    ).stdout
+    return video[: video.index(b"moof") - 4]

@@ -30,15 +30,28 @@ class Joining(Case):
 
     def test_only_a_live_hs256_token_joins(self) -> None:
         secret, claims = self.cluster.member_secret, {"sub": "ann", "exp": int(time.time()) + 600}
-        for token in ("", "wrong", self.cluster.operator_token, jwt(claims, "another secret"),
-                      jwt(claims, secret, "HS512"), jwt(claims, secret, "none"), jwt({"sub": "ann"}, secret),
-                      jwt({"exp": claims["exp"]}, secret), jwt(claims | {"exp": 1_000_000}, secret)):
+        for token in (
+            "",
+            "wrong",
+            self.cluster.operator_token,
+            jwt(claims, "another secret"),
+            jwt(claims, secret, "HS512"),
+            jwt(claims, secret, "none"),
+            jwt({"sub": "ann"}, secret),
+            jwt({"exp": claims["exp"]}, secret),
+            jwt(claims | {"exp": 1_000_000}, secret),
+        ):
             self.expect(401, "POST", self.at_edge("/sessions"), CHOICES, token)
 
     def test_bad_choices_are_refused(self) -> None:
         url = self.join()["urls"][0] + "/preferences"
-        for status, body in ((400, b"{"), (400, {"language": "en"}), (400, CHOICES | {"stats": 3}),
-                             *((422, CHOICES | {key: "speed"}) for key in CHOICES), (413, b" " * (9 << 20))):
+        for status, body in (
+            (400, b"{"),
+            (400, {"language": "en"}),
+            (400, CHOICES | {"stats": 3}),
+            *((422, CHOICES | {key: "speed"}) for key in CHOICES),
+            (413, b" " * (9 << 20)),
+        ):
             self.join(body, status)
             self.expect(status, "PUT", url, body)
         self.name = "nowhere"
@@ -47,8 +60,14 @@ class Joining(Case):
     def test_a_forged_path_is_401(self) -> None:
         url = self.join()["urls"][0]
         for forged in (url[:-9] + ("A" if url[-9] != "A" else "B") + url[-8:], url[:-4], urljoin(url, "x")):
-            for method, name in (("GET", "/0.m4s"), ("GET", "/preferences"), ("PUT", "/preferences"),
-                                 ("POST", "/acks"), ("GET", "/live.m3u8"), ("DELETE", "")):
+            for method, name in (
+                ("GET", "/0.m4s"),
+                ("GET", "/preferences"),
+                ("PUT", "/preferences"),
+                ("POST", "/acks"),
+                ("GET", "/live.m3u8"),
+                ("DELETE", ""),
+            ):
                 self.expect(401, method, forged + name)
 
 
@@ -65,19 +84,34 @@ class Watching(Case):
         first = self.first
         self.assertEqual(first.base, b"video 0")
         self.assertRegex(first.viewer.pop("receipt"), r"^[A-Za-z0-9._~-]+$")
-        self.assertEqual(first.viewer, {"session": self.joined["session"], "segment": 0,
-                                        "preferences": {"version": 0, **CHOICES}})
+        self.assertEqual(
+            first.viewer,
+            {"session": self.joined["session"], "segment": 0, "preferences": {"version": 0, **CHOICES}},
+        )
         self.assertEqual(first.proof, hashlib.pbkdf2_hmac("sha256", first.base, first.descriptor, 50).hex())
         self.assertIsInstance(first.overlay["layer"], dict)
-        self.assertEqual(first.overlay, first.overlay | CHOICES | {
-            "match": self.name, "segment": 0, "time": self.start_ms, "plain": False, "feed_seq": 1,
-            "score": {"home": 1, "away": 0}, "events": [self.goal(1) | {"text": "¡Gol!"}]})
+        self.assertEqual(
+            first.overlay,
+            first.overlay
+            | CHOICES
+            | {
+                "match": self.name,
+                "segment": 0,
+                "time": self.start_ms,
+                "plain": False,
+                "feed_seq": 1,
+                "score": {"home": 1, "away": 0},
+                "events": [self.goal(1) | {"text": "¡Gol!"}],
+            },
+        )
         for url in self.joined["urls"][1:]:
             self.assertEqual(self.fetch(url, 0).descriptor, first.descriptor)
 
     def test_an_unknown_language_gets_english(self) -> None:
-        welsh, english = (self.fetch(self.join(CHOICES | {"language": tag})["urls"][0], 0).overlay["events"]
-                          for tag in ("cy", "en"))
+        welsh, english = (
+            self.fetch(self.join(CHOICES | {"language": tag})["urls"][0], 0).overlay["events"]
+            for tag in ("cy", "en")
+        )
         self.assertEqual(welsh, english)
 
     def test_a_request_is_held_until_the_segment_exists(self) -> None:
@@ -113,7 +147,7 @@ class Watching(Case):
         first = self.expect(200, "PUT", f"{self.url}/preferences", CHOICES).json()
         second = self.expect(200, "PUT", f"{self.joined['urls'][1]}/preferences", OTHER_CHOICES).json()
         self.assertEqual(second, {"version": second["version"], **OTHER_CHOICES})
-        self.assertTrue(0 < first["version"] < second["version"] < 2 ** 53)
+        self.assertTrue(0 < first["version"] < second["version"] < 2**53)
         self.assertEqual(self.expect(200, "GET", f"{self.url}/preferences").json(), second)
         time.sleep(4)
         self.assertEqual(self.fetch(self.url, 0).viewer["preferences"], second)
@@ -125,22 +159,32 @@ class Watching(Case):
 
     def test_what_browsers_and_players_send_works(self) -> None:
         for url in (f"{self.url}/preferences", self.at_edge("/sessions"), self.at_origin("/impressions")):
-            allowed = self.expect(204, "OPTIONS", url, headers={
-                "Origin": "https://app.example", "Access-Control-Request-Method": "PUT",
-                "Access-Control-Request-Headers": "authorization,content-type"}).headers
+            allowed = self.expect(
+                204,
+                "OPTIONS",
+                url,
+                headers={
+                    "Origin": "https://app.example",
+                    "Access-Control-Request-Method": "PUT",
+                    "Access-Control-Request-Headers": "authorization,content-type",
+                },
+            ).headers
             self.assertIn("PUT", allowed["access-control-allow-methods"])
             self.assertIn("authorization", allowed["access-control-allow-headers"].lower())
         whole = self.expect(200, "GET", f"{self.url}/0.m4s?CMCD=br%3D3200%2Cot%3Dv&x")
         head = self.expect(200, "HEAD", f"{self.url}/0.m4s")
         self.assertEqual(int(head.headers["content-length"]), len(whole.body))
-        self.assertEqual(self.expect(200, "GET", f"{self.url}/0.m4s", headers={"Range": "bytes=0-"}).body,
-                         whole.body)
+        self.assertEqual(
+            self.expect(200, "GET", f"{self.url}/0.m4s", headers={"Range": "bytes=0-"}).body, whole.body
+        )
 
     def test_playlists_list_every_url_block_and_end(self) -> None:
         master = self.expect(200, "GET", self.joined["playlist"])
         self.assertEqual(master.headers["content-type"], "application/vnd.apple.mpegurl")
-        self.assertCountEqual([urljoin(master.url, line) for line in master.body.split() if line[0] != "#"],
-                              [f"{url}/live.m3u8" for url in self.joined["urls"]])
+        self.assertCountEqual(
+            [urljoin(master.url, line) for line in master.body.split() if line[0] != "#"],
+            [f"{url}/live.m3u8" for url in self.joined["urls"]],
+        )
         with ThreadPoolExecutor() as pool:
             held = pool.submit(self.expect, 200, "GET", f"{self.url}/live.m3u8?_HLS_msn=1")
             time.sleep(0.5)
@@ -149,6 +193,8 @@ class Watching(Case):
         for tag in ("#EXT-X-TARGETDURATION:", "CAN-BLOCK-RELOAD=YES", "#EXT-X-PROGRAM-DATE-TIME:"):
             self.assertIn(tag, held.result().body)
         self.end_match()
-        ended = {until(lambda: ask_once("GET", f"{url}/live.m3u8").body, lambda text: "-ENDLIST" in text)
-                 for url in self.joined["urls"]}
+        ended = {
+            until(lambda: ask_once("GET", f"{url}/live.m3u8").body, lambda text: "-ENDLIST" in text)
+            for url in self.joined["urls"]
+        }
         self.assertEqual(len(ended), 1)

@@ -18,8 +18,12 @@ async def frozen_site_wakes_after_changes_elsewhere(driver: Driver) -> None:
             asking.create_task(session.fetch_aside(home, session.next_segment + 1, 20_000))
         await asyncio.sleep(0.2)
         async with driver.broken("freeze", site):
-            await asyncio.gather(*(session.change_preferences(session.url_at(driver.dice.choice(
-                driver.others(site)))) for session, _ in sessions))
+            await asyncio.gather(
+                *(
+                    session.change_preferences(session.url_at(driver.dice.choice(driver.others(site))))
+                    for session, _ in sessions
+                )
+            )
             await asyncio.sleep(4.1)
             for session, home in sessions:
                 asking.create_task(session.fetch_aside(home, max(0, session.next_segment - 4)))
@@ -52,11 +56,15 @@ async def site_dies_between_flush_and_answer(driver: Driver) -> None:
     """The site dies as the first of a burst of writes is answered, with the rest in every earlier state."""
     site = driver.site()
     async with driver.spell(f"site dies amid writes: {names(site)}"), asyncio.TaskGroup() as asking:
-        writes = [asking.create_task(write) for player in driver.players_at(site)
-                  for session in [player.session]
-                  for write in (session.change_preferences(session.urls[0]),
-                                session.acknowledge(session.urls[0], list(session.unconfirmed.values())))
-                  ]
+        writes = [
+            asking.create_task(write)
+            for player in driver.players_at(site)
+            for session in [player.session]
+            for write in (
+                session.change_preferences(session.urls[0]),
+                session.acknowledge(session.urls[0], list(session.unconfirmed.values())),
+            )
+        ]
         if writes:
             await asyncio.wait(writes[::2], return_when="FIRST_COMPLETED")
         async with driver.broken("kill", site):
@@ -135,17 +143,36 @@ async def random_fault(driver: Driver) -> None:
     """Some outlast the 20 s after which repair starts, and some end just as it does."""
     dice = driver.dice
     how = dice.choice(PROCESS_FAULTS + (NETWORK_FAULTS if driver.machines.network else ()))
-    nodes = dice.choice([
-        [dice.choice(driver.cluster.edges)], driver.site(), driver.neighbours(), driver.origin_machine(),
-        [dice.choice(driver.origin_machine())], driver.neighbours() + driver.origin_machine(),
-        driver.neighbours() + driver.origin_machine()])
+    nodes = dice.choice(
+        [
+            [dice.choice(driver.cluster.edges)],
+            driver.site(),
+            driver.neighbours(),
+            driver.origin_machine(),
+            [dice.choice(driver.origin_machine())],
+            driver.neighbours() + driver.origin_machine(),
+            driver.neighbours() + driver.origin_machine(),
+        ]
+    )
     seconds = dice.choice([dice.uniform(0, 1), dice.uniform(1, 5), dice.uniform(5, 10), dice.uniform(19, 27)])
     async with driver.spell(f"{how} {seconds:.1f} s: {names(nodes)}"), driver.broken(how, nodes):
         await asyncio.sleep(seconds)
 
 
-CASES: dict[str, Callable[[Driver], Awaitable[None]]] = {case.__name__: case for case in (
-    frozen_site_wakes_after_changes_elsewhere, dead_sites_receipt_acknowledged_at_two_others,
-    site_dies_between_flush_and_answer, two_neighbouring_sites_die, machine_restarts_while_site_is_down,
-    encoder_stalls_for_7_s, every_origin_down_for_20_s, whole_cluster_restarts,
-    another_site_goes_after_repair, sites_return_as_repair_starts, site_loses_the_origins, random_fault)}
+CASES: dict[str, Callable[[Driver], Awaitable[None]]] = {
+    case.__name__: case
+    for case in (
+        frozen_site_wakes_after_changes_elsewhere,
+        dead_sites_receipt_acknowledged_at_two_others,
+        site_dies_between_flush_and_answer,
+        two_neighbouring_sites_die,
+        machine_restarts_while_site_is_down,
+        encoder_stalls_for_7_s,
+        every_origin_down_for_20_s,
+        whole_cluster_restarts,
+        another_site_goes_after_repair,
+        sites_return_as_repair_starts,
+        site_loses_the_origins,
+        random_fault,
+    )
+}

@@ -30,8 +30,9 @@ class Driver:
     def neighbours(self) -> list[Node]:
         """A site and its viewers' commonest first fallback, if the network is large enough to lose two."""
         site = self.site()
-        fallbacks = Counter(self.cluster.edge_at(player.session.urls[1]).site
-                            for player in self.players_at(site))
+        fallbacks = Counter(
+            self.cluster.edge_at(player.session.urls[1]).site for player in self.players_at(site)
+        )
         del fallbacks[site[0].site]
         if len(self.cluster.sites) < 5:
             return site

@@ -36,8 +36,12 @@ class Machines:
         for node in nodes:
             with (self._folder / "logs" / f"{node.name}.log").open("ab") as log:
                 self._children[node] = subprocess.Popen(
-                    node.argv, stdin=subprocess.DEVNULL, stdout=log, stderr=log,
-                    group=self.network.group_of(node) if self.network else None)
+                    node.argv,
+                    stdin=subprocess.DEVNULL,
+                    stdout=log,
+                    stderr=log,
+                    group=self.network.group_of(node) if self.network else None,
+                )
             node.pid = self._children[node].pid
 
     def kill(self, nodes: list[Node]) -> None:

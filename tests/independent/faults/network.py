@@ -32,13 +32,17 @@ class Network:
 
     def __init__(self, cluster: Cluster) -> None:
         self._nodes = cluster.nodes
-        marks = "\n".join(f"ct state new meta skgid {group} ct mark set {group}"
-                          for group in map(self.group_of, self._nodes))
-        _nft(f"""table ip check {{
+        marks = "\n".join(
+            f"ct state new meta skgid {group} ct mark set {group}"
+            for group in map(self.group_of, self._nodes)
+        )
+        _nft(
+            f"""table ip check {{
                    chain marks {{ type filter hook output priority 0; {marks}
                    }}
                    chain cuts {{ type filter hook input priority 0; }}
-                 }}""")
+                 }}"""
+        )
 
     def group_of(self, node: Node) -> int:
         return _FIRST_GROUP + self._nodes.index(node)
@@ -55,5 +59,7 @@ class Network:
 
     def _drop(self, callers: Iterable[int], called: list[Node]) -> None:
         ports = _set(port for node in called for port in (node.port, node.port + 1))
-        _nft(f"add rule ip check cuts meta l4proto tcp ct mark {_set(callers)} "
-             f"ct original proto-dst {ports} drop")
+        _nft(
+            f"add rule ip check cuts meta l4proto tcp ct mark {_set(callers)} "
+            f"ct original proto-dst {ports} drop"
+        )

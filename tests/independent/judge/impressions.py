@@ -22,8 +22,10 @@ class Impression:
 def _receipts_and_confirmations(exchange: Exchange) -> tuple[list[str], list[int]]:
     if exchange.path.endswith("/acks"):
         return json.loads(exchange.sent)["receipts"], exchange.json()["acked"] if exchange.ok else []
-    return (list(filter(None, exchange.parameter("ack").split(","))),
-            [int(number) for number in exchange.headers.get("touchline-acked", "").split(",") if number])
+    return (
+        list(filter(None, exchange.parameter("ack").split(","))),
+        [int(number) for number in exchange.headers.get("touchline-acked", "").split(",") if number],
+    )
 
 
 class Book:
@@ -41,8 +43,9 @@ class Book:
                 choices = delivery.segment.viewer["preferences"] or {"version": 0, "sponsor": ""}
                 impression.sponsors[choices["version"]] = choices["sponsor"]
                 if delivery.number in confirmed:
-                    impression.lowest_confirmed_version = min(impression.lowest_confirmed_version,
-                                                              choices["version"])
+                    impression.lowest_confirmed_version = min(
+                        impression.lowest_confirmed_version, choices["version"]
+                    )
             confirmations += [(exchange, number) for number in confirmed]
         for exchange, number in confirmations:
             self._confirm(exchange, number)
@@ -61,12 +64,24 @@ def judge(history: History) -> Iterator[Finding]:
         books = {viewer.session: Book(viewer) for viewer in history.viewers.values() if viewer.match is match}
         impressions = [one for book in books.values() for one in book.impressions.values()]
         last_ack = max((one.acknowledged for one in impressions), default=0)
-        quiet = max([last_ack, *(exchange.ended for viewer in history.viewers.values()
-                                 for exchange in viewer.exchanges if viewer.match is match)])
+        quiet = max(
+            [
+                last_ack,
+                *(
+                    exchange.ended
+                    for viewer in history.viewers.values()
+                    for exchange in viewer.exchanges
+                    if viewer.match is match
+                ),
+            ]
+        )
         readings = [reading for reading in match.requests["impressions"] if reading.ok]
         yield from _judge_totals(readings, impressions, history.clock_slack_ms)
-        closing = [reading for reading in readings
-                   if reading.json()["complete_as_of"] > quiet + history.clock_slack_ms]
+        closing = [
+            reading
+            for reading in readings
+            if reading.json()["complete_as_of"] > quiet + history.clock_slack_ms
+        ]
         closed = min((reading.ended for reading in closing), default=NEVER)
         for session, book in books.items():
             yield from book.findings
@@ -96,8 +111,11 @@ def _judge_totals(readings: list[Exchange], impressions: list[Impression], slack
 
 
 def _counted(reading: Exchange) -> list[tuple[int, str]]:
-    return [(number, run["sponsor"]) for run in reading.json()["runs"]
-            for number in range(run["first"], run["last"] + 1)]
+    return [
+        (number, run["sponsor"])
+        for run in reading.json()["runs"]
+        for number in range(run["first"], run["last"] + 1)
+    ]
 
 
 def _judge_runs(reading: Exchange, book: Book, closed: bool) -> Iterator[Finding]:
@@ -108,19 +126,25 @@ def _judge_runs(reading: Exchange, book: Book, closed: bool) -> Iterator[Finding
         one = book.impressions.get(number)
         if not one or one.acknowledged > reading.ended:
             yield Finding("impressions.invented", f"{reading} counts {number}, which nobody acknowledged")
-        elif sponsor not in [name for version, name in one.sponsors.items()
-                             if not closed or version <= one.lowest_confirmed_version]:
+        elif sponsor not in [
+            name
+            for version, name in one.sponsors.items()
+            if not closed or version <= one.lowest_confirmed_version
+        ]:
             yield Finding("impressions.sponsor", f"{reading} counts {number} for {sponsor}, given {one}")
     due = reading.began if closed else reading.began - FRESH_MS
     if lost := [n for n, one in book.impressions.items() if one.confirmed < due and n not in counted]:
         yield Finding("impressions.lost", f"{reading} lacks {lost}")
 
 
-def _judge_closing(match: Match, sessions: list[str], closing: list[Exchange],
-                   closed: int) -> Iterator[Finding]:
+def _judge_closing(
+    match: Match, sessions: list[str], closing: list[Exchange], closed: int
+) -> Iterator[Finding]:
     """Once nobody acknowledges any more, the totals at every node are the sum of the sessions."""
-    last = [[r for r in match.requests[f"impressions/{session}"] if r.ok and r.began >= closed][-1:]
-            for session in sessions]
+    last = [
+        [r for r in match.requests[f"impressions/{session}"] if r.ok and r.began >= closed][-1:]
+        for session in sessions
+    ]
     if not closing or not all(last):
         yield Finding("impressions.never_closed", f"{match.name} has no complete reading at the end")
         return

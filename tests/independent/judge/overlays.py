@@ -60,8 +60,14 @@ def _judge_variants(match: Match, variants: list[Delivery]) -> Iterator[Finding]
 
 def _judge_length(feed: list[Stored], base: Stored, delivery: Delivery) -> Iterator[Finding]:
     def longest(known: Callable[[Stored], bool]) -> int:
-        return next((place for place, event in enumerate(feed)
-                     if event.value["time"] > base.value[0] or not known(event)), len(feed))
+        return next(
+            (
+                place
+                for place, event in enumerate(feed)
+                if event.value["time"] > base.value[0] or not known(event)
+            ),
+            len(feed),
+        )
 
     length, where = delivery.segment.overlay["feed_seq"], delivery.exchange
     if length > (most := longest(lambda event: event.sent <= base.confirmed)):
@@ -91,8 +97,10 @@ def _judge_figures(prefix: list[Json], earlier_length: int, delivery: Delivery) 
 
 
 def _tally(standing: list[Json], kind: str) -> Json:
-    return {team: sum(event["type"] == kind and event["team"] == team for event in standing)
-            for team in ("home", "away")}
+    return {
+        team: sum(event["type"] == kind and event["team"] == team for event in standing)
+        for team in ("home", "away")
+    }
 
 
 def _layer_figures(stats: str | None, prefix: list[Json], standing: list[Json]) -> Json:
@@ -103,7 +111,8 @@ def _layer_figures(stats: str | None, prefix: list[Json], standing: list[Json]) 
     if stats == "radar" and frame:
         return {"ball": [frame["ball"]["x"], frame["ball"]["y"]] if "ball" in frame else None} | {
             team: {one["id"]: [one["x"], one["y"]] for one in frame["players"] if one["team"] == team}
-            for team in ("home", "away")}
+            for team in ("home", "away")
+        }
     if stats and stats.startswith("player:") and frame:
         own = [event["type"] for event in standing if event.get("player") == stats.removeprefix("player:")]
         return {"goals": own.count("goal"), "cards": own.count("card")}

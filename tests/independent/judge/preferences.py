@@ -49,8 +49,9 @@ class _Choices:
     def _judge_meaning(self, where: Exchange, shown: Json) -> Iterator[Finding]:
         """A version stands for one set of choices, which the viewer had asked for."""
         choices = _choices(shown)
-        asked = shown["version"] == 0 or any(began <= where.ended and wanted == choices
-                                             for began, wanted in self._asked)
+        asked = shown["version"] == 0 or any(
+            began <= where.ended and wanted == choices for began, wanted in self._asked
+        )
         if not asked or self._versions.setdefault(shown["version"], choices) != choices:
             yield Finding("preferences.invented", f"{where} has {shown}")
 
@@ -58,8 +59,11 @@ class _Choices:
         shown, overlay = delivery.segment.viewer["preferences"], delivery.segment.overlay
         where = delivery.exchange
         if shown is None:
-            yield Finding("preferences.unknown", f"{where} has none",
-                          (where.began, where.ended) if overlay["plain"] else None)
+            yield Finding(
+                "preferences.unknown",
+                f"{where} has none",
+                (where.began, where.ended) if overlay["plain"] else None,
+            )
             return
         yield from self._judge_meaning(where, shown)
         if not overlay["plain"] and tuple(map(overlay.get, CHOICES)) != _choices(shown):
@@ -69,5 +73,8 @@ class _Choices:
         if shown["version"] < (floor := self._floor(earliest - _GRACE_MS)):
             yield Finding("preferences.stale_segment", f"{where} has {shown}, 4 s after version {floor}")
         elif shown["version"] < (floor := self._floor(where.ended - _TRANSIT_MS - _GRACE_MS)):
-            yield Finding("preferences.sent_stale", f"{where} has {shown}, 4 s after version {floor}",
-                          (where.ended - _TRANSIT_MS, where.ended))
+            yield Finding(
+                "preferences.sent_stale",
+                f"{where} has {shown}, 4 s after version {floor}",
+                (where.ended - _TRANSIT_MS, where.ended),
+            )

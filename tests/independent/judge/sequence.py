@@ -63,8 +63,9 @@ def _judge_playlists(viewer: Viewer) -> Iterator[Finding]:
             yield Finding("sequence.playlist", f"{answer} ends early, at {numbers[-1]}")
         if not ended and numbers[-1] < int(answer.parameter("_HLS_msn") or -1):
             yield Finding("sequence.playlist", f"{answer} did not block: it ends at {numbers[-1]}")
-        played = max((d.number for d in viewer.deliveries if d.exchange.ended < answer.began - _SPREAD_MS),
-                     default=-1)
+        played = max(
+            (d.number for d in viewer.deliveries if d.exchange.ended < answer.began - _SPREAD_MS), default=-1
+        )
         if numbers[-1] < (floor := seen if answer.role == "stock" else played):
             yield Finding("sequence.playlist_goes_back", f"{answer} ends at {numbers[-1]}, after {floor}")
         if answer.role == "stock":

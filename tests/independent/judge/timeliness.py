@@ -45,18 +45,27 @@ def _judge_viewer(viewer: Viewer) -> Iterator[Finding]:
             yield Finding("delay.video", f"{wait.last} after {waited} ms", (wait.began, wait.ended))
     for number, one in Book(viewer).impressions.items():
         if one.confirmed == NEVER and viewer.exchanges[-1].ended > one.acknowledged + FRESH_MS + _WRITE_MS:
-            yield Finding("delay.confirmation", f"{viewer.join.actor} had no confirmation of {number}",
-                          (one.acknowledged, one.acknowledged + _WRITE_MS))
+            yield Finding(
+                "delay.confirmation",
+                f"{viewer.join.actor} had no confirmation of {number}",
+                (one.acknowledged, one.acknowledged + _WRITE_MS),
+            )
         elif NEVER > one.confirmed > one.acknowledged + _WRITE_MS:
-            yield Finding("delay.confirmation", f"{viewer.join.actor} had {number} confirmed late: {one}",
-                          (one.acknowledged, one.confirmed))
+            yield Finding(
+                "delay.confirmation",
+                f"{viewer.join.actor} had {number} confirmed late: {one}",
+                (one.acknowledged, one.confirmed),
+            )
 
 
 def _judge_match(match: Match) -> Iterator[Finding]:
     for number, base in match.segments.items():
         if (took := base.confirmed - base.sent) > _PUBLISH_MS:
-            yield Finding("delay.publishing", f"segment {number} of {match.name} took {took} ms from "
-                          f"{base.sent}", (base.sent, base.confirmed))
+            yield Finding(
+                "delay.publishing",
+                f"segment {number} of {match.name} took {took} ms from " f"{base.sent}",
+                (base.sent, base.confirmed),
+            )
     readable = sorted(reading.ended for reading in match.requests["impressions"] if reading.ok)
     for began, ended in zip([match.created, *readable], readable):
         if ended - began > FRESH_MS:
@@ -66,9 +75,15 @@ def _judge_match(match: Match) -> Iterator[Finding]:
 def _judge_spell(history: History, spell: Spell) -> Iterator[Finding]:
     if spell.kind in ("no_recovery", "crash"):
         yield Finding(f"nodes.{spell.kind}", spell.name)
-    live = [exchange for exchange in history.exchanges
+    live = (
+        [
+            exchange
+            for exchange in history.exchanges
             if exchange.role == "live" and spell.began <= exchange.began <= spell.ended
-            ] if spell.kind in ("encoder_stall", "outage") else []
+        ]
+        if spell.kind in ("encoder_stall", "outage")
+        else []
+    )
     if spell.kind == "encoder_stall":
         for failed in (exchange for exchange in live if exchange.status in (0, 503)):
             yield Finding("delay.needless_failover", f"{failed} {failed.body}", (failed.began, failed.ended))

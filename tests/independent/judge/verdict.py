@@ -23,7 +23,8 @@ def decide(history: History, excuse_busy_host: bool = False) -> Verdict:
     for finding in (finding for rule in _RULES for finding in rule.judge(history)):
         began, ended = finding.slow or (NEVER, 0)
         if finding.rule != "preferences.sent_stale" and history.during(
-                "outage", began - _AFTER_OUTAGE_MS, ended):
+            "outage", began - _AFTER_OUTAGE_MS, ended
+        ):
             verdict.excused["beyond the fault model"] += 1
         elif excuse_busy_host and history.during("busy_host", began - _AFTER_BUSY_HOST_MS, ended):
             verdict.excused["on a busy host"] += 1
@@ -38,12 +39,14 @@ def report(history: History, verdict: Verdict) -> str:
     viewers = history.viewers.values()
     counted = [one for viewer in viewers for one in impressions.Book(viewer).impressions.values()]
     changes = sum(change.ok for viewer in viewers for change in viewer.requests("PUT", "/preferences"))
-    lines = [*_spell_table(history),
-             f"{len(history.exchanges)} exchanges, {len(viewers)} sessions, "
-             f"{sum(len(viewer.deliveries) for viewer in viewers)} segments, {changes} confirmed changes, "
-             f"{len(counted)} impressions acknowledged, "
-             f"{sum(one.confirmed != NEVER for one in counted)} confirmed",
-             *(f"slow {why}, and not judged: {count}" for why, count in verdict.excused.items())]
+    lines = [
+        *_spell_table(history),
+        f"{len(history.exchanges)} exchanges, {len(viewers)} sessions, "
+        f"{sum(len(viewer.deliveries) for viewer in viewers)} segments, {changes} confirmed changes, "
+        f"{len(counted)} impressions acknowledged, "
+        f"{sum(one.confirmed != NEVER for one in counted)} confirmed",
+        *(f"slow {why}, and not judged: {count}" for why, count in verdict.excused.items()),
+    ]
     by_rule = defaultdict(list)
     for finding in verdict.violations:
         by_rule[finding.rule].append(finding.detail[:500])
@@ -56,11 +59,19 @@ def _spell_table(history: History) -> list[str]:
     """The figures that are goals and not promises, for each fault and the 3 s after it."""
     viewers = history.viewers.values()
     waits = [wait for viewer in viewers for wait in timeliness.waits(viewer)]
-    plain = [delivery.exchange.ended for viewer in viewers for delivery in viewer.deliveries
-             if delivery.segment.overlay["plain"]]
+    plain = [
+        delivery.exchange.ended
+        for viewer in viewers
+        for delivery in viewer.deliveries
+        if delivery.segment.overlay["plain"]
+    ]
     bases = [base for match in history.matches.values() for base in match.segments.values()]
-    lags = [(reading.began, reading.began - reading.json()["complete_as_of"], reading.node)
-            for match in history.matches.values() for reading in match.requests["impressions"] if reading.ok]
+    lags = [
+        (reading.began, reading.began - reading.json()["complete_as_of"], reading.node)
+        for match in history.matches.values()
+        for reading in match.requests["impressions"]
+        if reading.ok
+    ]
     lines = ["        began   s  wait_ms  publish_ms  plain  totals_lag_ms  busy  what"]
     whole = Spell("", "the whole record", history.exchanges[0].began, history.exchanges[-1].ended)
     for spell in [*(spell for spell in history.spells if spell.kind != "busy_host"), whole]:
@@ -73,5 +84,6 @@ def _spell_table(history: History) -> list[str]:
             f"{max((w.ended - w.began for w in waits if w.began in span), default=0):8} "
             f"{max((b.confirmed - b.sent for b in bases if b.sent in span), default=0):11} "
             f"{sum(time in span for time in plain):6} {max(freshest.values(), default=0):14} "
-            f"{len(history.during('busy_host', span.start, span.stop)):5}  {spell.name}")
+            f"{len(history.during('busy_host', span.start, span.stop)):5}  {spell.name}"
+        )
     return lines

@@ -47,8 +47,14 @@ class Audience:
 
 
 async def _fidget(session: Session) -> None:
-    habits = [_change_here, _change_elsewhere, _change_on_two_devices, _read_preferences, _repeat_receipts,
-              _acknowledge_under_two_sponsors]
+    habits = [
+        _change_here,
+        _change_elsewhere,
+        _change_on_two_devices,
+        _read_preferences,
+        _repeat_receipts,
+        _acknowledge_under_two_sponsors,
+    ]
     while True:
         await asyncio.sleep(session.dice.expovariate(1 / 10))
         await session.dice.choice(habits)(session)

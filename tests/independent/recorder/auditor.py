@@ -23,7 +23,8 @@ class Auditor:
         quiet_since = now_ms()
         for match in self._matches:
             while (await self._read_anywhere(f"{match}/impressions")).json()["complete_as_of"] < (
-                    quiet_since + 2000):
+                quiet_since + 2000
+            ):
                 await asyncio.sleep(0.5)
         for session in sessions:
             await self._read_anywhere(f"{session.match}/impressions/{session.id}")
@@ -44,5 +45,9 @@ class Auditor:
 
     async def _read(self, node: Node, path: str, patience_ms: int = 60_000) -> Exchange:
         """Long patience keeps the connection through a freeze, which shows that the process is the same."""
-        return await self._client.ask("GET", f"{node.url}/v1/matches/{path}",
-                                      token=self._stage.cluster.operator_token, patience_ms=patience_ms)
+        return await self._client.ask(
+            "GET",
+            f"{node.url}/v1/matches/{path}",
+            token=self._stage.cluster.operator_token,
+            patience_ms=patience_ms,
+        )

@@ -23,12 +23,22 @@ class EventMaker:
     def incident(self, seq: int, time_ms: int) -> Json:
         dice = self._dice
         boundary = time_ms - time_ms % 2000 + 2000  # Segments' own times are multiples of 2 s.
-        stamp = dice.choice([time_ms, time_ms, time_ms - dice.randrange(8000), time_ms + dice.randrange(2500),
-                             boundary, boundary + 1])
+        stamp = dice.choice(
+            [
+                time_ms,
+                time_ms,
+                time_ms - dice.randrange(8000),
+                time_ms + dice.randrange(2500),
+                boundary,
+                boundary + 1,
+            ]
+        )
         player, team = dice.choice(list(PLAYERS.items()))
-        kinds: list[Json] = [{"type": "goal", "team": team, "player": player},
-                             {"type": "card", "team": team, "player": player, "colour": "yellow"},
-                             {"type": "weather", "team": team, "sky": "Überraschung"}]
+        kinds: list[Json] = [
+            {"type": "goal", "team": team, "player": player},
+            {"type": "card", "team": team, "player": player, "colour": "yellow"},
+            {"type": "weather", "team": team, "sky": "Überraschung"},
+        ]
         if self._incidents:
             kinds.append({"type": "retract", "ref": dice.choice(self._incidents[-8:])})
         return {"seq": seq, "time": stamp, **dice.choice(kinds)}
@@ -37,9 +47,14 @@ class EventMaker:
         self._incidents += [event["seq"] for event in events if event["type"] in ("goal", "card")]
 
     def _frame(self) -> Json:
-        frame = {"type": "tracking", "players": [{"id": player, "team": team, **self._place()}
-                                                 for player, team in PLAYERS.items()
-                                                 if self._dice.random() < 0.95]}
+        frame = {
+            "type": "tracking",
+            "players": [
+                {"id": player, "team": team, **self._place()}
+                for player, team in PLAYERS.items()
+                if self._dice.random() < 0.95
+            ],
+        }
         return frame | {"ball": self._place()} if self._dice.random() < 0.9 else frame
 
     def _place(self) -> Json:

@@ -24,8 +24,11 @@ async def _watch_timers(sink: Sink) -> None:
 
 def _idle_and_all_ticks() -> tuple[int, int]:
     mine = {f"cpu{core}" for core in os.sched_getaffinity(0)}
-    rows = [list(map(int, row[1:9])) for row in map(str.split, Path("/proc/stat").read_text().splitlines())
-            if row[0] in mine]
+    rows = [
+        list(map(int, row[1:9]))
+        for row in map(str.split, Path("/proc/stat").read_text().splitlines())
+        if row[0] in mine
+    ]
     return sum(row[3] + row[4] for row in rows), sum(sum(row) for row in rows)
 
 

@@ -12,9 +12,12 @@ from .stage import Stage, sleep_until
 
 SEGMENT_MS = 2000
 _SILENCE_S = 0.5
-CATALOGUE: Json = {"languages": ["en", "es", "de", "ja", "cy"],
-                   "stats": ["none", "score", "radar", "player:h9", "possession"],
-                   "sponsors": ["aurora", "kestrel", "marlin", "quince"], "cost": 100}
+CATALOGUE: Json = {
+    "languages": ["en", "es", "de", "ja", "cy"],
+    "stats": ["none", "score", "radar", "player:h9", "possession"],
+    "sponsors": ["aurora", "kestrel", "marlin", "quince"],
+    "cost": 100,
+}
 
 
 class Publisher:
@@ -31,8 +34,9 @@ class Publisher:
         self._playing = False
 
     async def create(self) -> None:
-        await self._settle("PUT", "", json.dumps(CATALOGUE).encode(), 0,
-                           token=self._stage.cluster.operator_token)
+        await self._settle(
+            "PUT", "", json.dumps(CATALOGUE).encode(), 0, token=self._stage.cluster.operator_token
+        )
 
     async def play(self) -> None:
         await asyncio.gather(self._video(), self._events())
@@ -46,8 +50,10 @@ class Publisher:
             number = len(stored)
             await sleep_until(start + (number + 1) * SEGMENT_MS)
             await sleep_until(self.stalled_until)
-            rivals = [self._dice.randbytes(self._dice.randrange(200, 900))
-                      for _ in range(2 if self._dice.random() < 0.15 else 1)]
+            rivals = [
+                self._dice.randbytes(self._dice.randrange(200, 900))
+                for _ in range(2 if self._dice.random() < 0.15 else 1)
+            ]
             winner = await self._race("PUT", f"/segments/{number}", rivals, start + number * SEGMENT_MS)
             stored.append(rivals[winner])
             if self._dice.random() < 0.3:
@@ -63,7 +69,7 @@ class Publisher:
             rivals = [maker.batch(seq, stamp)]
             if self._dice.random() < 0.1:
                 rivals.append([maker.incident(seq, stamp), maker.incident(seq + 1, stamp)])
-            overlap = feed[-self._dice.randrange(1, 30):] if self._dice.random() < 0.2 else []
+            overlap = feed[-self._dice.randrange(1, 30) :] if self._dice.random() < 0.2 else []
             bodies = ["\n".join(map(json.dumps, overlap + batch)).encode() for batch in rivals]
             won = rivals[await self._race("POST", "/events", bodies)]
             maker.stored(won)
@@ -73,19 +79,26 @@ class Publisher:
         """Sends each rival to an origin of its own, a lone one sometimes to two. Returns the winner."""
         first = self._dice.randrange(len(self._stage.cluster.origins))
         bodies = rivals * 2 if len(rivals) == 1 and self._dice.random() < 0.2 else rivals
-        answers = await asyncio.gather(*(self._settle(method, path, body, first + place, own_time)
-                                         for place, body in enumerate(bodies)))
+        answers = await asyncio.gather(
+            *(self._settle(method, path, body, first + place, own_time) for place, body in enumerate(bodies))
+        )
         return next((place for place, answer in enumerate(answers) if answer.ok), 0) % len(rivals)
 
-    async def _settle(self, method: str, path: str, body: bytes, first: int, own_time: int = 0,
-                      token: str = "") -> Exchange:
+    async def _settle(
+        self, method: str, path: str, body: bytes, first: int, own_time: int = 0, token: str = ""
+    ) -> Exchange:
         origins = self._stage.cluster.origins
         headers = {"Touchline-Time": str(own_time)} if own_time else {}
         attempts: set[asyncio.Task[Exchange]] = set()
         for turn in itertools.count():
             url = f"{origins[(first + turn) % len(origins)].url}/v1/matches/{self.match}{path}"
-            attempts.add(self._stage.spawn(self._client.ask(
-                method, url, body, token or self._stage.cluster.publisher_token, 3000, headers)))
+            attempts.add(
+                self._stage.spawn(
+                    self._client.ask(
+                        method, url, body, token or self._stage.cluster.publisher_token, 3000, headers
+                    )
+                )
+            )
             done, attempts = await asyncio.wait(attempts, timeout=_SILENCE_S, return_when="FIRST_COMPLETED")
             if settled := [task.result() for task in done if task.result().status not in (0, 503)]:
                 break

@@ -25,8 +25,9 @@ class MatchDay:
     audience: Audience
 
 
-async def record(cluster: Cluster, path: Path, seed: int, viewers: int,
-                 meanwhile: Callable[[MatchDay], Awaitable[None]]) -> None:
+async def record(
+    cluster: Cluster, path: Path, seed: int, viewers: int, meanwhile: Callable[[MatchDay], Awaitable[None]]
+) -> None:
     """The matches last as long as `meanwhile` does. If the end cannot be reached, the judge says so."""
     with closing(Writer(path)) as writer:
         async with asyncio.TaskGroup() as tasks:

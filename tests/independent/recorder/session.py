@@ -31,8 +31,10 @@ class Session:
         return self.url_at(self.dice.choice(self.stage.cluster.edges))
 
     def choices(self) -> Json:
-        return {key: self.dice.choice(CATALOGUE[options])
-                for key, options in (("language", "languages"), ("stats", "stats"), ("sponsor", "sponsors"))}
+        return {
+            key: self.dice.choice(CATALOGUE[options])
+            for key, options in (("language", "languages"), ("stats", "stats"), ("sponsor", "sponsors"))
+        }
 
     async def join(self) -> None:
         cluster = self.stage.cluster
@@ -42,7 +44,10 @@ class Session:
             if answer.status == 201:
                 joined = answer.json()
                 self.id, self.urls, self.next_segment = (
-                    joined["session"], joined["urls"], joined["next_segment"])
+                    joined["session"],
+                    joined["urls"],
+                    joined["next_segment"],
+                )
                 return
             await asyncio.sleep(int(answer.headers.get("retry-after", 1)))
 
@@ -70,8 +75,9 @@ class Session:
     async def fetch_aside(self, url: str, number: int, patience_ms: int = 2500) -> str:
         """Asks for a segment outside playback, and returns its receipt, if any."""
         wait_ms = min(patience_ms - 500, 25_000)
-        return receipt_in(await self.aside.ask("GET", f"{url}/{number}.m4s?wait={wait_ms}",
-                                               patience_ms=patience_ms))
+        return receipt_in(
+            await self.aside.ask("GET", f"{url}/{number}.m4s?wait={wait_ms}", patience_ms=patience_ms)
+        )
 
 
 def receipt_in(answer: Exchange) -> str:

@@ -75,10 +75,18 @@ class Planted(unittest.TestCase):
         self.serves(5, served(5, version=0), "preferences.stale_segment")
         self.serves(5, served(5, overlay={"sponsor": "aurora"}), "preferences.not_applied")
         self.serves(5, served(5, own={"preferences": None}), "preferences.unknown")
-        self.serves(5, served(5, own={"preferences": {"version": 9, **SECOND, "sponsor": "x"}},
-                              overlay={"sponsor": "x"}), "preferences.invented")
-        for began, took, rules in ((8109, 10, ()), (8110, 10, ("preferences.stale_segment",)),
-                                   (4000, 5000, ("preferences.sent_stale",))):
+        self.serves(
+            5,
+            served(
+                5, own={"preferences": {"version": 9, **SECOND, "sponsor": "x"}}, overlay={"sponsor": "x"}
+            ),
+            "preferences.invented",
+        )
+        for began, took, rules in (
+            (8109, 10, ()),
+            (8110, 10, ("preferences.stale_segment",)),
+            (4000, 5000, ("preferences.sent_stale",)),
+        ):
             self.serves_aside(began, 0, served(0), took)
             self.finds(*rules)
         self.record.change(5000, 7)
@@ -89,10 +97,12 @@ class Planted(unittest.TestCase):
     def test_totals(self) -> None:
         self.record.read_totals(14_000, totals(12_111, aurora=4))
         self.finds("impressions.lost", "impressions.sum")
-        for began, answer, rule in ((9000, totals(8000, aurora=1), "impressions.invented"),
-                                    (9000, totals(8000, aurora=1) | {"total": 0}, "impressions.sum"),
-                                    (27_000, totals(26_000, aurora=5), "impressions.sum"),
-                                    (31_000, totals(1000), "impressions.stale_totals")):
+        for began, answer, rule in (
+            (9000, totals(8000, aurora=1), "impressions.invented"),
+            (9000, totals(8000, aurora=1) | {"total": 0}, "impressions.sum"),
+            (27_000, totals(26_000, aurora=5), "impressions.sum"),
+            (31_000, totals(1000), "impressions.stale_totals"),
+        ):
             self.record.read_totals(began, answer)
             self.finds(rule)
         self.record.read_totals(13_000, totals(12_000, aurora=2), connection=1)
@@ -102,9 +112,12 @@ class Planted(unittest.TestCase):
         self.finds("impressions.never_closed")
 
     def test_a_sessions_count(self) -> None:
-        for rule, spans in (("lost", [(0, 3, "aurora")]), ("sponsor", [(0, 4, "aurora")]),
-                            ("invented", [(0, 3, "aurora"), (4, 5, "kestrel")]),
-                            ("twice", [(0, 3, "aurora"), (3, 3, "aurora"), (4, 4, "kestrel")])):
+        for rule, spans in (
+            ("lost", [(0, 3, "aurora")]),
+            ("sponsor", [(0, 4, "aurora")]),
+            ("invented", [(0, 3, "aurora"), (4, 5, "kestrel")]),
+            ("twice", [(0, 3, "aurora"), (3, 3, "aurora"), (4, 4, "kestrel")]),
+        ):
             self.record.runs.body = runs(*spans)
             self.finds(f"impressions.{rule}", "impressions.sum")
         self.record.acknowledge(12_500, [], [5])
@@ -112,8 +125,15 @@ class Planted(unittest.TestCase):
 
     def test_an_answer_may_confirm_what_another_request_sent_but_not_before(self) -> None:
         for ended, rules in ((12_099, ("impressions.invented",)), (12_105, ())):
-            self.record.add("aside", "GET", f"{SESSION}/6.m4s", 12_090, 204, took=ended - 12_090,
-                            headers={"touchline-acked": "4"})
+            self.record.add(
+                "aside",
+                "GET",
+                f"{SESSION}/6.m4s",
+                12_090,
+                204,
+                took=ended - 12_090,
+                headers={"touchline-acked": "4"},
+            )
             self.finds(*rules)
 
     def test_the_lower_version_keeps_its_sponsor(self) -> None:
@@ -168,9 +188,13 @@ class Planted(unittest.TestCase):
 
     def test_only_slowness_is_excused_and_only_near_its_cause(self) -> None:
         for kind, began, excuse, rules in (
-                ("outage", 11_000, False, ()), ("busy_host", 11_000, True, ()),
-                ("fault", 11_000, True, ("delay.video",)), ("busy_host", 11_000, False, ("delay.video",)),
-                ("outage", 1000, True, ("delay.video",)), ("busy_host", 1000, True, ("delay.video",))):
+            ("outage", 11_000, False, ()),
+            ("busy_host", 11_000, True, ()),
+            ("fault", 11_000, True, ("delay.video",)),
+            ("busy_host", 11_000, False, ("delay.video",)),
+            ("outage", 1000, True, ("delay.video",)),
+            ("busy_host", 1000, True, ("delay.video",)),
+        ):
             self.record.entries.append(Spell(kind, "", began, began + 2000))
             self.record.gets[5].ended += 2300
             self.record.gets[5].body = served(5, version=0)
