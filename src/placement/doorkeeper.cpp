@@ -10,7 +10,7 @@ namespace {
 /// An empty machine takes this long to fill with viewers who did not have to move.
 constexpr double refill_s = 30;
 /// A viewer who is moved comes with its next request. One that does not had already gone.
-constexpr millis move_within_ms = 2 * segment_period_ms;
+constexpr millis move_within_ms = 4 * segment_period_ms;
 
 allowance optional_move_allowance(std::uint32_t capacity, millis now_ms) {
   const double per_second = std::max(1.0, capacity / refill_s);

@@ -86,7 +86,11 @@ void mover::release_old_places() {
   while (!arrivals_.empty() && clock_.now_ms() - arrivals_.front().at_ms >= settle_after_ms) {
     const session_id session = arrivals_.front().session;
     arrivals_.pop_front();
+    const std::uint32_t seated = machine_.seated();
     machine_.release(session);
+    if (machine_.seated() < seated) {
+      continue;  // it has gone on, so its old seat may be its only one, and must not go to a joiner
+    }
     for (const node_id keeper : route_of(map_, session, map_.self())) {
       if (routes_.works(keeper)) {
         places_.release(session, keeper);

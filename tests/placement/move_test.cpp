@@ -190,6 +190,22 @@ TEST_P(moves, leave_no_seats_behind_when_viewers_keep_failing_over) {
   EXPECT_EQ(day.audience.seen.joins_refused, 0);
 }
 
+TEST_P(moves, keep_one_seat_for_a_viewer_who_is_between_machines) {
+  match_day day({.seed = GetParam()});
+  day.fill(100);
+  for (auto& who : day.audience.viewers) {
+    day.audience.disconnect(who);
+  }
+  day.run_s(2);
+  for (auto& who : day.audience.viewers) {
+    who.retrying = true;  // backing off, and asking nobody
+  }
+  day.run_s(10);
+  day.audience.join(1, 100, 1000);
+  day.run_s(3);
+  EXPECT_EQ(day.audience.seen.joins_refused, 100);
+}
+
 TEST(redirects, end_when_two_machines_each_think_only_itself_drained) {
   match_day day({.sites = 1, .machines = 2});
   day.fill(1);
