@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/bytes.h"
 #include "net/dialer.h"
 #include "net/http_client.h"
 #include "net/http_reader.h"
@@ -10,6 +11,8 @@
 namespace touchline::net {
 namespace {
 
+constexpr millis first_redial_ms = 130;
+constexpr millis last_redial_ms = 2 * first_redial_ms;
 constexpr std::size_t max_answer_bytes = std::size_t{256} << 20;
 constexpr std::string_view scheme_end = "://";
 
@@ -32,7 +35,10 @@ class http_connection::state final : public watcher {
         origin_(split_url(origin).origin),
         options_(std::move(options)),
         stream_(owner.foreground(), *this) {}
-  ~state() override { loop_.cancel(deadline_); }
+  ~state() override {
+    loop_.cancel(deadline_);
+    loop_.cancel(redial_);
+  }
 
   void send(const client_request& request, callback done) {
     if (busy()) {
@@ -45,12 +51,13 @@ class http_connection::state final : public watcher {
     if (stream_.is_open()) {
       stream_.write({head, request.body});
     } else {
-      connect(head + std::string(request.body));
+      connect(share(head + std::string(request.body)), first_redial_ms);
     }
   }
 
   void close() {
     loop_.cancel(deadline_);
+    loop_.cancel(redial_);
     done_ = nullptr;
     dialer_.cancel();
     stream_.close();
@@ -75,24 +82,39 @@ class http_connection::state final : public watcher {
                        has_body ? fmt::format("Content-Length: {}\r\n", request.body.size()) : "");
   }
 
-  void connect(std::string request) {
+  void connect(const shared_bytes& request, millis redial_ms) {
     if (origin_.empty()) {
       fail_soon("the URL must start with http:// or https:// and a host");
       return;
     }
     const bool secure = origin_.starts_with("https");
     const endpoint to = split_endpoint(authority_of(origin_), secure ? "443" : "80");
-    dialer_.dial(loop_, to, options_.source_address,
-                 [this, secure, host = to.host, request = share(std::move(request))](
-                     unique_fd socket, const std::string& failure) {
-                   if (!socket) {
-                     fail_soon(failure);
-                     return;
-                   }
-                   stream_.open(std::move(socket), secure ? trust().connect(host) : nullptr);
-                   stream_.write({}, request);
-                   dialer_.cancel();
-                 });
+    dialer_.dial(
+        loop_, to, options_.source_address,
+        [this, secure, host = to.host, request, redial_ms](unique_fd socket, const std::string& failure) {
+          if (!socket) {
+            fail_soon(failure);
+            return;
+          }
+          redial_if_unanswered(socket.get(), request, redial_ms);
+          stream_.open(std::move(socket), secure ? trust().connect(host) : nullptr);
+          stream_.write({}, request);
+          dialer_.cancel();
+        });
+  }
+
+  /// TCP repeats a lost SYN after a whole second, which is longer than a viewer can wait.
+  void redial_if_unanswered(int fd, const shared_bytes& request, millis after_ms) {
+    if (after_ms > last_redial_ms) {
+      return;
+    }
+    const auto jitter_ms = static_cast<millis>(base::stable_hash(fd, loop_.now_ms()) % (after_ms / 2));
+    redial_ = loop_.after(after_ms + jitter_ms, [this, fd, request, after_ms] {
+      if (busy() && stream_.is_open() && is_connecting(fd)) {
+        stream_.close();
+        connect(request, 2 * after_ms);
+      }
+    });
   }
 
   [[nodiscard]] const tls_client& trust() const { return options_.tls ? *options_.tls : system_trust(); }
@@ -175,6 +197,7 @@ class http_connection::state final : public watcher {
   std::string input_;  // received, and not yet parsed
   callback done_;
   loop::timer_id deadline_ = 0;
+  loop::timer_id redial_ = 0;
   bool no_body_ = false;
   bool paused_ = false;
 };

@@ -64,4 +64,7 @@ unique_fd start_connect(const socket_address& to, const std::string& source_host
 
 void set_option(int fd, int level, int name, int value);
 
+/// Its SYN has had no answer yet.
+bool is_connecting(int fd);
+
 }  // namespace touchline::net

@@ -22,6 +22,25 @@ struct HttpClient : harness::server_fixture {
   }
 };
 
+TEST_F(HttpClient, DialsAgainBeforeTcpWouldRepeatALostSyn) {
+  // A full backlog drops SYNs.
+  const unique_fd door = listen_on("127.0.0.1:0");
+  ASSERT_EQ(listen(door.get(), 0), 0);
+  const socket_address address = local_address(door.get());
+  const unique_fd filler = start_connect(address, "");
+  http_connection connection(events, fmt::format("http://127.0.0.1:{}", address.port()));
+  std::vector<unique_fd> accepted;
+  base::timer doorman(events);
+  doorman.every(50, [&] {
+    if (unique_fd caller(accept(door.get(), nullptr, nullptr)); caller) {
+      constexpr std::string_view answer = "HTTP/1.1 204 No Content\r\n\r\n";
+      send(caller.get(), answer.data(), answer.size(), 0);
+      accepted.push_back(std::move(caller));
+    }
+  });
+  EXPECT_EQ(ask(connection, {.target = "/", .timeout_ms = 950}).status, 204);
+}
+
 TEST(SplitUrl, SeparatesOriginFromTarget) {
   EXPECT_EQ(split_url("http://a:1/b?c").origin, "http://a:1");
   EXPECT_EQ(split_url("http://a:1/b?c#d").target, "/b?c");
