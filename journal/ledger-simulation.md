@@ -18,6 +18,17 @@ the product has no switches for them. Of seeds 1 to 1,000:
 The last needs a node with an old map, old keepers that also lack the new one, and a finished handover, all at once. Random faults hardly
 ever line that up, so it has a scripted case.
 
+## The first 100,000 seeds
+
+Seeds 10,000 to 109,999 gave 23 failures, of two kinds. Neither had shown in the first few thousand.
+
+| Seeds | What the witness saw | Cause | Fix |
+|---|---|---|---|
+| 13, such as 19,223 | Totals that lacked confirmed impressions | After a restart of everything, an origin with no map took the shards that had reported for all that there were | No totals without a map |
+| 10, such as 44,545 | Two choices with one version | A clock that had been far ahead left versions above the clock, so the next was the highest plus one. An unconfirmed one was seen, lost in a power cut, and given again. | Far above the clock, each life of a node steps by its own random amount |
+
+The second fix makes a repeat about a thousand times rarer, and not impossible. If it happens, keepers still agree, since the choice breaks the tie.
+
 ## What it missed
 
 Real runs of `faults.toml` at 6 × 3 (seeds 102 and 201 to 203) showed totals 12 s old for a moment, just as a site that had been frozen for
