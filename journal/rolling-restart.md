@@ -18,6 +18,14 @@ against the operator's wish.
 | Run | Restart took | Longest wait | Answers other than 200, 204 and 307 | Violations |
 |---|---|---|---|---|
 | 1 | 148 s | 45 ms | 0 | 0 |
+| 2 | 151 s | 573 ms | 0 | 0 |
+| 3 | 150 s | 194 ms | 0 | 0 |
 
 Run 1 does not count: I guessed that 120 s of match would do, and the last two waves had no audience. A wave takes
-over 20 s, nearly all of it spent handing shards over.
+about 20 s.
+
+Runs 2 and 3 shared 8 cores with builds. In run 2, 64 of 274,334 segments took over 300 ms, all between seconds 10
+and 18, around the start of the restart; I could not tell the restart from the busy host there. Its logs showed
+edges asking for the map 1,548 times: an origin learnt of another's new epoch only at its next read of etcd, so its
+sites heard the epoch named and fetched it. Origins now pass a new map straight to each other, and run 3 asked 24
+times.
