@@ -18,7 +18,7 @@ from pathlib import Path
 
 from callers import Call, Members, loop_over
 from harness import Cluster, request, running_cluster, seconds_until, started
-from plays import Figures, Play, Stage, print_ranges, verdict
+from plays import Figures, Play, Stage, print_ranges
 
 Rows = Iterator[tuple[str, Figures]]
 RECEIPT = re.compile(rb'"receipt":"([^"]+)"')
@@ -142,7 +142,7 @@ def stock_players(program: str, seed: int) -> Rows:
         yield name, {
             "p50_ms": waits["p50"],
             "p99_ms": waits["p99"],
-            "failed": verdict(report)["violations"],
+            "failed": sum(report["violations"].values()),
         } | work
 
 

@@ -12,7 +12,7 @@ from collections import Counter
 from concurrent.futures import ProcessPoolExecutor
 from functools import partial
 
-from plays import STEADY_FROM_S, Figures, Play, Stage, compare, parser, verdict
+from plays import STEADY_FROM_S, Figures, Play, Stage, compare, parser
 
 CORES = 4
 COST = 12_000
@@ -65,7 +65,7 @@ def measure(play: Play, seed: int) -> Figures:
         "on_time_%": 100 * report["on_time_share"],
         "video_p50_ms": report["video_wait_ms"]["p50"],
         "video_max_ms": report["video_wait_ms"]["max"],
-        "violations": verdict(report)["violations"],
+        "violations": sum(report["violations"].values()),
     }
 
 
