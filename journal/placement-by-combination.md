@@ -39,3 +39,6 @@ A note may no longer lower a count that a recent answer gave.
     build/release/touchline rehearse experiments/placement/large_segments.toml --duration 50 --threads 1
     PLACEMENT_DESIGN=by-hash build/release/touchline_rival rehearse experiments/placement/large_segments.toml \
         --duration 50 --threads 1
+
+As built into the product, on seeds 133 and 134, that gave headlines of 140 and 108 ms against 149 and 139 ms by hash,
+and 33.3 and 31.7 s of CPU against 39.3 and 37.8 s: a smaller gain than in the first runs.
