@@ -19,6 +19,7 @@ Acknowledged, confirmed and counted were equal at the end of every run, and no r
 | cc26f74 | `mid-seal` | VM | 0 | 1,040 | 0 | 2.5 | |
 | cc26f74 | `two-at-once` | VM | 0 | 1,816 | 5 | 2.8 | 6 |
 | 7151e2c | `faults`, seeds 301 to 305 at once, stopped within a minute | host, saturated | 283,297 to 394,417 each | | thousands | 42 to 53 | 7 |
+| 7151e2c | `faults`, seeds 306 to 308 at once | host, busy | about 1.2 million each | some never came | about 30,000 each | 24 to 29 | 8 |
 
 ## What they found
 
@@ -43,6 +44,11 @@ Acknowledged, confirmed and counted were equal at the end of every run, and no r
    viewers wait; each time-out was a new connection at another site, and by second 45 almost nothing was delivered.
    Totals went over 30 s old. The viewers' own loops were up to 2 s behind, so this does not show what the servers
    would do alone. No answer was wrong.
+8. **Viewers who fell behind stayed behind.** Three clusters and some compilers shared the host, and the 99th
+   percentile was 0.6 to 1.4 s between faults. Up to the encoder's stall, the runs had a few late segments and
+   displaced waits just over 1,200 ms. After its flush they never recovered. Two causes were mended: a moved
+   viewer's seat could be corrupted (it showed as 429s), and catching up had no limit
+   ([catch-up-limit.md](catch-up-limit.md), which lists twelve more runs, most with late segments).
 
 On the VMs `bystanders_hurt` was in the thousands at full density, because 21,600 viewers and 24 servers on 8 cores
 put the 99th percentile near 300 ms with no fault at all. At density 0.4 it was 1.

@@ -60,3 +60,21 @@ worker, each exchange is also a clock sample, and a report that is repeated is r
   frames would have passed. The radar is now compared with the last tracking frame in the prefix.
 - Happenings at round times all fall midway between two segments, and a dead etcd leader is replaced before the
   next PUT: the slowest PUT of such a run took 20 ms. `scenarios/mid-seal.toml` strikes during the PUT.
+
+## What the generator costs
+
+One worker with 12,000 viewers on loopback used 0.37 of a core with the coordinator, about 60 µs an answer, while
+the servers used 1.26. In its profile, sending the next request is 40% (the kernel's loopback delivery is charged to
+the sender), proofs 20% on their own thread, and receiving 6%; no function of ours reaches 2%. So the part that lies
+in the timed path is small, and the rest waits its turn. Its loop was at most 6 ms behind at the 99th percentile.
+
+On loopback the server also pays to wake a worker that sleeps in `epoll_wait`. Three runs each of 24,000 viewers on
+four server cores gave:
+
+| Nap after input | Median wait, ms | Server CPU, s |
+|---|---|---|
+| none | 129 to 137 | 36.0 to 36.8 |
+| 300 µs | 113 to 124 | 34.8 to 36.0 |
+| 1 ms | 117 to 133 | 34.6 to 35.4 |
+
+Workers nap for half a millisecond. A run with 200 workers and 40 sites on one VM ended with exact totals.

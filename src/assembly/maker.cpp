@@ -103,12 +103,14 @@ void maker::start(segment_key segment) {
                       customers.assign(std::ranges::count(customers, self_), self_);
                       answer({segment, choice}, nullptr);
                     }
+                    workshop_.limit_catch_up();
                     workshop_.pump();
                   });
 }
 
 void maker::queue(const composite_key& key, item& wanted, const shelf::composer_ptr& composer) {
-  urgency kind = shelf_.behind(key.segment) == 0 ? urgency::live : urgency::catch_up;
+  const urgency older = shelf_.fresh(key.segment) ? urgency::backlog : urgency::catch_up;
+  urgency kind = shelf_.behind(key.segment) == 0 ? urgency::live : older;
   if (wanted.viewers == 0) {
     kind = urgency::spare;
   }

@@ -55,13 +55,18 @@ std::optional<millis> shelf::arrived_ms(segment_key segment) const {
   return newest_.at(segment.match).arrived_ms - (known.seals.back()->arrived_ms - held->arrived_ms);
 }
 
+bool shelf::fresh(segment_key segment) const {
+  const std::optional<millis> came_ms = arrived_ms(segment);
+  return came_ms && newest_.at(segment.match).arrived_ms - *came_ms < segment_period_ms / 2 &&
+         clock_.now_ms() - *came_ms <= segment_period_ms;
+}
+
 millis shelf::plain_at_ms(segment_key segment) const {
   const millis now_ms = clock_.now_ms();
-  const millis arrived_ms = this->arrived_ms(segment).value_or(now_ms - feed::retention_ms);
-  const bool came_with_newest = newest_.at(segment.match).arrived_ms - arrived_ms < segment_period_ms / 2;
-  if (!came_with_newest || now_ms - arrived_ms > segment_period_ms) {
+  if (!fresh(segment)) {
     return now_ms + catch_up_patience_ms;
   }
+  const millis arrived_ms = *this->arrived_ms(segment);
   // When a backlog comes all at once, its viewers still have the later segments to get in the same 2 s.
   const millis steps_left = std::min<millis>(behind(segment), most_backlog_steps);
   return std::max(arrived_ms + live_patience_ms - steps_left * backlog_step_ms,

@@ -34,6 +34,8 @@ class shelf {
 
   /// When the site got it, on this machine's monotonic clock. Its match must be known.
   [[nodiscard]] std::optional<millis> arrived_ms(segment_key segment) const;
+  /// It came with the newest segment, in the last 2 s.
+  [[nodiscard]] bool fresh(segment_key segment) const;
   /// When whoever asks for this segment now must be given the plain one instead.
   [[nodiscard]] millis plain_at_ms(segment_key segment) const;
 

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <ctime>
+#include <limits>
 
 namespace touchline::assembly {
 namespace {
@@ -10,6 +11,8 @@ constexpr double batch_us = 3000;
 constexpr std::size_t most_in_batch = 64;
 constexpr std::uint32_t batches_a_thread = 2;  // one running and one waiting, so a thread never idles
 constexpr double rest_after_spare_work = 4;
+// Short beside a segment, so that whoever is behind gains ground with every answer.
+constexpr double most_catch_up_us = 250'000;
 constexpr double estimate_rises_by = 0.2;
 constexpr double estimate_sinks_by = 0.05;
 // A process's first composite loads the library, and takes many times as long as the rest.
@@ -37,13 +40,44 @@ workshop::workshop(base::scheduler& clock, offload run, std::uint32_t threads, r
       threads_(threads),
       on_result_(std::move(on_result)),
       spare_timer_(clock),
-      made_(base::counter("touchline_composites_total",
-                          "Composites made on this machine, plain ones apart.")) {}
+      made_(
+          base::counter("touchline_composites_total", "Composites made on this machine, plain ones apart.")),
+      catch_up_refused_(
+          base::counter("touchline_catch_up_refused_total",
+                        "Composites of older segments given up because too many were waiting.")) {}
 
 workshop::rank workshop::add(job work, urgency kind, std::int64_t worth) {
   const rank place{kind, -worth, ++arrivals_};
   queue_.emplace(place, std::move(work));
+  catch_up_jobs_ += kind == urgency::catch_up ? 1 : 0;
   return place;
+}
+
+workshop::job workshop::take_out(std::map<rank, job>::iterator entry) {
+  catch_up_jobs_ -= entry->first.kind == urgency::catch_up ? 1 : 0;
+  return std::move(queue_.extract(entry).mapped());
+}
+
+bool workshop::withdraw(const rank& place) {
+  const auto entry = queue_.find(place);
+  if (entry == queue_.end()) {
+    return false;
+  }
+  take_out(entry);
+  return true;
+}
+
+void workshop::limit_catch_up() {
+  constexpr rank first_spare{urgency::spare, std::numeric_limits<std::int64_t>::min()};
+  while (catch_up_jobs_ > 1) {
+    const auto last = std::prev(queue_.lower_bound(first_spare));
+    const double each_us = cpu_us_each(last->second.key.segment.match) * stretch() / threads_;
+    if (static_cast<double>(catch_up_jobs_) * each_us <= most_catch_up_us) {
+      return;
+    }
+    catch_up_refused_.Increment();
+    on_result_(take_out(last).key, nullptr);
+  }
 }
 
 double workshop::cpu_us_each(match_id match) const {
@@ -63,9 +97,7 @@ void workshop::shed() {
       ahead_us += cost_us;
       ++next;
     } else {
-      const composite_key key = work.key;
-      next = queue_.erase(next);
-      on_result_(key, nullptr);
+      on_result_(take_out(next++).key, nullptr);
     }
   }
   if (idle()) {
@@ -92,7 +124,7 @@ std::vector<workshop::job> workshop::next_jobs(urgency& kind) {
     }
     kind = place.kind;
     const double cost_us = cpu_us_each(match);
-    job taken = std::move(queue_.extract(queue_.begin()).mapped());
+    job taken = take_out(queue_.begin());
     if (now_ms + static_cast<millis>(cost_us / 1000) > taken.deadline_ms) {
       on_result_(taken.key, nullptr);
     } else {

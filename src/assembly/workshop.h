@@ -20,7 +20,8 @@ using offload = std::function<void(std::function<void()> job, std::function<void
 
 enum class urgency : std::uint8_t {
   live,      // the newest segment
-  catch_up,  // an older one
+  backlog,   // an older one that came in the last 2 s, after a stall
+  catch_up,  // any other older one
   spare,     // for a session that has had more than its share: at most a fifth of one thread
 };
 
@@ -46,9 +47,12 @@ class workshop {
   /// Queues the job. Nothing starts before pump().
   rank add(job work, urgency kind, std::int64_t worth);
   /// Takes a job back. False if it has started.
-  bool withdraw(const rank& place) { return queue_.erase(place) != 0; }
+  bool withdraw(const rank& place);
   /// Gives up at once what would miss its deadline even with the threads to itself.
   void shed();
+  /// Gives up the least watched jobs for older segments, beyond the few that can be done promptly. Viewers
+  /// who are behind share few composites, so without this they could stay behind for as long as they watch.
+  void limit_catch_up();
   void pump();
 
   [[nodiscard]] bool idle() const { return queue_.empty() && running_ == 0; }
@@ -67,6 +71,7 @@ class workshop {
   };
 
   [[nodiscard]] double cpu_us_each(match_id match) const;
+  job take_out(std::map<rank, job>::iterator entry);
   std::vector<job> next_jobs(urgency& kind);
   void finish(const batch& done);
 
@@ -75,6 +80,7 @@ class workshop {
   std::uint32_t threads_;
   result_handler on_result_;
   std::map<rank, job> queue_;
+  std::size_t catch_up_jobs_ = 0;  // in the queue
   std::uint64_t arrivals_ = 0;
   std::uint32_t running_ = 0;
   absl::flat_hash_map<match_id, cost> costs_;
@@ -86,6 +92,7 @@ class workshop {
   millis spare_from_ms_ = 0;
   base::timer spare_timer_;
   prometheus::Counter& made_;
+  prometheus::Counter& catch_up_refused_;
 };
 
 }  // namespace touchline::assembly

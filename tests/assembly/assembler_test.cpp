@@ -171,6 +171,26 @@ TEST(assembler, a_backlog_reaches_its_end_within_two_seconds) {
   EXPECT_LT(site.world.now_ms() - arrived_ms, 2000);
 }
 
+TEST(assembler, a_crowd_that_is_behind_gets_plain_at_once_but_for_the_most_watched) {
+  fake_site site(1, dear);
+  fake_machine& machine = site.machines[0];
+  machine.batch_ms = 80;
+  site.publish();
+  ask_for_many(machine, 0, 5);
+  site.world.run_for(segment_period_ms);
+  const millis asked_ms = site.publish();
+  machine.answers.clear();
+  for (int index = 10; index < 50; ++index) {
+    machine.ask(0, nth(index));
+  }
+  const waiter popular = machine.ask(0, nth(49));
+  site.world.run_for(10);
+  EXPECT_GE(machine.answers.size(), 30);
+  site.world.run_for(1000);
+  EXPECT_FALSE(machine.answers.at(popular).plain);
+  EXPECT_LT(machine.answers.at(popular).at_ms - asked_ms, 300);
+}
+
 TEST(assembler, a_maker_without_the_base_is_covered) {
   fake_site site(3);
   site.machines[1].has_base = false;
