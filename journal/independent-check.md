@@ -19,7 +19,7 @@ language, from the documents alone.
 
 ## Runs
 
-Unless stated: 6 sites of 2, 300 viewers on three matches, cost 100, three runs at a time on one 8-core VM. A seed draws
+Unless stated: 6 sites of 2, 300 viewers on three matches, cost 100, two to four runs at a time on one 8-core VM. A seed draws
 other faults after the list of cases changes, so a seed goes with its commit.
 
 | Commit | Seed | Faults | Segments | Result |
@@ -40,6 +40,10 @@ other faults after the list of cases changes, so a seed goes with its commit.
 | 595493b | 301, 5 sites of 1 | two clocks 2 h off | 1,274 | **Failed:** 25 receipts refused (7) |
 | d4452a1 | 105, 107, 108 again | 38 | 106,807 | Passed |
 | d4452a1 | 112, 5 sites of 2 | 10 | 32,625 | Passed |
+| 9c7830f | 113, 114 | 32 | 98,215 | Passed |
+| 9c7830f | 115, 5 sites of 2 | 13 | 43,397 | Passed |
+| 9c7830f | 116, 4 sites of 2 | 19 | 56,723 | Passed |
+| 9c7830f | 301, 5 sites of 1 | two clocks 2 h off | 1,284 | **Failed:** a wrong 410 (8) |
 
 The real hosts were 12 one-core VMs for the edges and three two-core VMs for the origins, with clocks up to 75 ms apart.
 A power loss there drops whatever was not flushed.
@@ -66,8 +70,9 @@ A power loss there drops whatever was not flushed.
 5. **A moved viewer corrupted another's seat,** during the flush after an encoder stall: an empty request name matched a spare
    slot. It showed three times in 115,924 exchanges. Fixed in 595493b.
 6. **An edge with a fast clock** called fresh segments five minutes old. The first fix (595493b) dropped the clock, and a
-   stalled or ended match's segments were then still served after 315 s. edbed84 uses the network's time.
+   stalled or ended match's segments were then still served after 315 s. edbed84 uses the network's time: 200 at 285 s, and 410 at 315 s.
 7. **The same edge closed sessions** as soon as the match ended. Found with libfaketime. Fixed in ab8fd20.
+8. **And it dropped the match's segments** a second after the end.
 
 Under the sanitizers, the conformance pass made an edge abort with a JWT that has no signature (a build from before 0f2c9d1,
 which fixes it). It also showed a race in the check itself: a killed node held its port a moment longer. The test now waits for

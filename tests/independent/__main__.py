@@ -55,6 +55,9 @@ def run(options: argparse.Namespace) -> bool:
         f"--port={launch.free_ports()}",
     ):
         cluster = Cluster(folder)
+    for edge, offset in zip(cluster.edges, ("+2h", "-2h") if options.faketime else ()):
+        preload = f"LD_PRELOAD={options.faketime}"
+        edge.argv = ["env", preload, f"FAKETIME={offset}", "FAKETIME_DONT_FAKE_MONOTONIC=1", *edge.argv]
     machines = Machines(cluster, folder, Network(cluster) if options.partitions else None)
     options.records = [folder / "record.jsonl.gz"]
     try:
@@ -110,6 +113,7 @@ def _parser() -> argparse.ArgumentParser:
     )
     command.add_argument("--random", type=int, default=0, help="how many more faults to draw from the seed")
     command.add_argument("--partitions", action="store_true", help="as root, under `unshare --net`")
+    command.add_argument("--faketime", metavar="LIBRARY", help="libfaketimeMT.so.1, to set two clocks wrong")
     command.add_argument("--keep", action="store_true", help="keep the record and the logs of a pass too")
 
     command = commands.add_parser("record", parents=[load], help="record a cluster that others break")
