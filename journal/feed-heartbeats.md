@@ -52,3 +52,7 @@ sites for a moment although their own machines are well.
 
 **Not measured.** Bases over 256 KiB go down a tree of three branches instead of a star. That rests on arithmetic
 (24 copies of 8 MiB through one link), since loopback cannot show the difference.
+
+**A wrong clock.** An edge dropped an ended match's segments five minutes after its end by its own wall clock. The
+independent check ran one edge two hours fast, and got 410 a second after the end. It now counts five monotonic
+minutes from when it saw the end.

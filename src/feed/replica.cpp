@@ -99,6 +99,7 @@ void replica::advance(track& copy) {
   if (copy.ending && copy.next >= copy.ending->segment_count()) {
     copy.shown.info = std::move(*copy.ending);
     copy.ending.reset();
+    copy.seen_to_end_ms = clock_.now_ms();
     ++listing_version_;
     changed_.insert(copy.shown.info.id());
   }
@@ -115,7 +116,7 @@ void replica::trim(const wire::position& elsewhere) {
 void replica::expire() {
   std::erase_if(live_, [&](match_id id) {
     track& copy = tracks_.at(id);
-    if (!copy.ended() || clock_.wall_ms() - copy.shown.info.ended_ms() <= retention_ms) {
+    if (!copy.ended() || clock_.now_ms() - copy.seen_to_end_ms <= retention_ms) {
       return false;
     }
     copy.shown.seals = {};

@@ -22,7 +22,7 @@ class replica final : public stock {
   bool apply(const wire::update& update);
   /// Drops the seals that another node says are past retention.
   void trim(const wire::position& elsewhere);
-  /// Drops the seals of matches that ended five minutes ago.
+  /// Drops the seals of matches that were seen to end five minutes ago.
   void expire();
   /// Picks up initialisation segments that have reached the cache, and names those that have not.
   std::vector<std::string> missing_inits();
@@ -49,6 +49,7 @@ class replica final : public stock {
     std::string init_hash;
     std::uint64_t init_revision = 0;
     std::optional<match_info> ending;  // waits for the last seals
+    millis seen_to_end_ms = 0;         // monotonic, since this machine's wall clock may be far out
     absl::btree_map<segment_number, std::shared_ptr<const held_seal>> early;
     std::deque<shared_bytes> newest_bases;  // kept whatever the cache's budget
 

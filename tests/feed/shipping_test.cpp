@@ -88,6 +88,17 @@ TEST(shipping, ended_matches_cost_nothing_a_heartbeat_and_are_forgotten) {
   EXPECT_TRUE(cluster.all_current(cluster.edges));
 }
 
+TEST(shipping, a_fast_wall_clock_does_not_retire_an_ended_match) {
+  simulated_feed cluster(1, 3);
+  cluster.world[cluster.edges[2]].wall_offset_ms += millis{2} * 3600 * 1000;
+  const match_id final = cluster.create("final");
+  cluster.world.run_for(100);
+  cluster.publish(final);
+  cluster.end(final);
+  cluster.world.run_for(retention_ms - 1000);
+  EXPECT_EQ(cluster.edge(cluster.edges[2]).find(final)->next(), 1);
+}
+
 TEST(shipping, large_segments_take_a_tree_and_old_ones_are_fetched) {
   constexpr std::size_t size = 300'000;
   simulated_feed cluster(1, 25);
