@@ -30,7 +30,7 @@ add_executable(touchline ${cli_sources})
 target_link_libraries(touchline PRIVATE ${touchline_layers})
 target_compile_definitions(touchline PRIVATE TOUCHLINE_VERSION="${PROJECT_VERSION}")
 
-touchline_tests(cluster_processes)
+touchline_tests(cluster_processes 6)
 add_dependencies(cluster_processes_tests touchline)
 add_dependencies(launch_tests touchline)
 

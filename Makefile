@@ -11,7 +11,7 @@
 
 JOBS ?= $(shell scripts/jobs)
 # A test of real processes is a whole cluster, and wants several cores.
-TEST_JOBS ?= $(shell echo $$(( ($$(nproc) + 7) / 8 )))
+TEST_JOBS ?= $(shell echo $$(( ($$(nproc) + 4) / 5 )))
 PREFIX ?= /usr/local
 RELEASE := build/release
 SANITIZE := build/sanitize

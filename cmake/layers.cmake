@@ -9,7 +9,8 @@ function(touchline_generate name)
   add_dependencies(touchline_generated touchline_generated_${name})
 endfunction()
 
-# Builds tests/NAME/*.cpp into NAME_tests, against the layers declared so far.
+# Builds tests/NAME/*.cpp into NAME_tests, against the layers declared so far. A second argument
+# splits them into that many shards, which ctest can run at once.
 function(touchline_tests name)
   file(GLOB sources CONFIGURE_DEPENDS tests/${name}/*.cpp)
   if(NOT sources)
@@ -20,7 +21,16 @@ function(touchline_tests name)
   target_compile_definitions(${name}_tests PRIVATE TOUCHLINE_SOURCE_DIR="${CMAKE_SOURCE_DIR}"
                                                    TOUCHLINE_PROGRAM="${CMAKE_BINARY_DIR}/touchline")
   target_link_libraries(${name}_tests PRIVATE ${touchline_layers} GTest::gmock_main ${rapidcheck})
-  add_test(NAME ${name} COMMAND ${name}_tests)
+  if(ARGC EQUAL 1)
+    add_test(NAME ${name} COMMAND ${name}_tests)
+    return()
+  endif()
+  foreach(shard RANGE 1 ${ARGV1})
+    math(EXPR index "${shard} - 1")
+    add_test(NAME ${name}.${shard} COMMAND ${name}_tests)
+    set_tests_properties(${name}.${shard} PROPERTIES
+                         ENVIRONMENT "GTEST_TOTAL_SHARDS=${ARGV1};GTEST_SHARD_INDEX=${index}")
+  endforeach()
 endfunction()
 
 # Compiles src/NAME/*.cpp and *.proto. A layer.cmake in the folder may add to the target touchline_NAME.

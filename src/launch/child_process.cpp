@@ -62,7 +62,7 @@ bool redirect(int stream, const char* path, int flags) {
 /// posix_spawn() cannot set a death signal, and fork() copies the page tables of a large parent.
 pid_t spawn(launch_plan& plan) {
   // NOLINTBEGIN(clang-analyzer-security.insecureAPI.vfork,clang-analyzer-unix.Vfork)
-  const pid_t pid = vfork();  // NOLINT(bugprone-unsafe-functions,cert-msc24-c,cert-msc33-c)
+  const pid_t pid = vfork();  // NOLINT(bugprone-unsafe-functions)
   if (pid == 0) {
     become(plan);
   }

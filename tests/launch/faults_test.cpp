@@ -42,10 +42,10 @@ class Faults : public ::testing::Test {
     return found;
   }
   /// 0 if it is silent.
-  int health(const std::string& name) const {
+  [[nodiscard]] int health(const std::string& name) const {
     return testing::http("GET", cluster.url(name) + "/healthz", {}, {}, {}, 1000).status;
   }
-  bool becomes(const std::string& name, int status) const {
+  [[nodiscard]] bool becomes(const std::string& name, int status) const {
     return eventually([&] { return health(name) == status; });
   }
 

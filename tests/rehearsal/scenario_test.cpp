@@ -112,6 +112,7 @@ TEST(Audience, TheSeedAloneDecidesIt) {
   const auto first_sites = [](std::uint64_t seed) {
     const scenario play = resized(parse_scenario(least, ""), {.seed = seed});
     std::vector<site_id> sites;
+    sites.reserve(20);
     for (std::uint64_t seat = 0; seat < 20; ++seat) {
       sites.push_back(audience(play).site_of(seat));
     }
