@@ -32,6 +32,11 @@ one viewer, one keeper and one segment, on a loaded host:
 The surprise was preference changes. At the default rate they are one operation in 300, but each takes two round trips to five
 keepers and an urgent flush: at 12,000 viewers they are most of a machine's 616 messages and 112 flushes a segment.
 
+On real processes (6 × 1 on an 8-core VM, 9,000 viewers a machine, cost 1), the ledger's, SQLite's and Protocol Buffers' own functions were 10% of the
+edges' CPU samples, and the disk thread with its kernel time 7%; the two overlap in SQLite. The largest function was the merge, at 2.3%. Prefetching
+records eight ahead gave 0.62 and 0.55 µs against 0.68 and 0.56 without, which is within the noise, so it was dropped. Memory is about 720 bytes a viewer
+for all five copies and the lease, early in a match. Each preference change adds a run of 24 bytes to each copy.
+
 ## What a row may count
 
 The first idea was to report whatever the keeper held after merging from a majority. That includes unconfirmed impressions,

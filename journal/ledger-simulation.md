@@ -29,6 +29,8 @@ Seeds 10,000 to 109,999 gave 23 failures, of two kinds. Neither had shown in the
 
 The second fix makes a repeat about a thousand times rarer, and not impossible. If it happens, keepers still agree, since the choice breaks the tie.
 
+The same 100,000 seeds then passed. The keepers' layout had changed in between, so not every seed replayed the same history.
+
 ## What it missed
 
 Real runs of `faults.toml` at 6 × 3 (seeds 102 and 201 to 203) showed totals 12 s old for a moment, just as a site that had been frozen for

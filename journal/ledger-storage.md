@@ -3,7 +3,7 @@
 ## The problem
 
 Every viewer acknowledges a segment every 2 s, and five keepers must store it. A machine with 12,000 viewers therefore
-flushes 60,000 changed sessions a round. Sending a viewer a segment costs about 13 µs, so anything near a microsecond a
+flushes 60,000 changed sessions a round. A bare write to a viewer was known to cost about 13 µs, so anything near a microsecond a
 record would be a large share of the whole machine. A test host also runs 1,000 of these processes.
 
 ## Options
