@@ -1,0 +1,34 @@
+# Everything else that users call
+
+The live edge had all the attention, so we timed the rest, alone and 64 at once, to find the worst. The figures are
+in [performance-parts.md](../docs/performance-parts.md). This page is what they showed.
+
+## A call that had never worked
+
+Totals by stretch seemed to be among the fastest calls, at 86,000 a second. The count of failures beside it showed
+that all 182,964 answers were errors. The route and the ledger's survey both existed, but the origin never connected
+them, so it always said 400. That was the worst finding, and a one-line fix. The real figure is about 700 a second.
+
+## What looked slow
+
+| Call | Seen | Cause | Done |
+|---|---|---|---|
+| A preference change or an acknowledgement, in a loop | 10 to 20 ms, and only 3,200 changes a second from 64 clients | A keeper spaces urgent flushes 20 ms apart, and a client that asks again at once always meets that spacing | Nothing. We had measured the loop. After a pause it takes 4 to 6 ms, and 1,000 clients get over 15,000 a second. |
+| Restarting an edge | 1.13 s, to within 10 ms every time | A keeper waits 1 s before it merges, so that a flush that it has forgotten cannot complete a write | Nothing: safety needs it. |
+| 1,000 receipts in one POST | About 1 ms of the edge's loop | Each receipt is parsed and its MAC checked | Nothing. It is the dearest call that a viewer can make, and the reason for the limit of 1,000. |
+| Stock players | About 0.15 ms more of the edges' CPU a segment than a live viewer | A playlist poll and POSTed receipts, with no burst to batch them | Nothing. A profile was flat: 52% in the kernel, led by waking and switching, and no function of ours over 1%. |
+| Starting one edge | 1.4 to 2.7 s, often longer than twelve | Not found | Nothing. |
+
+Repeating one request misleads in both directions. An acknowledgement that is already stored can need no flush, so
+new receipts are timed apart, each once. The script gets a thousand for a session by following a feed at 150 times
+real speed.
+
+## Can one client delay the live edge?
+
+We ran one session in a loop on 32 connections beside 6,000 viewers: changing preferences, asking for old segments,
+and both in turn, which asks for a new composite each time. We also dropped half the viewers' connections at once.
+The headline was at most 34 ms over the quiet run of the same seed (44 ms in an earlier trial), and the quiet runs
+themselves differed by 61 ms. It never passed 236 ms, and nothing was plain.
+
+Not tried: many sessions looping together, and a loop over five minutes of old segments. These matches were
+only six segments old.
