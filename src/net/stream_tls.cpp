@@ -42,6 +42,7 @@ stream::tls_layer::tls_layer(stream& owner, tls_session session)
 std::size_t stream::tls_layer::read(std::span<char> buffer) {
   std::size_t total = 0;
   std::size_t got = 0;
+  ERR_clear_error();  // or another caller's old error would be taken for ours
   while (total < buffer.size() &&
          SSL_read_ex(session_.get(), &buffer[total], buffer.size() - total, &got) == 1) {
     total += got;
@@ -50,7 +51,7 @@ std::size_t stream::tls_layer::read(std::span<char> buffer) {
   if (owner_.status_.tls_unread) {
     return total;
   }
-  if ((SSL_get_shutdown(session_.get()) & SSL_RECEIVED_SHUTDOWN) != 0 || !SSL_want_read(session_.get())) {
+  if (SSL_get_error(session_.get(), 0) != SSL_ERROR_WANT_READ) {
     fail();
   }
   return total;

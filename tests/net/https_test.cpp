@@ -69,6 +69,12 @@ TEST_F(Https, TheClientChecksTheAuthorityAndTheName) {
   EXPECT_TRUE(bodies.empty());
 }
 
+TEST_F(Https, HangsUpOnWhatIsNotTlsWithoutWaitingForATimeout) {
+  start({.request_timeout_ms = 600'000, .certificate_file = certificate_file, .key_file = key_file});
+  auto plain = client_that_sent("GET / HTTP/1.1\r\n\r\n");
+  EXPECT_TRUE(run_until(events, [&] { return plain.drain(); }, 5000));
+}
+
 TEST_F(Https, ANewCertificateServesNewConnectionsAndDropsNoOldOne) {
   http_connection old(events, origin, {.tls = make_tls_client(certificate_file)});
   ASSERT_EQ(ask(old, {.target = "/a"}).status, 200);

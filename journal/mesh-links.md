@@ -1,0 +1,37 @@
+# Links between nodes
+
+A host must run 1,000 nodes with some 60 links each, a burst moves 16 MB a machine, and a link has to work again
+within about a second of a partition healing. `experiments/mesh_link` measures the first two. Its figures here come
+from a 32-vCPU Zen 5 VM that was busy with other work, so they are rough.
+
+## TLS with a pre-shared key
+
+Every node has the cluster key, so certificates would add an authority to run and a signature to each handshake, and
+prove nothing more. TLS 1.3 with that key and an ephemeral exchange needs neither. We did not build the other.
+
+## The start of 1,000 nodes collapsed
+
+The first start of 40 sites of 25 had not finished after 180 s. The logs had 312,000 callers dropped for saying no hello
+in time, against 42,000 peers reached. There were three causes.
+
+| Cause | Fix |
+|---|---|
+| A link cost 8.7 ms of CPU. We had assumed X25519, but the host's OpenSSL settings preferred P-384. | The protocol names X25519: 0.53 ms, and 14.7 KB for each end of an idle link instead of 18.6. HTTPS still follows the host's settings. |
+| A handshake was given up after 4 s and started again at once, so a busy peer got more work the busier it was. | Once TCP has connected, the attempt is kept for 30 s. The peer counts as unreachable meanwhile, and keep-alive probes tell a partition from a slow process. |
+| A refused connection still paid for a key share. | The handshake starts only once TCP has connected. |
+
+## A burst of small composites
+
+16 MiB in messages of 5 KB took 45 to 62 ms, against 11 to 25 ms in messages of 500 KB (first bursts apart). The small
+ones were all queued before any was encrypted, so the receiver sat idle. Sending each 128 KiB as it fills brought them
+to 15 to 31 ms. A later run, with the host's load at 350, took 43 to 68 ms again.
+
+## Partitions
+
+TCP doubles its wait after each loss, so after a long cut a link can stay dead for as long again. We give the kernel
+1.5 s to get bytes acknowledged, then dial afresh every 700 ms. In the test, which drops packets with a socket filter,
+the link was back about 0.4 s after the listener could hear again. The price is that a peer that does not read for
+1.5 s with its buffers full loses its connection and what was queued on it.
+
+When both ends dial at once, no message is written until both hellos have passed, so the connection that loses
+takes nothing with it. Twelve nodes that all dial each other in the same turn lose no message and see no failure.

@@ -1,0 +1,76 @@
+# Measuring against nginx and Varnish
+
+The claim to test is three times the viewers a core of what an engineer would build instead. It is easy to win that
+against a badly set up cache, or to measure the load generator by mistake, so most of the work went into the peers.
+`bench/` has the code, and [the manual](../docs/benchmark.md) the method.
+
+All figures are from one VM with 32 vCPUs (AMD Zen 3, Linux 6.18) running nothing else: 12 serve and 20 watch. Each
+is one run, of 10 to 12 s at the peak, unless several are listed.
+
+## Giving the peers their best
+
+The peers get every doubt. Their backend remembers each composite, so no cache pays for compositing twice. They check
+no token, store no impression, and their overlays carry no events.
+
+| nginx, 21,600 viewers | Slowest 1% | Median |
+|---|---|---|
+| The backend holds requests, lock on | 534 ms | 342 ms |
+| The backend holds, lock off | 763 ms | 409 ms |
+| nginx holds, lock on | 582 ms | 528 ms |
+| nginx holds, lock off | 844 ms | 423 ms |
+| nginx holds, lock times out in 20 ms | 344 ms | 201 ms |
+| nginx holds, lock times out in 100 ms | 303 ms | 204 ms |
+
+As it comes, nginx did not meet 300 ms in any run, because a request behind the cache lock looks again only every
+500 ms. It also cannot hold a request by itself, so we wrote it 30 lines of Lua that do. With that and a short lock it
+carried 20,744 viewers. A cache lock written in Lua, which wakes waiters at once, might do better still; we did not try.
+
+Varnish's waiting list does the holding. With 10,800 viewers, `rush_exponent` 3 gave 313 ms and 100 gave 338 ms. It
+carried 9,520. Pinning each backend to its own core helped neither peer (nginx 399 to 405 ms, Varnish 375 to 393 ms).
+
+## The product, step by step
+
+| Commit | What had changed | Viewers | Slowest 1% |
+|---|---|---|---|
+| `e9bb383` | First run; 1.23 composites a combination at 45,600 | 45,600 / 60,000 / 120,000 | 332 / 375 / 939 ms |
+| `482dbb5` | Fewer makers covered in error: 1.01 | 60,000 | 333 ms |
+| | The same, each edge and each generator pinned to one core | 60,000 / 100,000 | 321 / 484 ms |
+| `ee5f7fb` | Viewers placed by combination; no reading, and no waking for it, during the burst; the generator gathers its input | 72,000 / 72,000 / 100,000 | 298 / 283 / 507 ms |
+| `e3282a1` | A new seed | 72,000 / 76,320 | 272 / 375 ms |
+
+The three changes in `ee5f7fb` were measured together, so we cannot say what each gave. Pinning was a wrong guess: a
+profile on a busy host showed our threads stacked on some cores while others idled, but on a quiet one it gained
+4%, which is noise.
+
+The result is 3.5 times nginx, and 51% of the floor against a goal of 80%.
+
+## What stops it at half the floor
+
+A profile of two bursts at 60,000 viewers, taken before `ee5f7fb` on a busy host, so only the shares mean much:
+
+| Share of the edges' CPU during the burst | |
+|---|---|
+| Compositing | 38% |
+| `sendmsg`, to viewers and to site-mates | 27% |
+| `recv` and `epoll_wait` | 8% |
+| TLS between machines | 3% |
+| Everything else, with no function over 1.5% | 24% |
+
+Two things stand between that and the floor. A third of the work is not in the floor's sum at all. And the floor
+assumes that twelve cores finish together, which they do not: a server that only writes, with 200,000 viewers,
+should take 194 ms by its own CPU time and took 272 ms. That alone is 71% of the floor, so 80% is out of reach of any
+design on this VM. The floor itself moved between 10,000 and 13,900 viewers a core from run to run, as a composite
+took from 386 to 516 µs.
+
+## Is it the generator that is measured?
+
+Each benchmark ends with the write-only server under the product's audience: 118 ms at 72,000 viewers, 145 ms at
+100,000, and 272 ms at 200,000. The generator's own loop ran at most 5 ms late at the 99th percentile, even at 300,000.
+
+On loopback the sender pays to wake the reader, so we made the generator nap for 0.5 ms after input, expecting writes
+to get about 5 µs cheaper. A bare write cost 11.1 to 12.7 µs before and 11.2 to 11.6 µs after: no gain that we can show.
+
+## What went wrong
+
+The first run's peers had as little as a twelfth of their audience, because the generator scales viewers by the number of
+addresses in the cluster. A trial now fails unless 99% of its viewers got in, and that check is what caught it.
