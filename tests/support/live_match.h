@@ -75,11 +75,17 @@ class live_match {
   void seat_viewers(const std::vector<std::string>& machines) {
     for (const std::string& machine : machines) {
       base::json joined;
+      // Joins go to the maker of their combination until it has its share, so the misplaced ones stay a
+      // while.
+      std::vector<std::string> sessions;
       const bool seated = eventually([&] {
         joined = cluster_.join(machine, "final");
-        const std::string url = joined.at("urls").at(0);
-        return cluster_.node_at(url) == machine || (http("DELETE", url), false);
+        return cluster_.node_at(sessions.emplace_back(joined.at("urls").at(0))) == machine;
       });
+      sessions.pop_back();
+      for (const std::string& misplaced : sessions) {
+        http("DELETE", misplaced);
+      }
       if (!seated) {
         throw std::runtime_error("no join was placed on " + machine);
       }
