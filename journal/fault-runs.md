@@ -2,7 +2,7 @@
 
 Every rehearsal with faults that was run to test the promises, in order, failures included. `faults` is
 `scenarios/faults.toml --sites 6 --machines 3`: 21,600 viewers for 420 s. "VM" is one machine of 8 cores that runs
-the whole cluster and the viewers, which needs `--cost 100`. "Host" is a shared machine of 32 cores.
+the whole cluster and the viewers, with `--cost 100` unless the row says otherwise. "Host" is a shared machine of 32 cores.
 Acknowledged, confirmed and counted were equal at the end of every run, and no run had a `bytes`, `events`,
 `preferences` or `sequence` violation.
 
@@ -20,6 +20,9 @@ Acknowledged, confirmed and counted were equal at the end of every run, and no r
 | cc26f74 | `two-at-once` | VM | 0 | 1,816 | 5 | 2.8 | 6 |
 | 7151e2c | `faults`, seeds 301 to 305 at once, stopped within a minute | host, saturated | 283,297 to 394,417 each | | thousands | 42 to 53 | 7 |
 | 7151e2c | `faults`, seeds 306 to 308 at once | host, busy | about 1.2 million each | some never came | about 30,000 each | 24 to 29 | 8 |
+| 15ca0f9 | `faults`, seed 501 | VM | 0 | 1,051 | 42 | 2.5 | 9 |
+| 15ca0f9 | `faults`, seed 502 | VM | 0 | 1,010 | 0 | 2.6 | |
+| 15ca0f9 | `faults`, density 0.4, default cost, seed 503 | VM | 59 | 1,030 | 4,642 | 2.6 | 9 |
 
 ## What they found
 
@@ -49,6 +52,9 @@ Acknowledged, confirmed and counted were equal at the end of every run, and no r
    displaced waits just over 1,200 ms. After its flush they never recovered. Two causes were mended: a moved
    viewer's seat could be corrupted (it showed as 429s), and catching up had no limit
    ([catch-up-limit.md](catch-up-limit.md), which lists twelve more runs, most with late segments).
+9. **The last segment of a backlog could be held past the promise.** A viewer who reached it 1,980 ms after the
+   flush was still allowed the 350 ms meant for a newcomer. It now gets 125 ms, like the rest of the backlog. All
+   the plain in these runs was in the flush, where five segments' work meets too few cores.
 
 On the VMs `bystanders_hurt` was in the thousands at full density, because 21,600 viewers and 24 servers on 8 cores
 put the 99th percentile near 300 ms with no fault at all. At density 0.4 it was 1.

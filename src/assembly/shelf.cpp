@@ -69,8 +69,11 @@ millis shelf::plain_at_ms(segment_key segment) const {
   const millis arrived_ms = *this->arrived_ms(segment);
   // When a backlog comes all at once, its viewers still have the later segments to get in the same 2 s.
   const millis steps_left = std::min<millis>(behind(segment), most_backlog_steps);
+  const auto previous_ms = this->arrived_ms({segment.match, segment.number - 1});
+  const bool in_backlog =
+      steps_left > 0 || (previous_ms && arrived_ms - *previous_ms < segment_period_ms / 2);
   return std::max(arrived_ms + live_patience_ms - steps_left * backlog_step_ms,
-                  now_ms + (steps_left == 0 ? least_patience_ms : backlog_step_ms / 2));
+                  now_ms + (in_backlog ? backlog_step_ms / 2 : least_patience_ms));
 }
 
 void shelf::composer(segment_key segment, std::function<void(composer_ptr)> done) {

@@ -171,6 +171,18 @@ TEST(assembler, a_backlog_reaches_its_end_within_two_seconds) {
   EXPECT_LT(site.world.now_ms() - arrived_ms, 2000);
 }
 
+TEST(assembler, one_who_reaches_the_end_of_a_backlog_at_the_last_moment_is_not_held_past_the_promise) {
+  fake_site site(1);
+  fake_machine& machine = site.machines[0];
+  machine.batch_ms = 5000;
+  site.publish();
+  const millis arrived_ms = site.publish();
+  site.world.run_for(1980);
+  const waiter who = machine.ask(1, nth(1));
+  site.world.run_for(1000);
+  EXPECT_LT(machine.answers.at(who).at_ms - arrived_ms, 2200);
+}
+
 TEST(assembler, a_crowd_that_is_behind_gets_plain_at_once_but_for_the_most_watched) {
   fake_site site(1, dear);
   fake_machine& machine = site.machines[0];
