@@ -13,16 +13,39 @@ constexpr std::string_view segment_suffix = ".m4s";
 constexpr std::string_view challenge = "WWW-Authenticate: Bearer\r\n";
 constexpr millis new_match_allowance_ms = 300;
 
-/// The totals' time is the whole network's and a few seconds old, so it is trusted before this machine's
-/// clock.
-millis network_ms(const feed::match_info& match, const services& edge) {
-  const auto counted = edge.accounts.totals_of(match.id());
-  return counted ? counted->complete_as_of_ms : edge.clock.wall_ms();
+/// Only the network's time, which comes with the totals, may say that something has expired: this machine's
+/// clock can be far out. True if the request has been answered, by `refuse` or for want of that time.
+template <class Expired, class Refuse>
+bool answered_if_expired(const session_request& asked, const services& edge, Expired expired_at,
+                         Refuse refuse) {
+  const auto counted = edge.accounts.totals_of(asked.match.info.id());
+  if (!expired_at(counted ? counted->complete_as_of_ms : edge.clock.wall_ms())) {
+    return false;
+  }
+  if (counted) {
+    refuse();
+  } else {
+    refuse_not_current(asked.reply);
+  }
+  return true;
 }
 
 /// A session works, and its receipts are taken, until an hour after the match ends.
-bool closed(const feed::match_info& match, const services& edge) {
-  return match.ended_ms() != 0 && network_ms(match, edge) > match.ended_ms() + ops::receipt_window_ms;
+bool answered_if_closed(const session_request& asked, const services& edge) {
+  const millis ended_ms = asked.match.info.ended_ms();
+  return ended_ms != 0 &&
+         answered_if_expired(
+             asked, edge, [ended_ms](millis now_ms) { return now_ms > ended_ms + ops::receipt_window_ms; },
+             [&asked] {
+               asked.reply.problem(410, "The match ended over an hour ago, and its sessions have closed.");
+             });
+}
+
+bool answered_if_too_old(const session_request& asked, const services& edge, std::uint64_t number) {
+  return number < asked.match.next() &&
+         answered_if_expired(
+             asked, edge, [&](millis now_ms) { return aged_out(asked.match, number, now_ms); },
+             [&asked] { refuse(asked.reply, availability::too_old, asked.match); });
 }
 
 void refuse_unknown_match(const feed::follower& feed, const net::exchange& reply) {
@@ -86,10 +109,11 @@ void router::of_session(const net::request& request, std::string_view rest, net:
   const feed::match* match = edge_.feed.find(session->match);
   if (match == nullptr || std::cmp_greater_equal(session->session.shard, edge_.view.map().shards_size())) {
     refuse_not_current(reply);
-  } else if (closed(match->info, edge_)) {
-    reply.problem(410, "The match ended over an hour ago, and its sessions have closed.");
-  } else {
-    dispatch({request, reply, *session, *match}, rest.substr(std::min(rest.size(), token.size() + 1)));
+    return;
+  }
+  const session_request asked{request, reply, *session, *match};
+  if (!answered_if_closed(asked, edge_)) {
+    dispatch(asked, rest.substr(std::min(rest.size(), token.size() + 1)));
   }
 }
 
@@ -97,10 +121,7 @@ void router::segment(const session_request& asked, std::string_view name) {
   const auto number = ops::parse_number(name);
   if (!number) {
     asked.reply.problem(400, "A segment's name is its number, such as 17.m4s.");
-  } else if (*number < asked.match.next() &&
-             aged_out(asked.match, *number, network_ms(asked.match.info, edge_))) {
-    refuse(asked.reply, availability::too_old, asked.match);
-  } else {
+  } else if (!answered_if_too_old(asked, edge_, *number)) {
     to_.segments.get(asked, *number);
   }
 }

@@ -1,0 +1,74 @@
+# The final at full size
+
+Four runs of `final.toml` with 40 sites of 25 edge processes and 1.2 million real connections. **None was free of
+violations.** The last three counted every impression exactly and gave no wrong answer, but 9 to 430 of their
+230 million segments were more than 2.3 s late.
+
+The machines were 8-vCPU AMD EPYC VMs on shared hosts, joined by a user-space tunnel. Viewers ran on their site's
+VMs and outlived it. Round trips between sites were added in the mesh, not for viewers.
+
+## First: what the network does to one site
+
+30,000 viewers, `steady.toml`, the slowest 1% in 4-second windows of one short run each. Viewers land on any of
+the site's machines, so with n VMs all but 1/n of their segments cross the tunnel.
+
+| VMs a site | Pacing, Mbit/s an edge | Slowest 1%, ms | Viewers who failed over in 23 s |
+|---|---|---|---|
+| 1 | none | 542 to 822 (two runs) | 0 |
+| 2 | 200 | 517 to 593 | 35 |
+| 3 | none | 443 to 541 | 180 |
+| 3 | 600 | 602 to 839 | 1,806 |
+| 3 | 300 | 451 to 580 | 22 |
+| **3** | **150** | **353 to 437** | **0** |
+| 4 | none | 354 to 461 | 9 |
+| 4 | 300 | 410 to 506 | 0 |
+
+One VM is short of CPU. Several are short of network: the tunnel's queue holds 2,000 packets and drops the rest,
+and carrying the traffic takes 1.4 cores of each VM. Pacing to about 1.2 Gbit/s a VM removed most of the loss,
+but then the burst itself lasts 300 ms. So 100 ms was out of reach on these machines whatever the software did.
+
+## The runs
+
+| Run | Layout | Headline | Late over 2.3 s | Displaced, longest | Plain | Impressions |
+|---|---|---|---|---|---|---|
+| 1, squeezed to 150 s | one VM a site (46 in all) | collapsed | over 470,000 when stopped | | over 170,000 | not finished |
+| 2 | three VMs a site (123) | 757 ms | 18 | 1,549 ms | 16 | 230,425,936, exact |
+| 3 | the same | 679 ms | 9 | 2,599 ms | 2 | 230,424,519, exact |
+| 4 | 125 VMs | 702 ms | 430 | 1,474 ms | 49 | 230,424,878, exact |
+
+The site that is killed had six to eight VMs, since all its viewers' traffic then comes in through the tunnel.
+Runs 3 and 4 had the clocks set and TCP's least retransmission timeout lowered to 60 ms. Without the first, run 2's
+clocks differed by up to 647 ms inside a site, so trust only its `from_publish_p99_ms` of 585 (566 and 572 later).
+
+## What broke
+
+1. **Spilling for lateness started a cascade.** In run 1, sites that were 309 ms late lowered their bound and sent
+   viewers to sites that were 240 ms late. But the lateness was compositing, which a viewer takes along. The
+   moved viewers crossed the tunnel, the tunnel took the cores, leases lapsed, and more viewers failed over. By the
+   peak most segments never came. A site now spills for lateness only when it is over 600 ms and the other is
+   under 200. We did not run this layout again, so 300 ms on 40 machines was not reached: one site alone on such a
+   VM takes 540 ms or more.
+2. **Reading requests after the burst ate the player's patience.** `wait` was counted from the reading, up to 350 ms
+   after the sending, so a 204 could come later than the 500 ms that a player allows. It is now counted from the
+   viewer's last answer.
+3. **A moved viewer could corrupt another's seat.** It had no request yet, and "no request" was also the name of a
+   spare slot. Run 2 shows it as a single 429. The independent check found it.
+4. **A lost SYN costs a whole fallback.** TCP repeats it after 1 s, and a viewer waits 0.9 s. The four late segments
+   that run 3 printed were of viewers who heard nothing from two fallbacks in a row, as 37,000 dialled at once.
+   (That kill also came 0.9 s before its announced time, in the middle of a burst.) The client now dials again
+   after about 160 ms. In run 4 no segment was late at the kill.
+5. **Not mended.** Run 4's late segments came 25 s after the kill (1) and 13 to 22 s after the site came back (429).
+   Those that were printed had silence from their own machine and then from a fallback. When sampled in run 3, the
+   VMs that dropped packets were mostly those whose hosts took most CPU away, so we suspect the tunnel again, but
+   did not prove it. In each run over 200,000 viewers failed over from machines that were healthy.
+
+We guessed that a shorter retransmission timeout would stop those false failovers. It did not: there were 226,000
+unanswered requests before it and 249,000 after.
+
+## Density
+
+Sites of 4 machines with 12,000 viewers each, on one VM with their viewers. Twice, at 40 sites, service stopped
+in the ramp (at 0.9 and 1.5 million viewers) with the servers' logs quiet, and then failovers swamped the tunnel.
+The load generator was stuck in `connect()`. These hosts have 16,384 ports. Linux searches the even ones first,
+which turns slow past 8,192 connections to one address, and each join also leaves a port in TIME_WAIT. The client now
+asks for the whole range, and such a host needs `net.ipv4.tcp_tw_reuse=1`.
