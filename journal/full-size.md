@@ -72,3 +72,7 @@ in the ramp (at 0.9 and 1.5 million viewers) with the servers' logs quiet, and t
 The load generator was stuck in `connect()`. These hosts have 16,384 ports. Linux searches the even ones first,
 which turns slow past 8,192 connections to one address, and each join also leaves a port in TIME_WAIT. The client now
 asks for the whole range, and such a host needs `net.ipv4.tcp_tw_reuse=1`.
+
+With both, 19 sites held 912,000 viewers with no violation, no failover and exact totals, but at 671 ms. The
+median was 167 ms. The viewers' processes used nearly as much CPU as the servers, on the same 8 vCPUs. There was
+no budget left to repeat it on 40 sites, or to separate the two.
