@@ -46,9 +46,9 @@ next URL. There is no compositing and no cost for a new connection. Ranges are o
 - With machines that answer everyone in 100 ms (seed 214), no design hurts a bystander. Placement matters only when
   capacity is set near what a machine can do.
 
-After the changes listed below, all but the last, the product's results on seeds 221 to 223 were the same: 1,300, no
-bystander, no refusal, and 803 to 882 ms. Joins at 60,000 a second for 20 s were all admitted in their own sites.
-A machine had asked at most about 140 others by the end of a run, and 24 in a run with no fault.
+After the changes listed below, the product's results on seeds 231 to 233 were the same: 1,300, no
+bystander, no refusal, and 789 to 819 ms. Joins at 60,000 a second for 20 s were all admitted in their own sites.
+A machine had asked at most 143 others by the end of a run, and 24 in a run with no fault.
 
 ## On real processes: 8 sites of 3
 
@@ -68,7 +68,28 @@ On an 8-core EPYC virtual machine, with `--density 0.4 --capacity 680 --cost 100
 The loads have the shapes of the simulation, but nothing cascaded: edges on one host share its cores, so an overloaded
 one borrows those of the dead. We have not shown the ring's cascade on real processes.
 
-## Against the goals
+## Against the goals, with a machine for each site
+
+Nine 8-core EPYC virtual machines for each run: one for each site, with its three edges (`--threads 2`) and its viewers,
+and one for the origins. Commit 4e4d2ac, seeds 241 to 243, 8 sites of 3 at the default cost, with round trips emulated
+between sites. The faults were applied from outside, by nftables and SIGKILL, so their targets had to be fixed ahead:
+site 0 and its nearest neighbour stand for `site:busiest` and `site:neighbour`. The audience is even over the sites.
+
+| | `cascade.toml`, capacity 1,700 | Five times capacity for a minute |
+|---|---|---|
+| Viewers | 28,800 | 35,900, of 180,000 who tried |
+| Violations, plain segments | 0, 0 | 0, 0 |
+| Headline, ms | 159, 143, 158 | 217, 149, 149 |
+| Bystanders hurt | 0, 0, 0 | |
+| Fullest machine 10 s after each fault | 1,470 to 1,482, then 1,694 to 1,697 | |
+| Longest wait of a displaced viewer, ms | 1,244, 1,184, 1,244 | |
+| Joins refused | 0, 1, 1 | 746,000 to 758,000, none with room |
+
+Both meet their goals, and acknowledged, confirmed and counted impressions were equal in every run. Two things fall
+short. On two seeds the slowest viewers of the silent site waited 44 ms longer than the 1,200 ms that we aim for. And
+two joins were refused with room; we did not trace them, but a restarted edge does refuse until it has the feed.
+
+## Against the goals, on one host
 
 The host has 32 virtual cores, and other work was running on it throughout. Its runs are of commit 990f4f2.
 
@@ -82,7 +103,7 @@ The host has 32 virtual cores, and other work was running on it throughout. Its 
 A third run on the virtual machine, seed 153, was not collected. In the exact runs the slowest 1% already waited 400 to 460 ms before any fault, and a viewer who is late within 30 s of
 a fault counts as hurt. Every bystander that the reports list was late, none was given plain, and the edges logged no
 move for lateness. Sites of three are bound by compositing: even with a core for each edge, 1,500 viewers a machine
-gave a headline of 330 ms. So we doubt that a quiet host would pass at 1,700 with this processor, and have not seen it.
+gave a headline of 330 ms. So we doubt that 32 cores of this kind would pass, even with nothing else running.
 
 **`overload.toml` at the same size, seeds 209 to 211: met.** No violation, 128,000 to 133,000 joins refused and none
 of them with room, and video never later than 1,909 ms. The last plain segment came at 174 s, 4 s after the herd made
@@ -134,7 +155,8 @@ it refuses 37,900 to 40,600 a second, having given out exactly the 600 seats tha
 5. **The cure for 3 admitted too many.** Three floods at once starved the load generator, whose loops fell up to 2.8 s
    behind, so its viewers timed out and went round their URLs. All their seats were then freed and given to joiners:
    42,800 viewers held 36,000 seats, and the runs never recovered. Old seats now go only when a machine still has the
-   viewer. A simulated test shows the fault and the fix. The flood at 8 sites of 3 has not been run since.
+   viewer. A simulated test shows the fault and the fix. The flood at 8 sites of 3 has since passed with a
+   machine for each site, where the generator was not starved, so only the simulation has tried the fix itself.
 
 Two other cascade runs on a saturated host showed only the host: one at quarter density had 4,846 bystanders and no
 violation, and we stopped seed 201 at about 75 s, with plain segments before any fault and `delay` violations after it.
