@@ -37,12 +37,14 @@ carried 9,520. Pinning each backend to its own core helped neither peer (nginx 3
 | | The same, each edge and each generator pinned to one core | 60,000 / 100,000 | 321 / 484 ms |
 | `ee5f7fb` | Viewers placed by combination; no reading, and no waking for it, during the burst; the generator gathers its input | 72,000 / 72,000 / 100,000 | 298 / 283 / 507 ms |
 | `e3282a1` | A new seed | 72,000 / 76,320 | 272 / 375 ms |
+| `01cc8ed` | Another seed, on a host where a composite took 564 µs, not 440 | 47,390 / 55,593 / 72,000 | 277 / 304 / 433 ms |
 
 The three changes in `ee5f7fb` were measured together, so we cannot say what each gave. Pinning was a wrong guess: a
 profile on a busy host showed our threads stacked on some cores while others idled, but on a quiet one it gained
 4%, which is noise.
 
-The result is 3.5 times nginx, and 51% of the floor against a goal of 80%.
+At `e3282a1` that is 3.5 times nginx, and 51% of the floor against a goal of 80%. On the slower host it was 52% of the
+floor, and nginx failed with both 21,600 and 18,654 viewers, so that run shows only that the ratio is over 2.5.
 
 ## What stops it at half the floor
 
@@ -58,9 +60,8 @@ A profile of two bursts at 60,000 viewers, taken before `ee5f7fb` on a busy host
 
 Two things stand between that and the floor. A third of the work is not in the floor's sum at all. And the floor
 assumes that twelve cores finish together, which they do not: a server that only writes, with 200,000 viewers,
-should take 194 ms by its own CPU time and took 272 ms. That alone is 71% of the floor, so 80% is out of reach of any
-design on this VM. The floor itself moved between 10,000 and 13,900 viewers a core from run to run, as a composite
-took from 386 to 516 µs.
+should take 194 ms by its own CPU time and took 272 ms. That alone is 71% of the floor, so we doubt that any design reaches 80% on this VM. The floor itself moved between 7,500 and 13,900 viewers a core from run to run, as a composite
+took from 386 to 564 µs.
 
 ## Is it the generator that is measured?
 
@@ -68,7 +69,7 @@ Each benchmark ends with the write-only server under the product's audience: 118
 100,000, and 272 ms at 200,000. The generator's own loop ran at most 5 ms late at the 99th percentile, even at 300,000.
 
 On loopback the sender pays to wake the reader, so we made the generator nap for 0.5 ms after input, expecting writes
-to get about 5 µs cheaper. A bare write cost 11.1 to 12.7 µs before and 11.2 to 11.6 µs after: no gain that we can show.
+to get about 5 µs cheaper. A bare write cost 11.1 to 12.7 µs before and 11.2 to 13.7 µs after: no gain that we can show.
 
 ## What went wrong
 
