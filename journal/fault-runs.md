@@ -23,6 +23,9 @@ Acknowledged, confirmed and counted were equal at the end of every run, and no r
 | 15ca0f9 | `faults`, seed 501 | VM | 0 | 1,051 | 42 | 2.5 | 9 |
 | 15ca0f9 | `faults`, seed 502 | VM | 0 | 1,010 | 0 | 2.6 | |
 | 15ca0f9 | `faults`, density 0.4, default cost, seed 503 | VM | 59 | 1,030 | 4,642 | 2.6 | 9 |
+| 7546efa | `faults`, seed 601 | host, three at once | 0 | 1,321 | 1,313 | 2.9 | 10, 11 |
+| 7546efa | `faults`, seed 602 | host, three at once | 0 | 1,093 | 3,975 | 2.8 | 10 |
+| 7546efa | `faults`, seed 603 | host, three at once | 57 | 1,061 | 8,154 | 3.4 | 10 |
 
 ## What they found
 
@@ -55,6 +58,12 @@ Acknowledged, confirmed and counted were equal at the end of every run, and no r
 9. **The last segment of a backlog could be held past the promise.** A viewer who reached it 1,980 ms after the
    flush was still allowed the 350 ms meant for a newcomer. It now gets 125 ms, like the rest of the backlog. All
    the plain in these runs was in the flush, where five segments' work meets too few cores.
+10. **The same, just after the next segment came.** A viewer who asked for a backlog's last segment 2,005 to
+    2,050 ms after the flush was treated as catching up, and held for 390 to 455 ms. A backlog now keeps its short
+    patience for the whole 2,300 ms. That mend has a unit test, but came too late for another full run. All but a
+    handful of the plain segments were in the flush.
+11. **A slowed machine answered 204 and then fell silent**, so its viewers began their time-out late and some waited
+    up to 1,321 ms. Not mended.
 
 On the VMs `bystanders_hurt` was in the thousands at full density, because 21,600 viewers and 24 servers on 8 cores
 put the 99th percentile near 300 ms with no fault at all. At density 0.4 it was 1.

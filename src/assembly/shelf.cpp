@@ -9,6 +9,7 @@ namespace {
 constexpr millis live_patience_ms = 1800;
 // For a viewer who asks late in that period, having just joined or been displaced.
 constexpr millis least_patience_ms = 350;
+constexpr millis promised_ms = 2300;  // 2 s later than on time
 constexpr millis catch_up_patience_ms = 1000;
 constexpr millis backlog_step_ms = 250;
 constexpr millis most_backlog_steps = 4;
@@ -61,19 +62,26 @@ bool shelf::fresh(segment_key segment) const {
          clock_.now_ms() - *came_ms <= segment_period_ms;
 }
 
+bool shelf::in_backlog(segment_key segment) const {
+  const std::optional<millis> came_ms = arrived_ms(segment);
+  const auto came_with = [&](segment_number other) {
+    const std::optional<millis> other_ms = arrived_ms({segment.match, other});
+    return other_ms && std::abs(*other_ms - *came_ms) < segment_period_ms / 2;
+  };
+  return came_ms && clock_.now_ms() - *came_ms <= promised_ms &&
+         (came_with(segment.number - 1) || came_with(segment.number + 1));
+}
+
 millis shelf::plain_at_ms(segment_key segment) const {
   const millis now_ms = clock_.now_ms();
-  if (!fresh(segment)) {
-    return now_ms + catch_up_patience_ms;
+  if (in_backlog(segment)) {
+    // When a backlog comes all at once, its viewers still have the later segments to get in the same 2 s.
+    const millis steps_left = std::min<millis>(behind(segment), most_backlog_steps);
+    return std::max(*arrived_ms(segment) + live_patience_ms - steps_left * backlog_step_ms,
+                    now_ms + backlog_step_ms / 2);
   }
-  const millis arrived_ms = *this->arrived_ms(segment);
-  // When a backlog comes all at once, its viewers still have the later segments to get in the same 2 s.
-  const millis steps_left = std::min<millis>(behind(segment), most_backlog_steps);
-  const auto previous_ms = this->arrived_ms({segment.match, segment.number - 1});
-  const bool in_backlog =
-      steps_left > 0 || (previous_ms && arrived_ms - *previous_ms < segment_period_ms / 2);
-  return std::max(arrived_ms + live_patience_ms - steps_left * backlog_step_ms,
-                  now_ms + (in_backlog ? backlog_step_ms / 2 : least_patience_ms));
+  return fresh(segment) ? std::max(*arrived_ms(segment) + live_patience_ms, now_ms + least_patience_ms)
+                        : now_ms + catch_up_patience_ms;
 }
 
 void shelf::composer(segment_key segment, std::function<void(composer_ptr)> done) {

@@ -54,6 +54,8 @@ class shelf {
     millis used_ms = 0;
   };
 
+  /// It came together with a neighbour, and can still reach its viewers within the promise.
+  [[nodiscard]] bool in_backlog(segment_key segment) const;
   composer_ptr keep(segment_key segment, const feed::seal& sealed, shared_bytes base);
 
   base::scheduler& clock_;

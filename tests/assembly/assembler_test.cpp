@@ -179,8 +179,13 @@ TEST(assembler, one_who_reaches_the_end_of_a_backlog_at_the_last_moment_is_not_h
   const millis arrived_ms = site.publish();
   site.world.run_for(1980);
   const waiter who = machine.ask(1, nth(1));
+  site.world.run_for(20);
+  site.publish();
+  site.world.run_for(50);
+  const waiter after_the_next_came = machine.ask(1, nth(2));
   site.world.run_for(1000);
   EXPECT_LT(machine.answers.at(who).at_ms - arrived_ms, 2200);
+  EXPECT_LT(machine.answers.at(after_the_next_came).at_ms - arrived_ms, 2250);
 }
 
 TEST(assembler, a_crowd_that_is_behind_gets_plain_at_once_but_for_the_most_watched) {
