@@ -44,6 +44,16 @@ other faults after the list of cases changes, so a seed goes with its commit.
 | 9c7830f | 115, 5 sites of 2 | 13 | 43,397 | Passed |
 | 9c7830f | 116, 4 sites of 2 | 19 | 56,723 | Passed |
 | 9c7830f | 301, 5 sites of 1 | two clocks 2 h off | 1,284 | **Failed:** a wrong 410 (8) |
+| 87d641b | 117, 119 | 33 | 97,369 | Passed |
+| 87d641b | 301 again, two clocks 2 h off | 2 | 7,609 | Passed |
+| 87d641b | 118, two clocks 2 h off | 13 | 42,356 | **Failed:** 2 wrong 410s (9) |
+| 63af490 | 120, 121, 122 | 39 | 106,933 | Passed |
+| 63af490 | 118 again, before the fix | 13 | 39,431 | **Failed:** 23 wrong 410s (9) |
+| 8a6dec9 | 118 again, after it | 13 | 43,446 | Passed |
+| 8a6dec9 | 123, 124 | 26 | 75,363 | Passed, as did the conformance tests |
+
+Runs from 8a6dec9 on shared six cores of a busy host, and no slowness was excused for that. The real-host runs were not repeated
+on the later commits.
 
 The real hosts were 12 one-core VMs for the edges and three two-core VMs for the origins, with clocks up to 75 ms apart.
 A power loss there drops whatever was not flushed.
@@ -72,16 +82,19 @@ A power loss there drops whatever was not flushed.
 6. **An edge with a fast clock** called fresh segments five minutes old. The first fix (595493b) dropped the clock, and a
    stalled or ended match's segments were then still served after 315 s. edbed84 uses the network's time: 200 at 285 s, and 410 at 315 s.
 7. **The same edge closed sessions** as soon as the match ended. Found with libfaketime. Fixed in ab8fd20.
-8. **And it dropped the match's segments** a second after the end.
+8. **And it dropped the match's segments** a second after the end. Fixed in 87d641b.
+9. **And just after a restart of everything** it called the newest segment too old. Since 8ea8ba1 it says 503 when only its own
+   clock thinks so.
 
 Under the sanitizers, the conformance pass made an edge abort with a JWT that has no signature (a build from before 0f2c9d1,
 which fixes it). It also showed a race in the check itself: a killed node held its port a moment longer. The test now waits for
-the process to go, and asserts the same.
+the process to go, and asserts the same. With both mended, the conformance tests pass under the sanitizers on two cores.
 
 ## Goals that are missed
 
 These are not promises, so the judge only reports them.
 
-- One silent site costs its viewers 600 to 700 ms. When their first fallback is silent too, they wait out two deadlines: 1,200
+- One silent site costs its viewers about 600 to 730 ms. When their first fallback is silent too, they wait out two deadlines: 1,200
   to 1,550 ms, against a goal of 1,200.
-- In seed 111, one frozen machine in a site of four led to 7 plain segments. In seed 202 there was one, during the clock steps.
+- In seed 111, one frozen machine in a site of four led to 7 plain segments. In seed 202 there was one, during the clock steps,
+  and in seeds 101 and 117 one while every origin was down.
