@@ -26,6 +26,8 @@ Acknowledged, confirmed and counted were equal at the end of every run, and no r
 | 7546efa | `faults`, seed 601 | host, three at once | 0 | 1,321 | 1,313 | 2.9 | 10, 11 |
 | 7546efa | `faults`, seed 602 | host, three at once | 0 | 1,093 | 3,975 | 2.8 | 10 |
 | 7546efa | `faults`, seed 603 | host, three at once | 57 | 1,061 | 8,154 | 3.4 | 10 |
+| 7546efa | `faults`, seed 604 | host, two at once | 0 | 988 | 1,444 | 2.4 | |
+| 7546efa | `faults`, seed 605 | host, two at once | 0 | 994 | 227 | 2.5 | |
 
 ## What they found
 
@@ -66,4 +68,10 @@ Acknowledged, confirmed and counted were equal at the end of every run, and no r
     up to 1,321 ms. Not mended.
 
 On the VMs `bystanders_hurt` was in the thousands at full density, because 21,600 viewers and 24 servers on 8 cores
-put the 99th percentile near 300 ms with no fault at all. At density 0.4 it was 1.
+put the 99th percentile near 300 ms with no fault at all. At density 0.4 it was 1. In seeds 601 to 605 it was 4,234 to
+16,362, with the 99th percentile over each run between 296 and 508 ms.
+
+## Where that leaves the goals
+
+Of the last five seeds at the default cost, four had no violation, four kept displaced waits under 1,200 ms, all
+kept the totals within 5 s, and none was free of plain segments. No run had the host to itself.
