@@ -51,6 +51,7 @@ other faults after the list of cases changes, so a seed goes with its commit.
 | 63af490 | 118 again, before the fix | 13 | 39,431 | **Failed:** 23 wrong 410s (9) |
 | 8a6dec9 | 118 again, after it | 13 | 43,446 | Passed |
 | 8a6dec9 | 123, 124 | 26 | 75,363 | Passed, as did the conformance tests |
+| 91dfaca | 125, 126 | 22 | 58,704 | Passed |
 
 Runs from 8a6dec9 on shared six cores of a busy host, and no slowness was excused for that. The real-host runs were not repeated
 on the later commits.
