@@ -75,3 +75,10 @@ put the 99th percentile near 300 ms with no fault at all. At density 0.4 it was 
 
 Of the last five seeds at the default cost, four had no violation, four kept displaced waits under 1,200 ms, all
 kept the totals within 5 s, and none was free of plain segments. No run had the host to itself.
+
+## Seed 603 after its fix
+
+With the backlog's deadline mended, and the only rehearsal on 24 cores (`--threads 2`), seed 603 had no violation. The
+longest displaced wait was 958 ms, the totals' lag 2.6 s and the headline 265 ms. 13 segments were plain, so the goal of
+none is still missed. The run that failed had shared its host with two others, so this does not separate the fix from
+the extra CPU.
