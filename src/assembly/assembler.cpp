@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <bit>
 
+#include "base/log.h"
+
 namespace touchline::assembly {
 namespace {
 
@@ -16,6 +18,10 @@ constexpr millis most_patience_ms = 700;
 constexpr double patience_per_hiccup = 8;
 constexpr double hiccup_decay = 0.8;  // each segment
 constexpr double slow_beside_ours = 5;
+// A machine makes for itself what a slow maker or a slow link keeps from it, once it has been idle for this
+// share of the wait. It does not where it shares its core, since the work would be taken from that maker.
+constexpr double idle_share_to_take_back = 0.25;
+constexpr double most_stretch_to_take_back = 2;
 // A composite with fewer viewers is dropped once they have it. Its maker keeps a copy for latecomers.
 constexpr std::size_t viewers_worth_keeping = 8;
 
@@ -37,7 +43,7 @@ assembler::assembler(const surroundings& around, audience& viewers)
       [this](node_id from, const wire::control& message) { on_control(from, message); });
   peers_.listen_for<wire::composite>(
       net::channel::assembly_bulk, [this](node_id from, wire::composite& made) {
-        makers_.heard(from);
+        heard_from(from, made.stretch());
         settle({{made.match(), made.segment()}, combination::unpack(made.combination())},
                share(std::move(*made.mutable_whole())));
       });
@@ -107,13 +113,21 @@ void assembler::on_control(node_id from, const wire::control& message) {
     maker_.take(from, message.ordered());
     return;
   }
-  makers_.heard(from);
+  if (message.has_too_slow()) {
+    makers_.take_complaint(from, message.too_slow().for_ms());
+    return;
+  }
+  heard_from(from, message.working().stretch());
   const wire::refusal& refusal = message.refused();
   for (const std::uint64_t choice : refusal.combinations()) {
     settle({{refusal.match(), refusal.segment()}, combination::unpack(choice)}, nullptr);
   }
-  if (maker_.bench().idle() && message.working().stretch() > slow_beside_ours * maker_.bench().stretch()) {
-    makers_.found_slow(from);
+}
+
+void assembler::heard_from(node_id maker, double stretch) {
+  makers_.heard(maker);
+  if (maker_.bench().idle() && stretch > slow_beside_ours * maker_.bench().stretch()) {
+    makers_.found_slow(maker);
   }
 }
 
@@ -231,9 +245,18 @@ bool assembler::must_order_again(const need& wanted, millis silent_since_ms,
   return !known->second;
 }
 
+bool assembler::worth_taking_back(const need& wanted, millis now_ms, millis patience_ms) const {
+  const millis waited_ms = now_ms - std::max(wanted.ordered_ms, listening_since_ms_);
+  return wanted.in_burst && wanted.viewers > 0 && wanted.ordered_from != self_ && waited_ms > patience_ms &&
+         static_cast<double>(now_ms - worked_ms_) >=
+             idle_share_to_take_back * static_cast<double>(waited_ms) &&
+         maker_.bench().stretch() < most_stretch_to_take_back;
+}
+
 void assembler::review() {
   const millis now_ms = clock_.now_ms();
   const millis patience_ms = note_own_hiccups(now_ms);
+  worked_ms_ = maker_.bench().idle() ? worked_ms_ : now_ms;
   std::vector<std::pair<composite_key, shared_bytes>> finished;
   absl::flat_hash_map<node_id, bool> usable;
   bool open = false;
@@ -249,11 +272,20 @@ void assembler::review() {
         wanted.in_burst = true;
         ++burst_needs_;
       }
+      wanted.plain_at_ms = std::min(wanted.plain_at_ms, plain_at_ms);  // it may have become a backlog's first
       open = open || !wanted.settled;
       if (wanted.settled ? !wanted.waiters.empty() : now_ms >= wanted.plain_at_ms) {
         finished.emplace_back(composite_key{segment, choice}, std::exchange(wanted.bytes, nullptr));
       } else if (!wanted.settled && must_order_again(wanted, now_ms - patience_ms, usable)) {
         wanted.ordered_from.reset();
+        wanted.told = 0;
+        list(asked, choice, wanted, true);
+      } else if (!wanted.settled && worth_taking_back(wanted, now_ms, patience_ms)) {
+        log::info("making late composites here as well");
+        base::counter("touchline_composites_taken_back_total",
+                      "Composites made here because their maker's were late.")
+            .Increment();
+        wanted.ordered_from = self_;
         wanted.told = 0;
         list(asked, choice, wanted, true);
       }

@@ -82,6 +82,7 @@ class assembler {
   };
 
   void on_control(node_id from, const wire::control& message);
+  void heard_from(node_id maker, double stretch);
   void settle(const composite_key& key, const shared_bytes& bytes);
   void deliver_plain(segment_key segment, delivery to);
   void list(demand& segment, combination choice, need& wanted, bool exists);
@@ -91,6 +92,7 @@ class assembler {
   millis note_own_hiccups(millis now_ms);
   bool must_order_again(const need& wanted, millis silent_since_ms,
                         absl::flat_hash_map<node_id, bool>& usable);
+  [[nodiscard]] bool worth_taking_back(const need& wanted, millis now_ms, millis patience_ms) const;
 
   base::scheduler& clock_;
   net::transport& peers_;
@@ -106,6 +108,7 @@ class assembler {
   bool ordering_now_ = false;
   base::timer review_timer_;
   millis reviewed_ms_ = 0;
+  millis worked_ms_ = 0;  // the last review that found this machine compositing
   millis listening_since_ms_ = 0;
   double worst_hiccup_ms_ = 0;
 };

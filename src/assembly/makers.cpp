@@ -65,7 +65,7 @@ node_id makers::choose(combination choice, const feed::catalogue& choices) const
 
 bool makers::usable(node_id machine) const {
   if (machine == view_.self()) {
-    return true;
+    return !shunned();
   }
   const auto known = opinions_.find(machine);
   return known != opinions_.end() && view_.node(machine).state() != cluster::draining &&
@@ -99,6 +99,20 @@ void makers::found_slow(node_id machine) {
   const bool again = now_ms - of.slow_until_ms < 2 * segment_period_ms;
   of.slow_for_ms = again ? std::min(2 * of.slow_for_ms, longest_slow_for_ms) : first_slow_for_ms;
   pass_over(machine, of.slow_until_ms, of.slow_for_ms, "slow");
+  wire::control message;
+  message.mutable_too_slow()->set_for_ms(of.slow_for_ms);
+  peers_.send_message(machine, net::channel::assembly, message);
+}
+
+void makers::take_complaint(node_id from, millis for_ms) {
+  opinions_[from].shuns_us_until_ms = clock_.now_ms() + std::min(for_ms, longest_slow_for_ms);
+}
+
+bool makers::shunned() const {
+  const auto shunning = std::ranges::count_if(opinions_, [this](const auto& each) {
+    return each.second.shuns_us_until_ms > clock_.now_ms() && each.first != view_.self() && usable(each.first);
+  });
+  return shunning > 0 && std::cmp_greater_equal(2 * shunning + 1, view_.machines_of(view_.own_site()).size());
 }
 
 void makers::pass_over(node_id machine, millis& until_ms, millis for_ms, const char* why) {

@@ -24,8 +24,10 @@ class makers {
   [[nodiscard]] millis heard_ms(node_id machine) const;
   /// Passed over until it is heard again, or for one more segment.
   void found_silent(node_id machine);
-  /// Passed over for some seconds, whatever it says.
+  /// Passed over for some seconds, whatever it says, and told so.
   void found_slow(node_id machine);
+  /// While half of its site-mates pass it over, this machine orders from them for its own viewers too.
+  void take_complaint(node_id from, millis for_ms);
 
  private:
   struct opinion {
@@ -34,8 +36,10 @@ class makers {
     millis silent_until_ms = 0;
     millis slow_until_ms = 0;
     millis slow_for_ms = 0;
+    millis shuns_us_until_ms = 0;
   };
 
+  [[nodiscard]] bool shunned() const;
   void make_deck();
   void pass_over(node_id machine, millis& until_ms, millis for_ms, const char* why);
 

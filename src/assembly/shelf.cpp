@@ -56,12 +56,6 @@ std::optional<millis> shelf::arrived_ms(segment_key segment) const {
   return newest_.at(segment.match).arrived_ms - (known.seals.back()->arrived_ms - held->arrived_ms);
 }
 
-bool shelf::fresh(segment_key segment) const {
-  const std::optional<millis> came_ms = arrived_ms(segment);
-  return came_ms && newest_.at(segment.match).arrived_ms - *came_ms < segment_period_ms / 2 &&
-         clock_.now_ms() - *came_ms <= segment_period_ms;
-}
-
 bool shelf::in_backlog(segment_key segment) const {
   const std::optional<millis> came_ms = arrived_ms(segment);
   const auto came_with = [&](segment_number other) {
@@ -80,8 +74,9 @@ millis shelf::plain_at_ms(segment_key segment) const {
     return std::max(*arrived_ms(segment) + live_patience_ms - steps_left * backlog_step_ms,
                     now_ms + backlog_step_ms / 2);
   }
-  return fresh(segment) ? std::max(*arrived_ms(segment) + live_patience_ms, now_ms + least_patience_ms)
-                        : now_ms + catch_up_patience_ms;
+  const millis newest_ms = newest_.at(segment.match).arrived_ms;
+  const bool live = behind(segment) == 0 && now_ms - newest_ms <= segment_period_ms;
+  return live ? std::max(newest_ms + live_patience_ms, now_ms + least_patience_ms) : now_ms + catch_up_patience_ms;
 }
 
 void shelf::composer(segment_key segment, std::function<void(composer_ptr)> done) {

@@ -34,9 +34,9 @@ class shelf {
 
   /// When the site got it, on this machine's monotonic clock. Its match must be known.
   [[nodiscard]] std::optional<millis> arrived_ms(segment_key segment) const;
-  /// It came with the newest segment, in the last 2 s.
-  [[nodiscard]] bool fresh(segment_key segment) const;
-  /// When whoever asks for this segment now must be given the plain one instead.
+  /// It came together with a neighbour, and can still reach its viewers within the promise.
+  [[nodiscard]] bool in_backlog(segment_key segment) const;
+  /// When whoever asks for this segment now must be given the plain one instead. It must exist.
   [[nodiscard]] millis plain_at_ms(segment_key segment) const;
 
   /// Null if the base cannot be had. `done` may run before these return.
@@ -54,8 +54,6 @@ class shelf {
     millis used_ms = 0;
   };
 
-  /// It came together with a neighbour, and can still reach its viewers within the promise.
-  [[nodiscard]] bool in_backlog(segment_key segment) const;
   composer_ptr keep(segment_key segment, const feed::seal& sealed, shared_bytes base);
 
   base::scheduler& clock_;

@@ -47,7 +47,7 @@ workshop::workshop(base::scheduler& clock, offload run, std::uint32_t threads, r
                         "Composites of older segments given up because too many were waiting.")) {}
 
 workshop::rank workshop::add(job work, urgency kind, std::int64_t worth) {
-  const rank place{kind, -worth, ++arrivals_};
+  const rank place{kind, kind == urgency::backlog ? work.key.segment.number : 0, -worth, ++arrivals_};
   queue_.emplace(place, std::move(work));
   catch_up_jobs_ += kind == urgency::catch_up ? 1 : 0;
   return place;
@@ -68,9 +68,9 @@ bool workshop::withdraw(const rank& place) {
 }
 
 void workshop::limit_catch_up() {
-  constexpr rank first_spare{urgency::spare, std::numeric_limits<std::int64_t>::min()};
+  constexpr rank after_catch_up{urgency::backlog, 0, std::numeric_limits<std::int64_t>::min()};
   while (catch_up_jobs_ > 1) {
-    const auto last = std::prev(queue_.lower_bound(first_spare));
+    const auto last = std::prev(queue_.lower_bound(after_catch_up));
     const double each_us = cpu_us_each(last->second.key.segment.match) * stretch() / threads_;
     if (static_cast<double>(catch_up_jobs_) * each_us <= most_catch_up_us) {
       return;

@@ -19,9 +19,9 @@ namespace touchline::assembly {
 using offload = std::function<void(std::function<void()> job, std::function<void()> done)>;
 
 enum class urgency : std::uint8_t {
-  live,      // the newest segment
-  backlog,   // an older one that came in the last 2 s, after a stall
-  catch_up,  // any other older one
+  live,      // the newest segment, if it came alone
+  catch_up,  // an older one, of which only a little work is ever queued
+  backlog,   // one of several that came together, oldest first, as its viewers will ask for them
   spare,     // for a session that has had more than its share: at most a fifth of one thread
 };
 
@@ -35,6 +35,7 @@ class workshop {
   /// The lowest goes first.
   struct rank {
     urgency kind = urgency::live;
+    segment_number turn = 0;  // within a backlog
     std::int64_t minus_worth = 0;
     std::uint64_t arrival = 0;
     auto operator<=>(const rank&) const = default;

@@ -9,9 +9,6 @@ constexpr millis slice_ms = 2;
 constexpr std::size_t group_size = 32;
 // Viewers ask again as soon as they are answered. Those requests can wait for this much of the burst.
 constexpr millis defer_reading_ms = 350;
-// A burst this long leaves a backlog of requests, which is taken to last this long.
-constexpr millis long_burst_ms = 100;
-constexpr millis backlog_lasts_ms = 600;
 
 }  // namespace
 
@@ -24,16 +21,6 @@ void burst_writer::pace_reading(millis now_ms) {
   const millis left_ms = std::max<millis>(burst_began_ms_ + defer_reading_ms - now_ms, 0);
   const bool defer = left_ms > 0 && (writing() || assembler_.in_burst());
   server_.defer_reading(defer ? left_ms : 0);
-  if (defer) {
-    deferred_until_ms_ = now_ms;
-  }
-}
-
-millis burst_writer::unread_ms(millis answered_ms) const {
-  const millis now_ms = clock_.now_ms();
-  const bool backlog =
-      deferred_until_ms_ - burst_began_ms_ >= long_burst_ms && now_ms - deferred_until_ms_ < backlog_lasts_ms;
-  return backlog && answered_ms >= burst_began_ms_ ? now_ms - answered_ms : 0;
 }
 
 void burst_writer::add(assembly::delivery ready) {

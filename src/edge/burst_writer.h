@@ -28,8 +28,6 @@ class burst_writer {
 
   void burst_began();
   void add(assembly::delivery ready);
-  /// How long a request may have lain unread, if it was sent as soon as its viewer was answered at that time.
-  [[nodiscard]] millis unread_ms(millis answered_ms) const;
   [[nodiscard]] bool writing() const { return !residents_.empty() || !displaced_.empty(); }
 
  private:
@@ -53,7 +51,6 @@ class burst_writer {
   std::deque<outgoing> displaced_;
   base::timer timer_;
   millis burst_began_ms_ = 0;
-  millis deferred_until_ms_ = 0;
 };
 
 }  // namespace touchline::edge

@@ -28,7 +28,6 @@ struct seat {
   bool unsure = false;  // its keepers could not be reached when last asked
   std::optional<node_id> moving_to;
   millis heard_ms = 0;
-  millis answered_ms = 0;        // when its last segment was written
   millis unleased_since_ms = 0;  // 0 unless a segment is waiting for its lease
   /// Each composite made for this viewer alone pushes this later. Far ahead of now, the viewer is greedy.
   millis work_paid_until_ms = 0;

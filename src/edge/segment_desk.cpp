@@ -103,7 +103,7 @@ void segment_desk::get(const session_request& asked, std::uint64_t number) {
   const std::uint64_t hops = ops::parse_number(asked.http.parameter("hops").value_or("")).value_or(0);
   // The viewer's clock has been running since it sent the request, not since this machine read it.
   const millis left_ms = static_cast<millis>(std::min<std::uint64_t>(*wait_ms, longest_hold_ms)) -
-                         burst_.unread_ms(viewer->answered_ms);
+                         asked.reply.age_ms();
   ++viewer->requests;
   viewer->newest_request =
       held_.hold({.reply = asked.reply,
@@ -266,8 +266,7 @@ void segment_desk::write(name request, const assembly::delivery& ready) {
     return;
   }
   seat& viewer = *held->viewer;
-  viewer.answered_ms = edge_.clock.now_ms();
-  const auto chosen = edge_.sessions.leased(viewer.lease, viewer.answered_ms);
+  const auto chosen = edge_.sessions.leased(viewer.lease, edge_.clock.now_ms());
   const millis wait_ms = held->early ? age_ms(*held) : -1;
   if (!chosen && !(ready.plain && viewer.unsure)) {
     renew_lease(request);

@@ -143,6 +143,10 @@ bool exchange::open() const {
   return connection_ != nullptr && connection_->holds(serial_);
 }
 
+millis exchange::age_ms() const {
+  return open() ? connection_->ms_since_input() : 0;
+}
+
 void exchange::respond(const response& answer) const {
   if (open()) {
     connection_->respond(answer);

@@ -56,6 +56,8 @@ class exchange {
 
   /// Whether an answer would still be sent.
   [[nodiscard]] bool open() const;
+  /// Since the request reached this machine, which may be well before it was read. Costs a system call.
+  [[nodiscard]] millis age_ms() const;
   void respond(const response& answer) const;
   void json(int status, std::string_view body, std::string_view headers = {}) const;
   /// RFC 9457. `detail` names the cause and the mend. `expected`, if given, becomes a member of that name.

@@ -41,6 +41,7 @@ class served_connection final : public watcher {
   [[nodiscard]] bool holds(std::uint64_t serial) const { return phase_ == phase::held && serial == serial_; }
   /// Only while it holds a request.
   void respond(const response& answer);
+  [[nodiscard]] millis ms_since_input() const { return net::ms_since_input(stream_.fd()); }
   void resume_reading();
   void enforce_deadline(millis now_ms);
 

@@ -42,6 +42,13 @@ unique_fd tcp_socket(const socket_address& address) {
   return fd;
 }
 
+tcp_info tcp_state_of(int fd) {
+  tcp_info info{};
+  socklen_t size = sizeof info;
+  getsockopt(fd, IPPROTO_TCP, TCP_INFO, &info, &size);
+  return info;
+}
+
 bool bind_source(int fd, const std::string& host, sa_family_t family) {
   const auto source = numeric_address({host, "0"});
   if (!source) {
@@ -147,9 +154,11 @@ void set_option(int fd, int level, int name, int value) {
 }
 
 bool is_connecting(int fd) {
-  tcp_info info{};
-  socklen_t size = sizeof info;
-  return getsockopt(fd, IPPROTO_TCP, TCP_INFO, &info, &size) == 0 && info.tcpi_state == TCP_SYN_SENT;
+  return tcp_state_of(fd).tcpi_state == TCP_SYN_SENT;
+}
+
+std::uint32_t ms_since_input(int fd) {
+  return tcp_state_of(fd).tcpi_last_data_recv;
 }
 
 }  // namespace touchline::net

@@ -66,5 +66,7 @@ void set_option(int fd, int level, int name, int value);
 
 /// Its SYN has had no answer yet.
 bool is_connecting(int fd);
+/// Since the kernel last got data from the peer, whether or not it has been read.
+std::uint32_t ms_since_input(int fd);
 
 }  // namespace touchline::net

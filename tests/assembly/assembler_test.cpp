@@ -86,6 +86,16 @@ TEST(assembler, a_crawling_maker_is_covered) {
   expect_all_own(site.machines[0], 30, arrived_ms + 600);
 }
 
+TEST(assembler, an_idle_machine_makes_for_itself_what_a_somewhat_slow_maker_still_owes) {
+  fake_site site(3, dear);
+  site.machines[1].batch_ms = 35;
+  ask_for_many(site.machines[0], 0, 30);
+  site.world.run_for(1000);
+  const millis arrived_ms = site.publish();
+  site.world.run_for(2000);
+  expect_all_own(site.machines[0], 30, arrived_ms + 250);
+}
+
 TEST(assembler, a_composite_that_outruns_the_base_waits_for_it) {
   fake_site site(2);
   ask_for_many(site.machines[0], 0, 10);
