@@ -43,7 +43,7 @@ assembler::assembler(const surroundings& around, audience& viewers)
       [this](node_id from, const wire::control& message) { on_control(from, message); });
   peers_.listen_for<wire::composite>(
       net::channel::assembly_bulk, [this](node_id from, wire::composite& made) {
-        heard_from(from, made.stretch());
+        makers_.heard(from);
         settle({{made.match(), made.segment()}, combination::unpack(made.combination())},
                share(std::move(*made.mutable_whole())));
       });
@@ -117,17 +117,13 @@ void assembler::on_control(node_id from, const wire::control& message) {
     makers_.take_complaint(from, message.too_slow().for_ms());
     return;
   }
-  heard_from(from, message.working().stretch());
+  makers_.heard(from);
   const wire::refusal& refusal = message.refused();
   for (const std::uint64_t choice : refusal.combinations()) {
     settle({{refusal.match(), refusal.segment()}, combination::unpack(choice)}, nullptr);
   }
-}
-
-void assembler::heard_from(node_id maker, double stretch) {
-  makers_.heard(maker);
-  if (maker_.bench().idle() && stretch > slow_beside_ours * maker_.bench().stretch()) {
-    makers_.found_slow(maker);
+  if (maker_.bench().idle() && message.working().stretch() > slow_beside_ours * maker_.bench().stretch()) {
+    makers_.found_slow(from);
   }
 }
 

@@ -82,7 +82,6 @@ class assembler {
   };
 
   void on_control(node_id from, const wire::control& message);
-  void heard_from(node_id maker, double stretch);
   void settle(const composite_key& key, const shared_bytes& bytes);
   void deliver_plain(segment_key segment, delivery to);
   void list(demand& segment, combination choice, need& wanted, bool exists);

@@ -1,5 +1,7 @@
 #include "assembly/maker.h"
 
+#include <absl/container/flat_hash_set.h>
+
 #include <algorithm>
 
 namespace touchline::assembly {
@@ -24,12 +26,13 @@ bool in_catalogue(combination choice, const feed::catalogue& choices) {
 
 maker::maker(base::scheduler& clock, net::transport& peers, node_id self, shelf& segments, offload run,
              std::uint32_t threads, workshop::result_handler for_self)
-    : self_(self),
+    : peers_(peers),
+      self_(self),
       shelf_(segments),
       for_self_(std::move(for_self)),
       workshop_(clock, std::move(run), threads,
                 [this](const composite_key& key, const shared_bytes& bytes) { answer(key, bytes); }),
-      courier_(clock, peers),
+      refusal_timer_(clock),
       pulse_timer_(clock) {}
 
 void maker::take(node_id from, const wire::order& order) {
@@ -47,7 +50,7 @@ void maker::take(node_id from, const wire::order& order) {
     }
     item& wanted = orders.items[choice];
     if (wanted.made) {
-      send({segment, choice}, wanted.made, {from});
+      send({segment, choice}, wanted.made, {&from, 1});
       continue;
     }
     const bool promoted = wanted.queued && wanted.queued->kind == urgency::spare &&
@@ -141,20 +144,36 @@ void maker::answer(const composite_key& key, const shared_bytes& bytes) {
   }
 }
 
-void maker::send(const composite_key& key, const shared_bytes& bytes, customer_list customers) {
-  if (const auto* own = std::ranges::find(customers, self_); own != customers.end()) {
-    customers.erase(own);
-    for_self_(key, bytes);
-  }
-  if (bytes) {
-    courier_.add(key, bytes, customers);
-  } else {
-    for (const node_id customer : customers) {
-      courier_.refuse(key, customer);
+void maker::send(const composite_key& key, const shared_bytes& bytes, std::span<const node_id> customers) {
+  std::string message;
+  for (const node_id customer : customers) {
+    if (customer == self_) {
+      for_self_(key, bytes);
+    } else if (bytes) {
+      if (message.empty()) {
+        wire::composite made;
+        made.set_match(key.segment.match);
+        made.set_segment(key.segment.number);
+        made.set_combination(key.choice.packed());
+        made.set_whole(*bytes);
+        message = made.SerializeAsString();
+      }
+      peers_.send(customer, net::channel::assembly_bulk, message);
+    } else {
+      wire::refusal& refusal = *refusals_[{customer, key.segment}].mutable_refused();
+      refusal.set_match(key.segment.match);
+      refusal.set_segment(key.segment.number);
+      refusal.add_combinations(key.choice.packed());
+      if (!refusal_timer_.pending()) {
+        refusal_timer_.once(0, [this] { send_refusals(); });
+      }
     }
   }
-  if (workshop_.idle() || courier_.full()) {
-    courier_.dispatch(0);
+}
+
+void maker::send_refusals() {
+  for (const auto& [to, message] : std::exchange(refusals_, {})) {
+    peers_.send_message(to.first, net::channel::assembly, message);
   }
 }
 
@@ -168,7 +187,11 @@ void maker::pulse() {
     }
   }
   owed.erase(self_);
-  courier_.dispatch(workshop_.stretch(), owed);
+  wire::control message;
+  message.mutable_working()->set_stretch(workshop_.stretch());
+  for (const node_id customer : owed) {
+    peers_.send_message(customer, net::channel::assembly, message);
+  }
   if (!owed.empty() || !workshop_.idle()) {
     pulse_timer_.once(pulse_every_ms, [this] { pulse(); });
   }

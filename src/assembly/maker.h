@@ -7,9 +7,11 @@
 
 #include <map>
 #include <optional>
+#include <span>
 
-#include "assembly/courier.h"
+#include "assembly/assembly.pb.h"
 #include "assembly/workshop.h"
+#include "net/transport.h"
 
 namespace touchline::assembly {
 
@@ -27,9 +29,8 @@ class maker {
   [[nodiscard]] const workshop& bench() const { return workshop_; }
 
  private:
-  using customer_list = absl::InlinedVector<node_id, 6>;
   struct item {
-    customer_list customers;  // still to be answered
+    absl::InlinedVector<node_id, 6> customers;  // still to be answered
     std::uint32_t viewers = 0;
     std::optional<workshop::rank> queued;
     shared_bytes made;
@@ -43,10 +44,12 @@ class maker {
   void start(segment_key segment);
   void queue(const composite_key& key, item& wanted, const shelf::composer_ptr& composer);
   void answer(const composite_key& key, const shared_bytes& bytes);
-  void send(const composite_key& key, const shared_bytes& bytes, customer_list customers);
+  void send(const composite_key& key, const shared_bytes& bytes, std::span<const node_id> customers);
+  void send_refusals();
   void pulse();
   void forget_old();
 
+  net::transport& peers_;
   node_id self_;
   shelf& shelf_;
   workshop::result_handler for_self_;
@@ -55,7 +58,8 @@ class maker {
   std::size_t kept_bytes_ = 0;
   /// How many segments in a row each combination has been refused for. Each raises its worth.
   absl::flat_hash_map<std::pair<match_id, combination>, std::uint32_t> starved_;
-  courier courier_;
+  std::map<std::pair<node_id, segment_key>, wire::control> refusals_;
+  base::timer refusal_timer_;
   base::timer pulse_timer_;
 };
 
