@@ -14,6 +14,7 @@ struct rehearse_worker_options {
   std::filesystem::path cluster;
   std::string coordinator;
   std::vector<std::string> sites;
+  std::string host;
   std::size_t processes = 1;
 };
 
@@ -22,6 +23,9 @@ int run_several(const rehearse_worker_options& options) {
                                      "--coordinator", options.coordinator}};
   if (!options.sites.empty()) {
     one.argv.push_back(fmt::format("--sites={}", fmt::join(options.sites, ",")));
+  }
+  if (!options.host.empty()) {
+    one.argv.push_back("--host=" + options.host);
   }
   std::deque<launch::child_process> children;
   while (children.size() < options.processes) {
@@ -34,17 +38,32 @@ int run_several(const rehearse_worker_options& options) {
   return status;
 }
 
-int run(const rehearse_worker_options& options) {
-  rehearsal::worker_options work{.coordinator = net::split_url(options.coordinator).origin,
-                                 .cluster = launch::read_cluster_file(options.cluster),
-                                 .sites = options.sites};
-  if (work.coordinator.empty()) {
-    throw std::runtime_error("--coordinator takes a URL such as http://10.0.0.5:7900");
-  }
+std::vector<std::string> machines_named(const rehearse_worker_options& options,
+                                        const launch::cluster_file& cluster) {
+  std::vector<std::string> machines;
   for (const std::string& site : options.sites) {
-    if (work.cluster.machines_of(site).empty()) {
+    const std::vector<std::string> of_site = cluster.machines_of(site);
+    if (of_site.empty()) {
       throw std::runtime_error(fmt::format("the cluster has no site {:?}; check --sites", site));
     }
+    machines.insert(machines.end(), of_site.begin(), of_site.end());
+  }
+  if (!options.host.empty()) {
+    machines = cluster.names(launch::process_role::edge);
+    std::erase_if(machines, [&](const std::string& name) { return cluster.node(name).host != options.host; });
+    if (machines.empty()) {
+      throw std::runtime_error(fmt::format("the cluster has no edge on {:?}; check --host", options.host));
+    }
+  }
+  return machines;
+}
+
+int run(const rehearse_worker_options& options) {
+  rehearsal::worker_options work{.coordinator = net::split_url(options.coordinator).origin,
+                                 .cluster = launch::read_cluster_file(options.cluster)};
+  work.machines = machines_named(options, work.cluster);
+  if (work.coordinator.empty()) {
+    throw std::runtime_error("--coordinator takes a URL such as http://10.0.0.5:7900");
   }
   if (options.processes > 1) {
     return run_several(options);
@@ -68,7 +87,10 @@ action declare(CLI::App& app) {
   auto options = std::make_shared<rehearse_worker_options>();
   add_cluster_option(app, options->cluster);
   app.add_option("--coordinator", options->coordinator, "Where `rehearse --listen` waits")->required();
-  app.add_option("--sites", options->sites, "Play the viewers of these sites (all)")->delimiter(',');
+  auto* sites =
+      app.add_option("--sites", options->sites, "Play the viewers of these sites (all)")->delimiter(',');
+  app.add_option("--host", options->host, "Play those who are likely to be placed on this host's edges")
+      ->excludes(sites);
   app.add_option("--processes", options->processes, "Workers to run here, each good for 15,000 viewers (1)")
       ->check(CLI::Range(1, 1000));
   app.footer(R"(Example:

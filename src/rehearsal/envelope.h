@@ -9,7 +9,7 @@
 
 namespace touchline::rehearsal {
 
-constexpr std::uint32_t wire_version = 1;
+constexpr std::uint32_t wire_version = 2;
 constexpr std::string_view exchange_path = "/rehearsal";
 
 class envelope {

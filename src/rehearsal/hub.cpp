@@ -88,22 +88,22 @@ void hub::share_out() {
     each.plan = plan_;
     each.plan.set_worker_number(number++);
   }
-  for (site_id site = 0; site < names_.site_count(); ++site) {
-    std::vector<wire::site_part*> players;
+  for (node_index node = 0; node < names_.file().nodes.size(); ++node) {
+    std::vector<wire::part*> players;
     for (auto& [id, each] : members_) {
-      wire::site_part* part = each.plan.add_parts();
-      const auto& offered = each.latest.sites();
-      if (offered.empty() || std::ranges::find(offered, names_.site_name(site)) != offered.end()) {
+      wire::part* part = each.plan.add_parts();
+      const auto& offered = each.latest.machines();
+      if (offered.empty() || std::ranges::find(offered, names_.name(node)) != offered.end()) {
         part->set_rank(static_cast<std::uint32_t>(players.size()));
         players.push_back(part);
       }
     }
-    for (wire::site_part* part : players) {
+    for (wire::part* part : players) {
       part->set_of(static_cast<std::uint32_t>(players.size()));
     }
-    if (players.empty()) {
-      problem_ = fmt::format("no worker plays the viewers of site {}; name it in a worker's --sites",
-                             names_.site_name(site));
+    if (const auto site = names_.site_of(node); site && players.empty()) {
+      problem_ = fmt::format("no worker plays the viewers of {}; name site {} in a worker's --sites",
+                             names_.name(node), names_.site_name(*site));
     }
   }
 }

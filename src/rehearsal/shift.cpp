@@ -47,7 +47,7 @@ shift::shift(net::loop& owner, const worker_options& options, const wire::plan& 
       judge_timer_(owner),
       ticked_ms_(owner.now_ms()) {
   for (site_id site = 0; site < play_.network.sites; ++site) {
-    if (plan.parts(static_cast<int>(site)).of() > 0) {
+    if (stand_.plays_at(site)) {
       sites_.push_back(site);
       for (const node_index node : names_.machines(site)) {
         time_.follow(node);

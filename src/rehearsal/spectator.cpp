@@ -9,6 +9,11 @@ manner spectator::draw_manner(const ground& shared, dice own) {
   return shared.peer && drawn == manner::stock ? manner::live : drawn;
 }
 
+combination spectator::first_choice(const ground& shared, site_id nearest, const dice& own) {
+  dice taste = own.fork(tastes);
+  return shared.people.draw_choice(taste, nearest);
+}
+
 spectator::spectator(ground& shared, site_id nearest, dice own)
     : ground_(shared),
       dice_(own),
@@ -19,15 +24,14 @@ spectator::spectator(ground& shared, site_id nearest, dice own)
       stall_timer_(shared.group.loop()) {}
 
 millis spectator::arrive() {
-  dice taste = dice_.fork(tastes);
-  const combination choice = ground_.people.draw_choice(taste, record_.nearest_site);
+  const combination choice = first_choice(ground_, record_.nearest_site, dice_);
   record_.preferences.confirmed.push_back({.choice = choice});
   record_.join_sent_ms = ground_.time.now_ms();
   if (ground_.peer) {
     const segment_number published = ground_.facts.segment_count();
     viewer_.attach({door(0) + peer_path(choice)}, published - std::min<segment_number>(published, 1));
   } else {
-    const std::string member = fmt::format("viewer-{:x}", taste.below(~std::uint64_t{0}));
+    const std::string member = fmt::format("viewer-{:x}", dice_.fork(member_id).below(~std::uint64_t{0}));
     viewer_.join(launch::mint_member_token(ground_.names.file().member_secret, member),
                  ground_.names.names(choice));
   }

@@ -29,6 +29,8 @@ struct ground {
 
 class spectator final : private client::viewer_observer {
  public:
+  static combination first_choice(const ground& shared, site_id nearest, const dice& own);
+
   spectator(ground& shared, site_id nearest, dice own);
 
   /// Returns how long it means to stay.
@@ -50,7 +52,7 @@ class spectator final : private client::viewer_observer {
     segment_number last = 0;
     std::uint16_t sponsor = 0;
   };
-  enum stream : std::uint8_t { tastes, changes, stalls, doors, repeats, stay, farewell, devices };
+  enum stream : std::uint8_t { tastes, changes, stalls, doors, repeats, stay, farewell, devices, member_id };
 
   std::string door(unsigned attempt) override;
   void joined(std::string_view session, std::string_view origin, segment_number next) override;

@@ -1,5 +1,9 @@
 #include "rehearsal/stand.h"
 
+#include <algorithm>
+
+#include "assembly/deal.h"
+
 namespace touchline::rehearsal {
 namespace {
 
@@ -19,8 +23,18 @@ stand::stand(ground& shared, const wire::plan& plan)
   curve_seats_ = seats_.size();
 }
 
+bool stand::plays_at(site_id site) const {
+  return std::ranges::any_of(ground_.names.machines(site),
+                             [this](node_index node) { return parts_.at(node).of() > 0; });
+}
+
 bool stand::mine(std::uint64_t seat_number, site_id site) const {
-  const wire::site_part& part = parts_.at(site);
+  if (!plays_at(site)) {
+    return false;
+  }
+  const combination choice = spectator::first_choice(ground_, site, ground_.people.occupant(seat_number, 0));
+  const wire::part& part = parts_.at(assembly::maker_of(
+      choice, ground_.names.catalogue(), ground_.names.machines(site), [](node_id) { return true; }));
   return part.of() > 0 && seat_number % part.of() == part.rank();
 }
 

@@ -15,6 +15,7 @@ class stand {
  public:
   stand(ground& shared, const wire::plan& plan);
 
+  [[nodiscard]] bool plays_at(site_id site) const;
   /// Call it often.
   void follow_curve(double at_s);
   void act(const wire::cue& cue);
@@ -31,6 +32,7 @@ class stand {
     spectator* occupant = nullptr;
   };
 
+  /// By the maker of its first occupant's choice, which is where a join is placed while that has room.
   [[nodiscard]] bool mine(std::uint64_t seat_number, site_id site) const;
   void fill(seat& place);
   static void vacate(seat& place);
@@ -39,7 +41,7 @@ class stand {
   [[nodiscard]] dice dice_for(const wire::cue& cue, const seat& place) const;
 
   ground& ground_;
-  std::vector<wire::site_part> parts_;
+  std::vector<wire::part> parts_;
   std::deque<seat> seats_;  // the curve's in order, and then the crowds'
   std::size_t curve_seats_ = 0;
   std::size_t taken_ = 0;

@@ -35,7 +35,9 @@ class worker::state {
     next.set_worker(id_);
     next.set_serial(++serial_);
     next.set_news_seen(news_seen_);
-    next.mutable_sites()->Assign(options_.sites.begin(), options_.sites.end());
+    if (!shift_) {
+      next.mutable_machines()->Assign(options_.machines.begin(), options_.machines.end());
+    }
     if (shift_) {
       shift_->fill(next);
     }

@@ -16,7 +16,7 @@ namespace touchline::rehearsal {
 struct worker_options {
   std::string coordinator;  // http://host:port
   launch::cluster_file cluster;
-  std::vector<std::string> sites;  // whose viewers it plays; all if empty
+  std::vector<std::string> machines;  // whose viewers it plays; all if empty
   std::shared_ptr<net::tls_client> tls;
 };
 
