@@ -48,6 +48,8 @@ class rival final : public placement::director {
     places_.find(joiner, {{need::seat}, {need::any_seat}}, {}, std::move(done));
   }
 
+  void leave(const session_id& session) override { machine_.vacate(session); }
+
   int retry_after_s() override { return std::uniform_int_distribution(2, 8)(random_); }
 
   [[nodiscard]] std::vector<node_id> route(const ticket& session, node_id machine) const override {

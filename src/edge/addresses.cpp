@@ -18,9 +18,8 @@ std::vector<std::string> addresses::urls(const ticket& session, const std::vecto
 void addresses::redirect(const net::exchange& reply, const ticket& session, node_id to,
                          std::string_view resource, std::string_view query) const {
   // The query came through the HTTP parser, so it holds no control character.
-  const std::string location =
-      fmt::format("Location: {}/{}{}{}\r\nCache-Control: no-store\r\n", urls(session, {to}).at(0), resource,
-                  query.empty() ? "" : "?", query);
+  const std::string location = fmt::format("Location: {}/{}{}{}\r\n{}", urls(session, {to}).at(0), resource,
+                                           query.empty() ? "" : "?", query, net::no_store);
   reply.respond({.status = 307, .headers = location});
 }
 

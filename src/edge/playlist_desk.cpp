@@ -36,7 +36,7 @@ void playlist_desk::master(const session_request& asked) {
   note_stock_player(asked);
   const auto urls = edge_.where.urls(asked.session, edge_.director.route(asked.session, edge_.view.self()));
   asked.reply.respond({.content_type = playlist_type,
-                       .headers = no_store,
+                       .headers = net::no_store,
                        .body = overlay::master_playlist(asked.match, urls)});
 }
 
@@ -64,7 +64,7 @@ void playlist_desk::live(const session_request& asked) {
 void playlist_desk::init(const session_request& asked) {
   const auto answer = [reply = asked.reply](shared_bytes bytes) {
     if (bytes) {
-      reply.respond({.content_type = "video/mp4", .headers = no_store, .tail = std::move(bytes)});
+      reply.respond({.content_type = "video/mp4", .headers = net::no_store, .tail = std::move(bytes)});
     } else {
       reply.problem(
           404,
@@ -100,7 +100,7 @@ void playlist_desk::send(const net::exchange& reply, const feed::match& match) {
   }
   const cluster::node_entry& self = edge_.view.node(edge_.view.self());
   const std::string headers =
-      fmt::format("{}Touchline-Node: {}\r\nTouchline-Site: {}\r\n", no_store, self.name(),
+      fmt::format("{}Touchline-Node: {}\r\nTouchline-Site: {}\r\n", net::no_store, self.name(),
                   edge_.view.map().sites(static_cast<int>(self.site())).name());
   reply.respond({.content_type = playlist_type, .headers = headers, .tail = text});
 }

@@ -56,7 +56,8 @@ net::response segment_writer::segment(const seat& viewer, const feed::match& mat
   box_.clear();
   overlay::append_viewer_box(box_, held.sealed, json_);
 
-  headers_ = "Cache-Control: no-store\r\nTouchline-Arrived: ";
+  headers_ = net::no_store;
+  headers_ += "Touchline-Arrived: ";
   append_number(headers_, held.arrived_ms);
   headers_ += "\r\n";
   append_confirmed(viewer);
@@ -64,7 +65,7 @@ net::response segment_writer::segment(const seat& viewer, const feed::match& mat
 }
 
 net::response segment_writer::nothing_yet(const seat& viewer) {
-  headers_ = "Cache-Control: no-store\r\n";
+  headers_ = net::no_store;
   append_confirmed(viewer);
   return {.status = 204, .headers = headers_};
 }

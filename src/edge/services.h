@@ -32,7 +32,6 @@ struct session_request {
   const feed::match& match;
 };
 
-constexpr std::string_view no_store = "Cache-Control: no-store\r\n";
 /// In one query, or one header of confirmations.
 constexpr std::size_t max_receipts = 256;
 

@@ -30,7 +30,7 @@ void refuse_without_keepers(const net::exchange& reply) {
 auto answer_with_preferences(const session_request& asked) {
   return [reply = asked.reply, match = &asked.match](std::optional<ledger::preferences> chosen) {
     if (chosen) {
-      reply.json(200, preferences_json(*match, *chosen), no_store);
+      reply.json(200, preferences_json(*match, *chosen), net::no_store);
     } else {
       refuse_without_keepers(reply);
     }
@@ -83,7 +83,7 @@ void session_routes::welcome(const feed::match& match, const placement::placed& 
                          base::to_text(place.session.session), newest(match), base::dump(urls),
                          base::dump(urls.at(0) + "/master.m3u8"),
                          preferences_json(match, {0, place.session.first_choice})),
-             no_store);
+             net::no_store);
 }
 
 void session_routes::put_preferences(const session_request& asked) {
@@ -149,9 +149,7 @@ void session_routes::post_acks(const session_request& asked) {
 }
 
 void session_routes::leave(const session_request& asked) {
-  if (seat* viewer = edge_.seated.find(asked.session.session)) {
-    edge_.seated.give_up(*viewer);
-  }
+  edge_.director.leave(asked.session.session);
   asked.reply.respond({.status = 204});
 }
 

@@ -36,4 +36,12 @@ void venue::release(const session_id& session) {
   }
 }
 
+bool venue::vacate(const session_id& session) {
+  seat* viewer = seats_.find(session);
+  if (viewer != nullptr) {
+    seats_.give_up(*viewer);
+  }
+  return viewer != nullptr;
+}
+
 }  // namespace touchline::edge

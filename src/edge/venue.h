@@ -32,6 +32,7 @@ class venue final : public placement::venue {
   void move(const session_id& session, node_id to) override;
   void settle(const session_id& session) override;
   void release(const session_id& session) override;
+  bool vacate(const session_id& session) override;
 
  private:
   base::scheduler& clock_;

@@ -144,7 +144,8 @@ bool exchange::open() const {
 }
 
 millis exchange::age_ms() const {
-  return open() ? connection_->ms_since_input() : 0;
+  constexpr millis longest_kernel_tick_ms = 10;
+  return open() ? std::max<millis>(connection_->ms_since_input() - longest_kernel_tick_ms, 0) : 0;
 }
 
 void exchange::respond(const response& answer) const {

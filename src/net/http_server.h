@@ -36,6 +36,8 @@ struct request {
   [[nodiscard]] std::string_view bearer() const;
 };
 
+constexpr std::string_view no_store = "Cache-Control: no-store\r\n";
+
 /// The views are copied only if the socket cannot take them at once.
 struct response {
   int status = 200;
@@ -56,7 +58,7 @@ class exchange {
 
   /// Whether an answer would still be sent.
   [[nodiscard]] bool open() const;
-  /// Since the request reached this machine, which may be well before it was read. Costs a system call.
+  /// At least this long ago the request reached this machine, read or not. Costs a system call.
   [[nodiscard]] millis age_ms() const;
   void respond(const response& answer) const;
   void json(int status, std::string_view body, std::string_view headers = {}) const;

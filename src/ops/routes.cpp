@@ -15,8 +15,6 @@
 namespace touchline::ops {
 namespace {
 
-constexpr std::string_view no_store = "Cache-Control: no-store\r\n";
-
 void serve_health(const net::exchange& reply, bool healthy) {
   // Lets a client on another host measure this node's clock.
   const std::string now = fmt::format("Touchline-Now: {}\r\n", absl::ToUnixMillis(absl::Now()));
@@ -55,7 +53,7 @@ void serve_stretches(const net::exchange& reply, const feed::match_info& match, 
   }
   base::json shown = totals_json(match, sums);
   shown["stretches"] = stretches_json(match, *table);
-  reply.json(200, base::dump(shown), no_store);
+  reply.json(200, base::dump(shown), net::no_store);
 }
 
 }  // namespace
@@ -135,7 +133,7 @@ void routes::totals(const net::request& request, std::string_view name, net::exc
     if (!counted) {
       refuse_cannot_tell(reply);
     } else if (by == "sponsor") {
-      reply.json(200, base::dump(totals_json(match, *counted)), no_store);
+      reply.json(200, base::dump(totals_json(match, *counted)), net::no_store);
     } else {
       node_.stretches(match.id(), [reply, match, counted](const auto& table) {
         serve_stretches(reply, match, counted->complete_as_of_ms, table);
@@ -161,7 +159,7 @@ void routes::runs(std::string_view name, std::string_view session_text, net::exc
             listed.push_back(
                 {{"first", run.first}, {"last", run.last}, {"sponsor", choices.sponsors(run.sponsor)}});
           }
-          reply.json(200, base::dump({{"runs", listed}}), no_store);
+          reply.json(200, base::dump({{"runs", listed}}), net::no_store);
         });
       });
 }

@@ -94,6 +94,17 @@ class bounded_director final : public director {
     return routes_.next_keeper(session.session);
   }
 
+  void leave(const session_id& session) override {
+    if (machine_.vacate(session)) {
+      return;
+    }
+    for (const node_id keeper : route_of(map_, session, map_.self())) {
+      if (routes_.works(keeper)) {
+        places_.tell_left(session, keeper);
+      }
+    }
+  }
+
   [[nodiscard]] std::uint32_t capacity() const override { return door_.bounds().capacity(); }
   [[nodiscard]] std::uint32_t bound() const override { return door_.bounds().bound(); }
 

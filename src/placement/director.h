@@ -61,6 +61,8 @@ class venue {
   /// The viewer has a place elsewhere. Frees the one here, if any, unless it has a request held here or has
   /// made one in the last 2 s.
   virtual void release(const session_id& session) = 0;
+  /// The viewer has left. Frees its place, and says whether it had one.
+  virtual bool vacate(const session_id& session) = 0;
 };
 
 struct placed {
@@ -85,6 +87,9 @@ class director {
   virtual std::optional<node_id> turn_away(const ticket& session) = 0;
   /// Where to send a viewer whom this machine cannot serve rightly just now, if anywhere.
   virtual std::optional<node_id> alternative(const ticket& session) = 0;
+
+  /// Frees the viewer's place here, or else at whichever of its session's keepers has it.
+  virtual void leave(const session_id& session) = 0;
 
   [[nodiscard]] virtual std::uint32_t capacity() const = 0;
   /// The viewers that it can serve on time: the capacity, or fewer while it is running late.

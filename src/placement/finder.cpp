@@ -85,6 +85,12 @@ void finder::release(const session_id& session, node_id at) {
   peers_.send_message(at, net::channel::placement, message);
 }
 
+void finder::tell_left(const session_id& session, node_id at) {
+  wire::envelope message;
+  write(session, *message.mutable_left());
+  peers_.send_message(at, net::channel::placement, message);
+}
+
 void finder::advance(std::uint64_t id) {
   search& active = searches_.at(id);
   active.awaited.reset();
@@ -170,6 +176,8 @@ void finder::receive(node_id from, const wire::envelope& message) {
     answered(from, message.answer());
   } else if (message.has_release()) {
     machine_.release(read(message.release()));
+  } else if (message.has_left()) {
+    machine_.vacate(read(message.left()));
   } else if (message.wants_load()) {
     wire::envelope only_load;
     reply(from, only_load);

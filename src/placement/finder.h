@@ -33,6 +33,7 @@ class finder {
   void find(const applicant& viewer, plan passes, const scope& where, on_found done);
   /// Tells a machine that the viewer has a place elsewhere.
   void release(const session_id& session, node_id at);
+  void tell_left(const session_id& session, node_id at);
 
  private:
   struct search {

@@ -96,6 +96,19 @@ TEST(assembler, an_idle_machine_makes_for_itself_what_a_somewhat_slow_maker_stil
   expect_all_own(site.machines[0], 30, arrived_ms + 250);
 }
 
+TEST(assembler, a_crawling_machine_has_its_own_viewers_composites_made_by_its_site_mates) {
+  fake_site site(3, dear);
+  for (fake_machine& machine : site.machines) {
+    machine.batch_ms = 5;
+    ask_for_many(machine, 0, 30);
+  }
+  site.machines[1].batch_ms = 400;
+  site.world.run_for(1000);
+  const millis arrived_ms = site.publish();
+  site.world.run_for(2000);
+  expect_all_own(site.machines[1], 30, arrived_ms + 700);
+}
+
 TEST(assembler, a_composite_that_outruns_the_base_waits_for_it) {
   fake_site site(2);
   ask_for_many(site.machines[0], 0, 10);
@@ -179,6 +192,32 @@ TEST(assembler, a_backlog_reaches_its_end_within_two_seconds) {
     site.world.run_until([&] { return machine.answers.contains(who); }, 3000);
   }
   EXPECT_LT(site.world.now_ms() - arrived_ms, 2000);
+}
+
+TEST(assembler, a_backlog_whose_work_fits_in_two_seconds_gives_nobody_plain) {
+  constexpr int combinations = 60;
+  constexpr segment_number segments = 5;
+  fake_site site(1, dear);
+  fake_machine& machine = site.machines[0];
+  machine.batch_ms = 5;
+  for (segment_number number = 0; number < segments; ++number) {
+    site.publish();
+  }
+  std::map<waiter, segment_number> waiting;
+  for (int viewer = 0; viewer < 2 * combinations; ++viewer) {
+    waiting[machine.ask(0, nth(viewer < combinations ? viewer : viewer % (combinations - 10)))] = 0;
+  }
+  for (int step = 0; step < 2000; ++step) {
+    site.world.run_for(1);
+    for (const auto& [who, number] : std::exchange(waiting, {})) {
+      if (machine.waiting(who)) {
+        waiting[who] = number;
+      } else if (number + 1 < segments) {
+        waiting[machine.ask(number + 1, machine.answers.at(who).choice)] = number + 1;
+      }
+    }
+  }
+  expect_all_own(machine, std::size_t{2} * combinations * segments, site.world.now_ms());
 }
 
 TEST(assembler, one_who_reaches_the_end_of_a_backlog_at_the_last_moment_is_not_held_past_the_promise) {

@@ -144,6 +144,20 @@ TEST_F(viewer_api, a_viewer_who_has_left_can_resume) {
   EXPECT_EQ(get("0.m4s").status, 200);
 }
 
+TEST(viewer_api_goodbye, at_a_fallback_frees_the_place_at_the_viewers_own_machine) {
+  const running_cluster network(3, 1);
+  network.create_match("final");
+  network.publish_segment("final", 0, "first");
+  const base::json urls = network.join("s0-m0", "final")["urls"];
+  const auto has_viewers = [&, own = network.node_at(urls[0].get<std::string>())](int count) {
+    return network.operate(own, "/metrics").body.find(fmt::format("\ntouchline_viewers {}\n", count)) !=
+           std::string::npos;
+  };
+  ASSERT_TRUE(has_viewers(1));
+  // Well inside the 30 s of silence that would free it anyway.
+  EXPECT_TRUE(eventually([&] { return http("DELETE", urls[1]).status == 204 && has_viewers(0); }, 15000));
+}
+
 TEST_F(viewer_api, a_playlist_reload_blocks_until_its_segment_is_listed) {
   auto held = std::async(std::launch::async, [this] { return get("live.m3u8?_HLS_msn=1"); });
   EXPECT_EQ(held.wait_for(std::chrono::milliseconds(300)), std::future_status::timeout);

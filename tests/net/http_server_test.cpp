@@ -120,6 +120,19 @@ TEST_F(HttpServer, DeferredReadingStillSendsAnswersAndEndsByItself) {
   EXPECT_THAT(second.receive_until("|>"), EndsWith("</later|>"));
 }
 
+TEST_F(HttpServer, ARequestsAgeCountsTheTimeThatItLayUnread) {
+  start();
+  auto client = client_that_sent(get("/first"));
+  client.receive_until("|>");
+  server->defer_reading(400);
+  const millis before_sending_ms = events.now_ms();
+  client.send(get("/v1/hold"));
+  ASSERT_TRUE(holds(1));
+  const millis age_ms = held[0].age_ms();
+  EXPECT_GT(age_ms, 0);
+  EXPECT_LE(age_ms, events.now_ms() - before_sending_ms);
+}
+
 TEST_F(HttpServer, AHandlerThatThrowsCostsOneRequest) {
   start();
   EXPECT_THAT(client_that_sent(get("/v1/throw")).receive_all(), StartsWith("HTTP/1.1 500"));

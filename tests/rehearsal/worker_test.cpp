@@ -15,6 +15,23 @@ namespace {
 using ::testing::HasSubstr;
 using touchline::testing::run_until;
 
+wire::plan plan_for(std::uint32_t machines, std::string_view audience) {
+  wire::plan plan;
+  plan.set_scenario_text(fmt::format(R"(name = ""
+seed = 1
+duration_s = 60
+network = {{ sites = 1, machines_per_site = {}, capacity = 1 }}
+audience = {{ {} }})",
+                                     machines, audience));
+  plan.set_sites(1);
+  plan.set_machines(machines);
+  plan.set_density(1);
+  plan.set_duration_s(60);
+  plan.set_cost(1);
+  plan.set_match("final");
+  return plan;
+}
+
 struct Worker : ::testing::Test {
   /// Segment 0 is published, and the viewer comes at once. `misbehave` gets every request but the join.
   void play(std::string_view habits, const testing::scripted_edge::script& misbehave,
@@ -27,20 +44,8 @@ struct Worker : ::testing::Test {
         misbehave(request, asker);
       }
     };
-    wire::plan plan;
-    plan.set_scenario_text(fmt::format(R"(name = ""
-seed = 1
-duration_s = 60
-network = {{ sites = 1, machines_per_site = 1, capacity = 1 }}
-audience = {{ viewers = [[0, 1]], {} }})",
-                                       habits));
-    plan.set_sites(1);
-    plan.set_machines(1);
-    plan.set_density(1);
-    plan.set_duration_s(60);
-    plan.set_cost(1);
-    plan.set_match("final");
-    centre.emplace(loop, "127.0.0.1:0", 1, plan, names, results);
+    centre.emplace(loop, "127.0.0.1:0", 1, plan_for(1, fmt::format("viewers = [[0, 1]], {}", habits)), names,
+                   results);
     wire::news news;
     news.set_start_ms(loop.wall_ms() - 5000);
     centre->tell(news);
@@ -72,6 +77,39 @@ audience = {{ viewers = [[0, 1]], {} }})",
   std::optional<hub> centre;
   std::optional<worker> hand;
 };
+
+TEST(Workers, ThatOfferDifferentMachinesOfOneSiteBringEachViewerOnce) {
+  constexpr std::size_t viewers = 40;
+  net::loop loop;
+  testing::scripted_edge edge{loop};
+  std::set<std::string> members;
+  edge.answer = [&](const net::request& request, net::exchange asker) {
+    if (request.path.ends_with("/sessions")) {
+      members.emplace(request.bearer());
+      testing::admit(asker, {edge.url()}, 0);
+    }
+  };
+  const venue names({.operator_token = "operator",
+                     .member_secret = "secret",
+                     .nodes = {{.name = "s0-m0", .site = "s0", .url = edge.url()},
+                               {.name = "s0-m1", .site = "s0", .url = edge.url()},
+                               {.role = launch::process_role::origin}}},
+                    client::generate_catalogue({}));
+  tally results;
+  hub centre(loop, "127.0.0.1:0", 2, plan_for(2, fmt::format("viewers = [[0, {}]]", viewers)), names,
+             results);
+  wire::news news;
+  news.set_start_ms(loop.wall_ms() - 5000);
+  centre.tell(news);
+  const std::string url = fmt::format("http://127.0.0.1:{}", centre.port());
+  const worker one(loop, {url, names.file(), {"s0-m0"}}, [](const std::string&) {});
+  const worker other(loop, {url, names.file(), {"s0-m1"}}, [](const std::string&) {});
+
+  ASSERT_TRUE(run_until(loop, [&] { return centre.audience().viewers >= viewers; }));
+  run_until(loop, [&] { return centre.audience().viewers > viewers; }, 500);
+  EXPECT_EQ(centre.audience().viewers, viewers);
+  EXPECT_EQ(members.size(), viewers);
+}
 
 TEST_F(Worker, CatchesAForgedProof) {
   play("slow_share = 0", [&](const net::request& request, net::exchange asker) {

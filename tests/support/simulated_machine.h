@@ -60,6 +60,8 @@ class simulated_machine final : public placement::venue {
     }
   }
 
+  bool vacate(const session_id& session) override { return places.erase(session) > 0; }
+
   place* find(const session_id& session) {
     const auto found = places.find(session);
     return found == places.end() ? nullptr : &found->second;
