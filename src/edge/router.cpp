@@ -59,6 +59,9 @@ void refuse_unknown_match(const feed::follower& feed, const net::exchange& reply
 }  // namespace
 
 void router::handle(const net::request& request, net::exchange reply) {
+  if (request.verb == net::method::get && reply.drop_if_abandoned()) {
+    return;
+  }
   if (request.path.starts_with(session_prefix)) {
     of_session(request, request.path.substr(session_prefix.size()), reply);
     return;
@@ -89,6 +92,9 @@ void router::with_match(std::string_view name, net::exchange reply,
 }
 
 void router::join(const net::request& request, std::string_view match, net::exchange reply) {
+  if (reply.drop_if_abandoned()) {
+    return;
+  }
   if (const auto fault = ops::member_token_fault(request.bearer(), secrets_.member_secret)) {
     reply.problem(401, *fault, challenge);
     return;

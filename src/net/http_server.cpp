@@ -148,6 +148,16 @@ millis exchange::age_ms() const {
   return open() ? std::max<millis>(connection_->ms_since_input() - longest_kernel_tick_ms, 0) : 0;
 }
 
+bool exchange::drop_if_abandoned() const {
+  // Some clients close their sending side straight after a request, and still read the answer.
+  constexpr millis half_closers_patience_ms = 250;
+  if (!open() || !connection_->hung_up() || age_ms() < half_closers_patience_ms) {
+    return false;
+  }
+  connection_->drop();
+  return true;
+}
+
 void exchange::respond(const response& answer) const {
   if (open()) {
     connection_->respond(answer);

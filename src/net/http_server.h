@@ -60,6 +60,9 @@ class exchange {
   [[nodiscard]] bool open() const;
   /// At least this long ago the request reached this machine, read or not. Costs a system call.
   [[nodiscard]] millis age_ms() const;
+  /// Closes the connection if its client closed it too while the request lay unread, and says whether it did.
+  /// Working on such requests is what keeps a swamped server from catching up.
+  [[nodiscard]] bool drop_if_abandoned() const;
   void respond(const response& answer) const;
   void json(int status, std::string_view body, std::string_view headers = {}) const;
   /// RFC 9457. `detail` names the cause and the mend. `expected`, if given, becomes a member of that name.

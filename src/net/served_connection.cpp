@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/log.h"
+#include "base/metrics.h"
 
 namespace touchline::net {
 namespace {
@@ -174,6 +175,15 @@ void served_connection::respond(const response& answer) {
     stream_.write({head_bytes, answer.body}, answer.tail);
     answered();
   }
+}
+
+void served_connection::drop() {
+  static auto& dropped = base::counter("touchline_http_abandoned_total",
+                                       "Requests whose clients had given up before they were read.");
+  dropped.Increment();
+  log::warn("dropping requests whose clients have given up");
+  style_.keep_alive = false;
+  answered();
 }
 
 void served_connection::written(bool sent) {

@@ -42,6 +42,9 @@ class served_connection final : public watcher {
   /// Only while it holds a request.
   void respond(const response& answer);
   [[nodiscard]] millis ms_since_input() const { return net::ms_since_input(stream_.fd()); }
+  [[nodiscard]] bool hung_up() const { return stream_.hung_up(); }
+  /// Leaves the request that it holds unanswered, and closes.
+  void drop();
   void resume_reading();
   void enforce_deadline(millis now_ms);
 

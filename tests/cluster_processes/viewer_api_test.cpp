@@ -1,4 +1,5 @@
 // What a viewer sees of a running cluster, request by request.
+#include <csignal>
 #include <future>
 
 #include "support/running_cluster.h"
@@ -156,6 +157,24 @@ TEST(viewer_api_goodbye, at_a_fallback_frees_the_place_at_the_viewers_own_machin
   ASSERT_TRUE(has_viewers(1));
   // Well inside the 30 s of silence that would free it anyway.
   EXPECT_TRUE(eventually([&] { return http("DELETE", urls[1]).status == 204 && has_viewers(0); }, 15000));
+}
+
+TEST(viewer_api_backlog, a_join_whose_client_gave_up_before_it_was_read_is_dropped) {
+  running_cluster network(1, 1);
+  network.create_match("final");
+  network.publish_segment("final", 0, "first");
+  static_cast<void>(network.join("s0-m0", "final"));
+  network.signal("s0-m0", SIGSTOP);
+  ASSERT_TRUE(eventually([&] {
+    return http("POST", network.url("s0-m0") + "/v1/matches/final/sessions", network.member_token(), "{}", "",
+                1000)
+               .status == 0;
+  }));
+  network.signal("s0-m0", SIGCONT);
+  EXPECT_TRUE(eventually([&] {
+    return network.operate("s0-m0", "/metrics").body.find("\ntouchline_http_abandoned_total 1\n") !=
+           std::string::npos;
+  }));
 }
 
 TEST_F(viewer_api, a_playlist_reload_blocks_until_its_segment_is_listed) {
