@@ -25,11 +25,46 @@ We expected writes first to win, since the slowest 1% are the rarest combination
 priorities. Compositing on the loop won once and lost badly three times, and one long composite would stop the
 heartbeats. Pinning helps when an edge has a core to itself, and hurts when it has not, so it is left to the operator.
 
+### Writes first, without priorities
+
+A write serves a viewer in 16 µs and a rare composite serves one in 400, so the shortest job first should be the write.
+Niceness had failed because it also put compositing behind every other process. So we paused the compositing thread
+only while over 100 answers were queued (`experiments/burst_order/writes_first.patch`, against e9033c3). Two runs each,
+alternating, on 32 Zen 5 vCPUs:
+
+| Headline (median), ms | As it is | Writes first |
+|---|---|---|
+| 12 cores, 78,000 viewers | 245 (98), 243 (97) | 245 (61), 237 (63) |
+| 12 cores, 102,000 viewers | 290 (125), 346 (131) | 437 (84), 449 (83) |
+| One site of 25, 30,000 viewers | 102 (40), 94 (37) | 102 (33), 94 (30) |
+
+The median falls by up to a third, and the headline, which we had expected to gain 9%, does not move. Near the limit it
+is worse, though a third run there gave 285 ms. The likely cause is that the last viewers are then waiting for a
+composite when their `wait` ends, get a 204, and ask again behind everyone else. The headline is the measure, so we left it.
+
+### Gathering composites for site-mates
+
+A maker writes to each site-mate after every 3 ms batch, and those writes, their TLS and their wake-ups looked like a
+tenth of the burst. Commit d3fe32e gathers them for 50 ms, and lets them stand for the pulse.
+
+| Headline, ms | At once | Every 15 ms | Every 50 ms |
+|---|---|---|---|
+| 12 cores, 78,000 viewers | 270, 289 | 320, 330 | 291, 277 |
+| One site of 25 | 105, 100 | | 104, 103 |
+| 6 sites of 3, median wait | 34 | | 59 |
+
+No gain, and a worse median. The profile had been of 125 edges on 32 vCPUs, where it is the wake-ups that are dear.
+
 ## Reading
 
 Reading a request with its acknowledgement costs about as much as writing an answer. So requests are left unread until
 the burst is out, for at most 350 ms. At first reading resumed when the machine's own compositing ended, which was too
-soon: its site-mates' results were still coming. Deferral also made 204s late; see [full-size.md](full-size.md).
+soon: its site-mates' results were still coming.
+
+Deferral made 204s late, since `wait` ran from the reading. The first mend guessed that a request had been sent as soon
+as its viewer was last answered. A profile by time showed what that cost: a wave of 204s in the 300 ms *before* each
+segment, because viewers on a busy host ask later than that. The kernel knows when the bytes came (`TCP_INFO`), and
+asking it costs under 1% of an edge's CPU. With 120,000 viewers on 32 vCPUs, 204s fell from 975,610 to 249,346 in 34 s.
 
 ## Where the time goes
 

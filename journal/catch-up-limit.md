@@ -28,4 +28,6 @@ the fresh backlog, whose composites are well shared. The second is in the produc
 stopped being late about 10 s after the flush instead of 17 s. Two pairs are little evidence, and neither option
 keeps the 2 s promise through a flush on a machine that is this short of CPU.
 
+A backlog has since been put behind this limited work, not ahead of it: see [backlogs.md](backlogs.md).
+
 A maker drops the least watched of the old jobs first, and composites that it still holds go out as before.

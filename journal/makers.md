@@ -47,9 +47,25 @@ and pass a slow one over for 20 s. They passed on a simulated network, and fed o
    could have met. The estimate now falls at once, rises slowly, and is not used for three batches. A maker that
    lacks the base also used to refuse; now it stays silent and is covered. Both changed together.
 
+## A slow machine's own viewers
+
+Its site-mates covered for a machine at a tenth of its speed, but it went on making its own viewers' composites. Most of
+those viewers are there because it is their maker. They waited up to 1,780 ms, and 3 got plain. A machine cannot tell
+that it is the slow one, so those who pass it over now tell it.
+
+| It orders from its site-mates | Longest wait, one of 6 × 3 at a tenth | Composites a combination, 5 × 25 on 32 vCPUs with no fault |
+|---|---|---|
+| Never | 1,780 ms, 3 plain | 1.03 |
+| After one complaint | not run | 1.34 |
+| **While half of them complain** | 1,061 ms, none plain | 1.03 |
+
+One complaint was the same mistake as the second guess above: on a crowded host somebody always finds somebody slow.
+The cure has a price. The two site-mates now make half as much again, and in that run the bystanders who waited over
+300 ms rose from 37 to 549.
+
 ## Deadlines
 
 The plain deadline belongs to the (segment, combination), not to the request. Players are told 204 and ask again,
 and a deadline for each request would start over each time. A backlog showed the other half of that: five segments
 flushed together each waited out their own deadline in turn, and the last came 2,445 ms after its PUT. Now each
-step still to come takes 250 ms off the deadline.
+step still to come takes 250 ms off the deadline. [backlogs.md](backlogs.md) has the order in which they are made.

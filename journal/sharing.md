@@ -110,12 +110,12 @@ rare choices at the other five. Today's table is in [performance-parts.md](../do
   covers it.
 
 We then tried letting a machine make for itself whatever is still owed to it, once it has waited 150 ms, has been
-idle for a quarter of the wait, and has a core of its own (`experiments/sharing/take_back.patch`). Seeds 4 to 6:
+idle for a quarter of the wait, and has a core of its own. The product now does. Seeds 4 to 6:
 
-| Maker's speed | Longest probe, ms | With the patch | Bystanders over 300 ms | With the patch |
+| Maker's speed | Longest probe, ms | Taking back | Bystanders over 300 ms | Taking back |
 |---|---|---|---|---|
 | A half | 181 to 323 | 186 to 266 | 0, 15, 0 | 0, 0, 0 |
 | A quarter | 328 to 513 | 207 to 313 | 18, 20, 13 | 0, 5, 0 |
 
 It does not feed on itself as the early rules in [makers.md](makers.md) did: the full site made 3,250 to 3,302
-composites with it, and 3,258 to 3,299 without. It does nothing for the slow machine's own viewers.
+composites with it, and 3,258 to 3,299 without. For the slow machine's own viewers, see [makers.md](makers.md).
