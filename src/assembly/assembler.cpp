@@ -246,7 +246,7 @@ bool assembler::worth_taking_back(const need& wanted, millis now_ms, millis pati
   return wanted.in_burst && wanted.viewers > 0 && wanted.ordered_from != self_ && waited_ms > patience_ms &&
          static_cast<double>(now_ms - worked_ms_) >=
              idle_share_to_take_back * static_cast<double>(waited_ms) &&
-         maker_.bench().stretch() < most_stretch_to_take_back;
+         maker_.bench().stretch() < most_stretch_to_take_back && makers_.usable(self_);
 }
 
 void assembler::review() {

@@ -76,10 +76,23 @@ void maker::match_changed(match_id match) {
     }
   }
   for (const segment_key segment : due) {
+    if (shelf_.in_backlog(segment)) {
+      unqueue(
+          books_.at(segment));  // each segment that joins a backlog changes the others' ranks and deadlines
+    }
     start(segment);
   }
   workshop_.shed();
   forget_old();
+}
+
+void maker::unqueue(book& orders) {
+  for (auto& [choice, wanted] : orders.items) {
+    if (wanted.queued && workshop_.withdraw(*wanted.queued)) {
+      wanted.queued.reset();
+      orders.unstarted.push_back(choice);
+    }
+  }
 }
 
 void maker::start(segment_key segment) {
@@ -130,7 +143,8 @@ void maker::answer(const composite_key& key, const shared_bytes& bytes) {
     orders.bytes += bytes->size();
     kept_bytes_ += bytes->size();
     starved_.erase({key.segment.match, key.choice});
-  } else if (before.queued && before.queued->kind == urgency::live) {
+  } else if (before.queued &&
+             (before.queued->kind == urgency::live || before.queued->kind == urgency::backlog)) {
     if (starved_.size() >= most_starved) {
       starved_.clear();
     }

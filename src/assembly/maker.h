@@ -41,6 +41,7 @@ class maker {
     std::size_t bytes = 0;
   };
 
+  void unqueue(book& orders);
   void start(segment_key segment);
   void queue(const composite_key& key, item& wanted, const shelf::composer_ptr& composer);
   void answer(const composite_key& key, const shared_bytes& bytes);

@@ -47,7 +47,7 @@ workshop::workshop(base::scheduler& clock, offload run, std::uint32_t threads, r
                         "Composites of older segments given up because too many were waiting.")) {}
 
 workshop::rank workshop::add(job work, urgency kind, std::int64_t worth) {
-  const rank place{kind, kind == urgency::backlog ? work.key.segment.number : 0, -worth, ++arrivals_};
+  const rank place{kind, kind == urgency::backlog ? work.deadline_ms : 0, -worth, ++arrivals_};
   queue_.emplace(place, std::move(work));
   catch_up_jobs_ += kind == urgency::catch_up ? 1 : 0;
   return place;

@@ -35,7 +35,7 @@ class workshop {
   /// The lowest goes first.
   struct rank {
     urgency kind = urgency::live;
-    segment_number turn = 0;  // within a backlog
+    millis due_ms = 0;  // within a backlog
     std::int64_t minus_worth = 0;
     std::uint64_t arrival = 0;
     auto operator<=>(const rank&) const = default;

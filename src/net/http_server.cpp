@@ -149,8 +149,9 @@ millis exchange::age_ms() const {
 }
 
 bool exchange::drop_if_abandoned() const {
-  // Some clients close their sending side straight after a request, and still read the answer.
-  constexpr millis half_closers_patience_ms = 250;
+  // Some clients close their sending side straight after a request, and still read the answer. This is longer
+  // than reading is ever deferred, and shorter than a player's patience.
+  constexpr millis half_closers_patience_ms = 450;
   if (!open() || !connection_->hung_up() || age_ms() < half_closers_patience_ms) {
     return false;
   }

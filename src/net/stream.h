@@ -51,9 +51,9 @@ class stream {
   /// Whether read() is worth calling.
   [[nodiscard]] bool has_input() const { return !status_.ended && (status_.readable || status_.tls_unread); }
   /// All input has been read, and there will be no more.
+  [[nodiscard]] bool ended() const { return status_.ended; }
   /// The peer has closed its end, though what it sent before may still be unread.
   [[nodiscard]] bool hung_up() const { return status_.hung_up; }
-  [[nodiscard]] bool ended() const { return status_.ended; }
   /// Why it ended, or empty if the peer simply closed.
   [[nodiscard]] std::string failure() const;
   [[nodiscard]] std::size_t queued_bytes() const;

@@ -95,11 +95,12 @@ class bounded_director final : public director {
   }
 
   void leave(const session_id& session) override {
-    if (machine_.vacate(session)) {
+    const cluster::shard_entry* shard = shard_of(map_, session);
+    if (machine_.vacate(session) && shard != nullptr && shard->home() == map_.self()) {
       return;
     }
     for (const node_id keeper : route_of(map_, session, map_.self())) {
-      if (routes_.works(keeper)) {
+      if (keeper != map_.self()) {
         places_.tell_left(session, keeper);
       }
     }

@@ -88,7 +88,7 @@ class director {
   /// Where to send a viewer whom this machine cannot serve rightly just now, if anywhere.
   virtual std::optional<node_id> alternative(const ticket& session) = 0;
 
-  /// Frees the viewer's place here, or else at whichever of its session's keepers has it.
+  /// Frees the viewer's place here and, unless that was its first place, at its session's keepers.
   virtual void leave(const session_id& session) = 0;
 
   [[nodiscard]] virtual std::uint32_t capacity() const = 0;

@@ -220,6 +220,23 @@ TEST(assembler, a_backlog_whose_work_fits_in_two_seconds_gives_nobody_plain) {
   expect_all_own(machine, std::size_t{2} * combinations * segments, site.world.now_ms());
 }
 
+TEST(assembler, work_on_a_backlogs_first_segment_stops_when_its_viewers_have_had_plain) {
+  fake_site site(1, dear);
+  fake_machine& machine = site.machines[0];
+  machine.batch_ms = 20;
+  ask_for_many(machine, 0, 100);
+  site.world.run_for(1000);
+  for (int segment = 0; segment < 5; ++segment) {
+    site.publish();
+    site.world.run_for(10);
+  }
+  site.world.run_for(800);
+  EXPECT_EQ(machine.answers.size(), 100);
+  const waiter next = machine.ask(1, nth(0));
+  site.world.run_for(300);
+  EXPECT_FALSE(machine.answers.at(next).plain);
+}
+
 TEST(assembler, one_who_reaches_the_end_of_a_backlog_at_the_last_moment_is_not_held_past_the_promise) {
   fake_site site(1);
   fake_machine& machine = site.machines[0];

@@ -19,6 +19,10 @@ base::json frame(const answer& got, const std::string& description) {
   return value;
 }
 
+bool has_metric(const running_cluster& network, std::string_view node, std::string_view line) {
+  return network.operate(node, "/metrics").body.find(fmt::format("\n{}\n", line)) != std::string::npos;
+}
+
 class viewer_api : public ::testing::Test {
  protected:
   static void SetUpTestSuite() { network = std::make_unique<running_cluster>(3, 2); }
@@ -150,13 +154,11 @@ TEST(viewer_api_goodbye, at_a_fallback_frees_the_place_at_the_viewers_own_machin
   network.create_match("final");
   network.publish_segment("final", 0, "first");
   const base::json urls = network.join("s0-m0", "final")["urls"];
-  const auto has_viewers = [&, own = network.node_at(urls[0].get<std::string>())](int count) {
-    return network.operate(own, "/metrics").body.find(fmt::format("\ntouchline_viewers {}\n", count)) !=
-           std::string::npos;
-  };
-  ASSERT_TRUE(has_viewers(1));
+  const std::string own = network.node_at(urls[0].get<std::string>());
+  ASSERT_TRUE(has_metric(network, own, "touchline_viewers 1"));
+  ASSERT_TRUE(eventually([&] { return http("DELETE", urls[1]).status == 204; }));
   // Well inside the 30 s of silence that would free it anyway.
-  EXPECT_TRUE(eventually([&] { return http("DELETE", urls[1]).status == 204 && has_viewers(0); }, 15000));
+  EXPECT_TRUE(eventually([&] { return has_metric(network, own, "touchline_viewers 0"); }, 15000));
 }
 
 TEST(viewer_api_backlog, a_join_whose_client_gave_up_before_it_was_read_is_dropped) {
@@ -165,16 +167,11 @@ TEST(viewer_api_backlog, a_join_whose_client_gave_up_before_it_was_read_is_dropp
   network.publish_segment("final", 0, "first");
   static_cast<void>(network.join("s0-m0", "final"));
   network.signal("s0-m0", SIGSTOP);
-  ASSERT_TRUE(eventually([&] {
-    return http("POST", network.url("s0-m0") + "/v1/matches/final/sessions", network.member_token(), "{}", "",
-                1000)
-               .status == 0;
-  }));
+  const std::string door = network.url("s0-m0") + "/v1/matches/final/sessions";
+  ASSERT_TRUE(eventually(
+      [&] { return http("POST", door, network.member_token(), usual_choice, "", 1000).status == 0; }));
   network.signal("s0-m0", SIGCONT);
-  EXPECT_TRUE(eventually([&] {
-    return network.operate("s0-m0", "/metrics").body.find("\ntouchline_http_abandoned_total 1\n") !=
-           std::string::npos;
-  }));
+  EXPECT_TRUE(eventually([&] { return has_metric(network, "s0-m0", "touchline_http_abandoned_total 1"); }));
 }
 
 TEST_F(viewer_api, a_playlist_reload_blocks_until_its_segment_is_listed) {
