@@ -52,18 +52,31 @@ other faults after the list of cases changes, so a seed goes with its commit.
 | 8a6dec9 | 118 again, after it | 13 | 43,446 | Passed |
 | 8a6dec9 | 123, 124 | 26 | 75,363 | Passed, as did the conformance tests |
 | 91dfaca | 125, 126 | 22 | 58,704 | Passed |
+| a615918 | 131, 132 | 46 | 127,721 | Passed |
+| a615918 | 133, 1 site of 4 | 23 | 60,074 | **Failed** by the check's own mistake (10): 5,111 violations |
+| a615918 | 134, 1 site of 4 | 24 | 45,008 | Passed, with ten frozen machines that wake and four encoder stalls |
+| a615918 | 135, 3 sites of 3 | 23 | 57,260 | **Failed** by the same mistake (10): 1,394 segments without preferences |
+| a615918 | 136, 5 sites of 2 | 17 | 38,165 | Passed |
+| a615918 | 133 and 135 again, with the case mended | 46 | 116,215 | Passed |
+| a615918 | 137, 4 sites of 2 | 23 | 62,155 | Passed |
+| a615918 | 138, 1 site of 4 | 23 | 65,301 | Passed |
+| a615918 | 203, real hosts | 11 | 152,119 | Passed |
 
-Runs from 8a6dec9 on shared six cores of a busy host, and no slowness was excused for that. The real-host runs were not repeated
-on the later commits.
+Runs from 8a6dec9 to 91dfaca shared six cores of a busy host, and no slowness was excused for that. Seeds 131 to 138 each had a
+four-core VM, with `--partitions`. The conformance tests pass on a615918.
 
-The real hosts were 12 one-core VMs for the edges and three two-core VMs for the origins, with clocks up to 75 ms apart.
-A power loss there drops whatever was not flushed.
+The real hosts were 12 one-core VMs for the edges and three two-core VMs for the origins, with clocks up to 75 ms apart
+when they were measured, for seeds 201 and 202. A power loss there drops whatever was not flushed.
 
 - **Seed 201,** 600 viewers for 330 s: power loss of one site, of two sites and an origin machine, of an origin machine
   while a site was frozen, and three times of all 15 hosts. All 90,345 acknowledged impressions were confirmed and counted,
   and none of 13,679 confirmed changes was lost. The longest wait within the model was 816 ms.
 - **Seed 202,** 450 viewers for 326 s: four edges' clocks stepped by +1 h, -1 h and +45 s and back; then full disks at two
   sites and an origin machine for 55 s; then power loss of everything. Only the clock step found anything.
+- **Seed 203,** 600 viewers for 504 s: power loss of a site, of a site that was also cut off, twice of two sites and an origin
+  machine, of an origin machine while a site was frozen, and three times of all 15 hosts; a frozen machine, a site cut off in one
+  direction, and a site's disks at 20 operations a second. All 139,916 acknowledged impressions were confirmed and counted, and
+  none of 20,887 confirmed changes was lost. No segment was plain, and the longest wait within the model was 761 ms.
 
 ## What the failures were
 
@@ -86,6 +99,10 @@ A power loss there drops whatever was not flushed.
 8. **And it dropped the match's segments** a second after the end. Fixed in 87d641b.
 9. **And just after a restart of everything** it called the newest segment too old. Since 8ea8ba1 it says 503 when only its own
    clock thinks so.
+10. **A case ignored the network's shape.** `another_site_goes_after_repair` always took a whole site as its second loss. In one site
+    of four that emptied every disk, and started one machine twice. In three sites it took two, where repair cannot help, and
+    called that within the model. It now takes one machine below three sites, and records the second loss as an outage where
+    only three sites or machines exist. Wrong answers are still judged then. With four sites or more it is unchanged.
 
 Under the sanitizers, the conformance pass made an edge abort with a JWT that has no signature (a build from before 0f2c9d1,
 which fixes it). It also showed a race in the check itself: a killed node held its port a moment longer. The test now waits for
@@ -95,7 +112,9 @@ the process to go, and asserts the same. With both mended, the conformance tests
 
 These are not promises, so the judge only reports them.
 
-- One silent site costs its viewers about 600 to 730 ms. When their first fallback is silent too, they wait out two deadlines: 1,200
-  to 1,550 ms, against a goal of 1,200.
-- In seed 111, one frozen machine in a site of four led to 7 plain segments. In seed 202 there was one, during the clock steps,
-  and in seeds 101 and 117 one while every origin was down.
+- One silent site costs its viewers about 580 to 775 ms. When their first fallback is silent too, they wait out two deadlines: 1,200
+  to 1,550 ms, against a goal of 1,200. On a615918 that was 47 waits in seed 131, of up to 1,315 ms.
+- A frozen machine in a site of four can still lead to plain segments: 7 in seed 111, and 20 in two of seed 134's ten freezes.
+  The eight of those that were examined were sent by the machine itself as it woke, to requests that it had held for over 4.7 s.
+  The other runs on a615918 had none within the model, apart from the mislabelled stretch of (10).
+- In seed 202 there was one plain segment during the clock steps, and in seeds 101 and 117 one while every origin was down.

@@ -35,6 +35,16 @@ class Counting(Case):
         self.expect(200, "HEAD", f"{self.urls[0]}/2.m4s")
         self.expect_counted((0, 1, "aurora"))
 
+    def test_an_origin_splits_the_totals_by_stretch(self) -> None:
+        self.acknowledge(self.urls[0], self.receipts[:1] * 1001, 413)
+        self.acknowledge(self.urls[0], self.receipts[1:] * 500)
+        self.expect_counted((1, 2, "aurora"))
+        url = self.at_origin("/impressions?by=stretch", 1)
+        totals = self.expect(200, "GET", url, token=self.cluster.operator_token).json()
+        [stretch] = totals["stretches"]
+        self.assertEqual((stretch["first"], stretch["total"], stretch["sponsors"]), (0, 2, {"aurora": 2}))
+        self.assertEqual((totals["total"], totals["final"]), (2, False))
+
     def test_a_segment_request_carries_acknowledgements(self) -> None:
         url = f"{self.urls[0]}/3.m4s?wait=1500&ack={self.receipts[1]},forged,{self.receipts[2]}"
         until(lambda: self.expect(204, "GET", url).headers.get("touchline-acked"), lambda got: got == "1,2")
@@ -71,9 +81,11 @@ class Operating(Case):
     def test_all_but_health_wants_the_operator_token(self) -> None:
         cluster = self.cluster
         for node in cluster.edges + cluster.origins:
-            until(lambda: ask_once("GET", f"{node.url}/healthz").status, lambda status: status == 200)
+            health = until(lambda: ask_once("GET", f"{node.url}/healthz"), lambda one: one.status == 200)
+            self.assertIn(int(health.headers["touchline-now"]), range(health.began - 500, health.ended + 500))
+            self.expect(200, "GET", f"{node.url}/v1/status", token=cluster.operator_token)
             totals = f"/v1/matches/{self.name}/impressions"
-            for path in ("/metrics", totals, f"{totals}/1"):
+            for path in ("/metrics", "/v1/status", totals, f"{totals}/1"):
                 for token in ("", cluster.publisher_token, cluster.member_token("ann")):
                     self.expect(401, "GET", node.url + path, token=token)
             self.expect(404, "GET", f"{node.url}/v1/matches/none/impressions", token=cluster.operator_token)

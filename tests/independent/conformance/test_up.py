@@ -7,6 +7,7 @@ from pathlib import Path
 from ..cluster import Cluster
 from ..faults import launch
 from ..faults.machines import is_running
+from ..record import now_ms
 from .rig import CHOICES, OTHER_CHOICES, Case, ask_once, program, until
 
 
@@ -15,10 +16,9 @@ class Up(Case):
         self.folder = Path(self.enterContext(tempfile.TemporaryDirectory())).resolve()
         self.port = launch.free_ports()
 
-    def up(self, *options: str) -> "subprocess.Popen[bytes]":
-        process = self.enterContext(
-            launch.up(program(), self.folder, "--sites=1", "--machines=3", f"--port={self.port}", *options)
-        )
+    def up(self, *options: str, sites: int = 1, machines: int = 3) -> "subprocess.Popen[bytes]":
+        shape = (f"--sites={sites}", f"--machines={machines}", f"--port={self.port}")
+        process = self.enterContext(launch.up(program(), self.folder, *shape, *options))
         self.cluster = Cluster(self.folder)
         return process
 
@@ -97,6 +97,21 @@ class Up(Case):
         self.assertEqual(self.fetch(urls[0], 0).base, b"video 0", "one who has joined is never refused")
         until(lambda: self.metric("touchline_viewers"), lambda viewers: viewers == [0, 0, 0])
         self.join()
+
+    def test_one_delete_at_any_fallback_frees_the_place_at_the_viewers_own_machine(self) -> None:
+        self.up("--no-feed", sites=3, machines=2)
+        self.use(self.cluster)
+        self.put_segment(0)
+        for fallback in (1, 2):
+            urls = self.join()["urls"]
+            heard_ms = now_ms()
+            self.fetch(urls[0], 0)
+            own = self.cluster.edges.index(self.cluster.edge_at(urls[0]))
+            self.assertEqual(self.metric("touchline_viewers")[own], 1)
+            self.expect(204, "DELETE", urls[fallback])
+            until(lambda: self.metric("touchline_viewers"), lambda viewers: not any(viewers))
+            self.assertLess(now_ms() - heard_ms, 29_000, "only silence freed it")
+        self.assertEqual(self.fetch(urls[0], 0).base, b"video 0", "the session can resume")
 
 
 def _init_segment() -> bytes:

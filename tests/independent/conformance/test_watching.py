@@ -1,6 +1,6 @@
 import hashlib
 import time
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import ThreadPoolExecutor, as_completed
 from urllib.parse import urljoin, urlsplit
 
 from .. import segment
@@ -125,9 +125,19 @@ class Watching(Case):
 
     def test_a_hold_ends_in_204_or_without_wait_in_503(self) -> None:
         answer = self.expect(204, "GET", f"{self.url}/3.m4s?wait=400")
-        self.assertGreater(answer.ended - answer.began, 300)
+        self.assertGreater(answer.ended - answer.began, 396)
         until(lambda: self.expect(503, "GET", f"{self.url}/1.m4s"), lambda one: one.ended - one.began > 5800)
         self.expect(400, "GET", f"{self.url}/1.m4s?wait=soon")
+
+    def test_a_33rd_held_request_is_429(self) -> None:
+        with ThreadPoolExecutor(33) as pool:
+            held = [pool.submit(ask_once, "GET", f"{self.url}/1.m4s?wait=25000") for _ in range(33)]
+            first = next(as_completed(held)).result()
+            self.put_segment(1)
+        if first.status == 503:
+            self.skipTest("this host was so slow that the edge lost the feed, which ends every hold")
+        self.assertEqual([one.result().status for one in held].count(429), 1)
+        self.check_form(first)
 
     def test_far_ahead_is_404_and_past_the_end_is_410(self) -> None:
         self.expect(404, "GET", f"{self.url}/4.m4s?wait=100")

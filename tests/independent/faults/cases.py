@@ -2,7 +2,7 @@
 import asyncio
 from typing import Awaitable, Callable
 
-from ..record import now_ms
+from ..record import Spell, now_ms
 from ..recorder.session import Session
 from .driver import NETWORK_FAULTS, PROCESS_FAULTS, Driver, names
 
@@ -109,14 +109,22 @@ async def whole_cluster_restarts(driver: Driver) -> None:
 
 
 async def another_site_goes_after_repair(driver: Driver) -> None:
-    """Three sites lose their disks, which only the repair in between makes safe."""
-    sites = driver.neighbours()
-    third = driver.cluster.sites[driver.dice.choice(driver.others(sites)).site]
+    """One site or machine more than the model allows loses its disks, which only the repair makes safe.
+
+    Repair never goes below three sites or three machines, so with no more than that it is an outage.
+    """
+    cluster, sites = driver.cluster, driver.neighbours()
+    machine = driver.dice.choice(driver.others(sites))
+    by_site = len(cluster.sites) >= 3
+    third = cluster.sites[machine.site] if by_site else [machine]
     async with driver.spell(f"{names(sites)}, and after repair {names(third)}"):
         async with driver.broken("wipe", sites):
             await asyncio.sleep(_REPAIR_S)
+            began = now_ms()
             async with driver.broken("wipe", third):
                 await asyncio.sleep(8)
+    if len(cluster.sites if by_site else cluster.edges) <= 3:
+        driver.day.stage.sink(Spell("outage", f"no repair, and {names(third)} go", began, driver.healthy_at))
 
 
 async def sites_return_as_repair_starts(driver: Driver) -> None:

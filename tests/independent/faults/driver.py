@@ -21,6 +21,7 @@ class Driver:
     def __init__(self, day: MatchDay, machines: Machines) -> None:
         self.day, self.machines, self.cluster = day, machines, day.stage.cluster
         self.dice = day.stage.dice("faults")
+        self.healthy_at = 0  # When the last spell ended.
 
     def site(self) -> list[Node]:
         """One site, or one machine in a network too small to lose a site."""
@@ -59,7 +60,8 @@ class Driver:
                 await self.machines.until_healthy()
         if limit.expired():
             self.day.stage.sink(Spell("no_recovery", name, began, now_ms()))
-        self.day.stage.sink(Spell(kind, name, began, now_ms()))
+        self.healthy_at = now_ms()
+        self.day.stage.sink(Spell(kind, name, began, self.healthy_at))
         await asyncio.sleep(_CALM_S + self.dice.uniform(0, 2))
 
     @asynccontextmanager

@@ -10,6 +10,8 @@ _LATE_MS = 2300  # The 300 ms in which a segment is on time, and 2 s more.
 _PUBLISH_MS = 2000
 _STORM_PER_VIEWER_S = 5
 _WRITE_MS = 15_000
+_LONGEST_HOLD_MS = 25_000
+_ROUNDING_MS = 3  # Both ends count whole milliseconds.
 
 
 @dataclass
@@ -33,6 +35,7 @@ def waits(viewer: Viewer) -> Iterator[Wait]:
 def judge(history: History) -> Iterator[Finding]:
     for viewer in history.viewers.values():
         yield from _judge_viewer(viewer)
+        yield from _judge_holds(viewer)
     for match in history.matches.values():
         yield from _judge_match(match)
     for spell in history.spells:
@@ -56,6 +59,14 @@ def _judge_viewer(viewer: Viewer) -> Iterator[Finding]:
                 f"{viewer.join.actor} had {number} confirmed late: {one}",
                 (one.acknowledged, one.confirmed),
             )
+
+
+def _judge_holds(viewer: Viewer) -> Iterator[Finding]:
+    """Too soon is a wrong answer and not slowness, so no fault excuses it."""
+    for answer in (answer for answer in viewer.requests("GET", ".m4s") if answer.status == 204):
+        hold_ms = min(int(answer.parameter("wait") or 0), _LONGEST_HOLD_MS)
+        if answer.ended - answer.began < hold_ms - _ROUNDING_MS:
+            yield Finding("answers.early_204", f"{answer}, before its {hold_ms} ms had run out")
 
 
 def _judge_match(match: Match) -> Iterator[Finding]:

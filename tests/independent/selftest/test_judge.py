@@ -174,6 +174,18 @@ class Planted(unittest.TestCase):
         self.record.read_totals(56_000, totals(55_000, aurora=4, kestrel=1))
         self.finds("delay.totals")
 
+    def test_a_204_comes_only_once_wait_has_run_out_even_in_an_outage(self) -> None:
+        for wait, took, rules in (
+            (400, 397, ()),
+            (400, 396, ("answers.early_204",)),
+            (60_000, 25_000, ()),
+            (60_000, 24_000, ("answers.early_204",)),
+        ):
+            self.record.entries.append(Spell("outage", "", 0, 30_000))
+            self.record.add("aside", "GET", f"{SESSION}/3.m4s?wait={wait}", 300, 204, took=took)
+            self.record.read_totals(25_900, totals(25_800, aurora=4, kestrel=1))
+            self.finds(*rules)
+
     def test_named_cases(self) -> None:
         self.record.entries.append(Spell("encoder_stall", "", 4000, 6000))
         self.record.add("live", "GET", f"{SESSION}/2.m4s", 4100, 503)
