@@ -117,6 +117,12 @@ void assembler::on_control(node_id from, const wire::control& message) {
     makers_.take_complaint(from, message.too_slow().for_ms());
     return;
   }
+  if (message.has_unable()) {
+    makers_.found_silent(from);
+    place_orders();
+    review();  // now, before anything else from that maker makes it seem usable again
+    return;
+  }
   makers_.heard(from);
   const wire::refusal& refusal = message.refused();
   for (const std::uint64_t choice : refusal.combinations()) {
@@ -243,7 +249,7 @@ bool assembler::must_order_again(const need& wanted, millis silent_since_ms,
 
 bool assembler::worth_taking_back(const need& wanted, millis now_ms, millis patience_ms) const {
   const millis waited_ms = now_ms - std::max(wanted.ordered_ms, listening_since_ms_);
-  return wanted.in_burst && wanted.viewers > 0 && wanted.ordered_from != self_ && waited_ms > patience_ms &&
+  return wanted.viewers > 0 && wanted.ordered_from != self_ && waited_ms > patience_ms &&
          static_cast<double>(now_ms - worked_ms_) >=
              idle_share_to_take_back * static_cast<double>(waited_ms) &&
          maker_.bench().stretch() < most_stretch_to_take_back && makers_.usable(self_);

@@ -40,7 +40,8 @@ void maker::take(node_id from, const wire::order& order) {
   const feed::match* match = shelf_.match(segment.match);
   if (match == nullptr || segment.number > match->next() + most_ahead ||
       order.viewers_size() != order.combinations_size()) {
-    return;  // the customer will find this maker silent, and order elsewhere
+    excuse(from);
+    return;
   }
   book& orders = books_[segment];
   for (int index = 0; index < order.combinations_size(); ++index) {
@@ -105,16 +106,20 @@ void maker::start(segment_key segment) {
   }
   shelf_.composer(segment,
                   [this, segment, choices = std::move(choices)](const shelf::composer_ptr& composer) {
+                    absl::flat_hash_set<node_id> let_down;
                     for (const combination choice : choices) {
                       if (composer) {
                         queue({segment, choice}, books_[segment].items[choice], composer);
                         continue;
                       }
-                      // Without the base this maker stays silent, so that its site-mates order from one that
-                      // has it.
+                      // Without the base, its site-mates must order from a maker that has it.
                       auto& customers = books_[segment].items[choice].customers;
+                      let_down.insert(customers.begin(), customers.end());
                       customers.assign(std::ranges::count(customers, self_), self_);
                       answer({segment, choice}, nullptr);
+                    }
+                    for (const node_id customer : let_down) {
+                      excuse(customer);
                     }
                     workshop_.limit_catch_up();
                     workshop_.pump();
@@ -182,6 +187,14 @@ void maker::send(const composite_key& key, const shared_bytes& bytes, std::span<
         refusal_timer_.once(0, [this] { send_refusals(); });
       }
     }
+  }
+}
+
+void maker::excuse(node_id customer) {
+  if (customer != self_) {
+    wire::control message;
+    message.mutable_unable();
+    peers_.send_message(customer, net::channel::assembly, message);
   }
 }
 

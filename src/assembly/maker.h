@@ -1,5 +1,6 @@
 // The making side: takes orders from the site, has each composite made once, and sends it to all who asked.
-// Every order for a segment that exists is answered with the composite or a refusal, and pulses until then.
+// Every order for a segment that exists is answered with the composite, a refusal or an excuse, and pulses
+// until then.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
@@ -46,6 +47,7 @@ class maker {
   void queue(const composite_key& key, item& wanted, const shelf::composer_ptr& composer);
   void answer(const composite_key& key, const shared_bytes& bytes);
   void send(const composite_key& key, const shared_bytes& bytes, std::span<const node_id> customers);
+  void excuse(node_id customer);
   void send_refusals();
   void pulse();
   void forget_old();

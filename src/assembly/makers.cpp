@@ -110,7 +110,8 @@ void makers::take_complaint(node_id from, millis for_ms) {
 
 bool makers::shunned() const {
   const auto shunning = std::ranges::count_if(opinions_, [this](const auto& each) {
-    return each.second.shuns_us_until_ms > clock_.now_ms() && each.first != view_.self() && usable(each.first);
+    return each.second.shuns_us_until_ms > clock_.now_ms() && each.first != view_.self() &&
+           usable(each.first);
   });
   return shunning > 0 && std::cmp_greater_equal(2 * shunning + 1, view_.machines_of(view_.own_site()).size());
 }

@@ -76,7 +76,8 @@ millis shelf::plain_at_ms(segment_key segment) const {
   }
   const millis newest_ms = newest_.at(segment.match).arrived_ms;
   const bool live = behind(segment) == 0 && now_ms - newest_ms <= segment_period_ms;
-  return live ? std::max(newest_ms + live_patience_ms, now_ms + least_patience_ms) : now_ms + catch_up_patience_ms;
+  return live ? std::max(newest_ms + live_patience_ms, now_ms + least_patience_ms)
+              : now_ms + catch_up_patience_ms;
 }
 
 void shelf::composer(segment_key segment, std::function<void(composer_ptr)> done) {

@@ -283,6 +283,29 @@ TEST(assembler, a_maker_without_the_base_is_covered) {
   expect_all_own(site.machines[0], 30, arrived_ms + 250);
 }
 
+TEST(assembler, an_order_that_a_restarted_maker_dropped_is_placed_again_while_its_other_work_flows) {
+  fake_site site(2);
+  constexpr segment_number newest = 19;
+  for (segment_number number = 0; number <= newest; ++number) {
+    site.machines[0].publish();
+  }
+  site.world.run_for(5000);
+  const millis asked_ms = site.world.now_ms();
+  ask_for_many(site.machines[0], newest, 10);
+  site.world.run_for(20);
+  for (segment_number number = 0; number <= newest; ++number) {
+    site.machines[1].publish();
+  }
+  for (int more = 10; more < 130; ++more) {
+    site.machines[0].ask(newest, nth(more));
+    site.world.run_for(10);
+  }
+  expect_all_own(site.machines[0], 130, site.world.now_ms());
+  for (waiter first = 1; first <= 10; ++first) {
+    EXPECT_LT(site.machines[0].answers.at(first).at_ms, asked_ms + 100);
+  }
+}
+
 TEST(assembler, says_so_when_the_base_cannot_be_had) {
   fake_site site(1);
   site.machines[0].has_base = false;
