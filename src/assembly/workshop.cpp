@@ -13,6 +13,7 @@ constexpr std::uint32_t batches_a_thread = 2;  // one running and one waiting, s
 constexpr double rest_after_spare_work = 4;
 // Short beside a segment, so that whoever is behind gains ground with every answer.
 constexpr double most_catch_up_us = 250'000;
+constexpr double least_freeze_us = 2e6;  // such a delay says nothing about how slow the work is
 constexpr double estimate_rises_by = 0.2;
 constexpr double estimate_sinks_by = 0.05;
 // A process's first composite loads the library, and takes many times as long as the rest.
@@ -163,7 +164,8 @@ void workshop::finish(const batch& done) {
   if (resting_) {
     spell_wall_us_ = spell_cpu_us_ = 0;
   }
-  spell_wall_us_ += wall_us * std::min(running_, threads_);
+  const bool was_frozen = wall_us > done.cpu_us + least_freeze_us;
+  spell_wall_us_ += was_frozen ? done.cpu_us : wall_us * std::min(running_, threads_);
   spell_cpu_us_ += done.cpu_us;
   last_finish_ms_ = now_ms;
   --running_;

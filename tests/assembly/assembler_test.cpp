@@ -274,6 +274,27 @@ TEST(assembler, a_crowd_that_is_behind_gets_plain_at_once_but_for_the_most_watch
   EXPECT_LT(machine.answers.at(popular).at_ms - asked_ms, 300);
 }
 
+TEST(assembler, a_machine_that_froze_while_compositing_does_not_take_itself_for_slow) {
+  fake_site site(1, 3000);
+  fake_machine& machine = site.machines[0];
+  site.publish();
+  ask_for_many(machine, 0, 30);
+  site.world.run_for(2000);
+  ask_for_many(machine, 1, 1);
+  site.publish();
+  site.world[0].pause();
+  site.world.run_for(5000);
+  site.world[0].resume();
+  site.world.run_for(10);
+  site.publish();
+  machine.answers.clear();
+  for (int index = 1; index <= 5; ++index) {
+    machine.ask(1, nth(index));
+  }
+  site.world.run_for(500);
+  expect_all_own(machine, 5, site.world.now_ms());
+}
+
 TEST(assembler, a_maker_without_the_base_is_covered) {
   fake_site site(3);
   site.machines[1].has_base = false;
