@@ -25,4 +25,6 @@ problem. The backlog's last segment came after 1,244 ms in both; its median rose
 no longer go first.
 
 A backlog's first segment looks like any other until the second comes, some 15 ms later, and it used to keep the long
-deadline of a lone segment. Deadlines are now drawn in at each review.
+deadline of a lone segment. The asker now draws deadlines in at each review, and the maker ranks its queue again as each
+segment joins. The rank is the deadline. It was the segment's number at first, until a review pointed out that an
+origin's outage stalls every match at once, and their numbers do not compare.

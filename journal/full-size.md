@@ -1,8 +1,8 @@
 # The final at full size
 
-Four runs of `final.toml` with 40 sites of 25 edge processes and 1.2 million real connections. **None was free of
-violations.** The last three counted every impression exactly and gave no wrong answer, but 9 to 430 of their
-230 million segments were more than 2.3 s late.
+Runs of `final.toml` with 40 sites of 25 edge processes and 1.2 million real connections. Every run that finished counted
+each impression exactly and gave no wrong answer. The fight was with promise 4, on machines whose hosts take CPU away
+and whose links drop bursts.
 
 The machines were 8-vCPU AMD EPYC VMs on shared hosts, joined by a user-space tunnel. Viewers ran on their site's
 VMs and outlived it. Round trips between sites were added in the mesh, not for viewers.
@@ -64,6 +64,46 @@ clocks differed by up to 647 ms inside a site, so trust only its `from_publish_p
 
 We guessed that a shorter retransmission timeout would stop those false failovers. It did not: there were 226,000
 unanswered requests before it and 249,000 after.
+
+## Which is worse: too few cores, or the tunnel?
+
+Runs 1 to 4 had left two suspects, so from here on each VM recorded its stolen time and its dropped packets every 2 s.
+TCP's timeouts were left as they come. One bug was mended first: busy edges had been sending 204s early, a third as many as
+segments, each answered by a new request ([burst-order.md](burst-order.md)).
+
+| Run | Layout | Headline | Late over 2.3 s | Displaced, longest | Plain | Impressions |
+|---|---|---|---|---|---|---|
+| 10 sites, 180 s | one VM a site | 586 ms | 0 | 1,232 ms | 0 | 23,840,451, exact |
+| 5 (d3fe32e) | one VM a site (49) | 1,612 ms | 133,418 | some never came | 14,220 | 230,410,315, exact |
+| 7 sites, 80 s | two VMs a site, viewers by host | 330 ms | 0 | 817 ms | 0 | not recorded |
+| 6 (a357127) | three VMs a site (125), viewers by host | 347 ms | 131,643 | 904 ms | 4,311 | 230,426,162, exact |
+| **7** (c132f15) | four VMs a site (168), viewers by host | **216 ms** | **0** | 913 ms | 0 | 230,430,877, exact |
+
+**One VM a site is enough until its host takes half of it.** A site used about 42% of its 8 vCPUs, viewers included. In run 5
+three VMs lost 47 to 54% of their time for a minute or more, and the late segments that were printed came from two of those, and
+from one that lost 40%. The viewers there are starved along with the servers. They time out and go to other sites,
+through a tunnel that needs the same cores. We had given the biggest sites to the VMs that did best in a 3 s test of
+speed. That was no guide: the very best was one of the three.
+
+**So we wanted several VMs a site, without the tunnel.** A join is placed on the maker of its combination while that has
+room, and the maker is a pure function of the choice. `rehearse-worker --host` therefore plays each viewer on the host
+where it will probably be placed. We also considered handing a viewer from one worker to another after its join, which
+would be exact, but needs a channel between workers and delays the first segment.
+
+The median wait fell from 159 to 63 ms, and viewers who had moved before the kill from 63,484 to under 2,000. Run 6 had
+no violation and no plain segment through the surge, the goal, the kill and the restart. Then, at second 496, one VM of
+the 125 began to drop packets, 562,227 in all, after losing 50 to 61% of its time since second 492. The late segments
+that were printed were of its site's viewers. Twelve other VMs passed 50% at some moment and came through.
+
+That was 16 s after the killed site came back, as in run 4, and viewers start to drift home after 15 s. We suspected
+those moves. But that VM's edges had moved nobody, and no other VM was in trouble. We have not ruled out a link.
+
+No server can help viewers whose own host has stopped carrying their packets, so run 7 changed the hardware: a fourth VM
+for each site, and a fifth for the big ones. It kept every promise, through the return and the drift home too, with a
+headline under 300 ms. But no VM lost over 45% of its time in it, so it does not show that four VMs would have survived run
+6's host. It is one run, and we did not repeat it. There were still about 3,500 moves before the kill, with no fault.
+
+100 ms was not reached. The slowest 1% waited 70 ms at a quarter of the audience, and about 200 ms at the peak.
 
 ## Density
 

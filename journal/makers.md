@@ -47,6 +47,19 @@ and pass a slow one over for 20 s. They passed on a simulated network, and fed o
    could have met. The estimate now falls at once, rises slowly, and is not used for three batches. A maker that
    lacks the base also used to refuse; now it stays silent and is covered. Both changed together.
 
+## Silence is not enough
+
+Covering goes by a maker's silence, so an order that it *dropped* was never covered while its other answers flowed. A
+fault run found it: a machine came back on a rolled-back disk, dropped the orders for segments that it lacked, caught up a
+moment later, and five viewers waited out their deadline and got plain. That may also have been behind the third
+guess above. A maker now says when it drops an order. For orders lost in other ways, an idle machine takes back late work on
+older segments too.
+
+A machine frozen in mid-burst counted the freeze as compositing time, concluded that it was thousands of times too slow, and
+refused work on older segments as it woke. A delay of over 2 s is now left out of that measure. A unit test shows the
+fault and the mend. The plain segments that set us looking came from the independent check, and ten aimed freezes of real
+processes did not reproduce them, so we cannot be sure that this was their cause.
+
 ## A slow machine's own viewers
 
 Its site-mates covered for a machine at a tenth of its speed, but it went on making its own viewers' composites. Most of

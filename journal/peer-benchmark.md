@@ -4,7 +4,7 @@ The claim to test is three times the viewers a core of what an engineer would bu
 against a badly set up cache, or to measure the load generator by mistake, so most of the work went into the peers.
 `bench/` has the code, and [the manual](../docs/benchmark.md) the method.
 
-All figures are from one VM with 32 vCPUs (AMD Zen 3, Linux 6.18) running nothing else: 12 serve and 20 watch. Each
+Unless it says otherwise, a figure is from one VM with 32 vCPUs (AMD Zen 3, Linux 6.18) running nothing else: 12 serve and 20 watch. Each
 is one run, of 10 to 12 s at the peak, unless several are listed.
 
 ## Giving the peers their best
@@ -62,6 +62,24 @@ Two things stand between that and the floor. A third of the work is not in the f
 assumes that twelve cores finish together, which they do not: a server that only writes, with 200,000 viewers,
 should take 194 ms by its own CPU time and took 272 ms. That alone is 71% of the floor, so we doubt that any design reaches 80% on this VM. The floor itself moved between 7,500 and 13,900 viewers a core from run to run, as a composite
 took from 386 to 564 µs.
+
+A later profile, of a quiet Zen 5 VM with 78,000 viewers, in 20 ms slices of the twelve serving cores:
+
+| From the base's arrival | Compositing | `sendmsg` to viewers | Our code for each answer | Everything else | Idle |
+|---|---|---|---|---|---|
+| 20 to 100 ms | 48% | 37% | 6% | 9% | 0% |
+| 100 to 200 ms | 45% | 36% | 7% | 11% | 1% |
+| 200 to 300 ms | 49% | 31% | 6% | 12% | 2% |
+
+The work outside the floor's sum had fallen from a third to a sixth. A send in that
+burst took about 16 µs, under the profiler, against 11 to 12 in the bare server on other VMs. Its largest items are waking the reader (17%) and
+first touches of the socket, which compositing has presumably pushed out of the cache. At 72,000 viewers that is a tenth of the
+burst, and the floor turns each tenth of the burst into about a fifth of the audience, because compositing is a fixed cost. By that
+arithmetic, 80% needs nearly everything but the two terms gone. Two more attempts, writes first and gathered composites, moved
+nothing ([burst-order.md](burst-order.md)), and we stopped.
+
+Between 4ab336e and a357127 nothing changed here: 5,427, 2,518 and 6,360 viewers a core against 6,000, 3,816 and 5,343, in
+alternation on a host that was at times very busy.
 
 ## Is it the generator that is measured?
 
