@@ -126,11 +126,31 @@ void assembler::on_control(node_id from, const wire::control& message) {
   makers_.heard(from);
   const wire::refusal& refusal = message.refused();
   for (const std::uint64_t choice : refusal.combinations()) {
-    settle({{refusal.match(), refusal.segment()}, combination::unpack(choice)}, nullptr);
+    refused_by_mate({{refusal.match(), refusal.segment()}, combination::unpack(choice)});
   }
   if (maker_.bench().idle() && message.working().stretch() > slow_beside_ours * maker_.bench().stretch()) {
     makers_.found_slow(from);
   }
+}
+
+void assembler::refused_by_mate(const composite_key& key) {
+  // An older segment is refused when its maker's own queue is long, which says nothing of this machine's.
+  const auto segment = demands_.find(key.segment);
+  if (segment != demands_.end() && shelf_.exists(key.segment) && shelf_.behind(key.segment) > 0 &&
+      !shelf_.in_backlog(key.segment)) {
+    const auto entry = segment->second.needs.find(key.choice);
+    if (entry != segment->second.needs.end() && entry->second.viewers > 0) {
+      order_again(segment->second, key.choice, entry->second, self_);
+      return;
+    }
+  }
+  settle(key, nullptr);
+}
+
+void assembler::order_again(demand& segment, combination choice, need& wanted, std::optional<node_id> from) {
+  wanted.ordered_from = from;
+  wanted.told = 0;
+  list(segment, choice, wanted, true);
 }
 
 void assembler::settle(const composite_key& key, const shared_bytes& bytes) {
@@ -279,17 +299,13 @@ void assembler::review() {
       if (wanted.settled ? !wanted.waiters.empty() : now_ms >= wanted.plain_at_ms) {
         finished.emplace_back(composite_key{segment, choice}, std::exchange(wanted.bytes, nullptr));
       } else if (!wanted.settled && must_order_again(wanted, now_ms - patience_ms, usable)) {
-        wanted.ordered_from.reset();
-        wanted.told = 0;
-        list(asked, choice, wanted, true);
+        order_again(asked, choice, wanted, std::nullopt);
       } else if (!wanted.settled && worth_taking_back(wanted, now_ms, patience_ms)) {
         log::info("making late composites here as well");
         base::counter("touchline_composites_taken_back_total",
                       "Composites made here because their maker's were late.")
             .Increment();
-        wanted.ordered_from = self_;
-        wanted.told = 0;
-        list(asked, choice, wanted, true);
+        order_again(asked, choice, wanted, self_);
       }
     }
   }

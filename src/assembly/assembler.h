@@ -82,6 +82,9 @@ class assembler {
   };
 
   void on_control(node_id from, const wire::control& message);
+  void refused_by_mate(const composite_key& key);
+  /// From that maker, or else from whichever is now the combination's.
+  void order_again(demand& segment, combination choice, need& wanted, std::optional<node_id> from);
   void settle(const composite_key& key, const shared_bytes& bytes);
   void deliver_plain(segment_key segment, delivery to);
   void list(demand& segment, combination choice, need& wanted, bool exists);

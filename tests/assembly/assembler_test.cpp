@@ -274,6 +274,21 @@ TEST(assembler, a_crowd_that_is_behind_gets_plain_at_once_but_for_the_most_watch
   EXPECT_LT(machine.answers.at(popular).at_ms - asked_ms, 300);
 }
 
+TEST(assembler, what_a_slow_maker_refuses_of_an_older_segment_is_made_by_the_machine_that_wants_it) {
+  fake_site site(2, dear);
+  site.machines[1].batch_ms = 100;
+  for (int index = 0; index < 12; ++index) {
+    site.machines[1].ask(0, nth(index));
+  }
+  for (int segment = 0; segment < 3; ++segment) {
+    site.publish();
+    site.world.run_for(segment_period_ms);
+  }
+  ask_for_many(site.machines[0], 1, 12);
+  site.world.run_for(1500);
+  expect_all_own(site.machines[0], 12, site.world.now_ms());
+}
+
 TEST(assembler, a_machine_that_froze_while_compositing_does_not_take_itself_for_slow) {
   fake_site site(1, 3000);
   fake_machine& machine = site.machines[0];
