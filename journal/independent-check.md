@@ -61,9 +61,18 @@ other faults after the list of cases changes, so a seed goes with its commit.
 | a615918 | 137, 4 sites of 2 | 23 | 62,155 | Passed |
 | a615918 | 138, 1 site of 4 | 23 | 65,301 | Passed |
 | a615918 | 203, real hosts | 11 | 152,119 | Passed |
+| c132f15 | 141, 142 | 50 | 143,965 | Passed |
+| c132f15 | 143, 3 sites of 3 | 26 | 67,028 | Passed |
+| c132f15 | 144, 145, 1 site of 4 | 50 | 131,055 | Passed |
+| c132f15 | 134 again, 1 site of 4 | 24 | 47,231 | Passed, but with 122 plain segments from waking machines |
+| c132f15 | 147, 1 site of 4 | 30 freezes | 46,374 | Passed, with 195 such segments |
+| 4ab336e | 147, 1 site of 4 | 30 freezes | 47,711 | **Failed:** 18 early 204s (11). It had 95 such segments |
+| c132f15 | 204, real hosts | 11 | 135,858 | Passed |
+| 4ab336e, then c132f15 | 146, 4 sites of 3 | 15 upgrades | 29,670 | **Failed:** 2,339 early 204s, all from edges not yet upgraded (11) |
 
 Runs from 8a6dec9 to 91dfaca shared six cores of a busy host, and no slowness was excused for that. Seeds 131 to 138 each had a
-four-core VM, with `--partitions`. The conformance tests pass on a615918.
+four-core VM, and the later ones, seed 134's repeat included, an eight-core VM. All of those but 146 had `--partitions`.
+The conformance tests pass on a615918.
 
 The real hosts were 12 one-core VMs for the edges and three two-core VMs for the origins, with clocks up to 75 ms apart
 when they were measured, for seeds 201 and 202. A power loss there drops whatever was not flushed.
@@ -77,6 +86,28 @@ when they were measured, for seeds 201 and 202. A power loss there drops whateve
   machine, of an origin machine while a site was frozen, and three times of all 15 hosts; a frozen machine, a site cut off in one
   direction, and a site's disks at 20 operations a second. All 139,916 acknowledged impressions were confirmed and counted, and
   none of 20,887 confirmed changes was lost. No segment was plain, and the longest wait within the model was 761 ms.
+- **Seed 204,** 600 viewers for 459 s: the same eleven faults, at other sites. All 125,222 acknowledged impressions were confirmed
+  and counted, and none of 18,828 confirmed changes was lost. No segment was plain, and the longest wait within the model was 949 ms.
+
+## From 0.1.0 to c132f15
+
+**The upgrade,** seed 146. Four sites of three ran the release (4ab336e) and played a match to its end. Then each of the 12 edges and
+three origins in turn was stopped, without draining, and started as c132f15 on the same data. The check's 300 viewers watched
+throughout, beside 6,000 from `rehearse --cluster`.
+
+- The earlier match's 66,062 impressions were the same afterwards, by sponsor at all 15 nodes, and by stretch.
+- The rehearsal had no violation and no plain segment, and its longest wait was 455 ms. All 504,246 impressions were counted.
+- The judge found only the release's early 204s (11). `touchline restart`, and going back to the release, were not tried.
+
+**Overload.** Each build ran once on each of two eight-core VMs. No run had a violation. The plain share differs about as much
+between the VMs as between the builds.
+
+    touchline rehearse scenarios/overload.toml --sites 8 --machines 3 --capacity 1700 --density 0.25 --seed 751
+
+| Build | Plain share, first VM | Second VM | Longest wait for video, first VM, ms | Second VM |
+|---|---|---|---|---|
+| 4ab336e | 51.1% | 54.0% | 1,928 | 1,986 |
+| c132f15 | 46.9% | 54.6% | 1,928 | 1,967 |
 
 ## What the failures were
 
@@ -103,6 +134,8 @@ when they were measured, for seeds 201 and 202. A power loss there drops whateve
     of four that emptied every disk, and started one machine twice. In three sites it took two, where repair cannot help, and
     called that within the model. It now takes one machine below three sites, and records the second loss as an outage where
     only three sites or machines exist. Wrong answers are still judged then. With four sites or more it is unchanged.
+11. **The release ends holds early,** by up to 149 ms here. The rule that finds it is newer than the release, and the fault is fixed.
+    In the upgrade, 2,339 of the old edges' 7,079 204s were early, and none of the upgraded edges' 7,948.
 
 Under the sanitizers, the conformance pass made an edge abort with a JWT that has no signature (a build from before 0f2c9d1,
 which fixes it). It also showed a race in the check itself: a killed node held its port a moment longer. The test now waits for
@@ -113,8 +146,11 @@ the process to go, and asserts the same. With both mended, the conformance tests
 These are not promises, so the judge only reports them.
 
 - One silent site costs its viewers about 580 to 775 ms. When their first fallback is silent too, they wait out two deadlines: 1,200
-  to 1,550 ms, against a goal of 1,200. On a615918 that was 47 waits in seed 131, of up to 1,315 ms.
-- A frozen machine in a site of four can still lead to plain segments: 7 in seed 111, and 20 in two of seed 134's ten freezes.
-  The eight of those that were examined were sent by the machine itself as it woke, to requests that it had held for over 4.7 s.
-  The other runs on a615918 had none within the model, apart from the mislabelled stretch of (10).
+  to 1,550 ms, against a goal of 1,200. On c132f15 that was 62 waits in seeds 141 and 142, of up to 1,351 ms.
+- A machine that wakes from a freeze can send plain segments, and c132f15 did not end that. Seed 134 gave 20 on a615918, and 122
+  on c132f15, in three of ten freezes. Seed 147 gave 195 in five of 30 freezes, against 95 in seven on the release. Every one of
+  those 412 answered a request held through the freeze, for a segment over 1.4 s old, from a viewer who had changed choices elsewhere
+  meanwhile. That fits `too_late_to_reorder_ms` in `segment_desk::write`, which sends plain when a composite turns out to be
+  for old choices and no time is left for another. The check holds those requests on purpose; its players had already moved on.
+  The other runs on c132f15 had no plain segment within the model.
 - In seed 202 there was one plain segment during the clock steps, and in seeds 101 and 117 one while every origin was down.
