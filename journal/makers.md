@@ -55,6 +55,10 @@ moment later, and five viewers waited out their deadline and got plain. That may
 guess above. A maker now says when it drops an order. For orders lost in other ways, an idle machine takes back late work on
 older segments too.
 
+Another run gave two stock players plain at a healthy machine, just as a site-mate at a tenth of its speed was being tried
+again. A maker refuses older segments when its own queue is long, and a refusal meant plain. Now the machine that asked
+tries its own queue first. The refusal is our reading of the timing, since it leaves no log line; a unit test reproduces it.
+
 A machine frozen in mid-burst counted the freeze as compositing time, concluded that it was thousands of times too slow, and
 refused work on older segments as it woke. A delay of over 2 s is now left out of that measure. A unit test shows the
 fault and the mend. The plain segments that set us looking came from the independent check, and ten aimed freezes of real

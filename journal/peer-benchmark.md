@@ -81,6 +81,13 @@ nothing ([burst-order.md](burst-order.md)), and we stopped.
 Between 4ab336e and a357127 nothing changed here: 5,427, 2,518 and 6,360 viewers a core against 6,000, 3,816 and 5,343, in
 alternation on a host that was at times very busy.
 
+## What stops a site of 25 at 123 ms
+
+With 1,200 viewers a machine, the burst is 3,300 composites and 30,000 sends. On the VM where those cost 494 and 11.8 µs, that is
+2.0 core-seconds, or 79 ms on 25 cores that finish together. The 25 edges, the origins and the viewers share 32 vCPUs, and the slowest
+1% are the viewers of the slowest maker's rarest combinations. On a Zen 5 VM the same code gave 94 to 105 ms. Writes first and
+gathered composites were both tried at this size too, and neither moved it.
+
 ## Is it the generator that is measured?
 
 Each benchmark ends with the write-only server under the product's audience: 118 ms at 72,000 viewers, 145 ms at
