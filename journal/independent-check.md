@@ -69,9 +69,13 @@ other faults after the list of cases changes, so a seed goes with its commit.
 | 4ab336e | 147, 1 site of 4 | 30 freezes | 47,711 | **Failed:** 18 early 204s (11). It had 95 such segments |
 | c132f15 | 204, real hosts | 11 | 135,858 | Passed |
 | 4ab336e, then c132f15 | 146, 4 sites of 3 | 15 upgrades | 29,670 | **Failed:** 2,339 early 204s, all from edges not yet upgraded (11) |
+| 63eee14 | 151 | 21 | 57,167 | Passed |
+| 63eee14 | 152, 3 sites of 3 | 22 | 59,781 | Passed |
+| 63eee14 | 153, 1 site of 4 | 21 | 58,801 | Passed |
 
 Runs from 8a6dec9 to 91dfaca shared six cores of a busy host, and no slowness was excused for that. Seeds 131 to 138 each had a
 four-core VM, and the later ones, seed 134's repeat included, an eight-core VM. All of those but 146 had `--partitions`.
+The rows for 63eee14 ran a working build that had its change, and not a clean build of the commit.
 The conformance tests pass on a615918.
 
 The real hosts were 12 one-core VMs for the edges and three two-core VMs for the origins, with clocks up to 75 ms apart
@@ -108,6 +112,8 @@ between the VMs as between the builds.
 |---|---|---|---|---|
 | 4ab336e | 51.1% | 54.0% | 1,928 | 1,986 |
 | c132f15 | 46.9% | 54.6% | 1,928 | 1,967 |
+
+On a third VM, c132f15 gave 49.2% and 1,947 ms, and the build with 63eee14's change 47.8% and 1,928 ms, also with no violation.
 
 ## What the failures were
 
@@ -146,11 +152,12 @@ the process to go, and asserts the same. With both mended, the conformance tests
 These are not promises, so the judge only reports them.
 
 - One silent site costs its viewers about 580 to 775 ms. When their first fallback is silent too, they wait out two deadlines: 1,200
-  to 1,550 ms, against a goal of 1,200. On c132f15 that was 62 waits in seeds 141 and 142, of up to 1,351 ms.
+  to 1,600 ms, against a goal of 1,200. On c132f15 that was 62 waits in seeds 141 and 142, of up to 1,351 ms.
+  Seed 151 had 43, of up to 1,595 ms.
 - A machine that wakes from a freeze can send plain segments, and c132f15 did not end that. Seed 134 gave 20 on a615918, and 122
   on c132f15, in three of ten freezes. Seed 147 gave 195 in five of 30 freezes, against 95 in seven on the release. Every one of
   those 412 answered a request held through the freeze, for a segment over 1.4 s old, from a viewer who had changed choices elsewhere
   meanwhile. That fits `too_late_to_reorder_ms` in `segment_desk::write`, which sends plain when a composite turns out to be
   for old choices and no time is left for another. The check holds those requests on purpose; its players had already moved on.
-  The other runs on c132f15 had no plain segment within the model.
+  The other runs on c132f15 and 63eee14 had no plain segment within the model.
 - In seed 202 there was one plain segment during the clock steps, and in seeds 101 and 117 one while every origin was down.
