@@ -26,8 +26,13 @@ constexpr millis lease_patience_ms = 400;
 constexpr std::uint8_t most_hops = 2;
 // After a start, keepers are still finding each other, and it is too soon to give up on preferences.
 constexpr millis settling_ms = 10'000;
-// Later than this, there is no time to order another composite for a viewer whose choice has just changed.
-constexpr millis too_late_to_reorder_ms = 1400;
+
+/// Whether a viewer at the live edge now needs video more than another try. Much later than that it is behind
+/// anyway, as after this machine was frozen, and plain would save nothing.
+bool out_of_time(millis age_ms) {
+  constexpr millis last_try_ms = 1400;
+  return age_ms > last_try_ms && age_ms < 2 * segment_period_ms;
+}
 
 std::string resource_of(segment_number number) {
   return fmt::format("{}.m4s", number);
@@ -102,8 +107,8 @@ void segment_desk::get(const session_request& asked, std::uint64_t number) {
   }
   const std::uint64_t hops = ops::parse_number(asked.http.parameter("hops").value_or("")).value_or(0);
   // The viewer's clock has been running since it sent the request, not since this machine read it.
-  const millis left_ms = static_cast<millis>(std::min<std::uint64_t>(*wait_ms, longest_hold_ms)) -
-                         asked.reply.age_ms();
+  const millis left_ms =
+      static_cast<millis>(std::min<std::uint64_t>(*wait_ms, longest_hold_ms)) - asked.reply.age_ms();
   ++viewer->requests;
   viewer->newest_request =
       held_.hold({.reply = asked.reply,
@@ -201,10 +206,8 @@ void segment_desk::renew_lease(name request) {
 void segment_desk::without_lease(name request) {
   const held_request& held = *held_.find(request);
   const ticket& session = held.viewer->place.session;
-  // A viewer at the live edge who has been sent round this long needs video more than another try.
-  const bool out_of_time = age_ms(held) > too_late_to_reorder_ms && age_ms(held) < 2 * segment_period_ms;
-  const auto other =
-      held.hops < most_hops && !out_of_time ? edge_.director.alternative(session) : std::nullopt;
+  const auto other = held.hops < most_hops && !out_of_time(age_ms(held)) ? edge_.director.alternative(session)
+                                                                         : std::nullopt;
   if (edge_.feed.current() && other && edge_.view.knows(*other)) {
     count_sent_on("no_lease");
     edge_.where.redirect(held.reply, session, *other, resource_of(held.number),
@@ -273,7 +276,7 @@ void segment_desk::write(name request, const assembly::delivery& ready) {
     return;
   }
   if (!ready.plain && chosen->choice != ready.choice) {
-    if (wait_ms > too_late_to_reorder_ms) {
+    if (out_of_time(wait_ms)) {
       assembler_.want_plain(key_of(*held), request);
     } else {
       ask(request);
