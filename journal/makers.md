@@ -61,8 +61,9 @@ tries its own queue first. The refusal is our reading of the timing, since it le
 
 A machine frozen in mid-burst counted the freeze as compositing time, concluded that it was thousands of times too slow, and
 refused work on older segments as it woke. A delay of over 2 s is now left out of that measure. A unit test shows the
-fault and the mend. The plain segments that set us looking came from the independent check, and ten aimed freezes of real
-processes did not reproduce them, so we cannot be sure that this was their cause.
+fault and the mend. But it was a wrong guess at what we were looking for: the plain segments that the independent check saw
+from waking machines went on. Those were for viewers who had changed their choices during the freeze. The edge sent plain because
+it was "too late to order again", which is only true until it is too late for everything. That rule now ends after 4 s.
 
 ## A slow machine's own viewers
 
