@@ -72,11 +72,20 @@ other faults after the list of cases changes, so a seed goes with its commit.
 | 63eee14 | 151 | 21 | 57,167 | Passed |
 | 63eee14 | 152, 3 sites of 3 | 22 | 59,781 | Passed |
 | 63eee14 | 153, 1 site of 4 | 21 | 58,801 | Passed |
+| 47cd53c | 161, 162 | 52 | 148,821 | Passed |
+| 47cd53c | 163, 3 sites of 3 | 27 | 67,095 | Passed |
+| 47cd53c | 164, 1 site of 4 | 26 | 62,547 | Passed |
+| 47cd53c | 134 again, 1 site of 4 | 24 | 47,357 | Passed, but still with 70 plain segments from waking machines |
+| 47cd53c | 147 again, 1 site of 4 | 30 freezes | 48,398 | Passed, but still with 297 such segments |
 
 Runs from 8a6dec9 to 91dfaca shared six cores of a busy host, and no slowness was excused for that. Seeds 131 to 138 each had a
-four-core VM, and the later ones, seed 134's repeat included, an eight-core VM. All of those but 146 had `--partitions`.
+four-core VM, and the later ones, seed 134's repeats included, an eight-core VM. All of those but 146 had `--partitions`.
 The rows for 63eee14 ran a working build that had its change, and not a clean build of the commit.
 The conformance tests pass on a615918.
+
+On 47cd53c, the longest wait within the model was 1,370 ms in seed 161, 1,334 in 162, 778 in 163, 646 in 164, 757 in 134 and 772
+in 147. Seeds 161 to 164 had `--random 13`. Seed 134 is ten freezes, four encoder stalls and `--random 10`. Real hosts were not
+run again.
 
 The real hosts were 12 one-core VMs for the edges and three two-core VMs for the origins, with clocks up to 75 ms apart
 when they were measured, for seeds 201 and 202. A power loss there drops whatever was not flushed.
@@ -153,11 +162,31 @@ These are not promises, so the judge only reports them.
 
 - One silent site costs its viewers about 580 to 775 ms. When their first fallback is silent too, they wait out two deadlines: 1,200
   to 1,600 ms, against a goal of 1,200. On c132f15 that was 62 waits in seeds 141 and 142, of up to 1,351 ms.
-  Seed 151 had 43, of up to 1,595 ms.
-- A machine that wakes from a freeze can send plain segments, and c132f15 did not end that. Seed 134 gave 20 on a615918, and 122
-  on c132f15, in three of ten freezes. Seed 147 gave 195 in five of 30 freezes, against 95 in seven on the release. Every one of
-  those 412 answered a request held through the freeze, for a segment over 1.4 s old, from a viewer who had changed choices elsewhere
-  meanwhile. That fits `too_late_to_reorder_ms` in `segment_desk::write`, which sends plain when a composite turns out to be
-  for old choices and no time is left for another. The check holds those requests on purpose; its players had already moved on.
-  The other runs on c132f15 and 63eee14 had no plain segment within the model.
-- In seed 202 there was one plain segment during the clock steps, and in seeds 101 and 117 one while every origin was down.
+  Seed 151 had 43, of up to 1,595 ms. On 47cd53c, seeds 161 and 162 had 76, of up to 1,370 ms.
+- A machine that wakes from a freeze can send plain segments, and 47cd53c did not end that. See below.
+  The other runs on c132f15, 63eee14 and 47cd53c had no plain segment within the model.
+- In seed 202 there was one plain segment during the clock steps, and in seeds 101, 117 and 161 one while every origin was down.
+
+## Plain segments from a waking machine
+
+| Build | Seed 134, ten freezes | Seed 147, 30 freezes |
+|---|---|---|
+| 4ab336e | | 95 |
+| a615918 | 20 | |
+| c132f15 | 122 | 195 |
+| 47cd53c | 70 | 297 |
+| Trial: `write` never gives up on a changed choice | | 0 |
+| Trial: it gives up only from 1.4 to 2 s | | 102 |
+
+Each figure is one run, and depends on where the freezes fall between segments. The trials were copies of 47cd53c's program
+with one instruction changed. Neither had a violation, and their longest waits were 754 and 815 ms. They were not run under overload.
+
+On c132f15 and 47cd53c, every such segment answered a request held through the freeze, from a viewer who had changed choices elsewhere
+meanwhile. The check holds those requests on purpose; its players had already moved on.
+
+The cause is in `segment_desk::write`. When a composite turns out to be for old choices, it sends plain if `out_of_time` says so.
+Since 47cd53c that is for a segment 1.4 to 4 s old. But the 367 plain segments on 47cd53c were 2,220 to 2,904 ms old by
+`Touchline-Arrived`, so the new limit spares none of them.
+
+A limit of 2 s is not enough either: that trial's plain segments were 2,672 to 2,731 ms old. The likely reason is that a woken machine
+takes segments for younger than they are. `shelf::note` counts the newest one as just arrived if it is over 500 ms late.
