@@ -28,7 +28,7 @@ constexpr std::uint8_t most_hops = 2;
 constexpr millis settling_ms = 10'000;
 
 /// Whether a viewer at the live edge now needs video more than another try. Much later than that it is behind
-/// anyway, as after this machine was frozen, and plain would save nothing.
+/// anyway, and plain would save nothing.
 bool out_of_time(millis age_ms) {
   constexpr millis last_try_ms = 1400;
   return age_ms > last_try_ms && age_ms < 2 * segment_period_ms;
@@ -120,6 +120,7 @@ void segment_desk::get(const session_request& asked, std::uint64_t number) {
                   .hops = static_cast<std::uint8_t>(std::min<std::uint64_t>(hops, most_hops))},
                  std::max(left_ms, early ? 0 : least_hold_for_present_ms));
   if (early && !feed_check_.pending()) {
+    checked_ms_ = edge_.clock.now_ms();
     feed_check_.every(feed_check_ms, [this] { turn_away_the_waiting(); });
   }
   ask(viewer->newest_request);
@@ -276,7 +277,7 @@ void segment_desk::write(name request, const assembly::delivery& ready) {
     return;
   }
   if (!ready.plain && chosen->choice != ready.choice) {
-    if (out_of_time(wait_ms)) {
+    if (out_of_time(wait_ms) && edge_.clock.now_ms() >= waking_until_ms_) {
       assembler_.want_plain(key_of(*held), request);
     } else {
       ask(request);
@@ -305,6 +306,10 @@ void segment_desk::expire(name request) {
 }
 
 void segment_desk::turn_away_the_waiting() {
+  if (const millis now_ms = edge_.clock.now_ms();
+      now_ms - std::exchange(checked_ms_, now_ms) > segment_period_ms) {
+    waking_until_ms_ = now_ms + 2 * segment_period_ms;
+  }
   // Twice in a row, so that a machine that was only kept off its core reads its heartbeats first.
   const bool lost = !edge_.feed.current();
   if (std::exchange(feed_was_lost_, lost) && lost) {

@@ -47,6 +47,9 @@ class segment_desk final : assembly::audience {
   segment_writer writer_;
   burst_writer burst_;
   base::timer feed_check_;
+  millis checked_ms_ = 0;
+  /// Just after a freeze the held requests are late already, and their segments' ages are not to be trusted.
+  millis waking_until_ms_ = 0;
   bool feed_was_lost_ = false;
   millis started_ms_;
 };

@@ -97,7 +97,7 @@ TEST(assembler, an_idle_machine_makes_for_itself_what_a_somewhat_slow_maker_stil
 }
 
 TEST(assembler, a_crawling_machine_has_its_own_viewers_composites_made_by_its_site_mates) {
-  fake_site site(3, dear);
+  fake_site site(3, dear / 4);  // under a sanitizer too, 400 ms must be many times a composite's real cost
   for (fake_machine& machine : site.machines) {
     machine.batch_ms = 5;
     ask_for_many(machine, 0, 30);
@@ -275,11 +275,9 @@ TEST(assembler, a_crowd_that_is_behind_gets_plain_at_once_but_for_the_most_watch
 }
 
 TEST(assembler, what_a_slow_maker_refuses_of_an_older_segment_is_made_by_the_machine_that_wants_it) {
-  fake_site site(2, dear);
-  site.machines[1].batch_ms = 100;
-  for (int index = 0; index < 12; ++index) {
-    site.machines[1].ask(0, nth(index));
-  }
+  fake_site site(2, dear / 10);  // cheap enough for the other machine under a sanitizer too
+  site.machines[1].batch_ms = 200;
+  ask_for_many(site.machines[1], 0, 30);
   for (int segment = 0; segment < 3; ++segment) {
     site.publish();
     site.world.run_for(segment_period_ms);
