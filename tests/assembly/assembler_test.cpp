@@ -197,7 +197,7 @@ TEST(assembler, a_backlog_reaches_its_end_within_two_seconds) {
 TEST(assembler, a_backlog_whose_work_fits_in_two_seconds_gives_nobody_plain) {
   constexpr int combinations = 60;
   constexpr segment_number segments = 5;
-  fake_site site(1, dear);
+  fake_site site(1, dear / 4);
   fake_machine& machine = site.machines[0];
   machine.batch_ms = 5;
   for (segment_number number = 0; number < segments; ++number) {
@@ -221,7 +221,7 @@ TEST(assembler, a_backlog_whose_work_fits_in_two_seconds_gives_nobody_plain) {
 }
 
 TEST(assembler, work_on_a_backlogs_first_segment_stops_when_its_viewers_have_had_plain) {
-  fake_site site(1, dear);
+  fake_site site(1, dear / 4);
   fake_machine& machine = site.machines[0];
   machine.batch_ms = 20;
   ask_for_many(machine, 0, 100);
