@@ -163,7 +163,7 @@ These are not promises, so the judge only reports them.
 - One silent site costs its viewers about 580 to 775 ms. When their first fallback is silent too, they wait out two deadlines: 1,200
   to 1,600 ms, against a goal of 1,200. On c132f15 that was 62 waits in seeds 141 and 142, of up to 1,351 ms.
   Seed 151 had 43, of up to 1,595 ms. On 47cd53c, seeds 161 and 162 had 76, of up to 1,370 ms.
-- A machine that wakes from a freeze can send plain segments, and 47cd53c did not end that. See below.
+- A machine that wakes from a freeze sent plain segments until d450394. See below.
   The other runs on c132f15, 63eee14 and 47cd53c had no plain segment within the model.
 - In seed 202 there was one plain segment during the clock steps, and in seeds 101, 117 and 161 one while every origin was down.
 
@@ -177,6 +177,7 @@ These are not promises, so the judge only reports them.
 | 47cd53c | 70 | 297 |
 | Trial: `write` never gives up on a changed choice | | 0 |
 | Trial: it gives up only from 1.4 to 2 s | | 102 |
+| **d450394:** it does not give up for 4 s after a freeze | | **0** |
 
 Each figure is one run, and depends on where the freezes fall between segments. The trials were copies of 47cd53c's program
 with one instruction changed. Neither had a violation, and their longest waits were 754 and 815 ms. They were not run under overload.
@@ -190,3 +191,7 @@ Since 47cd53c that is for a segment 1.4 to 4 s old. But the 367 plain segments o
 
 A limit of 2 s is not enough either: that trial's plain segments were 2,672 to 2,731 ms old. The likely reason is that a woken machine
 takes segments for younger than they are. `shelf::note` counts the newest one as just arrived if it is over 500 ms late.
+
+So d450394 goes by the freeze instead: a gap of over 2 s in the desk's own timer. That leaves the rule as it was under overload,
+where it protects promise 4. Seed 147 then had no plain segment and no violation in 47,114 segments, and its longest wait was 745 ms.
+A shorter freeze is not covered, and was not tried with this case.

@@ -63,7 +63,8 @@ A machine frozen in mid-burst counted the freeze as compositing time, concluded 
 refused work on older segments as it woke. A delay of over 2 s is now left out of that measure. A unit test shows the
 fault and the mend. But it was a wrong guess at what we were looking for: the plain segments that the independent check saw
 from waking machines went on. Those were for viewers who had changed their choices during the freeze. The edge sent plain because
-it was "too late to order again", which is only true until it is too late for everything. That rule now ends after 4 s.
+it was "too late to order again", which is only true until it is too late for everything. Ending that rule at an age of 4 s did not help either, since a
+woken machine misjudges ages. It is now off for 4 s after the machine notices that it was frozen ([independent-check.md](independent-check.md)).
 
 ## A slow machine's own viewers
 
