@@ -98,7 +98,10 @@ std::optional<site_id> chooser::next_site(const applicant& viewer, pass current,
 std::optional<node_id> chooser::next_mate(const applicant& viewer, pass current, const scope& left) {
   const auto home = current.wanted == need::roomy ? awaiting_home(viewer) : std::nullopt;
   const load site = hints_.of_own_site();
-  lowest<std::tuple<bool, bool, double>> best;
+  // Joiners whom their maker cannot take stay together, so that their composite travels to few machines.
+  // They fill those below the mean, which leaves the rest of a fair share to each maker's own.
+  const std::uint64_t key = viewer.joining ? viewer.choice.packed() : viewer.key;
+  lowest<std::tuple<bool, bool, bool, double>> best;
   for (const node_id mate : map_.machines_of(map_.own_site())) {
     const load hint = hints_.of_mate(mate);
     const bool hopeful = current.doubts_hints
@@ -107,7 +110,9 @@ std::optional<node_id> chooser::next_mate(const applicant& viewer, pass current,
     if (hopeful && home.value_or(mate) == mate && !absl::c_linear_search(left.asked_mates, mate) &&
         answers(mate, current.wanted)) {
       const bool over_share = hint.viewers >= fair_share(site.viewers, hint.bound, site.bound);
-      best.offer(mate, {over_share, !suits(mate, viewer), machine_rank(viewer.key, mate, hint.bound)});
+      const bool over_mean = viewer.joining && std::uint64_t{hint.viewers} * site.bound >
+                                                   std::uint64_t{site.viewers} * hint.bound;
+      best.offer(mate, {over_share, !suits(mate, viewer), over_mean, machine_rank(key, mate, hint.bound)});
     }
   }
   return best.id;

@@ -19,7 +19,7 @@ struct applicant {
   ticket session;  // a joiner's has no id yet
   combination choice;
   bool joining = false;
-  std::uint64_t key = 0;         // orders the sites and machines
+  std::uint64_t key = 0;         // orders the sites, and for a mover the machines
   std::optional<node_id> maker;  // of a joiner's combination: there its composite need not travel
 };
 

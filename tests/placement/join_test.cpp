@@ -25,6 +25,16 @@ TEST_P(joins, mostly_go_to_the_maker_of_their_combination) {
   EXPECT_GT(at_maker, 1500);  // of 2,000; chance would give 400
 }
 
+TEST_P(joins, that_overflow_their_maker_stay_together) {
+  match_day day({.sites = 1, .machines = 40, .capacity = 500, .seed = GetParam()});
+  day.fill(200);  // 20 combinations, each with two machines' worth of viewers
+  std::set<std::pair<node_id, combination>> wanted_at;
+  for (const auto& who : day.audience.viewers) {
+    wanted_at.emplace(who.at, who.session.first_choice);
+  }
+  EXPECT_LT(wanted_at.size(), 300);  // of 800, nearly all of which chance would fill
+}
+
 TEST_P(joins, fill_every_seat_through_one_site_and_then_are_refused) {
   match_day day({.sites = 12, .machines = 4, .capacity = 20, .seed = GetParam()});
   day.audience.join(0, 960, 1000);
