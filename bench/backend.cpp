@@ -12,6 +12,7 @@
 #include <filesystem>
 #include <map>
 
+#include "base/memory.h"
 #include "net/http_client.h"
 #include "net/http_server.h"
 #include "ops/numbers.h"
@@ -150,6 +151,7 @@ int main(int argc, char** argv) try {
   app.add_option("--forward", options.forward_to, "Other backends' URLs, to pass the feed to");
   app.add_option("--folder", options.folder, "Where to put each segment's first combination, as a file");
   CLI11_PARSE(app, argc, argv);
+  touchline::base::keep_freed_memory();
   touchline::net::loop loop;
   const touchline::bench::backend running(loop, options);
   loop.run();

@@ -31,6 +31,7 @@ assembler::assembler(const surroundings& around, audience& viewers)
     : clock_(around.clock),
       peers_(around.peers),
       self_(around.view.self()),
+      threads_a_core_(around.threads / around.cores),
       viewers_(viewers),
       shelf_(around.clock, around.feed),
       makers_(around.clock, around.peers, around.view, around.gossip, around.threads),
@@ -128,7 +129,9 @@ void assembler::on_control(node_id from, const wire::control& message) {
   for (const std::uint64_t choice : refusal.combinations()) {
     refused_by_mate({{refusal.match(), refusal.segment()}, combination::unpack(choice)});
   }
-  if (maker_.bench().idle() && message.working().stretch() > slow_beside_ours * maker_.bench().stretch()) {
+  // On shared cores, whoever finishes first has been lucky, and is no measure of the others.
+  const double usual_stretch = std::max(maker_.bench().stretch(), threads_a_core_);
+  if (maker_.bench().idle() && message.working().stretch() > slow_beside_ours * usual_stretch) {
     makers_.found_slow(from);
   }
 }
@@ -272,7 +275,8 @@ bool assembler::worth_taking_back(const need& wanted, millis now_ms, millis pati
   return wanted.viewers > 0 && wanted.ordered_from != self_ && waited_ms > patience_ms &&
          static_cast<double>(now_ms - worked_ms_) >=
              idle_share_to_take_back * static_cast<double>(waited_ms) &&
-         maker_.bench().stretch() < most_stretch_to_take_back && makers_.usable(self_);
+         threads_a_core_ <= 1 && maker_.bench().stretch() < most_stretch_to_take_back &&
+         makers_.usable(self_);
 }
 
 void assembler::review() {

@@ -40,6 +40,7 @@ struct surroundings {
   feed::follower& feed;
   offload run;
   std::uint32_t threads = 1;
+  double cores = threads;  // its share of the host's, which is less where edges outnumber them
 };
 
 class assembler {
@@ -59,6 +60,8 @@ class assembler {
   [[nodiscard]] const shelf& segments() const { return shelf_; }
   /// Nothing for a match that is not known here.
   [[nodiscard]] std::optional<node_id> maker_of(match_id match, combination choice) const;
+  /// A write serves a viewer far sooner than a rare composite does, so on one core the writes go first.
+  void give_way(bool to_writes) { maker_.bench().give_way(to_writes); }
   millis take_compose_ms() { return maker_.bench().take_busy_ms(); }
   /// Distinct combinations that were waited for when the newest segment came.
   [[nodiscard]] std::uint32_t combinations() const { return combinations_; }
@@ -99,6 +102,7 @@ class assembler {
   base::scheduler& clock_;
   net::transport& peers_;
   node_id self_;
+  double threads_a_core_;
   audience& viewers_;
   shelf shelf_;
   makers makers_;

@@ -136,8 +136,14 @@ std::vector<workshop::job> workshop::next_jobs(urgency& kind) {
   return jobs;
 }
 
+void workshop::give_way(bool yielding) {
+  if (std::exchange(giving_way_, yielding && threads_ == 1) && !giving_way_) {
+    pump();
+  }
+}
+
 void workshop::pump() {
-  while (running_ < threads_ * batches_a_thread) {
+  while (!giving_way_ && running_ < threads_ * batches_a_thread) {
     auto work = std::make_shared<batch>();
     work->jobs = next_jobs(work->kind);
     if (work->jobs.empty()) {

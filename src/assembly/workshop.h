@@ -55,6 +55,8 @@ class workshop {
   /// who are behind share few composites, so without this they could stay behind for as long as they watch.
   void limit_catch_up();
   void pump();
+  /// While true, a lone thread starts no more work, leaving its core to the loop. Several carry on.
+  void give_way(bool yielding);
 
   [[nodiscard]] bool idle() const { return queue_.empty() && running_ == 0; }
   /// Clock time over processor time in the current or the last spell of work: 1 on a core of its own.
@@ -88,6 +90,7 @@ class workshop {
   double spell_wall_us_ = 0;
   double spell_cpu_us_ = 0;
   bool resting_ = true;
+  bool giving_way_ = false;
   double busy_us_ = 0;
   millis last_finish_ms_ = 0;
   millis spare_from_ms_ = 0;

@@ -4,6 +4,7 @@
 
 #include <deque>
 #include <functional>
+#include <memory>
 
 #include "assembly/assembler.h"
 #include "edge/burst_meter.h"
@@ -16,7 +17,7 @@ class burst_writer {
   using write_one = std::function<void(held_requests::name, const assembly::delivery&)>;
 
   burst_writer(base::scheduler& clock, const ledger::sessions& sessions, net::http_server& server,
-               const assembly::assembler& assembler, held_requests& held, burst_meter& meter, write_one write)
+               assembly::assembler& assembler, held_requests& held, burst_meter& meter, write_one write)
       : clock_(clock),
         sessions_(sessions),
         server_(server),
@@ -28,22 +29,27 @@ class burst_writer {
 
   void burst_began();
   void add(assembly::delivery ready);
-  [[nodiscard]] bool writing() const { return !residents_.empty() || !displaced_.empty(); }
+  /// Answers are being written, or the burst is young and more are about to be.
+  [[nodiscard]] bool busy() const { return writing() || (assembler_.in_burst() && first_for_ms() > 0); }
 
  private:
   struct outgoing {
-    assembly::delivery ready;
-    std::size_t next = 0;  // the first waiter still to be written
+    held_requests::name request = held_requests::none;
+    std::shared_ptr<const assembly::delivery> ready;
   };
 
-  void pace_reading(millis now_ms);
+  [[nodiscard]] bool writing() const { return !residents_.empty() || !displaced_.empty(); }
+  /// How much longer this burst's writes go before other work.
+  [[nodiscard]] millis first_for_ms() const;
+  void put_writes_first();
   void write_slice();
-  void write_some(std::deque<outgoing>& queue);
+  void write_next(std::deque<outgoing>& queue);
+  void look_ahead(const std::deque<outgoing>& queue);
 
   base::scheduler& clock_;
   const ledger::sessions& sessions_;
   net::http_server& server_;
-  const assembly::assembler& assembler_;
+  assembly::assembler& assembler_;
   held_requests& held_;
   burst_meter& meter_;
   write_one write_;

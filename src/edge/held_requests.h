@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "assembly/assembler.h"
+#include "base/prefetch.h"
 #include "base/scheduler.h"
 #include "edge/seats.h"
 #include "feed/follower.h"
@@ -45,7 +46,7 @@ class held_requests {
     return request != none && index_of(request) < slots_.size() &&
            slots_[index_of(request)].current == request;
   }
-  void prefetch(name request) const { __builtin_prefetch(&slots_[index_of(request)]); }
+  void prefetch(name request) const { base::prefetch(slots_[index_of(request)]); }
   void release(name request);
 
   [[nodiscard]] bool empty() const { return spare_.size() == slots_.size(); }

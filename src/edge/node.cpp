@@ -4,6 +4,7 @@
 
 #include "base/bytes.h"
 #include "base/log.h"
+#include "base/memory.h"
 #include "edge/router.h"
 #include "edge/venue.h"
 #include "feed/edge_feed.h"
@@ -53,7 +54,7 @@ class node {
         segments_(services_,
                   {context.loop, context.peers, context.view, *feed_, *feed_,
                    [this](auto job, auto done) { compositors_.run(std::move(job), std::move(done)); },
-                   context.settings.threads},
+                   context.settings.threads, context.settings.cores},
                   meter_, server_),
         playlists_(services_),
         sessions_(services_),
@@ -120,6 +121,7 @@ class node {
 }  // namespace
 
 int run(const cluster::node_context& context) {
+  base::keep_freed_memory();
   const auto running = std::make_unique<node>(context);
   log::info("edge started", {{"listen", context.settings.listen}, {"threads", context.settings.threads}});
   context.loop.run();

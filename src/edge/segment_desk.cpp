@@ -57,7 +57,7 @@ segment_desk::segment_desk(const services& edge, const assembly::surroundings& a
 
       assembler_(around, *this),
       held_(
-          edge.clock, [this] { return burst_.writing(); }, [this](name request) { expire(request); }),
+          edge.clock, [this] { return burst_.busy(); }, [this](name request) { expire(request); }),
       writer_(edge.signer, edge.sessions),
       burst_(edge.clock, edge.sessions, server, assembler_, held_, meter,
              [this](name request, const assembly::delivery& ready) { write(request, ready); }),

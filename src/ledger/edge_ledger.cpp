@@ -46,6 +46,7 @@ class assembled_edge_ledger final : public edge_ledger {
     return leases_.leased(lease, now_ms);
   }
   [[nodiscard]] preferences last_known(lease_id lease) const override { return leases_.last_known(lease); }
+  void prefetch(lease_id lease) const override { leases_.prefetch(lease); }
   void refresh(lease_id lease, std::function<void(bool)> done) override {
     leases_.refresh(lease, std::move(done));
   }

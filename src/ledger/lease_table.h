@@ -11,6 +11,7 @@
 #include <memory>
 #include <vector>
 
+#include "base/prefetch.h"
 #include "ledger/cadence.h"
 #include "ledger/caller.h"
 #include "ledger/record.h"
@@ -29,6 +30,7 @@ class lease_table {
     return now_ms < held.valid_until_ms ? std::optional(held.known) : std::nullopt;
   }
   [[nodiscard]] preferences last_known(lease_id lease) const { return slots_[lease].known; }
+  void prefetch(lease_id lease) const { base::prefetch(slots_[lease]); }
   void refresh(lease_id lease, std::function<void(bool)> done);
   void on_change(std::function<void(lease_id)> handler) { on_change_ = std::move(handler); }
   void acknowledge(lease_id lease, impression seen);

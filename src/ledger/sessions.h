@@ -49,6 +49,8 @@ class sessions {
   [[nodiscard]] virtual std::optional<preferences> leased(lease_id lease, millis now_ms) const = 0;
   /// The newest known here, lease or no lease: good for predicting demand and nothing else.
   [[nodiscard]] virtual preferences last_known(lease_id lease) const = 0;
+  /// A hint that the lease is about to be used.
+  virtual void prefetch(lease_id lease) const = 0;
   /// Asks the keepers now, batched with others. True as soon as leased() has an answer; false after 400 ms.
   virtual void refresh(lease_id lease, std::function<void(bool)> done) = 0;
   /// Runs when last_known() changes.

@@ -7,6 +7,7 @@
 #include <deque>
 
 #include "base/metrics.h"
+#include "base/prefetch.h"
 #include "net/listener.h"
 #include "net/served_connection.h"
 
@@ -141,6 +142,12 @@ std::uint16_t http_server::port() const {
 
 bool exchange::open() const {
   return connection_ != nullptr && connection_->holds(serial_);
+}
+
+void exchange::prefetch() const {
+  if (connection_ != nullptr) {
+    base::prefetch(*connection_);
+  }
 }
 
 millis exchange::age_ms() const {

@@ -58,6 +58,8 @@ class exchange {
 
   /// Whether an answer would still be sent.
   [[nodiscard]] bool open() const;
+  /// A hint that it is about to be answered.
+  void prefetch() const;
   /// At least this long ago the request reached this machine, read or not. Costs a system call.
   [[nodiscard]] millis age_ms() const;
   /// Closes the connection if its client closed it too while the request lay unread, and says whether it did.

@@ -96,6 +96,32 @@ TEST(assembler, an_idle_machine_makes_for_itself_what_a_somewhat_slow_maker_stil
   expect_all_own(site.machines[0], 30, arrived_ms + 250);
 }
 
+TEST(assembler, on_shared_cores_a_somewhat_slow_makers_work_is_not_done_twice) {
+  fake_site site(3, dear, 0.125);
+  site.machines[1].batch_ms = 35;
+  ask_for_many(site.machines[0], 0, 30);
+  site.world.run_for(1000);
+  const double before = composites_made();
+  const millis arrived_ms = site.publish();
+  site.world.run_for(2000);
+  expect_all_own(site.machines[0], 30, arrived_ms + 400);
+  EXPECT_EQ(composites_made() - before, 30);
+}
+
+TEST(assembler, no_composite_starts_while_writes_go_first_and_all_follow_afterwards) {
+  fake_site site(1);
+  fake_machine& machine = site.machines[0];
+  ask_for_many(machine, 0, 30);
+  site.world.run_for(1000);
+  machine.give_way(true);
+  const millis arrived_ms = site.publish();
+  site.world.run_for(100);
+  EXPECT_TRUE(machine.answers.empty());
+  machine.give_way(false);
+  site.world.run_for(100);
+  expect_all_own(machine, 30, arrived_ms + 150);
+}
+
 TEST(assembler, a_crawling_machine_has_its_own_viewers_composites_made_by_its_site_mates) {
   fake_site site(3, dear / 4);  // under a sanitizer too, 400 ms must be many times a composite's real cost
   for (fake_machine& machine : site.machines) {

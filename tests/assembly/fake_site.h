@@ -20,8 +20,10 @@ struct answered {
 class fake_machine final : public feed::follower, public cluster::gossip, public audience {
  public:
   fake_machine(testing::fake_world::node& host, node_id id, const cluster::cluster_map& map,
-               std::uint32_t cost)
-      : host_(host), view_(id, map), assembler_({host, host, view_, *this, *this, thread(), 1}, *this) {
+               std::uint32_t cost, double cores)
+      : host_(host),
+        view_(id, map),
+        assembler_({host, host, view_, *this, *this, thread(), 1, cores}, *this) {
     match_.info.set_id(1);
     match_.info.set_name("final");
     feed::catalogue& choices = *match_.info.mutable_choices();
@@ -45,6 +47,7 @@ class fake_machine final : public feed::follower, public cluster::gossip, public
     assembler_.want({{1, number}, choice}, ++asked_, greedy);
     return asked_;
   }
+  void give_way(bool to_writes) { assembler_.give_way(to_writes); }
 
   std::map<waiter, answered> answers;
   millis batch_ms = 1;  // how long the thread takes over a batch, on the simulated clock
@@ -90,14 +93,14 @@ class fake_machine final : public feed::follower, public cluster::gossip, public
 };
 
 struct fake_site {
-  explicit fake_site(node_id size, std::uint32_t cost = 1) {
+  explicit fake_site(node_id size, std::uint32_t cost = 1, double cores_each = 1) {
     cluster::cluster_map map;
     map.add_sites();
     for (node_id id = 0; id < size; ++id) {
       map.add_nodes()->set_name("m" + std::to_string(id));
     }
     for (node_id id = 0; id < size; ++id) {
-      machines.emplace_back(world[id], id, map, cost);
+      machines.emplace_back(world[id], id, map, cost, cores_each);
     }
   }
 
