@@ -10,6 +10,7 @@ endfunction()
 
 viewer_loop_server(lean)
 viewer_loop_server(asio)
+viewer_loop_server(sendfile)
 find_library(uring uring)
 if(uring)
   viewer_loop_server(uring ${uring})
