@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cmath>
 #include <limits>
+#include <span>
 
 namespace touchline::bench {
 namespace {
@@ -33,24 +34,47 @@ struct bracket {
   }
 };
 
-}  // namespace
-
-std::vector<trial> search(const workload& load, const std::vector<contender>& tunings,
-                          const search_plan& plan) {
-  std::vector<trial> trials;
-  trials.reserve(tunings.size() + plan.most_trials);
+/// Tries each tuning on one audience, and returns the place of the quickest.
+std::size_t compare(const workload& load, const std::vector<contender>& tunings, std::size_t viewers,
+                    std::vector<trial>& trials) {
   for (const contender& tuning : tunings) {
-    trials.push_back(run_trial(load, tuning, plan.first_viewers));
+    trials.push_back(run_trial(load, tuning, viewers));
   }
-  const auto quickest = std::ranges::min_element(trials, {}, wait_of);
-  const contender& chosen = tunings.at(quickest - trials.begin());
-  trial last = *quickest;
+  const auto tried = std::span(trials).last(tunings.size());
+  return std::ranges::min_element(tried, {}, wait_of) - tried.begin();
+}
+
+bracket close_in(const workload& load, const contender& tuning, trial last, const search_plan& plan,
+                 std::vector<trial>& trials) {
   bracket known;
   known.narrow(last);
   for (auto left = plan.most_trials; left > 0 && known.failed > known.passed * (1.001 + plan.precision);
        --left) {
-    last = run_trial(load, chosen, static_cast<std::size_t>(known.next_after(last, plan.precision)));
+    last = run_trial(load, tuning, static_cast<std::size_t>(known.next_after(last, plan.precision)));
     known.narrow(trials.emplace_back(last));
+  }
+  return known;
+}
+
+}  // namespace
+
+std::vector<trial> search(const workload& load, std::vector<contender> tunings, const search_plan& plan) {
+  std::vector<trial> trials;
+  // The tuning that is quickest on the first audience need not be the one that carries most, so the others
+  // are tried again on the audience that it failed.
+  for (std::size_t viewers = plan.first_viewers; !tunings.empty();) {
+    const bool first_round = trials.empty();
+    const std::size_t place = compare(load, tunings, viewers, trials);
+    const trial quickest = trials.at(trials.size() - tunings.size() + place);
+    if (!first_round && !quickest.passed()) {
+      break;
+    }
+    const bracket known = close_in(load, tunings.at(place), quickest, plan, trials);
+    if (plan.most_trials == 0 || std::isinf(known.failed)) {
+      break;
+    }
+    tunings.erase(tunings.begin() + static_cast<std::ptrdiff_t>(place));
+    viewers = static_cast<std::size_t>(known.failed);
   }
   return trials;
 }
