@@ -129,11 +129,14 @@ void assembler::on_control(node_id from, const wire::control& message) {
   for (const std::uint64_t choice : refusal.combinations()) {
     refused_by_mate({{refusal.match(), refusal.segment()}, combination::unpack(choice)});
   }
-  // On shared cores, whoever finishes first has been lucky, and is no measure of the others.
-  const double usual_stretch = std::max(maker_.bench().stretch(), threads_a_core_);
-  if (maker_.bench().idle() && message.working().stretch() > slow_beside_ours * usual_stretch) {
+  if (maker_.bench().idle() && message.working().stretch() > slow_beside_ours * own_stretch()) {
     makers_.found_slow(from);
   }
+}
+
+double assembler::own_stretch() const {
+  // On shared cores, a machine that finished first was lucky, and is no measure of the others.
+  return std::max(maker_.bench().stretch(), threads_a_core_);
 }
 
 void assembler::refused_by_mate(const composite_key& key) {
@@ -275,8 +278,7 @@ bool assembler::worth_taking_back(const need& wanted, millis now_ms, millis pati
   return wanted.viewers > 0 && wanted.ordered_from != self_ && waited_ms > patience_ms &&
          static_cast<double>(now_ms - worked_ms_) >=
              idle_share_to_take_back * static_cast<double>(waited_ms) &&
-         threads_a_core_ <= 1 && maker_.bench().stretch() < most_stretch_to_take_back &&
-         makers_.usable(self_);
+         own_stretch() < most_stretch_to_take_back && makers_.usable(self_);
 }
 
 void assembler::review() {

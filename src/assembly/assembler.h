@@ -60,7 +60,7 @@ class assembler {
   [[nodiscard]] const shelf& segments() const { return shelf_; }
   /// Nothing for a match that is not known here.
   [[nodiscard]] std::optional<node_id> maker_of(match_id match, combination choice) const;
-  /// A write serves a viewer far sooner than a rare composite does, so on one core the writes go first.
+  /// A write serves a viewer far sooner than a rare composite does, so a lone thread waits for writes.
   void give_way(bool to_writes) { maker_.bench().give_way(to_writes); }
   millis take_compose_ms() { return maker_.bench().take_busy_ms(); }
   /// Distinct combinations that were waited for when the newest segment came.
@@ -85,6 +85,7 @@ class assembler {
   };
 
   void on_control(node_id from, const wire::control& message);
+  [[nodiscard]] double own_stretch() const;
   void refused_by_mate(const composite_key& key);
   /// From that maker, or else from whichever is now the combination's.
   void order_again(demand& segment, combination choice, need& wanted, std::optional<node_id> from);

@@ -14,7 +14,10 @@ constexpr millis writes_first_for_ms = 350;
 }  // namespace
 
 void burst_writer::burst_began() {
-  burst_began_ms_ = clock_.now_ms();
+  // A burst of another match must not keep requests unread for longer.
+  if (!deferring_ || first_for_ms() == 0) {
+    burst_began_ms_ = clock_.now_ms();
+  }
   put_writes_first();
 }
 
@@ -24,9 +27,10 @@ millis burst_writer::first_for_ms() const {
 
 void burst_writer::put_writes_first() {
   const millis defer_ms = busy() ? first_for_ms() : 0;
+  deferring_ = defer_ms > 0;
   server_.defer_reading(defer_ms);
   // Only while nothing is read, or a client could keep up a supply of writes and so stop the compositing.
-  assembler_.give_way(defer_ms > 0 && writing() && !server_.saturated());
+  assembler_.give_way(deferring_ && !residents_.empty() && !server_.saturated());
 }
 
 void burst_writer::add(assembly::delivery ready) {

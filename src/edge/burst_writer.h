@@ -57,6 +57,7 @@ class burst_writer {
   std::deque<outgoing> displaced_;
   base::timer timer_;
   millis burst_began_ms_ = 0;
+  bool deferring_ = false;
 };
 
 }  // namespace touchline::edge

@@ -39,6 +39,7 @@ class held_requests {
   held_requests(base::scheduler& clock, std::function<bool()> busy, std::function<void(name)> on_expiry)
       : clock_(clock), busy_(std::move(busy)), on_expiry_(std::move(on_expiry)), timer_(clock) {}
 
+  /// `for_ms` is negative for a request that was read after it was due.
   name hold(const held_request& request, millis for_ms);
   /// Null once it has been released.
   held_request* find(name request) { return live(request) ? &slots_[index_of(request)].request : nullptr; }

@@ -118,7 +118,7 @@ void segment_desk::get(const session_request& asked, std::uint64_t number) {
                   .has_wait = wait_text.has_value(),
                   .early = early,
                   .hops = static_cast<std::uint8_t>(std::min<std::uint64_t>(hops, most_hops))},
-                 std::max(left_ms, early ? 0 : least_hold_for_present_ms));
+                 early ? left_ms : std::max(left_ms, least_hold_for_present_ms));
   if (early && !feed_check_.pending()) {
     checked_ms_ = edge_.clock.now_ms();
     feed_check_.every(feed_check_ms, [this] { turn_away_the_waiting(); });

@@ -43,5 +43,13 @@ TEST_F(held_requests_test, a_burst_puts_expiry_off_only_briefly) {
   EXPECT_EQ(expired.size(), 1);
 }
 
+TEST_F(held_requests_test, one_that_was_read_long_after_it_was_due_is_not_put_off_further) {
+  busy = true;
+  world.run_for(1000);
+  held.hold({}, -250);
+  world.run_for(1);
+  EXPECT_EQ(expired.size(), 1);
+}
+
 }  // namespace
 }  // namespace touchline::edge
