@@ -44,7 +44,7 @@ void declare(CLI::App& app, options& chosen) {
   app.add_option("--tuning", chosen.tuning, "Only the tunings whose names contain this");
   app.add_option("--viewers", chosen.plan.first_viewers,
                  "The first audience to try; 0 takes a guess for each server");
-  app.add_option("--trials", chosen.plan.most_trials, "Most further audiences to try");
+  app.add_option("--trials", chosen.plan.most_trials, "Most further audiences to try with a tuning");
   app.add_option("--seconds", chosen.load.peak_s, "Length of a trial once everyone has joined");
   app.add_option("--segment-bytes", chosen.load.match.most_segment_bytes, "Size of a base segment");
   app.add_option("--cost", chosen.load.match.cost, "Rounds of the compositing transform");

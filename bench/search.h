@@ -7,7 +7,7 @@ namespace touchline::bench {
 
 struct search_plan {
   std::size_t first_viewers = 0;
-  std::size_t most_trials = 7;  // after one for each tuning
+  std::size_t most_trials = 9;  // after one for each tuning
   double precision = 0.06;      // between the largest audience that passed and the smallest that failed
 };
 

@@ -29,7 +29,7 @@ heartbeats. Pinning helps when an edge has a core to itself, and hurts when it h
 
 A write serves a viewer in 16 µs and a rare composite serves one in 400, so the shortest job first should be the write.
 Niceness had failed because it also put compositing behind every other process. So we paused the compositing thread
-only while over 100 answers were queued (`experiments/burst_order/writes_first.patch`, against e9033c3). Two runs each,
+only while over 100 answers were queued (a patch against e9033c3). Two runs each,
 alternating, on 32 Zen 5 vCPUs:
 
 | Headline (median), ms | As it is | Writes first |
@@ -40,7 +40,34 @@ alternating, on 32 Zen 5 vCPUs:
 
 The median falls by up to a third, and the headline, which we had expected to gain 9%, does not move. Near the limit it
 is worse, though a third run there gave 285 ms. The likely cause is that the last viewers are then waiting for a
-composite when their `wait` ends, get a 204, and ask again behind everyone else. The headline is the measure, so we left it.
+composite when their `wait` ends, get a 204, and ask again behind everyone else. The headline is the measure, so we left it at first.
+
+### Writes first, again
+
+That verdict was wrong, or true only of that audience. On a faster VM (Zen 5; 215 µs a composite, 7 µs a write) with 170,000
+viewers, a profile by time showed compositing over at 190 ms and writes going on until 250. The loop had had half a core while
+it shared one with the compositor, and then had to finish alone while other cores were done. And the headline forgives
+1% of the viewers, who hold about a fifth of the combinations: that work belongs last. One run each, 12 cores, 200,000 viewers:
+
+| | Headline, ms | Median, ms | Composites a combination |
+|---|---|---|---|
+| As it was | 278 | 131 to 160 | 1.004 |
+| The compositor at nice 19 | 286 | 112 to 133 | 1.094 |
+| Paused while over 500 answers are queued | 250 | 88 to 97 | 1.003 |
+| **Paused while over 100 are** | **238** | **84 to 90** | 1.001 |
+| The same, each edge pinned to a core | 243 | 82 to 93 | 1.003 |
+
+The product needs no count: it pauses whenever a 2 ms slice of writing ends with answers left. It does so only with one
+compositing thread, and only while reading is deferred, so that no client can keep it paused. Writes to displaced viewers do not
+pause it, or their arrival would make others late.
+
+The cliff that we had blamed was real. A segment whose burst passed 300 ms took 430 to 530, not 320: `wait` ends then, and a viewer who is
+told 204 asks again behind every unread request. 204s were already put off while answers were being written, but the tail of a
+burst was now compositing. They are now put off for that too, within the same limits, and such a segment takes 300 to 380 ms.
+
+Past 205,000 viewers the file limit needs 24 edges on the 12 cores, and there the makers covered each other in error
+([makers.md](makers.md)). Pinning looked like the cure after one run (289 ms against 467), and was not after two more (476 and 466
+against 421 and 310), all before the cliff was mended. Sixteen edges did no better than 24.
 
 ### Gathering composites for site-mates
 
@@ -78,6 +105,25 @@ whole burst, and before viewers were placed by combination.
 | 280 to 380 ms | 17% | 40% | 23% | 5% |
 
 Three quarters of a burst is the composite and the kernel's send. In our own share, the largest item was the first
-touch of each viewer's request, seat, lease and connection, so these are now fetched for 32 viewers at a time. That
-change was not timed on its own. A fifth of a composite is `malloc` and `free` inside OpenSSL. Another allocator would
+touch of each viewer's request, seat, lease and connection, so each is now fetched a few viewers ahead, while the kernel
+sends. That is simpler than touching them 32 at a time, as we first did, and no quicker: our share of a burst stayed at 11%. The
+first version was slower, because g++ drops calls to a function that only prefetches. A fifth of a composite is `malloc` and `free` inside OpenSSL. Another allocator would
 shrink it, but that would be making the transform cheaper, so we did not try.
+
+## Fresh memory
+
+The first burst after a ramp was sometimes a quarter slower than the rest (302 ms against 231 to 250), and being the worst, it set the
+headline. A quarter of that burst was the kernel clearing pages for socket buffers, against 1% in later ones. We take those for pages that the
+VM had never touched, which its host must first supply; the spike came and went between identical runs. We changed nothing for it.
+
+At 500 KB the same thing was ours. Up to a quarter of a burst was page faults, since glibc gave each freed composite back to the kernel.
+One run each, 12 cores, 7,000 viewers:
+
+| | Headline, ms | Slowest 1% of the last three segments, ms |
+|---|---|---|
+| glibc as it comes | 318 | 227 to 237 |
+| Huge pages for the heap | 259 | 225 to 264 |
+| **Freed memory is kept** | 255 | 193 to 209 |
+
+An edge therefore stays at its largest size until it restarts. The peers' backend has the same setting. Small allocations, and so the
+transform, are not affected.

@@ -62,7 +62,7 @@ Acknowledged, confirmed and counted were equal at the end of every run, and no r
    the plain in these runs was in the flush, where five segments' work meets too few cores.
 10. **The same, just after the next segment came.** A viewer who asked for a backlog's last segment 2,005 to
     2,050 ms after the flush was treated as catching up, and held for 390 to 455 ms. A backlog now keeps its short
-    patience for the whole 2,300 ms. That mend has a unit test, but came too late for another full run. All but a
+    patience for the whole 2,300 ms. That mend has a unit test. All but a
     handful of the plain segments were in the flush.
 11. **A slowed machine answered 204 and then fell silent**, so its viewers began their time-out late and some waited
     up to 1,321 ms. Not mended.
@@ -71,14 +71,36 @@ On the VMs `bystanders_hurt` was in the thousands at full density, because 21,60
 put the 99th percentile near 300 ms with no fault at all. At density 0.4 it was 1. In seeds 601 to 605 it was 4,234 to
 16,362, with the 99th percentile over each run between 296 and 508 ms.
 
-## Where that leaves the goals
+Seed 603, run again after (10) and alone on 24 cores with `--threads 2`, had no violation and 13 plain segments.
 
-Of the last five seeds at the default cost, four had no violation, four kept displaced waits under 1,200 ms, all
-kept the totals within 5 s, and none was free of plain segments. No run had the host to itself.
+## With the backlog in order
 
-## Seed 603 after its fix
+`faults` at the default cost on one host of 32 vCPUs (Zen 5), after the changes in [backlogs.md](backlogs.md). No run had a
+violation, and acknowledged, confirmed and counted were equal in each. Seeds 802, 813, 823 and a second 821 were stopped early,
+to make way for newer code or a quieter host.
 
-With the backlog's deadline mended, and the only rehearsal on 24 cores (`--threads 2`), seed 603 had no violation. The
-longest displaced wait was 958 ms, the totals' lag 2.6 s and the headline 265 ms. 13 segments were plain, so the goal of
-none is still missed. The run that failed had shared its host with two others, so this does not separate the fix from
-the extra CPU.
+| Commit | Seed | Beside it | Longest displaced wait, ms | Plain | Totals' lag, s | Headline, ms | Found |
+|---|---|---|---|---|---|---|---|
+| a357127 | 801 | | 937 | 0 | 2.8 | 561 | |
+| a615918 | 811 | | 930 | 5 | 3.2 | 436 | 12 |
+| a615918 | 812 | | 942 | 0 | 2.6 | 356 | |
+| c132f15 | 811 again | three compilers | 927 | 0 | 3.3 | 439 | |
+| c132f15 | 821 | three compilers | 931 | 2 | 3.3 | 420 | 13 |
+| c132f15 | 822 | three compilers | 934 | 0 | 2.7 | 571 | |
+| 63eee14 | 831 | seed 832, three compilers | 925 | 0 | 3.3 | 1,072 | |
+| 63eee14 | 832 | seed 831, three compilers | 936 | 84 | 2.9 | 1,030 | 14 |
+| 63eee14 | 833 | seed 834 | 933 | 0 | 3.1 | 618 | |
+| 63eee14 | 834 | seed 833 | 974 | 201 | 3.2 | 497 | 14 |
+| 47cd53c | 835 | two compilers | 939 | 0 | 2.8 | 1,061 | |
+
+12. **A restarted maker dropped orders and was never covered.** Mended; see [makers.md](makers.md).
+13. **A slow maker's refusal of an older segment meant plain.** Mended, and also in makers.md.
+14. **Two clusters on one host do not fit a backlog into 2 s.** Alone, 99% of a backlog is out in 1.1 to 1.4 s. In pairs it took 1.6 s,
+    and in these two runs the rarest combinations missed their deadline and went out plain, on time. We ran pairs,
+    having guessed that bursts a second apart would not meet. A backlog lasts longer than that.
+
+The headline misses its 300 ms in every run, and `bystanders_hurt` was 256 to 5,098. A site of three has three times the
+compositing on each machine, so it waits about 200 ms with no fault, and a slowed machine's own viewers count in the headline.
+
+Seven smaller runs on e9033c3, of 1 × 4 to 6 × 3 at 0.3 of the audience, applied 49 freezes, isolations, cuts, kills and wipes to
+one machine or site at a time. They had no violation and no plain segment, and displaced viewers waited at most 972 ms.

@@ -47,6 +47,10 @@ and pass a slow one over for 20 s. They passed on a simulated network, and fed o
    could have met. The estimate now falls at once, rises slowly, and is not used for three batches. A maker that
    lacks the base also used to refuse; now it stays silent and is covered. Both changed together.
 
+The second guess came back once writes went before compositing. With 24 edges on 12 cores, whoever finished first had had a core to
+itself, found the others slow, and took their work back onto cores that they shared: 1.05 composites a combination. An edge knows its
+share of the host. It now counts itself at least as slow as that share makes it, in both rules. That gave 1.00 to 1.01.
+
 ## Silence is not enough
 
 Covering goes by a maker's silence, so an order that it *dropped* was never covered while its other answers flowed. A

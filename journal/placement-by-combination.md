@@ -33,6 +33,22 @@ Turning it on exposed a bug. With many machines choosing the same target, a site
 overwrote its later answers, and the fullest machine in a simulated surge reached 420 viewers against a mean of 400.
 A note may no longer lower a count that a recent answer gave.
 
+## Those who do not fit
+
+The product first sent a joiner whom its maker could not take to the next machine in the *join's* own order. The popular makers turn
+away a share of all their combinations, rare ones too, and each of those was then wanted on many machines. Ordering by
+combination keeps them together. 24 edges on 12 cores, 260,000 viewers, seeds 1 and 2:
+
+| The others are ordered | Composites sent, a segment | Headline, ms |
+|---|---|---|
+| By the join | 16,330 and 16,570 | 311 and 308 |
+| By combination | 7,529 and 7,585 | 296 and 292 |
+| **By combination, those below the mean first** | 7,840 and 8,157 | 317 and 281 |
+
+The second row failed the test of evenness, with 417 viewers against a limit of 416: every machine sends the same overflow to the same
+place before it hears that the place is full. Halving the slack of 2% mended that and put too few viewers on their maker. So overflow
+now stops at the mean, and the slack is left to each maker's own. The headlines differ by no more than the noise; the traffic is halved.
+
 ## Repeating it
 
     ninja -C build/release touchline touchline_rival

@@ -19,6 +19,19 @@ We kept our own loop. It is about 2 µs from bare and a third cheaper than Asio,
 before viewers. io_uring is a real gain, of about 0.6 µs a write: the cost is the TCP stack, not the system call. That is
 about 1% of an edge's burst, which does not pay for a second way of writing that containers often forbid.
 
+## Lending the shared bytes instead of copying them
+
+`sendfile` from a file in memory gives the socket the composite's own pages, at the price of a second call for the viewer's part.
+The bare server on 12 Zen 5 cores, one run each (`sendfile_server.cpp`):
+
+| CPU a write, µs | 4 KB | 30 KB | 500 KB |
+|---|---|---|---|
+| Copied | 7.3 | 9.9 | 190 |
+| Lent | 8.1 | 9.5 | 85 |
+
+We had hoped for a gain at 4 KB, and it is a loss. At 500 KB it halves a write, but making the file costs about one, so only popular
+combinations would gain. Copying and its allocation are about 7% of the product's burst at that size, and HTTPS could not use it. We left it.
+
 ## Reading during the burst
 
 We expected requests read during the burst to delay it badly. In the server alone they hardly do: 123 to 135 ms with
