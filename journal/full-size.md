@@ -105,6 +105,62 @@ headline under 300 ms. But no VM lost over 45% of its time in it, so it does not
 
 100 ms was not reached. The slowest 1% waited 70 ms at a quarter of the audience, and about 200 ms at the peak.
 
+## Again, on quiet hosts, with the new burst
+
+These runs came after writes were put before compositing ([burst-order.md](burst-order.md)). The hosts had changed too: every
+VM was a Zen 5 (EPYC family 26), and none lost over 1% of its time in any 2 s of runs 8 and 9. They still differed: a 1 s
+loop on all cores took twice as long on some as on others.
+
+First, one site of 30,000 viewers in `steady.toml` for 40 s, with the old and the new program in turn. The new one was a
+draft of 6bdfc2d. Each cell is the headline and the median, in ms.
+
+| VMs a site | Old (af1d6ec) | New | Old | New | Old | New |
+|---|---|---|---|---|---|---|
+| 1 | 321, 156 | 283, 121 | 232, 120 | 255, 106 | 198, 102 | 188, 87 |
+| 2, viewers by host | 156, 65 | 120, 54 | 144, 60 | 166, 62 | 165, 68 | 171, 61 |
+
+**That does not separate the programs.** The new headline is lower in three pairs of six. Its median is lower in five, but
+the lone VM got steadily faster through the series, which favours whichever ran second: the old program's own CPU time fell
+from 64 to 44 s, with no stolen time. Composites for each combination did fall, from 1.004 to 1.012 down to 1.002 to 1.004.
+Since the old program took 550 ms on one VM before and 198 to 321 here, credit what follows mostly to the machines.
+
+Then `final.toml` in full, once in each layout, on 6bdfc2d. The site that is killed had eight VMs, and only its edges were
+paced, to 400 Mbit/s. The three origins and the coordinator each had a further VM of 4 vCPUs. There were 250 workers, placed
+by host. The kill and the restart came within 15 ms of their announced times. In run 8 the eight slowest VMs in that loop
+went to the killed site, and the fastest to the next biggest; run 9 took them as they came.
+
+| | Run 8: one VM a site (47) | Run 9: two VMs a site (86) |
+|---|---|---|
+| Violations, plain segments, refused joins | 0 | 0 |
+| Impressions acknowledged, confirmed and counted | 230,425,464 each | 230,427,734 each |
+| Headline | 356 ms | 261 ms |
+| Wait: median, 99th and 99.9th percentile, longest | 96, 293, 418 and 1,269 ms | 58, 187, 337 and 1,321 ms |
+| The worst site's 99th percentile | 446 ms | 347 ms |
+| Displaced viewers, and their longest wait | 37,330; 1,269 ms | 37,332; 935 ms |
+| Bystanders hurt | 166,592 | 30,884 |
+| From a join to the first segment, 99th percentile | 228 ms | 136 ms |
+| Moves before the kill | 0 | 1,087 |
+| Totals' lag | 3.0 s | 2.8 s |
+| Composites for each combination | 1.021 | 1.024 |
+| Server CPU and memory, etcd apart | 26,213 s; 30.1 GiB | 26,395 s; 29.9 GiB |
+| CPU just before the kill, from outside: median and busiest VM | 46 and 59% | 28 and 42% |
+| Packets dropped in the VMs | 939, on two | 12,350, on seven |
+| TCP retransmissions | 52,227 | 1,331,251 |
+| Bound on the clocks' error in a wait | 11 ms | 23 ms |
+
+**One VM a site kept every promise, but 300 ms on 40 machines is still not met.** Run 8 had 47, and 356 ms. At the peak a
+typical segment's slowest 1% waited 289 ms before the goal, 316 after it, and 334 while the site was down. A viewer counts
+as a hurt bystander after one wait over 300 ms, so that figure is mostly the ordinary tail. The viewers' processes took
+7,891 s of CPU on the same cores, and their loops were up to 40 ms behind at the 99.9th percentile.
+
+Two VMs a site brought the headline under 300 ms, but not the 99.9th percentile or the worst site. The tunnel is the suspect
+again: 29 VMs each retransmitted over 10,000 times, mostly in pairs that shared a site. Neither run met a host that took
+half a VM away, so neither shows that such a layout would now survive run 5's or run 6's.
+
+**Not mended.** Run 8 missed the 1,200 ms goal for displaced viewers. The four that it printed had been sent on by their first
+fallback to a machine of a third site, s26. That held them through three 204s and then redirected them to the fallback again,
+which served them within 25 ms. We did not find out what it was waiting for.
+
 ## Density
 
 Sites of 4 machines with 12,000 viewers each, on one VM with their viewers. Twice, at 40 sites, service stopped
@@ -116,3 +172,15 @@ asks for the whole range, and such a host needs `net.ipv4.tcp_tw_reuse=1`.
 With both, 19 sites held 912,000 viewers with no violation, no failover and exact totals, but at 671 ms. The
 median was 167 ms. The viewers' processes used nearly as much CPU as the servers, on the same 8 vCPUs. There was
 no budget left to repeat it on 40 sites, or to separate the two.
+
+On the Zen 5 hosts we tried whole sites of 25 machines at the default cost: `steady.toml --density 10` for 90 s, on 6bdfc2d.
+Each edge had a VM to itself and its 12,000 viewers, unpaced. Each row is one run.
+
+| Sites | vCPUs a VM | Viewers | Headline | Median | Impressions | Moves | Most stolen time | CPU from outside: median, busiest |
+|---|---|---|---|---|---|---|---|---|
+| 1 | 4 | 300,000 | 241 ms | 63 ms | 12,306,615, exact | 218 | 3% | 16 and 29% |
+| 3 | 2 | 900,000 | 543 ms | 138 ms | 36,925,015, exact | 85 | 23% | 32 and 52% |
+
+Neither had a violation, a plain segment or a refused join. The viewers' processes again used as much CPU as the servers: 456 s
+against 418, and 1,140 against 1,209. In both the median crept up at a constant audience, from 62 to 68 ms and from 132 to 154
+in 44 s. We do not know why, or where it would stop.
