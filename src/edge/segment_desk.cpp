@@ -192,6 +192,14 @@ void segment_desk::renew_lease(name request) {
     without_lease(request);
     return;
   }
+  if (since_ms != now_ms) {  // the refresh would outlast what is left of that patience
+    edge_.clock.after(since_ms + lease_patience_ms - now_ms, [this, request] {
+      const held_request* still = held_.find(request);
+      if (still != nullptr && !edge_.sessions.leased(still->viewer->lease, edge_.clock.now_ms())) {
+        without_lease(request);
+      }
+    });
+  }
   edge_.sessions.refresh(held.viewer->lease, [this, request](bool renewed) {
     if (!held_.live(request)) {
       return;
