@@ -1,13 +1,12 @@
 #include "floor.h"
 
-#include <sched.h>
-
 #include <chrono>
 #include <cmath>
 #include <fstream>
 #include <future>
 #include <numeric>
 
+#include "base/cores.h"
 #include "overlay/composer.h"
 #include "overlay/tracker.h"
 
@@ -17,9 +16,7 @@ namespace {
 using stopwatch = std::chrono::steady_clock;
 
 double composite_us_on(int core, const overlay::composer& composer) {
-  cpu_set_t only{};
-  CPU_SET(core, &only);
-  sched_setaffinity(0, sizeof only, &only);
+  base::keep_to_cores({&core, 1});
   const auto began = stopwatch::now();
   double made = 0;
   while (stopwatch::now() - began < std::chrono::seconds(1)) {

@@ -1,12 +1,12 @@
 // `make bench`: viewers per core for Touchline Edge, nginx and Varnish, on the same cores and viewers.
 #include <absl/strings/str_split.h>
-#include <sched.h>
 
 #include <CLI/CLI.hpp>
 #include <algorithm>
 #include <iostream>
 
 #include "base/bytes.h"
+#include "base/cores.h"
 #include "base/files.h"
 #include "net/loop.h"
 #include "results.h"
@@ -59,9 +59,8 @@ void declare(CLI::App& app, options& chosen) {
 }
 
 void share_out_cores(options& chosen) {
-  cpu_set_t allowed{};
-  sched_getaffinity(0, sizeof allowed, &allowed);
-  const auto count = static_cast<std::size_t>(CPU_COUNT(&allowed));
+  const std::vector<int> allowed = base::allowed_cores();
+  const std::size_t count = allowed.size();
   const std::size_t serving =
       chosen.cores > 0 ? chosen.cores : std::clamp<std::size_t>(count * 3 / 8, 1, most_server_cores);
   if (serving >= count) {
@@ -69,10 +68,8 @@ void share_out_cores(options& chosen) {
         "the viewers need a core of their own: give fewer --cores, or use a larger machine");
   }
   workload& load = chosen.load;
-  for (int core = 0; core < CPU_SETSIZE; ++core) {
-    if (CPU_ISSET(core, &allowed) != 0) {
-      (load.server_cores.size() < serving ? load.server_cores : load.viewer_cores).push_back(core);
-    }
+  for (const int core : allowed) {
+    (load.server_cores.size() < serving ? load.server_cores : load.viewer_cores).push_back(core);
   }
 }
 

@@ -4,6 +4,7 @@
 #include <cmath>
 #include <csignal>
 
+#include "base/cores.h"
 #include "base/log.h"
 #include "cli/command.h"
 #include "cluster/node_context.h"
@@ -50,6 +51,9 @@ int run_node(const cluster::node_settings& settings) {
   log::set_node(settings.name);
   if (settings.role == cluster::process_role::etcd) {
     return origin::run_etcd_member(settings);
+  }
+  if (!settings.pinned_to.empty()) {
+    base::keep_to_cores(settings.pinned_to);
   }
   net::loop loop;
   for (const int signal : {SIGINT, SIGTERM}) {

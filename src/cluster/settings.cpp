@@ -3,11 +3,12 @@
 #include <absl/container/flat_hash_map.h>
 #include <fmt/format.h>
 #include <malloc.h>
-#include <sched.h>
 
 #include <algorithm>
 #include <array>
+#include <span>
 
+#include "base/cores.h"
 #include "cluster/keys.h"
 #include "cluster/settings_file.h"
 
@@ -48,12 +49,24 @@ etcd_access access_for(const settings_file& file, const node_section& self) {
   return access;
 }
 
-double share_of_cores(const settings_file& file, const node_section& self) {
+std::size_t edges_beside(const node_section& self, std::span<const node_section> among) {
   const bool local = is_loopback(self.host);
-  const auto edges = std::ranges::count_if(file.nodes, [&](const node_section& node) {
+  return std::ranges::count_if(among, [&](const node_section& node) {
     return node.role == process_role::edge && (node.host == self.host || (local && is_loopback(node.host)));
   });
-  return usable_cores() / std::max(1.0, static_cast<double>(edges));
+}
+
+double share_of_cores(const settings_file& file, const node_section& self) {
+  return usable_cores() / std::max(1.0, static_cast<double>(edges_beside(self, file.nodes)));
+}
+
+/// A host's edges take its cores in turn, and go round again if they are more.
+std::vector<int> cores_of(const settings_file& file, const node_section& edge) {
+  const std::vector<int> allowed = base::allowed_cores();
+  const std::size_t each = std::max<std::size_t>(allowed.size() / edges_beside(edge, file.nodes), 1);
+  const std::size_t first = edges_beside(edge, {file.nodes.data(), &edge}) * each % allowed.size();
+  const auto own = std::span(allowed).subspan(first, each);
+  return {own.begin(), own.end()};
 }
 
 node_settings settings_for(const settings_file& file, const std::string& node_name) {
@@ -85,6 +98,9 @@ node_settings settings_for(const settings_file& file, const std::string& node_na
   settings.capacity = or_else(node.capacity, file.capacity);
   settings.threads = or_else(threads, std::max(1U, static_cast<std::uint32_t>(cores)));
   settings.cores = threads == 0 ? cores : std::min<double>(cores, threads);
+  if (file.pin_edges && node.role == process_role::edge) {
+    settings.pinned_to = cores_of(file, node);
+  }
   settings.burst_mbit_s = or_else(node.burst_mbit_s, file.burst_mbit_s);
   settings.emulate_distance = file.emulate_distance;
   return settings;
@@ -134,8 +150,7 @@ std::string host_and_port(std::string_view host, std::uint16_t port) {
 }
 
 std::uint32_t usable_cores() {
-  cpu_set_t allowed{};
-  return sched_getaffinity(0, sizeof allowed, &allowed) == 0 ? CPU_COUNT(&allowed) : 1;
+  return base::allowed_cores().size();
 }
 
 std::string settings_file::resolve(const std::string& maybe_relative) const {

@@ -60,6 +60,7 @@ struct node_settings {
   std::uint32_t capacity = 0;      // viewers; 0 works one out
   std::uint32_t threads = 1;       // never 0
   double cores = 1;                // this edge's share of its host, which may be a fraction of one
+  std::vector<int> pinned_to;      // cores; empty for wherever the kernel puts it
   std::uint32_t burst_mbit_s = 0;  // 0: bursts are not paced
   bool emulate_distance = false;   // delay messages between sites by half their round trip
 };

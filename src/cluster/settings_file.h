@@ -56,6 +56,7 @@ struct settings_file {
   std::string listen;
   std::uint32_t capacity = 0;
   std::uint32_t threads = 0;
+  bool pin_edges = false;
   std::uint32_t burst_mbit_s = 0;
   std::string certificate_file;
   std::string key_file;

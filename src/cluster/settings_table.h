@@ -30,6 +30,8 @@ constexpr auto top_settings = std::to_array<setting<settings_file>>({
      "What one edge admits. 0 works it out from the edge's share of the cores and its file limit."},
     {"threads", &settings_file::threads, "threads",
      "What one edge uses. 0 shares the host's cores evenly among its edges."},
+    {"pin_edges", &settings_file::pin_edges, "",
+     "Keeps each edge to its own share of the host's cores. Quicker if each has a whole core to itself."},
     {"burst_mbit_s", &settings_file::burst_mbit_s, "Mbit/s",
      "Paces an edge's burst of segments: about 80% of its share of the link. 0 does not pace."},
     {"certificate_file", &settings_file::certificate_file, "path",

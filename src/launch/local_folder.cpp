@@ -54,6 +54,8 @@ cluster::settings_file plan(const local_cluster_options& options, const std::fil
       nodes.add_edge(site, addresses.next());
     }
   }
+  // With a core set aside for each edge, each keeps to its own. Edges that share cores do better unpinned.
+  file.pin_edges = file.nodes.size() == options.cores.size() && options.threads <= 1;
   for (std::uint32_t origin = 0; origin < origin_count; ++origin) {
     nodes.add_origin(addresses.next());
   }

@@ -12,6 +12,7 @@
 #include <deque>
 
 #include "base/bytes.h"
+#include "base/cores.h"
 #include "base/files.h"
 #include "launch/child_process.h"
 #include "launch/private_network.h"
@@ -37,12 +38,10 @@ std::size_t peak_audience(const scenario& play) {
 }
 
 std::size_t workers_here(const scenario& play, const run_options& options) {
-  cpu_set_t allowed{};
   rlimit files{};
-  sched_getaffinity(0, sizeof allowed, &allowed);
   getrlimit(RLIMIT_NOFILE, &files);
-  const std::size_t cores = options.worker_cores.empty() ? static_cast<std::size_t>(CPU_COUNT(&allowed)) / 2
-                                                         : options.worker_cores.size();
+  const std::size_t cores =
+      options.worker_cores.empty() ? base::allowed_cores().size() / 2 : options.worker_cores.size();
   const std::size_t least = workers_needed(play, 0, files.rlim_max);
   if (options.workers != 0 && options.workers < least) {
     throw std::runtime_error(fmt::format(

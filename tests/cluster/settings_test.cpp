@@ -1,4 +1,5 @@
 #include "cluster/settings.h"
+#include "base/cores.h"
 
 #include <absl/strings/str_replace.h>
 #include <gmock/gmock.h>
@@ -98,6 +99,22 @@ TEST(Settings, AppendedNodesChangeNoIdAndShareTheirHostsCores) {
   EXPECT_EQ(load(folder, longer, "l1").self, 3U);
   EXPECT_EQ(load(folder, longer, "l1").capacity, 1500U);
   EXPECT_EQ(load(folder, longer, "l1").cores, usable_cores() / 2.0);
+}
+
+TEST(Settings, PinnedEdgesOfOneHostTakeItsCoresInTurn) {
+  const scratch_folder folder;
+  const std::string longer =
+      sample +
+      to_toml(node_section{
+          .name = "l1", .id = 3, .site = "london", .host = "2001:db8::1", .port = 1, .peer_port = 2});
+  EXPECT_TRUE(load(folder, longer, "l0").pinned_to.empty());
+  const std::string pinned = "pin_edges = true\n" + longer;
+  const std::vector<int> cores = base::allowed_cores();
+  const auto half = std::max<std::ptrdiff_t>(std::ssize(cores) / 2, 1);
+  const auto second = cores.begin() + half % std::ssize(cores);
+  EXPECT_EQ(load(folder, pinned, "l0").pinned_to, std::vector(cores.begin(), cores.begin() + half));
+  EXPECT_EQ(load(folder, pinned, "l1").pinned_to, std::vector(second, second + half));
+  EXPECT_TRUE(load(folder, pinned, "e1").pinned_to.empty());
 }
 
 TEST(Settings, NodesListenOnLoopbackUnlessToldOtherwise) {
