@@ -69,6 +69,27 @@ Past 205,000 viewers the file limit needs 24 edges on the 12 cores, and there th
 ([makers.md](makers.md)). Pinning looked like the cure after one run (289 ms against 467), and was not after two more (476 and 466
 against 421 and 310), all before the cliff was mended. Sixteen edges did no better than 24.
 
+### Where it did not help, and pinning
+
+On a Zen 3 VM, where a composite costs 400 µs and the audience is a third of that, three alternating searches found no gain:
+5,428, 6,360 and 6,000 viewers a core before, and 5,738, 5,665 and 3,625 after, the last on a busy host. Only the median fell, from about
+105 to 77 ms. So the first verdict had been right for its hardware. We reproduced it on Zen 5 with `--cost 2000` and 100,000 viewers, and a
+profile showed the cores 10 to 16% idle in the first 50 ms. An edge now has one runnable thread at a time, so whenever the kernel
+stacks two edges on a core, another core has nothing to do. Seeds 1 and 2:
+
+| 12 edges on 12 cores | Headline, ms | Median, ms |
+|---|---|---|
+| No pause | 254, 267 | 89, 94 |
+| Writes first | 267, 272 | 61, 61 |
+| Only while over 3,000 are queued | 290, 267 | 81, 75 |
+| Writes first, 10 ms batches | 283, 294 | 84, 85 |
+| **Writes first, pinned** | **261, 231** | 54, 53 |
+| The same, 10 ms batches | 263, 250 | 80, 75 |
+
+Batches of 1.5 ms did as well as those of 3 (224 and 212 against 222 and 219, pinned, a few minutes later). With two edges a core pinning
+lost again: 313 and 345 against 304 and 318. So it is a setting, `pin_edges`, which a rehearsal turns on when it is given exactly a core
+for each edge. An edge cannot know that nothing else runs on its cores, so it is off by default.
+
 ### Gathering composites for site-mates
 
 A maker writes to each site-mate after every 3 ms batch, and those writes, their TLS and their wake-ups looked like a

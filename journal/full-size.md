@@ -157,9 +157,11 @@ Two VMs a site brought the headline under 300 ms, but not the 99.9th percentile 
 again: 29 VMs each retransmitted over 10,000 times, mostly in pairs that shared a site. Neither run met a host that took
 half a VM away, so neither shows that such a layout would now survive run 5's or run 6's.
 
-**Not mended.** Run 8 missed the 1,200 ms goal for displaced viewers. The four that it printed had been sent on by their first
+Run 8 missed the 1,200 ms goal for displaced viewers. The four that it printed had been sent on by their first
 fallback to a machine of a third site, s26. That held them through three 204s and then redirected them to the fallback again,
-which served them within 25 ms. We did not find out what it was waiting for.
+which served them within 25 ms. The times fit a missing lease. An edge sends such a viewer on after 400 ms, but looked only when a request came or a
+refresh failed. These viewers' requests also lasted 400 ms, so the second came just short of the limit and began a whole new
+refresh. A timer now ends it on time. That is our reading of the trace, and no full-size run has had the change.
 
 ## Density
 
@@ -170,8 +172,8 @@ which turns slow past 8,192 connections to one address, and each join also leave
 asks for the whole range, and such a host needs `net.ipv4.tcp_tw_reuse=1`.
 
 With both, 19 sites held 912,000 viewers with no violation, no failover and exact totals, but at 671 ms. The
-median was 167 ms. The viewers' processes used nearly as much CPU as the servers, on the same 8 vCPUs. There was
-no budget left to repeat it on 40 sites, or to separate the two.
+median was 167 ms. The viewers' processes used nearly as much CPU as the servers, on the same 8 vCPUs. We did
+not repeat it on 40 sites, or separate the two.
 
 On the Zen 5 hosts we tried whole sites of 25 machines at the default cost: `steady.toml --density 10` for 90 s, on 6bdfc2d.
 Each edge had a VM to itself and its 12,000 viewers, unpaced. Each row is one run.
@@ -183,4 +185,5 @@ Each edge had a VM to itself and its 12,000 viewers, unpaced. Each row is one ru
 
 Neither had a violation, a plain segment or a refused join. The viewers' processes again used as much CPU as the servers: 456 s
 against 418, and 1,140 against 1,209. In both the median crept up at a constant audience, from 62 to 68 ms and from 132 to 154
-in 44 s. We do not know why, or where it would stop.
+in 44 s. The likely cause is that viewers who change their choices are no longer on their maker
+([placement-by-combination.md](placement-by-combination.md)). We did not confirm that, or see where it stops.
