@@ -104,3 +104,26 @@ compositing on each machine, so it waits about 200 ms with no fault, and a slowe
 
 Seven smaller runs on e9033c3, of 1 × 4 to 6 × 3 at 0.3 of the audience, applied 49 freezes, isolations, cuts, kills and wipes to
 one machine or site at a time. They had no violation and no plain segment, and displaced viewers waited at most 972 ms.
+
+## With writes first
+
+`faults` at the default cost on a host of 32 vCPUs where a composite takes 215 µs, after the changes in [burst-order.md](burst-order.md).
+No run had a violation, and each counted its 4.45 million impressions exactly. Seed 914 was stopped at second 110, with no violation, to make
+way for newer code. Runs that shared the host began 21 s apart, so that their backlogs did not meet.
+
+| Commit | Seed | Beside it | Longest displaced wait, ms | Plain | Totals' lag, s | Headline, ms | Bystanders hurt | Joins refused |
+|---|---|---|---|---|---|---|---|---|
+| 6bdfc2d | 901 | nothing | 910 | 0 | 2.6 | 161 | 0 | 41 |
+| fa9d835 | 911 | nothing | 916 | 0 | 3.0 | 206 | 1 | 42 |
+| fa9d835 | 912 | nothing | 912 | 0 | 3.3 | 225 | 2 | 29 |
+| fa9d835 | 913 | nothing | 904 | 0 | 2.4 | 225 | 0 | 54 |
+| **0b98ae5** | 921 | the other two | 894 | 0 | 2.2 | 349 | 2 | 25 |
+| **0b98ae5** | 922 | the other two | 910 | 0 | 3.5 | 257 | 0 | 13 |
+| **0b98ae5** | 923 | the other two | 915 | 0 | 3.4 | 295 | 63 | 46 |
+| **0b98ae5** | 924 | the other | 910 | 0 | 2.5 | 246 | 0 | 29 |
+| **0b98ae5** | 925 | the other | 902 | 0 | 3.5 | 249 | 1 | 24 |
+
+The five seeds on 0b98ae5 meet the goals for displaced viewers, plain segments and totals. Much of the gain over the last table is the
+host's: a backlog is out here in 0.5 to 0.8 s, and (14) still holds on a slower one. The headline is set while one machine runs at a tenth of its speed,
+and so are the bystanders who waited just over 300 ms. The others were viewers that had stopped reading for over 10 s and then gave up their machine.
+In seed 901, where we looked, every refused join was sent while one site was cut off. Such a site can reach no other, and says 503.
