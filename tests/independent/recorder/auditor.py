@@ -7,6 +7,8 @@ from ..record import Exchange, now_ms
 from .session import Session
 from .stage import Stage
 
+_READERS = 8  # A session's reading takes a round trip between sites, and there are thousands.
+
 
 class Auditor:
     def __init__(self, stage: Stage, matches: list[str]) -> None:
@@ -26,9 +28,12 @@ class Auditor:
                 quiet_since + 2000
             ):
                 await asyncio.sleep(0.5)
+        await asyncio.gather(*(self._read_each(sessions[first::_READERS]) for first in range(_READERS)))
+        await asyncio.sleep(3)  # Every node is read once more.
+
+    async def _read_each(self, sessions: list[Session]) -> None:
         for session in sessions:
             await self._read_anywhere(f"{session.match}/impressions/{session.id}")
-        await asyncio.sleep(3)  # Every node is read once more.
 
     async def _watch_at(self, node: Node, sessions: list[Session]) -> None:
         for match in itertools.cycle(self._matches):
