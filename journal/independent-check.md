@@ -77,6 +77,13 @@ other faults after the list of cases changes, so a seed goes with its commit.
 | 47cd53c | 164, 1 site of 4 | 26 | 62,547 | Passed |
 | 47cd53c | 134 again, 1 site of 4 | 24 | 47,357 | Passed, but still with 70 plain segments from waking machines |
 | 47cd53c | 147 again, 1 site of 4 | 30 freezes | 48,398 | Passed, but still with 297 such segments |
+| 0b98ae5 | 171 | 23 | 68,021 | Passed |
+| 0b98ae5 | 172, beside 6,000 more viewers | 23 | 83,775 | **Failed:** one fault with no recovery in 90 s, then 14 late segments (12) |
+| 0b98ae5 | 173, 3 sites of 3 | 24 | 62,134 | Passed |
+| 0b98ae5 | 174, 1 site of 4, beside 4,000 more | 23 | 74,166 | Passed |
+| 0b98ae5 | 205, real hosts | 9 | 136,392 | **Failed** by the check's own mistake (13): three matches never closed |
+| 0b98ae5 | 172, only the origins' outage, on two VMs | 4 | 42,205 | **Failed** on both: no recovery from the second outage (12) |
+| 0b98ae5 | The same on two more, with room for the connections | 4 | 17,804 | Passed on both |
 
 Runs from 8a6dec9 to 91dfaca shared six cores of a busy host, and no slowness was excused for that. Seeds 131 to 138 each had a
 four-core VM, and the later ones, seed 134's repeats included, an eight-core VM. All of those but 146 had `--partitions`.
@@ -86,6 +93,20 @@ The conformance tests pass on a615918.
 On 47cd53c, the longest wait within the model was 1,370 ms in seed 161, 1,334 in 162, 778 in 163, 646 in 164, 757 in 134 and 772
 in 147. Seeds 161 to 164 had `--random 13`. Seed 134 is ten freezes, four encoder stalls and `--random 10`. Real hosts were not
 run again.
+
+On 0b98ae5, seeds 171 to 174 had `--random 10`. Seeds 172 and 174 had a `capacity` of 3,000, and `rehearse --cluster` beside them for 450 s.
+
+| Seed | Longest wait within the model, ms | Plain within the model | Plain beyond it | Impressions, all confirmed and counted | The rehearsal's, likewise |
+|---|---|---|---|---|---|
+| 171 | 1,325 | 1, at a cut of 0.9 s | 0 | 62,409 | |
+| 172 | 1,329, apart from (12) | 0, apart from (12) | 10,244 after (12) | 67,893 | 1,290,357 |
+| 173 | 644 | 0 | 1,751 | 55,381 | |
+| 174 | 660 | 0 | 769 | 67,348 | 889,529 |
+
+The rehearsals are not told of the check's faults, so both failed. Beside seed 174 there were 10,334 `delay` violations, all in two outages
+beyond the model. Beside seed 172 there were 291,696, first at the restart of everything and mostly from (12), and 346 for old totals during (12).
+Neither had any for bytes, events, preferences or sequence. Of the judge's own tests and the conformance tests, 54 passed. The other one,
+which reopens a cluster, could not finish because that VM had no ffmpeg.
 
 The real hosts were 12 one-core VMs for the edges and three two-core VMs for the origins, with clocks up to 75 ms apart
 when they were measured, for seeds 201 and 202. A power loss there drops whatever was not flushed.
@@ -101,6 +122,11 @@ when they were measured, for seeds 201 and 202. A power loss there drops whateve
   none of 20,887 confirmed changes was lost. No segment was plain, and the longest wait within the model was 761 ms.
 - **Seed 204,** 600 viewers for 459 s: the same eleven faults, at other sites. All 125,222 acknowledged impressions were confirmed
   and counted, and none of 18,828 confirmed changes was lost. No segment was plain, and the longest wait within the model was 949 ms.
+- **Seed 205,** 600 viewers for 428 s, with distance emulated: power loss of a site, twice of two sites and an origin machine, and twice of all 15
+  hosts; sites frozen for 9 s and 2 s, a site cut off in one direction, and a site's disks at 10 operations a second, later with other writers too.
+  Both slow keepers logged "the ledger's flush was too slow to confirm anything", with times of 1,080 to 2,808 ms. All 125,541 acknowledged impressions
+  were confirmed and, by the later reading in (13), counted. None of 19,082 confirmed changes was lost. No segment was plain, and the longest wait within
+  the model was 886 ms.
 
 ## From 0.1.0 to c132f15
 
@@ -151,6 +177,16 @@ On a third VM, c132f15 gave 49.2% and 1,947 ms, and the build with 63eee14's cha
     only three sites or machines exist. Wrong answers are still judged then. With four sites or more it is unchanged.
 11. **The release ends holds early,** by up to 149 ms here. The rule that finds it is newer than the release, and the fault is fixed.
     In the upgrade, 2,339 of the old edges' 7,079 204s were early, and none of the upgraded edges' 7,948.
+12. **Retrying viewers filled the kernel's table of tracked connections.** `--partitions` turns tracking on, and the table held 262,144. While every
+    origin was down, viewers got 503 and dialled again, as the rules say, and the table was full before the origins came back. The kernel then dropped
+    new connections, etcd's among them, so the outage lasted 143 s instead of 20 and the retries kept the table full. The next fault and the backlog fell
+    into it. No answer was wrong. Two such outages in a row, beside 6,000 viewers, failed in the same way on two VMs. On two others, with
+    `nf_conntrack_max` at 4,194,304, the table reached 382,484 and each outage was over within 22 s. A real host that tracks connections could fill its
+    table too. The whole of seed 172 was not run again.
+13. **The recorder ran out of time.** It read the sessions' counts one at a time, at 39 ms each with distance emulated, and had read 2,114 of 2,497 when its
+    90 s ended. No reading had been refused. It now reads eight at a time, with the same limit and rules; nobody else has checked that change yet.
+    On the same cluster, two minutes later, that took 19 s. With those readings added, the judge found no fault with any count, and objected only
+    that nobody had read the totals in between. The seed was not run again.
 
 Under the sanitizers, the conformance pass made an edge abort with a JWT that has no signature (a build from before 0f2c9d1,
 which fixes it). It also showed a race in the check itself: a killed node held its port a moment longer. The test now waits for
