@@ -34,9 +34,8 @@ void burst_writer::put_writes_first() {
 }
 
 void burst_writer::add(assembly::delivery ready) {
-  const auto waiters = std::exchange(ready.waiters, {});
   const auto shared = std::make_shared<const assembly::delivery>(std::move(ready));
-  for (const held_requests::name request : waiters) {
+  for (const held_requests::name request : shared->waiters) {
     residents_.push_back({request, shared});
   }
   if (!timer_.pending()) {
