@@ -54,6 +54,7 @@ void served_connection::open(unique_fd socket, tls_session session) {
   waiting_for_ = wait::first_request;
   waiting_since_ms_ = server_.owner.now_ms();
   asked_for_body_ = false;
+  sent_away_ = false;
 }
 
 void served_connection::on_ready(std::uint32_t events) {
@@ -156,6 +157,7 @@ void served_connection::dispatch(const http_message& message) {
 }
 
 void served_connection::respond(const response& answer) {
+  sent_away_ = answer.status == 503 && !stream_.hung_up();
   head_buffer head;
   format_head(answer, style_, head);
   const std::string_view head_bytes(head.data(), head.size());
@@ -257,6 +259,11 @@ void served_connection::settle_reading() {
   if (can_read() || (!input_.empty() && !input_is_partial_)) {
     stream_.revisit();
   } else if (stream_.ended()) {
+    // In an outage every player dials again after each 503. A firewall remembers an orderly close for two
+    // minutes, and once its table is full it also drops the calls that would end the outage.
+    if (sent_away_) {
+      reset_at_close(stream_.fd());
+    }
     close();
   }
 }

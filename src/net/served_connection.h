@@ -89,6 +89,7 @@ class served_connection final : public watcher {
   wait waiting_for_ = wait::first_request;
   answer_style style_;
   bool held_is_get_ = false;
+  bool sent_away_ = false;         // its last answer was 503
   bool input_is_partial_ = false;  // input_ holds no whole request
   bool asked_for_body_ = false;
   bool in_read_ = false;

@@ -1,8 +1,10 @@
 #include "net/socket.h"
 
+#include <linux/sockios.h>
 #include <netdb.h>
 #include <netinet/in.h>
 #include <netinet/tcp.h>
+#include <sys/ioctl.h>
 #include <unistd.h>
 
 #include <array>
@@ -151,6 +153,13 @@ unique_fd start_connect(const socket_address& to, const std::string& source_host
 
 void set_option(int fd, int level, int name, int value) {
   setsockopt(fd, level, name, &value, sizeof value);
+}
+
+void reset_at_close(int fd) {
+  if (int undelivered = 0; ioctl(fd, SIOCOUTQ, &undelivered) == 0 && undelivered == 0) {
+    const linger at_once{.l_onoff = 1, .l_linger = 0};
+    setsockopt(fd, SOL_SOCKET, SO_LINGER, &at_once, sizeof at_once);
+  }
 }
 
 bool is_connecting(int fd) {

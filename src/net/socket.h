@@ -63,6 +63,8 @@ unique_fd listen_on(const std::string& host_and_port);
 unique_fd start_connect(const socket_address& to, const std::string& source_host);
 
 void set_option(int fd, int level, int name, int value);
+/// If the peer has all that was sent, closing will reset the connection, which leaves no TIME_WAIT behind.
+void reset_at_close(int fd);
 
 /// Its SYN has had no answer yet.
 bool is_connecting(int fd);

@@ -83,6 +83,17 @@ class raw_client {
     return got == 0 || errno != EAGAIN;
   }
 
+  /// Closes the sending side, and waits for the server to end the connection.
+  bool hang_up_is_met_by_a_reset() {
+    shutdown(socket_.get(), SHUT_WR);
+    ssize_t got = 0;
+    run_until(loop_, [&, byte = char{}]() mutable {
+      got = recv(socket_.get(), &byte, 1, 0);
+      return got == 0 || (got < 0 && errno != EAGAIN);
+    });
+    return got < 0 && errno == ECONNRESET;
+  }
+
   void close() { socket_.reset(); }
 
  private:

@@ -107,6 +107,18 @@ TEST_F(HttpServer, AHeldRequestNoticesThatItsClientHasGoneAndItsHandleGoesStale)
               AllOf(StartsWith("HTTP/1.1 409"), EndsWith(R"("detail":"a \"gap\"","expected":7})")));
 }
 
+TEST_F(HttpServer, OnlyAClientThatLeavesAfterA503IsReset) {
+  start();
+  for (const int status : {503, 200, 404}) {
+    held.clear();
+    auto client = client_that_sent(get("/v1/hold"));
+    ASSERT_TRUE(holds(1));
+    held[0].json(status, "{}");
+    EXPECT_THAT(client.receive_until("{}"), EndsWith("{}"));
+    EXPECT_EQ(client.hang_up_is_met_by_a_reset(), status == 503) << status;
+  }
+}
+
 TEST_F(HttpServer, DeferredReadingStillSendsAnswersAndEndsByItself) {
   start();
   auto first = client_that_sent(get("/v1/hold"));
