@@ -84,6 +84,11 @@ other faults after the list of cases changes, so a seed goes with its commit.
 | 0b98ae5 | 205, real hosts | 9 | 136,392 | **Failed** by the check's own mistake (13): three matches never closed |
 | 0b98ae5 | 172, only the origins' outage, on two VMs | 4 | 42,205 | **Failed** on both: no recovery from the second outage (12) |
 | 0b98ae5 | The same on two more, with room for the connections | 4 | 17,804 | Passed on both |
+| 7920f51 | 172 again, beside 6,000 more viewers | 23 | 68,149 | Passed, with the table of connections at its default size |
+| 7920f51 | 172, only the origins' outage, likewise | 2 | 9,121 | Passed |
+| 7920f51 | 181 | 23 | 63,620 | Passed |
+| 7920f51 | 182, 1 site of 4 | 23 | 57,385 | Passed |
+| 7920f51 | 205 again, real hosts | 9 | 136,306 | Passed |
 
 Runs from 8a6dec9 to 91dfaca shared six cores of a busy host, and no slowness was excused for that. Seeds 131 to 138 each had a
 four-core VM, and the later ones, seed 134's repeats included, an eight-core VM. All of those but 146 had `--partitions`.
@@ -108,6 +113,21 @@ beyond the model. Beside seed 172 there were 291,696, first at the restart of ev
 Neither had any for bytes, events, preferences or sequence. Of the judge's own tests and the conformance tests, 54 passed. The other one,
 which reopens a cluster, could not finish because that VM had no ffmpeg.
 
+On 7920f51, each seed ran once, with the same options as on 0b98ae5. Seed 172 drew the same first six faults as before, and the same
+named cases in the same order, but other targets and random faults after the sixth. The table of tracked connections held 262,144, and was read every second.
+
+| Seed | Longest wait within the model, ms | Plain within the model | Plain beyond it | Impressions, all confirmed and counted | Most tracked connections |
+|---|---|---|---|---|---|
+| 172 | 1,321, with two sites isolated | 0 | 4 | 62,497 | 205,047 |
+| 172, only the origins' outage | | 0 | 8 | 8,426 | 220,156 |
+| 181 | 697 | 0 | 0 | 58,380 | 18,566 |
+| 182 | 686 | 0 | 707, with two of the four machines down | 51,651 | 12,258 |
+
+Both rehearsals beside seed 172 failed again, and neither had a violation for bytes, events, preferences or sequence. Beside the whole seed there were
+15,186 for `delay`, and the examples in its report are all from the two outages. The check ended and stopped the cluster at 436 s of the rehearsal's 450, which gave
+317 for old totals. So that rehearsal's count was never closed: its last reading had 1,306,346 of 1,306,439 confirmed impressions. Beside the origins' outage alone,
+the cluster stopped at 66 s, and there were 29,411 for `delay` and 1,410 for old totals.
+
 The real hosts were 12 one-core VMs for the edges and three two-core VMs for the origins, with clocks up to 75 ms apart
 when they were measured, for seeds 201 and 202. A power loss there drops whatever was not flushed.
 
@@ -127,6 +147,9 @@ when they were measured, for seeds 201 and 202. A power loss there drops whateve
   Both slow keepers logged "the ledger's flush was too slow to confirm anything", with times of 1,080 to 2,808 ms. All 125,541 acknowledged impressions
   were confirmed and, by the later reading in (13), counted. None of 19,082 confirmed changes was lost. No segment was plain, and the longest wait within
   the model was 886 ms.
+- **Seed 205 again,** on 7920f51, 600 viewers for 428 s: the same nine faults at the same places and times. The direction of the cut and the other writers' load
+  had not been noted, and may differ. All 125,493 acknowledged impressions were confirmed and counted, and none of 18,829 confirmed changes was lost.
+  Eight segments were plain, after all hosts lost power. The longest wait within the model was 807 ms.
 
 ## From 0.1.0 to c132f15
 
@@ -182,11 +205,19 @@ On a third VM, c132f15 gave 49.2% and 1,947 ms, and the build with 63eee14's cha
     new connections, etcd's among them, so the outage lasted 143 s instead of 20 and the retries kept the table full. The next fault and the backlog fell
     into it. No answer was wrong. Two such outages in a row, beside 6,000 viewers, failed in the same way on two VMs. On two others, with
     `nf_conntrack_max` at 4,194,304, the table reached 382,484 and each outage was over within 22 s. A real host that tracks connections could fill its
-    table too. The whole of seed 172 was not run again.
+    table too.
+
+    Since 7920f51, an edge resets a connection that its client leaves after a 503, and the kernel then forgets it in 10 s. With the table at its default size,
+    seed 172 passed: the outage lasted 21 s, and the table reached 205,047. Two outages in a row lasted 21 s each, and it reached 166,851 in the first and 220,156
+    in the second. The kernel never logged a full table. That peak is 84% of the table and 35 entries a viewer, so a larger audience still needs a larger one.
 13. **The recorder ran out of time.** It read the sessions' counts one at a time, at 39 ms each with distance emulated, and had read 2,114 of 2,497 when its
-    90 s ended. No reading had been refused. It now reads eight at a time, with the same limit and rules; nobody else has checked that change yet.
+    90 s ended. No reading had been refused. It now reads eight at a time, with the same limit and rules (d750ff7).
     On the same cluster, two minutes later, that took 19 s. With those readings added, the judge found no fault with any count, and objected only
-    that nobody had read the totals in between. The seed was not run again.
+    that nobody had read the totals in between. On 7920f51 the seed passed, and all 2,492 sessions were read within 20 s.
+
+    Someone else checked that this is as strict. Every session is still read after the totals have closed, a failed reading is still tried again,
+    and one that is missing is still `impressions.never_closed`. The readers share the operator's connections, and `impressions.total_falls` compares only
+    within a connection: 195 of the last 507 readings of the totals came on a new one. All 195 had to equal the sum of the sessions, which is stricter.
 
 Under the sanitizers, the conformance pass made an edge abort with a JWT that has no signature (a build from before 0f2c9d1,
 which fixes it). It also showed a race in the check itself: a killed node held its port a moment longer. The test now waits for
