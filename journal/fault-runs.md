@@ -122,8 +122,11 @@ way for newer code. Runs that shared the host began 21 s apart, so that their ba
 | **0b98ae5** | 923 | the other two | 915 | 0 | 3.4 | 295 | 63 | 46 |
 | **0b98ae5** | 924 | the other | 910 | 0 | 2.5 | 246 | 0 | 29 |
 | **0b98ae5** | 925 | the other | 902 | 0 | 3.5 | 249 | 1 | 24 |
+| 7920f51 | 931 | the other two | 900 | 0 | 3.1 | 234 | 1 | 50 |
+| 7920f51 | 932 | the other two | 919 | 0 | 2.4 | 243 | 148 | 28 |
+| 7920f51 | 933 | the other two | 912 | 0 | 2.4 | 264 | 0 | 41 |
 
-The five seeds on 0b98ae5 meet the goals for displaced viewers, plain segments and totals. Much of the gain over the last table is the
-host's: a backlog is out here in 0.5 to 0.8 s, and (14) still holds on a slower one. The headline is set while one machine runs at a tenth of its speed,
-and so are the bystanders who waited just over 300 ms. The others were viewers that had stopped reading for over 10 s and then gave up their machine.
+The five seeds on 0b98ae5, and the three after the next fix, meet the goals for displaced viewers, plain segments and totals. Much of the gain over the last table is the
+host's: a backlog is out here in 0.5 to 0.8 s, and (14) still holds on a slower one. The headline is mostly set while one machine runs at a tenth of its speed,
+and most bystanders waited just over 300 ms. The others were viewers that had stopped reading for over 10 s and then gave up their machine.
 In seed 901, where we looked, every refused join was sent while one site was cut off. Such a site can reach no other, and says 503.
