@@ -3,7 +3,7 @@
 **Problem.** A node's connections and traffic must not grow with the network, and 40 sites of 25 must start on
 one host in a minute. `bench/scale/thousand_edges.py` measures this from outside the processes, while a rehearsal
 of 10 viewers a machine at cost 10 judges every answer, and kills one site in the middle. The host had 32 cores,
-but was never free of other work.
+but was not free of other work until run 4.
 
 ## Runs at 40 sites
 
@@ -12,8 +12,9 @@ but was never free of other work.
 | 1 | 152 s | Collapse: 225,044 handshakes came to nothing, 88,226 violations (delay, and stale totals). |
 | 2 | 37 s | Compilers took over half the cores. 228,377 late segments; impressions exact. |
 | 3 | 8.9 s | Other jobs held 12 cores. 109,008 late segments, 4,444 lapses of the feed; impressions exact (383,320). |
+| 4 (7920f51) | 3.5 s | A quiet, faster host (Zen 5). No violation, a headline of 64 ms, and 390,174 impressions exact. |
 
-No run at 40 sites served its viewers on time. In run 3 the edges wanted more than the 14 cores that they got, all
+None of the first three served its viewers on time. In run 3 the edges wanted more than the 14 cores that they got, all
 in the same instant of each segment. No other promise was broken in runs 2 and 3. The killed site's shards were
 repaired 24.6 s after the kill, and all 1,000 edges, killed together, were healthy 11 s after their restart.
 
@@ -53,3 +54,19 @@ The median edge, with the highest in brackets; the highest is a relay. Traffic c
 
 The step from 4 sites to 10 is five keepers a shard taking the place of three. An ordinary idle edge meets the goal
 of 1% of a core. The two relays of a site do not: each handles over 300 messages a second.
+
+## On a quiet host
+
+Run 4, with shared keepers. It agrees with the smaller networks above, so run 3's growth was starvation.
+
+| 40 sites: the median edge (the highest) | Idle | Playing |
+|---|---|---|
+| Connections | 23 (82) | 44 (82) |
+| Messages a second | 40 (372) | 83 (429) |
+| kB a second | 8.1 (129) | 56 (282) |
+| % of a core | 0.26 (1.25) | 0.68 (1.81) |
+| MiB | 20 (27) | 21 (28) |
+| An origin: connections, and kB a second | 97, 376 | 83, 574 |
+
+No site took more bases than there were segments, and the feed never lapsed. The killed site's shards were repaired 24.4 s after the
+kill. All 1,000 edges, killed together, were healthy 2.0 s after their restart. The relays still miss both idle goals, narrowly.
