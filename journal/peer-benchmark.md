@@ -81,6 +81,28 @@ nothing ([burst-order.md](burst-order.md)), and we stopped.
 Between 4ab336e and a357127 nothing changed here: 5,427, 2,518 and 6,360 viewers a core against 6,000, 3,816 and 5,343, in
 alternation on a host that was at times very busy.
 
+## With writes first
+
+We had stopped too soon: [burst-order.md](burst-order.md) has what a faster VM showed. On Zen 3, three alternating searches gave 5,661, 5,165 and 7,025 viewers
+a core before (af1d6ec), and 6,741, 5,681 and 7,574 with writes first and pinning (0b98ae5). The median is 19% higher but inside the old range, so
+that gain is not proven. The median wait did fall in every pair, by about a third. On Zen 5 we compared only single audiences: 278 against 238 ms with 200,000 viewers.
+
+The peers had been short-changed too. Their tuning was chosen on a small audience, and on Zen 5 the runner-up carried 6 to 9% more. The
+search now tries the others again where the first fails.
+
+What still stands between the product and the floor, from a profile of 200,000 viewers on Zen 5 over the 230 ms in which 99% are served:
+
+| Share of the twelve cores | |
+|---|---|
+| `sendmsg`: 7.5 µs a viewer, against 7.3 in the bare server | 55% |
+| Compositing | 26% |
+| Our code and libraries, with no function over 1% | 11% |
+| Idle, the rest of the kernel, and etcd | 8% |
+
+Past 205,000 viewers the file limit also doubles the edges, and our share rises to 14%. `sendfile` made a write dearer, io_uring saves 5% of one, and
+prefetching gained nothing. The floor also assumes that cores finish together: the server that only writes needed 205 ms for a burst that its own
+CPU time puts at 154.
+
 ## What stops a site of 25 at 123 ms
 
 With 1,200 viewers a machine, the burst is 3,300 composites and 30,000 sends. On the VM where those cost 494 and 11.8 µs, that is
