@@ -16,23 +16,49 @@ add_compile_options(-Wall -Wextra -Wno-missing-field-initializers -Wno-restrict)
 
 include(cmake/dependencies.cmake)
 include(cmake/embed.cmake)
-include(cmake/layers.cmake)
+include(cmake/libraries.cmake)
 enable_testing()
 
-# Each layer may use only those before it.
-foreach(layer base net store media cluster feed overlay placement ledger assembly ops edge origin
-              client launch rehearsal)
-  touchline_layer(${layer})
-endforeach()
+# The server, and the operator's commands. Each library names all that it uses.
+touchline_library(src/util fmt::fmt spdlog::spdlog nlohmann_json::nlohmann_json absl::strings absl::time
+                  absl::flat_hash_map absl::flat_hash_set absl::node_hash_map absl::btree absl::inlined_vector
+                  OpenSSL::Crypto PkgConfig::sodium PkgConfig::xxhash ${prometheus_core})
+touchline_library(src/io util Threads::Threads Boost::headers OpenSSL::SSL)
+touchline_library(src/http io)
+touchline_library(src/rpc io)
+touchline_library(src/store io PkgConfig::sqlite)
+touchline_library(src/model util)
+touchline_library(src/media util)
+touchline_library(src/cluster model http rpc PkgConfig::toml)
+touchline_library(src/auth cluster)
+touchline_library(src/feed cluster)
+touchline_library(src/overlay model media PkgConfig::simdjson)
+touchline_library(src/placement cluster)
+touchline_library(src/sessions cluster store)
+touchline_library(src/render feed overlay)
+touchline_library(src/admin auth feed overlay sessions)
+touchline_library(src/edge admin placement render)
+touchline_library(src/origin admin placement)
+touchline_library(src/ctl cluster)
 
-file(GLOB cli_sources CONFIGURE_DEPENDS src/cli/*.cpp)
-add_executable(touchline ${cli_sources})
-target_link_libraries(touchline PRIVATE ${touchline_layers})
-target_compile_definitions(touchline PRIVATE TOUCHLINE_VERSION="${PROJECT_VERSION}")
+# What tries the server out or breaks it. None of it is in the program that faces the internet.
+touchline_library(tools/player http media model PkgConfig::simdjson)
+touchline_library(tools/publishing http overlay)
+touchline_library(tools/local ctl)
+touchline_library(tools/faults local)
+touchline_library(tools/rehearsal faults player publishing render)
+
+add_library(command_line OBJECT src/main/main.cpp)
+target_link_libraries(command_line PUBLIC touchline_util)
+target_compile_definitions(command_line PRIVATE TOUCHLINE_VERSION="${PROJECT_VERSION}")
+touchline_program(touchline src/main edge origin ctl)
+touchline_program(touchline-tools tools/main rehearsal)
+add_dependencies(touchline touchline-tools)
 
 touchline_tests(cluster_processes 6)
-add_dependencies(cluster_processes_tests touchline)
-add_dependencies(launch_tests touchline)
+foreach(name cluster_processes ctl faults)
+  add_dependencies(${name}_tests touchline)
+endforeach()
 
 # Benchmarks, experiments and tools bring their own CMakeLists.txt.
 file(GLOB extras CONFIGURE_DEPENDS bench/CMakeLists.txt experiments/*/CMakeLists.txt tests/*/CMakeLists.txt)

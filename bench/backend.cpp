@@ -12,14 +12,14 @@
 #include <filesystem>
 #include <map>
 
-#include "base/memory.h"
-#include "net/http_client.h"
-#include "net/http_server.h"
-#include "ops/numbers.h"
+#include "admin/numbers.h"
+#include "http/http_client.h"
+#include "http/http_server.h"
 #include "overlay/catalogue.h"
-#include "overlay/composer.h"
-#include "overlay/tracker.h"
+#include "overlay/compositor.h"
+#include "overlay/match_tracker.h"
 #include "segment_folder.h"
+#include "util/memory.h"
 
 namespace touchline::bench {
 namespace {
@@ -40,7 +40,7 @@ std::optional<std::uint16_t> index_in(const google::protobuf::RepeatedPtrField<s
 
 class backend {
  public:
-  backend(net::loop& loop, backend_options options)
+  backend(io::loop& loop, backend_options options)
       : loop_(loop),
         options_(std::move(options)),
         others_(loop),
@@ -49,17 +49,17 @@ class backend {
 
  private:
   struct segment {
-    std::unique_ptr<overlay::composer> composer;
+    std::unique_ptr<overlay::compositor> composer;
     std::string headers;
     absl::flat_hash_map<combination, shared_bytes> made;
-    std::vector<std::pair<combination, net::exchange>> held;
+    std::vector<std::pair<combination, http::response_handle>> held;
   };
 
-  void handle(const net::request& request, net::exchange reply) {
+  void handle(const http::request& request, http::response_handle reply) {
     const std::vector<std::string> path = absl::StrSplit(std::string(request.path), '/', absl::SkipEmpty());
     if (path.size() == 7 && path[1] == "peer") {
       get(path, reply);
-    } else if (request.verb != net::method::put) {
+    } else if (request.verb != http::method::put) {
       reply.json(200, "{}");  // a peer's overlays need show no events
     } else if (path.size() == 3) {
       match_.set_name(path[2]);
@@ -67,17 +67,17 @@ class backend {
       forward(request, "");
       reply.json(201, "{}");
     } else {
-      put_segment(ops::parse_number(path.back()).value(), request);
+      put_segment(admin::parse_number(path.back()).value(), request);
       reply.json(201, "{}");
     }
   }
 
   /// /v1/peer/MATCH/LANGUAGE/STATS/SPONSOR/N.m4s
-  void get(const std::vector<std::string>& path, net::exchange reply) {
+  void get(const std::vector<std::string>& path, http::response_handle reply) {
     const auto language = index_in(match_.choices().languages(), path[3]);
     const auto stats = index_in(match_.choices().stats(), path[4]);
     const auto sponsor = index_in(match_.choices().sponsors(), path[5]);
-    const auto number = ops::parse_number(std::filesystem::path(path[6]).stem().string());
+    const auto number = admin::parse_number(std::filesystem::path(path[6]).stem().string());
     if (!language || !stats || !sponsor || !number || *number + kept_segments < next_) {
       reply.problem(404,
                     "There is no such composite. Ask for a recent segment, with choices from the catalogue.");
@@ -92,7 +92,7 @@ class backend {
     }
   }
 
-  static void answer(segment& wanted, combination choice, net::exchange reply) {
+  static void answer(segment& wanted, combination choice, http::response_handle reply) {
     shared_bytes& made = wanted.made[choice];
     if (!made) {
       made = share(wanted.composer->composite(choice));
@@ -100,21 +100,23 @@ class backend {
     reply.respond({.content_type = "video/mp4", .headers = wanted.headers, .tail = made});
   }
 
-  void put_segment(std::uint64_t number, const net::request& request) {
-    const auto time_ms = ops::parse_number(request.header("Touchline-Time")).value();
-    const auto arrived_ms = ops::parse_number(request.header("Touchline-Arrived")).value_or(loop_.wall_ms());
+  void put_segment(std::uint64_t number, const http::request& request) {
+    const auto time_ms = admin::parse_number(request.header("Touchline-Time")).value();
+    const auto arrived_ms =
+        admin::parse_number(request.header("Touchline-Arrived")).value_or(loop_.wall_ms());
     segment& arrived = segments_[number];
     arrived.headers = fmt::format("Touchline-Arrived: {}\r\n", arrived_ms);
     forward(request, fmt::format("{}Touchline-Time: {}\r\n", arrived.headers, time_ms));
 
-    feed::seal sealed;
+    model::seal sealed;
     sealed.set_number(number);
     sealed.set_time_ms(static_cast<millis>(time_ms));
-    sealed.set_figures(overlay::tracker().figures(0));
+    sealed.set_figures(overlay::match_tracker().figures(0));
     sealed.set_duration_ms(segment_period_ms);
     sealed.set_timescale(1000);
     sealed.set_media_time(time_ms);
-    arrived.composer = std::make_unique<overlay::composer>(match_, sealed, share(std::string(request.body)));
+    arrived.composer =
+        std::make_unique<overlay::compositor>(match_, sealed, share(std::string(request.body)));
     if (!options_.folder.empty()) {
       add_segment_file(options_.folder, number, arrived.composer->composite({}));
     }
@@ -125,18 +127,18 @@ class backend {
     std::erase_if(segments_, [this](const auto& entry) { return entry.first + kept_segments < next_; });
   }
 
-  void forward(const net::request& request, std::string_view headers) {
+  void forward(const http::request& request, std::string_view headers) {
     for (const std::string& origin : options_.forward_to) {
       others_.send(origin, {.verb = "PUT", .target = request.path, .headers = headers, .body = request.body},
-                   [](const net::client_response&) {});
+                   [](const http::client_response&) {});
     }
   }
 
-  net::loop& loop_;
+  io::loop& loop_;
   backend_options options_;
-  net::http_client others_;
-  net::http_server server_;
-  feed::match_info match_;
+  http::http_client others_;
+  http::http_server server_;
+  model::match_info match_;
   std::map<std::uint64_t, segment> segments_;
   std::uint64_t next_ = 0;
 };
@@ -151,8 +153,8 @@ int main(int argc, char** argv) try {
   app.add_option("--forward", options.forward_to, "Other backends' URLs, to pass the feed to");
   app.add_option("--folder", options.folder, "Where to put each segment's first combination, as a file");
   CLI11_PARSE(app, argc, argv);
-  touchline::base::keep_freed_memory();
-  touchline::net::loop loop;
+  touchline::util::keep_freed_memory();
+  touchline::io::loop loop;
   const touchline::bench::backend running(loop, options);
   loop.run();
 } catch (const std::exception& error) {

@@ -16,7 +16,7 @@ template <class Writer>
 class bare_server {
  public:
   bare_server(const std::string& listen, const std::string& folder)
-      : door_(net::listen_on(listen)), folder_(folder) {
+      : door_(io::listen_on(listen)), folder_(folder) {
     watch(door_.get());
     watch(folder_.fd());
   }
@@ -74,8 +74,8 @@ class bare_server {
     held_.clear();
   }
 
-  net::unique_fd epoll_ = net::checked_fd(epoll_create1(0), "an epoll instance");
-  net::unique_fd door_;
+  io::unique_fd epoll_ = io::checked_fd(epoll_create1(0), "an epoll instance");
+  io::unique_fd door_;
   segment_folder folder_;
   std::array<char, 4096> request_{};
   std::vector<std::string> answers_;

@@ -5,9 +5,9 @@
 
 #include <map>
 
-#include "base/files.h"
 #include "embedded/peer_configs.h"
-#include "net/socket.h"
+#include "io/socket.h"
+#include "util/files.h"
 
 namespace touchline::bench {
 namespace {
@@ -15,7 +15,7 @@ namespace {
 constexpr std::size_t viewers_a_port = 8000;
 
 std::string installed(const std::string& program) {
-  const auto path = launch::find_program(program);
+  const auto path = ctl::find_program(program);
   if (!path) {
     throw std::runtime_error(program + " is missing: install nginx, libnginx-mod-http-lua and varnish");
   }
@@ -26,7 +26,7 @@ std::string write_config(const stage& on, std::string_view name,
                          const std::map<std::string, std::string>& values) {
   for (const auto& file : embedded::peer_configs()) {
     if (file.name == name) {
-      base::write_file(on.path(name), absl::StrReplaceAll(std::string(file.bytes), values));
+      util::write_file(on.path(name), absl::StrReplaceAll(std::string(file.bytes), values));
     }
   }
   return on.path(name);
@@ -77,7 +77,7 @@ void start_varnish(int rush_exponent, stage& on, std::size_t viewers) {
   std::string backends;
   std::string add_backends;
   for (const std::string& address : on.start_backends(on.load().server_cores.size())) {
-    const auto [host, port] = net::split_endpoint(address);
+    const auto [host, port] = io::split_endpoint(address);
     backends += fmt::format("backend b{0} {{ .host = \"{1}\"; .port = \"{0}\"; }}\n", port, host);
     add_backends += fmt::format("compositors.add_backend(b{}, 1);\n", port);
   }

@@ -6,17 +6,17 @@
 #include <future>
 #include <numeric>
 
-#include "base/cores.h"
-#include "overlay/composer.h"
-#include "overlay/tracker.h"
+#include "overlay/compositor.h"
+#include "overlay/match_tracker.h"
+#include "util/cores.h"
 
 namespace touchline::bench {
 namespace {
 
 using stopwatch = std::chrono::steady_clock;
 
-double composite_us_on(int core, const overlay::composer& composer) {
-  base::keep_to_cores({&core, 1});
+double composite_us_on(int core, const overlay::compositor& composer) {
+  util::keep_to_cores({&core, 1});
   const auto began = stopwatch::now();
   double made = 0;
   while (stopwatch::now() - began < std::chrono::seconds(1)) {
@@ -26,11 +26,11 @@ double composite_us_on(int core, const overlay::composer& composer) {
 }
 
 double measure_composite_us(const workload& load) {
-  feed::match_info match;
-  *match.mutable_choices() = client::generate_catalogue(load.match);
-  feed::seal sealed;
-  sealed.set_figures(overlay::tracker().figures(0));
-  const overlay::composer composer(match, sealed, share(client::synthetic_base(load.match, 0)));
+  model::match_info match;
+  *match.mutable_choices() = publishing::generate_catalogue(load.match);
+  model::seal sealed;
+  sealed.set_figures(overlay::match_tracker().figures(0));
+  const overlay::compositor composer(match, sealed, share(publishing::synthetic_base(load.match, 0)));
   std::vector<std::future<double>> cores;
   cores.reserve(load.server_cores.size());
   for (const int core : load.server_cores) {

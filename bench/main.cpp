@@ -5,12 +5,12 @@
 #include <algorithm>
 #include <iostream>
 
-#include "base/bytes.h"
-#include "base/cores.h"
-#include "base/files.h"
-#include "net/loop.h"
+#include "io/loop.h"
 #include "results.h"
 #include "search.h"
+#include "util/bytes.h"
+#include "util/cores.h"
+#include "util/files.h"
 
 namespace touchline::bench {
 namespace {
@@ -59,7 +59,7 @@ void declare(CLI::App& app, options& chosen) {
 }
 
 void share_out_cores(options& chosen) {
-  const std::vector<int> allowed = base::allowed_cores();
+  const std::vector<int> allowed = util::allowed_cores();
   const std::size_t count = allowed.size();
   const std::size_t serving =
       chosen.cores > 0 ? chosen.cores : std::clamp<std::size_t>(count * 3 / 8, 1, most_server_cores);
@@ -107,20 +107,20 @@ results measure(const options& chosen) {
 
 int run(options& chosen) {
   pause_for(0);
-  const net::loop raises_the_file_limit;
+  const io::loop raises_the_file_limit;
   share_out_cores(chosen);
   workload& load = chosen.load;
   load.match.least_segment_bytes = load.match.most_segment_bytes;
-  load.programs = launch::this_program().parent_path();
+  load.programs = ctl::server_program().parent_path();
   const bool keep_scratch = !load.scratch.empty();
   load.scratch = keep_scratch ? std::filesystem::absolute(load.scratch)
                               : std::filesystem::temp_directory_path() /
-                                    ("touchline-bench-" + base::to_hex(base::random_bytes(4)));
+                                    ("touchline-bench-" + util::to_hex(util::random_bytes(4)));
 
   const results found = measure(chosen);
   std::cout << results_table(load, found);
   if (!chosen.out.empty()) {
-    base::write_file(chosen.out, results_json(load, found).dump(1) + "\n");
+    util::write_file(chosen.out, results_json(load, found).dump(1) + "\n");
   }
   if (!keep_scratch) {
     std::filesystem::remove_all(load.scratch);

@@ -17,7 +17,7 @@ std::string headline_text(const trial& run) {
   return run.headline_ms ? fmt::format("{:.0f} ms", *run.headline_ms) : "-";
 }
 
-base::json trial_json(const trial& run) {
+util::json trial_json(const trial& run) {
   return {{"server", run.name},     {"tuning", run.tuning}, {"viewers", run.viewers},
           {"passed", run.passed()}, {"fault", run.fault},   {"report", run.report}};
 }
@@ -46,8 +46,8 @@ std::string results_table(const workload& load, const results& found) {
   return table;
 }
 
-base::json results_json(const workload& load, const results& found) {
-  base::json all{{"viewers_per_core", base::json::object()},
+util::json results_json(const workload& load, const results& found) {
+  util::json all{{"viewers_per_core", util::json::object()},
                  {"limit_ms", limit_ms},
                  {"server_cores", load.server_cores},
                  {"viewer_cores", load.viewer_cores},

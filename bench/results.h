@@ -11,6 +11,6 @@ struct results {
 };
 
 std::string results_table(const workload& load, const results& found);
-base::json results_json(const workload& load, const results& found);
+util::json results_json(const workload& load, const results& found);
 
 }  // namespace touchline::bench

@@ -12,9 +12,9 @@
 #include <optional>
 #include <vector>
 
-#include "base/files.h"
-#include "base/types.h"
-#include "net/socket.h"
+#include "io/socket.h"
+#include "util/files.h"
+#include "util/types.h"
 
 namespace touchline::bench {
 
@@ -50,7 +50,7 @@ class segment_folder {
     while (read(changes_.get(), events.data(), events.size()) > 0) {
     }
     while (std::filesystem::exists(next_file())) {
-      segments_.push_back(share(base::read_file(next_file())));
+      segments_.push_back(share(util::read_file(next_file())));
     }
   }
 
@@ -65,7 +65,7 @@ class segment_folder {
   }
 
   std::filesystem::path path_;
-  net::unique_fd changes_ = net::checked_fd(inotify_init1(IN_NONBLOCK | IN_CLOEXEC), "a folder watch");
+  io::unique_fd changes_ = io::checked_fd(inotify_init1(IN_NONBLOCK | IN_CLOEXEC), "a folder watch");
   std::vector<shared_bytes> segments_;
 };
 

@@ -3,9 +3,9 @@
 #include <fmt/format.h>
 #include <sys/resource.h>
 
-#include "base/bytes.h"
-#include "launch/stop_request.h"
-#include "net/http_client.h"
+#include "ctl/stop_request.h"
+#include "http/http_client.h"
+#include "util/bytes.h"
 
 namespace touchline::bench {
 namespace {
@@ -16,7 +16,7 @@ constexpr double usable_share_of_files = 0.9;
 
 void wait_for_listener(const std::string& address, const std::filesystem::path& logs) {
   for (int attempt = 0; attempt < start_attempts; ++attempt) {
-    const net::fetched answer = net::fetch("http://" + address, {.target = "/healthz", .timeout_ms = 500});
+    const http::fetched answer = http::fetch("http://" + address, {.target = "/healthz", .timeout_ms = 500});
     if (answer.status != 0 || answer.body != std::generic_category().message(ECONNREFUSED)) {
       return;
     }
@@ -30,11 +30,11 @@ void wait_for_listener(const std::string& address, const std::filesystem::path& 
 stage::stage(const workload& load)
     : load_(load),
       folder_(load.scratch / "trial"),
-      memory_("/dev/shm/touchline-bench-" + base::to_hex(base::random_bytes(4))),
+      memory_("/dev/shm/touchline-bench-" + util::to_hex(util::random_bytes(4))),
       // A new address each time, so that no trial meets the closing connections of the last.
       // A certificate has to name it beforehand, though.
       host_(load.ca_file.empty()
-                ? fmt::format("127.77.{}.{}", base::random_u64() % 256, 1 + base::random_u64() % 250)
+                ? fmt::format("127.77.{}.{}", util::random_u64() % 256, 1 + util::random_u64() % 250)
                 : "127.0.0.1") {
   std::filesystem::remove_all(folder_);
   std::filesystem::create_directories(folder_);
@@ -45,11 +45,11 @@ stage::stage(const workload& load)
 }
 
 stage::~stage() {
-  std::vector<launch::child_process*> running;
-  for (launch::child_process& process : processes_) {
+  std::vector<ctl::child_process*> running;
+  for (ctl::child_process& process : processes_) {
     running.push_back(&process);
   }
-  launch::stop_together(running, 20'000);
+  ctl::stop_together(running, 20'000);
   std::error_code ignored;
   std::filesystem::remove_all(memory_, ignored);
 }
@@ -61,7 +61,7 @@ std::string stage::new_address() {
 std::filesystem::path stage::start(const std::vector<std::string>& argv) {
   auto log = path(
       fmt::format("{}-{}.log", std::filesystem::path(argv.at(0)).filename().string(), processes_.size()));
-  processes_.emplace_back(launch::child_options{.argv = argv, .log = log, .cores = load_.server_cores});
+  processes_.emplace_back(ctl::child_options{.argv = argv, .log = log, .cores = load_.server_cores});
   return log;
 }
 
@@ -75,7 +75,7 @@ std::vector<std::string> stage::start_backends(std::size_t count) {
   }
   start(origin);
   cluster_.nodes.push_back(
-      {.name = "origin0", .role = launch::process_role::origin, .url = "http://" + origin[1]});
+      {.name = "origin0", .role = ctl::process_role::origin, .url = "http://" + origin[1]});
   return addresses;
 }
 
@@ -89,12 +89,12 @@ std::filesystem::path stage::describe() {
   for (const std::string& address : addresses_) {
     wait_for_listener(address, folder_);
   }
-  launch::write_cluster_file(path("cluster.json"), cluster_);
+  ctl::write_cluster_file(path("cluster.json"), cluster_);
   return path("cluster.json");
 }
 
 void pause_for(millis duration_ms) {
-  static const launch::stop_request stop;
+  static const ctl::stop_request stop;
   if (stop.wait(duration_ms)) {
     throw std::runtime_error("interrupted");
   }

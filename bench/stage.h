@@ -3,8 +3,8 @@
 
 #include <list>
 
-#include "launch/child_process.h"
-#include "launch/cluster_file.h"
+#include "ctl/child_process.h"
+#include "ctl/cluster_file.h"
 #include "workload.h"
 
 namespace touchline::bench {
@@ -40,8 +40,8 @@ class stage {
   std::filesystem::path memory_;
   std::string host_;
   std::vector<std::string> addresses_;
-  std::list<launch::child_process> processes_;
-  launch::cluster_file cluster_;
+  std::list<ctl::child_process> processes_;
+  ctl::cluster_file cluster_;
 };
 
 /// Sleeps, and throws if the user has asked to stop. The first call must come before any thread starts.

@@ -4,7 +4,7 @@
 
 #include <iostream>
 
-#include "base/files.h"
+#include "util/files.h"
 
 namespace touchline::bench {
 namespace {
@@ -26,7 +26,7 @@ std::string scenario_text(const workload& load, const contender& server, std::si
       load.choice_skew);
 }
 
-std::string fault_in(const base::json& report, std::size_t viewers) {
+std::string fault_in(const util::json& report, std::size_t viewers) {
   for (const auto& [kind, count] : report.at("violations").items()) {
     if (count != 0) {
       return fmt::format("{} violations of {}", count.dump(), kind);
@@ -36,7 +36,7 @@ std::string fault_in(const base::json& report, std::size_t viewers) {
   return served < viewers * 99 / 100 ? fmt::format("only {} viewers got in", served) : "";
 }
 
-std::string figures_in(const base::json& report) {
+std::string figures_in(const util::json& report) {
   if (report.is_null()) {
     return {};
   }
@@ -60,7 +60,7 @@ void rehearse(const workload& load, const contender& server, stage& on) {
   } else {
     argv.insert(argv.end(), {"--server-cpus", fmt::to_string(fmt::join(load.server_cores, ","))});
   }
-  launch::child_process generator({.argv = argv, .log = on.path("rehearse.log")});
+  ctl::child_process generator({.argv = argv, .log = on.path("rehearse.log")});
   while (generator.running()) {
     pause_for(100);
   }
@@ -74,18 +74,18 @@ trial run_trial(const workload& load, const contender& server, std::size_t viewe
     server.start(on, viewers);
   }
   const std::size_t machines = server.start ? on.edges() : processes_for(load, viewers * 21 / 20);
-  base::write_file(on.path("scenario.toml"), scenario_text(load, server, viewers, machines));
+  util::write_file(on.path("scenario.toml"), scenario_text(load, server, viewers, machines));
   rehearse(load, server, on);
 
   trial result{server.name, server.tuning, viewers};
   if (std::filesystem::exists(on.path("report.json"))) {
-    result.report = base::json::parse(base::read_file(on.path("report.json")));
+    result.report = util::json::parse(util::read_file(on.path("report.json")));
     result.fault = fault_in(result.report, viewers);
     if (const auto& headline = result.report.at("worst_window_p99_ms"); headline.is_number()) {
       result.headline_ms = headline.get<double>();
     }
   } else {
-    const std::string log = base::read_file(on.path("rehearse.log"));
+    const std::string log = util::read_file(on.path("rehearse.log"));
     result.fault = "no report: " + log.substr(log.size() - std::min<std::size_t>(log.size(), 300));
   }
   std::cout << fmt::format("{} ({}), {} viewers: {} {}\n", server.name, server.tuning, viewers,

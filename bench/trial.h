@@ -3,8 +3,8 @@
 
 #include <optional>
 
-#include "base/json.h"
 #include "contenders.h"
+#include "util/json.h"
 
 namespace touchline::bench {
 
@@ -14,7 +14,7 @@ struct trial {
   std::size_t viewers = 0;
   std::optional<double> headline_ms;  // nothing if over 1% never arrived
   std::string fault;                  // why the run does not count, whatever its speed
-  base::json report;
+  util::json report;
 
   [[nodiscard]] bool passed() const { return fault.empty() && headline_ms && *headline_ms < limit_ms; }
 };

@@ -6,14 +6,14 @@
 #include <string>
 #include <vector>
 
-#include "client/match_generator.h"
+#include "publishing/match_generator.h"
 
 namespace touchline::bench {
 
 constexpr double limit_ms = 300;
 
 struct workload {
-  client::match_settings match;
+  publishing::match_settings match;
   double choice_skew = 1.1;
   std::uint32_t peak_s = 14;  // after everyone has joined
   std::vector<int> server_cores;

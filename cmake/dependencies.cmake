@@ -9,17 +9,12 @@ find_package(spdlog REQUIRED)
 find_package(nlohmann_json REQUIRED)
 find_package(GTest REQUIRED)
 find_package(PkgConfig REQUIRED)
-pkg_check_modules(system_libraries REQUIRED IMPORTED_TARGET libsodium libxxhash sqlite3 simdjson
-                  tomlplusplus)
+pkg_check_modules(sodium REQUIRED IMPORTED_TARGET libsodium)
+pkg_check_modules(xxhash REQUIRED IMPORTED_TARGET libxxhash)
+pkg_check_modules(sqlite REQUIRED IMPORTED_TARGET sqlite3)
+pkg_check_modules(simdjson REQUIRED IMPORTED_TARGET simdjson)
+pkg_check_modules(toml REQUIRED IMPORTED_TARGET tomlplusplus)
 find_library(prometheus_core prometheus-cpp-core REQUIRED)
 find_library(rapidcheck rapidcheck REQUIRED)
 
-add_library(touchline_dependencies INTERFACE)
-target_include_directories(touchline_dependencies INTERFACE ${CMAKE_SOURCE_DIR}/src)
-target_include_directories(touchline_dependencies SYSTEM INTERFACE ${CMAKE_BINARY_DIR}/generated)
-target_link_libraries(touchline_dependencies INTERFACE
-  Threads::Threads Boost::headers OpenSSL::SSL OpenSSL::Crypto protobuf::libprotobuf-lite
-  absl::flat_hash_map absl::flat_hash_set absl::node_hash_map absl::btree absl::strings absl::time
-  absl::inlined_vector fmt::fmt spdlog::spdlog nlohmann_json::nlohmann_json PkgConfig::system_libraries
-  ${prometheus_core})
-target_link_options(touchline_dependencies INTERFACE LINKER:--as-needed)
+add_link_options(LINKER:--as-needed)

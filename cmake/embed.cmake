@@ -1,5 +1,5 @@
 # touchline_embed(TARGET NAME FILE...) builds the files into TARGET. The header "embedded/NAME.h" then declares
-#   std::span<const touchline::base::embedded_file> touchline::embedded::NAME();
+#   std::span<const touchline::util::embedded_file> touchline::embedded::NAME();
 # The assembler reads the bytes, so a large file costs no compile time.
 function(touchline_embed target name)
   set(out ${CMAKE_BINARY_DIR}/generated/embedded/${name})
@@ -21,16 +21,16 @@ function(touchline_embed target name)
   file(CONFIGURE OUTPUT ${out}.h @ONLY CONTENT [[
 #pragma once
 #include <span>
-#include "base/embedded.h"
+#include "util/embedded.h"
 namespace touchline::embedded {
-std::span<const base::embedded_file> @name@();
+std::span<const util::embedded_file> @name@();
 }
 ]])
   file(CONFIGURE OUTPUT ${out}.cc @ONLY CONTENT [[
 #include "embedded/@name@.h"
 @blobs@
-std::span<const touchline::base::embedded_file> touchline::embedded::@name@() {
-  static const base::embedded_file files[] = {
+std::span<const touchline::util::embedded_file> touchline::embedded::@name@() {
+  static const util::embedded_file files[] = {
 @entries@  };
   return files;
 }

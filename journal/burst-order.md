@@ -8,7 +8,7 @@ requests that those viewers send straight back. Only the first two are in anyone
 ## Compositing against writing
 
 Each row is one run of 22 s on an 8-vCPU Zen 5 VM, so differences under about 10% mean nothing. The variants were
-local switches, and were not kept: each is a line or two in `src/assembly/workshop.cpp` or `src/edge/node.cpp`.
+local switches, and were not kept: each is a line or two in `src/render/render_scheduler.cpp` or `src/edge/node.cpp`.
 
 | Headline, ms | 24 edges and their 28,800 viewers on 8 cores | 4 edges on 4 cores, 38,400 viewers, cost 333 |
 |---|---|---|

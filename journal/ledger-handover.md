@@ -50,7 +50,7 @@ but 600 seeds of that did not find the bug, so it also has a scripted case.
 At first each shard drew its own keepers, which gave a machine up to 60 peers. With 1,000 edges on one host, each had 84 links, and
 the ledger's messages were the largest part of their traffic. Only the *first* fallbacks need to differ. A machine's four shards now share
 four keepers, each putting another first, so their batches share one message. No machine has over 16 such peers at 10, 20, 40 or 80 sites of 25
-(`tests/ledger/layout_test.cpp`), and a lost site still falls evenly on twelve others.
+(`tests/sessions/layout_test.cpp`), and a lost site still falls evenly on twelve others.
 
 A new test then showed a machine in the middle of the map keeping twice its share, since its site is among the nearest dozen of most others. No
 site is now chosen by more than 15.

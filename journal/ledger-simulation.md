@@ -1,6 +1,6 @@
 # Simulating the ledger
 
-`tests/ledger` runs the product's own keepers, leases, planner and totals on a fake clock, network and disk. A witness that knows only
+`tests/sessions` runs the product's own keepers, leases, planner and totals on a fake clock, network and disk. A witness that knows only
 the promises judges every lease, read, change, run list and total. Each seed has 30 s of faults, and must then settle to exact totals.
 
 ## Can it fail?

@@ -31,7 +31,7 @@ does not touch an origin machine out of it.
 
 A user namespace has one group only. Without root, therefore, edges are cut properly but etcd's own connections
 are not, and the report says so under `condition`. Both cases were run.
-`tests/launch/faults_test.cpp` checks that isolating etcd's leader brings a new one, that a cut site answers
+`tests/faults/fault_injector_test.cpp` checks that isolating etcd's leader brings a new one, that a cut site answers
 viewers with 503, and that an isolated one is silent.
 
 ## Rollback

@@ -8,17 +8,17 @@
 #include <thread>
 #include <vector>
 
-#include "net/mesh.h"
+#include "rpc/mesh.h"
 
-namespace touchline::net {
+namespace touchline::io {
 namespace {
 
 constexpr node_id idle_peers = 60;
 constexpr std::size_t burst_bytes = std::size_t{16} << 20;
 
-std::unique_ptr<transport> node(loop& events, node_id self) {
+std::unique_ptr<rpc::transport> node(loop& events, node_id self) {
   const auto address_of = [](node_id id) { return fmt::format("127.78.0.{}:10400", id + 1); };
-  return make_mesh(events, {self, address_of(self), std::string(32, 'k'), address_of});
+  return rpc::make_mesh(events, {self, address_of(self), std::string(32, 'k'), address_of});
 }
 
 void run_for(loop& events, millis duration_ms) {
@@ -28,16 +28,16 @@ void run_for(loop& events, millis duration_ms) {
 
 void measure_idle_links() {
   loop events;
-  std::vector<std::unique_ptr<transport>> nodes;
+  std::vector<std::unique_ptr<rpc::transport>> nodes;
   for (node_id id = 0; id <= idle_peers + 1; ++id) {
     nodes.push_back(node(events, id));
   }
-  nodes[0]->send(idle_peers + 1, channel::gossip, "warms OpenSSL up");
+  nodes[0]->send(idle_peers + 1, rpc::channel::gossip, "warms OpenSSL up");
   run_for(events, 100);
   const std::clock_t cpu_before = std::clock();
   const std::size_t before = mallinfo2().uordblks;
   for (node_id id = 1; id <= idle_peers; ++id) {
-    nodes[0]->send(id, channel::gossip, "hello");
+    nodes[0]->send(id, rpc::channel::gossip, "hello");
   }
   run_for(events, 3000);
   fmt::print("{} us of CPU to open a link, both ends together\n", (std::clock() - cpu_before) / idle_peers);
@@ -51,7 +51,7 @@ void measure_bursts(std::size_t message_bytes) {
   const auto receiver = node(far, 1);
   const std::size_t count = burst_bytes / message_bytes;
   std::size_t received = 0;
-  receiver->listen(channel::assembly_bulk, [&](node_id, std::string_view) {
+  receiver->listen(rpc::channel::assembly_bulk, [&](node_id, std::string_view) {
     if (++received % count == 0) {
       near.stop();
     }
@@ -62,7 +62,7 @@ void measure_bursts(std::size_t message_bytes) {
   for (int burst = 0; burst < 6; ++burst) {
     const auto began = std::chrono::steady_clock::now();
     for (std::size_t i = 0; i < count; ++i) {
-      sender->send(1, channel::assembly_bulk, message);
+      sender->send(1, rpc::channel::assembly_bulk, message);
     }
     near.run();
     fmt::print(" {:.1f}",
@@ -74,10 +74,10 @@ void measure_bursts(std::size_t message_bytes) {
 }
 
 }  // namespace
-}  // namespace touchline::net
+}  // namespace touchline::io
 
 int main() {
-  touchline::net::measure_idle_links();
-  touchline::net::measure_bursts(5000);
-  touchline::net::measure_bursts(500'000);
+  touchline::io::measure_idle_links();
+  touchline::io::measure_bursts(5000);
+  touchline::io::measure_bursts(500'000);
 }

@@ -1,2 +1,2 @@
 add_executable(overlay_cost EXCLUDE_FROM_ALL main.cpp)
-target_link_libraries(overlay_cost PRIVATE touchline_client)
+target_link_libraries(overlay_cost PRIVATE touchline_publishing)

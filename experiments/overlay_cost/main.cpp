@@ -5,10 +5,10 @@
 #include <algorithm>
 #include <chrono>
 
-#include "client/match_generator.h"
-#include "overlay/composer.h"
+#include "overlay/compositor.h"
 #include "overlay/descriptors.h"
-#include "overlay/tracker.h"
+#include "overlay/match_tracker.h"
+#include "publishing/match_generator.h"
 
 namespace touchline {
 namespace {
@@ -30,26 +30,26 @@ void measure(std::string_view name, const Work& work) {
 }
 
 void run() {
-  const client::match_settings settings;
-  client::match_generator generator(settings);
+  const publishing::match_settings settings;
+  publishing::match_generator generator(settings);
   generator.begin(1, 1'799'100'000'000);
   const std::vector<overlay::event> events = generator.until(1'799'100'600'000);
-  overlay::tracker folded;
+  overlay::match_tracker folded;
   for (const overlay::event& event : events) {
     folded.apply(event);
   }
   const overlay::event& frame = events.back();
   measure("validate a frame", [&] { return overlay::parse_event(frame.canonical)->canonical.size(); });
-  measure("fold a frame", [&, copy = std::make_shared<overlay::tracker>(folded)] {
+  measure("fold a frame", [&, copy = std::make_shared<overlay::match_tracker>(folded)] {
     copy->apply(frame);
     return frame.canonical.size();
   });
   measure("figures", [&] { return folded.figures(frame.seq).size(); });
 
-  feed::match_info match;
+  model::match_info match;
   match.set_name("final");
-  *match.mutable_choices() = client::generate_catalogue(settings);
-  feed::seal sealed;
+  *match.mutable_choices() = publishing::generate_catalogue(settings);
+  model::seal sealed;
   sealed.set_figures(folded.figures(frame.seq));
   measure("prepare 20 languages and 12 layers",
           [&] { return overlay::descriptors(match, sealed).plain().size(); });
@@ -58,13 +58,13 @@ void run() {
     measure("prepared: " + match.choices().stats(stats), [&] { return texts.of({1, stats, 0}).size(); });
   }
 
-  feed::match_info single = match;
-  *single.mutable_choices() = client::generate_catalogue({.languages = 1, .stats = 1, .sponsors = 1});
+  model::match_info single = match;
+  *single.mutable_choices() = publishing::generate_catalogue({.languages = 1, .stats = 1, .sponsors = 1});
   measure("from the seal: score", [&] { return overlay::descriptors(single, sealed).of({}).size(); });
   single.mutable_choices()->set_stats(0, "radar");
   measure("from the seal: radar", [&] { return overlay::descriptors(single, sealed).of({}).size(); });
 
-  const overlay::composer maker(match, sealed, share(client::synthetic_base(settings, 0)));
+  const overlay::compositor maker(match, sealed, share(publishing::synthetic_base(settings, 0)));
   measure("composite at cost 1000", [&] { return maker.composite({1, 0, 0}).size(); });
   measure("plain", [&] { return maker.plain().size(); });
 }

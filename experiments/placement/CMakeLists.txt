@@ -8,7 +8,7 @@ target_link_libraries(simulate_cascade PRIVATE placement_rivals)
 # The whole program, with one source file of its own linked in place of the product's.
 function(touchline_variant name source)
   add_executable(${name} EXCLUDE_FROM_ALL ${source} $<TARGET_OBJECTS:touchline>)
-  target_link_libraries(${name} PRIVATE ${ARGN} ${touchline_layers})
+  target_link_libraries(${name} PRIVATE ${ARGN} touchline_all)
 endfunction()
 
 # A losing design of placement, chosen by the environment variable PLACEMENT_DESIGN.
@@ -16,7 +16,7 @@ touchline_variant(touchline_rival rival_edges.cpp placement_rivals)
 
 # Late against plain: the product, with another limit on how long a viewer waits for a composite.
 function(touchline_patience name patience_ms)
-  set(original ${CMAKE_SOURCE_DIR}/src/assembly/shelf.cpp)
+  set(original ${CMAKE_SOURCE_DIR}/src/render/source_cache.cpp)
   add_custom_command(OUTPUT ${name}.cpp DEPENDS ${original} VERBATIM
     COMMAND sed -E "s/(millis (live|least|catch_up)_patience_ms =) [0-9]+/\\1 ${patience_ms}/" ${original} > ${name}.cpp)
   touchline_variant(${name} ${name}.cpp)

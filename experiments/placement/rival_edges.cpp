@@ -6,8 +6,9 @@
 
 namespace touchline::placement {
 
-std::unique_ptr<director> make_director(base::scheduler& clock, net::transport& peers, cluster::map_view& map,
-                                        cluster::gossip& notes, venue& machine, options chosen) {
+std::unique_ptr<placement_service> make_director(util::scheduler& clock, rpc::transport& peers,
+                                                 cluster::map_view& map, cluster::gossip& notes,
+                                                 viewer_host& machine, options chosen) {
   const char* name = secure_getenv("PLACEMENT_DESIGN");
   return experiments::make_rival(experiments::designs().at(name != nullptr ? name : "ring"), clock, peers,
                                  map, notes, machine, chosen);

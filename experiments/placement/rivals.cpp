@@ -2,8 +2,8 @@
 
 #include <random>
 
-#include "placement/finder.h"
-#include "placement/router.h"
+#include "placement/failover_policy.h"
+#include "placement/placement_search.h"
 
 namespace touchline::experiments {
 namespace {
@@ -24,10 +24,10 @@ std::map<site_id, site_id> ring_of(const cluster::cluster_map& map) {
   return next;
 }
 
-class rival final : public placement::director {
+class rival final : public placement::placement_service {
  public:
-  rival(design which, base::scheduler& clock, net::transport& peers, cluster::map_view& map,
-        cluster::gossip& notes, placement::venue& machine, const placement::options& chosen)
+  rival(design which, util::scheduler& clock, rpc::transport& peers, cluster::map_view& map,
+        cluster::gossip& notes, placement::viewer_host& machine, const placement::options& chosen)
       : which_(which),
         map_(map),
         machine_(machine),
@@ -40,7 +40,7 @@ class rival final : public placement::director {
 
   void join(match_id match, combination choice,
             std::function<void(std::optional<placement::placed>)> done) override {
-    const placement::applicant joiner{
+    const placement::admission_request joiner{
         .session = {.match = match, .nearest_site = map_.own_site(), .first_choice = choice},
         .choice = choice,
         .joining = true,
@@ -52,7 +52,7 @@ class rival final : public placement::director {
 
   int retry_after_s() override { return std::uniform_int_distribution(2, 8)(random_); }
 
-  [[nodiscard]] std::vector<node_id> route(const ticket& session, node_id machine) const override {
+  [[nodiscard]] std::vector<node_id> route(const session_claims& session, node_id machine) const override {
     if (which_ != design::ring && which_ != design::ring_bounded) {
       return placement::route_of(map_, session.session, machine);
     }
@@ -63,7 +63,7 @@ class rival final : public placement::director {
     return urls;
   }
 
-  std::optional<node_id> turn_away(const ticket& session) override {
+  std::optional<node_id> turn_away(const session_claims& session) override {
     if (which_ != design::ring_bounded || machine_.seated() < capacity()) {
       return std::nullopt;
     }
@@ -77,7 +77,7 @@ class rival final : public placement::director {
     return std::nullopt;
   }
 
-  std::optional<node_id> alternative(const ticket& session) override {
+  std::optional<node_id> alternative(const session_claims& session) override {
     return routes_.next_keeper(session.session);
   }
   [[nodiscard]] std::uint32_t capacity() const override { return door_.bounds().capacity(); }
@@ -94,20 +94,22 @@ class rival final : public placement::director {
 
   design which_;
   const cluster::map_view& map_;
-  placement::venue& machine_;
-  placement::doorkeeper door_;
-  placement::load_hints hints_;
-  placement::finder places_;
-  placement::router routes_;
+  placement::viewer_host& machine_;
+  placement::admission_controller door_;
+  placement::load_table hints_;
+  placement::placement_search places_;
+  placement::failover_policy routes_;
   std::mt19937_64 random_;
   std::map<site_id, site_id> next_site_ = ring_of(map_.map());
 };
 
 }  // namespace
 
-std::unique_ptr<placement::director> make_rival(design which, base::scheduler& clock, net::transport& peers,
-                                                cluster::map_view& map, cluster::gossip& notes,
-                                                placement::venue& machine, placement::options chosen) {
+std::unique_ptr<placement::placement_service> make_rival(design which, util::scheduler& clock,
+                                                         rpc::transport& peers, cluster::map_view& map,
+                                                         cluster::gossip& notes,
+                                                         placement::viewer_host& machine,
+                                                         placement::options chosen) {
   return std::make_unique<rival>(which, clock, peers, map, notes, machine, chosen);
 }
 

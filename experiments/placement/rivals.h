@@ -5,7 +5,7 @@
 #include <map>
 #include <string>
 
-#include "placement/director.h"
+#include "placement/placement_service.h"
 
 namespace touchline::experiments {
 
@@ -23,8 +23,10 @@ inline std::map<std::string, design> designs() {
           {"by-hash", design::by_hash}};
 }
 
-std::unique_ptr<placement::director> make_rival(design which, base::scheduler& clock, net::transport& peers,
-                                                cluster::map_view& map, cluster::gossip& notes,
-                                                placement::venue& machine, placement::options chosen);
+std::unique_ptr<placement::placement_service> make_rival(design which, util::scheduler& clock,
+                                                         rpc::transport& peers, cluster::map_view& map,
+                                                         cluster::gossip& notes,
+                                                         placement::viewer_host& machine,
+                                                         placement::options chosen);
 
 }  // namespace touchline::experiments

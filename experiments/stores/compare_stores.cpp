@@ -13,8 +13,8 @@
 #include <iostream>
 #include <map>
 
-#include "base/bytes.h"
 #include "store/sqlite_file.h"
+#include "util/bytes.h"
 
 namespace {
 
@@ -95,7 +95,7 @@ commit_function open_rocksdb(const std::string& folder) {
 }
 
 std::vector<edit> log_round(int round, std::size_t records) {
-  const std::string batch = touchline::base::random_bytes(records / batches * record_bytes);
+  const std::string batch = touchline::util::random_bytes(records / batches * record_bytes);
   const std::size_t rounds_a_checkpoint = std::max<std::size_t>(2, (4 << 20) / (records * record_bytes));
   const bool checkpoint = (round + 1) % rounds_a_checkpoint == 0;
   std::vector<edit> edits;
@@ -115,7 +115,7 @@ std::vector<edit> row_round(int round, std::size_t records) {
   std::vector<edit> edits;
   edits.reserve(records);
   for (std::uint64_t session = 0; session < records; ++session) {
-    edits.push_back({edit::action::put, fmt::format("{:016x}", touchline::base::stable_hash(session, 0)),
+    edits.push_back({edit::action::put, fmt::format("{:016x}", touchline::util::stable_hash(session, 0)),
                      fmt::format("{:013}", round)});
   }
   return edits;

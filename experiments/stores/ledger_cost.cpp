@@ -7,8 +7,8 @@
 #include <ctime>
 #include <iostream>
 
-#include "base/metrics.h"
-#include "ledger/sim_cluster.h"
+#include "sessions/sim_cluster.h"
+#include "util/metrics.h"
 
 namespace touchline::testing {
 namespace {
@@ -26,9 +26,9 @@ struct workload {
 };
 
 struct viewer {
-  ticket session;
-  ledger::edge_ledger* at = nullptr;
-  ledger::lease_id lease = 0;
+  session_claims session;
+  sessions::edge_sessions* at = nullptr;
+  sessions::lease_id lease = 0;
 };
 
 /// Grouped by the slice of a segment's time in which they acknowledge.
@@ -48,7 +48,7 @@ std::vector<std::vector<viewer>> seat(sim_cluster& cluster, const workload& load
 }
 
 void watch(const viewer& each, segment_number segment, std::vector<segment_number>& confirmed) {
-  const ledger::preferences chosen = each.at->last_known(each.lease);
+  const sessions::preferences chosen = each.at->last_known(each.lease);
   each.at->take_confirmed(each.lease, confirmed);
   each.at->acknowledge(each.lease, {segment, chosen.choice.sponsor, chosen.version});
 }
@@ -98,14 +98,14 @@ void measure(const workload& load) {
 
   const auto viewers = static_cast<double>(load.viewers_a_machine * machines);
   double counted = 0;
-  const ledger::totals totals = cluster[0].edge->totals_of(1).value();
+  const sessions::totals totals = cluster[0].edge->totals_of(1).value();
   for (const std::uint64_t count : totals.by_sponsor) {
     counted += static_cast<double>(count);
   }
   if (counted != viewers * segments) {
     throw std::runtime_error("the total is wrong");
   }
-  const double repaired = base::counter("touchline_ledger_repair_bytes_total", "").Value();
+  const double repaired = util::counter("touchline_ledger_repair_bytes_total", "").Value();
   double sent = 0;
   for (const node_id machine : cluster.edges()) {
     sent += static_cast<double>(cluster.world[machine].bytes_sent);

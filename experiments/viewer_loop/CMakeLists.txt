@@ -4,7 +4,7 @@ add_dependencies(viewer_loop touchline_bench)
 function(viewer_loop_server name)
   add_executable(viewer_loop_${name} EXCLUDE_FROM_ALL ${name}_server.cpp)
   target_include_directories(viewer_loop_${name} PRIVATE ${CMAKE_SOURCE_DIR}/bench)
-  target_link_libraries(viewer_loop_${name} PRIVATE ${touchline_layers} ${ARGN})
+  target_link_libraries(viewer_loop_${name} PRIVATE touchline_all ${ARGN})
   add_dependencies(viewer_loop viewer_loop_${name})
 endfunction()
 

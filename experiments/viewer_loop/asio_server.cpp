@@ -27,7 +27,7 @@ using viewer_handle = std::shared_ptr<viewer>;
 
 class asio_server {
  public:
-  asio_server(asio::io_context& context, const net::endpoint& listen, const std::string& folder)
+  asio_server(asio::io_context& context, const io::endpoint& listen, const std::string& folder)
       : door_(context,
               {asio::ip::make_address(listen.host), static_cast<std::uint16_t>(std::stoi(listen.port))}),
         folder_(folder),
@@ -103,7 +103,7 @@ int main(int argc, char** argv) try {
     throw std::invalid_argument("usage: viewer_loop_asio HOST:PORT FOLDER");
   }
   boost::asio::io_context context(BOOST_ASIO_CONCURRENCY_HINT_UNSAFE);
-  const touchline::bench::asio_server running(context, touchline::net::split_endpoint(argv[1]), argv[2]);
+  const touchline::bench::asio_server running(context, touchline::io::split_endpoint(argv[1]), argv[2]);
   context.run();
 } catch (const std::exception& error) {
   std::cerr << error.what() << '\n';

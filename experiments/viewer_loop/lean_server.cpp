@@ -4,8 +4,8 @@
 #include <CLI/CLI.hpp>
 
 #include "burst_log.h"
-#include "net/http_server.h"
-#include "net/poller.h"
+#include "http/http_server.h"
+#include "io/poller.h"
 #include "segment_folder.h"
 
 namespace touchline::bench {
@@ -13,9 +13,9 @@ namespace {
 
 constexpr millis slice_ms = 2;
 
-class lean_server final : net::watcher {
+class lean_server final : io::watcher {
  public:
-  lean_server(net::loop& loop, const net::http_server_options& options, const std::string& folder, bool defer)
+  lean_server(io::loop& loop, const http::http_server_options& options, const std::string& folder, bool defer)
       : loop_(loop),
         folder_(folder),
         server_(loop, options, std::bind_front(&lean_server::handle, this)),
@@ -24,11 +24,11 @@ class lean_server final : net::watcher {
   }
 
  private:
-  static void answer(net::exchange reply, const shared_bytes& segment) {
+  static void answer(http::response_handle reply, const shared_bytes& segment) {
     reply.respond({.content_type = "video/mp4", .tail = segment});
   }
 
-  void handle(const net::request& request, net::exchange reply) {
+  void handle(const http::request& request, http::response_handle reply) {
     const auto number = segment_named_in(request.path);
     if (!number) {
       reply.problem(404, "Ask for N.m4s.");
@@ -63,12 +63,12 @@ class lean_server final : net::watcher {
     }
   }
 
-  net::loop& loop_;
+  io::loop& loop_;
   segment_folder folder_;
-  net::http_server server_;
+  http::http_server server_;
   bool defer_;
-  std::vector<std::pair<net::exchange, std::size_t>> held_;
-  std::vector<std::pair<net::exchange, std::size_t>> due_;  // in the burst that is being written
+  std::vector<std::pair<http::response_handle, std::size_t>> held_;
+  std::vector<std::pair<http::response_handle, std::size_t>> due_;  // in the burst that is being written
   std::size_t written_ = 0;
   burst_log log_;
 };
@@ -77,7 +77,7 @@ class lean_server final : net::watcher {
 }  // namespace touchline::bench
 
 int main(int argc, char** argv) try {
-  touchline::net::http_server_options options{.max_connections = 1'000'000};
+  touchline::http::http_server_options options{.max_connections = 1'000'000};
   std::string folder;
   bool defer = true;
   CLI::App app("Serves a folder of segments with the product's HTTP server.");
@@ -89,7 +89,7 @@ int main(int argc, char** argv) try {
   app.add_option("--key", options.key_file);
   app.add_flag("!--no-defer", defer, "Read requests during the burst");
   CLI11_PARSE(app, argc, argv);
-  touchline::net::loop loop;
+  touchline::io::loop loop;
   const touchline::bench::lean_server running(loop, options, folder, defer);
   loop.run();
 } catch (const std::exception& error) {

@@ -11,7 +11,7 @@ class lending_writer {
  public:
   void write(std::span<const int> sockets, const std::string& answer) {
     if (std::exchange(stored_, answer.data()) != answer.data()) {
-      file_ = touchline::net::checked_fd(memfd_create("answer", 0), "a file in memory");
+      file_ = touchline::io::checked_fd(memfd_create("answer", 0), "a file in memory");
       static_cast<void>(::write(file_.get(), answer.data(), answer.size()));
     }
     for (const int fd : sockets) {
@@ -24,7 +24,7 @@ class lending_writer {
  private:
   static constexpr std::size_t own_bytes = 600;
   const char* stored_ = nullptr;
-  touchline::net::unique_fd file_;
+  touchline::io::unique_fd file_;
 };
 
 }  // namespace

@@ -7,7 +7,7 @@
 #include <string>
 #include <string_view>
 
-#include "base/types.h"
+#include "util/types.h"
 
 namespace touchline::cluster {
 
@@ -41,9 +41,9 @@ class gossip {
 };
 
 /// An origin's side. One handler a topic.
-class bulletin_board {
+class broadcaster {
  public:
-  virtual ~bulletin_board() = default;
+  virtual ~broadcaster() = default;
 
   virtual void on_report(topic about, note_handler handler) = 0;
   /// Goes down with the next heartbeat, to every edge.

@@ -20,10 +20,10 @@ std::vector<int> shards_by_node(const cluster_map& map) {
 }
 
 /// Throws if the document has the wrong shape.
-std::optional<cluster_map> read_roster(const base::json& document) {
+std::optional<cluster_map> read_roster(const util::json& document) {
   cluster_map roster;
   std::map<std::string, std::uint32_t> sites;
-  for (const base::json& listed : document.at("sites")) {
+  for (const util::json& listed : document.at("sites")) {
     site_entry& site = *roster.add_sites();
     site.set_name(listed.at("name").get<std::string>());
     site.set_x(listed.at("x").get<double>());
@@ -33,7 +33,7 @@ std::optional<cluster_map> read_roster(const base::json& document) {
     }
   }
   std::set<std::string> names;
-  for (const base::json& listed : document.at("nodes")) {
+  for (const util::json& listed : document.at("nodes")) {
     node_entry& node = *roster.add_nodes();
     node.set_name(listed.at("name").get<std::string>());
     node.set_public_url(listed.at("url").get<std::string>());
@@ -50,16 +50,16 @@ std::optional<cluster_map> read_roster(const base::json& document) {
 
 }  // namespace
 
-base::json to_json(const cluster_map& map) {
-  base::json sites = base::json::array();
+util::json to_json(const cluster_map& map) {
+  util::json sites = util::json::array();
   for (const site_entry& site : map.sites()) {
     sites.push_back({{"name", site.name()}, {"x", site.x()}, {"y", site.y()}});
   }
   const std::vector<int> shards = shards_by_node(map);
-  base::json nodes = base::json::array();
+  util::json nodes = util::json::array();
   for (const node_entry& node : map.nodes()) {
-    const base::json site =
-        node.role() == edge ? base::json(map.sites(static_cast<int>(node.site())).name()) : base::json();
+    const util::json site =
+        node.role() == edge ? util::json(map.sites(static_cast<int>(node.site())).name()) : util::json();
     nodes.push_back({{"name", node.name()},
                      {"role", node_role_Name(node.role())},
                      {"site", site},
@@ -71,10 +71,10 @@ base::json to_json(const cluster_map& map) {
   return {{"epoch", map.epoch()}, {"sites", std::move(sites)}, {"nodes", std::move(nodes)}};
 }
 
-std::optional<cluster_map> roster_from_json(const base::json& document) {
+std::optional<cluster_map> roster_from_json(const util::json& document) {
   try {
     return read_roster(document);
-  } catch (const base::json::exception&) {
+  } catch (const util::json::exception&) {
     return std::nullopt;
   } catch (const std::out_of_range&) {
     return std::nullopt;

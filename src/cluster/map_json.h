@@ -3,16 +3,16 @@
 
 #include <optional>
 
-#include "base/json.h"
 #include "cluster/map.pb.h"
+#include "util/json.h"
 
 namespace touchline::cluster {
 
 /// {"epoch", "sites": [{"name", "x", "y"}], "nodes": [{"name", "role", "site", "url", "peer_address",
 /// "state", "shards"}]}. `shards` counts those that the node keeps, or is about to.
-base::json to_json(const cluster_map& map);
+util::json to_json(const cluster_map& map);
 
 /// Reads back the sites and nodes alone. Nothing if a member is missing or wrong, or a name is repeated.
-std::optional<cluster_map> roster_from_json(const base::json& document);
+std::optional<cluster_map> roster_from_json(const util::json& document);
 
 }  // namespace touchline::cluster

@@ -4,8 +4,8 @@
 #include <functional>
 #include <vector>
 
-#include "base/types.h"
 #include "cluster/map.pb.h"
+#include "util/types.h"
 
 namespace touchline::cluster {
 

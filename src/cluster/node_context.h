@@ -1,17 +1,17 @@
 // What every part of a running node is built from. All of it outlives the parts.
 #pragma once
 
+#include "cluster/config/settings.h"
 #include "cluster/map_view.h"
-#include "cluster/settings.h"
-#include "net/loop.h"
-#include "net/transport.h"
+#include "io/loop.h"
+#include "rpc/transport.h"
 
 namespace touchline::cluster {
 
 struct node_context {
   const node_settings& settings;
-  net::loop& loop;
-  net::transport& peers;
+  io::loop& loop;
+  rpc::transport& peers;
   map_view& view;
 };
 

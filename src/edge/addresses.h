@@ -4,26 +4,27 @@
 #include <string>
 #include <vector>
 
+#include "auth/credentials.h"
 #include "cluster/map_view.h"
-#include "edge/credentials.h"
-#include "net/http_server.h"
+#include "http/http_server.h"
+#include "model/types.h"
 
 namespace touchline::edge {
 
 class addresses {
  public:
-  addresses(const cluster::map_view& view, const credentials& signer) : view_(view), signer_(signer) {}
+  addresses(const cluster::map_view& view, const auth::credentials& signer) : view_(view), signer_(signer) {}
 
   /// One for each of these machines that the map knows.
-  [[nodiscard]] std::vector<std::string> urls(const ticket& session,
+  [[nodiscard]] std::vector<std::string> urls(const session_claims& session,
                                               const std::vector<node_id>& machines) const;
   /// 307 to `resource` and `query` under the session's URL on that machine, which must be known.
-  void redirect(const net::exchange& reply, const ticket& session, node_id to, std::string_view resource,
-                std::string_view query) const;
+  void redirect(const http::response_handle& reply, const session_claims& session, node_id to,
+                std::string_view resource, std::string_view query) const;
 
  private:
   const cluster::map_view& view_;
-  const credentials& signer_;
+  const auth::credentials& signer_;
 };
 
 }  // namespace touchline::edge

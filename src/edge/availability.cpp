@@ -2,7 +2,7 @@
 
 #include <fmt/format.h>
 
-#include "edge/services.h"
+#include "edge/edge_context.h"
 
 namespace touchline::edge {
 
@@ -36,7 +36,7 @@ bool aged_out(const feed::match& match, std::uint64_t number, millis network_ms)
   return held && network_ms - held->sealed.sealed_ms() > feed::retention_ms;
 }
 
-void refuse(const net::exchange& reply, availability why, const feed::match& match) {
+void refuse(const http::response_handle& reply, availability why, const feed::match& match) {
   switch (why) {
     case availability::too_far_ahead:
       reply.problem(

@@ -4,7 +4,8 @@
 #include <cstdint>
 
 #include "feed/follower.h"
-#include "net/http_server.h"
+#include "http/http_server.h"
+#include "model/types.h"
 
 namespace touchline::edge {
 
@@ -21,6 +22,6 @@ availability availability_of(const feed::match& match, std::uint64_t number, boo
 bool aged_out(const feed::match& match, std::uint64_t number, millis network_ms);
 
 /// Answers a request for a segment that is neither present nor coming.
-void refuse(const net::exchange& reply, availability why, const feed::match& match);
+void refuse(const http::response_handle& reply, availability why, const feed::match& match);
 
 }  // namespace touchline::edge

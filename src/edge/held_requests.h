@@ -8,18 +8,19 @@
 #include <functional>
 #include <vector>
 
-#include "assembly/assembler.h"
-#include "base/prefetch.h"
-#include "base/scheduler.h"
-#include "edge/seats.h"
+#include "edge/viewer_table.h"
 #include "feed/follower.h"
-#include "net/http_server.h"
+#include "http/http_server.h"
+#include "model/types.h"
+#include "render/render_cache.h"
+#include "util/prefetch.h"
+#include "util/scheduler.h"
 
 namespace touchline::edge {
 
 struct held_request {
-  net::exchange reply;
-  seat* viewer = nullptr;
+  http::response_handle reply;
+  viewer_slot* viewer = nullptr;
   const feed::match* match = nullptr;
   millis due_ms = 0;  // set by hold()
   segment_number number = 0;
@@ -31,12 +32,12 @@ struct held_request {
 
 class held_requests {
  public:
-  using name = assembly::waiter;
+  using name = render::waiter;
   /// Never live.
   static constexpr name none = 0;
 
   /// While `busy`, expiry waits a little: a segment that is ready is a better use of a write than a 204.
-  held_requests(base::scheduler& clock, std::function<bool()> busy, std::function<void(name)> on_expiry)
+  held_requests(util::scheduler& clock, std::function<bool()> busy, std::function<void(name)> on_expiry)
       : clock_(clock), busy_(std::move(busy)), on_expiry_(std::move(on_expiry)), timer_(clock) {}
 
   /// `for_ms` is negative for a request that was read after it was due.
@@ -47,7 +48,7 @@ class held_requests {
     return request != none && index_of(request) < slots_.size() &&
            slots_[index_of(request)].current == request;
   }
-  void prefetch(name request) const { base::prefetch(slots_[index_of(request)]); }
+  void prefetch(name request) const { util::prefetch(slots_[index_of(request)]); }
   void release(name request);
 
   [[nodiscard]] bool empty() const { return spare_.size() == slots_.size(); }
@@ -63,14 +64,14 @@ class held_requests {
   void arm();
   void expire();
 
-  base::scheduler& clock_;
+  util::scheduler& clock_;
   std::function<bool()> busy_;
   std::function<void(name)> on_expiry_;
   std::deque<slot> slots_;
   std::vector<std::uint32_t> spare_;
   std::uint32_t serial_ = 0;
   absl::btree_map<millis, std::vector<name>> due_;
-  base::timer timer_;
+  util::timer timer_;
 };
 
 }  // namespace touchline::edge

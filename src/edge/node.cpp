@@ -2,14 +2,14 @@
 
 #include <sys/resource.h>
 
-#include "base/bytes.h"
-#include "base/log.h"
-#include "base/memory.h"
+#include "admin/status.h"
 #include "edge/router.h"
 #include "edge/venue.h"
 #include "feed/edge_feed.h"
-#include "ledger/edge_ledger.h"
-#include "ops/status.h"
+#include "sessions/edge_sessions.h"
+#include "util/bytes.h"
+#include "util/log.h"
+#include "util/memory.h"
 
 namespace touchline::edge {
 namespace {
@@ -23,7 +23,7 @@ std::uint64_t file_limit() {
   return files.rlim_cur;
 }
 
-net::http_server_options server_options(const cluster::node_settings& settings) {
+http::http_server_options server_options(const cluster::node_settings& settings) {
   return {.listen = settings.listen,
           .max_connections = file_limit() - std::min(files_for_peers_and_disk, file_limit() / 2),
           .max_body_bytes = max_body_bytes,
@@ -37,16 +37,18 @@ class node {
  public:
   explicit node(const cluster::node_context& context)
       : server_(context.loop, server_options(context.settings),
-                [this](const net::request& request, net::exchange reply) { router_.handle(request, reply); }),
+                [this](const http::request& request, http::response_handle reply) {
+                  router_.handle(request, reply);
+                }),
         feed_(feed::make_edge_feed(context)),
-        ledger_(ledger::make_edge_ledger(context, *feed_)),
+        ledger_(sessions::make_edge_ledger(context, *feed_)),
         signer_(context.settings.secrets.session_key),
         addresses_(context.view, signer_),
         seats_(context.loop, *ledger_),
         venue_(context.loop, *feed_, seats_, meter_.last(), segments_),
         director_(placement::make_director(
             context.loop, context.peers, context.view, *feed_, venue_,
-            {context.settings.capacity, context.settings.cores, file_limit(), base::random_u64()})),
+            {context.settings.capacity, context.settings.cores, file_limit(), util::random_u64()})),
         services_{context.loop, context.view, *feed_,     *ledger_, *ledger_,
                   *director_,   signer_,      addresses_, seats_},
         status_(context.loop, *feed_, [this] { return figures(); }),
@@ -70,19 +72,19 @@ class node {
   }
 
  private:
-  ops::node_facts facts() {
+  admin::node_facts facts() {
     return {.healthy = [this] { return feed_->current() && ledger_->ready(); },
             .with_match =
-                [this](std::string_view name, net::exchange reply,
-                       std::function<void(const feed::match_info&)> found) {
+                [this](std::string_view name, http::response_handle reply,
+                       std::function<void(const model::match_info&)> found) {
                   router_.with_match(name, reply, [found = std::move(found)](const feed::match& match) {
                     found(match.info);
                   });
                 },
-            .status = [this](net::exchange reply) { status_.serve(reply); }};
+            .status = [this](http::response_handle reply) { status_.serve(reply); }};
   }
 
-  [[nodiscard]] ops::edge_figures figures() const {
+  [[nodiscard]] admin::edge_figures figures() const {
     auto guests = seats_.by_nearest_site();
     std::erase_if(guests, [this](const auto& each) {
       return each.first == services_.view.own_site() || each.second == 0;
@@ -99,29 +101,29 @@ class node {
   }
 
   millis feed_lag_ms_ = 0;
-  net::http_server server_;  // first, so that it outlives every exchange
+  http::http_server server_;  // first, so that it outlives every exchange
   std::unique_ptr<feed::edge_feed> feed_;
-  std::unique_ptr<ledger::edge_ledger> ledger_;
-  credentials signer_;
+  std::unique_ptr<sessions::edge_sessions> ledger_;
+  auth::credentials signer_;
   addresses addresses_;
-  seats seats_;
-  burst_meter meter_{[this](millis wait_ms) { status_.record_wait(wait_ms); }};
+  viewer_table seats_;
+  delivery_stats meter_{[this](millis wait_ms) { status_.record_wait(wait_ms); }};
   venue venue_;
-  std::unique_ptr<placement::director> director_;
-  services services_;
-  ops::edge_status status_;
-  net::workers compositors_;
-  segment_desk segments_;
-  playlist_desk playlists_;
+  std::unique_ptr<placement::placement_service> director_;
+  edge_context services_;
+  admin::edge_status status_;
+  io::workers compositors_;
+  segment_handler segments_;
+  playlist_handler playlists_;
   session_routes sessions_;
-  ops::routes operations_;
+  admin::routes operations_;
   router router_;
 };
 
 }  // namespace
 
 int run(const cluster::node_context& context) {
-  base::keep_freed_memory();
+  util::keep_freed_memory();
   const auto running = std::make_unique<node>(context);
   log::info("edge started", {{"listen", context.settings.listen}, {"threads", context.settings.threads}});
   context.loop.run();

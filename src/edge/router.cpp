@@ -1,9 +1,9 @@
 #include "edge/router.h"
 
+#include "admin/numbers.h"
+#include "admin/totals_json.h"
+#include "auth/member_token.h"
 #include "edge/availability.h"
-#include "ops/member_token.h"
-#include "ops/numbers.h"
-#include "ops/totals_json.h"
 
 namespace touchline::edge {
 namespace {
@@ -16,7 +16,7 @@ constexpr millis new_match_allowance_ms = 300;
 /// Only the network's time, which comes with the totals, may say that something has expired: this machine's
 /// clock can be far out. True if the request has been answered, by `refuse` or for want of that time.
 template <class Expired, class Refuse>
-bool answered_if_expired(const session_request& asked, const services& edge, Expired expired_at,
+bool answered_if_expired(const session_request& asked, const edge_context& edge, Expired expired_at,
                          Refuse refuse) {
   const auto counted = edge.accounts.totals_of(asked.match.info.id());
   if (!expired_at(counted ? counted->complete_as_of_ms : edge.clock.wall_ms())) {
@@ -31,24 +31,24 @@ bool answered_if_expired(const session_request& asked, const services& edge, Exp
 }
 
 /// A session works, and its receipts are taken, until an hour after the match ends.
-bool answered_if_closed(const session_request& asked, const services& edge) {
+bool answered_if_closed(const session_request& asked, const edge_context& edge) {
   const millis ended_ms = asked.match.info.ended_ms();
   return ended_ms != 0 &&
          answered_if_expired(
-             asked, edge, [ended_ms](millis now_ms) { return now_ms > ended_ms + ops::receipt_window_ms; },
+             asked, edge, [ended_ms](millis now_ms) { return now_ms > ended_ms + admin::receipt_window_ms; },
              [&asked] {
                asked.reply.problem(410, "The match ended over an hour ago, and its sessions have closed.");
              });
 }
 
-bool answered_if_too_old(const session_request& asked, const services& edge, std::uint64_t number) {
+bool answered_if_too_old(const session_request& asked, const edge_context& edge, std::uint64_t number) {
   return number < asked.match.next() &&
          answered_if_expired(
              asked, edge, [&](millis now_ms) { return aged_out(asked.match, number, now_ms); },
              [&asked] { refuse(asked.reply, availability::too_old, asked.match); });
 }
 
-void refuse_unknown_match(const feed::follower& feed, const net::exchange& reply) {
+void refuse_unknown_match(const feed::follower& feed, const http::response_handle& reply) {
   if (feed.current()) {
     reply.problem(404, "There is no such match. Check its name, or have the operator create it.");
   } else {
@@ -58,16 +58,16 @@ void refuse_unknown_match(const feed::follower& feed, const net::exchange& reply
 
 }  // namespace
 
-void router::handle(const net::request& request, net::exchange reply) {
-  if (request.verb == net::method::get && reply.drop_if_abandoned()) {
+void router::handle(const http::request& request, http::response_handle reply) {
+  if (request.verb == http::method::get && reply.drop_if_abandoned()) {
     return;
   }
   if (request.path.starts_with(session_prefix)) {
     of_session(request, request.path.substr(session_prefix.size()), reply);
     return;
   }
-  const ops::path_parts path = ops::split_path(request.path);
-  if (request.verb == net::method::post && path.size() == 4 && path[0] == "v1" && path[1] == "matches" &&
+  const admin::path_parts path = admin::split_path(request.path);
+  if (request.verb == http::method::post && path.size() == 4 && path[0] == "v1" && path[1] == "matches" &&
       path[3] == "sessions") {
     join(request, path[2], reply);
   } else {
@@ -75,7 +75,7 @@ void router::handle(const net::request& request, net::exchange reply) {
   }
 }
 
-void router::with_match(std::string_view name, net::exchange reply,
+void router::with_match(std::string_view name, http::response_handle reply,
                         std::function<void(const feed::match&)> found) {
   if (const feed::match* match = edge_.feed.find(name)) {
     found(*match);
@@ -91,11 +91,11 @@ void router::with_match(std::string_view name, net::exchange reply,
                     });
 }
 
-void router::join(const net::request& request, std::string_view match, net::exchange reply) {
+void router::join(const http::request& request, std::string_view match, http::response_handle reply) {
   if (reply.drop_if_abandoned()) {
     return;
   }
-  if (const auto fault = ops::member_token_fault(request.bearer(), secrets_.member_secret)) {
+  if (const auto fault = auth::member_token_fault(request.bearer(), secrets_.member_secret)) {
     reply.problem(401, *fault, challenge);
     return;
   }
@@ -104,7 +104,7 @@ void router::join(const net::request& request, std::string_view match, net::exch
   });
 }
 
-void router::of_session(const net::request& request, std::string_view rest, net::exchange reply) {
+void router::of_session(const http::request& request, std::string_view rest, http::response_handle reply) {
   const std::string_view token = rest.substr(0, rest.find('/'));
   const auto session = edge_.signer.read_token(token);
   if (!session) {
@@ -124,7 +124,7 @@ void router::of_session(const net::request& request, std::string_view rest, net:
 }
 
 void router::segment(const session_request& asked, std::string_view name) {
-  const auto number = ops::parse_number(name);
+  const auto number = admin::parse_number(name);
   if (!number) {
     asked.reply.problem(400, "A segment's name is its number, such as 17.m4s.");
   } else if (!answered_if_too_old(asked, edge_, *number)) {
@@ -133,8 +133,8 @@ void router::segment(const session_request& asked, std::string_view name) {
 }
 
 void router::dispatch(const session_request& asked, std::string_view resource) {
-  using enum net::method;
-  const net::method verb = asked.http.verb;
+  using enum http::method;
+  const http::method verb = asked.http.verb;
   if (verb == get && resource.ends_with(segment_suffix)) {
     segment(asked, resource.substr(0, resource.size() - segment_suffix.size()));
   } else if (verb == get && resource == "live.m3u8") {

@@ -1,38 +1,39 @@
 // Sends each request at an edge to the code that answers it, once its token and match have been checked.
 #pragma once
 
-#include "cluster/settings.h"
-#include "edge/playlist_desk.h"
-#include "edge/segment_desk.h"
+#include "admin/routes.h"
+#include "cluster/config/settings.h"
+#include "edge/playlist_handler.h"
+#include "edge/segment_handler.h"
 #include "edge/session_routes.h"
-#include "ops/routes.h"
 
 namespace touchline::edge {
 
 class router {
  public:
   struct desks {
-    segment_desk& segments;
-    playlist_desk& playlists;
+    segment_handler& segments;
+    playlist_handler& playlists;
     session_routes& sessions;
-    ops::routes& operations;
+    admin::routes& operations;
   };
 
-  router(const services& edge, const cluster::keys& secrets, desks to)
+  router(const edge_context& edge, const cluster::keys& secrets, desks to)
       : edge_(edge), secrets_(secrets), to_(to) {}
 
-  void handle(const net::request& request, net::exchange reply);
+  void handle(const http::request& request, http::response_handle reply);
 
   /// Calls back with the match, or answers 404 or 503. A match made a moment ago is given time to arrive.
-  void with_match(std::string_view name, net::exchange reply, std::function<void(const feed::match&)> found);
+  void with_match(std::string_view name, http::response_handle reply,
+                  std::function<void(const feed::match&)> found);
 
  private:
-  void join(const net::request& request, std::string_view match, net::exchange reply);
-  void of_session(const net::request& request, std::string_view rest, net::exchange reply);
+  void join(const http::request& request, std::string_view match, http::response_handle reply);
+  void of_session(const http::request& request, std::string_view rest, http::response_handle reply);
   void segment(const session_request& asked, std::string_view name);
   void dispatch(const session_request& asked, std::string_view resource);
 
-  services edge_;
+  edge_context edge_;
   const cluster::keys& secrets_;
   desks to_;
 };

@@ -4,11 +4,11 @@
 
 #include <set>
 
-#include "base/bytes.h"
-#include "base/json.h"
 #include "edge/availability.h"
-#include "edge/segment_writer.h"
+#include "edge/response_builder.h"
 #include "overlay/catalogue.h"
+#include "util/bytes.h"
+#include "util/json.h"
 
 namespace touchline::edge {
 namespace {
@@ -17,20 +17,20 @@ constexpr std::size_t max_posted_receipts = 1000;
 constexpr millis heartbeat_allowance_ms = 400;
 
 prometheus::Counter& join_counter(const char* outcome) {
-  return base::counter("touchline_join_requests_total", "Valid joins that this machine was asked for.",
+  return util::counter("touchline_join_requests_total", "Valid joins that this machine was asked for.",
                        {{"outcome", outcome}});
 }
 
-void refuse_without_keepers(const net::exchange& reply) {
+void refuse_without_keepers(const http::response_handle& reply) {
   reply.problem(
       503, "Too few of this session's keepers answered, so nothing is confirmed. Repeat it at the next URL.",
       "Retry-After: 1\r\n");
 }
 
 auto answer_with_preferences(const session_request& asked) {
-  return [reply = asked.reply, match = &asked.match](std::optional<ledger::preferences> chosen) {
+  return [reply = asked.reply, match = &asked.match](std::optional<sessions::preferences> chosen) {
     if (chosen) {
-      reply.json(200, preferences_json(*match, *chosen), net::no_store);
+      reply.json(200, preferences_json(*match, *chosen), http::no_store);
     } else {
       refuse_without_keepers(reply);
     }
@@ -39,10 +39,10 @@ auto answer_with_preferences(const session_request& asked) {
 
 }  // namespace
 
-session_routes::session_routes(const services& edge)
+session_routes::session_routes(const edge_context& edge)
     : edge_(edge), joined_(join_counter("joined")), refused_(join_counter("refused")) {}
 
-void session_routes::join(const feed::match& match, std::string_view body, net::exchange reply) {
+void session_routes::join(const feed::match& match, std::string_view body, http::response_handle reply) {
   const overlay::parsed_choice parsed = overlay::parse_choice(match.info.choices(), body);
   if (!parsed.error.empty()) {
     reply.problem(parsed.status, parsed.error);
@@ -62,7 +62,7 @@ void session_routes::join(const feed::match& match, std::string_view body, net::
   });
 }
 
-void session_routes::place(const feed::match& match, combination choice, net::exchange reply) {
+void session_routes::place(const feed::match& match, combination choice, http::response_handle reply) {
   edge_.director.join(match.info.id(), choice, [this, &match, reply](std::optional<placement::placed> place) {
     if (place && edge_.view.knows(place->machine)) {
       joined_.Increment();
@@ -76,14 +76,14 @@ void session_routes::place(const feed::match& match, combination choice, net::ex
 }
 
 void session_routes::welcome(const feed::match& match, const placement::placed& place,
-                             const net::exchange& reply) const {
+                             const http::response_handle& reply) const {
   const auto urls = edge_.where.urls(place.session, edge_.director.route(place.session, place.machine));
   reply.json(201,
              fmt::format(R"({{"session":"{}","next_segment":{},"urls":{},"playlist":{},"preferences":{}}})",
-                         base::to_text(place.session.session), newest(match), base::dump(urls),
-                         base::dump(urls.at(0) + "/master.m3u8"),
+                         util::to_text(place.session.session), newest(match), util::dump(urls),
+                         util::dump(urls.at(0) + "/master.m3u8"),
                          preferences_json(match, {0, place.session.first_choice})),
-             net::no_store);
+             http::no_store);
 }
 
 void session_routes::put_preferences(const session_request& asked) {
@@ -93,10 +93,10 @@ void session_routes::put_preferences(const session_request& asked) {
     return;
   }
   edge_.sessions.change(asked.session, parsed.choice,
-                        [this, session = asked.session.session,
-                         answer = answer_with_preferences(asked)](std::optional<ledger::preferences> chosen) {
+                        [this, session = asked.session.session, answer = answer_with_preferences(asked)](
+                            std::optional<sessions::preferences> chosen) {
                           // If the viewer is served here, its very next segment can show the change.
-                          if (const seat* viewer = edge_.seated.find(session)) {
+                          if (const viewer_slot* viewer = edge_.seated.find(session)) {
                             edge_.sessions.refresh(viewer->lease, [](bool /*renewed*/) {});
                           }
                           answer(chosen);
@@ -108,10 +108,10 @@ void session_routes::get_preferences(const session_request& asked) {
 }
 
 void session_routes::post_acks(const session_request& asked) {
-  const auto body = base::parse_json(asked.http.body);
-  const base::json receipts =
-      body && body->is_object() ? body->value("receipts", base::json()) : base::json();
-  if (!receipts.is_array() || !std::ranges::all_of(receipts, &base::json::is_string)) {
+  const auto body = util::parse_json(asked.http.body);
+  const util::json receipts =
+      body && body->is_object() ? body->value("receipts", util::json()) : util::json();
+  if (!receipts.is_array() || !std::ranges::all_of(receipts, &util::json::is_string)) {
     asked.reply.problem(400, R"(The body is not a list of receipts. Send {"receipts": ["…"]}.)");
     return;
   }
@@ -120,9 +120,9 @@ void session_routes::post_acks(const session_request& asked) {
         413, fmt::format("There are too many receipts. Send at most {} at a time.", max_posted_receipts));
     return;
   }
-  std::vector<ledger::impression> seen;
+  std::vector<sessions::impression> seen;
   std::set<segment_number> numbers;
-  for (const base::json& receipt : receipts) {
+  for (const util::json& receipt : receipts) {
     const auto read = edge_.signer.read_receipt(asked.session.session, receipt.get_ref<const std::string&>());
     if (!read) {
       asked.reply.problem(
@@ -134,7 +134,7 @@ void session_routes::post_acks(const session_request& asked) {
     seen.push_back(*read);
     numbers.insert(read->segment);
   }
-  const std::string confirmation = base::dump({{"acked", numbers}});
+  const std::string confirmation = util::dump({{"acked", numbers}});
   if (seen.empty()) {
     asked.reply.json(200, confirmation);
     return;

@@ -4,16 +4,17 @@
 #include <cmath>
 #include <string>
 
-#include "edge/services.h"
+#include "edge/edge_context.h"
+#include "model/types.h"
 
 namespace touchline::edge {
 
 class session_routes {
  public:
-  explicit session_routes(const services& edge);
+  explicit session_routes(const edge_context& edge);
 
   /// The member token has been checked.
-  void join(const feed::match& match, std::string_view body, net::exchange reply);
+  void join(const feed::match& match, std::string_view body, http::response_handle reply);
   void put_preferences(const session_request& asked);
   void get_preferences(const session_request& asked);
   void post_acks(const session_request& asked);
@@ -23,10 +24,11 @@ class session_routes {
   [[nodiscard]] std::uint64_t joins_refused() const { return std::llround(refused_.Value()); }
 
  private:
-  void place(const feed::match& match, combination choice, net::exchange reply);
-  void welcome(const feed::match& match, const placement::placed& place, const net::exchange& reply) const;
+  void place(const feed::match& match, combination choice, http::response_handle reply);
+  void welcome(const feed::match& match, const placement::placed& place,
+               const http::response_handle& reply) const;
 
-  services edge_;
+  edge_context edge_;
   prometheus::Counter& joined_;
   prometheus::Counter& refused_;
 };

@@ -2,8 +2,8 @@
 
 namespace touchline::edge {
 
-void venue::reserve(const ticket& session, combination choice, bool just_joined) {
-  seat* viewer = seats_.find(session.session);
+void venue::reserve(const session_claims& session, combination choice, bool just_joined) {
+  viewer_slot* viewer = seats_.find(session.session);
   if (viewer == nullptr) {
     viewer = &seats_.take(session, just_joined);
     viewer->place.choice = choice;
@@ -14,7 +14,7 @@ void venue::reserve(const ticket& session, combination choice, bool just_joined)
 }
 
 void venue::move(const session_id& session, node_id to) {
-  if (seat* viewer = seats_.find(session)) {
+  if (viewer_slot* viewer = seats_.find(session)) {
     viewer->moving_to = to;
     if (viewer->place.displaced) {  // or this machine would carry it through the next burst
       desk_.hurry_move(*viewer);
@@ -23,13 +23,13 @@ void venue::move(const session_id& session, node_id to) {
 }
 
 void venue::settle(const session_id& session) {
-  if (seat* viewer = seats_.find(session)) {
+  if (viewer_slot* viewer = seats_.find(session)) {
     viewer->place.displaced = false;
   }
 }
 
 void venue::release(const session_id& session) {
-  seat* viewer = seats_.find(session);
+  viewer_slot* viewer = seats_.find(session);
   if (viewer != nullptr && viewer->requests == 0 &&
       (!viewer->has_come || clock_.now_ms() - viewer->heard_ms > segment_period_ms)) {
     seats_.give_up(*viewer);
@@ -37,7 +37,7 @@ void venue::release(const session_id& session) {
 }
 
 bool venue::vacate(const session_id& session) {
-  seat* viewer = seats_.find(session);
+  viewer_slot* viewer = seats_.find(session);
   if (viewer != nullptr) {
     seats_.give_up(*viewer);
   }

@@ -7,14 +7,14 @@
 #include <string>
 #include <string_view>
 
-#include "base/scheduler.h"
+#include "util/scheduler.h"
 
 namespace touchline::feed {
 
 /// Lets go of the oldest first. Bytes that something else still holds can be found, and are not charged.
 class blob_cache {
  public:
-  blob_cache(const base::scheduler& clock, std::size_t budget_bytes)
+  blob_cache(const util::scheduler& clock, std::size_t budget_bytes)
       : clock_(clock), budget_bytes_(budget_bytes) {}
 
   /// The copy that is kept.
@@ -33,7 +33,7 @@ class blob_cache {
 
   void drop_oldest();
 
-  const base::scheduler& clock_;
+  const util::scheduler& clock_;
   std::size_t budget_bytes_;
   std::size_t kept_bytes_ = 0;
   std::deque<kept> kept_;

@@ -2,8 +2,8 @@
 
 #include <algorithm>
 
-#include "base/log.h"
-#include "base/metrics.h"
+#include "util/log.h"
+#include "util/metrics.h"
 
 namespace touchline::feed {
 namespace {
@@ -73,8 +73,8 @@ void catch_up::ask_when_due() {
 
 // Once a site-mate has it, a second journey begins, inside the site.
 millis catch_up::waiting_since_ms() const {
-  const auto by_mate =
-      std::ranges::find(unmet_, kinship::site, [&](const claim& made) { return kinship_of(view_, made.by); });
+  const auto by_mate = std::ranges::find(unmet_, peer_roles::site,
+                                         [&](const claim& made) { return kinship_of(view_, made.by); });
   return (by_mate == unmet_.end() ? unmet_.front() : *by_mate).heard_ms;
 }
 
@@ -110,7 +110,7 @@ void catch_up::ask() {
   }
   asked_.push_back(best.by);
   log::info("asking for a missing part of the feed", {{"from", view_.node(best.by).name()}});
-  base::counter("touchline_feed_repairs_total", "Requests for parts of the feed that did not come unasked.")
+  util::counter("touchline_feed_repairs_total", "Requests for parts of the feed that did not come unasked.")
       .Increment();
   next_ask_.once(retry_ms + transfer_ms(), [this] { review(); });
 }

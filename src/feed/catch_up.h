@@ -5,14 +5,14 @@
 #include <deque>
 
 #include "feed/heartbeats.h"
-#include "feed/replica.h"
+#include "feed/match_replica.h"
 
 namespace touchline::feed {
 
 class catch_up {
  public:
-  catch_up(base::scheduler& clock, net::transport& peers, const cluster::map_view& view, const replica& copy,
-           heartbeats& beats)
+  catch_up(util::scheduler& clock, rpc::transport& peers, const cluster::map_view& view,
+           const match_replica& copy, heartbeats& beats)
       : clock_(clock), peers_(peers), view_(view), replica_(copy), beats_(beats) {}
 
   void named(node_id by, const wire::beat& beat);
@@ -35,14 +35,14 @@ class catch_up {
   void ask_when_due();
   void ask();
 
-  base::scheduler& clock_;
-  net::transport& peers_;
+  util::scheduler& clock_;
+  rpc::transport& peers_;
   const cluster::map_view& view_;
-  const replica& replica_;
+  const match_replica& replica_;
   heartbeats& beats_;
   std::deque<claim> unmet_;     // oldest first
   std::vector<node_id> asked_;  // since the last claim was met
-  base::timer next_ask_{clock_};
+  util::timer next_ask_{clock_};
 };
 
 }  // namespace touchline::feed

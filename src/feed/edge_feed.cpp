@@ -1,9 +1,9 @@
 #include "feed/edge_feed.h"
 
-#include "base/bytes.h"
 #include "cluster/map_check.h"
+#include "feed/feed_subscriber.h"
 #include "feed/saved_feed.h"
-#include "feed/site_member.h"
+#include "util/bytes.h"
 
 namespace touchline::feed {
 namespace {
@@ -12,10 +12,10 @@ namespace {
 constexpr millis save_period_ms = 3000;
 
 /// A site_member that remembers its map and catalogues across a restart.
-class persistent_member final : public site_member {
+class persistent_member final : public feed_subscriber {
  public:
   explicit persistent_member(const cluster::node_context& node)
-      : site_member(node.loop, node.peers, node.view, base::random_u64()), node_(node) {
+      : feed_subscriber(node.loop, node.peers, node.view, util::random_u64()), node_(node) {
     if (const std::optional<wire::update> saved = load_feed(file_, node.settings.cluster_id)) {
       restore(*saved);
     }
@@ -60,8 +60,8 @@ class persistent_member final : public site_member {
   std::filesystem::path file_ = node_.settings.data_dir / "feed.state";
   state_version saved_;
   bool saving_ = false;
-  base::timer saves_{node_.loop};
-  net::workers disk_{node_.loop, 1, "feed-disk"};
+  util::timer saves_{node_.loop};
+  io::workers disk_{node_.loop, 1, "feed-disk"};
 };
 
 }  // namespace

@@ -7,21 +7,21 @@
 #include <optional>
 #include <string_view>
 
-#include "base/types.h"
-#include "feed/feed.pb.h"
+#include "model/match.pb.h"
+#include "model/types.h"
 
 namespace touchline::feed {
 
 constexpr millis retention_ms = 300'000;
 
 struct held_seal {
-  seal sealed;
+  model::seal sealed;
   millis arrived_ms = 0;  // Unix time at which this site first held the base
 };
 
 /// Its address is stable for the life of the follower.
 struct match {
-  match_info info;
+  model::match_info info;
   /// Consecutive numbers, ending at the newest. Anything before the first is past retention.
   std::deque<std::shared_ptr<const held_seal>> seals;
   shared_bytes newest_init;  // null if none has been published

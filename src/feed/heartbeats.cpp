@@ -2,8 +2,8 @@
 
 #include <algorithm>
 
-#include "base/log.h"
-#include "base/metrics.h"
+#include "util/log.h"
+#include "util/metrics.h"
 
 namespace touchline::feed {
 namespace {
@@ -15,14 +15,14 @@ constexpr millis longest_beat_gap_ms = heartbeat_period_ms + 50;
 
 }  // namespace
 
-kinship kinship_of(const cluster::map_view& view, node_id other) {
+peer_roles kinship_of(const cluster::map_view& view, node_id other) {
   if (view.node(other).role() == cluster::origin) {
-    return kinship::origin;
+    return peer_roles::origin;
   }
-  return view.node(other).site() == view.own_site() ? kinship::site : kinship::neighbour;
+  return view.node(other).site() == view.own_site() ? peer_roles::site : peer_roles::neighbour;
 }
 
-heartbeats::heartbeats(base::scheduler& clock, net::transport& peers, const cluster::map_view& view,
+heartbeats::heartbeats(util::scheduler& clock, rpc::transport& peers, const cluster::map_view& view,
                        std::uint64_t incarnation, std::function<wire::position()> position)
     : clock_(clock), peers_(peers), view_(view), incarnation_(incarnation), position_(std::move(position)) {
   pulses_.once(0, [this] {
@@ -84,7 +84,7 @@ void heartbeats::take_up_duty() {
   if (std::exchange(duty_, now) != now) {
     constexpr std::array names{"none", "standby", "taker"};
     log::info("relay duty changed", {{"duty", names.at(static_cast<std::size_t>(now))}});
-    base::gauge("touchline_relay_duty", "2 if this machine takes the feed for its site, 1 if it stands by.")
+    util::gauge("touchline_relay_duty", "2 if this machine takes the feed for its site, 1 if it stands by.")
         .Set(static_cast<double>(now));
   }
 }
@@ -112,7 +112,7 @@ void heartbeats::pulse_outside(wire::packet packet) {
   outside_.next_round(duty_ == duty::standby);
   if (outside_.stranded() && !was_stranded) {
     log::warn("no origin is heard: trying neighbouring sites");
-    base::counter("touchline_feed_stranded_total", "Times that this relay lost every origin.").Increment();
+    util::counter("touchline_feed_stranded_total", "Times that this relay lost every origin.").Increment();
   }
   wire::pulse& pulse = *packet.mutable_up();
   pulse.set_wants_bulletins(outside_.stranded());
@@ -133,7 +133,7 @@ void heartbeats::pulse_outside(wire::packet packet) {
 }
 
 void heartbeats::hear(node_id from, const wire::pulse& pulse) {
-  const bool mate = kinship_of(view_, from) == kinship::site;
+  const bool mate = kinship_of(view_, from) == peer_roles::site;
   if (mate) {
     mates_.heard(from);
   }
@@ -163,7 +163,7 @@ bool heartbeats::hear(node_id from, const wire::beat& beat) {
     return false;
   }
   const bool vouching = beat.has_vouched_ms() && fresh(beat.vouched_ms());
-  if (kinship_of(view_, from) == kinship::site) {
+  if (kinship_of(view_, from) == peer_roles::site) {
     mates_.heard(from);
     mates_.merge(beat.roll());
     choice_.answered(from, vouching || !current());
@@ -209,7 +209,7 @@ void heartbeats::beat() {
 
   const std::vector<node_id> listeners = audience_.regulars();
   for (const node_id listener : listeners) {
-    wire::packet& packet = kinship_of(view_, listener) == kinship::site ? for_mates : for_neighbours;
+    wire::packet& packet = kinship_of(view_, listener) == peer_roles::site ? for_mates : for_neighbours;
     *packet.mutable_down()->mutable_bulletins() = audience_.at(listener).wants_bulletins ? bulletins : none;
     audience_.send_beat(listener, packet, vouched_ms_);
   }

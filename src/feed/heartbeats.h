@@ -7,22 +7,22 @@
 
 #include <functional>
 
-#include "feed/audience.h"
-#include "feed/notes.h"
-#include "feed/outside_routes.h"
-#include "feed/relay_choice.h"
+#include "feed/gossip_messages.h"
+#include "feed/relay_selector.h"
+#include "feed/subscriber_table.h"
+#include "feed/upstream_selector.h"
 
 namespace touchline::feed {
 
-enum class kinship : std::uint8_t { site, origin, neighbour };
-kinship kinship_of(const cluster::map_view& view, node_id other);
+enum class peer_roles : std::uint8_t { site, origin, neighbour };
+peer_roles kinship_of(const cluster::map_view& view, node_id other);
 
 class heartbeats {
  public:
   enum class duty : std::uint8_t { none, standby, taker };
 
   /// `incarnation` differs at each start. `position` says what this node holds.
-  heartbeats(base::scheduler& clock, net::transport& peers, const cluster::map_view& view,
+  heartbeats(util::scheduler& clock, rpc::transport& peers, const cluster::map_view& view,
              std::uint64_t incarnation, std::function<wire::position()> position);
 
   void hear(node_id from, const wire::pulse& pulse);
@@ -40,8 +40,8 @@ class heartbeats {
 
   void tell_site(cluster::topic about, std::string bytes);
   void tell_origins(cluster::topic about, std::string bytes);
-  note_inbox& site_notes() { return site_notes_; }
-  note_inbox& bulletins() { return bulletins_; }
+  gossip_inbox& site_notes() { return site_notes_; }
+  gossip_inbox& bulletins() { return bulletins_; }
 
  private:
   [[nodiscard]] bool fresh(millis vouched_ms) const { return clock_.now_ms() - vouched_ms <= currency_ms; }
@@ -52,32 +52,32 @@ class heartbeats {
   void beat();
   [[nodiscard]] wire::packet bare_beat() const;
 
-  base::scheduler& clock_;
-  net::transport& peers_;
+  util::scheduler& clock_;
+  rpc::transport& peers_;
   const cluster::map_view& view_;
   std::uint64_t incarnation_;
   std::function<wire::position()> position_;
 
-  sightings heard_{clock_};  // directly, and what stranded neighbours have heard
-  sightings mates_{clock_};  // directly or through a relay
-  audience audience_{clock_, peers_};
-  relay_choice choice_{clock_, view_, peers_, mates_};
-  outside_routes outside_{clock_, view_};
+  last_seen_table heard_{clock_};  // directly, and what stranded neighbours have heard
+  last_seen_table mates_{clock_};  // directly or through a relay
+  subscriber_table audience_{clock_, peers_};
+  relay_selector choice_{clock_, view_, peers_, mates_};
+  upstream_selector outside_{clock_, view_};
   duty duty_ = duty::none;
   std::optional<millis> vouched_ms_;
   std::optional<millis> vouch_passed_on_ms_;
 
-  note_writer writer_{clock_, view_.self()};
-  note_inbox site_notes_{clock_};
-  note_inbox bulletins_{clock_};
-  bulletin_sieve sieve_{clock_};
-  note_outbox site_notes_up_;
-  note_outbox site_notes_down_;
-  note_outbox reports_up_;
-  note_outbox bulletins_down_;
+  gossip_writer writer_{clock_, view_.self()};
+  gossip_inbox site_notes_{clock_};
+  gossip_inbox bulletins_{clock_};
+  broadcast_filter sieve_{clock_};
+  gossip_outbox site_notes_up_;
+  gossip_outbox site_notes_down_;
+  gossip_outbox reports_up_;
+  gossip_outbox bulletins_down_;
 
-  base::timer pulses_{clock_};
-  base::timer next_beat_{clock_};
+  util::timer pulses_{clock_};
+  util::timer next_beat_{clock_};
 };
 
 }  // namespace touchline::feed

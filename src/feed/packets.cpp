@@ -1,24 +1,24 @@
 #include "feed/packets.h"
 
-#include "base/log.h"
 #include "cluster/map_check.h"
+#include "util/log.h"
 
 namespace touchline::feed {
 
-void send(net::transport& peers, std::span<const node_id> to, const wire::packet& packet) {
+void send(rpc::transport& peers, std::span<const node_id> to, const wire::packet& packet) {
   if (to.empty()) {
     return;
   }
   const std::string bytes = packet.SerializeAsString();
   const bool bulk = packet.has_news() && bytes.size() > bulk_bytes;
   for (const node_id peer : to) {
-    peers.send(peer, bulk ? net::channel::feed_bulk : net::channel::feed, bytes);
+    peers.send(peer, bulk ? rpc::channel::feed_bulk : rpc::channel::feed, bytes);
   }
 }
 
-void listen(net::transport& peers, const std::function<void(node_id from, wire::packet&)>& handler) {
-  peers.listen_for<wire::packet>(net::channel::feed, handler);
-  peers.listen_for<wire::packet>(net::channel::feed_bulk, handler);
+void listen(rpc::transport& peers, const std::function<void(node_id from, wire::packet&)>& handler) {
+  peers.listen_for<wire::packet>(rpc::channel::feed, handler);
+  peers.listen_for<wire::packet>(rpc::channel::feed_bulk, handler);
 }
 
 void adopt_map(cluster::map_view& view, const wire::update& update) {

@@ -6,7 +6,7 @@
 
 #include "cluster/map_view.h"
 #include "feed/wire.pb.h"
-#include "net/transport.h"
+#include "rpc/transport.h"
 
 namespace touchline::feed {
 
@@ -16,12 +16,12 @@ constexpr millis currency_ms = 700;
 /// Anything larger takes the bulk connection, where it cannot hold up a heartbeat.
 constexpr std::size_t bulk_bytes = std::size_t{64} << 10;
 
-void send(net::transport& peers, std::span<const node_id> to, const wire::packet& packet);
-inline void send(net::transport& peers, node_id to, const wire::packet& packet) {
+void send(rpc::transport& peers, std::span<const node_id> to, const wire::packet& packet);
+inline void send(rpc::transport& peers, node_id to, const wire::packet& packet) {
   send(peers, std::span(&to, 1), packet);
 }
 
-void listen(net::transport& peers, const std::function<void(node_id from, wire::packet&)>& handler);
+void listen(rpc::transport& peers, const std::function<void(node_id from, wire::packet&)>& handler);
 
 /// Takes the update's map, if it has one that is newer and sound.
 void adopt_map(cluster::map_view& view, const wire::update& update);

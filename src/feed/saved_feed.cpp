@@ -2,10 +2,10 @@
 
 #include <system_error>
 
-#include "base/bytes.h"
-#include "base/files.h"
-#include "base/log.h"
-#include "base/metrics.h"
+#include "util/bytes.h"
+#include "util/files.h"
+#include "util/log.h"
+#include "util/metrics.h"
 
 namespace touchline::feed {
 namespace {
@@ -14,12 +14,12 @@ constexpr std::string_view format_line = "touchline feed 1\n";
 constexpr std::size_t checksum_bytes = 32;
 
 std::string header_for(const std::string& cluster_id, const std::string& body) {
-  return std::string(format_line) + base::sha256(cluster_id + body);
+  return std::string(format_line) + util::sha256(cluster_id + body);
 }
 
 void complain(std::string_view event, std::string_view cause) {
   log::warn(event, {{"cause", cause}});
-  base::counter("touchline_saved_feed_errors_total", "Failures to read or write the saved map.").Increment();
+  util::counter("touchline_saved_feed_errors_total", "Failures to read or write the saved map.").Increment();
 }
 
 }  // namespace
@@ -29,7 +29,7 @@ std::optional<wire::update> load_feed(const std::filesystem::path& file, const s
     if (!std::filesystem::exists(file)) {
       return std::nullopt;
     }
-    const std::string bytes = base::read_file(file);
+    const std::string bytes = util::read_file(file);
     const std::string body = bytes.substr(std::min(bytes.size(), format_line.size() + checksum_bytes));
     if (wire::update state; bytes.starts_with(header_for(cluster_id, body)) && state.ParseFromString(body)) {
       return state;
@@ -44,7 +44,7 @@ std::optional<wire::update> load_feed(const std::filesystem::path& file, const s
 bool save_feed(const std::filesystem::path& file, const std::string& cluster_id, const wire::update& state) {
   try {
     const std::string body = state.SerializeAsString();
-    base::write_file(file, header_for(cluster_id, body) + body);
+    util::write_file(file, header_for(cluster_id, body) + body);
     return true;
   } catch (const std::system_error& failure) {
     complain("the map could not be saved", failure.what());

@@ -7,13 +7,13 @@
 #include <string_view>
 #include <vector>
 
-#include "base/types.h"
-#include "feed/feed.pb.h"
+#include "model/match.pb.h"
+#include "model/types.h"
 
 namespace touchline::feed {
 
 struct match_head {
-  match_info info;
+  model::match_info info;
   segment_number first = 0;         // the oldest within retention
   segment_number next = 0;          // one past the newest
   std::string init_hash;            // the newest initialisation segment; empty if there is none
@@ -29,7 +29,8 @@ class source {
   /// Every match, ended ones too.
   [[nodiscard]] virtual std::vector<match_head> heads() const = 0;
   /// Null outside [first, next).
-  [[nodiscard]] virtual std::shared_ptr<const seal> find(match_id match, segment_number number) const = 0;
+  [[nodiscard]] virtual std::shared_ptr<const model::seal> find(match_id match,
+                                                                segment_number number) const = 0;
   /// A base or an initialisation segment, from memory, disk or another origin; null if it cannot be had.
   /// `done` may run before this returns.
   virtual void read(std::string_view hash, std::function<void(shared_bytes)> done) = 0;

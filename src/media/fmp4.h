@@ -7,7 +7,7 @@
 #include <string>
 #include <string_view>
 
-#include "base/types.h"
+#include "util/types.h"
 
 namespace touchline::media {
 

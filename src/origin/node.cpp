@@ -1,23 +1,23 @@
 #include "origin/node.h"
 
-#include "feed/shipper.h"
-#include "ledger/origin_ledger.h"
-#include "net/socket.h"
-#include "ops/routes.h"
-#include "ops/status.h"
-#include "origin/etcd_gateway.h"
-#include "origin/map_authority.h"
-#include "origin/publishing.h"
-#include "origin/requests.h"
-#include "origin/routes.h"
-#include "placement/origin_loads.h"
+#include "admin/routes.h"
+#include "admin/status.h"
+#include "feed/feed_publisher.h"
+#include "io/socket.h"
+#include "origin/controller/map_authority.h"
+#include "origin/etcd/etcd_gateway.h"
+#include "origin/ingest/publishing.h"
+#include "origin/ingest/requests.h"
+#include "origin/ingest/routes.h"
+#include "placement/load_aggregator.h"
+#include "sessions/origin_sessions.h"
 
 namespace touchline::origin {
 namespace {
 
 constexpr std::size_t max_connections = 4096;
 
-offload onto(net::workers& thread) {
+offload onto(io::workers& thread) {
   return [&thread](std::function<void()> job, std::function<void()> done) {
     thread.run(std::move(job), std::move(done));
   };
@@ -25,7 +25,7 @@ offload onto(net::workers& thread) {
 
 /// The cluster's own etcd is on the network of its nodes. One that the operator names may be on any.
 std::string source_towards_etcd(const cluster::node_settings& settings) {
-  const std::string host = net::split_endpoint(settings.peer_listen).host;
+  const std::string host = io::split_endpoint(settings.peer_listen).host;
   return settings.etcd_members.empty() || host == "0.0.0.0" || host == "::" ? "" : host;
 }
 
@@ -43,40 +43,41 @@ class node {
                     {onto(disk_writer_), onto(disk_reader_), onto(video_worker_), onto(event_worker_),
                      onto(scout_worker_)}),
         shipper_(context, publishing_.feed()),
-        ledger_(ledger::make_origin_ledger(context, shipper_)),
+        ledger_(sessions::make_origin_ledger(context, shipper_)),
         loads_(context.loop, context.view, shipper_),
         status_(context.loop, context.view, shipper_, [this] { return match_figures(); }),
         map_(context, etcd_, shipper_, [this](cluster::cluster_map& next) { return ledger_->revise(next); }),
         publishing_routes_(context.settings.secrets, publishing_.requests()),
         operator_routes_(context.settings.secrets, *ledger_, facts()),
-        server_(context.loop,
-                {.listen = context.settings.listen,
-                 .max_connections = max_connections,
-                 .max_body_bytes = max_body_bytes,
-                 .certificate_file = context.settings.certificate_file,
-                 .key_file = context.settings.key_file},
-                [this](const net::request& request, net::exchange reply) { handle(request, reply); }) {}
+        server_(
+            context.loop,
+            {.listen = context.settings.listen,
+             .max_connections = max_connections,
+             .max_body_bytes = max_body_bytes,
+             .certificate_file = context.settings.certificate_file,
+             .key_file = context.settings.key_file},
+            [this](const http::request& request, http::response_handle reply) { handle(request, reply); }) {}
 
  private:
-  using match_user = std::function<void(const feed::match_info&)>;
+  using match_user = std::function<void(const model::match_info&)>;
 
-  void handle(const net::request& request, const net::exchange& reply) {
+  void handle(const http::request& request, const http::response_handle& reply) {
     if (!publishing_routes_.handle(request, reply) && !map_.handle(request, reply)) {
       operator_routes_.handle(request, reply);
     }
   }
 
-  ops::node_facts facts() {
+  admin::node_facts facts() {
     return {
         .healthy = [this] { return publishing_.healthy() && view_.map().epoch() > 0; },
-        .with_match = [this](std::string_view name, net::exchange reply,
+        .with_match = [this](std::string_view name, http::response_handle reply,
                              const match_user& use) { with_match(std::string(name), reply, use); },
-        .status = [this](net::exchange reply) { status_.serve(reply); },
+        .status = [this](http::response_handle reply) { status_.serve(reply); },
         .stretches = [this](match_id match, auto done) { ledger_->stretches_of(match, std::move(done)); }};
   }
 
-  void with_match(const std::string& name, const net::exchange& reply, const match_user& use) {
-    desk& requests = publishing_.requests();
+  void with_match(const std::string& name, const http::response_handle& reply, const match_user& use) {
+    publish_queue& requests = publishing_.requests();
     requests.submit(look_up_match(requests, name), [this, name, reply, use](const verdict& result) {
       if (result.status == 200) {
         use(publishing_.feed().match(name)->video().info());
@@ -86,8 +87,8 @@ class node {
     });
   }
 
-  std::vector<ops::match_figures> match_figures() {
-    std::vector<ops::match_figures> figures;
+  std::vector<admin::match_figures> match_figures() {
+    std::vector<admin::match_figures> figures;
     for (const feed::match_head& head : publishing_.feed().heads()) {
       figures.push_back({head.info.name(), head.next, head.info.ended_ms() != 0});
     }
@@ -95,21 +96,21 @@ class node {
   }
 
   const cluster::map_view& view_;
-  net::workers disk_writer_;
-  net::workers disk_reader_;
-  net::workers video_worker_;
-  net::workers event_worker_;
-  net::workers scout_worker_;
+  io::workers disk_writer_;
+  io::workers disk_reader_;
+  io::workers video_worker_;
+  io::workers event_worker_;
+  io::workers scout_worker_;
   etcd_gateway etcd_;
   publishing publishing_;
-  feed::shipper shipper_;
-  std::unique_ptr<ledger::origin_ledger> ledger_;
-  placement::origin_loads loads_;
-  ops::origin_status status_;
+  feed::feed_publisher shipper_;
+  std::unique_ptr<sessions::origin_sessions> ledger_;
+  placement::load_aggregator loads_;
+  admin::origin_status status_;
   map_authority map_;
   publishing_routes publishing_routes_;
-  ops::routes operator_routes_;
-  net::http_server server_;
+  admin::routes operator_routes_;
+  http::http_server server_;
 };
 
 }  // namespace

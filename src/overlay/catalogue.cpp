@@ -8,14 +8,14 @@
 
 #include <algorithm>
 
-#include "base/json.h"
 #include "overlay/events.h"
 #include "overlay/layers.h"
+#include "util/json.h"
 
 namespace touchline::overlay {
 namespace {
 
-using base::json;
+using util::json;
 using name_list = google::protobuf::RepeatedPtrField<std::string>;
 
 bool is_name(const std::string& text) {
@@ -52,7 +52,7 @@ constexpr list_rule sponsor_rule{"sponsors", "sponsor", is_name,
 
 /// Enough of a user's value to recognise it by.
 std::string excerpt(const json& value) {
-  return base::dump(value.is_string() ? json(value.get<std::string>().substr(0, max_name_bytes)) : value)
+  return util::dump(value.is_string() ? json(value.get<std::string>().substr(0, max_name_bytes)) : value)
       .substr(0, 2 * max_name_bytes);
 }
 
@@ -75,7 +75,7 @@ std::string read_list(const json& object, const list_rule& rule, name_list& out)
   return {};
 }
 
-std::string read_cost(const json& object, feed::catalogue& out) {
+std::string read_cost(const json& object, model::catalogue& out) {
   const json cost = object.value("cost", json(default_cost));
   if (!cost.is_number_unsigned() || cost < 1 || cost > max_cost) {
     return fmt::format(R"("cost" must be a whole number of rounds, from 1 to {})", max_cost);
@@ -112,11 +112,11 @@ std::uint16_t read_choice(const json& object, const list_rule& rule, const name_
 }  // namespace
 
 parsed_catalogue parse_catalogue(std::string_view body) {
-  const auto object = base::parse_json(body);
+  const auto object = util::parse_json(body);
   if (!object || !object->is_object()) {
     return {.error = R"(the catalogue must be a JSON object with "languages", "stats" and "sponsors")"};
   }
-  feed::catalogue choices;
+  model::catalogue choices;
   for (const std::string& error :
        {read_list(*object, language_rule, *choices.mutable_languages()),
         read_list(*object, stats_rule, *choices.mutable_stats()),
@@ -128,19 +128,19 @@ parsed_catalogue parse_catalogue(std::string_view body) {
   return {.choices = std::move(choices)};
 }
 
-std::string catalogue_json(const feed::catalogue& choices) {
-  return base::dump({{"languages", choices.languages()},
+std::string catalogue_json(const model::catalogue& choices) {
+  return util::dump({{"languages", choices.languages()},
                      {"stats", choices.stats()},
                      {"sponsors", choices.sponsors()},
                      {"cost", choices.cost()}});
 }
 
-bool same_catalogue(const feed::catalogue& a, const feed::catalogue& b) {
+bool same_catalogue(const model::catalogue& a, const model::catalogue& b) {
   return catalogue_json(a) == catalogue_json(b);
 }
 
-parsed_choice parse_choice(const feed::catalogue& choices, std::string_view body) {
-  const auto object = base::parse_json(body);
+parsed_choice parse_choice(const model::catalogue& choices, std::string_view body) {
+  const auto object = util::parse_json(body);
   if (!object || !object->is_object()) {
     return {.status = 400,
             .error = R"(the body must be a JSON object with "language", "stats" and "sponsor")"};
@@ -152,10 +152,10 @@ parsed_choice parse_choice(const feed::catalogue& choices, std::string_view body
   return result;
 }
 
-std::string choice_members(const feed::catalogue& choices, combination choice) {
+std::string choice_members(const model::catalogue& choices, combination choice) {
   return fmt::format(R"("language":{},"stats":{},"sponsor":{})",
-                     base::dump(choices.languages(choice.language)), base::dump(choices.stats(choice.stats)),
-                     base::dump(choices.sponsors(choice.sponsor)));
+                     util::dump(choices.languages(choice.language)), util::dump(choices.stats(choice.stats)),
+                     util::dump(choices.sponsors(choice.sponsor)));
 }
 
 }  // namespace touchline::overlay

@@ -5,8 +5,8 @@
 #include <string>
 #include <string_view>
 
-#include "base/types.h"
-#include "feed/feed.pb.h"
+#include "model/match.pb.h"
+#include "model/types.h"
 
 namespace touchline::overlay {
 
@@ -16,15 +16,15 @@ constexpr std::uint32_t default_cost = 1000;
 constexpr std::uint32_t max_cost = 100'000'000;
 
 struct parsed_catalogue {
-  feed::catalogue choices;
+  model::catalogue choices;
   std::string error;  // the cause and the mend, for a 400; empty if all is well
 };
 
 parsed_catalogue parse_catalogue(std::string_view body);
 /// What parse_catalogue reads.
-std::string catalogue_json(const feed::catalogue& choices);
+std::string catalogue_json(const model::catalogue& choices);
 /// The same entries in the same order, at the same cost.
-bool same_catalogue(const feed::catalogue& a, const feed::catalogue& b);
+bool same_catalogue(const model::catalogue& a, const model::catalogue& b);
 
 struct parsed_choice {
   combination choice;
@@ -33,9 +33,9 @@ struct parsed_choice {
 };
 
 /// Reads {"language", "stats", "sponsor"}. Other members are ignored; language tags compare without case.
-parsed_choice parse_choice(const feed::catalogue& choices, std::string_view body);
+parsed_choice parse_choice(const model::catalogue& choices, std::string_view body);
 
 /// `"language":"es","stats":"radar","sponsor":"aurora"`, with no braces. `choice` must be in the catalogue.
-std::string choice_members(const feed::catalogue& choices, combination choice);
+std::string choice_members(const model::catalogue& choices, combination choice);
 
 }  // namespace touchline::overlay

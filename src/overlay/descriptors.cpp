@@ -3,10 +3,10 @@
 #include <absl/strings/str_cat.h>
 #include <fmt/format.h>
 
-#include "base/json.h"
-#include "base/log.h"
 #include "overlay/catalogue.h"
 #include "overlay/layers.h"
+#include "util/json.h"
+#include "util/log.h"
 
 namespace touchline::overlay {
 namespace {
@@ -19,10 +19,10 @@ std::string published_members(const incident& happening) {
   }
   members += fmt::format(R"(,"team":"{}")", side_name(happening.team()));
   if (happening.has_player()) {
-    members += R"(,"player":)" + base::dump(happening.player());
+    members += R"(,"player":)" + util::dump(happening.player());
   }
   if (happening.has_colour()) {
-    members += R"(,"colour":)" + base::dump(happening.colour());
+    members += R"(,"colour":)" + util::dump(happening.colour());
   }
   return members;
 }
@@ -45,9 +45,9 @@ const char* phrase_key(const incident& happening) {
 
 }  // namespace
 
-descriptors::descriptors(const feed::match_info& match, const feed::seal& sealed)
+descriptors::descriptors(const model::match_info& match, const model::seal& sealed)
     : choices_(match.choices()),
-      head_(fmt::format(R"({{"match":{},"segment":{},"time":{})", base::dump(match.name()), sealed.number(),
+      head_(fmt::format(R"({{"match":{},"segment":{},"time":{})", util::dump(match.name()), sealed.number(),
                         sealed.time_ms())) {
   match_state state;
   if (!state.ParseFromString(sealed.figures())) {

@@ -6,15 +6,15 @@
 #include <string>
 #include <vector>
 
-#include "base/types.h"
-#include "feed/feed.pb.h"
+#include "model/match.pb.h"
+#include "model/types.h"
 #include "overlay/phrases.h"
 
 namespace touchline::overlay {
 
 class descriptors {
  public:
-  descriptors(const feed::match_info& match, const feed::seal& sealed);
+  descriptors(const model::match_info& match, const model::seal& sealed);
 
   /// `choice` must be in the catalogue.
   [[nodiscard]] std::string of(combination choice) const;
@@ -22,7 +22,7 @@ class descriptors {
   [[nodiscard]] std::string plain() const;
 
  private:
-  feed::catalogue choices_;
+  model::catalogue choices_;
   std::string head_;                                 // match, segment and time
   std::string standing_;                             // feed_seq and score
   std::vector<const phrasebook*> books_;             // by language

@@ -9,7 +9,7 @@
 namespace touchline::overlay {
 namespace {
 
-using base::json;
+using util::json;
 
 constexpr double farthest_m = 1000;
 

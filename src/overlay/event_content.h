@@ -5,8 +5,8 @@
 #include <string>
 #include <vector>
 
-#include "base/json.h"
 #include "overlay/state.pb.h"
+#include "util/json.h"
 
 namespace touchline::overlay {
 
@@ -28,6 +28,6 @@ struct event_content {
   std::string error;                  // if not empty, the other two mean nothing
 };
 
-event_content read_content(const base::json& object);
+event_content read_content(const util::json& object);
 
 }  // namespace touchline::overlay

@@ -5,13 +5,13 @@
 
 #include <cmath>
 
-#include "base/json.h"
 #include "overlay/event_content.h"
+#include "util/json.h"
 
 namespace touchline::overlay {
 namespace {
 
-using base::json;
+using util::json;
 
 constexpr std::string_view byte_order_mark = "\xEF\xBB\xBF";
 /// Up to here every JSON reader holds a whole number exactly.
@@ -42,13 +42,13 @@ std::optional<std::uint64_t> whole_member(const json& object, const char* key) {
 std::string why_not_an_object(std::string_view line) {
   try {
     return nlohmann::json::parse(line).is_object()
-               ? fmt::format("it is nested more than {} deep", base::max_json_depth)
+               ? fmt::format("it is nested more than {} deep", util::max_json_depth)
                : "it is another kind of value; write each event as {...} on a line of its own";
   } catch (const json::parse_error& error) {
     constexpr std::size_t quoted_bytes = 24;
     const std::size_t at = std::min(error.byte, line.size()) - 1;
     return fmt::format("at byte {} it stops being JSON in UTF-8: {}", at + 1,
-                       base::dump(line.substr(at - std::min(at, quoted_bytes / 2), quoted_bytes)));
+                       util::dump(line.substr(at - std::min(at, quoted_bytes / 2), quoted_bytes)));
   } catch (const json::out_of_range&) {
     return "a number in it is too large";
   }
@@ -63,7 +63,7 @@ class batch_reader {
     if (line.size() > max_event_bytes) {
       return fmt::format("it is over {} bytes; put each event on a line of its own", max_event_bytes);
     }
-    std::optional<json> object = base::parse_json(line);
+    std::optional<json> object = util::parse_json(line);
     if (!object || !object->is_object()) {
       return fmt::format("expected one JSON object on the line, but {}", why_not_an_object(line));
     }

@@ -8,7 +8,7 @@
 #include <string_view>
 #include <vector>
 
-#include "base/types.h"
+#include "util/types.h"
 
 namespace touchline::overlay {
 

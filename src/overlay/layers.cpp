@@ -6,7 +6,7 @@
 #include <array>
 #include <vector>
 
-#include "base/json.h"
+#include "util/json.h"
 
 namespace touchline::overlay {
 namespace {
@@ -50,7 +50,7 @@ std::string leaders(const match_state& state, const Measure& measure, const Show
   std::vector<std::string> rows;
   rows.reserve(ranked.size());
   for (const player_state* player : ranked) {
-    rows.push_back(fmt::format(R"({{"id":{},"team":"{}",{}}})", base::dump(player->id()),
+    rows.push_back(fmt::format(R"({{"id":{},"team":"{}",{}}})", util::dump(player->id()),
                                side_name(player->team()), show(*player)));
   }
   return fmt::format("[{}]", fmt::join(rows, ","));
@@ -100,7 +100,7 @@ std::string team_positions(const match_state& state, side team) {
   std::vector<std::string> members;
   for (const player_state& player : state.players()) {
     if (player.team() == team && in_frame(player)) {
-      members.push_back(base::dump(player.id()) + ':' + position(player.at()));
+      members.push_back(util::dump(player.id()) + ':' + position(player.at()));
     }
   }
   return fmt::format("{{{}}}", fmt::join(members, ","));
@@ -116,8 +116,8 @@ std::string player_layer(const match_state& state, std::string_view id) {
   const auto found = std::find_if(state.players().begin(), state.players().end(),
                                   [id](const player_state& each) { return each.id() == id; });
   const player_state& player = found == state.players().end() ? player_state::default_instance() : *found;
-  return fmt::format(R"({{"id":{},"team":{},"at":{},{},{},"goals":{},"cards":{}}})", base::dump(id),
-                     player.team() == no_side ? "null" : base::dump(side_name(player.team())),
+  return fmt::format(R"({{"id":{},"team":{},"at":{},{},{},"goals":{},"cards":{}}})", util::dump(id),
+                     player.team() == no_side ? "null" : util::dump(side_name(player.team())),
                      in_frame(player) ? position(player.at()) : "null", distance_members(player),
                      speed_members(player), player.goals(), player.cards());
 }

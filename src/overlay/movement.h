@@ -5,9 +5,9 @@
 
 #include <string>
 
-#include "base/types.h"
 #include "overlay/event_content.h"
 #include "overlay/state.pb.h"
+#include "util/types.h"
 
 namespace touchline::overlay {
 

@@ -2,18 +2,18 @@
 
 #include <absl/strings/ascii.h>
 
-#include "base/json.h"
 #include "embedded/phrases.h"
+#include "util/json.h"
 
 namespace touchline::overlay {
 namespace {
 
 std::map<std::string, phrasebook> load_books() {
-  const base::json file = base::json::parse(embedded::phrases().front().bytes);
+  const util::json file = util::json::parse(embedded::phrases().front().bytes);
   std::map<std::string, phrasebook> books;
   for (const auto& [tag, phrases] : file.items()) {
     for (const auto& [key, english] : file.at("en").items()) {
-      books[absl::AsciiStrToLower(tag)][key] = base::dump(phrases.value(key, english));
+      books[absl::AsciiStrToLower(tag)][key] = util::dump(phrases.value(key, english));
     }
   }
   return books;

@@ -6,8 +6,8 @@
 #include <algorithm>
 #include <ranges>
 
-#include "base/bytes.h"
 #include "media/fmp4.h"
+#include "util/bytes.h"
 
 namespace touchline::overlay {
 namespace {
@@ -27,13 +27,13 @@ millis target_duration_s(const Seals& listed) {
   return (longest_ms + 500) / 1000;
 }
 
-void append_segment(std::string& text, const feed::seal& sealed, const feed::seal* previous) {
+void append_segment(std::string& text, const model::seal& sealed, const model::seal* previous) {
   auto out = std::back_inserter(text);
   if (previous != nullptr && sealed.discontinuities() != previous->discontinuities()) {
     text += "#EXT-X-DISCONTINUITY\n";
   }
   if (!sealed.init_hash().empty() && (previous == nullptr || sealed.init_hash() != previous->init_hash())) {
-    fmt::format_to(out, "#EXT-X-MAP:URI=\"init.mp4?v={}\"\n", base::to_hex(sealed.init_hash()));
+    fmt::format_to(out, "#EXT-X-MAP:URI=\"init.mp4?v={}\"\n", util::to_hex(sealed.init_hash()));
   }
   const std::string date_time =
       absl::FormatTime("%Y-%m-%dT%H:%M:%E3SZ", absl::FromUnixMillis(sealed.time_ms()), absl::UTCTimeZone());
@@ -46,7 +46,7 @@ void append_segment(std::string& text, const feed::seal& sealed, const feed::sea
 std::string live_playlist(const feed::match& match) {
   const std::size_t count = std::min(match.seals.size(), listed_segments);
   const auto listed = match.seals | std::views::drop(match.seals.size() - count);
-  const feed::seal& first = listed.empty() ? feed::seal::default_instance() : listed.front()->sealed;
+  const model::seal& first = listed.empty() ? model::seal::default_instance() : listed.front()->sealed;
   std::string text = fmt::format(
       "#EXTM3U\n#EXT-X-VERSION:6\n#EXT-X-TARGETDURATION:{}\n#EXT-X-SERVER-CONTROL:CAN-BLOCK-RELOAD=YES\n"
       "#EXT-X-MEDIA-SEQUENCE:{}\n#EXT-X-DISCONTINUITY-SEQUENCE:{}\n",
@@ -54,7 +54,7 @@ std::string live_playlist(const feed::match& match) {
   if (first.init_hash().empty() && match.newest_init) {
     text += "#EXT-X-MAP:URI=\"init.mp4\"\n";  // it was published after these segments
   }
-  const feed::seal* previous = nullptr;
+  const model::seal* previous = nullptr;
   for (const auto& held : listed) {
     append_segment(text, held->sealed, previous);
     previous = &held->sealed;

@@ -18,7 +18,7 @@ fs::path with_suffix(fs::path path, std::string_view suffix) {
 
 class sqlite_disk final : public disk {
  public:
-  sqlite_disk(net::loop& owner, fs::path path) : path_(std::move(path)), worker_(owner, 1, "disk") {}
+  sqlite_disk(io::loop& owner, fs::path path) : path_(std::move(path)), worker_(owner, 1, "disk") {}
 
   void commit(std::vector<edit> edits, std::function<void(const outcome&)> done) override {
     auto result = std::make_shared<outcome>();
@@ -75,12 +75,12 @@ class sqlite_disk final : public disk {
 
   fs::path path_;
   std::optional<sqlite_file> file_;  // used by the worker alone, which stops first
-  net::workers worker_;
+  io::workers worker_;
 };
 
 }  // namespace
 
-std::unique_ptr<disk> make_sqlite_disk(net::loop& owner, std::filesystem::path file) {
+std::unique_ptr<disk> make_sqlite_disk(io::loop& owner, std::filesystem::path file) {
   // A limit on file size must fail a write, as a full disk does, and not end the process.
   static_cast<void>(std::signal(SIGXFSZ, SIG_IGN));
   return std::make_unique<sqlite_disk>(owner, std::move(file));

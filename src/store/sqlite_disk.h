@@ -5,12 +5,12 @@
 #include <filesystem>
 #include <memory>
 
-#include "net/loop.h"
+#include "io/loop.h"
 #include "store/disk.h"
 
 namespace touchline::store {
 
 /// Never throws: a file that cannot be opened fails each operation, with the cause, until it can.
-std::unique_ptr<disk> make_sqlite_disk(net::loop& owner, std::filesystem::path file);
+std::unique_ptr<disk> make_sqlite_disk(io::loop& owner, std::filesystem::path file);
 
 }  // namespace touchline::store

@@ -6,7 +6,7 @@
 #include <optional>
 #include <system_error>
 
-#include "base/bytes.h"
+#include "util/bytes.h"
 
 namespace touchline::store {
 namespace {
@@ -14,7 +14,7 @@ namespace {
 constexpr int format_version = 1;
 
 std::int64_t checksum(std::string_view key, std::string_view value) {
-  return static_cast<std::int64_t>(base::stable_hash(value, base::stable_hash(key)));
+  return static_cast<std::int64_t>(util::stable_hash(value, util::stable_hash(key)));
 }
 
 std::string column(sqlite3_stmt* row, int place) {

@@ -1,13 +1,13 @@
-#include "cluster/settings.h"
-#include "base/cores.h"
+#include "cluster/config/settings.h"
+#include "util/cores.h"
 
 #include <absl/strings/str_replace.h>
 #include <gmock/gmock.h>
 
-#include "base/files.h"
-#include "cluster/keys.h"
-#include "cluster/settings_file.h"
+#include "cluster/config/keys.h"
+#include "cluster/config/settings_file.h"
 #include "support/scratch_folder.h"
+#include "util/files.h"
 
 namespace touchline::cluster {
 namespace {
@@ -66,7 +66,7 @@ node_settings load(const scratch_folder& folder, const std::string& text, const 
   if (!has_keys(folder.path() / "keys")) {
     generate_keys(folder.path() / "keys", {"one", "two"});
   }
-  base::write_file(folder.path() / "touchline.toml", text);
+  util::write_file(folder.path() / "touchline.toml", text);
   return load_node_settings(folder.path() / "touchline.toml", name);
 }
 
@@ -109,7 +109,7 @@ TEST(Settings, PinnedEdgesOfOneHostTakeItsCoresInTurn) {
           .name = "l1", .id = 3, .site = "london", .host = "2001:db8::1", .port = 1, .peer_port = 2});
   EXPECT_TRUE(load(folder, longer, "l0").pinned_to.empty());
   const std::string pinned = "pin_edges = true\n" + longer;
-  const std::vector<int> cores = base::allowed_cores();
+  const std::vector<int> cores = util::allowed_cores();
   const auto half = std::max<std::ptrdiff_t>(std::ssize(cores) / 2, 1);
   const auto second = cores.begin() + half % std::ssize(cores);
   EXPECT_EQ(load(folder, pinned, "l0").pinned_to, std::vector(cores.begin(), cores.begin() + half));
@@ -176,7 +176,7 @@ TEST(Settings, MistakesAreNamedWithTheirLine) {
 }
 
 TEST(Settings, TheManualListsEverySettingAsItIsDeclared) {
-  EXPECT_TRUE(base::read_file(TOUCHLINE_SOURCE_DIR "/docs/settings.md").ends_with(settings_reference()))
+  EXPECT_TRUE(util::read_file(TOUCHLINE_SOURCE_DIR "/docs/settings.md").ends_with(settings_reference()))
       << "docs/settings.md must end with:\n"
       << settings_reference();
 }
@@ -200,7 +200,7 @@ TEST(Keys, AnEmptyTokenIsRefused) {
   const scratch_folder folder;
   generate_keys(folder.path(), {});
   const auto file = folder.path() / "secrets.json";
-  base::write_file(file, absl::StrReplaceAll(base::read_file(file),
+  util::write_file(file, absl::StrReplaceAll(util::read_file(file),
                                              {{read_keys(folder.path()).secrets.operator_token, ""}}));
   EXPECT_THAT([&] { read_keys(folder.path()); },
               ThrowsMessage<std::runtime_error>(HasSubstr("operator_token")));

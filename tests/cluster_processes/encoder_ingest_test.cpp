@@ -3,8 +3,8 @@
 
 #include <cstdlib>
 
-#include "base/files.h"
 #include "support/running_cluster.h"
+#include "util/files.h"
 
 namespace touchline::testing {
 namespace {
@@ -93,7 +93,7 @@ TEST_F(EncoderIngest, ASkippedNumberIsClosedUpAndARepeatIsIgnored) {
   std::filesystem::create_directory(made);
   ffmpeg(encoding(8, "160x90") + "-hls_segment_type fmp4 " + (made / "live.m3u8").string());
   const auto put = [&](const std::string& file) {
-    return http("PUT", folder_url() + file, cluster.file().publisher_token, base::read_file(made / file))
+    return http("PUT", folder_url() + file, cluster.file().publisher_token, util::read_file(made / file))
         .status;
   };
   EXPECT_EQ(put("live0.m4s"), 409);
@@ -111,7 +111,7 @@ TEST_F(EncoderIngest, RefusalsShowInTheLogAndTheMetrics) {
   expect_metric(R"(touchline_publish_requests_total{route="encoder",status="401"})");
   publish(encoding(2, "160x90"), cluster.file().publisher_token);
   expect_metric(R"(touchline_publish_requests_total{route="encoder",status="422"} 1)");
-  const std::string log = base::read_file(cluster.log_file("origin1"));
+  const std::string log = util::read_file(cluster.log_file("origin1"));
   EXPECT_THAT(log, HasSubstr("-hls_segment_type fmp4"));
   EXPECT_EQ(occurrences(log, cluster.file().publisher_token), 0U);
 }

@@ -1,12 +1,12 @@
 #include <csignal>
 
-#include "launch/private_network.h"
+#include "local/private_network.h"
 #include "support/live_match.h"
 
 namespace touchline::testing {
 namespace {
 
-using launch::process_role;
+using ctl::process_role;
 
 double bases_from(const running_cluster& cluster, const std::string& site, const std::string& sender) {
   double sum = 0;
@@ -53,7 +53,7 @@ TEST(feed, a_site_takes_each_base_once_and_outlives_a_frozen_and_a_dead_relay) {
 }
 
 TEST(feed, a_site_that_has_lost_the_origins_lives_on_its_neighbours) {
-  if (const std::string obstacle = launch::enter_private_network(); !obstacle.empty()) {
+  if (const std::string obstacle = local::enter_private_network(); !obstacle.empty()) {
     GTEST_SKIP() << "partitions cannot be made here: " << obstacle;
   }
   running_cluster cluster(3, 2);
@@ -61,16 +61,16 @@ TEST(feed, a_site_that_has_lost_the_origins_lives_on_its_neighbours) {
   match.seat_viewers({"s0-m0", "s0-m1"});
   ASSERT_TRUE(match.play(1));
 
-  launch::partition cut;
-  for (const launch::node_record& node : cluster.file().nodes) {
+  local::partition cut;
+  for (const ctl::node_record& node : cluster.file().nodes) {
     if (node.site == "s0" || node.role == process_role::origin) {
       (node.site == "s0" ? cut.inside : cut.outside).insert(node.host);
     }
   }
-  ASSERT_EQ(launch::set_partitions({cut}), "");
+  ASSERT_EQ(local::set_partitions({cut}), "");
   EXPECT_TRUE(match.play(8));
   EXPECT_GE(bases_from(cluster, "s0", "neighbour"), 8);
-  ASSERT_EQ(launch::set_partitions({}), "");
+  ASSERT_EQ(local::set_partitions({}), "");
   EXPECT_TRUE(match.play(8));
   expect_undisturbed(match);
 }
@@ -108,9 +108,9 @@ TEST(feed, every_origin_is_down_for_twenty_seconds_and_there_is_no_retry_storm) 
 
   std::ranges::for_each(origins, [&](const std::string& name) { cluster.restart(name); });
   cluster.wait_until_healthy();
-  const base::json map = cluster.operate("origin0", "/v1/cluster").json();
+  const util::json map = cluster.operate("origin0", "/v1/cluster").json();
   EXPECT_TRUE(std::ranges::all_of(map.at("nodes"),
-                                  [](const base::json& node) { return node.at("state") == "active"; }));
+                                  [](const util::json& node) { return node.at("state") == "active"; }));
   match.seat_viewers({"s0-m0", "s2-m1"});
   ASSERT_TRUE(match.play(2));
   expect_undisturbed(match);

@@ -3,8 +3,8 @@
 
 #include <regex>
 
-#include "base/files.h"
 #include "support/live_match.h"
+#include "util/files.h"
 
 namespace touchline::testing {
 namespace {
@@ -22,7 +22,7 @@ class watched_match {
       cluster.publish_segment("final", number, "video", wall_ms() + number);
     }
     const std::string url = cluster.join("s0-m0", "final").at("urls").at(0);
-    path_ = net::split_url(url).target;
+    path_ = http::split_url(url).target;
     for (segment_number number = 0; number < segments; ++number) {
       receipts_.push_back(receipt_in(http("GET", fmt::format("{}/{}.m4s", url, number))));
     }
@@ -38,12 +38,12 @@ class watched_match {
     return http(verb, cluster.url(edge) + path_ + resource, {}, body);
   }
   [[nodiscard]] int acknowledge(const std::string& edge, segment_number number) const {
-    return ask(edge, "POST", "/acks", base::dump({{"receipts", {receipts_.at(number)}}})).status;
+    return ask(edge, "POST", "/acks", util::dump({{"receipts", {receipts_.at(number)}}})).status;
   }
   /// Once the node's totals cover this moment.
-  [[nodiscard]] base::json total_at(const std::string& node) const {
+  [[nodiscard]] util::json total_at(const std::string& node) const {
     const millis since_ms = wall_ms();
-    base::json totals;
+    util::json totals;
     const bool covered = eventually([&] {
       totals = cluster.operate(node, "/v1/matches/final/impressions").json();
       return totals.contains("complete_as_of") && totals["complete_as_of"] >= since_ms;
@@ -55,7 +55,7 @@ class watched_match {
     return got.status == 200 ? got.json()["sponsor"].get<std::string>() : got.body;
   }
   [[nodiscard]] bool logged(const std::string& node, std::string_view words) const {
-    return base::read_file(cluster.log_file(node)).find(words) != std::string::npos;
+    return util::read_file(cluster.log_file(node)).find(words) != std::string::npos;
   }
   [[nodiscard]] std::filesystem::path data_of(const std::string& node) const {
     return cluster.file().node(node).data_dir;
@@ -101,7 +101,7 @@ TEST(ledger, each_disk_in_turn_is_corrupted_or_emptied_and_nothing_is_lost) {
     std::filesystem::remove_all(match.data_of(edge));
     if (edge != "s1-m0") {
       std::filesystem::create_directories(match.data_of(edge));
-      base::write_file(match.data_of(edge) / "ledger.db", base::random_bytes(50'000));
+      util::write_file(match.data_of(edge) / "ledger.db", util::random_bytes(50'000));
     }
     match.cluster.restart(edge);
     match.cluster.wait_until_healthy();
@@ -116,11 +116,11 @@ TEST(ledger, an_ended_match_keeps_its_totals_when_the_whole_cluster_is_killed) {
   ASSERT_EQ(match.ask("s1-m0", "PUT", "/preferences", other_choice).status, 200);
   match.cluster.end_match("final");
   ASSERT_EQ(match.acknowledge("s2-m1", 1), 200);
-  const std::vector<launch::node_record> nodes = match.cluster.file().nodes;
-  for (const launch::node_record& node : nodes) {
+  const std::vector<ctl::node_record> nodes = match.cluster.file().nodes;
+  for (const ctl::node_record& node : nodes) {
     match.cluster.kill(node.name);
   }
-  for (const launch::node_record& node : nodes) {
+  for (const ctl::node_record& node : nodes) {
     match.cluster.restart(node.name);
   }
   match.cluster.wait_until_healthy();
@@ -135,8 +135,8 @@ TEST(ledger, a_dead_site_is_replaced_within_50_s_and_then_another_may_die) {
   ASSERT_EQ(match.ask("s0-m0", "PUT", "/preferences", other_choice).status, 200);
   match.cluster.kill("s0-m0");
   const auto replaced = [&] {
-    const base::json map = match.cluster.operate("origin0", "/v1/cluster").json();
-    return std::ranges::any_of(map.at("nodes"), [](const base::json& node) {
+    const util::json map = match.cluster.operate("origin0", "/v1/cluster").json();
+    return std::ranges::any_of(map.at("nodes"), [](const util::json& node) {
       return node.at("name") == "s0-m0" && node.at("shards") == 0;
     });
   };

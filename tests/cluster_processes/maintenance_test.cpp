@@ -1,24 +1,24 @@
-#include "launch/child_process.h"
-#include "launch/maintenance_restart.h"
+#include "ctl/child_process.h"
+#include "ctl/rolling_restart.h"
 #include "support/live_match.h"
 
 namespace touchline::testing {
 namespace {
 
-using launch::process_role;
+using ctl::process_role;
 
 /// Runs a command of the program against the cluster, and gives its exit status.
 int operate(const running_cluster& cluster, std::vector<std::string> words) {
   words.insert(words.begin(), TOUCHLINE_PROGRAM);
   words.insert(words.end(), {"--cluster", cluster.dir(), "--timeout", "90"});
-  return launch::child_process({.argv = words}).wait();
+  return ctl::child_process({.argv = words}).wait();
 }
 
-base::json map_entry(const running_cluster& cluster, const std::string& name) {
-  const base::json map = cluster.ask_origins("GET", "/v1/cluster", cluster.file().operator_token).json();
+util::json map_entry(const running_cluster& cluster, const std::string& name) {
+  const util::json map = cluster.ask_origins("GET", "/v1/cluster", cluster.file().operator_token).json();
   const auto found = std::ranges::find(
-      map.at("nodes"), name, [](const base::json& node) { return node.at("name").get<std::string>(); });
-  return found == map.at("nodes").end() ? base::json() : *found;
+      map.at("nodes"), name, [](const util::json& node) { return node.at("name").get<std::string>(); });
+  return found == map.at("nodes").end() ? util::json() : *found;
 }
 
 TEST(maintenance, a_drained_machine_can_be_stopped_and_put_back) {
@@ -49,11 +49,11 @@ TEST(maintenance, a_site_is_added_and_another_removed_and_preferences_stay) {
   ASSERT_EQ(http("PUT", match.viewers.front().url() + "/preferences", {}, choice).status, 200);
 
   const std::string host = cluster.file().node("s0-m0").host;
-  launch::child_process init({.argv = {TOUCHLINE_PROGRAM, "init", "--dir", cluster.dir(), "--add", "--site",
-                                       fmt::format("lisbon={}@5,5", host)}});
+  ctl::child_process init({.argv = {TOUCHLINE_PROGRAM, "init", "--dir", cluster.dir(), "--add", "--site",
+                                    fmt::format("lisbon={}@5,5", host)}});
   ASSERT_EQ(init.wait(), 0);
-  const launch::node_record added = launch::read_cluster_file(cluster.dir()).node("lisbon-m0");
-  const launch::child_process process({.argv = added.argv, .log = cluster.log_file(added.name)});
+  const ctl::node_record added = ctl::read_cluster_file(cluster.dir()).node("lisbon-m0");
+  const ctl::child_process process({.argv = added.argv, .log = cluster.log_file(added.name)});
   ASSERT_EQ(operate(cluster, {"add"}), 0);
   EXPECT_TRUE(eventually([&] { return map_entry(cluster, "lisbon-m0").at("shards") > 0; }));
 
@@ -61,7 +61,7 @@ TEST(maintenance, a_site_is_added_and_another_removed_and_preferences_stay) {
   EXPECT_EQ(map_entry(cluster, "s1-m0").at("state"), "removed");
   cluster.kill("s1-m0");
   ASSERT_TRUE(match.play(2));
-  const std::string path = net::split_url(match.viewers.front().url()).target;
+  const std::string path = http::split_url(match.viewers.front().url()).target;
   EXPECT_EQ(http("GET", added.url + path + "/preferences").json().at("sponsor"), "kestrel");
   EXPECT_EQ(match.total(&loyal_viewer::failures), 0);
 }
@@ -71,16 +71,16 @@ TEST(maintenance, a_rolling_restart_of_everything_fails_no_request) {
   live_match match(cluster);
   match.seat_viewers(cluster.file().names(process_role::edge));
   std::set<std::string> restarted;
-  const launch::rolling_restart roll{.at_once = 2,
-                                     .restart =
-                                         [&](const std::string& name) {
-                                           cluster.kill(name);
-                                           EXPECT_TRUE(match.play(1));
-                                           cluster.restart(name);
-                                           restarted.insert(name);
-                                         },
-                                     .report = [](const std::string&) {}};
-  launch::maintenance steps(cluster.file(), {});
+  const ctl::rolling_restart roll{.at_once = 2,
+                                  .restart =
+                                      [&](const std::string& name) {
+                                        cluster.kill(name);
+                                        EXPECT_TRUE(match.play(1));
+                                        cluster.restart(name);
+                                        restarted.insert(name);
+                                      },
+                                  .report = [](const std::string&) {}};
+  ctl::maintenance steps(cluster.file(), {});
   roll.run(steps, cluster.file());
   ASSERT_TRUE(match.play(1));
   EXPECT_EQ(restarted.size(), cluster.file().nodes.size());

@@ -17,7 +17,7 @@ TEST(Operating, EveryNodeShowsTheNetworkAndALostSite) {
   for (const char* node : {"origin1", "s2-m0"}) {
     EXPECT_EQ(http("GET", cluster.url(node) + "/v1/status").status, 401);
     EXPECT_TRUE(eventually([&] {
-      base::json status = cluster.operate(node, "/v1/status").json();
+      util::json status = cluster.operate(node, "/v1/status").json();
       return status["network"]["machines_up"] == 3 && status["sites"][1]["viewers"] == 1 &&
              status["matches"][0]["name"] == "cup";
     })) << node;
@@ -41,7 +41,7 @@ TEST(Operating, EveryMetricInTheAlertRulesExists) {
   const running_cluster cluster(1, 1);
   cluster.create_match("cup");
   cluster.publish_segment("cup", 0, "video");
-  std::istringstream rules(base::read_file(TOUCHLINE_SOURCE_DIR "/packaging/alerts.yml"));
+  std::istringstream rules(util::read_file(TOUCHLINE_SOURCE_DIR "/packaging/alerts.yml"));
   std::set<std::string> missing;
   for (std::string word; rules >> word;) {
     if (const std::size_t start = word.find("touchline_"); start != std::string::npos) {
@@ -75,7 +75,7 @@ TEST(Operating, AMintedTokenJoinsAndItsImpressionReachesTheSpreadsheet) {
   const std::string segment = http("GET", session + "/0.m4s").body;
   const std::string mark = R"("receipt":")";
   const std::size_t start = segment.find(mark) + mark.size();
-  const base::json receipts{{"receipts", {segment.substr(start, segment.find('"', start) - start)}}};
+  const util::json receipts{{"receipts", {segment.substr(start, segment.find('"', start) - start)}}};
   ASSERT_EQ(http("POST", session + "/acks", {}, receipts.dump()).status, 200);
 
   const auto csv = [&](const char* by) {

@@ -69,7 +69,7 @@ TEST_F(placed_viewers, fill_every_seat_then_are_refused_until_one_leaves) {
 TEST_F(placed_viewers, who_all_land_on_one_machine_are_served_and_then_settled_under_its_capacity) {
   std::vector<std::string> urls = join_many(3 * capacity);
   for (std::string& url : urls) {
-    url = cluster.url("s2-m1") + net::split_url(url).target;
+    url = cluster.url("s2-m1") + http::split_url(url).target;
     EXPECT_THAT(http("GET", url + "/0.m4s?wait=1000").status, ::testing::AnyOf(200, 307));
   }
   eventually([&] {

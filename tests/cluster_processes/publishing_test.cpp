@@ -4,8 +4,8 @@
 #include <csignal>
 #include <future>
 
-#include "launch/disks.h"
-#include "launch/etcd_leader.h"
+#include "faults/disks.h"
+#include "faults/etcd_leader.h"
 #include "support/running_cluster.h"
 
 namespace touchline::testing {
@@ -56,18 +56,18 @@ class Publishing : public ::testing::Test {
   }
   std::size_t leader() {
     std::optional<std::size_t> found;
-    eventually([&] { return (found = launch::ask_for_etcd_leader(cluster.file())).has_value(); });
+    eventually([&] { return (found = faults::ask_for_etcd_leader(cluster.file())).has_value(); });
     return found.value();
   }
   /// Until the member answers a linearizable read.
   void await_member(std::size_t index) {
     const auto& member = cluster.file().node(fmt::format("etcd{}", index));
     const auto access = cluster::load_node_settings(cluster.file().settings_file, member.name).etcd;
-    const net::http_client_options client{
-        net::make_tls_client(access.ca_file, access.certificate_file, access.key_file)};
+    const http::http_client_options client{
+        http::make_tls_client(access.ca_file, access.certificate_file, access.key_file)};
     ASSERT_TRUE(eventually([&] {
-      return net::fetch(member.url, {"POST", "/v3/kv/range", "", R"({"key":"AA=="})", 1000}, client).status ==
-             200;
+      return http::fetch(member.url, {"POST", "/v3/kv/range", "", R"({"key":"AA=="})", 1000}, client)
+                 .status == 200;
     }));
   }
 
@@ -156,7 +156,7 @@ TEST_F(Publishing, GoesOnWhileTheLeadersMachineIsFrozenKilledOrWiped) {
     const auto machine = cluster.file().origin_machine(index);
     for (const std::string& name : machine) {
       fault == "freeze" ? cluster.signal(name, SIGSTOP) : cluster.kill(name);
-      ASSERT_EQ(fault == "wipe" ? launch::wipe_disk(cluster.file().node(name).data_dir) : "", "");
+      ASSERT_EQ(fault == "wipe" ? faults::wipe_disk(cluster.file().node(name).data_dir) : "", "");
     }
     play_on();
     for (const std::string& name : machine) {
@@ -177,7 +177,7 @@ TEST_F(Publishing, LosesNothingWhenEverythingRestartsAtOnce) {
       cluster.kill(node.name);
     }
     for (const std::string& name : cluster.file().origin_machine(0)) {
-      ASSERT_EQ(one_disk_is_lost ? launch::wipe_disk(cluster.file().node(name).data_dir) : "", "");
+      ASSERT_EQ(one_disk_is_lost ? faults::wipe_disk(cluster.file().node(name).data_dir) : "", "");
     }
     for (const auto& node : nodes) {
       cluster.restart(node.name);
@@ -196,11 +196,11 @@ TEST_F(Publishing, AWipedEtcdMemberDoesNotVote) {
   play_on();
   cluster.kill("etcd0");
   cluster.kill("etcd1");
-  ASSERT_EQ(launch::wipe_disk(cluster.file().node("etcd0").data_dir), "");
+  ASSERT_EQ(faults::wipe_disk(cluster.file().node("etcd0").data_dir), "");
   cluster.restart("etcd0");
   cluster.restart("etcd2");
   EXPECT_EQ(post(2, "").status, 503);
-  EXPECT_EQ(launch::ask_for_etcd_leader(cluster.file()), std::nullopt);
+  EXPECT_EQ(faults::ask_for_etcd_leader(cluster.file()), std::nullopt);
   cluster.restart("etcd1");
   await_member(0);
   cluster.wait_until_healthy();

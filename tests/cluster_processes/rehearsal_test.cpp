@@ -4,9 +4,9 @@
 #include <map>
 #include <numeric>
 
-#include "base/files.h"
-#include "launch/child_process.h"
+#include "ctl/child_process.h"
 #include "support/running_cluster.h"
+#include "util/files.h"
 
 namespace touchline::testing {
 namespace {
@@ -19,11 +19,11 @@ class program_run : scratch_folder {
       : child_({with_program(std::move(words)), path() / "output"}) {}
 
   int status() { return child_.wait(); }
-  [[nodiscard]] std::string output() const { return base::read_file(path() / "output"); }
-  [[nodiscard]] base::json report() const {
-    return base::json::parse(base::read_file(path() / "report.json"));
+  [[nodiscard]] std::string output() const { return util::read_file(path() / "output"); }
+  [[nodiscard]] util::json report() const {
+    return util::json::parse(util::read_file(path() / "report.json"));
   }
-  [[nodiscard]] std::string page() const { return base::read_file(path() / "report.html"); }
+  [[nodiscard]] std::string page() const { return util::read_file(path() / "report.html"); }
 
  private:
   [[nodiscard]] std::vector<std::string> with_program(std::vector<std::string> words) const {
@@ -34,12 +34,12 @@ class program_run : scratch_folder {
     return words;
   }
 
-  launch::child_process child_;
+  ctl::child_process child_;
 };
 
 void expect_every_promise_kept(program_run& run) {
   ASSERT_EQ(run.status(), 0) << run.output();
-  const base::json counts = run.report()["impressions"];
+  const util::json counts = run.report()["impressions"];
   EXPECT_GT(counts["acknowledged"], 0);
   EXPECT_EQ(counts["confirmed"], counts["acknowledged"]);
   EXPECT_EQ(counts["counted"], counts["acknowledged"]);
@@ -47,7 +47,7 @@ void expect_every_promise_kept(program_run& run) {
 
 std::string scenario_with(const scratch_folder& folder, std::string_view rest) {
   const std::filesystem::path file = folder.path() / "scenario.toml";
-  base::write_file(file, fmt::format(R"(name = "<b>"
+  util::write_file(file, fmt::format(R"(name = "<b>"
 seed = 1
 duration_s = 10
 network = {{ sites = 2, machines_per_site = 2, capacity = 100 }}
@@ -77,7 +77,7 @@ TEST(Rehearsal, TheNamedFaultCasesKeepEveryPromise) {
   }
   EXPECT_EQ(runs.at("encoder-stall").report()["moves"], 0);
   // Once they have backed off, from second 16 to 26, viewers ask no more than three times a second.
-  const base::json outage = runs.at("origins-down").report();
+  const util::json outage = runs.at("origins-down").report();
   const auto failed = outage["by_second"]["failed_requests"].get<std::vector<int>>();
   EXPECT_LE(std::accumulate(failed.begin() + 16, failed.begin() + 26, 0),
             3 * 10 * outage["peak_viewers"].get<int>());
@@ -143,7 +143,7 @@ TEST(Watch, PrintsEachOverlaySavesTheVideoAndIsCounted) {
   EXPECT_EQ(run.status(), 0);
   EXPECT_THAT(run.output(), HasSubstr(R"("language":"es")"));
   EXPECT_THAT(run.output(), HasSubstr("2 segments watched, 2 impressions confirmed"));
-  EXPECT_EQ(base::read_file(video), "first second");
+  EXPECT_EQ(util::read_file(video), "first second");
 }
 
 }  // namespace

@@ -5,7 +5,7 @@
 #include <fstream>
 #include <list>
 
-#include "launch/maintenance_process.h"
+#include "ctl/process_restart.h"
 #include "support/program.h"
 #include "support/running_cluster.h"
 
@@ -13,11 +13,11 @@ namespace touchline::testing {
 namespace {
 
 namespace fs = std::filesystem;
-using launch::child_process;
-using launch::cluster_file;
-using launch::is_running_node;
-using launch::node_record;
-using launch::process_role;
+using ctl::child_process;
+using ctl::cluster_file;
+using ctl::is_running_node;
+using ctl::node_record;
+using ctl::process_role;
 using ::testing::HasSubstr;
 
 bool healthy(const node_record& node) {
@@ -44,9 +44,9 @@ class Up : public ::testing::Test {
 
   cluster_file start() {
     fs::remove(dir / "cluster.json");
-    up.emplace(launch::child_options{program_with(words()), folder.path() / "up.log"});
+    up.emplace(ctl::child_options{program_with(words()), folder.path() / "up.log"});
     eventually([&] { return fs::exists(dir / "cluster.json") || !up->running(); }, 120000);
-    return launch::read_cluster_file(dir);
+    return ctl::read_cluster_file(dir);
   }
 
   scratch_folder folder;
@@ -86,7 +86,7 @@ TEST_F(Up, LeavesADeadNodeDeadAndItsArgvBringsItBackOnAnEmptyDisk) {
     const node_record& node = cluster.node(name);
     kill(node.pid, SIGKILL);
     ASSERT_TRUE(eventually([&] {
-      return base::read_file(folder.path() / "up.log").find(node.name + " has ended") != std::string::npos;
+      return util::read_file(folder.path() / "up.log").find(node.name + " has ended") != std::string::npos;
     }));
     EXPECT_FALSE(healthy(node));
     fs::remove_all(node.data_dir);
@@ -98,7 +98,7 @@ TEST_F(Up, LeavesADeadNodeDeadAndItsArgvBringsItBackOnAnEmptyDisk) {
 TEST(Init, ItsHostsEachStartTheirNodesAndStartRestartsOne) {
   const scratch_folder folder;
   const std::string network =
-      fmt::format("127.{}.{}.", 1 + base::random_u64() % 199, base::random_u64() % 250);
+      fmt::format("127.{}.{}.", 1 + util::random_u64() % 199, util::random_u64() % 250);
   const std::vector<std::string> hosts{network + "1", network + "2", network + "3"};
   const std::string list = fmt::format("{}", fmt::join(hosts, ","));
   const std::vector<std::string> init{"init", "--dir",   folder.path(), "--origins", list,   "--sites",
@@ -109,11 +109,11 @@ TEST(Init, ItsHostsEachStartTheirNodesAndStartRestartsOne) {
   const std::string settings = folder.path() / "touchline.toml";
   std::list<child_process> starts;
   for (const std::string& host : hosts) {
-    starts.emplace_back(launch::child_options{
+    starts.emplace_back(ctl::child_options{
         program_with({"start", "--settings", settings, "--host", host, "--data-dir", folder.path() / host}),
         folder.path() / (host + ".log")});
   }
-  const cluster_file cluster = launch::read_cluster_file(folder.path());
+  const cluster_file cluster = ctl::read_cluster_file(folder.path());
   const auto all_well = [&] { return run_program({"status", "--cluster", folder.path()}).status == 0; };
   ASSERT_TRUE(eventually(all_well, 120000));
   EXPECT_TRUE(fs::exists(folder.path() / hosts[2] / "s3-m0"));

@@ -10,9 +10,9 @@ namespace {
 constexpr std::string_view other_choice = R"({"language":"es","stats":"radar","sponsor":"kestrel"})";
 
 /// The JSON object in the TXXX frame with this description.
-base::json frame(const answer& got, const std::string& description) {
+util::json frame(const answer& got, const std::string& description) {
   const std::size_t at = got.body.find(description + '\0');
-  base::json value;
+  util::json value;
   if (at != std::string::npos) {
     std::istringstream(got.body.substr(at + description.size() + 1)) >> value;
   }
@@ -41,13 +41,13 @@ class viewer_api : public ::testing::Test {
   [[nodiscard]] std::string receipt(segment_number number) const {
     return frame(get(fmt::format("{}.m4s", number)), "touchline.viewer")["receipt"];
   }
-  [[nodiscard]] base::json impressions(const std::string& suffix = "") const {
+  [[nodiscard]] util::json impressions(const std::string& suffix = "") const {
     return network->operate("s2-m1", fmt::format("/v1/matches/{}/impressions{}", match, suffix)).json();
   }
 
   static inline std::unique_ptr<running_cluster> network;
-  std::string match = "m" + base::to_hex(base::random_bytes(4));
-  base::json joined;
+  std::string match = "m" + util::to_hex(util::random_bytes(4));
+  util::json joined;
 };
 
 TEST_F(viewer_api, every_url_gives_the_same_overlay_in_front_of_the_base) {
@@ -129,7 +129,7 @@ TEST_F(viewer_api, an_impression_counts_once_however_it_is_acknowledged) {
   ASSERT_FALSE(receipt(2).empty());
   EXPECT_TRUE(eventually(
       [&] { return get("3.m4s?wait=1200&ack=forged," + first).headers.at("Touchline-Acked") == "0"; }));
-  const std::string both = base::dump({{"receipts", base::json::array({first, second, second})}});
+  const std::string both = util::dump({{"receipts", util::json::array({first, second, second})}});
   for (const std::size_t fallback : {1, 2}) {
     EXPECT_EQ(http("POST", url(fallback) + "/acks", "", both).body, R"({"acked":[0,1]})");
   }
@@ -140,7 +140,7 @@ TEST_F(viewer_api, an_impression_counts_once_however_it_is_acknowledged) {
   ASSERT_TRUE(eventually([&] { return impressions().value("complete_as_of", millis{0}) > confirmed_ms; }));
   EXPECT_EQ(impressions()["total"], 2);
   EXPECT_EQ(impressions()["sponsors"]["aurora"], 2);
-  EXPECT_EQ(base::dump(impressions("/" + joined["session"].get<std::string>())),
+  EXPECT_EQ(util::dump(impressions("/" + joined["session"].get<std::string>())),
             R"({"runs":[{"first":0,"last":1,"sponsor":"aurora"}]})");
 }
 
@@ -153,7 +153,7 @@ TEST(viewer_api_goodbye, at_a_fallback_frees_the_place_at_the_viewers_own_machin
   const running_cluster network(3, 1);
   network.create_match("final");
   network.publish_segment("final", 0, "first");
-  const base::json urls = network.join("s0-m0", "final")["urls"];
+  const util::json urls = network.join("s0-m0", "final")["urls"];
   const std::string own = network.node_at(urls[0].get<std::string>());
   ASSERT_TRUE(has_metric(network, own, "touchline_viewers 1"));
   ASSERT_TRUE(eventually([&] { return http("DELETE", urls[1]).status == 204; }));

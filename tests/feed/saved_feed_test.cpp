@@ -2,8 +2,8 @@
 
 #include <gtest/gtest.h>
 
-#include "base/files.h"
 #include "support/running_cluster.h"
+#include "util/files.h"
 
 namespace touchline::feed {
 namespace {
@@ -19,18 +19,18 @@ TEST(saved_feed, is_read_back_only_if_whole_and_of_this_cluster) {
   EXPECT_EQ(load_feed(file, "ours").value_or(wire::update()).map(), "the map");
   EXPECT_FALSE(load_feed(file, "theirs"));
 
-  const std::string whole = base::read_file(file);
+  const std::string whole = util::read_file(file);
   for (std::size_t at = 0; at < whole.size(); ++at) {
     std::string damaged = whole;
     damaged[at] ^= 1;
-    base::write_file(file, at % 2 == 0 ? damaged : whole.substr(0, at));
+    util::write_file(file, at % 2 == 0 ? damaged : whole.substr(0, at));
     EXPECT_FALSE(load_feed(file, "ours"));
   }
 }
 
 TEST(saved_feed, a_disk_that_refuses_is_no_disaster) {
   const testing::scratch_folder folder;
-  base::write_file(folder.path() / "not a folder", "");
+  util::write_file(folder.path() / "not a folder", "");
   EXPECT_FALSE(save_feed(folder.path() / "not a folder" / "feed.state", "ours", {}));
 }
 

@@ -123,7 +123,7 @@ TEST(shipping, large_segments_take_a_tree_and_old_ones_are_fetched) {
   cluster.edge(last).fetch(oldest, [&](shared_bytes bytes) { fetched = std::move(bytes); });
   cluster.world.run_for(10);
   ASSERT_NE(fetched, nullptr);
-  EXPECT_EQ(base::sha256(*fetched), oldest);
+  EXPECT_EQ(util::sha256(*fetched), oldest);
   EXPECT_EQ(cluster.bases_entering[0], 6);
 }
 
@@ -133,9 +133,9 @@ TEST(shipping, a_large_base_that_takes_long_to_come_is_sent_once_and_moves_no_vi
   const match_id final = cluster.create("final");
   world.run_for(100);
   bool held_up = false;
-  world.filter = [&, observe = world.filter](node_id from, node_id to, net::channel on,
+  world.filter = [&, observe = world.filter](node_id from, node_id to, rpc::channel on,
                                              std::string_view bytes) {
-    if (on != net::channel::feed_bulk || held_up) {
+    if (on != rpc::channel::feed_bulk || held_up) {
       return observe(from, to, on, bytes);
     }
     world.at(world.now_ms() + 650, [&, from, to, on, copy = share(std::string(bytes))] {

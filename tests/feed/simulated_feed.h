@@ -6,10 +6,11 @@
 #include <string>
 #include <vector>
 
-#include "base/bytes.h"
-#include "feed/shipper.h"
-#include "feed/site_member.h"
+#include "feed/feed_publisher.h"
+#include "feed/feed_subscriber.h"
+#include "model/types.h"
 #include "support/fake_world.h"
+#include "util/bytes.h"
 
 namespace touchline::feed {
 
@@ -18,7 +19,8 @@ class agreed_feed : public source {
  public:
   [[nodiscard]] bool current() const override { return vouching; }
   [[nodiscard]] std::vector<match_head> heads() const override { return matches; }
-  [[nodiscard]] std::shared_ptr<const seal> find(match_id match, segment_number number) const override {
+  [[nodiscard]] std::shared_ptr<const model::seal> find(match_id match,
+                                                        segment_number number) const override {
     const auto found = seals.find({match, number});
     return found == seals.end() ? nullptr : found->second;
   }
@@ -29,7 +31,7 @@ class agreed_feed : public source {
 
   bool vouching = true;
   std::vector<match_head> matches;
-  std::map<std::pair<match_id, segment_number>, std::shared_ptr<const seal>> seals;
+  std::map<std::pair<match_id, segment_number>, std::shared_ptr<const model::seal>> seals;
   std::map<std::string, shared_bytes> blobs;
   std::map<node_id, std::function<void(match_id)>> watchers;
   node_id starting = 0;  // the origin that is being built
@@ -74,9 +76,9 @@ class simulated_feed {
     node.view = std::make_unique<cluster::map_view>(id, id < origins.size() ? map : roster_);
     if (id < origins.size()) {
       agreed.starting = id;
-      node.origin = std::make_unique<shipper>(host, host, *node.view, agreed);
+      node.origin = std::make_unique<feed_publisher>(host, host, *node.view, agreed);
     } else {
-      node.edge = std::make_unique<site_member>(host, host, *node.view, world.random(), cache_bytes);
+      node.edge = std::make_unique<feed_subscriber>(host, host, *node.view, world.random(), cache_bytes);
     }
   }
   void kill(node_id id) {
@@ -86,8 +88,8 @@ class simulated_feed {
     nodes_[id].origin.reset();
   }
 
-  site_member& edge(node_id id) { return *nodes_[id].edge; }
-  shipper& origin(node_id id) { return *nodes_[id].origin; }
+  feed_subscriber& edge(node_id id) { return *nodes_[id].edge; }
+  feed_publisher& origin(node_id id) { return *nodes_[id].origin; }
   cluster::map_view& view(node_id id) { return *nodes_[id].view; }
   [[nodiscard]] std::vector<node_id> site(site_id which) const {
     const auto first = edges.begin() + std::ptrdiff_t{which} * machines_;
@@ -116,11 +118,11 @@ class simulated_feed {
   /// Gives the base's hash.
   std::string publish(match_id match, std::size_t size = 4096) {
     match_head& head = agreed.matches.at(match - 1);
-    seal sealed;
+    model::seal sealed;
     sealed.set_match(match);
     sealed.set_number(head.next);
     sealed.set_base_hash(store(std::to_string(agreed.seals.size()) + std::string(size, 'v')));
-    agreed.seals[{match, head.next++}] = std::make_shared<const seal>(sealed);
+    agreed.seals[{match, head.next++}] = std::make_shared<const model::seal>(sealed);
     head.first = head.next - std::min(head.next, retained);
     tell_origins();
     return sealed.base_hash();
@@ -176,8 +178,8 @@ class simulated_feed {
  private:
   struct running {
     std::unique_ptr<cluster::map_view> view;
-    std::unique_ptr<shipper> origin;
-    std::unique_ptr<site_member> edge;
+    std::unique_ptr<feed_publisher> origin;
+    std::unique_ptr<feed_subscriber> edge;
   };
 
   node_id add_node(const std::string& name, cluster::node_role role, site_id site) {
@@ -192,7 +194,7 @@ class simulated_feed {
     return id < origins.size() ? 0 : roster_.sites(static_cast<int>(site_of(id))).x();
   }
   std::string store(const std::string& bytes) {
-    std::string hash = base::sha256(bytes);
+    std::string hash = util::sha256(bytes);
     agreed.blobs[hash] = share(bytes);
     return hash;
   }
@@ -201,7 +203,7 @@ class simulated_feed {
       world[id].after(world.between(0, 10), [watcher] { watcher(0); });
     }
   }
-  bool observe(node_id from, node_id to, net::channel /*on*/, std::string_view bytes) {
+  bool observe(node_id from, node_id to, rpc::channel /*on*/, std::string_view bytes) {
     wire::packet packet;
     if (bytes.size() > 1000 && packet.ParseFromString(std::string(bytes)) && packet.news().has_base() &&
         world.connected(from, to)) {

@@ -1,8 +1,8 @@
 // A session token or a receipt is accepted only in the one spelling that an edge would have issued, and no
 // other text is a member's token. The genuine ones are also damaged by the input, to get past the decoding.
-#include "edge/credentials.h"
+#include "auth/credentials.h"
+#include "auth/member_token.h"
 #include "harness.h"
-#include "ops/member_token.h"
 
 namespace {
 
@@ -16,8 +16,8 @@ std::string damaged(std::string genuine, std::string_view input) {
 }  // namespace
 
 void fuzz_one(std::string_view input) {
-  static const touchline::edge::credentials signer("0123456789abcdefghijklmnopqrstuv");
-  const touchline::ticket viewer{.session = {1, 2, 3}, .match = 4};
+  static const touchline::auth::credentials signer("0123456789abcdefghijklmnopqrstuv");
+  const touchline::session_claims viewer{.session = {1, 2, 3}, .match = 4};
   const std::string token = signer.token_for(viewer);
   std::string receipt;
   signer.append_receipt(receipt, viewer.session, {.segment = 17, .sponsor = 1, .version = 5});
@@ -27,5 +27,5 @@ void fuzz_one(std::string_view input) {
     require(signer.read_receipt(viewer.session, text).has_value() == (text == receipt));
     require(!signer.read_receipt({1, 2, 4}, text));
   }
-  require(touchline::ops::member_token_fault(input, "a secret that the fuzzer does not have").has_value());
+  require(touchline::auth::member_token_fault(input, "a secret that the fuzzer does not have").has_value());
 }

@@ -1,9 +1,9 @@
 // Whatever is accepted as events has a stable canonical text, and folds into descriptors that are JSON.
-#include "base/json.h"
 #include "harness.h"
 #include "overlay/catalogue.h"
 #include "overlay/descriptors.h"
-#include "overlay/tracker.h"
+#include "overlay/match_tracker.h"
+#include "util/json.h"
 
 void fuzz_one(std::string_view input) {
   namespace overlay = touchline::overlay;
@@ -12,20 +12,20 @@ void fuzz_one(std::string_view input) {
                                   .choices;
 
   overlay::parse_events(input, overlay::numbering::if_absent);
-  overlay::tracker folded;
+  overlay::match_tracker folded;
   for (overlay::event event : overlay::parse_events(input).events) {
     require(overlay::parse_event(event.canonical) == event);
     event.seq = folded.feed_seq() + 1;
     folded.apply(event);
   }
-  require(overlay::tracker::restore(folded.snapshot())->figures(0) == folded.figures(0));
+  require(overlay::match_tracker::restore(folded.snapshot())->figures(0) == folded.figures(0));
 
-  touchline::feed::match_info match;
+  touchline::model::match_info match;
   *match.mutable_choices() = choices;
-  touchline::feed::seal sealed;
+  touchline::model::seal sealed;
   sealed.set_figures(folded.figures(0));
   const overlay::descriptors texts(match, sealed);
   for (int stats = 0; stats < choices.stats_size(); ++stats) {
-    require(touchline::base::json::accept(texts.of({.stats = static_cast<std::uint16_t>(stats)})));
+    require(touchline::util::json::accept(texts.of({.stats = static_cast<std::uint16_t>(stats)})));
   }
 }

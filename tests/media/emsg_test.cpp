@@ -2,7 +2,7 @@
 
 #include <gtest/gtest.h>
 
-#include "base/bytes.h"
+#include "util/bytes.h"
 
 namespace touchline::media {
 namespace {
@@ -11,7 +11,7 @@ TEST(emsg, has_the_bytes_that_the_standards_give) {
   std::string out = "|";
   append_emsg(out, {.timescale = 90000, .presentation_time = 0x0102030405, .duration = 180000, .id = 35},
               {{"a", "é"}, {"bc", ""}});
-  EXPECT_EQ(base::to_hex(out),
+  EXPECT_EQ(util::to_hex(out),
             "7c"
             "00000065"
             "656d7367"
@@ -20,7 +20,7 @@ TEST(emsg, has_the_bytes_that_the_standards_give) {
             "0000000102030405"
             "0002bf20"
             "00000023" +
-                base::to_hex("https://aomedia.org/emsg/ID3") +
+                util::to_hex("https://aomedia.org/emsg/ID3") +
                 "0000"
                 "494433"
                 "0400"
@@ -44,7 +44,7 @@ TEST(emsg, id3_sizes_have_seven_bits_to_a_byte) {
   std::string out;
   append_emsg(out, {}, {{"a", value}});
   EXPECT_EQ(out.size(), emsg_size({{"a", value}}));
-  EXPECT_EQ(base::to_hex(out.substr(out.find("TXXX") - 4, 12)), "00011c2d5458585800011c23");
+  EXPECT_EQ(util::to_hex(out.substr(out.find("TXXX") - 4, 12)), "00011c2d5458585800011c23");
 }
 
 }  // namespace

@@ -3,13 +3,13 @@
 #include <gtest/gtest.h>
 #include <rapidcheck/gtest.h>
 
-#include "base/files.h"
+#include "util/files.h"
 
 namespace touchline::media {
 namespace {
 
 std::string sample(const std::string& name) {
-  return base::read_file(TOUCHLINE_SOURCE_DIR "/tests/media/sample/" + name);
+  return util::read_file(TOUCHLINE_SOURCE_DIR "/tests/media/sample/" + name);
 }
 
 TEST(fmp4, an_init_segment_names_its_video_track_and_every_codec) {

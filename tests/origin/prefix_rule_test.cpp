@@ -1,6 +1,6 @@
 // An event feed and an encoder publish at once to random origins, through random faults. Every seal is then
 // judged against the rule as it is written. A seed replays a failure.
-#include "overlay/tracker.h"
+#include "overlay/match_tracker.h"
 #include "three_origins.h"
 
 namespace touchline::origin {
@@ -41,9 +41,9 @@ class match_day {
 
   void judge() {
     ASSERT_EQ(confirmed_segments_, segments);
-    overlay::tracker model;
+    overlay::match_tracker model;
     for (segment_number number = 0; number < segments; ++number) {
-      const feed::seal sealed = rig_.seal(0, number);
+      const model::seal sealed = rig_.seal(0, number);
       const std::uint64_t before = model.feed_seq();
       ASSERT_GE(sealed.feed_seq(), before);
       ASSERT_GE(sealed.feed_seq(), allowed(number, confirmed_at_first_put_.at(number)));
@@ -88,7 +88,7 @@ class match_day {
     return any;
   }
 
-  void attempt(attempts& made, const std::function<submission(desk&)>& request) {
+  void attempt(attempts& made, const std::function<submission(publish_queue&)>& request) {
     const auto id = static_cast<node_id>(world().between(0, 2));
     if (!world()[id].killed() && !world()[id].paused() &&
         (made.open.empty() || world().now_ms() - made.last_ms >= hedge_ms)) {
@@ -104,7 +104,7 @@ class match_day {
     if (posts_.open.empty()) {
       sent_events_ = std::min(events, confirmed_events_ + static_cast<std::uint64_t>(world().between(1, 12)));
     }
-    attempt(posts_, [this](desk& at) {
+    attempt(posts_, [this](publish_queue& at) {
       std::string body;
       for (std::uint64_t place = confirmed_events_ - confirmed_events_ % 3; place < sent_events_; ++place) {
         body += lines_[place];
@@ -116,7 +116,7 @@ class match_day {
   void drive_video() {
     confirmed_segments_ += confirmed(puts_) ? 1 : 0;
     if (confirmed_segments_ < segments && world().chance(0.5)) {
-      attempt(puts_, [this](desk& at) {
+      attempt(puts_, [this](publish_queue& at) {
         const segment_number number = confirmed_segments_;
         confirmed_at_first_put_.emplace(number, confirmed_events_);
         return put_segment(at, "final", number, own_time_ms(number), std::to_string(number));

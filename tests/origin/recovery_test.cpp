@@ -1,7 +1,7 @@
 #include <gmock/gmock.h>
 
-#include "base/files.h"
 #include "three_origins.h"
+#include "util/files.h"
 
 namespace touchline::origin {
 namespace {
@@ -17,7 +17,7 @@ std::string picture(segment_number number) {
 void break_disk(three_origins& rig, node_id id) {
   fs::remove_all(rig.folder(id));
   fs::create_directories(rig.folder(id).parent_path());
-  base::write_file(rig.folder(id), "");
+  util::write_file(rig.folder(id), "");
 }
 
 /// Twenty events and a segment every 2 s. Returns the first segment's own time.
@@ -72,7 +72,7 @@ TEST(Durability, EveryOriginCanBeWipedInTurn) {
     ASSERT_TRUE(rig.becomes_healthy(id));
   }
   for (segment_number number = 0; number < 20; ++number) {
-    EXPECT_EQ(base::read_file(rig.file_of(2, picture(number))), picture(number));
+    EXPECT_EQ(util::read_file(rig.file_of(2, picture(number))), picture(number));
     EXPECT_EQ(rig.seal(2, number).feed_seq(), (number + 1) * 20);
   }
 }
@@ -94,11 +94,11 @@ TEST(Durability, ADamagedFileIsNeverServedAndIsReplaced) {
   three_origins rig;
   play(rig, 2);
   rig.kill(1);
-  base::write_file(rig.file_of(1, picture(0)), "rot");
+  util::write_file(rig.file_of(1, picture(0)), "rot");
   rig.start(1);
-  EXPECT_EQ(rig.read(1, base::sha256(picture(0))), picture(0));
+  EXPECT_EQ(rig.read(1, util::sha256(picture(0))), picture(0));
   ASSERT_TRUE(rig.becomes_healthy(1));
-  EXPECT_EQ(base::read_file(rig.file_of(1, picture(0))), picture(0));
+  EXPECT_EQ(util::read_file(rig.file_of(1, picture(0))), picture(0));
 }
 
 TEST(Currency, OutlastsAnElectionButNotAnOutage) {

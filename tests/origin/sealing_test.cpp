@@ -1,6 +1,6 @@
 #include <gmock/gmock.h>
 
-#include "overlay/tracker.h"
+#include "overlay/match_tracker.h"
 #include "three_origins.h"
 
 namespace touchline::origin {
@@ -138,7 +138,7 @@ TEST(Events, FoldedAheadGiveTheSameFiguresAsFoldedInOrder) {
   rig.world.run_for(200);
   EXPECT_EQ(rig.at(1).parts().ahead.nearest(*rig.feed(1).match("final"), 5000).feed_seq, 4096U);
   const auto events = overlay::parse_events(lines).events;
-  overlay::tracker model;
+  overlay::match_tracker model;
   segment_number number = 0;
   for (const std::uint64_t shown : {10, 1024, 2047, 4200, 5000}) {
     const std::uint64_t before = model.feed_seq();

@@ -7,11 +7,12 @@
 #include <array>
 #include <filesystem>
 
-#include "base/bytes.h"
-#include "origin/publishing.h"
-#include "origin/requests.h"
+#include "model/types.h"
+#include "origin/ingest/publishing.h"
+#include "origin/ingest/requests.h"
 #include "support/fake_etcd.h"
 #include "support/fake_world.h"
+#include "util/bytes.h"
 
 namespace touchline::origin {
 
@@ -89,10 +90,10 @@ class three_origins {
 
   [[nodiscard]] std::filesystem::path folder(node_id id) const { return root_ / std::to_string(id); }
   [[nodiscard]] std::filesystem::path file_of(node_id id, std::string_view bytes) const {
-    return folder(id) / "blobs-1" / base::to_hex(base::sha256(bytes));
+    return folder(id) / "blobs-1" / util::to_hex(util::sha256(bytes));
   }
-  desk& at(node_id id) { return machines.at(id).parts->requests(); }
-  mirror& feed(node_id id) { return machines.at(id).parts->feed(); }
+  publish_queue& at(node_id id) { return machines.at(id).parts->requests(); }
+  metadata_cache& feed(node_id id) { return machines.at(id).parts->feed(); }
   testing::fake_etcd& etcd(node_id id) { return *machines.at(id).etcd; }
   millis wall_ms() { return world[0].wall_ms(); }
 
@@ -108,7 +109,7 @@ class three_origins {
   verdict ask(node_id id, submission job) { return await(send(id, std::move(job))); }
 
   verdict create(node_id id, const std::string& name, std::uint32_t cost = 1) {
-    feed::catalogue choices;
+    model::catalogue choices;
     choices.set_cost(cost);
     return ask(id, create_match(at(id), name, choices));
   }
@@ -118,10 +119,10 @@ class three_origins {
   verdict post(node_id id, const std::string& lines) { return ask(id, post_events(at(id), "final", lines)); }
   verdict end(node_id id) { return ask(id, end_match(at(id), "final")); }
 
-  feed::seal seal(node_id id, segment_number number) {
+  model::seal seal(node_id id, segment_number number) {
     const auto found = feed(id).find(first_match, number);
     EXPECT_TRUE(found) << "origin " << id << " lacks segment " << number;
-    return found ? *found : feed::seal();
+    return found ? *found : model::seal();
   }
   std::string read(node_id id, std::string_view hash) {
     auto got = std::make_shared<std::optional<std::string>>();
@@ -132,8 +133,8 @@ class three_origins {
 
   /// Origins then learn of each other's writes only from etcd.
   void drop_news() {
-    world.filter = [](node_id, node_id, net::channel on, std::string_view) {
-      return on != net::channel::origin;
+    world.filter = [](node_id, node_id, rpc::channel on, std::string_view) {
+      return on != rpc::channel::origin;
     };
   }
 
@@ -143,7 +144,7 @@ class three_origins {
 
  private:
   /// In memory, since these tests flush thousands of files.
-  std::filesystem::path root_ = "/dev/shm/touchline-test-" + base::to_hex(base::random_bytes(6));
+  std::filesystem::path root_ = "/dev/shm/touchline-test-" + util::to_hex(util::random_bytes(6));
 };
 
 }  // namespace touchline::origin

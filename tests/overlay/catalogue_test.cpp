@@ -2,13 +2,13 @@
 
 #include <gmock/gmock.h>
 
-#include "base/json.h"
+#include "util/json.h"
 
 namespace touchline::overlay {
 namespace {
 
-using base::json;
 using ::testing::HasSubstr;
+using util::json;
 
 constexpr std::string_view usual =
     R"({"languages":["en","es-MX"],"stats":["none","player:h9"],"sponsors":["aurora","<b>\"é"],"cost":7})";
@@ -49,7 +49,7 @@ TEST(catalogue, a_refusal_names_what_is_wrong) {
 }
 
 TEST(catalogue, a_choice_becomes_indexes_and_back) {
-  const feed::catalogue choices = parse_catalogue(usual).choices;
+  const model::catalogue choices = parse_catalogue(usual).choices;
   const parsed_choice parsed =
       parse_choice(choices, R"({"sponsor":"<b>\"é","language":"ES-mx","stats":"none","version":3})");
   EXPECT_EQ(parsed.status, 200);
@@ -59,7 +59,7 @@ TEST(catalogue, a_choice_becomes_indexes_and_back) {
 }
 
 TEST(catalogue, malformed_is_400_and_outside_is_422) {
-  const feed::catalogue choices = parse_catalogue(usual).choices;
+  const model::catalogue choices = parse_catalogue(usual).choices;
   for (const char* body : {"", "7", R"({"language":"xx","stats":"none"})",
                            R"({"language":1,"stats":"none","sponsor":"nobody"})"}) {
     EXPECT_EQ(parse_choice(choices, body).status, 400) << body;

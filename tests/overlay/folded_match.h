@@ -3,16 +3,16 @@
 
 #include <fmt/format.h>
 
-#include "base/json.h"
 #include "overlay/catalogue.h"
 #include "overlay/descriptors.h"
 #include "overlay/layers.h"
-#include "overlay/tracker.h"
+#include "overlay/match_tracker.h"
+#include "util/json.h"
 
 namespace touchline::overlay {
 
 struct folded_match {
-  tracker folded;
+  match_tracker folded;
 
   /// `members` is all but the seq and the time. Returns the seq.
   std::uint64_t add(millis time_ms, std::string_view members) {
@@ -21,8 +21,8 @@ struct folded_match {
     return seq;
   }
 
-  [[nodiscard]] feed::seal seal(std::uint64_t previous_feed_seq = 0) const {
-    feed::seal sealed;
+  [[nodiscard]] model::seal seal(std::uint64_t previous_feed_seq = 0) const {
+    model::seal sealed;
     sealed.set_number(17);
     sealed.set_time_ms(1799100002000);
     sealed.set_feed_seq(folded.feed_seq());
@@ -40,8 +40,8 @@ struct folded_match {
   }
 };
 
-inline feed::match_info match_with(std::string_view catalogue) {
-  feed::match_info match;
+inline model::match_info match_with(std::string_view catalogue) {
+  model::match_info match;
   match.set_name("final");
   *match.mutable_choices() = parse_catalogue(catalogue).choices;
   return match;

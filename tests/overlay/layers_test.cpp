@@ -15,7 +15,7 @@ std::string frame(const std::vector<std::string>& players, std::optional<double>
 }
 
 std::string metres_run(const folded_match& match) {
-  return base::json::parse(match.layer("player:h9"))["metres"].dump();
+  return util::json::parse(match.layer("player:h9"))["metres"].dump();
 }
 
 TEST(layers, say_so_when_there_is_no_tracking) {
@@ -37,7 +37,7 @@ TEST(layers, a_steady_run_gives_its_distance_and_speed) {
   EXPECT_EQ(match.layer("distance"),
             R"({"home":50,"away":10,"leaders":[{"id":"h9","team":"home","metres":50},)"
             R"({"id":"a4","team":"away","metres":10}]})");
-  const base::json fastest = base::json::parse(match.layer("speed"))["leaders"][0];
+  const util::json fastest = util::json::parse(match.layer("speed"))["leaders"][0];
   EXPECT_EQ(fastest["id"], "h9");
   EXPECT_NEAR(fastest["kmh"].get<double>(), 18, 0.15);
 }
@@ -85,7 +85,7 @@ TEST(layers, a_jump_in_the_tracking_counts_as_a_sprint_at_most) {
   match.add(0, frame({player("h9", -50)}));
   match.add(400, frame({player("h9", 50)}));
   EXPECT_EQ(metres_run(match), "5");
-  EXPECT_EQ(base::json::parse(match.layer("player:h9"))["top_kmh"], 45.0);
+  EXPECT_EQ(util::json::parse(match.layer("player:h9"))["top_kmh"], 45.0);
 }
 
 TEST(layers, ids_that_keep_changing_do_not_grow_the_state) {

@@ -2,7 +2,7 @@
 
 #include <gmock/gmock.h>
 
-#include "base/files.h"
+#include "util/files.h"
 
 namespace touchline::overlay {
 namespace {
@@ -11,7 +11,7 @@ using ::testing::EndsWith;
 using ::testing::HasSubstr;
 using ::testing::Not;
 
-feed::seal& add_segment(feed::match& match) {
+model::seal& add_segment(feed::match& match) {
   auto held = std::make_shared<feed::held_seal>();
   if (!match.seals.empty()) {
     *held = *match.seals.back();
@@ -27,7 +27,7 @@ TEST(playlists, a_restarted_encoder_gives_a_discontinuity_and_its_own_init) {
   feed::match match;
   add_segment(match).set_init_hash("\x01");
   add_segment(match).set_duration_ms(3520);
-  feed::seal& restarted = add_segment(match);
+  model::seal& restarted = add_segment(match);
   restarted.set_init_hash("\x02");
   restarted.set_discontinuities(1);
   match.info.set_ended_ms(1);
@@ -91,7 +91,7 @@ TEST(playlists, the_end_waits_for_the_last_segment) {
 
 TEST(playlists, the_master_has_one_like_variant_for_each_url) {
   feed::match match;
-  match.newest_init = share(base::read_file(TOUCHLINE_SOURCE_DIR "/tests/media/sample/init.mp4"));
+  match.newest_init = share(util::read_file(TOUCHLINE_SOURCE_DIR "/tests/media/sample/init.mp4"));
   EXPECT_EQ(master_playlist(match, {"http://a/v1/s/T", "http://b/v1/s/T"}), R"(#EXTM3U
 #EXT-X-VERSION:6
 #EXT-X-STREAM-INF:BANDWIDTH=1000000,CODECS="avc1.64000a,mp4a.40.2",RESOLUTION=64x36

@@ -1,11 +1,11 @@
-#include "placement/load_bound.h"
+#include "placement/adaptive_limit.h"
 
 #include <gtest/gtest.h>
 
 namespace touchline::placement {
 namespace {
 
-void observe(load_bound& bounds, int bursts, strain burst, std::uint32_t viewers) {
+void observe(adaptive_limit& bounds, int bursts, pressure burst, std::uint32_t viewers) {
   for (int each = 0; each < bursts; ++each) {
     ++burst.combinations;
     bounds.observe(burst, viewers);
@@ -23,7 +23,7 @@ TEST(safe_capacity, follows_the_cores_until_files_run_short) {
 }
 
 TEST(load_bound, ignores_two_bad_bursts) {
-  load_bound bounds(1500);
+  adaptive_limit bounds(1500);
   observe(bounds, 5, {.write_ms = 20, .late_ms = 50}, 1200);
   observe(bounds, 2, {.write_ms = 5000, .late_ms = 5000}, 1200);
   EXPECT_EQ(bounds.bound(), 1500);
@@ -31,7 +31,7 @@ TEST(load_bound, ignores_two_bad_bursts) {
 }
 
 TEST(load_bound, ignores_a_bad_burst_that_was_the_last_of_its_match) {
-  load_bound bounds(1500);
+  adaptive_limit bounds(1500);
   for (int period = 0; period < 10; ++period) {
     bounds.observe({.write_ms = 5000, .late_ms = 5000}, 1200);
   }
@@ -39,7 +39,7 @@ TEST(load_bound, ignores_a_bad_burst_that_was_the_last_of_its_match) {
 }
 
 TEST(load_bound, falls_under_compositing_overload_but_refuses_nobody) {
-  load_bound bounds(1500);
+  adaptive_limit bounds(1500);
   observe(bounds, 10, {.combinations = 900, .write_ms = 20, .compose_ms = 1500, .late_ms = 1600}, 1200);
   EXPECT_TRUE(bounds.running_late());
   EXPECT_LT(bounds.bound(), 1200);
@@ -47,22 +47,22 @@ TEST(load_bound, falls_under_compositing_overload_but_refuses_nobody) {
 }
 
 TEST(load_bound, falls_further_when_viewers_share_their_combinations) {
-  load_bound shared(1500);
-  load_bound distinct(1500);
+  adaptive_limit shared(1500);
+  adaptive_limit distinct(1500);
   observe(shared, 5, {.combinations = 50, .write_ms = 20, .compose_ms = 590, .late_ms = 610}, 1200);
   observe(distinct, 5, {.combinations = 1190, .write_ms = 20, .compose_ms = 590, .late_ms = 610}, 1200);
   EXPECT_LT(shared.bound(), distinct.bound());
 }
 
 TEST(load_bound, stops_joins_short_of_a_capacity_that_is_far_too_high) {
-  load_bound bounds(1'000'000);
+  adaptive_limit bounds(1'000'000);
   observe(bounds, 5, {.write_ms = 800, .late_ms = 820}, 20'000);
   EXPECT_EQ(bounds.limit(), 25'000);
   EXPECT_LT(bounds.bound(), 20'000);
 }
 
 TEST(load_bound, recovers_gradually) {
-  load_bound bounds(1500);
+  adaptive_limit bounds(1500);
   observe(bounds, 10, {.write_ms = 700, .late_ms = 700}, 600);
   const std::uint32_t lowest = bounds.bound();
   observe(bounds, 4, {.write_ms = 20, .late_ms = 20}, 400);

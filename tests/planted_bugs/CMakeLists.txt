@@ -1,12 +1,12 @@
 # Shows that the ledger's simulation can tell right from wrong. Each test builds it against a copy of one
 # source file with a bug planted in it, and passes only if some seed then breaks a promise.
-add_library(ledger_simulation OBJECT ../ledger/audience.cpp ../ledger/mischief.cpp ../ledger/sim_cluster.cpp
-                                     ../ledger/simulation_test.cpp ../ledger/witness.cpp)
+add_library(ledger_simulation OBJECT ../sessions/audience.cpp ../sessions/mischief.cpp ../sessions/sim_cluster.cpp
+                                     ../sessions/simulation_test.cpp ../sessions/witness.cpp)
 target_include_directories(ledger_simulation PRIVATE ..)
-target_link_libraries(ledger_simulation PUBLIC touchline_ledger GTest::gtest_main)
+target_link_libraries(ledger_simulation PUBLIC touchline_sessions GTest::gtest_main)
 
 function(plant_bug name file right wrong symptom)
-  set(original ${CMAKE_SOURCE_DIR}/src/ledger/${file})
+  set(original ${CMAKE_SOURCE_DIR}/src/sessions/${file})
   set_property(DIRECTORY APPEND PROPERTY CMAKE_CONFIGURE_DEPENDS ${original})
   file(READ ${original} source)
   string(REPLACE "${right}" "${wrong}" planted "${source}")
@@ -25,6 +25,6 @@ endfunction()
 
 set(stale "a (lease|read|change) ")
 set(lost "runs read|totals as of")
-plant_bug(confirms_before_flush journal.cpp "if (idle()) {" "if (true) {" "${stale}|${lost}")
-plant_bug(no_lease lease_table.cpp "lease_ms = 3000" "lease_ms = 3'000'000" "a lease ")
-plant_bug(recovering_keeper_votes keeper.cpp "if (!counts) {" "if (false) {" "${stale}|${lost}")
+plant_bug(confirms_before_flush storage/write_ahead_log.cpp "if (idle()) {" "if (true) {" "${stale}|${lost}")
+plant_bug(no_lease client/lease_table.cpp "lease_ms = 3000" "lease_ms = 3'000'000" "a lease ")
+plant_bug(recovering_keeper_votes replica/replica_server.cpp "if (!counts) {" "if (false) {" "${stale}|${lost}")

@@ -1,8 +1,8 @@
 // What only the coordinator can see: totals, and overlays from every worker side by side.
 #include <gtest/gtest.h>
 
-#include "rehearsal/impression_audit.h"
-#include "rehearsal/overlay_register.h"
+#include "rehearsal/checker/impression_audit.h"
+#include "rehearsal/checker/overlay_register.h"
 #include "rehearsal/small_venue.h"
 
 namespace touchline::rehearsal {
@@ -31,9 +31,9 @@ struct Audit : ::testing::Test {
     return broken(results);
   }
 
-  venue names{small_cluster(), small_catalogue()};
+  name_table names{small_cluster(), small_catalogue()};
   match_facts facts;
-  tally results;
+  counters results;
   impression_audit audit{names, facts, results, 0};
 };
 
@@ -125,8 +125,8 @@ struct Register : ::testing::Test {
     return overlays.enter(seen, true);
   }
 
-  venue names{small_cluster(), small_catalogue()};
-  tally results;
+  name_table names{small_cluster(), small_catalogue()};
+  counters results;
   overlay_register overlays{names, results};
 };
 

@@ -1,9 +1,9 @@
 #include <gtest/gtest.h>
 
-#include "rehearsal/clock_offset.h"
-#include "rehearsal/envelope.h"
-#include "rehearsal/plot.h"
-#include "rehearsal/report.h"
+#include "rehearsal/coordinator/message_cipher.h"
+#include "rehearsal/load/clock_offset.h"
+#include "rehearsal/report/plot.h"
+#include "rehearsal/report/report.h"
 
 namespace touchline::rehearsal {
 namespace {
@@ -18,7 +18,7 @@ TEST(Histogram, IsExactToASecondAndNeverFlattersAboveIt) {
 }
 
 TEST(Headline, IsTheWorstTenSecondsAndNullOnceOverOneInAHundredNeverArrive) {
-  tally worker;
+  counters worker;
   for (segment_number segment = 0; segment < 20; ++segment) {
     for (int viewer = 0; viewer < 100; ++viewer) {
       // Five segments in a row, astride any fixed ten seconds, each have two slow viewers.
@@ -27,7 +27,7 @@ TEST(Headline, IsTheWorstTenSecondsAndNullOnceOverOneInAHundredNeverArrive) {
   }
   wire::tally sent;
   worker.drain(sent);
-  tally all;
+  counters all;
   all.merge(sent);
   EXPECT_EQ(worst_window_p99_ms(all, 20), 200);
   for (int lost = 0; lost < 6; ++lost) {
@@ -49,15 +49,15 @@ TEST(ClockOffset, TrustsTheQuickestTripAndNoticesAStep) {
 }
 
 TEST(Envelope, OpensOnlyUnderTheSameTokenAndDirection) {
-  using enum envelope::direction;
-  std::string sealed = envelope("token", to_worker).seal("the plan");
+  using enum message_cipher::direction;
+  std::string sealed = message_cipher("token", to_worker).seal("the plan");
   EXPECT_EQ(sealed.find("plan"), std::string::npos);
-  EXPECT_EQ(envelope("token", to_worker).open(sealed), "the plan");
-  EXPECT_FALSE(envelope("other", to_worker).open(sealed));
-  EXPECT_FALSE(envelope("token", to_coordinator).open(sealed));
+  EXPECT_EQ(message_cipher("token", to_worker).open(sealed), "the plan");
+  EXPECT_FALSE(message_cipher("other", to_worker).open(sealed));
+  EXPECT_FALSE(message_cipher("token", to_coordinator).open(sealed));
   sealed.back() = static_cast<char>(~sealed.back());
-  EXPECT_FALSE(envelope("token", to_worker).open(sealed));
-  EXPECT_FALSE(envelope("token", to_worker).open(""));
+  EXPECT_FALSE(message_cipher("token", to_worker).open(sealed));
+  EXPECT_FALSE(message_cipher("token", to_worker).open(""));
 }
 
 TEST(Meters, AddUpOneMetricsSamples) {

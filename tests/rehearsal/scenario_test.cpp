@@ -1,15 +1,15 @@
-#include "rehearsal/scenario.h"
+#include "rehearsal/scenario/scenario.h"
 
 #include <absl/strings/str_replace.h>
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
-#include "base/files.h"
-#include "rehearsal/audience.h"
-#include "rehearsal/report_text.h"
+#include "rehearsal/coordinator/targets.h"
+#include "rehearsal/report/report_text.h"
 #include "rehearsal/run.h"
+#include "rehearsal/scenario/audience.h"
 #include "rehearsal/small_venue.h"
-#include "rehearsal/targets.h"
+#include "util/files.h"
 
 namespace touchline::rehearsal {
 namespace {
@@ -46,7 +46,7 @@ TEST(Scenario, EveryShippedFileReads) {
   int files = 0;
   for (const auto& entry : std::filesystem::recursive_directory_iterator(TOUCHLINE_SOURCE_DIR "/scenarios")) {
     if (entry.path().extension() == ".toml") {
-      EXPECT_EQ(refusal(base::read_file(entry.path())), "accepted");
+      EXPECT_EQ(refusal(util::read_file(entry.path())), "accepted");
       ++files;
     }
   }
@@ -100,7 +100,7 @@ TEST(Audience, FollowsTheCurveAndSkewsAsTold) {
   std::vector<double> by_site(40);
   std::vector<double> by_language(20);
   for (std::uint64_t seat = 0; seat < 100000; ++seat) {
-    dice own = people.occupant(seat, 0);
+    rng own = people.occupant(seat, 0);
     ++by_site[people.site_of(seat)];
     ++by_language[people.draw_choice(own, 0).language];
   }
@@ -123,11 +123,11 @@ TEST(Audience, TheSeedAloneDecidesIt) {
 }
 
 TEST(Targets, ChooseAmongWhatRuns) {
-  const venue names(small_cluster(), small_catalogue());
+  const name_table names(small_cluster(), small_catalogue());
   node_index dead = unknown_node;
   targets aims(names, [&](node_index node) { return node != dead; });
   const auto chosen = [&](aim target) {
-    return aims.choose({.target = target, .number = 1}, dice(1), {5, 6, 9, 4, 0}).label;
+    return aims.choose({.target = target, .number = 1}, rng(1), {5, 6, 9, 4, 0}).label;
   };
   EXPECT_EQ(chosen(aim::busiest_site), "site s1");
   EXPECT_EQ(chosen(aim::neighbour_site), "site s0");

@@ -3,28 +3,28 @@
 
 #include <fmt/format.h>
 
-#include "rehearsal/feed_log.h"
-#include "rehearsal/match_facts.h"
-#include "rehearsal/tally.h"
+#include "rehearsal/checker/feed_log.h"
+#include "rehearsal/checker/match_facts.h"
+#include "rehearsal/report/counters.h"
 
 namespace touchline::rehearsal {
 
 constexpr millis kick_off_ms = 1'800'000'000'000;
 
 /// Nodes 0 to 3 are s0-m0, s0-m1, s1-m0 and s1-m1; node 4 is the origin.
-inline launch::cluster_file small_cluster() {
-  launch::cluster_file file{
+inline ctl::cluster_file small_cluster() {
+  ctl::cluster_file file{
       .operator_token = "operator", .member_secret = "secret", .sites = {{"s0", 0, 0}, {"s1", 30, 0}}};
   for (const std::string name : {"s0-m0", "s0-m1", "s1-m0", "s1-m1"}) {
     file.nodes.push_back({.name = name, .site = name.substr(0, 2), .url = "http://" + name, .host = name});
   }
   file.nodes.push_back(
-      {.name = "origin0", .role = launch::process_role::origin, .url = "http://origin0", .host = "o"});
+      {.name = "origin0", .role = ctl::process_role::origin, .url = "http://origin0", .host = "o"});
   return file;
 }
 
-inline feed::catalogue small_catalogue() {
-  feed::catalogue choices;
+inline model::catalogue small_catalogue() {
+  model::catalogue choices;
   choices.add_languages("en");
   choices.add_languages("es");
   choices.add_stats("none");
@@ -52,7 +52,7 @@ inline void tell_fault(match_facts& facts, node_index node, millis from_ms, bool
 }
 
 /// "events 1", or "none": which promises were found broken, and how often.
-inline std::string broken(const tally& results) {
+inline std::string broken(const counters& results) {
   std::vector<std::string> kinds;
   for (std::size_t kind = 0; kind < violation_kinds; ++kind) {
     if (const std::uint64_t found = results.found(static_cast<topic>(kind))) {

@@ -1,11 +1,11 @@
 // A real worker and hub, with one viewer, against an edge that misbehaves as each test tells it to.
-#include "rehearsal/worker.h"
+#include "rehearsal/load/worker.h"
 
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
-#include "rehearsal/hub.h"
-#include "rehearsal/scenario.h"
+#include "rehearsal/coordinator/worker_registry.h"
+#include "rehearsal/scenario/scenario.h"
 #include "rehearsal/small_venue.h"
 #include "support/scripted_edge.h"
 
@@ -36,9 +36,9 @@ struct Worker : ::testing::Test {
   /// Segment 0 is published, and the viewer comes at once. `misbehave` gets every request but the join.
   void play(std::string_view habits, const testing::scripted_edge::script& misbehave,
             const std::string& token = "operator") {
-    edge.answer = [this, misbehave](const net::request& request, net::exchange asker) {
+    edge.answer = [this, misbehave](const http::request& request, http::response_handle asker) {
       if (request.path.ends_with("/sessions")) {
-        choice = base::json::parse(request.body);
+        choice = util::json::parse(request.body);
         testing::admit(asker, {edge.url()}, 0);
       } else {
         misbehave(request, asker);
@@ -52,52 +52,52 @@ struct Worker : ::testing::Test {
     news.mutable_segment()->set_published_ms(loop.wall_ms() + 60'000);  // so that it cannot be late
     news.mutable_segment()->set_base_digest(digest_of("video"));
     centre->tell(news);
-    launch::cluster_file file = names.file();
+    ctl::cluster_file file = names.file();
     file.operator_token = token;
     hand.emplace(loop, worker_options{fmt::format("http://127.0.0.1:{}", centre->port()), file},
                  [this](const std::string& error) { failure = error; });
   }
 
   std::string first_finding(topic about) {
-    const auto found = [&] { return std::ranges::find(results.notes(), about, &tally::note::about); };
+    const auto found = [&] { return std::ranges::find(results.notes(), about, &counters::note::about); };
     return run_until(loop, [&] { return found() != results.notes().end(); }) ? found()->text
                                                                              : "nothing was found";
   }
 
-  net::loop loop;
+  io::loop loop;
   testing::scripted_edge edge{loop};
-  venue names{
+  name_table names{
       {.operator_token = "operator",
        .member_secret = "secret",
-       .nodes = {{.name = "s0-m0", .site = "s0", .url = edge.url()}, {.role = launch::process_role::origin}}},
-      client::generate_catalogue({})};
-  tally results;
-  base::json choice;
+       .nodes = {{.name = "s0-m0", .site = "s0", .url = edge.url()}, {.role = ctl::process_role::origin}}},
+      publishing::generate_catalogue({})};
+  counters results;
+  util::json choice;
   std::string failure;
-  std::optional<hub> centre;
+  std::optional<worker_registry> centre;
   std::optional<worker> hand;
 };
 
 TEST(Workers, ThatOfferDifferentMachinesOfOneSiteBringEachViewerOnce) {
   constexpr std::size_t viewers = 40;
-  net::loop loop;
+  io::loop loop;
   testing::scripted_edge edge{loop};
   std::set<std::string> members;
-  edge.answer = [&](const net::request& request, net::exchange asker) {
+  edge.answer = [&](const http::request& request, http::response_handle asker) {
     if (request.path.ends_with("/sessions")) {
       members.emplace(request.bearer());
       testing::admit(asker, {edge.url()}, 0);
     }
   };
-  const venue names({.operator_token = "operator",
-                     .member_secret = "secret",
-                     .nodes = {{.name = "s0-m0", .site = "s0", .url = edge.url()},
-                               {.name = "s0-m1", .site = "s0", .url = edge.url()},
-                               {.role = launch::process_role::origin}}},
-                    client::generate_catalogue({}));
-  tally results;
-  hub centre(loop, "127.0.0.1:0", 2, plan_for(2, fmt::format("viewers = [[0, {}]]", viewers)), names,
-             results);
+  const name_table names({.operator_token = "operator",
+                          .member_secret = "secret",
+                          .nodes = {{.name = "s0-m0", .site = "s0", .url = edge.url()},
+                                    {.name = "s0-m1", .site = "s0", .url = edge.url()},
+                                    {.role = ctl::process_role::origin}}},
+                         publishing::generate_catalogue({}));
+  counters results;
+  worker_registry centre(loop, "127.0.0.1:0", 2, plan_for(2, fmt::format("viewers = [[0, {}]]", viewers)),
+                         names, results);
   wire::news news;
   news.set_start_ms(loop.wall_ms() - 5000);
   centre.tell(news);
@@ -112,29 +112,29 @@ TEST(Workers, ThatOfferDifferentMachinesOfOneSiteBringEachViewerOnce) {
 }
 
 TEST_F(Worker, CatchesAForgedProof) {
-  play("slow_share = 0", [&](const net::request& request, net::exchange asker) {
-    base::json descriptor = base::json::parse(
+  play("slow_share = 0", [&](const http::request& request, http::response_handle asker) {
+    util::json descriptor = util::json::parse(
         R"({"match":"final","segment":0,"time":0,"plain":true,"feed_seq":0,"score":{"home":0,"away":0},"events":[]})");
     choice["version"] = 0;
-    const std::string box = base::dump({{"session", "S"}, {"segment", 0}, {"preferences", choice}});
+    const std::string box = util::dump({{"session", "S"}, {"segment", 0}, {"preferences", choice}});
     if (request.path.ends_with("/0.m4s")) {
       asker.respond(
-          {.body = testing::handmade_segment(box, base::dump(descriptor), std::string(64, '0'), "video")});
+          {.body = testing::handmade_segment(box, util::dump(descriptor), std::string(64, '0'), "video")});
     }
   });
   EXPECT_THAT(first_finding(topic::bytes), HasSubstr("the proof"));
 }
 
 TEST_F(Worker, CatchesAConfirmationOfWhatWasNeverAcknowledged) {
-  play("slow_share = 0", [&](const net::request&, net::exchange asker) {
+  play("slow_share = 0", [&](const http::request&, http::response_handle asker) {
     loop.after(100, [asker] { asker.respond({.status = 204, .headers = "Touchline-Acked: 0\r\n"}); });
   });
   EXPECT_THAT(first_finding(topic::impressions), HasSubstr("never acknowledged"));
 }
 
 TEST_F(Worker, CatchesAVersionThatDoesNotRise) {
-  play("changes_per_hour = 36000", [](const net::request& request, net::exchange asker) {
-    if (request.verb == net::method::put) {
+  play("changes_per_hour = 36000", [](const http::request& request, http::response_handle asker) {
+    if (request.verb == http::method::put) {
       asker.json(200, R"({"version":7})");
     }
   });
@@ -142,7 +142,7 @@ TEST_F(Worker, CatchesAVersionThatDoesNotRise) {
 }
 
 TEST_F(Worker, CatchesAPlaylistThatGoesBackwards) {
-  play("playlist_share = 1", [&](const net::request&, net::exchange asker) {
+  play("playlist_share = 1", [&](const http::request&, http::response_handle asker) {
     asker.respond({.body = edge.asked.size() == 2 ? "#EXTM3U\n0.m4s\n1.m4s\n" : "#EXTM3U\n0.m4s\n"});
   });
   EXPECT_THAT(first_finding(topic::sequence), HasSubstr("went back"));
@@ -150,7 +150,7 @@ TEST_F(Worker, CatchesAPlaylistThatGoesBackwards) {
 
 TEST_F(Worker, CatchesAnAnswerThatWouldMakeAPlayerSkip) {
   play("slow_share = 0",
-       [](const net::request&, net::exchange asker) { asker.problem(404, "no such segment"); });
+       [](const http::request&, http::response_handle asker) { asker.problem(404, "no such segment"); });
   EXPECT_THAT(first_finding(topic::sequence), HasSubstr("segment 0 got 404"));
 }
 

@@ -3,8 +3,8 @@
 #include <gtest/gtest.h>
 #include <sqlite3.h>
 
-#include "base/files.h"
 #include "support/scratch_folder.h"
+#include "util/files.h"
 
 namespace touchline::store {
 namespace {
@@ -34,7 +34,7 @@ class SqliteDisk : public ::testing::Test {
   /// Each operation opens the file afresh.
   template <class Start>
   outcome run(Start start) {
-    net::loop loop;
+    io::loop loop;
     const auto opened = make_sqlite_disk(loop, path);
     outcome result;
     start(*opened, [&](const outcome& given) {
@@ -63,9 +63,9 @@ TEST_F(SqliteDisk, EditsApplyInOrderAndSurviveReopening) {
 
 TEST_F(SqliteDisk, AnAlteredValueIsNeverReturnedAndTheRestIsSalvaged) {
   commit({{action::put, "a", "first value"}, {action::put, "b", "second value"}});
-  std::string bytes = base::read_file(path);
+  std::string bytes = util::read_file(path);
   bytes[bytes.find("first value")] = 'F';
-  base::write_file(path, bytes);
+  util::write_file(path, bytes);
   EXPECT_NE(read("", health::damaged).find("checksum"), std::string::npos);
   EXPECT_EQ(read(""), "b=second value ");
   EXPECT_TRUE(exists(path.parent_path() / "test.db.damaged"));
@@ -73,7 +73,7 @@ TEST_F(SqliteDisk, AnAlteredValueIsNeverReturnedAndTheRestIsSalvaged) {
 
 TEST_F(SqliteDisk, AFileOfGarbageIsSetAside) {
   commit({{action::put, "a", "x"}});
-  base::write_file(path, std::string(20'000, 'g'));
+  util::write_file(path, std::string(20'000, 'g'));
   EXPECT_EQ(commit({{action::put, "b", "y"}}).state, health::damaged);
   EXPECT_EQ(commit({{action::put, "b", "y"}}).state, health::good);
   EXPECT_EQ(read(""), "b=y ");
@@ -90,7 +90,7 @@ TEST_F(SqliteDisk, ANewerFormatIsRefusedAndLeftAlone) {
 }
 
 TEST_F(SqliteDisk, AFolderThatCannotBeMadeFailsWithItsName) {
-  base::write_file(path.parent_path(), "a file in the way");
+  util::write_file(path.parent_path(), "a file in the way");
   EXPECT_NE(read("", health::failed).find(path.parent_path().string()), std::string::npos);
 }
 

@@ -5,8 +5,8 @@
 #include <memory>
 #include <string>
 
-#include "base/scheduler.h"
-#include "origin/etcd.h"
+#include "origin/etcd/etcd.h"
+#include "util/scheduler.h"
 
 namespace touchline::testing {
 
@@ -62,7 +62,7 @@ struct fake_etcd_data {
 
 class fake_etcd : public origin::etcd {
  public:
-  fake_etcd(base::scheduler& clock, fake_etcd_data& data) : clock_(clock), data_(data) {}
+  fake_etcd(util::scheduler& clock, fake_etcd_data& data) : clock_(clock), data_(data) {}
 
   void run(const origin::transaction& work, callback done) override {
     later([this, work, done = std::move(done)] {
@@ -93,7 +93,7 @@ class fake_etcd : public origin::etcd {
     });
   }
 
-  base::scheduler& clock_;
+  util::scheduler& clock_;
   fake_etcd_data& data_;
   std::shared_ptr<bool> alive_ = std::make_shared<bool>();
 };

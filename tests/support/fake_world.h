@@ -15,8 +15,8 @@
 #include <utility>
 #include <vector>
 
-#include "base/scheduler.h"
-#include "net/transport.h"
+#include "rpc/transport.h"
+#include "util/scheduler.h"
 
 namespace touchline::testing {
 
@@ -31,7 +31,7 @@ struct network_conditions {
 
 class fake_world {
  public:
-  class node final : public base::scheduler, public net::transport {
+  class node final : public util::scheduler, public rpc::transport {
    public:
     node(fake_world& world, node_id id) : world_(world), id_(id) {}
 
@@ -46,7 +46,7 @@ class fake_world {
     }
     void cancel(timer_id id) override { timers_.erase(id); }
 
-    void send(node_id to, net::channel on, std::string_view bytes) override {
+    void send(node_id to, rpc::channel on, std::string_view bytes) override {
       ++messages_sent;
       bytes_sent += bytes.size();
       contacted.insert(to);
@@ -54,11 +54,11 @@ class fake_world {
         world_.transmit(id_, to, on, bytes);
       }
     }
-    void listen(net::channel on, receiver handler) override { receivers_[on] = std::move(handler); }
+    void listen(rpc::channel on, receiver handler) override { receivers_[on] = std::move(handler); }
     [[nodiscard]] bool unreachable(node_id peer) const override {
       return world_[peer].killed_ && world_.connected(peer, id_);
     }
-    [[nodiscard]] std::size_t queued_bytes(node_id /*peer*/, net::channel /*on*/) const override { return 0; }
+    [[nodiscard]] std::size_t queued_bytes(node_id /*peer*/, rpc::channel /*on*/) const override { return 0; }
 
     void pause() { paused_ = true; }
     void resume() {
@@ -102,7 +102,7 @@ class fake_world {
         due.mapped()();
       }
     }
-    void receive(std::uint64_t life, node_id from, net::channel on, std::string_view bytes) {
+    void receive(std::uint64_t life, node_id from, rpc::channel on, std::string_view bytes) {
       if (const auto found = receivers_.find(on); life == life_ && found != receivers_.end()) {
         found->second(from, bytes);
       }
@@ -115,7 +115,7 @@ class fake_world {
     std::uint64_t life_ = 0;
     timer_id last_timer_ = 0;
     std::unordered_map<timer_id, std::function<void()>> timers_;
-    std::map<net::channel, receiver> receivers_;
+    std::map<rpc::channel, receiver> receivers_;
     std::deque<std::function<void()>> backlog_;
   };
 
@@ -181,10 +181,10 @@ class fake_world {
   network_conditions network;
   std::mt19937_64 random;
   /// Optional: sees every message as it is sent, and drops it by returning false.
-  std::function<bool(node_id from, node_id to, net::channel on, std::string_view bytes)> filter;
+  std::function<bool(node_id from, node_id to, rpc::channel on, std::string_view bytes)> filter;
 
  private:
-  void transmit(node_id from, node_id to, net::channel on, std::string_view bytes) {
+  void transmit(node_id from, node_id to, rpc::channel on, std::string_view bytes) {
     if ((filter && !filter(from, to, on, bytes)) || !connected(from, to) || chance(network.loss)) {
       return;
     }

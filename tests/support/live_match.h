@@ -7,6 +7,7 @@
 #include <list>
 #include <mutex>
 
+#include "model/types.h"
 #include "support/running_cluster.h"
 
 namespace touchline::testing {
@@ -24,7 +25,7 @@ inline double metric(const running_cluster& cluster, std::string_view node, cons
 /// Follows redirects and stays there, but has no fallbacks: any other answer than 200 or 204 is a failure.
 class loyal_viewer {
  public:
-  explicit loyal_viewer(const base::json& joined)
+  explicit loyal_viewer(const util::json& joined)
       : next(joined.at("next_segment").get<segment_number>()), url_(joined.at("urls").at(0)) {}
 
   [[nodiscard]] std::string url() const {
@@ -74,7 +75,7 @@ class live_match {
   /// Seats one viewer on each of these machines.
   void seat_viewers(const std::vector<std::string>& machines) {
     for (const std::string& machine : machines) {
-      base::json joined;
+      util::json joined;
       // Joins go to the maker of their combination until it has its share, so the misplaced ones stay a
       // while.
       std::vector<std::string> sessions;

@@ -1,9 +1,9 @@
 // Runs the touchline program as a user would.
 #pragma once
 
-#include "base/files.h"
-#include "launch/child_process.h"
+#include "ctl/child_process.h"
 #include "support/scratch_folder.h"
+#include "util/files.h"
 
 namespace touchline::testing {
 
@@ -19,8 +19,8 @@ struct outcome {
 
 inline outcome run_program(std::vector<std::string> words) {
   const scratch_folder folder;
-  const int status = launch::child_process({program_with(std::move(words)), folder.path() / "output"}).wait();
-  return {status, base::read_file(folder.path() / "output")};
+  const int status = ctl::child_process({program_with(std::move(words)), folder.path() / "output"}).wait();
+  return {status, util::read_file(folder.path() / "output")};
 }
 
 }  // namespace touchline::testing

@@ -8,11 +8,12 @@
 #include <chrono>
 #include <thread>
 
-#include "base/bytes.h"
-#include "base/json.h"
-#include "launch/local_cluster.h"
-#include "net/http_client.h"
+#include "http/http_client.h"
+#include "local/local_cluster.h"
+#include "model/types.h"
 #include "support/scratch_folder.h"
+#include "util/bytes.h"
+#include "util/json.h"
 
 namespace touchline::testing {
 
@@ -39,7 +40,7 @@ struct answer {
   std::map<std::string, std::string> headers;  // those in `kept_headers`, empty if absent
 
   /// Null if the body is not JSON.
-  [[nodiscard]] base::json json() const { return base::parse_json(body).value_or(nullptr); }
+  [[nodiscard]] util::json json() const { return util::parse_json(body).value_or(nullptr); }
 };
 
 constexpr std::array kept_headers{"Location",          "Retry-After",     "Content-Type",
@@ -51,18 +52,19 @@ inline answer http(std::string_view verb, const std::string& url, std::string_vi
   if (!token.empty()) {
     headers += fmt::format("Authorization: Bearer {}\r\n", token);
   }
-  const net::url_parts parts = net::split_url(url);
-  net::loop loop;
-  net::http_connection connection(loop, parts.origin);
+  const http::url_parts parts = http::split_url(url);
+  io::loop loop;
+  http::http_connection connection(loop, parts.origin);
   answer got;
-  connection.send({verb, parts.target, headers, body, timeout_ms}, [&](const net::client_response& response) {
-    got.status = response.status;
-    got.body = response.status == 0 ? response.error : response.body;
-    for (const char* name : kept_headers) {
-      got.headers[name] = response.header(name);
-    }
-    loop.stop();
-  });
+  connection.send({verb, parts.target, headers, body, timeout_ms},
+                  [&](const http::client_response& response) {
+                    got.status = response.status;
+                    got.body = response.status == 0 ? response.error : response.body;
+                    for (const char* name : kept_headers) {
+                      got.headers[name] = response.header(name);
+                    }
+                    loop.stop();
+                  });
   loop.run();
   return got;
 }
@@ -73,9 +75,9 @@ constexpr std::string_view usual_choice = R"({"language":"en","stats":"score","s
 
 /// Edges are s0-m0, s0-m1 and so on; the others are origin0 to origin2 and etcd0 to etcd2.
 /// kill(), restart(), signal() and wait_until_healthy() come from local_cluster.
-class running_cluster : private scratch_folder, public launch::local_cluster {
+class running_cluster : private scratch_folder, public local::local_cluster {
  public:
-  explicit running_cluster(launch::local_cluster_options options)
+  explicit running_cluster(local::local_cluster_options options)
       : local_cluster(placed(std::move(options), path())) {
     wait_until_healthy();
   }
@@ -86,21 +88,21 @@ class running_cluster : private scratch_folder, public launch::local_cluster {
   [[nodiscard]] const std::string& url(std::string_view node) const { return file().node(node).url; }
   /// The name of the node that a URL points at.
   [[nodiscard]] std::string node_at(std::string_view address) const {
-    for (const launch::node_record& each : file().nodes) {
-      if (each.url == net::split_url(address).origin) {
+    for (const ctl::node_record& each : file().nodes) {
+      if (each.url == http::split_url(address).origin) {
         return each.name;
       }
     }
     throw std::runtime_error("the URL is not one of this cluster's");
   }
   [[nodiscard]] std::string member_token() const {
-    return launch::mint_member_token(file().member_secret, "member");
+    return ctl::mint_member_token(file().member_secret, "member");
   }
 
   /// As a publisher does: on 503 or silence, tries the next origin.
   [[nodiscard]] answer ask_origins(std::string_view verb, const std::string& target, std::string_view token,
                                    std::string_view body = {}, const std::string& headers = {}) const {
-    const std::vector<std::string> origins = file().urls(launch::process_role::origin);
+    const std::vector<std::string> origins = file().urls(ctl::process_role::origin);
     answer got;
     std::size_t turn = 0;
     eventually([&] {
@@ -126,7 +128,7 @@ class running_cluster : private scratch_folder, public launch::local_cluster {
   }
 
   /// The body of the 201. It waits for a new match to reach the edge.
-  [[nodiscard]] base::json join(std::string_view edge, std::string_view match,
+  [[nodiscard]] util::json join(std::string_view edge, std::string_view match,
                                 std::string_view choice = usual_choice) const {
     answer got;
     eventually([&] {
@@ -142,8 +144,8 @@ class running_cluster : private scratch_folder, public launch::local_cluster {
   }
 
  private:
-  static launch::local_cluster_options placed(launch::local_cluster_options options,
-                                              const std::filesystem::path& folder) {
+  static local::local_cluster_options placed(local::local_cluster_options options,
+                                             const std::filesystem::path& folder) {
     options.dir = folder;
     options.program = TOUCHLINE_PROGRAM;
     options.own_addresses = true;

@@ -4,7 +4,7 @@
 
 #include <filesystem>
 
-#include "base/bytes.h"
+#include "util/bytes.h"
 
 namespace touchline::testing {
 
@@ -26,7 +26,7 @@ class scratch_folder {
 
  private:
   std::filesystem::path path_ =
-      std::filesystem::temp_directory_path() / ("touchline-test-" + base::to_hex(base::random_bytes(6)));
+      std::filesystem::temp_directory_path() / ("touchline-test-" + util::to_hex(util::random_bytes(6)));
 };
 
 }  // namespace touchline::testing

@@ -7,23 +7,25 @@
 #include <string>
 #include <vector>
 
-#include "base/json.h"
-#include "net/http_server.h"
+#include "http/http_server.h"
+#include "model/types.h"
 #include "support/handmade_segment.h"
+#include "util/json.h"
 
 namespace touchline::testing {
 
 class scripted_edge {
  public:
-  using script = std::function<void(const net::request&, net::exchange)>;
+  using script = std::function<void(const http::request&, http::response_handle)>;
 
-  explicit scripted_edge(net::loop& owner)
-      : server_(owner, {.listen = "127.0.0.1:0"}, [this](const net::request& request, net::exchange asker) {
-          asked.push_back(fmt::format("{}?{}{}", request.path, request.query, request.body));
-          if (answer) {
-            answer(request, asker);
-          }
-        }) {}
+  explicit scripted_edge(io::loop& owner)
+      : server_(owner, {.listen = "127.0.0.1:0"},
+                [this](const http::request& request, http::response_handle asker) {
+                  asked.push_back(fmt::format("{}?{}{}", request.path, request.query, request.body));
+                  if (answer) {
+                    answer(request, asker);
+                  }
+                }) {}
 
   [[nodiscard]] std::string url() const { return fmt::format("http://127.0.0.1:{}", server_.port()); }
 
@@ -31,20 +33,20 @@ class scripted_edge {
   std::vector<std::string> asked;  // path?query, and then the body
 
  private:
-  net::http_server server_;
+  http::http_server server_;
 };
 
-inline void admit(net::exchange asker, const std::vector<std::string>& origins, segment_number next) {
-  base::json urls = base::json::array();
+inline void admit(http::response_handle asker, const std::vector<std::string>& origins, segment_number next) {
+  util::json urls = util::json::array();
   for (const std::string& origin : origins) {
     urls.push_back(origin + "/v1/s/T");
   }
-  asker.json(201, base::dump({{"session", "S"}, {"next_segment", next}, {"urls", urls}}));
+  asker.json(201, util::dump({{"session", "S"}, {"next_segment", next}, {"urls", urls}}));
 }
 
 /// Runs the loop until the condition holds. False if it never did.
-inline bool run_until(net::loop& loop, const std::function<bool()>& condition, millis timeout_ms = 20000) {
-  base::timer poll(loop);
+inline bool run_until(io::loop& loop, const std::function<bool()>& condition, millis timeout_ms = 20000) {
+  util::timer poll(loop);
   poll.every(5, [&, give_up_ms = loop.now_ms() + timeout_ms] {
     if (condition() || loop.now_ms() > give_up_ms) {
       loop.stop();

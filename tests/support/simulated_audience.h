@@ -5,6 +5,7 @@
 
 #include <deque>
 
+#include "model/types.h"
 #include "support/simulated_sites.h"
 
 namespace touchline::testing {
@@ -17,7 +18,7 @@ class simulated_audience {
 
   struct viewer {
     std::size_t number = 0;
-    ticket session;
+    session_claims session;
     std::vector<node_id> urls;
     node_id at = 0;
     std::uint8_t url = 0;
@@ -88,7 +89,7 @@ class simulated_audience {
       entry = (entry + 1) % sites_.count();
     }
     const combination choice{.language = static_cast<std::uint16_t>(world_.random() % 20)};
-    placement::director& director = *sites_[entry].director;
+    placement::placement_service& director = *sites_[entry].director;
     director.join(1, choice,
                   [=, this, &director, sent_ms = world_.now_ms()](std::optional<placement::placed> got) {
                     seen.slowest_join_ms = std::max(seen.slowest_join_ms, world_.now_ms() - sent_ms);

@@ -7,37 +7,38 @@
 #include <memory>
 #include <optional>
 
-#include "placement/director.h"
+#include "model/types.h"
+#include "placement/placement_service.h"
 
 namespace touchline::testing {
 
-class simulated_machine final : public placement::venue {
+class simulated_machine final : public placement::viewer_host {
  public:
   struct place {
-    placement::seat seat;
+    placement::viewer_slot seat;
     millis asked_ms = 0;  // 0 for a reservation
     std::optional<node_id> moved_to;
     std::size_t viewer = 0;  // the audience's number for it
   };
 
-  simulated_machine(base::scheduler& clock, node_id self, const cluster::cluster_map& map)
+  simulated_machine(util::scheduler& clock, node_id self, const cluster::cluster_map& map)
       : view(self, map), clock_(clock) {}
 
   [[nodiscard]] std::uint32_t seated() const override { return places.size(); }
   [[nodiscard]] bool serving() const override { return has_feed; }
-  [[nodiscard]] placement::strain measured() const override { return last_burst_; }
+  [[nodiscard]] placement::pressure measured() const override { return last_burst_; }
   [[nodiscard]] std::optional<node_id> maker_of(match_id /*match*/, combination choice) const override {
     const std::vector<node_id>& mates = view.machines_of(view.own_site());
     return mates[choice.language % mates.size()];
   }
-  void for_each_seat(const std::function<bool(const placement::seat&)>& visit) const override {
+  void for_each_seat(const std::function<bool(const placement::viewer_slot&)>& visit) const override {
     for (const auto& [session, held] : places) {
       if (!held.moved_to && !visit(held.seat)) {
         return;
       }
     }
   }
-  void reserve(const ticket& session, combination choice, bool /*just_joined*/) override {
+  void reserve(const session_claims& session, combination choice, bool /*just_joined*/) override {
     places[session.session] = {.seat = {.session = session, .choice = choice, .since_ms = clock_.now_ms()}};
   }
   void move(const session_id& session, node_id to) override {
@@ -88,17 +89,17 @@ class simulated_machine final : public placement::venue {
 
   cluster::map_view view;
   absl::flat_hash_map<session_id, place> places;
-  std::unique_ptr<placement::director> director;
+  std::unique_ptr<placement::placement_service> director;
   std::function<void(std::size_t viewer, node_id to)> redirect_now;
   bool has_feed = true;
   bool silent_when_behind = true;  // false for one that is slow at compositing, and still answers 204
   double ms_per_write = 0;
 
  private:
-  base::scheduler& clock_;
+  util::scheduler& clock_;
   double busy_until_ms_ = 0;
   std::uint32_t bursts_ = 0;
-  placement::strain last_burst_;
+  placement::pressure last_burst_;
 };
 
 }  // namespace touchline::testing

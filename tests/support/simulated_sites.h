@@ -5,7 +5,7 @@
 #include <cmath>
 #include <numeric>
 
-#include "placement/origin_loads.h"
+#include "placement/load_aggregator.h"
 #include "support/fake_world.h"
 #include "support/simulated_machine.h"
 
@@ -101,7 +101,7 @@ class simulated_sites {
 
  private:
   /// One node's end of the gossip.
-  class port final : public cluster::gossip, public cluster::bulletin_board {
+  class port final : public cluster::gossip, public cluster::broadcaster {
    public:
     port(simulated_sites& all, node_id self) : all_(all), self_(self) {}
 
@@ -188,7 +188,7 @@ class simulated_sites {
   std::vector<std::unique_ptr<simulated_machine>> machines_;
   std::set<site_id> isolated_;
   std::optional<cluster::map_view> origin_view_;
-  std::optional<placement::origin_loads> loads_;
+  std::optional<placement::load_aggregator> loads_;
 };
 
 }  // namespace touchline::testing

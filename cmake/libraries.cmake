@@ -1,0 +1,85 @@
+# Each folder of src/ and tools/ is one static library, with its tests in the folder of the same name in tests/.
+file(MAKE_DIRECTORY ${CMAKE_BINARY_DIR}/generated)
+
+include_directories(SYSTEM ${CMAKE_BINARY_DIR}/generated)
+
+# For tests, benchmarks and experiments, which may use anything.
+add_library(touchline_all INTERFACE)
+
+# Every generated source. Without a target of their own, each library's would wait for those that it uses.
+add_custom_target(touchline_generated)
+function(touchline_generate name)
+  add_custom_target(touchline_generated_${name} DEPENDS ${ARGN})
+  add_dependencies(touchline_generated touchline_generated_${name})
+endfunction()
+
+# Builds tests/NAME/*.cpp into NAME_tests, against every library. A second argument
+# splits them into that many shards, which ctest can run at once.
+function(touchline_tests name)
+  file(GLOB sources CONFIGURE_DEPENDS tests/${name}/*.cpp)
+  if(NOT sources)
+    return()
+  endif()
+  add_executable(${name}_tests ${sources})
+  target_include_directories(${name}_tests PRIVATE tests)
+  target_compile_definitions(${name}_tests PRIVATE TOUCHLINE_SOURCE_DIR="${CMAKE_SOURCE_DIR}"
+                                                   TOUCHLINE_PROGRAM="${CMAKE_BINARY_DIR}/touchline")
+  target_link_libraries(${name}_tests PRIVATE touchline_all GTest::gmock_main ${rapidcheck})
+  if(ARGC EQUAL 1)
+    add_test(NAME ${name} COMMAND ${name}_tests)
+    return()
+  endif()
+  foreach(shard RANGE 1 ${ARGV1})
+    math(EXPR index "${shard} - 1")
+    add_test(NAME ${name}.${shard} COMMAND ${name}_tests)
+    set_tests_properties(${name}.${shard} PROPERTIES
+                         ENVIRONMENT "GTEST_TOTAL_SHARDS=${ARGV1};GTEST_SHARD_INDEX=${index}")
+  endforeach()
+endfunction()
+
+function(touchline_link target scope)
+  foreach(used ${ARGN})
+    if(TARGET touchline_${used})
+      set(used touchline_${used})
+    endif()
+    target_link_libraries(${target} ${scope} ${used})
+  endforeach()
+endfunction()
+
+# touchline_library(FOLDER USES...) compiles the folder's *.cpp and *.proto into touchline_NAME, to which a
+# library.cmake in the folder may add. USES are this project's libraries by folder name, and other targets.
+function(touchline_library folder)
+  cmake_path(GET folder FILENAME name)
+  cmake_path(GET folder PARENT_PATH root)
+  file(GLOB_RECURSE sources CONFIGURE_DEPENDS ${folder}/*.cpp)
+  file(GLOB protos CONFIGURE_DEPENDS ${folder}/*.proto)
+  foreach(proto ${protos})
+    cmake_path(GET proto STEM stem)
+    set(out ${CMAKE_BINARY_DIR}/generated/${name}/${stem}.pb)
+    add_custom_command(OUTPUT ${out}.cc ${out}.h DEPENDS ${proto}
+      COMMAND protobuf::protoc -I ${CMAKE_SOURCE_DIR}/${root} --cpp_out=lite:${CMAKE_BINARY_DIR}/generated ${proto})
+    list(APPEND sources ${out}.cc)
+    touchline_generate(${name}_${stem} ${out}.cc)
+  endforeach()
+  add_library(touchline_${name} STATIC ${sources})
+  add_dependencies(touchline_${name} touchline_generated)
+  target_include_directories(touchline_${name} PUBLIC ${root})
+  if(protos)
+    target_link_libraries(touchline_${name} PUBLIC protobuf::libprotobuf-lite)
+  endif()
+  touchline_link(touchline_${name} PUBLIC ${ARGN})
+  target_link_libraries(touchline_all INTERFACE touchline_${name})
+  file(GLOB additions CONFIGURE_DEPENDS ${folder}/library.cmake)
+  if(additions)
+    include(${additions})
+  endif()
+  touchline_tests(${name})
+endfunction()
+
+# touchline_program(NAME FOLDER USES...) is the shared main() with the folder's commands.
+function(touchline_program name folder)
+  file(GLOB commands CONFIGURE_DEPENDS ${folder}/*.cpp)
+  list(FILTER commands EXCLUDE REGEX "/main\\.cpp$")
+  add_executable(${name} ${commands})
+  touchline_link(${name} PRIVATE command_line ${ARGN})
+endfunction()

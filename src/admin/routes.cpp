@@ -1,0 +1,168 @@
+#include "admin/routes.h"
+
+#include <absl/strings/str_split.h>
+#include <absl/time/clock.h>
+#include <fmt/format.h>
+
+#include "admin/assets.h"
+#include "admin/totals_json.h"
+#include "auth/member_token.h"
+#include "overlay/catalogue.h"
+#include "util/bytes.h"
+#include "util/json.h"
+#include "util/metrics.h"
+
+namespace touchline::admin {
+namespace {
+
+void serve_health(const http::response_handle& reply, bool healthy) {
+  // Lets a client on another host measure this node's clock.
+  const std::string now = fmt::format("Touchline-Now: {}\r\n", absl::ToUnixMillis(absl::Now()));
+  if (healthy) {
+    reply.json(200, R"({"healthy":true})", now);
+  } else {
+    reply.problem(503, "This node is catching up or has lost the feed. Use another, or wait.", now);
+  }
+}
+
+void serve_page(const http::response_handle& reply, const asset& page) {
+  reply.respond({.content_type = page.content_type,
+                 .headers = "Cache-Control: no-cache\r\nX-Content-Type-Options: nosniff\r\n"
+                            "Access-Control-Allow-Origin: *\r\nReferrer-Policy: no-referrer\r\n",
+                 .body = page.bytes});
+}
+
+void refuse_cannot_tell(const http::response_handle& reply) {
+  reply.problem(
+      503,
+      "This node cannot vouch for those impressions just now. Ask another, or try again in a few seconds.",
+      "Retry-After: 1\r\n");
+}
+
+/// The totals are the sums of the stretches, which were read later than `as_of_ms` and so hold no less.
+void serve_stretches(const http::response_handle& reply, const model::match_info& match, millis as_of_ms,
+                     const std::optional<sessions::stretch_table>& table) {
+  if (!table) {
+    refuse_cannot_tell(reply);
+    return;
+  }
+  sessions::totals sums{.complete_as_of_ms = as_of_ms};
+  for (const std::vector<std::uint64_t>& counts : *table) {
+    sums.by_sponsor.resize(std::max(sums.by_sponsor.size(), counts.size()));
+    std::ranges::transform(counts, sums.by_sponsor, sums.by_sponsor.begin(), std::plus{});
+  }
+  util::json shown = totals_json(match, sums);
+  shown["stretches"] = stretches_json(match, *table);
+  reply.json(200, util::dump(shown), http::no_store);
+}
+
+}  // namespace
+
+path_parts split_path(std::string_view path) {
+  path_parts parts;
+  for (const absl::string_view part :
+       absl::StrSplit(absl::string_view(path.data(), path.size()), '/', absl::SkipEmpty())) {
+    parts.emplace_back(part.data(), part.size());
+  }
+  return parts;
+}
+
+bool authorise(const http::request& request, const http::response_handle& reply, std::string_view token,
+               std::string_view whose) {
+  if (!token.empty() && util::same_secret(request.bearer(), token)) {
+    return true;
+  }
+  reply.problem(
+      401, fmt::format("The {0} token is missing or wrong. Send it as 'Authorization: Bearer TOKEN'.", whose),
+      "WWW-Authenticate: Bearer\r\n");
+  return false;
+}
+
+void routes::handle(const http::request& request, http::response_handle reply) {
+  const path_parts path = split_path(request.path);
+  const bool of_match = path.size() >= 3 && path[0] == "v1" && path[1] == "matches";
+  const bool impressions = of_match && (path.size() == 4 || path.size() == 5) && path[3] == "impressions";
+  const auto page = path.size() == 2 && path[0] == "ui" ? find_asset(path[1]) : std::nullopt;
+  const auto by_operator = [&] { return authorise(request, reply, secrets_.operator_token, "operator"); };
+  if (request.verb != http::method::get) {
+    reply.problem(
+        404,
+        "This node has no such route for that method. Publishers talk to origins, and viewers to edges.");
+  } else if (request.path == "/healthz") {
+    serve_health(reply, node_.healthy());
+  } else if (page) {
+    serve_page(reply, *page);
+  } else if (path.empty()) {
+    reply.respond({.status = 307, .headers = "Location: /ui/control.html\r\n"});
+  } else if (of_match && path.size() == 3) {
+    catalogue(request, path[2], reply);
+  } else if (!impressions && request.path != "/metrics" && request.path != "/v1/status") {
+    reply.problem(404, "This node has no such route. Check the path against the API reference.");
+  } else if (!by_operator()) {
+    return;
+  } else if (request.path == "/metrics") {
+    reply.respond({.content_type = "text/plain; version=0.0.4; charset=utf-8", .body = util::metrics_text()});
+  } else if (!impressions) {
+    node_.status(reply);
+  } else if (path.size() == 4) {
+    totals(request, path[2], reply);
+  } else {
+    runs(path[2], path[4], reply);
+  }
+}
+
+void routes::catalogue(const http::request& request, std::string_view name, http::response_handle reply) {
+  const auto fault = auth::member_token_fault(request.bearer(), secrets_.member_secret);
+  if (fault && !util::same_secret(request.bearer(), secrets_.operator_token)) {
+    reply.problem(401, *fault, "WWW-Authenticate: Bearer\r\n");
+    return;
+  }
+  node_.with_match(name, reply, [reply](const model::match_info& match) {
+    reply.json(200, overlay::catalogue_json(match.choices()));
+  });
+}
+
+void routes::totals(const http::request& request, std::string_view name, http::response_handle reply) {
+  const std::string by = request.parameter("by").value_or("sponsor");
+  if (by != "sponsor" && (by != "stretch" || !node_.stretches)) {
+    reply.problem(400, "'by' can be 'sponsor', or at an origin 'stretch'.");
+    return;
+  }
+  node_.with_match(name, reply, [this, reply, by](const model::match_info& match) {
+    const auto counted = accounts_.totals_of(match.id());
+    if (!counted) {
+      refuse_cannot_tell(reply);
+    } else if (by == "sponsor") {
+      reply.json(200, util::dump(totals_json(match, *counted)), http::no_store);
+    } else {
+      node_.stretches(match.id(), [reply, match, counted](const auto& table) {
+        serve_stretches(reply, match, counted->complete_as_of_ms, table);
+      });
+    }
+  });
+}
+
+void routes::runs(std::string_view name, std::string_view session_text, http::response_handle reply) {
+  node_.with_match(
+      name, reply,
+      [this, reply, session = util::parse_session(session_text)](const model::match_info& match) {
+        if (!session) {
+          reply.problem(400, "That is not a session. Use the 32 hex digits that the join gave as 'session'.");
+          return;
+        }
+        accounts_.runs_of(match.id(), *session, [reply, choices = match.choices()](const auto& found) {
+          if (!found) {
+            refuse_cannot_tell(reply);
+            return;
+          }
+          util::json listed = util::json::array();
+          for (const sessions::impression_run& run : *found) {
+            listed.push_back(
+                {{"first", run.first}, {"last", run.last}, {"sponsor", choices.sponsors(run.sponsor)}});
+          }
+          reply.json(200, util::dump({{"runs", listed}}), http::no_store);
+        });
+      });
+}
+
+}  // namespace touchline::admin

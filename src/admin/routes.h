@@ -1,0 +1,57 @@
+// The routes that edges and origins both serve: health, metrics, catalogues, impressions and the pages.
+#pragma once
+
+#include <absl/container/inlined_vector.h>
+
+#include <functional>
+#include <string_view>
+
+#include "cluster/config/settings.h"
+#include "http/http_server.h"
+#include "model/match.pb.h"
+#include "model/types.h"
+#include "sessions/origin_sessions.h"
+
+namespace touchline::admin {
+
+using path_parts = absl::InlinedVector<std::string_view, 6>;
+/// The parts of a path between its slashes: "/v1/matches/final" gives three.
+path_parts split_path(std::string_view path);
+
+/// Answers 401 and returns false unless the request carries `token`. `whose` is "operator" or "publisher".
+bool authorise(const http::request& request, const http::response_handle& reply, std::string_view token,
+               std::string_view whose);
+
+/// What the routes need to know of the node that serves them.
+struct node_facts {
+  /// It has caught up and serves.
+  std::function<bool()> healthy;
+  /// Calls back, now or shortly, with the match. If there is none it answers 404 or 503 itself instead.
+  std::function<void(std::string_view name, http::response_handle,
+                     std::function<void(const model::match_info&)>)>
+      with_match;
+  /// Answers GET /v1/status.
+  std::function<void(http::response_handle)> status;
+  /// Origins only.
+  std::function<void(match_id, std::function<void(std::optional<sessions::stretch_table>)>)> stretches;
+};
+
+class routes {
+ public:
+  routes(const cluster::keys& secrets, sessions::accounts& accounts, node_facts node)
+      : secrets_(secrets), accounts_(accounts), node_(std::move(node)) {}
+
+  /// The last resort of a node's handler: whatever is not one of these routes gets 404.
+  void handle(const http::request& request, http::response_handle reply);
+
+ private:
+  void catalogue(const http::request& request, std::string_view name, http::response_handle reply);
+  void totals(const http::request& request, std::string_view name, http::response_handle reply);
+  void runs(std::string_view name, std::string_view session_text, http::response_handle reply);
+
+  const cluster::keys& secrets_;
+  sessions::accounts& accounts_;
+  node_facts node_;
+};
+
+}  // namespace touchline::admin

@@ -1,0 +1,101 @@
+#include "cluster/config/certificates.h"
+
+#include <openssl/pem.h>
+#include <openssl/x509v3.h>
+
+#include <memory>
+#include <stdexcept>
+
+#include "cluster/config/settings_file.h"
+#include "util/bytes.h"
+
+namespace touchline::cluster {
+namespace {
+
+constexpr long day_s = 86400;
+constexpr long lifetime_s = 20 * 365 * day_s;
+
+template <class T>
+using owned = std::unique_ptr<T, void (*)(T*)>;
+
+void require(bool succeeded) {
+  if (!succeeded) {
+    throw std::runtime_error("OpenSSL could not make a certificate");
+  }
+}
+
+template <class T>
+owned<T> own(T* made, void (*release)(T*)) {
+  require(made != nullptr);
+  return {made, release};
+}
+
+owned<EVP_PKEY> new_key() {
+  return own(EVP_PKEY_Q_keygen(nullptr, nullptr, "EC", "P-256"), EVP_PKEY_free);
+}
+
+owned<X509> unsigned_certificate(std::string_view name, EVP_PKEY* key) {
+  auto made = own(X509_new(), X509_free);
+  require(X509_set_version(made.get(), X509_VERSION_3) == 1);
+  require(ASN1_INTEGER_set_uint64(X509_get_serialNumber(made.get()), util::random_u64()) == 1);
+  require(X509_gmtime_adj(X509_getm_notBefore(made.get()), -day_s) != nullptr);  // for hosts with slow clocks
+  require(X509_gmtime_adj(X509_getm_notAfter(made.get()), lifetime_s) != nullptr);
+  require(X509_set_pubkey(made.get(), key) == 1);
+  require(X509_NAME_add_entry_by_NID(X509_get_subject_name(made.get()), NID_commonName, MBSTRING_ASC,
+                                     reinterpret_cast<const unsigned char*>(name.data()),
+                                     static_cast<int>(name.size()), -1, 0) == 1);
+  return made;
+}
+
+void sign(X509* subject, X509* issuer, EVP_PKEY* issuer_key,
+          std::initializer_list<std::pair<int, std::string>> extensions) {
+  X509V3_CTX context;
+  X509V3_set_ctx(&context, issuer, subject, nullptr, nullptr, 0);
+  for (const auto& [kind, value] : extensions) {
+    const auto extension =
+        own(X509V3_EXT_conf_nid(nullptr, &context, kind, value.c_str()), X509_EXTENSION_free);
+    require(X509_add_ext(subject, extension.get(), -1) == 1);
+  }
+  require(X509_set_issuer_name(subject, X509_get_subject_name(issuer)) == 1);
+  require(X509_sign(subject, issuer_key, EVP_sha256()) > 0);
+}
+
+template <class Writer>
+std::string pem(Writer write) {
+  const auto memory = own(BIO_new(BIO_s_mem()), BIO_free_all);
+  require(write(memory.get()) == 1);
+  BUF_MEM* text = nullptr;
+  BIO_get_mem_ptr(memory.get(), &text);
+  return {text->data, text->length};
+}
+
+}  // namespace
+
+certificate_files issue_certificate(const std::vector<std::string>& hosts) {
+  const auto authority_key = new_key();
+  const auto authority = unsigned_certificate("Touchline cluster authority", authority_key.get());
+  sign(authority.get(), authority.get(), authority_key.get(),
+       {{NID_basic_constraints, "critical,CA:TRUE"},
+        {NID_key_usage, "critical,keyCertSign"},
+        {NID_subject_key_identifier, "hash"}});
+
+  std::string names = "DNS:localhost,IP:127.0.0.1";
+  for (const std::string& host : hosts) {
+    names += (is_ip_address(host) ? ",IP:" : ",DNS:") + host;
+  }
+  const auto key = new_key();
+  const auto certificate = unsigned_certificate("touchline", key.get());
+  sign(certificate.get(), authority.get(), authority_key.get(),
+       {{NID_basic_constraints, "critical,CA:FALSE"},
+        {NID_key_usage, "critical,digitalSignature"},
+        {NID_ext_key_usage, "serverAuth,clientAuth"},
+        {NID_authority_key_identifier, "keyid"},
+        {NID_subject_alt_name, names}});
+
+  return {pem([&](BIO* out) { return PEM_write_bio_X509(out, authority.get()); }),
+          pem([&](BIO* out) { return PEM_write_bio_X509(out, certificate.get()); }), pem([&](BIO* out) {
+            return PEM_write_bio_PrivateKey(out, key.get(), nullptr, nullptr, 0, nullptr, nullptr);
+          })};
+}
+
+}  // namespace touchline::cluster

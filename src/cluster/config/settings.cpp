@@ -1,0 +1,183 @@
+#include "cluster/config/settings.h"
+
+#include <absl/container/flat_hash_map.h>
+#include <fmt/format.h>
+#include <malloc.h>
+
+#include <algorithm>
+#include <array>
+#include <span>
+
+#include "cluster/config/keys.h"
+#include "cluster/config/settings_file.h"
+#include "util/cores.h"
+
+namespace touchline::cluster {
+namespace {
+
+constexpr std::array<std::string_view, 3> role_names{"edge", "origin", "etcd"};
+
+template <class Value>
+const Value& or_else(const Value& own, const Value& inherited) {
+  return own == Value{} ? inherited : own;
+}
+
+std::vector<etcd_member_address> members_of(const settings_file& file) {
+  std::vector<etcd_member_address> members;
+  for (const node_section& node : file.nodes) {
+    if (node.role == process_role::etcd) {
+      members.push_back(
+          {node.name, file.url_of(node), "https://" + host_and_port(node.host, node.peer_port)});
+    }
+  }
+  return members;
+}
+
+etcd_access access_for(const settings_file& file, const node_section& self) {
+  if (!file.etcd.endpoints.empty()) {
+    return {file.etcd.endpoints, file.resolve(file.etcd.ca_file), file.resolve(file.etcd.certificate_file),
+            file.resolve(file.etcd.key_file), file.etcd.prefix};
+  }
+  etcd_access access = own_etcd_files(file.resolve(file.keys_dir));
+  access.prefix = file.etcd.prefix;
+  for (const etcd_member_address& member : members_of(file)) {
+    access.endpoints.push_back(member.client_url);
+  }
+  const auto earlier =
+      std::count_if(file.nodes.data(), &self, [&](const auto& node) { return node.role == self.role; });
+  std::ranges::rotate(access.endpoints, access.endpoints.begin() + earlier % std::ssize(access.endpoints));
+  return access;
+}
+
+std::size_t edges_beside(const node_section& self, std::span<const node_section> among) {
+  const bool local = is_loopback(self.host);
+  return std::ranges::count_if(among, [&](const node_section& node) {
+    return node.role == process_role::edge && (node.host == self.host || (local && is_loopback(node.host)));
+  });
+}
+
+double share_of_cores(const settings_file& file, const node_section& self) {
+  return usable_cores() / std::max(1.0, static_cast<double>(edges_beside(self, file.nodes)));
+}
+
+/// A host's edges take its cores in turn, and go round again if they are more.
+std::vector<int> cores_of(const settings_file& file, const node_section& edge) {
+  const std::vector<int> allowed = util::allowed_cores();
+  const std::size_t each = std::max<std::size_t>(allowed.size() / edges_beside(edge, file.nodes), 1);
+  const std::size_t first = edges_beside(edge, {file.nodes.data(), &edge}) * each % allowed.size();
+  const auto own = std::span(allowed).subspan(first, each);
+  return {own.begin(), own.end()};
+}
+
+node_settings settings_for(const settings_file& file, const std::string& node_name) {
+  const auto found = std::ranges::find(file.nodes, node_name, &node_section::name);
+  if (found == file.nodes.end()) {
+    throw std::runtime_error(fmt::format("{} has no node called '{}'; its first is '{}'", file.path.string(),
+                                         node_name, file.nodes.front().name));
+  }
+  const node_section& node = *found;
+  const std::string& listen = or_else(or_else(node.listen, file.listen), node.host);
+  const std::uint32_t threads = or_else(node.threads, file.threads);
+  const double cores = share_of_cores(file, node);
+  const key_file secrets = read_keys(file.resolve(file.keys_dir));
+
+  node_settings settings;
+  settings.name = node.name;
+  settings.role = node.role;
+  settings.self = node.id;
+  settings.roster = roster_of(file);
+  settings.listen = host_and_port(listen, node.port);
+  settings.peer_listen = host_and_port(listen, node.peer_port);
+  settings.data_dir = std::filesystem::path(file.resolve(file.data_dir)) / node.name;
+  settings.secrets = secrets.secrets;
+  settings.cluster_id = secrets.cluster_id;
+  settings.etcd = access_for(file, node);
+  settings.etcd_members = members_of(file);
+  settings.certificate_file = file.resolve(or_else(node.certificate_file, file.certificate_file));
+  settings.key_file = file.resolve(or_else(node.key_file, file.key_file));
+  settings.capacity = or_else(node.capacity, file.capacity);
+  settings.threads = or_else(threads, std::max(1U, static_cast<std::uint32_t>(cores)));
+  settings.cores = threads == 0 ? cores : std::min<double>(cores, threads);
+  if (file.pin_edges && node.role == process_role::edge) {
+    settings.pinned_to = cores_of(file, node);
+  }
+  settings.burst_mbit_s = or_else(node.burst_mbit_s, file.burst_mbit_s);
+  settings.emulate_distance = file.emulate_distance;
+  return settings;
+}
+
+}  // namespace
+
+cluster_map roster_of(const settings_file& file) {
+  cluster_map roster;
+  absl::flat_hash_map<std::string_view, site_id> site_ids;
+  for (const site_section& site : file.sites) {
+    site_ids[site.name] = site.id;
+    site_entry& entry = *roster.add_sites();
+    entry.set_name(site.name);
+    entry.set_x(site.x);
+    entry.set_y(site.y);
+  }
+  for (const node_section& node : file.nodes) {
+    if (node.role == process_role::etcd) {
+      continue;
+    }
+    node_entry& entry = *roster.add_nodes();
+    entry.set_name(node.name);
+    entry.set_role(node.role == process_role::edge ? node_role::edge : node_role::origin);
+    entry.set_site(site_ids[node.site]);
+    entry.set_peer_address(host_and_port(node.host, node.peer_port));
+    entry.set_public_url(file.url_of(node));
+  }
+  return roster;
+}
+
+std::string_view to_text(process_role role) {
+  return role_names.at(static_cast<std::size_t>(role));
+}
+
+std::optional<process_role> parse_role(std::string_view text) {
+  const auto* found = std::ranges::find(role_names, text);
+  if (found == role_names.end()) {
+    return std::nullopt;
+  }
+  return static_cast<process_role>(found - role_names.begin());
+}
+
+std::string host_and_port(std::string_view host, std::uint16_t port) {
+  return host.find(':') == std::string_view::npos ? fmt::format("{}:{}", host, port)
+                                                  : fmt::format("[{}]:{}", host, port);
+}
+
+std::uint32_t usable_cores() {
+  return util::allowed_cores().size();
+}
+
+std::string settings_file::resolve(const std::string& maybe_relative) const {
+  return maybe_relative.empty() ? "" : (path.parent_path() / maybe_relative).string();
+}
+
+std::string settings_file::url_of(const node_section& node) const {
+  if (!node.public_url.empty() && node.role != process_role::etcd) {
+    return node.public_url;
+  }
+  const bool secure =
+      node.role == process_role::etcd || !or_else(node.certificate_file, certificate_file).empty();
+  return (secure ? "https://" : "http://") + host_and_port(node.host, node.port);
+}
+
+node_settings load_node_settings(const std::filesystem::path& file, const std::string& node_name,
+                                 const std::filesystem::path& data_root) {
+  node_settings settings = settings_for(read_settings_file(file), node_name);
+  // The parsed text of a large cluster would otherwise stay resident in every node.
+  static_cast<void>(malloc_trim(0));
+  if (!data_root.empty()) {
+    settings.data_dir = std::filesystem::absolute(data_root) / node_name;
+  }
+  if (std::filesystem::create_directories(settings.data_dir)) {
+    std::filesystem::permissions(settings.data_dir, std::filesystem::perms::owner_all);
+  }
+  return settings;
+}
+
+}  // namespace touchline::cluster

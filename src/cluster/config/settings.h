@@ -1,0 +1,76 @@
+// What a node is started with: the cluster's one settings file, and its keys.
+#pragma once
+
+#include <filesystem>
+#include <optional>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "cluster/map.pb.h"
+#include "util/types.h"
+
+namespace touchline::cluster {
+
+struct keys {
+  std::string publisher_token;
+  std::string operator_token;
+  std::string member_secret;
+  std::string mesh_key;     // 32 bytes
+  std::string session_key;  // 32 bytes: signs session URLs and receipts
+};
+
+struct etcd_access {
+  std::vector<std::string> endpoints;  // https://host:port, this origin's own member first
+  std::string ca_file;
+  std::string certificate_file;
+  std::string key_file;
+  std::string prefix = "/touchline/";
+};
+
+struct etcd_member_address {
+  std::string name;
+  std::string client_url;  // https://host:port
+  std::string peer_url;
+};
+
+enum class process_role : std::uint8_t { edge, origin, etcd };
+
+/// "edge", "origin" or "etcd".
+std::string_view to_text(process_role role);
+std::optional<process_role> parse_role(std::string_view text);
+
+struct node_settings {
+  std::string name;
+  process_role role = process_role::edge;
+  /// A place in `roster`, or for an etcd member in `etcd_members`.
+  node_id self = 0;
+  /// The sites and nodes of the settings file, at epoch 0 and with no shards.
+  cluster_map roster;
+  std::string listen;       // host:port for HTTP, or for an etcd member's clients
+  std::string peer_listen;  // host:port for other nodes
+  std::filesystem::path data_dir;
+  keys secrets;
+  etcd_access etcd;  // origins and etcd members; one certificate serves as server, peer and client
+  /// Empty if an existing etcd is named. Member k runs on the machine of origin k.
+  std::vector<etcd_member_address> etcd_members;
+  std::string cluster_id;        // random hex, made with the keys; not a secret
+  std::string certificate_file;  // HTTPS if set
+  std::string key_file;
+  std::uint32_t capacity = 0;      // viewers; 0 works one out
+  std::uint32_t threads = 1;       // never 0
+  double cores = 1;                // this edge's share of its host, which may be a fraction of one
+  std::vector<int> pinned_to;      // cores; empty for wherever the kernel puts it
+  std::uint32_t burst_mbit_s = 0;  // 0: bursts are not paced
+  bool emulate_distance = false;   // delay messages between sites by half their round trip
+};
+
+/// Those that this process may run on.
+std::uint32_t usable_cores();
+
+/// Throws std::runtime_error, naming the line and the cause. The node's `data_dir` is a folder of its name in
+/// `data_root`, or in the file's `data_dir` if that is empty. It is created if it is missing.
+node_settings load_node_settings(const std::filesystem::path& file, const std::string& node_name,
+                                 const std::filesystem::path& data_root = {});
+
+}  // namespace touchline::cluster

@@ -1,0 +1,142 @@
+#include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
+#include <absl/strings/ascii.h>
+#include <arpa/inet.h>
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "cluster/config/settings_file.h"
+#include "http/http_client.h"
+
+namespace touchline::cluster {
+namespace {
+
+/// Safe in a path, a URL and a shell command. Letters of any script will do.
+bool is_plain_name(std::string_view name) {
+  constexpr std::size_t longest = 200;
+  const auto is_letter = [](unsigned char c) { return absl::ascii_isalnum(c) || !absl::ascii_isascii(c); };
+  return !name.empty() && name.size() <= longest && is_letter(name.front()) &&
+         std::ranges::all_of(name, [&](char c) { return is_letter(c) || c == '.' || c == '-' || c == '_'; });
+}
+
+bool is_origin_url(const std::string& url) {
+  return http::split_url(url).origin == url && std::ranges::all_of(url, absl::ascii_isgraph);
+}
+
+class checker {
+ public:
+  explicit checker(const settings_file& file) : file_(file) {}
+
+  void run() {
+    for (const site_section& site : file_.sites) {
+      check_site(site);
+    }
+    for (const node_section& node : file_.nodes) {
+      check_name(node);
+      check_addresses(node);
+      check_ports(node);
+    }
+    check_whole();
+  }
+
+ private:
+  template <class... Values>
+  void require(bool holds, std::uint32_t line, fmt::format_string<const Values&...> cause,
+               const Values&... values) const {
+    if (!holds) {
+      const std::string where =
+          line == 0 ? file_.path.string() : fmt::format("{}:{}", file_.path.string(), line);
+      throw std::runtime_error(where + ": " + fmt::format(cause, values...));
+    }
+  }
+
+  void check_site(const site_section& site) {
+    require(is_plain_name(site.name), site.line,
+            "'{}' cannot name a site; use letters, digits, dots, dashes and underscores", site.name);
+    require(machines_.emplace(site.name, 0).second, site.line, "two sites are called '{}'; rename one",
+            site.name);
+  }
+
+  void check_name(const node_section& node) {
+    require(is_plain_name(node.name), node.line,
+            "'{}' cannot name a node; use letters, digits, dots, dashes and underscores", node.name);
+    require(names_.insert(node.name).second, node.line, "two nodes are called '{}'; rename one", node.name);
+    if (node.role == process_role::edge) {
+      require(machines_.contains(node.site), node.line,
+              "edge '{}' has site = \"{}\", but no [[site]] has that name", node.name, node.site);
+      ++machines_[node.site];
+    } else {
+      require(node.site.empty(), node.line, "only edges belong to sites; take 'site' out of '{}'", node.name);
+    }
+  }
+
+  void check_addresses(const node_section& node) const {
+    require((is_plain_name(node.host) && std::ranges::all_of(node.host, absl::ascii_isascii)) ||
+                is_ip_address(node.host),
+            node.line, "host '{}' must be a name or an IP address, with no scheme or port", node.host);
+    const std::string& listen = node.listen.empty() ? file_.listen : node.listen;
+    require(listen.empty() || is_ip_address(listen), node.listen.empty() ? 0 : node.line,
+            "listen = \"{}\" must be an IP address, with no port", listen);
+    require(!listen.empty() || is_ip_address(node.host), node.line,
+            "host '{}' is a name, so say where to listen: listen = \"0.0.0.0\" is every interface",
+            node.host);
+    require(node.public_url.empty() || is_origin_url(node.public_url), node.line,
+            "public_url '{}' must be like https://edge.example.com:8443, with no path or final slash",
+            node.public_url);
+    require(node.certificate_file.empty() == node.key_file.empty(), node.line,
+            "give '{}' both certificate_file and key_file, or neither", node.name);
+  }
+
+  void check_ports(const node_section& node) {
+    for (const std::uint16_t port : {node.port, node.peer_port}) {
+      require(port != 0, node.line, "the ports of '{}' must be from 1 to 65535", node.name);
+      const auto [holder, added] = ports_.emplace(std::pair(std::string_view(node.host), port), node.name);
+      require(added, node.line, "port {} on {} already belongs to '{}'; choose another", port, node.host,
+              holder->second);
+    }
+  }
+
+  void check_whole() const {
+    const auto count = [this](process_role role) {
+      return std::ranges::count(file_.nodes, role, &node_section::role);
+    };
+    require(count(process_role::edge) > 0 && count(process_role::origin) > 0, 0,
+            "a cluster needs an edge and an origin; 'touchline init' writes a whole file");
+    require((count(process_role::etcd) == 0) != file_.etcd.endpoints.empty(), 0,
+            "either give some nodes role = \"etcd\" or list endpoints under [etcd], but not both");
+    require(file_.certificate_file.empty() == file_.key_file.empty(), 0,
+            "give both certificate_file and key_file, or neither");
+    for (const std::string& endpoint : file_.etcd.endpoints) {
+      require(!endpoint.empty() && is_origin_url(endpoint), 0,
+              "etcd endpoint '{}' must be like https://etcd.example.com:2379", endpoint);
+    }
+    for (const site_section& site : file_.sites) {
+      require(machines_.at(site.name) > 0, site.line, "site '{}' has no edge; add a [[node]] for it",
+              site.name);
+    }
+  }
+
+  const settings_file& file_;
+  absl::flat_hash_map<std::string_view, int> machines_;
+  absl::flat_hash_set<std::string_view> names_;
+  absl::flat_hash_map<std::pair<std::string_view, std::uint16_t>, std::string_view> ports_;
+};
+
+}  // namespace
+
+void check_settings_file(const settings_file& file) {
+  checker(file).run();
+}
+
+bool is_ip_address(const std::string& host) {
+  in6_addr parsed{};
+  return inet_pton(AF_INET, host.c_str(), &parsed) == 1 || inet_pton(AF_INET6, host.c_str(), &parsed) == 1;
+}
+
+bool is_loopback(std::string_view host) {
+  return host == "localhost" || host == "::1" ||
+         (host.starts_with("127.") && is_ip_address(std::string(host)));
+}
+
+}  // namespace touchline::cluster

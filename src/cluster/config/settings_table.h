@@ -1,0 +1,84 @@
+// Every setting, declared once. Reading, writing and the reference in docs/ all follow these tables.
+#pragma once
+
+#include <array>
+#include <string_view>
+#include <variant>
+
+#include "cluster/config/settings_file.h"
+
+namespace touchline::cluster {
+
+template <class Section>
+struct setting {
+  std::string_view key;
+  std::variant<std::string Section::*, std::uint32_t Section::*, std::uint16_t Section::*, double Section::*,
+               bool Section::*, process_role Section::*, std::vector<std::string> Section::*>
+      member;
+  std::string_view unit;
+  std::string_view help;
+  bool required = false;
+};
+
+constexpr auto top_settings = std::to_array<setting<settings_file>>({
+    {"version", &settings_file::version, "", "The version of this file's format."},
+    {"keys_dir", &settings_file::keys_dir, "path", "The folder with the cluster's secrets."},
+    {"data_dir", &settings_file::data_dir, "path", "Each node stores its data in a folder of its name here."},
+    {"listen", &settings_file::listen, "IP address",
+     "Where nodes listen: 0.0.0.0 is every interface. If empty, each listens on its own host."},
+    {"capacity", &settings_file::capacity, "viewers",
+     "What one edge admits. 0 works it out from the edge's share of the cores and its file limit."},
+    {"threads", &settings_file::threads, "threads",
+     "What one edge uses. 0 shares the host's cores evenly among its edges."},
+    {"pin_edges", &settings_file::pin_edges, "",
+     "Keeps each edge to its own share of the host's cores. Quicker if each has a whole core to itself."},
+    {"burst_mbit_s", &settings_file::burst_mbit_s, "Mbit/s",
+     "Paces an edge's burst of segments: about 80% of its share of the link. 0 does not pace."},
+    {"certificate_file", &settings_file::certificate_file, "path",
+     "A PEM certificate chain, which turns on HTTPS. It is read again when it changes."},
+    {"key_file", &settings_file::key_file, "path", "The PEM private key of that certificate."},
+    {"ca_file", &settings_file::ca_file, "path",
+     "The authority that commands trust for HTTPS. If empty, they trust the system's."},
+    {"emulate_distance", &settings_file::emulate_distance, "",
+     "Delays messages between sites by half their round trip. For rehearsals only."},
+});
+
+constexpr auto etcd_settings = std::to_array<setting<etcd_section>>({
+    {"endpoints", &etcd_section::endpoints, "URLs",
+     "An existing etcd to use, in place of nodes with the role etcd."},
+    {"prefix", &etcd_section::prefix, "", "Every key that the origins store begins with this."},
+    {"ca_file", &etcd_section::ca_file, "path", "The authority of that existing etcd's certificate."},
+    {"certificate_file", &etcd_section::certificate_file, "path", "The certificate that origins show to it."},
+    {"key_file", &etcd_section::key_file, "path", "The private key of that certificate."},
+});
+
+constexpr auto site_settings = std::to_array<setting<site_section>>({
+    {"name", &site_section::name, "", "Letters, digits, dots, dashes and underscores.", true},
+    {"id", &site_section::id, "",
+     "Its place among the sites, from 0. If given, it catches a section that was moved or deleted."},
+    {"x", &site_section::x, "ms",
+     "A place on a plane, where the distance between sites is their round trip."},
+    {"y", &site_section::y, "ms", "The other coordinate."},
+});
+
+constexpr auto node_settings_table = std::to_array<setting<node_section>>({
+    {"name", &node_section::name, "", "Letters, digits, dots, dashes and underscores.", true},
+    {"id", &node_section::id, "",
+     "Its place among the edges and origins, or among the etcd members, from 0. Checked as a site's is."},
+    {"role", &node_section::role, "", "edge, origin or etcd. Etcd member k belongs beside origin k."},
+    {"site", &node_section::site, "", "The site of an edge."},
+    {"host", &node_section::host, "", "The name or IP address by which other nodes reach it."},
+    {"port", &node_section::port, "port", "For viewers, publishers and operators, or for etcd's clients.",
+     true},
+    {"peer_port", &node_section::peer_port, "port", "For other nodes.", true},
+    {"public_url", &node_section::public_url, "URL",
+     "Where clients reach it, behind DNS or a load balancer. If empty, its host and port."},
+    {"listen", &node_section::listen, "IP address", "Replaces the value at the top of the file."},
+    {"capacity", &node_section::capacity, "viewers", "Likewise."},
+    {"threads", &node_section::threads, "threads", "Likewise."},
+    {"burst_mbit_s", &node_section::burst_mbit_s, "Mbit/s", "Likewise."},
+    {"certificate_file", &node_section::certificate_file, "path", "Likewise."},
+    {"key_file", &node_section::key_file, "path", "Likewise."},
+});
+
+}  // namespace touchline::cluster

@@ -1,0 +1,91 @@
+#include "ctl/cluster_layout.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <limits>
+
+#include "cluster/config/keys.h"
+#include "util/files.h"
+
+namespace touchline::ctl {
+
+using cluster::node_section;
+
+cluster_layout::cluster_layout(cluster::settings_file& file, std::uint16_t first_port, bool ports_by_host)
+    : file_(file), first_port_(first_port), ports_by_host_(ports_by_host) {
+  for (const node_section& node : file.nodes) {
+    std::uint32_t& next = next_port(node.host);
+    next = std::max({next, node.port + 1U, node.peer_port + 1U});
+  }
+}
+
+std::uint32_t& cluster_layout::next_port(const std::string& host) {
+  return next_ports_.try_emplace(ports_by_host_ ? host : "", first_port_).first->second;
+}
+
+void cluster_layout::add_site(const std::string& name, double x, double y) {
+  file_.sites.push_back({.name = name, .id = static_cast<site_id>(file_.sites.size()), .x = x, .y = y});
+}
+
+void cluster_layout::add_edge(const std::string& site, const std::string& host) {
+  const auto mates = std::ranges::count(file_.nodes, site, &node_section::site);
+  add_node({.name = fmt::format("{}-m{}", site, mates), .site = site, .host = host});
+}
+
+void cluster_layout::add_origin(const std::string& host) {
+  const auto index = std::ranges::count(file_.nodes, process_role::origin, &node_section::role);
+  add_node({.name = fmt::format("origin{}", index), .role = process_role::origin, .host = host});
+  if (file_.etcd.endpoints.empty()) {
+    add_node({.name = fmt::format("etcd{}", index), .role = process_role::etcd, .host = host});
+  }
+}
+
+void cluster_layout::add_node(node_section node) {
+  std::uint32_t& next = next_port(node.host);
+  if (next >= std::numeric_limits<std::uint16_t>::max()) {
+    throw std::runtime_error(
+        fmt::format("ports from {} upward run out at {}; choose a lower --port", first_port_, node.name));
+  }
+  node.port = static_cast<std::uint16_t>(next++);
+  node.peer_port = static_cast<std::uint16_t>(next++);
+  node.id = static_cast<node_id>(std::ranges::count_if(file_.nodes, [&](const node_section& other) {
+    return (other.role == process_role::etcd) == (node.role == process_role::etcd);
+  }));
+  file_.nodes.push_back(std::move(node));
+}
+
+void create_cluster(const cluster::settings_file& file) {
+  cluster::check_settings_file(file);
+  std::vector<std::string> etcd_hosts;
+  for (const node_section& node : file.nodes) {
+    if (node.role == process_role::etcd) {
+      etcd_hosts.push_back(node.host);
+    }
+  }
+  cluster::generate_keys(file.resolve(file.keys_dir), etcd_hosts);
+  util::write_file(file.path, to_toml(file));
+}
+
+cluster_file describe(const cluster::settings_file& file, const std::filesystem::path& program,
+                      const std::filesystem::path& data_root) {
+  const cluster::keys secrets = cluster::read_keys(file.resolve(file.keys_dir)).secrets;
+  cluster_file described{secrets.publisher_token, secrets.operator_token, secrets.member_secret, file.path,
+                         file.resolve(file.ca_file)};
+  for (const cluster::site_section& site : file.sites) {
+    described.sites.push_back({site.name, site.x, site.y});
+  }
+  const std::filesystem::path root = data_root.empty() ? std::filesystem::path(file.resolve(file.data_dir))
+                                                       : std::filesystem::absolute(data_root);
+  for (const node_section& node : file.nodes) {
+    std::vector<std::string> argv{program, "node", "--settings", file.path, "--name", node.name};
+    if (!data_root.empty()) {
+      argv.insert(argv.end(), {"--data-dir", root});
+    }
+    described.nodes.push_back({node.name, node.role, node.site, file.url_of(node), node.host, 0,
+                               root / node.name, std::move(argv)});
+  }
+  return described;
+}
+
+}  // namespace touchline::ctl

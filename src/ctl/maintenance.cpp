@@ -1,0 +1,197 @@
+#include "ctl/maintenance.h"
+
+#include <absl/strings/numbers.h>
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <chrono>
+#include <thread>
+
+#include "cluster/map_json.h"
+#include "ctl/operator_client.h"
+
+namespace touchline::ctl {
+namespace {
+
+constexpr std::chrono::milliseconds poll_period{250};
+constexpr millis request_timeout_ms = 4000;
+
+bool is_site(const util::json& map, const std::string& name) {
+  return std::ranges::any_of(map.at("sites"),
+                             [&](const util::json& site) { return site.at("name") == name; });
+}
+
+cluster_file origins_of(cluster_file file) {
+  std::erase_if(file.nodes, [](const node_record& node) { return node.role != process_role::origin; });
+  return file;
+}
+
+http::http_client_options etcd_client(const cluster_file& file, const std::string& member) {
+  const cluster::etcd_access etcd = cluster::load_node_settings(file.settings_file, member).etcd;
+  return {http::make_tls_client(etcd.ca_file, etcd.certificate_file, etcd.key_file)};
+}
+
+}  // namespace
+
+maintenance::maintenance(cluster_file file, maintenance_limits limits)
+    : file_(std::move(file)),
+      origins_(origins_of(file_)),
+      limits_(limits),
+      client_(client_options_for(file_)),
+      authorisation_(fmt::format("Authorization: Bearer {}\r\n", file_.operator_token)) {}
+
+std::string maintenance::outwait(millis limit_ms, const std::function<std::string()>& obstacle) {
+  const auto deadline = std::chrono::steady_clock::now() + std::chrono::milliseconds(limit_ms);
+  std::string found = obstacle();
+  while (!found.empty() && std::chrono::steady_clock::now() < deadline) {
+    std::this_thread::sleep_for(poll_period);
+    found = obstacle();
+  }
+  return found;
+}
+
+void maintenance::await(const std::function<std::string()>& obstacle) const {
+  if (const std::string found = outwait(limits_.timeout_ms, obstacle); !found.empty()) {
+    throw std::runtime_error(fmt::format("after {} s, {}; see 'touchline status', then run this again",
+                                         limits_.timeout_ms / 1000, found));
+  }
+}
+
+name_list maintenance::machines(const name_list& names) {
+  const util::json map = ask_cluster(origins_, "GET", "/v1/cluster");
+  name_list found;
+  for (const std::string& name : names) {
+    const std::size_t before = found.size();
+    for (const util::json& node : map.at("nodes")) {
+      if (node.at("role") == "edge" &&
+          (node.at("name") == name || (node.at("site") == name && node.at("state") != "removed"))) {
+        found.push_back(node.at("name"));
+      }
+    }
+    if (found.size() == before && !is_site(map, name)) {
+      throw std::runtime_error(
+          fmt::format("the cluster has no edge machine or site called '{}'; see 'touchline status'", name));
+    }
+  }
+  return found;
+}
+
+name_list maintenance::machines_in_state(std::string_view state) {
+  const util::json map = ask_cluster(origins_, "GET", "/v1/cluster");
+  name_list found;
+  for (const util::json& node : map.at("nodes")) {
+    if (node.at("role") == "edge" && node.at("state") == state) {
+      found.push_back(node.at("name"));
+    }
+  }
+  return found;
+}
+
+std::vector<util::json> maintenance::entries(const name_list& machines) {
+  const util::json map = ask_cluster(origins_, "GET", "/v1/cluster");
+  std::vector<util::json> found;
+  std::ranges::copy_if(map.at("nodes"), std::back_inserter(found), [&](const util::json& node) {
+    return std::ranges::find(machines, node.at("name").get<std::string>()) != machines.end();
+  });
+  return found;
+}
+
+void maintenance::order(const name_list& names, std::string_view what) {
+  const util::json map = ask_cluster(origins_, "GET", "/v1/cluster");
+  for (const std::string& name : names) {
+    ask_cluster(origins_, "POST",
+                fmt::format("/v1/cluster/{}/{}/{}", is_site(map, name) ? "sites" : "machines", name, what));
+  }
+}
+
+/// A machine that does not answer serves nobody.
+std::uint64_t maintenance::viewers_at(const util::json& entry) {
+  constexpr std::string_view label = "\ntouchline_viewers ";
+  const std::string text =
+      http::fetch(entry.at("url").get<std::string>(),
+                  {.target = "/metrics", .headers = authorisation_, .timeout_ms = 1000}, client_)
+          .body;
+  const std::size_t at = text.find(label);
+  const std::size_t from = at + label.size();
+  double viewers = 0;
+  const bool found =
+      at != std::string::npos && absl::SimpleAtod(text.substr(from, text.find('\n', from) - from), &viewers);
+  return found ? static_cast<std::uint64_t>(viewers) : 0;
+}
+
+std::uint64_t maintenance::drain(const name_list& names) {
+  const name_list leaving = machines(names);
+  order(names, "drain");
+  await([&] {
+    for (const util::json& entry : entries(leaving)) {
+      if (entry.at("shards") != 0) {
+        return fmt::format("{} still keeps {} shards", entry.at("name").get<std::string>(),
+                           entry.at("shards").get<int>());
+      }
+    }
+    return std::string();
+  });
+  std::uint64_t viewers = 0;
+  outwait(limits_.for_viewers_ms, [&] {
+    viewers = 0;
+    for (const util::json& entry : entries(leaving)) {
+      viewers += viewers_at(entry);
+    }
+    return viewers == 0 ? "" : "viewers remain";
+  });
+  return viewers;
+}
+
+void maintenance::undrain(const name_list& names) {
+  const name_list returning = machines(names);
+  for (const util::json& entry : entries(returning)) {
+    if (entry.at("state") != "removed") {
+      await_healthy(entry.at("name"));
+    }
+  }
+  order(names, "undrain");
+  await([&] {
+    for (const util::json& entry : entries(returning)) {
+      if (entry.at("state") != "active") {
+        return fmt::format("{} is not active", entry.at("name").get<std::string>());
+      }
+    }
+    return std::string();
+  });
+}
+
+void maintenance::remove(const name_list& names) {
+  name_list in_use;
+  for (const util::json& entry : entries(machines(names))) {
+    if (entry.at("state") != "removed") {
+      in_use.push_back(entry.at("name"));
+    }
+  }
+  drain(in_use);
+  order(names, "remove");
+}
+
+name_list maintenance::publish(const cluster::cluster_map& roster) {
+  const std::size_t known = ask_cluster(origins_, "GET", "/v1/cluster").at("nodes").size();
+  ask_cluster(origins_, "PUT", "/v1/cluster/roster", util::dump(cluster::to_json(roster)));
+  name_list added;
+  for (auto id = static_cast<int>(known); id < roster.nodes_size(); ++id) {
+    if (roster.nodes(id).role() == cluster::edge) {
+      added.push_back(roster.nodes(id).name());
+    }
+  }
+  return added;
+}
+
+void maintenance::await_healthy(const std::string& name) {
+  const node_record& node = file_.node(name);
+  const bool etcd = node.role == process_role::etcd;
+  const http::http_client_options client = etcd ? etcd_client(file_, name) : client_;
+  await([&] {
+    const http::fetched health = http::fetch(
+        node.url, {.target = etcd ? "/health" : "/healthz", .timeout_ms = request_timeout_ms}, client);
+    return health.status == 200 ? "" : fmt::format("{} is not healthy ({})", name, health.body);
+  });
+}
+
+}  // namespace touchline::ctl

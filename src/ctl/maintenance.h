@@ -1,0 +1,57 @@
+// What an operator does to a running cluster, through the origins. Every step can be repeated, so a command
+// that was interrupted is simply run again. A step that fails throws, naming the cause and the mend.
+#pragma once
+
+#include <functional>
+#include <string>
+#include <vector>
+
+#include "ctl/cluster_file.h"
+#include "http/http_client.h"
+#include "util/json.h"
+
+namespace touchline::ctl {
+
+using name_list = std::vector<std::string>;
+
+struct maintenance_limits {
+  millis timeout_ms = 300'000;     // for each wait
+  millis for_viewers_ms = 45'000;  // longer than the 30 s after which a silent viewer's place is freed
+};
+
+class maintenance {
+ public:
+  maintenance(cluster_file file, maintenance_limits limits);
+
+  /// The machines behind these names of machines and sites.
+  name_list machines(const name_list& names);
+  /// Those of the map in this state, in order of id.
+  name_list machines_in_state(std::string_view state);
+
+  /// Returns when they keep no shard. The count is of viewers who would not be moved, such as stock players.
+  std::uint64_t drain(const name_list& names);
+  /// Returns when they are healthy and active.
+  void undrain(const name_list& names);
+  void remove(const name_list& names);
+  /// Tells the origins of the sites and nodes that the settings file has gained, and names the new edges.
+  name_list publish(const cluster::cluster_map& roster);
+
+  /// An edge, an origin or an etcd member.
+  void await_healthy(const std::string& name);
+
+ private:
+  void order(const name_list& names, std::string_view what);
+  std::vector<util::json> entries(const name_list& machines);
+  std::uint64_t viewers_at(const util::json& entry);
+  /// Polls until `obstacle` gives empty text. Gives the last obstacle if time runs out.
+  static std::string outwait(millis limit_ms, const std::function<std::string()>& obstacle);
+  void await(const std::function<std::string()>& obstacle) const;
+
+  cluster_file file_;
+  cluster_file origins_;  // only they answer for the map
+  maintenance_limits limits_;
+  http::http_client_options client_;
+  std::string authorisation_;
+};
+
+}  // namespace touchline::ctl

@@ -1,0 +1,52 @@
+#include "ctl/operator_client.h"
+
+#include <fmt/format.h>
+
+#include <set>
+
+namespace touchline::ctl {
+namespace {
+
+constexpr millis answer_timeout_ms = 6000;
+constexpr std::size_t most_edges_tried = 3;
+
+std::vector<std::string> nodes_to_try(const cluster_file& cluster, std::string_view verb) {
+  std::vector<std::string> names = cluster.names(process_role::origin);
+  std::set<std::string> sites;
+  for (const node_record& node : cluster.nodes) {
+    if (verb == "GET" && node.role == process_role::edge && sites.size() < most_edges_tried &&
+        sites.insert(node.site).second) {
+      names.push_back(node.name);
+    }
+  }
+  return names;
+}
+
+}  // namespace
+
+http::http_client_options client_options_for(const cluster_file& cluster) {
+  return {cluster.ca_file.empty() ? nullptr : http::make_tls_client(cluster.ca_file)};
+}
+
+util::json ask_cluster(const cluster_file& cluster, std::string_view verb, const std::string& target,
+                       std::string_view body) {
+  const std::string authorization = fmt::format("Authorization: Bearer {}\r\n", cluster.operator_token);
+  const http::http_client_options options = client_options_for(cluster);
+  std::string failures;
+  for (const std::string& name : nodes_to_try(cluster, verb)) {
+    const http::fetched answer =
+        http::fetch(cluster.node(name).url, {verb, target, authorization, body, answer_timeout_ms}, options);
+    util::json parsed = util::parse_json(answer.body).value_or(nullptr);
+    if (answer.status / 100 == 2 && parsed.is_object()) {
+      return parsed;
+    }
+    const std::string cause = parsed.is_object() ? parsed.value("detail", "") : answer.body.substr(0, 200);
+    if (answer.status / 100 == 4) {
+      throw std::runtime_error(fmt::format("{} answered {}: {}", name, answer.status, cause));
+    }
+    failures += fmt::format("\n  {}: {}", name, cause);
+  }
+  throw std::runtime_error("no node could answer. Is the cluster running?" + failures);
+}
+
+}  // namespace touchline::ctl

@@ -1,0 +1,21 @@
+// How commands ask a cluster: with the operator's token, at one node after another until one can answer.
+#pragma once
+
+#include <string>
+#include <string_view>
+
+#include "ctl/cluster_file.h"
+#include "http/http_client.h"
+#include "util/json.h"
+
+namespace touchline::ctl {
+
+/// Trusts the cluster's authority, if it names one.
+http::http_client_options client_options_for(const cluster_file& cluster);
+
+/// Tries the origins and then, for a GET, an edge in each of a few sites. Throws with the server's own words
+/// if the request is refused, or with what each node did if none could answer.
+util::json ask_cluster(const cluster_file& cluster, std::string_view verb, const std::string& target,
+                       std::string_view body = {});
+
+}  // namespace touchline::ctl

@@ -1,0 +1,21 @@
+// Restarts every process of a cluster during a match, a few at a time, so that no viewer notices.
+#pragma once
+
+#include <functional>
+
+#include "ctl/maintenance.h"
+
+namespace touchline::ctl {
+
+struct rolling_restart {
+  std::size_t at_once = 0;  // edges; 0 is a tenth of them
+  /// Returns once the old process has gone and the new one has been started.
+  std::function<void(const std::string& name)> restart;
+  std::function<void(const std::string& line)> report;
+
+  /// Each etcd member and origin in turn, and then the edges: drained, restarted and put back.
+  /// Edges that were not active are left alone. It stops at the first step that fails.
+  void run(maintenance& cluster, const cluster_file& file) const;
+};
+
+}  // namespace touchline::ctl

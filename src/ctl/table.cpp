@@ -1,0 +1,127 @@
+#include "ctl/table.h"
+
+#include <absl/strings/ascii.h>
+#include <absl/strings/str_replace.h>
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <cmath>
+
+#include "model/types.h"
+
+namespace touchline::ctl {
+namespace {
+
+using util::json;
+
+std::string shown(const json& cell) {
+  if (!cell.is_string()) {
+    return cell.is_null() ? "-" : cell.dump();
+  }
+  std::string text = cell;
+  std::ranges::replace_if(text, absl::ascii_iscntrl, '?');
+  return text;
+}
+
+std::size_t characters_in(const std::string& utf8) {
+  return std::ranges::count_if(utf8, [](unsigned char byte) { return (byte & 0xC0U) != 0x80U; });
+}
+
+std::string csv_field(const json& cell) {
+  if (!cell.is_string()) {
+    return cell.is_null() ? "" : cell.dump();
+  }
+  std::string text = cell;
+  if (absl::StripLeadingAsciiWhitespace(text).find_first_of("=+-@") == 0 ||
+      text.find_first_of("\t\r\n") == 0) {
+    text.insert(0, "'");
+  }
+  // Some spreadsheets split on semicolons or tabs, which would start a new cell in the middle of a name.
+  const bool needs_quotes = text.find_first_of(",;\t\"\r\n") != std::string::npos;
+  return needs_quotes ? '"' + absl::StrReplaceAll(text, {{"\"", "\"\""}}) + '"' : text;
+}
+
+std::vector<std::vector<json>> with_heading(const table& source) {
+  std::vector<std::vector<json>> lines = source.rows;
+  lines.emplace(lines.begin(), source.heading.begin(), source.heading.end());
+  return lines;
+}
+
+std::vector<json> status_row(const json& name, const json& figures) {
+  return {name,
+          figures.at("state"),
+          fmt::format("{}/{}", figures.value("machines_up", 0), figures.value("machines", 0)),
+          figures.at("viewers"),
+          figures.at("capacity"),
+          figures.at("wait_p99_ms"),
+          std::round(figures.value("plain_share", 0.0) * 1e4) / 100,
+          figures.at("refused_per_s"),
+          figures.at("feed_lag_ms")};
+}
+
+}  // namespace
+
+std::string table::to_text() const {
+  const auto lines = with_heading(*this);
+  std::vector<std::size_t> widths(heading.size());
+  std::vector<bool> figures(heading.size());
+  for (const auto& line : lines) {
+    for (std::size_t column = 0; column < heading.size(); ++column) {
+      widths[column] = std::max(widths[column], characters_in(shown(line[column])));
+      figures[column] = figures[column] || !line[column].is_string();
+    }
+  }
+  std::string text;
+  for (const auto& line : lines) {
+    std::string row;
+    for (std::size_t column = 0; column < heading.size(); ++column) {
+      row += figures[column] ? fmt::format("{:>{}}  ", shown(line[column]), widths[column])
+                             : fmt::format("{:<{}}  ", shown(line[column]), widths[column]);
+    }
+    absl::StripTrailingAsciiWhitespace(&row);
+    text += row + "\n";
+  }
+  return text;
+}
+
+std::string table::to_csv() const {
+  std::string text;
+  for (const auto& line : with_heading(*this)) {
+    std::vector<std::string> fields(line.size());
+    std::ranges::transform(line, fields.begin(), csv_field);
+    text += fmt::format("{}\r\n", fmt::join(fields, ","));
+  }
+  return text;
+}
+
+table status_table(const json& status) {
+  table made{{"site", "state", "machines", "viewers", "capacity", "wait_p99_ms", "plain_percent",
+              "refused_per_s", "feed_lag_ms"}};
+  for (const json& site : status.at("sites")) {
+    made.rows.push_back(status_row(site.at("name"), site));
+  }
+  made.rows.push_back(status_row("(all)", status.at("network")));
+  return made;
+}
+
+table sponsor_table(const json& totals) {
+  table made{{"sponsor", "impressions"}};
+  for (const auto& sponsor : totals.at("sponsors").items()) {
+    made.rows.push_back({sponsor.key(), sponsor.value()});
+  }
+  return made;
+}
+
+table stretch_table(const json& totals) {
+  table made{{"first_segment", "last_segment", "from_minute", "sponsor", "impressions"}};
+  for (const json& stretch : totals.at("stretches")) {
+    const millis from_minute = stretch.at("first").get<millis>() * segment_period_ms / 60000;
+    for (const auto& sponsor : stretch.at("sponsors").items()) {
+      made.rows.push_back(
+          {stretch.at("first"), stretch.at("last"), from_minute, sponsor.key(), sponsor.value()});
+    }
+  }
+  return made;
+}
+
+}  // namespace touchline::ctl

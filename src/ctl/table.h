@@ -1,0 +1,27 @@
+// Rows of figures for people and for spreadsheets. Text from outside stays text in both.
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "util/json.h"
+
+namespace touchline::ctl {
+
+struct table {
+  std::vector<std::string> heading;
+  std::vector<std::vector<util::json>> rows;  // text, numbers, or null for a figure that is unknown
+
+  /// Aligned columns. Control characters become '?', so that no name can steer a terminal.
+  [[nodiscard]] std::string to_text() const;
+  /// RFC 4180. Text that a spreadsheet would run as a formula gets an apostrophe before it.
+  [[nodiscard]] std::string to_csv() const;
+};
+
+/// What `touchline status` shows of GET /v1/status: a row a site, then the whole network.
+table status_table(const util::json& status);
+/// What `touchline impressions` shows of a match's totals.
+table sponsor_table(const util::json& totals);
+table stretch_table(const util::json& totals);
+
+}  // namespace touchline::ctl

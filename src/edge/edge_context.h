@@ -1,0 +1,44 @@
+// The parts of a running edge that its routes work with. All of them outlive the routes.
+#pragma once
+
+#include "auth/credentials.h"
+#include "cluster/map_view.h"
+#include "edge/addresses.h"
+#include "edge/viewer_table.h"
+#include "feed/follower.h"
+#include "model/types.h"
+#include "placement/placement_service.h"
+#include "sessions/session_store.h"
+#include "util/scheduler.h"
+
+namespace touchline::edge {
+
+struct edge_context {
+  util::scheduler& clock;
+  const cluster::map_view& view;
+  feed::follower& feed;
+  sessions::session_store& sessions;
+  const sessions::accounts& accounts;
+  placement::placement_service& director;
+  const auth::credentials& signer;
+  const addresses& where;
+  viewer_table& seated;
+};
+
+/// A request under a session's URL whose token has been checked.
+struct session_request {
+  const http::request& http;
+  http::response_handle reply;
+  const session_claims& session;
+  const feed::match& match;
+};
+
+/// In one query, or one header of confirmations.
+constexpr std::size_t max_receipts = 256;
+
+inline void refuse_not_current(const http::response_handle& reply) {
+  reply.problem(503, "This machine has lost the feed or is catching up. Ask the next URL.",
+                "Retry-After: 1\r\n");
+}
+
+}  // namespace touchline::edge

@@ -1,0 +1,41 @@
+// What stock HLS players ask for besides segments: playlists, with blocking reload, and the init segment.
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <deque>
+
+#include "edge/edge_context.h"
+#include "model/types.h"
+
+namespace touchline::edge {
+
+class playlist_handler {
+ public:
+  explicit playlist_handler(const edge_context& edge) : edge_(edge), timer_(edge.clock) {}
+
+  void master(const session_request& asked);
+  void live(const session_request& asked);
+  void init(const session_request& asked);
+  void match_changed(const feed::match& match);
+
+ private:
+  struct blocked {
+    http::response_handle reply;
+    const feed::match* match = nullptr;
+    std::uint64_t until_segment = 0;
+    millis give_up_ms = 0;
+  };
+
+  void note_stock_player(const session_request& asked) const;
+  void send(const http::response_handle& reply, const feed::match& match);
+  void review();
+
+  edge_context edge_;
+  /// Every viewer of a match gets the same text.
+  absl::flat_hash_map<match_id, shared_bytes> playlists_;
+  std::deque<blocked> blocked_;
+  util::timer timer_;
+};
+
+}  // namespace touchline::edge

@@ -1,0 +1,41 @@
+// Puts a viewer's own few hundred bytes in front of a shared composite. This runs once a viewer a segment.
+#pragma once
+
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "edge/edge_context.h"
+#include "model/types.h"
+
+namespace touchline::edge {
+
+/// `{"version":0,"language":"es","stats":"radar","sponsor":"aurora"}`
+std::string preferences_json(const feed::match& match, const sessions::preferences& chosen);
+
+class response_builder {
+ public:
+  response_builder(const auth::credentials& signer, sessions::session_store& sessions)
+      : signer_(signer), sessions_(sessions) {}
+
+  /// `chosen` is empty only in a plain segment. The answer's views last until the next call.
+  http::response segment(const viewer_slot& viewer, const feed::match& match, const feed::held_seal& held,
+                         const std::optional<sessions::preferences>& chosen, bool plain);
+  /// The 204 for a wait that has run out.
+  http::response nothing_yet(const viewer_slot& viewer);
+
+ private:
+  void append_confirmed(const viewer_slot& viewer);
+
+  const auth::credentials& signer_;
+  sessions::session_store& sessions_;
+  // Viewers of one combination are written one after another, so the last one's text usually fits.
+  std::pair<match_id, combination> described_;
+  std::string choice_members_;
+  std::vector<segment_number> confirmed_;
+  std::string json_;
+  std::string box_;
+  std::string headers_;
+};
+
+}  // namespace touchline::edge

@@ -1,0 +1,262 @@
+#include "feed/feed_publisher.h"
+
+#include <absl/container/btree_map.h>
+
+#include "feed/gossip_messages.h"
+#include "feed/last_seen_table.h"
+#include "feed/subscriber_table.h"
+#include "feed/update_builder.h"
+#include "util/metrics.h"
+
+namespace touchline::feed {
+namespace {
+
+/// Changes that come close together share one extra heartbeat.
+constexpr millis extra_beat_delay_ms = 5;
+constexpr millis chores_period_ms = 1000;
+
+wire::head head_of(const match_head& head) {
+  wire::head at;
+  at.set_match(head.info.id());
+  at.set_first(head.first);
+  at.set_next(head.next);
+  at.set_init_revision(head.init_revision);
+  return at;
+}
+
+}  // namespace
+
+class feed_publisher::state final : public update_source {
+ public:
+  state(util::scheduler& clock, rpc::transport& peers, cluster::map_view& view, source& feed)
+      : clock_(clock), peers_(peers), view_(view), source_(feed) {
+    listen(peers_, [this](node_id from, wire::packet& packet) { receive(from, packet); });
+    source_.watch([this](match_id) { ship_changes(); });
+    view_.watch([this] {
+      supplier_.send_map(audience_.wanting_updates());
+      supplier_.send_map(
+          other_origins());  // or their sites would hear of it before they had read it from etcd
+      beat_soon();
+    });
+    ship_changes();
+    beats_.every(heartbeat_period_ms, [this] { beat(); });
+    chores_.every(chores_period_ms, [this] {
+      ship_changes();
+      share_roll();
+    });
+  }
+
+  gossip_inbox& reports() { return reports_; }
+  void announce(cluster::topic about, std::string bytes) {
+    bulletins_.put(writer_.write(about, std::move(bytes)));
+  }
+  [[nodiscard]] std::optional<millis> last_heard_ms(node_id edge) const {
+    return std::max(heard_here_.last_ms(edge), heard_elsewhere_.last_ms(edge));
+  }
+
+  [[nodiscard]] std::vector<match_id> matches() const override {
+    std::vector<match_id> ids;
+    for (const auto& [id, head] : heads_) {
+      ids.push_back(id);
+    }
+    return ids;
+  }
+
+  [[nodiscard]] std::optional<wire::match_entry> entry(match_id match) const override {
+    const auto found = heads_.find(match);
+    if (found == heads_.end()) {
+      return std::nullopt;
+    }
+    wire::match_entry entry;
+    *entry.mutable_at() = head_of(found->second);
+    *entry.mutable_info() = found->second.info;
+    entry.set_init_hash(found->second.init_hash);
+    return entry;
+  }
+
+  [[nodiscard]] std::optional<wire::shipped_seal> sealed(match_id match,
+                                                         segment_number number) const override {
+    const std::shared_ptr<const model::seal> found = source_.find(match, number);
+    if (!found) {
+      return std::nullopt;
+    }
+    wire::shipped_seal shipped;
+    *shipped.mutable_sealed() = *found;
+    return shipped;
+  }
+
+ private:
+  void receive(node_id from, const wire::packet& packet) {
+    if (!view_.knows(from)) {
+      return;
+    }
+    if (packet.has_up()) {
+      hear(from, packet.up());
+    } else if (packet.has_wanted()) {
+      requests_.Increment();
+      ship_changes();  // retention moves `first` without a word from the source
+      supplier_.answer(from, packet.wanted());
+    } else if (packet.has_news()) {
+      adopt_map(view_, packet.news());
+    } else if (packet.has_heard()) {
+      heard_elsewhere_.heard(from);
+      heard_elsewhere_.merge(packet.heard());
+    }
+  }
+
+  void hear(node_id from, const wire::pulse& pulse) {
+    pulses_.Increment();
+    heard_here_.heard(from);
+    heard_here_.merge(pulse.roll());
+    if (audience_.admit(from, pulse)) {
+      wire::packet packet = beat_packet();
+      audience_.send_beat(from, packet, vouched_ms());
+    }
+    for (const wire::note& report : pulse.reports()) {
+      if (view_.knows(report.from())) {
+        reports_.deliver(report);
+      }
+    }
+  }
+
+  void ship_changes() {
+    for (match_head& head : source_.heads()) {
+      const match_id id = head.info.id();
+      const auto [place, added] = heads_.try_emplace(id);
+      const match_head before = std::exchange(place->second, std::move(head));
+      const match_head& now = place->second;
+      if (added || now.init_revision != before.init_revision ||
+          now.info.ended_ms() != before.info.ended_ms()) {
+        supplier_.send_match(audience_.wanting_updates(), id, now.next);
+        beat_soon();
+      }
+      ship_segments(now, added ? now.next : before.next);
+    }
+  }
+
+  void ship_segments(const match_head& head, segment_number from) {
+    if (from >= head.next) {
+      return;
+    }
+    beat_soon();
+    note_base_size(head);
+    // An origin that is catching up has nothing new to tell: sites that lack anything will ask.
+    if (!source_.current() || head.next - from > max_pushed_at_once) {
+      return;
+    }
+    const std::vector<node_id> sites = audience_.wanting_updates();
+    for (; from < head.next && !sites.empty(); ++from) {
+      supplier_.send_segment(sites, head.info.id(), from);
+      shipped_.Increment(static_cast<double>(sites.size()));
+    }
+  }
+
+  void note_base_size(const match_head& head) {
+    if (const std::shared_ptr<const model::seal> newest = source_.find(head.info.id(), head.next - 1)) {
+      source_.read(newest->base_hash(), [this, id = head.info.id()](const shared_bytes& base) {
+        base_bytes_[id] = base ? base->size() : 0;
+      });
+    }
+  }
+
+  [[nodiscard]] std::optional<millis> vouched_ms() const {
+    const millis now_ms = clock_.now_ms();  // read first, in case the process freezes in between
+    return source_.current() && view_.map().epoch() != 0 ? std::optional(now_ms) : std::nullopt;
+  }
+
+  [[nodiscard]] wire::packet beat_packet() const {
+    wire::packet packet;
+    wire::position& held = *packet.mutable_down()->mutable_held();
+    held.set_map_epoch(view_.map().epoch());
+    for (const auto& [id, head] : heads_) {
+      const bool ended = head.info.ended_ms() != 0;
+      held.set_listing_version(held.listing_version() + (ended ? 2 : 1));
+      if (!ended) {
+        *held.add_running() = head_of(head);
+        const auto size = base_bytes_.find(id);
+        held.set_base_bytes(std::max(held.base_bytes(), size == base_bytes_.end() ? 0 : size->second));
+      }
+    }
+    return packet;
+  }
+
+  void beat() {
+    audience_.prune();
+    wire::packet packet = beat_packet();
+    *packet.mutable_down()->mutable_bulletins() = bulletins_.take();
+    const std::optional<millis> vouched = vouched_ms();
+    const std::vector<node_id> relays = audience_.regulars();
+    for (const node_id relay : relays) {
+      audience_.send_beat(relay, packet, vouched);
+    }
+    relays_.Set(static_cast<double>(relays.size()));
+  }
+
+  void beat_soon() {
+    if (!extra_beat_.pending()) {
+      extra_beat_.once(extra_beat_delay_ms, [this] { beat(); });
+    }
+  }
+
+  /// So that a machine which any origin can hear is dead to none.
+  void share_roll() {
+    wire::packet packet;
+    *packet.mutable_heard() = heard_here_.roll();
+    send(peers_, other_origins(), packet);
+  }
+
+  [[nodiscard]] std::vector<node_id> other_origins() const {
+    std::vector<node_id> others = view_.origins();
+    std::erase(others, view_.self());
+    return others;
+  }
+
+  static constexpr segment_number max_pushed_at_once = 16;
+
+  util::scheduler& clock_;
+  rpc::transport& peers_;
+  cluster::map_view& view_;
+  source& source_;
+  absl::btree_map<match_id, match_head> heads_;
+  absl::btree_map<match_id, std::uint64_t> base_bytes_;  // of each match's newest
+  subscriber_table audience_{clock_, peers_};
+  update_builder supplier_{peers_, view_, *this, std::bind_front(&source::read, &source_)};
+  last_seen_table heard_here_{clock_};
+  last_seen_table heard_elsewhere_{clock_};
+  gossip_writer writer_{clock_, view_.self()};
+  gossip_outbox bulletins_;
+  gossip_inbox reports_{clock_};
+  util::timer beats_{clock_};
+  util::timer extra_beat_{clock_};
+  util::timer chores_{clock_};
+
+  prometheus::Counter& shipped_ =
+      util::counter("touchline_base_segments_shipped_total", "Base segments pushed to sites.");
+  prometheus::Counter& pulses_ = util::counter("touchline_feed_pulses_total", "Pulses heard from relays.");
+  prometheus::Counter& requests_ =
+      util::counter("touchline_feed_requests_total", "Requests from relays that lacked part of the feed.");
+  prometheus::Gauge& relays_ = util::gauge("touchline_feed_relays", "Relays that take heartbeats from here.");
+};
+
+feed_publisher::feed_publisher(const cluster::node_context& node, source& feed)
+    : feed_publisher(node.loop, node.peers, node.view, feed) {}
+
+feed_publisher::feed_publisher(util::scheduler& clock, rpc::transport& peers, cluster::map_view& view,
+                               source& feed)
+    : state_(std::make_unique<state>(clock, peers, view, feed)) {}
+
+feed_publisher::~feed_publisher() = default;
+
+void feed_publisher::on_report(cluster::topic about, cluster::note_handler handler) {
+  state_->reports().on(about, std::move(handler));
+}
+
+void feed_publisher::announce(cluster::topic about, std::string bytes) {
+  state_->announce(about, std::move(bytes));
+}
+
+std::optional<millis> feed_publisher::last_heard_ms(node_id edge) const {
+  return state_->last_heard_ms(edge);
+}
+
+}  // namespace touchline::feed

@@ -1,0 +1,175 @@
+#include "feed/feed_subscriber.h"
+
+#include <algorithm>
+
+#include "util/log.h"
+#include "util/metrics.h"
+
+namespace touchline::feed {
+namespace {
+
+constexpr millis chores_period_ms = 1000;
+/// Up to this size the relay writes to every machine itself. Beyond it, its own link would be the bottleneck.
+constexpr std::size_t star_limit_bytes = std::size_t{256} << 10;
+constexpr std::size_t tree_branches = 3;
+
+prometheus::Counter* bases_received(const char* from) {
+  return &util::counter("touchline_base_segments_received_total", "Base segments received, by sender.",
+                        {{"from", from}});
+}
+
+}  // namespace
+
+feed_subscriber::feed_subscriber(util::scheduler& clock, rpc::transport& peers, cluster::map_view& view,
+                                 std::uint64_t incarnation, std::size_t cache_bytes)
+    : clock_(clock),
+      peers_(peers),
+      view_(view),
+      blobs_(clock, cache_bytes),
+      beats_(clock, peers, view, incarnation,
+             [this] {
+               wire::position held = replica_.position();
+               held.set_map_epoch(view_.map().epoch());
+               return held;
+             }),
+      bases_received_{bases_received("site"), bases_received("origin"), bases_received("neighbour")} {
+  listen(peers_, [this](node_id from, wire::packet& packet) { receive(from, packet); });
+  chores_.every(chores_period_ms, [this] { do_chores(); });
+}
+
+void feed_subscriber::fetch(std::string_view hash, std::function<void(shared_bytes)> done) {
+  fetcher_.fetch(hash, std::move(done));
+}
+
+void feed_subscriber::watch(std::function<void(const match&)> on_change) {
+  watchers_.push_back(std::move(on_change));
+}
+
+void feed_subscriber::tell_site(cluster::topic about, std::string bytes) {
+  beats_.tell_site(about, std::move(bytes));
+}
+
+void feed_subscriber::on_site_note(cluster::topic about, cluster::note_handler handler) {
+  beats_.site_notes().on(about, std::move(handler));
+}
+
+void feed_subscriber::tell_origins(cluster::topic about, std::string bytes) {
+  beats_.tell_origins(about, std::move(bytes));
+}
+
+void feed_subscriber::on_bulletin(cluster::topic about, cluster::note_handler handler) {
+  beats_.bulletins().on(about, std::move(handler));
+}
+
+void feed_subscriber::receive(node_id from, wire::packet& packet) {
+  if (!view_.knows(from)) {
+    return;
+  }
+  if (packet.has_up()) {
+    beats_.hear(from, packet.up());
+  } else if (packet.has_down() && beats_.hear(from, packet.down())) {
+    replica_.trim(packet.down().held());
+    catch_up_.named(from, packet.down());
+    report_changes();
+  } else if (packet.has_news()) {
+    take(from, packet);
+  } else if (packet.has_wanted()) {
+    supplier_.answer(from, packet.wanted());
+  }
+}
+
+void feed_subscriber::take(node_id from, wire::packet& packet) {
+  wire::update& update = *packet.mutable_news();
+  const peer_roles sender = kinship_of(view_, from);
+  if (sender != peer_roles::site) {
+    const millis now_ms = clock_.wall_ms();
+    for (wire::shipped_seal& shipped : *update.mutable_seals()) {
+      shipped.set_arrived_ms(now_ms);
+    }
+  }
+  shared_bytes base;
+  if (update.has_base()) {
+    bases_received_.at(static_cast<std::size_t>(sender))->Increment();
+    base = blobs_.put(update.base().hash(), update.base().body());
+  }
+  const shared_bytes init =
+      update.has_init() ? blobs_.put(update.init().hash(), update.init().body()) : nullptr;
+
+  const bool news = replica_.apply(update) || update.map_epoch() > view_.map().epoch();
+  if (news && sender != peer_roles::site) {
+    spread(living_mates(), packet);
+  } else {
+    spread({update.pass_to().begin(), update.pass_to().end()}, packet);
+  }
+  if (news) {
+    update.clear_pass_to();
+    send(peers_, beats_.dependants(), packet);
+  }
+
+  adopt_map(view_, update);
+  if (init || base) {
+    replica_.missing_inits();
+  }
+  catch_up_.review();
+  report_changes();
+  if (base) {
+    fetcher_.arrived(update.base().hash(), base);
+  }
+}
+
+std::vector<node_id> feed_subscriber::living_mates() const {
+  std::vector<node_id> mates = relay_order(view_, view_.own_site());
+  std::erase_if(mates, [&](node_id mate) { return mate == view_.self() || !alive(mate); });
+  return mates;
+}
+
+void feed_subscriber::spread(std::vector<node_id> mates, wire::packet& packet) {
+  auto& pass_to = *packet.mutable_news()->mutable_pass_to();
+  pass_to.Clear();
+  std::erase_if(mates, [&](node_id mate) { return !view_.knows(mate); });
+  if (packet.news().base().body().size() <= star_limit_bytes) {
+    send(peers_, mates, packet);
+    return;
+  }
+  for (std::size_t branch = 0; branch < std::min(tree_branches, mates.size()); ++branch) {
+    pass_to.Clear();
+    for (std::size_t below = branch + tree_branches; below < mates.size(); below += tree_branches) {
+      pass_to.Add(mates[below]);
+    }
+    send(peers_, mates[branch], packet);
+  }
+}
+
+void feed_subscriber::report_changes() {
+  for (const match* changed : replica_.take_changed()) {
+    for (const auto& watcher : watchers_) {
+      watcher(*changed);
+    }
+  }
+}
+
+void feed_subscriber::do_chores() {
+  replica_.expire();
+  blobs_.expire();
+  for (const std::string& hash : replica_.missing_inits()) {
+    fetcher_.fetch(hash, [](const shared_bytes&) {});
+  }
+  report_changes();
+
+  static auto& current_gauge = util::gauge("touchline_feed_current", "1 while this node has the live feed.");
+  static auto& cache_gauge = util::gauge("touchline_base_cache_bytes", "Base segments kept in memory.");
+  current_gauge.Set(current() ? 1 : 0);
+  cache_gauge.Set(static_cast<double>(blobs_.kept_bytes()));
+  if (current() == was_current_) {
+    return;
+  }
+  was_current_ = !was_current_;
+  if (was_current_) {
+    log::info("has the live feed");
+  } else {
+    log::warn("lost the live feed: viewers are sent on");
+    util::counter("touchline_feed_lost_total", "Times that this node stopped being current.").Increment();
+  }
+}
+
+}  // namespace touchline::feed

@@ -1,0 +1,63 @@
+// An edge's whole part in the feed, free of sockets, clocks and disks.
+// Whichever machine first gets something from outside the site passes it on to the rest.
+#pragma once
+
+#include <prometheus/counter.h>
+
+#include <array>
+
+#include "feed/blob_fetcher.h"
+#include "feed/catch_up.h"
+#include "feed/edge_feed.h"
+#include "model/types.h"
+
+namespace touchline::feed {
+
+constexpr std::size_t default_cache_bytes = std::size_t{64} << 20;
+
+class feed_subscriber : public edge_feed {
+ public:
+  /// `incarnation` must differ at each start.
+  feed_subscriber(util::scheduler& clock, rpc::transport& peers, cluster::map_view& view,
+                  std::uint64_t incarnation, std::size_t cache_bytes = default_cache_bytes);
+
+  [[nodiscard]] bool current() const override { return beats_.current(); }
+  [[nodiscard]] const match* find(match_id id) const override { return replica_.find(id); }
+  [[nodiscard]] const match* find(std::string_view name) const override { return replica_.find(name); }
+  [[nodiscard]] shared_bytes held(std::string_view hash) const override { return blobs_.find(hash); }
+  void fetch(std::string_view hash, std::function<void(shared_bytes)> done) override;
+  void watch(std::function<void(const match&)> on_change) override;
+
+  void tell_site(cluster::topic about, std::string bytes) override;
+  void on_site_note(cluster::topic about, cluster::note_handler handler) override;
+  void tell_origins(cluster::topic about, std::string bytes) override;
+  void on_bulletin(cluster::topic about, cluster::note_handler handler) override;
+  [[nodiscard]] bool alive(node_id mate) const override { return beats_.alive(mate); }
+
+ protected:
+  match_replica& matches() { return replica_; }
+
+ private:
+  void receive(node_id from, wire::packet& packet);
+  void take(node_id from, wire::packet& packet);
+  void spread(std::vector<node_id> mates, wire::packet& packet);
+  [[nodiscard]] std::vector<node_id> living_mates() const;
+  void report_changes();
+  void do_chores();
+
+  util::scheduler& clock_;
+  rpc::transport& peers_;
+  cluster::map_view& view_;
+  blob_cache blobs_;
+  match_replica replica_{clock_, blobs_};
+  heartbeats beats_;
+  catch_up catch_up_{clock_, peers_, view_, replica_, beats_};
+  blob_fetcher fetcher_{clock_, peers_, blobs_, beats_};
+  update_builder supplier_{peers_, view_, replica_, std::bind_front(&blob_fetcher::fetch, &fetcher_)};
+  std::vector<std::function<void(const match&)>> watchers_;
+  std::array<prometheus::Counter*, 3> bases_received_;  // by kinship
+  bool was_current_ = false;
+  util::timer chores_{clock_};
+};
+
+}  // namespace touchline::feed

@@ -1,0 +1,250 @@
+#include "feed/match_replica.h"
+
+#include <algorithm>
+
+namespace touchline::feed {
+namespace {
+
+constexpr std::size_t pinned_bases = 4;
+constexpr std::size_t max_early_seals = 256;
+
+}  // namespace
+
+wire::head match_replica::track::head() const {
+  wire::head at;
+  at.set_match(shown.info.id());
+  at.set_first(next - static_cast<segment_number>(shown.seals.size()));
+  at.set_next(next);
+  at.set_init_revision(init_revision);
+  return at;
+}
+
+bool match_replica::apply(const wire::update& update) {
+  bool news = false;
+  for (const wire::match_entry& entry : update.matches()) {
+    news |= apply(entry);
+  }
+  for (const wire::shipped_seal& shipped : update.seals()) {
+    news |= apply(shipped);
+  }
+  return news;
+}
+
+bool match_replica::apply(const wire::match_entry& entry) {
+  const match_id id = entry.info().id();
+  const auto [place, added] = tracks_.try_emplace(id);
+  track& copy = place->second;
+  if (added) {
+    copy.shown.info = entry.info();
+    copy.shown.info.clear_ended_ms();
+    copy.shown.info.clear_segment_count();
+    by_name_[entry.info().name()] = id;
+    live_.insert(id);
+    ++listing_version_;
+  }
+  const bool new_init = entry.at().init_revision() > copy.init_revision;
+  if (new_init) {
+    copy.init_revision = entry.at().init_revision();
+    copy.init_hash = entry.init_hash();
+    copy.shown.newest_init = blobs_.find(copy.init_hash);
+  }
+  const bool new_end = entry.info().ended_ms() != 0 && !copy.ended() && !copy.ending;
+  if (new_end) {
+    copy.ending = entry.info();
+  }
+  if (added || new_init) {
+    changed_.insert(id);
+  }
+  skip_to(copy, entry.at().first());
+  return added || new_init || new_end;
+}
+
+bool match_replica::apply(const wire::shipped_seal& shipped) {
+  const auto found = tracks_.find(shipped.sealed().match());
+  const segment_number number = shipped.sealed().number();
+  if (found == tracks_.end() || number < found->second.next || found->second.early.contains(number)) {
+    return false;
+  }
+  track& copy = found->second;
+  copy.early[number] = std::make_shared<const held_seal>(shipped.sealed(), shipped.arrived_ms());
+  advance(copy);
+  if (copy.early.size() > max_early_seals) {
+    copy.early.erase(std::prev(copy.early.end()));
+  }
+  return true;
+}
+
+void match_replica::skip_to(track& copy, segment_number first) {
+  auto& seals = copy.shown.seals;
+  while (!seals.empty() && seals.front()->sealed.number() < first) {
+    seals.pop_front();
+  }
+  copy.next = std::max(copy.next, first);
+  copy.early.erase(copy.early.begin(), copy.early.lower_bound(copy.next));
+  advance(copy);
+}
+
+void match_replica::advance(track& copy) {
+  while (auto due = copy.early.extract(copy.next)) {
+    if (shared_bytes base = blobs_.find(due.mapped()->sealed.base_hash())) {
+      copy.newest_bases.push_back(std::move(base));
+    }
+    if (copy.newest_bases.size() > pinned_bases) {
+      copy.newest_bases.pop_front();
+    }
+    copy.shown.seals.push_back(std::move(due.mapped()));
+    ++copy.next;
+    changed_.insert(copy.shown.info.id());
+  }
+  if (copy.ending && copy.next >= copy.ending->segment_count()) {
+    copy.shown.info = std::move(*copy.ending);
+    copy.ending.reset();
+    copy.seen_to_end_ms = clock_.now_ms();
+    ++listing_version_;
+    changed_.insert(copy.shown.info.id());
+  }
+}
+
+void match_replica::trim(const wire::position& elsewhere) {
+  for (const wire::head& named : elsewhere.running()) {
+    if (const auto found = tracks_.find(named.match()); found != tracks_.end()) {
+      skip_to(found->second, named.first());
+    }
+  }
+}
+
+void match_replica::expire() {
+  std::erase_if(live_, [&](match_id id) {
+    track& copy = tracks_.at(id);
+    if (!copy.ended() || clock_.now_ms() - copy.seen_to_end_ms <= retention_ms) {
+      return false;
+    }
+    copy.shown.seals = {};
+    copy.shown.newest_init = nullptr;
+    copy.newest_bases = {};
+    return true;
+  });
+}
+
+std::vector<std::string> match_replica::missing_inits() {
+  std::vector<std::string> hashes;
+  for (const match_id id : live_) {
+    track& copy = tracks_.at(id);
+    if (copy.shown.newest_init || copy.init_hash.empty()) {
+      continue;
+    }
+    copy.shown.newest_init = blobs_.find(copy.init_hash);
+    if (copy.shown.newest_init) {
+      changed_.insert(id);
+    } else {
+      hashes.push_back(copy.init_hash);
+    }
+  }
+  return hashes;
+}
+
+std::vector<const match*> match_replica::take_changed() {
+  std::vector<const match*> changed;
+  for (const match_id id : std::exchange(changed_, {})) {
+    changed.push_back(find(id));
+  }
+  return changed;
+}
+
+wire::position match_replica::position() const {
+  wire::position held;
+  held.set_listing_version(listing_version_);
+  held.set_base_bytes(largest_newest_base_bytes());
+  for (const match_id id : live_) {
+    if (const track& copy = tracks_.at(id); !copy.ended()) {
+      *held.add_running() = copy.head();
+    }
+  }
+  return held;
+}
+
+bool match_replica::covers(const wire::head& named) const {
+  const auto found = tracks_.find(named.match());
+  return found != tracks_.end() && found->second.next >= named.next() &&
+         found->second.init_revision >= named.init_revision();
+}
+
+bool match_replica::covers(const wire::position& named) const {
+  return listing_version_ >= named.listing_version() &&
+         std::ranges::all_of(named.running(), [&](const wire::head& at) { return covers(at); });
+}
+
+wire::request match_replica::lacking(const wire::position& named) const {
+  std::set<match_id> behind;
+  for (const wire::head& at : named.running()) {
+    if (!covers(at)) {
+      behind.insert(at.match());
+    }
+  }
+  std::ranges::copy_if(live_, std::inserter(behind, behind.end()),
+                       [&](match_id id) { return tracks_.at(id).ending.has_value(); });
+  wire::request wanted;
+  wanted.set_listing(listing_version_ < named.listing_version());
+  for (const match_id id : behind) {
+    const auto found = tracks_.find(id);
+    wire::head& cursor = *wanted.add_cursors();
+    cursor.set_match(id);
+    cursor.set_next(found == tracks_.end() ? 0 : found->second.next);
+  }
+  return wanted;
+}
+
+const match* match_replica::find(match_id id) const {
+  const auto found = tracks_.find(id);
+  return found == tracks_.end() ? nullptr : &found->second.shown;
+}
+
+const match* match_replica::find(std::string_view name) const {
+  const auto found = by_name_.find(absl::string_view(name.data(), name.size()));
+  return found == by_name_.end() ? nullptr : find(found->second);
+}
+
+std::size_t match_replica::largest_newest_base_bytes() const {
+  std::size_t largest = 0;
+  for (const match_id id : live_) {
+    if (const track& copy = tracks_.at(id); !copy.ended() && !copy.newest_bases.empty()) {
+      largest = std::max(largest, copy.newest_bases.back()->size());
+    }
+  }
+  return largest;
+}
+
+std::vector<match_id> match_replica::matches() const {
+  std::vector<match_id> ids;
+  ids.reserve(tracks_.size());
+  for (const auto& [id, copy] : tracks_) {
+    ids.push_back(id);
+  }
+  return ids;
+}
+
+std::optional<wire::match_entry> match_replica::entry(match_id id) const {
+  const auto found = tracks_.find(id);
+  if (found == tracks_.end()) {
+    return std::nullopt;
+  }
+  wire::match_entry entry;
+  *entry.mutable_at() = found->second.head();
+  *entry.mutable_info() = found->second.shown.info;
+  entry.set_init_hash(found->second.init_hash);
+  return entry;
+}
+
+std::optional<wire::shipped_seal> match_replica::sealed(match_id id, segment_number number) const {
+  const match* shown = find(id);
+  const std::shared_ptr<const held_seal> held = shown != nullptr ? shown->find(number) : nullptr;
+  if (!held) {
+    return std::nullopt;
+  }
+  wire::shipped_seal shipped;
+  *shipped.mutable_sealed() = held->sealed;
+  shipped.set_arrived_ms(held->arrived_ms);
+  return shipped;
+}
+
+}  // namespace touchline::feed

@@ -1,0 +1,77 @@
+// An edge's copy of the matches. Updates can be repeated, lost or reordered, so all that it knows only grows:
+// a seal shows once those before it do, and a match ends once its last seal shows.
+#pragma once
+
+#include <absl/container/btree_map.h>
+#include <absl/container/flat_hash_map.h>
+
+#include <map>
+#include <set>
+
+#include "feed/blob_cache.h"
+#include "feed/follower.h"
+#include "feed/update_builder.h"
+#include "model/types.h"
+
+namespace touchline::feed {
+
+class match_replica final : public update_source {
+ public:
+  match_replica(const util::scheduler& clock, const blob_cache& blobs) : clock_(clock), blobs_(blobs) {}
+
+  /// Takes the update's matches and seals; its blobs must be in the cache. True if any of it was new.
+  bool apply(const wire::update& update);
+  /// Drops the seals that another node says are past retention.
+  void trim(const wire::position& elsewhere);
+  /// Drops the seals of matches that were seen to end five minutes ago.
+  void expire();
+  /// Picks up initialisation segments that have reached the cache, and names those that have not.
+  std::vector<std::string> missing_inits();
+  /// The matches that have changed since the last call.
+  std::vector<const match*> take_changed();
+
+  /// These three know nothing of the map.
+  [[nodiscard]] wire::position position() const;
+  [[nodiscard]] bool covers(const wire::position& named) const;
+  [[nodiscard]] wire::request lacking(const wire::position& named) const;
+
+  [[nodiscard]] const match* find(match_id id) const;
+  [[nodiscard]] const match* find(std::string_view name) const;
+  [[nodiscard]] std::uint32_t listing_version() const { return listing_version_; }
+
+  [[nodiscard]] std::vector<match_id> matches() const override;
+  [[nodiscard]] std::optional<wire::match_entry> entry(match_id id) const override;
+  [[nodiscard]] std::optional<wire::shipped_seal> sealed(match_id id, segment_number number) const override;
+
+ private:
+  struct track {
+    match shown;
+    segment_number next = 0;
+    std::string init_hash;
+    std::uint64_t init_revision = 0;
+    std::optional<model::match_info> ending;  // waits for the last seals
+    millis seen_to_end_ms = 0;                // monotonic, since this machine's wall clock may be far out
+    absl::btree_map<segment_number, std::shared_ptr<const held_seal>> early;
+    std::deque<shared_bytes> newest_bases;  // kept whatever the cache's budget
+
+    [[nodiscard]] bool ended() const { return shown.info.ended_ms() != 0; }
+    [[nodiscard]] wire::head head() const;
+  };
+
+  bool apply(const wire::match_entry& entry);
+  bool apply(const wire::shipped_seal& shipped);
+  void skip_to(track& copy, segment_number first);
+  void advance(track& copy);
+  [[nodiscard]] std::size_t largest_newest_base_bytes() const;
+  [[nodiscard]] bool covers(const wire::head& named) const;
+
+  const util::scheduler& clock_;
+  const blob_cache& blobs_;
+  std::map<match_id, track> tracks_;
+  absl::flat_hash_map<std::string, match_id> by_name_;
+  std::set<match_id> live_;  // running, or ended and within retention
+  std::set<match_id> changed_;
+  std::uint32_t listing_version_ = 0;
+};
+
+}  // namespace touchline::feed

@@ -1,0 +1,58 @@
+// Which two machines of the site are its relays. Each machine decides alone: the first two, in an order that
+// all share, that answer it. Disagreement only costs a second copy of a segment.
+//
+// Silence is counted in pulses that went unanswered, and only while this machine itself keeps time. So one
+// that was frozen blames nobody when it wakes, and machines that share a starved host do not all turn to the
+// origins.
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <vector>
+
+#include "cluster/map_view.h"
+#include "feed/last_seen_table.h"
+#include "rpc/transport.h"
+
+namespace touchline::feed {
+
+constexpr std::size_t relays_per_site = 2;
+constexpr millis alive_ms = 1000;
+
+/// The site's machines in the order that they take on relaying: active, then draining, then dead.
+std::vector<node_id> relay_order(const cluster::map_view& view, site_id site);
+
+class relay_selector {
+ public:
+  relay_selector(const util::scheduler& clock, const cluster::map_view& view, const rpc::transport& peers,
+                 const last_seen_table& mates)
+      : clock_(clock), view_(view), peers_(peers), mates_(mates) {}
+
+  /// Chooses again, and counts one more pulse to each relay. Call it once a heartbeat.
+  void next_round();
+  /// A machine that was passed over gets its place back only when it is `ready` to be relied on.
+  void answered(node_id mate, bool ready);
+
+  /// First the one that takes the feed, then its standby. This machine may be among them.
+  [[nodiscard]] const std::vector<node_id>& relays() const { return relays_; }
+  /// Machines worth asking this round whether they could be relays.
+  [[nodiscard]] const std::vector<node_id>& probes() const { return probes_; }
+
+ private:
+  [[nodiscard]] bool passed_over(node_id mate);
+  [[nodiscard]] bool fit_to_judge();
+  void look_further(const std::vector<node_id>& order);
+
+  const util::scheduler& clock_;
+  const cluster::map_view& view_;
+  const rpc::transport& peers_;
+  const last_seen_table& mates_;
+  absl::flat_hash_map<node_id, int> unanswered_;
+  std::vector<node_id> relays_;
+  std::vector<node_id> probes_;
+  std::uint64_t round_ = 0;
+  millis round_ms_ = 0;
+  bool ever_answered_ = false;
+};
+
+}  // namespace touchline::feed

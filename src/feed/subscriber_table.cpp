@@ -1,0 +1,61 @@
+#include "feed/subscriber_table.h"
+
+#include <algorithm>
+
+namespace touchline::feed {
+namespace {
+
+constexpr millis subscription_ms = 1500;
+/// Taken off the best estimate at each pulse: far more than two clocks can drift apart in between.
+constexpr millis drift_ms = 1;
+
+}  // namespace
+
+bool subscriber_table::admit(node_id from, const wire::pulse& pulse) {
+  const millis now_ms = clock_.now_ms();
+  const auto [entry, added] = listeners_.try_emplace(from);
+  listener& known = entry->second;
+  const bool fresh = added || known.incarnation != pulse.incarnation();
+  const bool was_probing = known.probing;
+  const millis ahead_ms = pulse.clock_ms() - now_ms;
+  known = {.incarnation = pulse.incarnation(),
+           .ahead_ms = fresh ? ahead_ms : std::max(ahead_ms, known.ahead_ms - drift_ms),
+           .pulsed_ms = now_ms,
+           .probing = pulse.probe(),
+           .wants_updates = pulse.wants_updates(),
+           .wants_bulletins = pulse.wants_bulletins()};
+  return fresh || was_probing || pulse.probe();
+}
+
+void subscriber_table::prune() {
+  const millis oldest_ms = clock_.now_ms() - subscription_ms;
+  absl::erase_if(listeners_, [&](const auto& entry) { return entry.second.pulsed_ms < oldest_ms; });
+}
+
+std::vector<node_id> subscriber_table::regulars() const {
+  std::vector<node_id> nodes;
+  for (const auto& [node, known] : listeners_) {
+    if (!known.probing) {
+      nodes.push_back(node);
+    }
+  }
+  return nodes;
+}
+
+std::vector<node_id> subscriber_table::wanting_updates() const {
+  std::vector<node_id> nodes = regulars();
+  std::erase_if(nodes, [&](node_id node) { return !at(node).wants_updates; });
+  return nodes;
+}
+
+void subscriber_table::send_beat(node_id to, wire::packet& packet, std::optional<millis> vouched_ms) {
+  const listener& known = at(to);
+  wire::beat& beat = *packet.mutable_down();
+  beat.set_incarnation(known.incarnation);
+  if (vouched_ms) {
+    beat.set_vouched_ms(*vouched_ms + known.ahead_ms);
+  }
+  send(peers_, to, packet);
+}
+
+}  // namespace touchline::feed

@@ -1,0 +1,114 @@
+#include "feed/update_builder.h"
+
+#include <algorithm>
+
+namespace touchline::feed {
+namespace {
+
+/// The asker comes back for the rest.
+constexpr int max_seals_an_update = 1024;
+/// A peer with this much unread gains nothing from more, and will ask again.
+constexpr std::size_t max_backlog_bytes = std::size_t{24} << 20;
+
+}  // namespace
+
+void update_builder::answer(node_id to, const wire::request& wanted) {
+  if (peers_.queued_bytes(to, rpc::channel::feed_bulk) > max_backlog_bytes) {
+    return;
+  }
+  if (wanted.map()) {
+    send_map(std::span(&to, 1));
+  }
+  for (const wire::head& cursor : wanted.cursors()) {
+    send_match({to}, cursor.match(), cursor.next());
+  }
+  if (wanted.listing()) {
+    send_listing(to);
+  }
+  if (!wanted.hash().empty()) {
+    send_blob(to, wanted.hash());
+  }
+}
+
+void update_builder::send_map(std::span<const node_id> to) {
+  wire::packet packet;
+  packet.mutable_news()->set_map_epoch(view_.map().epoch());
+  packet.mutable_news()->set_map(view_.map().SerializeAsString());
+  send(peers_, to, packet);
+}
+
+void update_builder::send_listing(node_id to) {
+  wire::packet packet;
+  for (const match_id match : stock_.matches()) {
+    if (std::optional<wire::match_entry> entry = stock_.entry(match)) {
+      *packet.mutable_news()->add_matches() = std::move(*entry);
+    }
+  }
+  send(peers_, to, packet);
+}
+
+void update_builder::send_blob(node_id to, const std::string& hash) {
+  attach({}, hash, &wire::update::mutable_base, [this, to](wire::packet& packet) {
+    if (packet.has_news()) {
+      send(peers_, to, packet);
+    }
+  });
+}
+
+void update_builder::send_match(std::vector<node_id> to, match_id match, segment_number from) {
+  const std::optional<wire::match_entry> entry = stock_.entry(match);
+  if (!entry) {
+    return;
+  }
+  wire::packet packet;
+  wire::update& update = *packet.mutable_news();
+  *update.add_matches() = *entry;
+  for (from = std::max(from, entry->at().first()); update.seals_size() < max_seals_an_update; ++from) {
+    std::optional<wire::shipped_seal> next = stock_.sealed(match, from);
+    if (!next) {
+      break;
+    }
+    *update.add_seals() = std::move(*next);
+  }
+  attach(std::move(packet), entry->init_hash(), &wire::update::mutable_init,
+         [this, to = std::move(to)](wire::packet& filled) { send_with_base(to, std::move(filled)); });
+}
+
+void update_builder::send_segment(std::vector<node_id> to, match_id match, segment_number number) {
+  if (std::optional<wire::shipped_seal> sealed = stock_.sealed(match, number)) {
+    wire::packet packet;
+    *packet.mutable_news()->add_seals() = std::move(*sealed);
+    send_with_base(std::move(to), std::move(packet));
+  }
+}
+
+// Seals go even if the base cannot be read just now: one lost base must not stop the feed behind it.
+void update_builder::send_with_base(std::vector<node_id> to, wire::packet packet) {
+  const auto& seals = packet.news().seals();
+  if (!seals.empty() && packet.news().init().body().size() > bulk_bytes) {
+    wire::packet alone;  // with the base it could exceed the largest message
+    alone.mutable_news()->set_allocated_init(packet.mutable_news()->release_init());
+    send(peers_, to, alone);
+  }
+  std::string hash = seals.empty() ? std::string() : seals.rbegin()->sealed().base_hash();
+  attach(std::move(packet), std::move(hash), &wire::update::mutable_base,
+         [this, to = std::move(to)](wire::packet& filled) { send(peers_, to, filled); });
+}
+
+void update_builder::attach(wire::packet packet, std::string hash, blob_field field, packet_step then) {
+  if (hash.empty()) {
+    then(packet);
+    return;
+  }
+  read_(hash,
+        [packet = std::move(packet), hash, field, then = std::move(then)](const shared_bytes& bytes) mutable {
+          if (bytes) {
+            wire::blob& blob = *(packet.mutable_news()->*field)();
+            blob.set_hash(hash);
+            blob.set_body(*bytes);
+          }
+          then(packet);
+        });
+}
+
+}  // namespace touchline::feed

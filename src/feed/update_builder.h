@@ -1,0 +1,56 @@
+// Packs updates out of what a node holds. Origins and edges answer requests in the same way.
+#pragma once
+
+#include <functional>
+#include <optional>
+#include <string_view>
+#include <vector>
+
+#include "cluster/map_view.h"
+#include "feed/packets.h"
+#include "model/types.h"
+
+namespace touchline::feed {
+
+/// What a node can hand on.
+class update_source {
+ public:
+  virtual ~update_source() = default;
+
+  [[nodiscard]] virtual std::vector<match_id> matches() const = 0;
+  [[nodiscard]] virtual std::optional<wire::match_entry> entry(match_id match) const = 0;
+  [[nodiscard]] virtual std::optional<wire::shipped_seal> sealed(match_id match,
+                                                                 segment_number number) const = 0;
+};
+
+class update_builder {
+ public:
+  /// Gives a base or an initialisation segment, or null, now or later.
+  using reader = std::function<void(std::string_view hash, std::function<void(shared_bytes)> done)>;
+
+  update_builder(rpc::transport& peers, const cluster::map_view& view, const update_source& held, reader read)
+      : peers_(peers), view_(view), stock_(held), read_(std::move(read)) {}
+
+  void answer(node_id to, const wire::request& wanted);
+  void send_map(std::span<const node_id> to);
+  /// The match's catalogue and initialisation segment, its seals from `from` on, and the last one's base.
+  void send_match(std::vector<node_id> to, match_id match, segment_number from);
+  /// One seal and its base.
+  void send_segment(std::vector<node_id> to, match_id match, segment_number number);
+
+ private:
+  using blob_field = wire::blob* (wire::update::*)();
+  using packet_step = std::function<void(wire::packet&)>;
+
+  void send_listing(node_id to);
+  void send_blob(node_id to, const std::string& hash);
+  void send_with_base(std::vector<node_id> to, wire::packet packet);
+  void attach(wire::packet packet, std::string hash, blob_field field, packet_step then);
+
+  rpc::transport& peers_;
+  const cluster::map_view& view_;
+  const update_source& stock_;
+  reader read_;
+};
+
+}  // namespace touchline::feed

@@ -1,0 +1,62 @@
+#include "feed/upstream_selector.h"
+
+#include <algorithm>
+
+#include "feed/relay_selector.h"
+
+namespace touchline::feed {
+namespace {
+
+constexpr millis vouching_ms = 450;
+constexpr std::uint64_t rounds_to_connect = 3;
+constexpr int neighbour_patience_rounds = 4;
+/// Enough to outlast two lost sites, and few enough that losing every origin opens few connections.
+constexpr std::size_t sites_to_try = 4;
+
+}  // namespace
+
+void upstream_selector::next_round(bool standby) {
+  ++rounds_;
+  const auto vouching = [&](node_id node) { return vouching_.within(node, vouching_ms); };
+  suppliers_ = view_.origins();
+  if (!suppliers_.empty()) {
+    std::ranges::rotate(
+        suppliers_, suppliers_.begin() + static_cast<std::ptrdiff_t>(view_.own_site() % suppliers_.size()));
+  }
+  stranded_ = rounds_ > rounds_to_connect && std::ranges::none_of(suppliers_, vouching);
+  choose_neighbour(standby);
+  if (neighbour_) {
+    suppliers_.push_back(*neighbour_);
+  }
+  std::ranges::stable_partition(suppliers_, vouching);
+}
+
+void upstream_selector::choose_neighbour(bool standby) {
+  if (neighbour_ && vouching_.within(*neighbour_, vouching_ms) &&
+      view_.node(*neighbour_).state() == cluster::active) {
+    neighbour_silence_ = 0;
+    return;
+  }
+  if (neighbour_ && ++neighbour_silence_ < neighbour_patience_rounds) {
+    return;
+  }
+  std::vector<std::vector<node_id>> sites;
+  for (const site_id site : cluster::sites_near(view_.map(), view_.own_site())) {
+    std::vector<node_id> order = relay_order(view_, site);
+    if (!order.empty() && view_.node(order.front()).state() != cluster::dead) {
+      sites.push_back(std::move(order));
+    }
+    if (sites.size() == sites_to_try) {
+      break;
+    }
+  }
+  neighbour_silence_ = 0;
+  neighbour_.reset();
+  if (!sites.empty()) {
+    const std::size_t turn = neighbours_tried_++ + (standby ? 1 : 0);
+    const std::vector<node_id>& order = sites[turn % sites.size()];
+    neighbour_ = order[turn / sites.size() % std::min(relays_per_site, order.size())];
+  }
+}
+
+}  // namespace touchline::feed

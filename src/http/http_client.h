@@ -1,0 +1,99 @@
+// One keep-alive HTTP/1.1 connection, lean enough to have one for each of a million viewers.
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <string>
+#include <string_view>
+
+#include "http/http_fields.h"
+#include "io/loop.h"
+
+namespace touchline::io {
+class tls_client;
+}
+
+namespace touchline::http {
+
+/// What a client trusts and presents. One can serve any number of connections.
+/// An empty `ca_file` trusts the system's authorities. The other two are for mutual TLS.
+std::shared_ptr<io::tls_client> make_tls_client(const std::string& ca_file,
+                                                const std::string& certificate_file = {},
+                                                const std::string& key_file = {});
+
+struct url_parts {
+  std::string origin;  // http://host:port
+  std::string target;  // /path?query
+};
+/// Both are empty if it is not an http or https URL.
+url_parts split_url(std::string_view url);
+
+/// Its views need last only until send() returns.
+struct client_request {
+  std::string_view verb = "GET";
+  std::string_view target;
+  std::string_view headers;  // whole lines, each ending in CRLF
+  std::string_view body;
+  millis timeout_ms = 5000;  // for connecting, sending and the whole answer
+};
+
+/// Its views are valid during the callback only.
+struct client_response {
+  int status = 0;          // 0: there was no answer, and the connection has been dropped
+  std::string_view error;  // why not
+  std::string_view body;
+  http_fields fields;
+
+  /// Empty if absent. Names compare without case.
+  [[nodiscard]] std::string_view header(std::string_view name) const;
+};
+
+struct http_client_options {
+  std::shared_ptr<io::tls_client> tls;  // for https; the system's authorities if null
+  std::string source_address;           // optional: the local IP address to connect from
+};
+
+/// One request at a time. It connects when it needs to. The callback never runs before send() returns, and
+/// may send again or destroy the connection.
+class http_connection {
+ public:
+  using callback = std::function<void(const client_response&)>;
+
+  http_connection(io::loop& owner, std::string_view origin, const http_client_options& options = {});
+  ~http_connection();
+
+  void send(const client_request& request, callback done);
+  /// Drops the connection. A pending callback never runs.
+  void close();
+  /// Stops or resumes reading from the socket, as a stalled player does.
+  void pause_reading(bool paused);
+  /// Whether a callback is pending.
+  [[nodiscard]] bool busy() const;
+
+ private:
+  class state;
+  std::unique_ptr<state> state_;
+};
+
+/// Any number of requests at once to any origins, over pooled connections. Destroying it drops the callbacks.
+class http_client {
+ public:
+  explicit http_client(io::loop& owner, http_client_options options = {});
+  ~http_client();
+
+  void send(std::string_view origin, const client_request& request, http_connection::callback done);
+
+ private:
+  class pool;
+  std::unique_ptr<pool> pool_;
+};
+
+struct fetched {
+  int status = 0;
+  std::string body;  // or the error, if status is 0
+};
+/// One blocking request, for commands and tests.
+fetched fetch(std::string_view origin, const client_request& request,
+              const http_client_options& options = {});
+
+}  // namespace touchline::http

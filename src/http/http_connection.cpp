@@ -1,0 +1,244 @@
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "http/http_client.h"
+#include "http/http_reader.h"
+#include "io/dialer.h"
+#include "io/stream.h"
+#include "util/bytes.h"
+
+namespace touchline::http {
+namespace {
+
+constexpr millis first_redial_ms = 130;
+constexpr millis last_redial_ms = 2 * first_redial_ms;
+constexpr std::size_t max_answer_bytes = std::size_t{256} << 20;
+constexpr std::string_view scheme_end = "://";
+
+std::string_view authority_of(std::string_view origin) {
+  return origin.empty() ? origin : origin.substr(origin.find(scheme_end) + scheme_end.size());
+}
+
+const io::tls_client& system_trust() {
+  static const io::tls_client client({}, {}, {});
+  return client;
+}
+
+}  // namespace
+
+/// Whatever runs the callback does nothing after it, since the callback may destroy this object.
+class http_connection::state final : public io::watcher {
+ public:
+  state(io::loop& owner, std::string_view origin, http_client_options options)
+      : loop_(owner),
+        origin_(split_url(origin).origin),
+        options_(std::move(options)),
+        stream_(owner.foreground(), *this) {}
+  ~state() override {
+    loop_.cancel(deadline_);
+    loop_.cancel(redial_);
+  }
+
+  void send(const client_request& request, callback done) {
+    if (busy()) {
+      close();
+    }
+    done_ = std::move(done);
+    no_body_ = request.verb == "HEAD";
+    deadline_ = loop_.after(request.timeout_ms, [this] { fail("timed out"); });
+    const std::string head = head_of(request);
+    if (stream_.is_open()) {
+      stream_.write({head, request.body});
+    } else {
+      connect(share(head + std::string(request.body)), first_redial_ms);
+    }
+  }
+
+  void close() {
+    loop_.cancel(deadline_);
+    loop_.cancel(redial_);
+    done_ = nullptr;
+    dialer_.cancel();
+    stream_.close();
+    reader_ = {};
+    input_.clear();
+  }
+
+  void pause_reading(bool paused) {
+    paused_ = paused;
+    if (!paused && stream_.is_open()) {
+      stream_.revisit();
+    }
+  }
+
+  [[nodiscard]] bool busy() const { return done_ != nullptr; }
+
+ private:
+  [[nodiscard]] std::string head_of(const client_request& request) const {
+    const bool has_body = !request.body.empty() || request.verb == "POST" || request.verb == "PUT";
+    return fmt::format("{} {} HTTP/1.1\r\nHost: {}\r\n{}{}\r\n", request.verb,
+                       request.target.empty() ? "/" : request.target, authority_of(origin_), request.headers,
+                       has_body ? fmt::format("Content-Length: {}\r\n", request.body.size()) : "");
+  }
+
+  void connect(const shared_bytes& request, millis redial_ms) {
+    if (origin_.empty()) {
+      fail_soon("the URL must start with http:// or https:// and a host");
+      return;
+    }
+    const bool secure = origin_.starts_with("https");
+    const io::endpoint to = io::split_endpoint(authority_of(origin_), secure ? "443" : "80");
+    dialer_.dial(
+        loop_, to, options_.source_address,
+        [this, secure, host = to.host, request, redial_ms](io::unique_fd socket, const std::string& failure) {
+          if (!socket) {
+            fail_soon(failure);
+            return;
+          }
+          redial_if_unanswered(socket.get(), request, redial_ms);
+          stream_.open(std::move(socket), secure ? trust().connect(host) : nullptr);
+          stream_.write({}, request);
+          dialer_.cancel();
+        });
+  }
+
+  /// TCP repeats a lost SYN after a whole second, which is longer than a viewer can wait.
+  void redial_if_unanswered(int fd, const shared_bytes& request, millis after_ms) {
+    if (after_ms > last_redial_ms) {
+      return;
+    }
+    const auto jitter_ms = static_cast<millis>(util::stable_hash(fd, loop_.now_ms()) % (after_ms / 2));
+    redial_ = loop_.after(after_ms + jitter_ms, [this, fd, request, after_ms] {
+      if (busy() && stream_.is_open() && io::is_connecting(fd)) {
+        stream_.close();
+        connect(request, 2 * after_ms);
+      }
+    });
+  }
+
+  [[nodiscard]] const io::tls_client& trust() const { return options_.tls ? *options_.tls : system_trust(); }
+
+  void on_ready(std::uint32_t events) override {
+    stream_.notice(events);
+    if (paused_) {
+      return;
+    }
+    std::string_view input = stream_.read(loop_.read_buffer());
+    if (stream_.has_input()) {
+      stream_.revisit();
+    }
+    if (!busy()) {
+      if (!input.empty() || stream_.ended()) {
+        close();
+      }
+      return;
+    }
+    std::string joined = std::exchange(input_, {});
+    if (!joined.empty()) {
+      input = joined.append(input);
+    }
+    read_answer(input);
+  }
+
+  void read_answer(std::string_view input) {
+    http_message answer;
+    read_outcome outcome = reader_.read(input, {max_answer_bytes, no_body_}, answer);
+    while (outcome == read_outcome::complete && answer.status < 200) {
+      answer = {};
+      outcome = reader_.read(input, {max_answer_bytes, no_body_}, answer);
+    }
+    if (outcome == read_outcome::incomplete && stream_.ended() && stream_.failure().empty()) {
+      outcome = reader_.read_end(answer);
+    }
+    if (outcome == read_outcome::complete) {
+      finish(answer, input.empty());
+    } else if (outcome != read_outcome::incomplete) {
+      fail("the answer is not HTTP, or is too large");
+    } else if (stream_.ended()) {
+      const std::string failure = stream_.failure();
+      fail(failure.empty() ? "the server closed the connection" : failure);
+    } else {
+      input_ = input;
+    }
+  }
+
+  void finish(const http_message& answer, bool nothing_follows) {
+    const callback done = std::exchange(done_, nullptr);
+    loop_.cancel(deadline_);
+    if (!answer.keep_alive || !nothing_follows || stream_.ended() || stream_.queued_bytes() > 0) {
+      close();
+    }
+    done({.status = answer.status,
+          .body = answer.body,
+          .fields = {answer.fields.data(), answer.fields.size()}});
+  }
+
+  void fail(std::string_view cause) {
+    const callback done = std::exchange(done_, nullptr);
+    if (!stream_.connected()) {
+      dialer_.skip_address();
+    }
+    close();
+    done({.error = cause});
+  }
+
+  void fail_soon(const std::string& cause) {
+    loop_.cancel(deadline_);
+    deadline_ = loop_.after(0, [this, cause] { fail(cause); });
+  }
+
+  io::loop& loop_;
+  std::string origin_;
+  http_client_options options_;
+  io::dialer dialer_;
+  io::stream stream_;
+  http_reader<false> reader_;
+  std::string input_;  // received, and not yet parsed
+  callback done_;
+  io::loop::timer_id deadline_ = 0;
+  io::loop::timer_id redial_ = 0;
+  bool no_body_ = false;
+  bool paused_ = false;
+};
+
+url_parts split_url(std::string_view url) {
+  if (!url.starts_with("http://") && !url.starts_with("https://")) {
+    return {};
+  }
+  url = url.substr(0, url.find('#'));
+  const std::size_t host_start = url.find(scheme_end) + scheme_end.size();
+  const std::size_t host_end = std::min(url.find_first_of("/?", host_start), url.size());
+  if (host_end == host_start) {
+    return {};
+  }
+  const std::string_view target = url.substr(host_end);
+  return {std::string(url.substr(0, host_end)), (target.starts_with('/') ? "" : "/") + std::string(target)};
+}
+
+std::string_view client_response::header(std::string_view name) const {
+  return find_field(fields, name);
+}
+
+http_connection::http_connection(io::loop& owner, std::string_view origin, const http_client_options& options)
+    : state_(std::make_unique<state>(owner, origin, options)) {}
+
+http_connection::~http_connection() = default;
+
+void http_connection::send(const client_request& request, callback done) {
+  state_->send(request, std::move(done));
+}
+
+void http_connection::close() {
+  state_->close();
+}
+
+void http_connection::pause_reading(bool paused) {
+  state_->pause_reading(paused);
+}
+
+bool http_connection::busy() const {
+  return state_->busy();
+}
+
+}  // namespace touchline::http

@@ -1,0 +1,205 @@
+// Beast 1.81 asserts on a valid empty chunked body whose last bytes arrive apart, which any client can send.
+#define BOOST_DISABLE_ASSERTS
+
+#include "http/http_reader.h"
+
+#include <boost/beast/http/basic_parser.hpp>
+#include <functional>
+#include <string>
+
+namespace touchline::http {
+namespace {
+
+namespace http = boost::beast::http;
+using boost::beast::error_code;
+using beast_text = boost::beast::string_view;
+
+constexpr int http_1_1 = 11;
+
+/// Beast's parser, with what it finds put into an http_message.
+template <bool IsRequest>
+class message_parser final : public http::basic_parser<IsRequest> {
+ public:
+  message_parser(const read_rules& rules, http_message& into) : message_(into) {
+    this->header_limit(max_head_bytes);
+    this->body_limit(rules.max_body_bytes);
+    this->skip(rules.no_body);
+  }
+
+  /// Parses as far as the end of the head, or of one piece of the body.
+  error_code feed(std::string_view& input) {
+    input_ = input;
+    error_code error;
+    input.remove_prefix(this->put({input.data(), input.size()}, error));
+    return error;
+  }
+
+  [[nodiscard]] const std::string& body() const { return body_; }
+
+ private:
+  void on_request_impl(http::verb /*verb*/, beast_text method, beast_text target, int version,
+                       error_code& /*error*/) override {
+    message_.method = method;
+    message_.target = target;
+    version_ = version;
+  }
+
+  void on_response_impl(int status, beast_text /*reason*/, int version, error_code& /*error*/) override {
+    message_.status = status;
+    version_ = version;
+  }
+
+  void on_field_impl(http::field known, beast_text name, beast_text value, error_code& error) override {
+    if (in_body_) {
+      return;  // a trailer
+    }
+    // Beast passes a value that was folded over several lines in a buffer of its own, which does not last.
+    const std::less<> before;
+    if (!value.empty() && (before(value.data(), input_.data()) || before(&input_.back(), value.data()))) {
+      error = http::error::bad_obs_fold;
+    }
+    has_transfer_encoding_ |= known == http::field::transfer_encoding;
+    message_.fields.push_back({name, value});
+  }
+
+  void on_header_impl(error_code& error) override {
+    in_body_ = true;
+    message_.keep_alive = version_ >= http_1_1 && this->keep_alive();
+    if (has_transfer_encoding_ && !this->chunked()) {
+      error = http::error::bad_transfer_encoding;
+    }
+  }
+
+  void on_body_init_impl(const boost::optional<std::uint64_t>& length, error_code& /*error*/) override {
+    if constexpr (!IsRequest) {  // a client's word is not worth memory
+      body_.reserve(length.value_or(0));
+    }
+  }
+
+  std::size_t on_body_impl(beast_text bytes, error_code& /*error*/) override {
+    body_ += std::string_view(bytes);
+    return bytes.size();
+  }
+
+  std::size_t on_chunk_body_impl(std::uint64_t /*left*/, beast_text bytes, error_code& error) override {
+    return on_body_impl(bytes, error);
+  }
+
+  void on_chunk_header_impl(std::uint64_t /*size*/, beast_text /*extensions*/,
+                            error_code& /*error*/) override {}
+  void on_finish_impl(error_code& /*error*/) override {}
+
+  http_message& message_;
+  std::string_view input_;
+  std::string body_;
+  int version_ = 0;
+  bool in_body_ = false;
+  bool has_transfer_encoding_ = false;
+};
+
+read_outcome outcome_of(const error_code& error) {
+  if (error == http::error::need_more) {
+    return read_outcome::incomplete;
+  }
+  if (error == http::error::header_limit) {
+    return read_outcome::head_too_large;
+  }
+  return error == http::error::body_limit ? read_outcome::body_too_large : read_outcome::malformed;
+}
+
+}  // namespace
+
+template <bool IsRequest>
+struct http_reader<IsRequest>::partial {
+  partial(std::string_view head_bytes, const read_rules& rules) : head(head_bytes), parser(rules, message) {
+    std::string_view input = head;
+    parser.feed(input);
+  }
+
+  std::string head;
+  http_message message;
+  message_parser<IsRequest> parser;
+};
+
+template <bool IsRequest>
+read_outcome http_reader<IsRequest>::read(std::string_view& input, const read_rules& rules,
+                                          http_message& into) {
+  if (partial_) {
+    return read_body(input, into);
+  }
+  while (input.starts_with("\r\n")) {
+    input.remove_prefix(2);
+  }
+  if (input.empty() || input == "\r") {
+    return read_outcome::incomplete;
+  }
+  message_parser<IsRequest> parser(rules, into);
+  std::string_view rest = input.substr(0, max_head_bytes);
+  const std::size_t offered = rest.size();
+  if (const error_code error = parser.feed(rest)) {
+    const read_outcome outcome = outcome_of(error);
+    return outcome == read_outcome::incomplete && offered == max_head_bytes ? read_outcome::head_too_large
+                                                                            : outcome;
+  }
+  const std::string_view head = input.substr(0, offered - rest.size());
+  input.remove_prefix(head.size());
+  if (parser.is_done()) {
+    return read_outcome::complete;
+  }
+  if (const auto length = parser.content_length(); length && *length <= input.size()) {
+    into.body = input.substr(0, *length);
+    input.remove_prefix(*length);
+    return read_outcome::complete;
+  }
+  partial_ = std::make_shared<partial>(head, rules);
+  return read_body(input, into);
+}
+
+template <bool IsRequest>
+read_outcome http_reader<IsRequest>::read_body(std::string_view& input, http_message& into) {
+  while (!partial_->parser.is_done()) {
+    if (input.empty()) {
+      return read_outcome::incomplete;
+    }
+    if (const error_code error = partial_->parser.feed(input)) {
+      const read_outcome outcome = outcome_of(error);
+      // What is left over is a chunk's header or the trailers.
+      return outcome == read_outcome::incomplete && input.size() >= max_head_bytes
+                 ? read_outcome::head_too_large
+                 : outcome;
+    }
+  }
+  return hand_over(into);
+}
+
+template <bool IsRequest>
+read_outcome http_reader<IsRequest>::read_end(http_message& into) {
+  error_code error;
+  if (partial_) {
+    partial_->parser.put_eof(error);
+  }
+  return partial_ && !error ? hand_over(into) : read_outcome::incomplete;
+}
+
+template <bool IsRequest>
+read_outcome http_reader<IsRequest>::hand_over(http_message& into) {
+  into = partial_->message;
+  into.body = partial_->parser.body();
+  into.storage = std::move(partial_);
+  return read_outcome::complete;
+}
+
+template <bool IsRequest>
+const http_message* http_reader<IsRequest>::unfinished() const {
+  return partial_ ? &partial_->message : nullptr;
+}
+
+template <bool IsRequest>
+std::size_t http_reader<IsRequest>::buffered_bytes() const {
+  return partial_ ? partial_->head.size() + partial_->parser.body().size() : 0;
+}
+
+template class http_reader<true>;
+template class http_reader<false>;
+
+}  // namespace touchline::http

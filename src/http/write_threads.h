@@ -1,0 +1,41 @@
+// Spreads a burst of answers over several cores. Nearly all the cost of an answer is its system call (and its
+// encryption), so that is all that leaves the loop.
+//
+// - From submit() until written(), the loop does not touch the connection's stream.
+// - What an answer says was checked when it was submitted. One that then waits too long, because the process
+//   was frozen say, is never sent: its connection is closed instead.
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <string_view>
+
+#include "io/loop.h"
+#include "io/poller.h"
+
+namespace touchline::http {
+
+class server_connection;
+
+class write_threads final : public io::watcher {
+ public:
+  write_threads(io::loop& owner, std::size_t threads) : loop_(owner), threads_(threads) {}
+
+  void submit(server_connection& to, std::string_view head, std::string_view body, shared_bytes tail);
+  /// Whether every thread has enough queued to keep it busy.
+  [[nodiscard]] bool saturated() const;
+
+ private:
+  struct batch;
+
+  void on_ready(std::uint32_t events) override;
+  void hand_off();
+
+  io::loop& loop_;
+  std::size_t threads_;
+  std::shared_ptr<batch> filling_;
+  std::size_t batches_out_ = 0;
+  std::optional<io::workers> workers_;  // started by the first burst
+};
+
+}  // namespace touchline::http

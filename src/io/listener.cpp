@@ -1,0 +1,78 @@
+#include "io/listener.h"
+
+#include <fcntl.h>
+#include <sys/epoll.h>
+
+#include <system_error>
+
+#include "util/log.h"
+
+namespace touchline::io {
+namespace {
+
+constexpr int accepts_per_turn = 16;
+constexpr millis retry_ms = 50;
+
+unique_fd accept_from(const unique_fd& socket) {
+  return unique_fd(accept4(socket.get(), nullptr, nullptr, SOCK_NONBLOCK | SOCK_CLOEXEC));
+}
+
+unique_fd copy_of(const unique_fd& fd) {
+  return unique_fd(fcntl(fd.get(), F_DUPFD_CLOEXEC, 0));
+}
+
+}  // namespace
+
+listener::listener(loop& owner, poller& events, const std::string& host_and_port, acceptor on_accept)
+    : events_(events),
+      socket_(listen_on(host_and_port)),
+      reserve_(copy_of(socket_)),
+      on_accept_(std::move(on_accept)),
+      retry_(owner) {
+  if (!events_.add(socket_.get(), EPOLLIN | EPOLLET, *this)) {
+    throw std::system_error(errno, std::generic_category(), "cannot listen on " + host_and_port);
+  }
+}
+
+listener::~listener() {
+  events_.remove(socket_.get(), *this);
+}
+
+void listener::on_ready(std::uint32_t /*events*/) {
+  for (int accepted = 0; accepted < accepts_per_turn; ++accepted) {
+    if (!accept_one()) {
+      return;
+    }
+  }
+  events_.revisit(*this);
+}
+
+bool listener::accept_one() {
+  if (unique_fd socket = accept_from(socket_)) {
+    on_accept_(std::move(socket), false);
+    return true;
+  }
+  const int error = errno;
+  if (error == EAGAIN) {
+    return false;
+  }
+  if (error == ECONNABORTED || ((error == EMFILE || error == ENFILE) && turn_one_away())) {
+    return true;
+  }
+  log::warn("cannot accept connections", {{"cause", std::generic_category().message(error)}});
+  retry_.once(retry_ms, [this] { events_.revisit(*this); });
+  return false;
+}
+
+bool listener::turn_one_away() {
+  reserve_.reset();
+  unique_fd socket = accept_from(socket_);
+  const bool accepted = static_cast<bool>(socket);
+  if (accepted) {
+    on_accept_(std::move(socket), true);
+  }
+  reserve_ = copy_of(socket_);
+  return accepted;
+}
+
+}  // namespace touchline::io

@@ -1,0 +1,37 @@
+// Accepts connections a few at a turn, and outlives running out of descriptors: it keeps one in reserve, so
+// that it can still take each caller off the queue and tell it to go elsewhere.
+#pragma once
+
+#include <functional>
+#include <string>
+
+#include "io/loop.h"
+#include "io/poller.h"
+
+namespace touchline::io {
+
+class listener final : public watcher {
+ public:
+  /// If `out_of_files` is set, the socket must be closed before the call returns.
+  using acceptor = std::function<void(unique_fd socket, bool out_of_files)>;
+
+  /// Throws if it cannot listen.
+  listener(loop& owner, poller& events, const std::string& host_and_port, acceptor on_accept);
+  ~listener() override;
+
+  [[nodiscard]] int fd() const { return socket_.get(); }
+
+ private:
+  void on_ready(std::uint32_t events) override;
+  /// False once there is nobody left to accept.
+  bool accept_one();
+  bool turn_one_away();
+
+  poller& events_;
+  unique_fd socket_;
+  unique_fd reserve_;
+  acceptor on_accept_;
+  util::timer retry_;
+};
+
+}  // namespace touchline::io

@@ -1,0 +1,71 @@
+// The one thread that owns a process's state: timers, sockets, and results from other threads.
+// Each turn serves other nodes first, then timers, then one small batch of viewers, so no flood starves them.
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <span>
+#include <string>
+
+#include "util/scheduler.h"
+
+namespace touchline::io {
+
+class poller;
+class workers;
+
+class loop final : public util::scheduler {
+ public:
+  /// Raises the process's limit on open files as far as it may go.
+  loop();
+  ~loop() override;
+
+  /// Until stop().
+  void run();
+  /// These two may be called from any thread.
+  void stop();
+  void post(std::function<void()> task);
+
+  /// After handling input, naps for half a millisecond before it waits for more. For a load generator: on
+  /// loopback it is the sender that pays to wake a sleeping reader, which no real viewer would cost a server.
+  void gather_input();
+
+  /// The handler runs on the loop.
+  void on_signal(int signal, std::function<void()> handler);
+
+  [[nodiscard]] millis now_ms() const override;
+  [[nodiscard]] millis wall_ms() const override;
+  timer_id after(millis delay_ms, std::function<void()> task) override;
+  void cancel(timer_id id) override;
+
+  /// For this layer's sockets. The background gets what time the foreground and the timers leave.
+  poller& foreground();
+  poller& background();
+  /// While it is muted, the background's sockets do not wake the loop.
+  void mute_background(bool muted);
+  /// Where every socket reads to. What a watcher needs beyond its call, it must copy.
+  std::span<char> read_buffer();
+  /// Threads that look up host names, started at the first use.
+  workers& name_lookups();
+
+ private:
+  struct state;
+  std::unique_ptr<state> state_;
+};
+
+/// Threads for work that blocks or computes. Jobs start in order; one thread also finishes them in order.
+class workers {
+ public:
+  workers(loop& owner, std::size_t threads, const std::string& name);
+  /// Waits for the running jobs and drops the rest. No `done` runs afterwards.
+  ~workers();
+
+  /// `job` runs on a worker, and then `done` on the loop.
+  void run(std::function<void()> job, std::function<void()> done);
+
+ private:
+  struct state;
+  std::shared_ptr<state> state_;
+};
+
+}  // namespace touchline::io

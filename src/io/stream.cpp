@@ -1,0 +1,194 @@
+#include "io/stream.h"
+
+#include <absl/container/inlined_vector.h>
+#include <sys/epoll.h>
+
+#include <array>
+#include <system_error>
+
+#include "io/stream_tls.h"
+
+namespace touchline::io {
+namespace {
+
+constexpr std::size_t max_gathered_pieces = 32;
+constexpr std::uint32_t hang_up_events = EPOLLRDHUP | EPOLLHUP | EPOLLERR;
+
+}  // namespace
+
+stream::stream(poller& events, watcher& owner) : events_(events), owner_(owner) {}
+
+stream::~stream() {
+  close();
+}
+
+void stream::open(unique_fd socket, tls_session session) {
+  close();
+  socket_ = std::move(socket);
+  if (session) {
+    tls_ = std::make_unique<tls_layer>(*this, std::move(session));
+  }
+  if (!events_.add(socket_.get(), EPOLLIN | EPOLLOUT | EPOLLRDHUP | EPOLLET, owner_)) {
+    status_ = {.error = errno, .ended = true, .write_closed = true};
+    revisit();
+  }
+}
+
+void stream::close() {
+  if (socket_) {
+    events_.remove(socket_.get(), owner_);
+  }
+  socket_.reset();
+  tls_.reset();
+  wire_ = {};
+  status_ = {};
+}
+
+void stream::notice(std::uint32_t events) {
+  status_.hung_up |= (events & hang_up_events) != 0;
+  status_.readable |= (events & (EPOLLIN | hang_up_events)) != 0;
+  status_.writable |= (events & (EPOLLOUT | EPOLLHUP | EPOLLERR)) != 0;
+  if (!status_.connected && (events & (EPOLLOUT | EPOLLERR)) == EPOLLOUT) {
+    status_.connected = true;
+    status_.tls_unread = tls_ != nullptr;  // the first read starts the handshake
+  }
+  flush();
+}
+
+std::size_t stream::receive(std::span<char> buffer) {
+  if (!status_.readable) {
+    return 0;
+  }
+  const ssize_t got = recv(socket_.get(), buffer.data(), buffer.size(), 0);
+  if (got > 0) {
+    status_.readable = status_.hung_up || static_cast<std::size_t>(got) == buffer.size();
+    return static_cast<std::size_t>(got);
+  }
+  status_.readable = false;
+  if (got == 0) {
+    status_.ended = true;
+  } else if (errno != EAGAIN) {
+    status_.ended = true;
+    note_error();
+  }
+  return 0;
+}
+
+std::string_view stream::read(std::span<char> buffer) {
+  if (!has_input()) {
+    return {};
+  }
+  if (!tls_) {
+    return {buffer.data(), receive(buffer)};
+  }
+  if (!status_.connected) {  // it has failed: learn why, without paying for the start of a handshake
+    receive(buffer);
+    status_.ended = true;
+    return {};
+  }
+  const std::size_t got = tls_->read(buffer);
+  flush();
+  return {buffer.data(), got};
+}
+
+std::size_t stream::transmit(std::span<iovec> pieces) {
+  const msghdr message{.msg_iov = pieces.data(), .msg_iovlen = pieces.size()};
+  const ssize_t sent = sendmsg(socket_.get(), &message, MSG_NOSIGNAL);
+  if (sent >= 0) {
+    return static_cast<std::size_t>(sent);
+  }
+  status_.writable = false;
+  if (errno != EAGAIN) {
+    status_.write_closed = true;
+    note_error();
+  }
+  return 0;
+}
+
+void stream::note_error() {
+  if (status_.error == 0) {  // the first is the cause
+    status_.error = errno;
+  }
+}
+
+void stream::write(std::initializer_list<std::string_view> parts, const shared_bytes& tail) {
+  std::size_t sent = 0;
+  if (!tls_ && status_.writable && wire_.empty()) {
+    absl::InlinedVector<iovec, 8> pieces;
+    for (const std::string_view part : parts) {
+      pieces.push_back(to_iovec(part));
+    }
+    if (tail) {
+      pieces.push_back(to_iovec(*tail));
+    }
+    sent = transmit({pieces.data(), pieces.size()});
+  }
+  for (const std::string_view part : parts) {
+    const std::size_t done = std::min(sent, part.size());
+    queue(part.substr(done));
+    sent -= done;
+  }
+  if (tail && tls_) {
+    tls_->queue(tail);
+  } else if (tail) {
+    wire_.append(tail, sent);
+  }
+  flush();
+}
+
+void stream::queue(std::string_view bytes) {
+  if (status_.write_closed) {
+    return;
+  }
+  if (tls_) {
+    tls_->queue(bytes);
+  } else {
+    wire_.append(bytes);
+  }
+}
+
+void stream::flush_wire() {
+  while (!wire_.empty() && status_.writable && !status_.write_closed) {
+    std::array<iovec, max_gathered_pieces> pieces{};
+    wire_.consume(transmit(std::span(pieces).first(wire_.gather(pieces))));
+  }
+  if (status_.write_closed) {
+    wire_ = {};
+  }
+}
+
+void stream::flush() {
+  flush_wire();
+  while (tls_ && wire_.empty() && tls_->encrypt_batch()) {
+    flush_wire();
+  }
+}
+
+void stream::finish_writing() {
+  if (status_.write_closed) {
+    return;
+  }
+  if (tls_) {
+    tls_->say_goodbye();
+    flush_wire();
+  }
+  shutdown(socket_.get(), SHUT_WR);
+  status_.write_closed = true;
+}
+
+std::string stream::failure() const {
+  if (tls_ && !tls_->failure().empty()) {
+    return "TLS: " + std::string(tls_->failure());
+  }
+  return status_.error == 0 ? "" : std::generic_category().message(status_.error);
+}
+
+std::size_t stream::queued_bytes() const {
+  return status_.write_closed ? 0 : wire_.size() + (tls_ ? tls_->unencrypted().size() : 0);
+}
+
+std::size_t stream::copied_bytes() const {
+  return wire_.copied_bytes() + (tls_ ? tls_->unencrypted().copied_bytes() : 0);
+}
+
+}  // namespace touchline::io

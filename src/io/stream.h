@@ -1,0 +1,90 @@
+// One non-blocking TCP connection, plain or TLS, for the HTTP server, the HTTP client and the mesh alike.
+//
+// - Writes never fail and never block: what the socket cannot take is queued, and the owner bounds the queue.
+// - A failed write does not end reading, so what the peer sent before it went is still delivered.
+// - A read that comes back short has drained the socket, so a request costs one system call.
+// - It never calls its owner, and holds no buffer while there is nothing to send.
+#pragma once
+
+#include <initializer_list>
+#include <memory>
+#include <span>
+#include <string>
+#include <string_view>
+
+#include "io/poller.h"
+#include "io/tls.h"
+#include "io/write_queue.h"
+
+namespace touchline::io {
+
+class stream {
+ public:
+  /// `owner` is told of the socket's events, and must pass them to notice().
+  stream(poller& events, watcher& owner);
+  stream(const stream&) = delete;
+  stream& operator=(const stream&) = delete;
+  ~stream();
+
+  /// The socket may still be connecting. A null `session` means plain TCP. Writes wait for the first event.
+  void open(unique_fd socket, tls_session session);
+  /// Drops what is queued.
+  void close();
+  void notice(std::uint32_t events);
+  /// Asks for the owner to be called again, after the others that wait.
+  void revisit() { events_.revisit(owner_); }
+
+  /// Empty if nothing has arrived, or the input has ended.
+  std::string_view read(std::span<char> buffer);
+
+  /// Sends the parts and then `tail` with one system call.
+  void write(std::initializer_list<std::string_view> parts, const shared_bytes& tail = {});
+  /// Queues, for a later flush(). A large amount may start to leave at once.
+  void queue(std::string_view bytes);
+  void flush();
+  /// Tells the peer that nothing more follows. Call it once the queue is empty.
+  void finish_writing();
+
+  [[nodiscard]] int fd() const { return socket_.get(); }
+  [[nodiscard]] bool is_open() const { return static_cast<bool>(socket_); }
+  [[nodiscard]] bool connected() const { return status_.connected; }
+  /// Whether read() is worth calling.
+  [[nodiscard]] bool has_input() const { return !status_.ended && (status_.readable || status_.tls_unread); }
+  /// All input has been read, and there will be no more.
+  [[nodiscard]] bool ended() const { return status_.ended; }
+  /// The peer has closed its end, though what it sent before may still be unread.
+  [[nodiscard]] bool hung_up() const { return status_.hung_up; }
+  /// Why it ended, or empty if the peer simply closed.
+  [[nodiscard]] std::string failure() const;
+  [[nodiscard]] std::size_t queued_bytes() const;
+  /// The memory that the queue holds, shared tails apart.
+  [[nodiscard]] std::size_t copied_bytes() const;
+
+ private:
+  class tls_layer;
+
+  struct status {
+    int error = 0;  // errno
+    bool connected = false;
+    bool readable = false;
+    bool writable = false;
+    bool tls_unread = false;  // OpenSSL may hold input that the socket no longer does
+    bool hung_up = false;     // the end of the input is in the socket, so a short read has not drained it
+    bool ended = false;
+    bool write_closed = false;
+  };
+
+  std::size_t receive(std::span<char> buffer);
+  std::size_t transmit(std::span<iovec> pieces);
+  void flush_wire();
+  void note_error();
+
+  poller& events_;
+  watcher& owner_;
+  unique_fd socket_;
+  status status_;
+  write_queue wire_;
+  std::unique_ptr<tls_layer> tls_;
+};
+
+}  // namespace touchline::io

@@ -1,0 +1,185 @@
+#include "io/tls.h"
+
+#include <openssl/err.h>
+#include <openssl/ssl.h>
+
+#include <algorithm>
+#include <array>
+#include <new>
+#include <stdexcept>
+#include <system_error>
+
+#include "io/socket.h"
+#include "util/bytes.h"
+#include "util/files.h"
+#include "util/log.h"
+#include "util/metrics.h"
+
+namespace touchline::io {
+namespace {
+
+constexpr std::string_view psk_identity = "touchline";
+constexpr std::size_t cluster_read_ahead_bytes = std::size_t{96} << 10;
+
+void require(bool succeeded, const std::string& what) {
+  if (!succeeded) {
+    std::array<char, 256> cause{};
+    ERR_error_string_n(ERR_get_error(), cause.data(), cause.size());
+    ERR_clear_error();
+    throw std::runtime_error("cannot " + what + ": " + cause.data());
+  }
+}
+
+tls_context make_context(int oldest_version) {
+  tls_context context(SSL_CTX_new(TLS_method()));
+  require(context != nullptr, "set up TLS");
+  SSL_CTX_set_min_proto_version(context.get(), oldest_version);
+  SSL_CTX_set_options(context.get(), SSL_OP_NO_RENEGOTIATION | SSL_OP_IGNORE_UNEXPECTED_EOF);
+  SSL_CTX_set_mode(context.get(), SSL_MODE_RELEASE_BUFFERS);
+  SSL_CTX_set_read_ahead(context.get(), 1);
+  SSL_CTX_set_session_cache_mode(context.get(), SSL_SESS_CACHE_OFF);
+  return context;
+}
+
+void use_identity(SSL_CTX* context, const std::string& certificate_file, const std::string& key_file) {
+  SSL_CTX_set_default_passwd_cb(context, [](char*, int, int, void*) { return -1; });  // never prompt
+  require(SSL_CTX_use_certificate_chain_file(context, certificate_file.c_str()) == 1,
+          "read a PEM certificate from " + certificate_file);
+  require(SSL_CTX_use_PrivateKey_file(context, key_file.c_str(), SSL_FILETYPE_PEM) == 1 &&
+              SSL_CTX_check_private_key(context) == 1,
+          "read that certificate's unencrypted PEM key from " + key_file);
+}
+
+tls_session make_session(const tls_context& context, void (*set_role)(SSL*)) {
+  tls_session session(SSL_new(context.get()));
+  if (!session) {
+    throw std::bad_alloc();
+  }
+  set_role(session.get());
+  return session;
+}
+
+unsigned copy_key(SSL* session, unsigned char* into, unsigned room) {
+  const auto& key = *static_cast<const std::string*>(SSL_CTX_get_app_data(SSL_get_SSL_CTX(session)));
+  if (key.size() > room) {
+    return 0;
+  }
+  std::ranges::copy(key, into);
+  return static_cast<unsigned>(key.size());
+}
+
+unsigned offer_key(SSL* session, const char* /*hint*/, char* identity, unsigned identity_room,
+                   unsigned char* key, unsigned key_room) {
+  identity[psk_identity.copy(identity, identity_room - 1)] = '\0';
+  return copy_key(session, key, key_room);
+}
+
+unsigned find_key(SSL* session, const char* identity, unsigned char* key, unsigned key_room) {
+  return identity == psk_identity ? copy_key(session, key, key_room) : 0;
+}
+
+prometheus::Counter& reloads(const std::string& result) {
+  return util::counter("touchline_certificate_reloads_total", "Times that the certificate's files changed.",
+                       {{"result", result}});
+}
+
+}  // namespace
+
+void openssl_free::operator()(SSL* session) const {
+  SSL_free(session);
+}
+
+void openssl_free::operator()(SSL_CTX* context) const {
+  SSL_CTX_free(context);
+}
+
+tls_server::tls_server(std::string certificate_file, std::string key_file)
+    : certificate_file_(std::move(certificate_file)),
+      key_file_(std::move(key_file)),
+      loaded_(fingerprint()),
+      context_(load()) {}
+
+std::string tls_server::fingerprint() const {
+  try {
+    return util::sha256(util::read_file(certificate_file_) + util::read_file(key_file_));
+  } catch (const std::system_error&) {
+    return {};
+  }
+}
+
+tls_context tls_server::load() const {
+  tls_context context = make_context(TLS1_2_VERSION);
+  require(SSL_CTX_set_cipher_list(context.get(), "ECDHE+AESGCM:ECDHE+CHACHA20") == 1, "choose TLS ciphers");
+  SSL_CTX_set_num_tickets(context.get(), 1);
+  use_identity(context.get(), certificate_file_, key_file_);
+  return context;
+}
+
+tls_session tls_server::accept() const {
+  return make_session(context_, SSL_set_accept_state);
+}
+
+void tls_server::reload_if_changed() {
+  if (const std::string now = fingerprint(); std::exchange(loaded_, now) == now) {
+    return;
+  }
+  try {
+    context_ = load();
+    reloads("loaded").Increment();
+    log::info("certificate reloaded", {{"file", certificate_file_}});
+  } catch (const std::runtime_error& failure) {
+    reloads("refused").Increment();
+    log::warn("keeping the old certificate", {{"cause", failure.what()}});
+  }
+}
+
+tls_client::tls_client(const std::string& ca_file, const std::string& certificate_file,
+                       const std::string& key_file)
+    : context_(make_context(TLS1_2_VERSION)) {
+  SSL_CTX_set_verify(context_.get(), SSL_VERIFY_PEER, nullptr);
+  if (ca_file.empty()) {
+    SSL_CTX_set_default_verify_paths(context_.get());
+  } else {
+    require(SSL_CTX_load_verify_file(context_.get(), ca_file.c_str()) == 1,
+            "read PEM certificates from " + ca_file);
+  }
+  if (!certificate_file.empty()) {
+    use_identity(context_.get(), certificate_file, key_file);
+  }
+}
+
+tls_session tls_client::connect(const std::string& host) const {
+  tls_session session = make_session(context_, SSL_set_connect_state);
+  SSL_set1_host(session.get(), host.c_str());
+  if (!numeric_address({host, "0"})) {
+    SSL_set_tlsext_host_name(session.get(), host.c_str());
+  }
+  return session;
+}
+
+tls_cluster::tls_cluster(const std::string& cluster_key)
+    : key_(util::sha256("touchline mesh " + cluster_key)), context_(make_context(TLS1_3_VERSION)) {
+  SSL_CTX* context = context_.get();
+  require(SSL_CTX_set_ciphersuites(context, "TLS_AES_128_GCM_SHA256") == 1, "choose a TLS cipher");
+  // Part of the wire format, like the cipher. A host that prefers P-384 makes each link cost 15 times as
+  // much.
+  require(SSL_CTX_set1_groups_list(context, "X25519") == 1, "choose a key exchange");
+  SSL_CTX_set_app_data(context, &key_);
+  SSL_CTX_set_psk_client_callback(context, offer_key);
+  SSL_CTX_set_psk_server_callback(context, find_key);
+  SSL_CTX_set_num_tickets(context, 0);
+  SSL_CTX_set_default_read_buffer_len(context, cluster_read_ahead_bytes);
+}
+
+tls_session tls_cluster::accept() const {
+  return make_session(context_, SSL_set_accept_state);
+}
+
+tls_session tls_cluster::connect() const {
+  tls_session session = make_session(context_, SSL_set_connect_state);
+  // With no authority trusted, this refuses a peer that offers a certificate in place of the key.
+  SSL_set_verify(session.get(), SSL_VERIFY_PEER, nullptr);
+  return session;
+}
+
+}  // namespace touchline::io

@@ -1,0 +1,65 @@
+// OpenSSL contexts for the three kinds of TLS in use: serving HTTPS, calling it, and links between nodes.
+// Constructors throw, naming the file and the cause.
+#pragma once
+
+#include <openssl/types.h>
+
+#include <memory>
+#include <string>
+
+namespace touchline::io {
+
+struct openssl_free {
+  void operator()(SSL* session) const;
+  void operator()(SSL_CTX* context) const;
+};
+using tls_session = std::unique_ptr<SSL, openssl_free>;
+using tls_context = std::unique_ptr<SSL_CTX, openssl_free>;
+
+class tls_server {
+ public:
+  tls_server(std::string certificate_file, std::string key_file);
+
+  [[nodiscard]] tls_session accept() const;
+  /// Sessions that are open keep their certificate. So do new ones, if the new files do not load.
+  void reload_if_changed();
+
+ private:
+  /// Of the files' contents, since their times can stay the same through a change. Empty if one is missing.
+  [[nodiscard]] std::string fingerprint() const;
+  [[nodiscard]] tls_context load() const;
+
+  std::string certificate_file_;
+  std::string key_file_;
+  std::string loaded_;
+  tls_context context_;
+};
+
+class tls_client {
+ public:
+  tls_client(const std::string& ca_file, const std::string& certificate_file, const std::string& key_file);
+
+  /// The server's certificate must name `host`.
+  [[nodiscard]] tls_session connect(const std::string& host) const;
+
+ private:
+  tls_context context_;
+};
+
+/// TLS 1.3 with a pre-shared key and ECDHE. Each side proves that it has the key; no certificate is accepted.
+class tls_cluster {
+ public:
+  explicit tls_cluster(const std::string& cluster_key);
+  tls_cluster(const tls_cluster&) = delete;
+  tls_cluster& operator=(const tls_cluster&) = delete;
+  ~tls_cluster() = default;
+
+  [[nodiscard]] tls_session accept() const;
+  [[nodiscard]] tls_session connect() const;
+
+ private:
+  std::string key_;
+  tls_context context_;
+};
+
+}  // namespace touchline::io

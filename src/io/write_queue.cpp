@@ -1,0 +1,55 @@
+#include "io/write_queue.h"
+
+#include <algorithm>
+
+namespace touchline::io {
+
+void write_queue::append(std::string_view bytes) {
+  if (bytes.empty()) {
+    return;
+  }
+  if (pieces_.empty() || pieces_.back().shared || pieces_.back().copied.size() + bytes.size() > join_bytes) {
+    pieces_.emplace_back();
+  }
+  pieces_.back().copied += bytes;
+  size_ += bytes.size();
+}
+
+void write_queue::append(shared_bytes bytes, std::size_t from) {
+  if (from < bytes->size()) {
+    size_ += bytes->size() - from;
+    pieces_.push_back({.shared = std::move(bytes), .done = from});
+  }
+}
+
+std::size_t write_queue::gather(std::span<iovec> into) const {
+  const std::size_t count = std::min(into.size(), pieces_.size());
+  for (std::size_t i = 0; i < count; ++i) {
+    into[i] = to_iovec(pieces_[i].rest());
+  }
+  return count;
+}
+
+void write_queue::consume(std::size_t bytes) {
+  size_ -= bytes;
+  if (size_ == 0) {
+    pieces_ = std::vector<piece>();
+    return;
+  }
+  auto first_kept = pieces_.begin();
+  for (; bytes >= first_kept->rest().size(); ++first_kept) {
+    bytes -= first_kept->rest().size();
+  }
+  first_kept->done += bytes;
+  pieces_.erase(pieces_.begin(), first_kept);
+}
+
+std::size_t write_queue::copied_bytes() const {
+  std::size_t total = 0;
+  for (const piece& each : pieces_) {
+    total += each.copied.size();
+  }
+  return total;
+}
+
+}  // namespace touchline::io

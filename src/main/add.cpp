@@ -1,0 +1,46 @@
+#include <fmt/format.h>
+
+#include "cluster/config/settings_file.h"
+#include "main/maintenance_options.h"
+
+namespace touchline::cli {
+namespace {
+
+struct add_options {
+  maintenance_options common;
+  bool no_wait = false;
+};
+
+int run(const add_options& options) {
+  const std::string path = ctl::read_cluster_file(options.common.cluster).settings_file;
+  ctl::maintenance running = options.common.connect();
+  const ctl::name_list added = running.publish(cluster::roster_of(cluster::read_settings_file(path)));
+  if (added.empty()) {
+    fmt::print("The cluster already has every node of {}. 'touchline init --add' appends more.\n", path);
+    return 0;
+  }
+  fmt::print(stderr, "The origins know of {}. Each serves once it has been started.\n",
+             fmt::join(added, ", "));
+  if (!options.no_wait) {
+    running.undrain(added);
+    fmt::print("In service: {}\n", fmt::join(added, ", "));
+  }
+  return 0;
+}
+
+action declare(CLI::App& app) {
+  auto options = std::make_shared<add_options>();
+  options->common.declare(app);
+  app.add_flag("--no-wait", options->no_wait, "Do not wait until the new machines run and serve");
+  app.footer(R"(Example:
+  touchline init --dir live --add --site lisbon=d1,d2@12,40
+  (copy the settings and keys to d1 and d2, and run 'touchline start' there)
+  touchline add --cluster live)");
+  return [options] { return run(*options); };
+}
+
+const command add("add", "Tell a running cluster of the machines and sites that its settings have gained",
+                  declare);
+
+}  // namespace
+}  // namespace touchline::cli

@@ -1,0 +1,169 @@
+#include <fmt/core.h>
+
+#include <set>
+
+#include "ctl/child_process.h"
+#include "ctl/cluster_layout.h"
+#include "ctl/host_plan.h"
+#include "main/command.h"
+#include "util/files.h"
+
+namespace touchline::cli {
+namespace {
+
+struct init_options {
+  std::filesystem::path dir;
+  ctl::host_plan plan;
+  cluster::settings_file file;
+  std::vector<std::string> named_sites;
+  std::uint32_t numbered_sites = 0;
+  std::vector<std::string> hosts;
+  std::pair<double, double> rtt_ms{10, 80};
+  bool add = false;
+};
+
+ctl::host_plan complete_plan(const init_options& options) {
+  ctl::host_plan plan = options.plan;
+  std::tie(plan.least_rtt_ms, plan.most_rtt_ms) = options.rtt_ms;
+  plan.sites = ctl::deal_hosts(options.numbered_sites, options.hosts);
+  for (const std::string& text : options.named_sites) {
+    plan.sites.push_back(ctl::parse_site_plan(text));
+  }
+  if (plan.sites.empty()) {
+    throw std::runtime_error("name the sites with --site, or with --sites and --hosts");
+  }
+  if (!options.add && plan.origins.size() != ctl::origin_count) {
+    throw std::runtime_error(
+        "give --origins three hosts; to try things out, one host may be named three times");
+  }
+  return plan;
+}
+
+cluster::settings_file create(const init_options& options, const ctl::host_plan& plan,
+                              const std::filesystem::path& path) {
+  if (std::filesystem::exists(path)) {
+    throw std::runtime_error(
+        fmt::format("{} exists; use --add to add to it, or another --dir", path.string()));
+  }
+  cluster::settings_file file = options.file;
+  file.path = path;
+  ctl::apply_plan(plan, file);
+  if (file.listen.empty() &&
+      !std::ranges::all_of(file.nodes, cluster::is_loopback, &cluster::node_section::host)) {
+    file.listen = "0.0.0.0";
+  }
+  ctl::create_cluster(file);
+  return file;
+}
+
+/// Appends, so that the operator's own edits and comments stay as they are.
+cluster::settings_file extend(const ctl::host_plan& plan, const std::filesystem::path& path) {
+  std::string text = util::read_file(path);
+  const cluster::settings_file before = cluster::parse_settings_file(text, path);
+  cluster::settings_file file = before;
+  ctl::apply_plan(plan, file);
+  for (std::size_t i = before.sites.size(); i < file.sites.size(); ++i) {
+    text += to_toml(file.sites[i]);
+  }
+  for (std::size_t i = before.nodes.size(); i < file.nodes.size(); ++i) {
+    text += to_toml(file.nodes[i]);
+  }
+  file = cluster::parse_settings_file(text, path);
+  util::write_file(path, text);
+  return file;
+}
+
+/// The nodes of a cluster that runs on this host keep their pids.
+void record(const cluster::settings_file& file, const std::filesystem::path& path) {
+  ctl::cluster_file described = ctl::describe(file, ctl::server_program());
+  if (std::filesystem::exists(path)) {
+    for (const ctl::node_record& before : ctl::read_cluster_file(path).nodes) {
+      std::ranges::replace_if(
+          described.nodes, [&](const auto& node) { return before.pid != 0 && node.name == before.name; },
+          before);
+    }
+  }
+  ctl::write_cluster_file(path, described);
+}
+
+int run(const init_options& options) {
+  const ctl::host_plan plan = complete_plan(options);
+  const auto path = std::filesystem::absolute(options.dir / cluster::settings_file_name).lexically_normal();
+  const cluster::settings_file file = options.add ? extend(plan, path) : create(options, plan, path);
+  record(file, options.dir / "cluster.json");
+
+  std::set<std::string> hosts;
+  for (const cluster::node_section& node : file.nodes) {
+    hosts.insert(node.host);
+  }
+  fmt::print("{} describes {} sites and {} processes on {} hosts.\n", path.string(), file.sites.size(),
+             file.nodes.size(), hosts.size());
+  if (!options.named_sites.empty() &&
+      !std::ranges::all_of(plan.sites, [](const auto& site) { return site.place.has_value(); })) {
+    fmt::print("New sites without @X,Y were placed at random. Set their x and y before the first start.\n");
+  }
+  fmt::print(
+      "Copy {} and keys/ to every {}host, and run there:\n  touchline start --settings {} --host HOST\n",
+      cluster::settings_file_name, options.add ? "new " : "", cluster::settings_file_name);
+  if (options.add) {
+    fmt::print("Then tell the running cluster with 'touchline add'.\n");
+  }
+  return 0;
+}
+
+void declare_new_cluster_options(CLI::App& app, init_options& options, CLI::Option* add) {
+  cluster::settings_file& file = options.file;
+  for (CLI::Option* option : {
+           app.add_option("--origins", options.plan.origins, "The three origin hosts")->delimiter(','),
+           app.add_option("--etcd", file.etcd.endpoints, "URLs of an existing etcd")->delimiter(','),
+           app.add_option("--capacity", file.capacity, "Viewers that one edge admits (what its cores allow)"),
+           app.add_option("--threads", file.threads, "Threads of one edge (its share of the host's cores)"),
+           app.add_option("--burst-mbit-s", file.burst_mbit_s,
+                          "Paces an edge's burst of segments (no pacing)"),
+           app.add_option("--data-dir", file.data_dir,
+                          "Where every host stores data (data, beside the settings)"),
+           app.add_option("--listen", file.listen,
+                          "The address to listen on (0.0.0.0 unless all hosts are loopback)"),
+           app.add_option("--certificate", file.certificate_file,
+                          "The hosts' path of a PEM chain, for HTTPS"),
+           app.add_option("--key", file.key_file, "The hosts' path of its private key"),
+           app.add_option("--ca", file.ca_file, "Its authority, if the system does not know it"),
+           app.add_flag("--emulate-distance", file.emulate_distance,
+                        "Delay messages between sites, to rehearse"),
+       }) {
+    option->excludes(add);
+  }
+}
+
+action declare(CLI::App& app) {
+  auto options = std::make_shared<init_options>();
+  app.add_option("--dir", options->dir, "Where touchline.toml, keys/ and cluster.json go")->required();
+  app.add_option("--site", options->named_sites,
+                 "NAME=HOST[,HOST...][@X,Y]; distance on the plane is round trip in ms");
+  CLI::Option* sites =
+      app.add_option("--sites", options->numbered_sites, "Or this many sites, s0 upward, over --hosts")
+          ->check(CLI::Range(1, 200));
+  sites->needs(
+      app.add_option("--hosts", options->hosts, "The hosts of those sites")->delimiter(',')->needs(sites));
+  app.add_option("--machines", options->plan.machines, "Edges in each site (one on each of its hosts)")
+      ->check(CLI::Range(1, 200));
+  app.add_option("--port", options->plan.first_port,
+                 "A host's nodes take two ports each, from this one up (8100)")
+      ->check(CLI::Range(1, 65535));
+  app.add_option("--seed", options->plan.seed, "Places the sites that have no @X,Y (1)");
+  app.add_option("--rtt-ms", options->rtt_ms, "Between the nearest and the farthest of those (10,80)")
+      ->delimiter(',')
+      ->check(CLI::Range(0.0, 10000.0));
+  CLI::Option* add = app.add_flag("--add", options->add, "Add sites or machines to the settings in --dir");
+  declare_new_cluster_options(app, *options, add->excludes(sites));
+  app.footer(R"(Examples:
+  touchline init --dir live --origins o1,o2,o3 --site london=a1,a2@0,0 --site paris=b1,b2@8,-6 --site oslo=c1,c2@9,22
+  touchline init --dir big --origins o1,o2,o3 --sites 40 --machines 25 --hosts edge{1..120}
+  touchline init --dir live --add --site london=a3)");
+  return [options] { return run(*options); };
+}
+
+const command init("init", "Write settings and keys for a cluster on real hosts", declare);
+
+}  // namespace
+}  // namespace touchline::cli

@@ -1,0 +1,45 @@
+#include <fmt/core.h>
+#include <sodium.h>
+
+#include <csignal>
+
+#include "main/command.h"
+
+namespace {
+
+int run(int argc, char** argv) {
+  using touchline::cli::command;
+  CLI::App app("Touchline Edge: each viewer's own live match stream, assembled close to them.", "touchline");
+  app.set_version_flag("--version", TOUCHLINE_VERSION);
+  app.require_subcommand(1);
+  std::vector<std::pair<CLI::App*, touchline::cli::action>> actions;
+  for (const command* each : command::all()) {
+    CLI::App* sub = app.add_subcommand(each->name, each->summary);
+    actions.emplace_back(sub, each->declare(*sub));
+  }
+  try {
+    app.parse(argc, argv);
+  } catch (const CLI::ParseError& error) {
+    return app.exit(error) == 0 ? 0 : 2;
+  }
+  for (const auto& [sub, action] : actions) {
+    if (sub->parsed()) {
+      return action();
+    }
+  }
+  return 2;
+}
+
+}  // namespace
+
+int main(int argc, char** argv) {
+  try {
+    if (sodium_init() < 0 || std::signal(SIGPIPE, SIG_IGN) == SIG_ERR) {
+      throw std::runtime_error("the process could not be set up");
+    }
+    return run(argc, argv);
+  } catch (const std::exception& error) {
+    fmt::print(stderr, "touchline: {}\n", error.what());
+    return 2;
+  }
+}

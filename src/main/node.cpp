@@ -1,0 +1,88 @@
+// `touchline node`: one process of the cluster, whatever its role.
+#include "edge/node.h"
+
+#include <cmath>
+#include <csignal>
+
+#include "cluster/node_context.h"
+#include "main/command.h"
+#include "origin/etcd/etcd_member.h"
+#include "origin/node.h"
+#include "rpc/mesh.h"
+#include "util/cores.h"
+#include "util/log.h"
+
+namespace touchline::cli {
+namespace {
+
+/// Origins are taken to stand together in the middle of the sites.
+std::pair<double, double> position_of(const cluster::cluster_map& map, const cluster::node_entry& node) {
+  if (node.role() == cluster::edge) {
+    const cluster::site_entry& site = map.sites(static_cast<int>(node.site()));
+    return {site.x(), site.y()};
+  }
+  std::pair<double, double> middle;
+  for (const cluster::site_entry& site : map.sites()) {
+    middle.first += site.x() / map.sites_size();
+    middle.second += site.y() / map.sites_size();
+  }
+  return middle;
+}
+
+millis one_way_ms(const cluster::map_view& view, node_id peer) {
+  const auto [from_x, from_y] = position_of(view.map(), view.node(view.self()));
+  const auto [to_x, to_y] = position_of(view.map(), view.node(peer));
+  return std::lround(std::hypot(to_x - from_x, to_y - from_y) / 2);
+}
+
+rpc::mesh_options mesh_options(const cluster::node_settings& settings, const cluster::map_view& view) {
+  rpc::mesh_options options{
+      .self = settings.self, .listen = settings.peer_listen, .key = settings.secrets.mesh_key};
+  options.address_of = [&view](node_id peer) {
+    return view.knows(peer) ? std::optional(view.node(peer).peer_address()) : std::nullopt;
+  };
+  if (settings.emulate_distance) {
+    options.delay_ms_to = [&view](node_id peer) { return view.knows(peer) ? one_way_ms(view, peer) : 0; };
+  }
+  return options;
+}
+
+int run_node(const cluster::node_settings& settings) {
+  log::set_node(settings.name);
+  if (settings.role == cluster::process_role::etcd) {
+    return origin::run_etcd_member(settings);
+  }
+  if (!settings.pinned_to.empty()) {
+    util::keep_to_cores(settings.pinned_to);
+  }
+  io::loop loop;
+  for (const int signal : {SIGINT, SIGTERM}) {
+    loop.on_signal(signal, [&loop] { loop.stop(); });
+  }
+  cluster::map_view view(settings.self, settings.roster);
+  const auto peers = rpc::make_mesh(loop, mesh_options(settings, view));
+  const cluster::node_context context{settings, loop, *peers, view};
+  return settings.role == cluster::process_role::origin ? origin::run(context) : edge::run(context);
+}
+
+action declare(CLI::App& app) {
+  struct options {
+    std::string settings;
+    std::string name;
+    std::string data_dir;
+  };
+  auto given = std::make_shared<options>();
+  app.add_option("--settings", given->settings, "The cluster's settings file")->required();
+  app.add_option("--name", given->name, "Which of its nodes to be")->required();
+  app.add_option("--data-dir", given->data_dir,
+                 "Where nodes keep their folders, instead of the file's data_dir");
+  app.footer("Example:\n  touchline node --settings /etc/touchline/touchline.toml --name s0-m3");
+  return [given] {
+    return run_node(cluster::load_node_settings(given->settings, given->name, given->data_dir));
+  };
+}
+
+const command node_command("node", "Run one edge, origin or etcd member in the foreground", declare);
+
+}  // namespace
+}  // namespace touchline::cli

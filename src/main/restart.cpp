@@ -1,0 +1,75 @@
+#include <fmt/format.h>
+
+#include "ctl/process_restart.h"
+#include "ctl/rolling_restart.h"
+#include "main/maintenance_options.h"
+
+namespace touchline::cli {
+namespace {
+
+struct restart_options {
+  maintenance_options common;
+  std::string command;
+  std::size_t at_once = 0;
+};
+
+void restart_locally(const std::filesystem::path& cluster_json, const std::string& name) {
+  ctl::cluster_file file = ctl::read_cluster_file(cluster_json);
+  ctl::node_record& node = *std::ranges::find(file.nodes, name, &ctl::node_record::name);
+  node.pid = ctl::restart_here(node, cluster_json.parent_path() / "logs" / (name + ".log"));
+  ctl::write_cluster_file(cluster_json, file);
+}
+
+void insist_all_run_here(ctl::maintenance& cluster, const ctl::cluster_file& file) {
+  const ctl::name_list active = cluster.machines_in_state("active");
+  for (const ctl::node_record& node : file.nodes) {
+    const bool restarted = node.role != ctl::process_role::edge || std::ranges::count(active, node.name) > 0;
+    if (restarted && !ctl::is_running_node(node)) {
+      throw std::runtime_error(
+          fmt::format("{} is not running on this host with the pid in cluster.json; say how to restart a "
+                      "node, with --with",
+                      node.name));
+    }
+  }
+}
+
+int run(const restart_options& options) {
+  const ctl::cluster_file file = ctl::read_cluster_file(options.common.cluster);
+  ctl::maintenance cluster = options.common.connect();
+  if (options.command.empty()) {
+    insist_all_run_here(cluster, file);
+  }
+  const ctl::rolling_restart roll{
+      .at_once = options.at_once,
+      .restart =
+          [&](const std::string& name) {
+            if (options.command.empty()) {
+              restart_locally(options.common.cluster_json(), name);
+            } else {
+              ctl::restart_with(options.command, file.node(name));
+            }
+          },
+      .report = [](const std::string& line) { fmt::print(stderr, "{}\n", line); }};
+  roll.run(cluster, file);
+  fmt::print("The restart is complete.\n");
+  return 0;
+}
+
+action declare(CLI::App& app) {
+  auto options = std::make_shared<restart_options>();
+  options->common.declare(app);
+  app.add_option("--with", options->command,
+                 "A shell command that restarts one node, given {name}, {host} and {role}. Without it, the "
+                 "processes in cluster.json are restarted on this host");
+  app.add_option("--at-once", options->at_once, "Edges to take out together (a tenth of them; at most half)")
+      ->check(CLI::Range(1, 100000));
+  app.footer(R"(Examples:
+  touchline restart --cluster /tmp/touchline
+  touchline restart --cluster /etc/touchline --with 'ssh {host} systemctl restart touchline@{name}')");
+  return [options] { return run(*options); };
+}
+
+const command restart("restart", "Restart every node during a match, a few at a time", declare);
+
+}  // namespace
+}  // namespace touchline::cli

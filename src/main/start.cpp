@@ -1,0 +1,114 @@
+#include <fmt/format.h>
+#include <unistd.h>
+
+#include <array>
+#include <climits>
+#include <fstream>
+#include <set>
+
+#include "ctl/child_process.h"
+#include "ctl/cluster_layout.h"
+#include "ctl/stop_request.h"
+#include "main/command.h"
+#include "util/log.h"
+
+namespace touchline::cli {
+namespace {
+
+constexpr millis restart_period_ms = 1000;
+constexpr millis stop_patience_ms = 5000;
+
+struct start_options {
+  std::filesystem::path settings = "/etc/touchline/touchline.toml";
+  std::string host;
+  std::vector<std::string> only;
+  std::filesystem::path data_dir;
+  std::filesystem::path log_dir;
+  bool no_restart = false;
+};
+
+std::string own_host_name() {
+  std::array<char, HOST_NAME_MAX + 1> name{};
+  gethostname(name.data(), name.size() - 1);
+  return name.data();
+}
+
+std::vector<ctl::node_record> nodes_to_run(const start_options& options) {
+  const std::string host = options.host.empty() ? own_host_name() : options.host;
+  std::vector<ctl::node_record> nodes =
+      ctl::describe(cluster::read_settings_file(options.settings), ctl::server_program(), options.data_dir)
+          .nodes;
+  const std::string example = nodes.front().host;
+  if (std::erase_if(nodes, [&](const auto& node) { return node.host != host; }); nodes.empty()) {
+    throw std::runtime_error(
+        fmt::format("{} puts no node on '{}'; give --host as it is written there, such as {}",
+                    options.settings.string(), host, example));
+  }
+  const std::set<std::string> only(options.only.begin(), options.only.end());
+  std::erase_if(nodes, [&](const auto& node) {
+    return !only.empty() && !only.contains(node.name) && !only.contains(node.site);
+  });
+  if (nodes.empty()) {
+    throw std::runtime_error(fmt::format("--only names no node or site on {}", host));
+  }
+  return nodes;
+}
+
+std::unique_ptr<ctl::child_process> start_node(const ctl::node_record& node, const start_options& options) {
+  auto child = std::make_unique<ctl::child_process>(
+      ctl::child_options{node.argv, options.log_dir.empty() ? "" : options.log_dir / (node.name + ".log")});
+  log::info("node started", {{"name", node.name}, {"pid", child->pid()}});
+  std::ofstream(node.data_dir + ".pid") << child->pid() << '\n';  // a full disk must not stop the restart
+  return child;
+}
+
+int run(const start_options& options) {
+  const ctl::stop_request stop;
+  const std::vector<ctl::node_record> nodes = nodes_to_run(options);
+  std::filesystem::create_directories(std::filesystem::path(nodes.front().data_dir).parent_path());
+  if (!options.log_dir.empty()) {
+    std::filesystem::create_directories(options.log_dir);
+  }
+  std::vector<std::unique_ptr<ctl::child_process>> children(nodes.size());
+  std::ranges::transform(nodes, children.begin(),
+                         [&](const auto& node) { return start_node(node, options); });
+  while (!stop.wait(restart_period_ms)) {
+    for (std::size_t i = 0; i < nodes.size(); ++i) {
+      if (children[i] && !children[i]->running()) {
+        log::error("node ended", {{"name", nodes[i].name}, {"status", children[i]->wait()}});
+        children[i] = options.no_restart ? nullptr : start_node(nodes[i], options);
+      }
+    }
+  }
+  std::vector<ctl::child_process*> remaining;
+  for (const auto& child : children) {
+    if (child) {
+      remaining.push_back(child.get());
+    }
+  }
+  ctl::stop_together(remaining, stop_patience_ms);
+  return 0;
+}
+
+action declare(CLI::App& app) {
+  auto options = std::make_shared<start_options>();
+  app.add_option("--settings", options->settings, "From 'touchline init' (/etc/touchline/touchline.toml)");
+  app.add_option("--host", options->host, "This host, as the settings name it (its host name)")
+      ->envname("TOUCHLINE_HOST");
+  app.add_option("--only", options->only, "Only these nodes or sites")->delimiter(',');
+  app.add_option("--data-dir", options->data_dir, "Replaces the settings' data_dir");
+  app.add_option("--log-dir", options->log_dir, "One log a node here, in place of standard error");
+  app.add_flag("--no-restart", options->no_restart, "Leave a node dead if it ends");
+  app.footer(
+      R"(It stays in the foreground, restarts a node that ends, and stops them all on SIGINT or SIGTERM.
+
+Examples:
+  touchline start
+  touchline start --settings live/touchline.toml --host a1 --data-dir /srv/touchline --log-dir logs)");
+  return [options] { return run(*options); };
+}
+
+const command start("start", "Run this host's nodes of a cluster", declare);
+
+}  // namespace
+}  // namespace touchline::cli

@@ -1,0 +1,59 @@
+// The small value types of matches and sessions.
+#pragma once
+
+#include <compare>
+#include <cstdint>
+#include <utility>
+
+#include "util/types.h"
+
+namespace touchline {
+
+/// Given by the origins when a match is created. Never 0 and never reused.
+using match_id = std::uint32_t;
+using segment_number = std::uint32_t;
+
+constexpr millis segment_period_ms = 2000;
+
+/// A viewer's three choices, as indexes into the match's catalogue.
+struct combination {
+  std::uint16_t language = 0;
+  std::uint16_t stats = 0;
+  std::uint16_t sponsor = 0;
+
+  [[nodiscard]] constexpr std::uint64_t packed() const {
+    return std::uint64_t{language} << 32 | std::uint64_t{stats} << 16 | sponsor;
+  }
+  static constexpr combination unpack(std::uint64_t bits) {
+    return {static_cast<std::uint16_t>(bits >> 32), static_cast<std::uint16_t>(bits >> 16),
+            static_cast<std::uint16_t>(bits)};
+  }
+  auto operator<=>(const combination&) const = default;
+  template <class H>
+  friend H AbslHashValue(H state, const combination& value) {
+    return H::combine(std::move(state), value.packed());
+  }
+};
+
+/// Names its shard, so the id alone finds the session's keepers. The other 96 bits are random.
+struct session_id {
+  shard_id shard = 0;
+  std::uint32_t random_high = 0;
+  std::uint64_t random_low = 0;
+
+  auto operator<=>(const session_id&) const = default;
+  template <class H>
+  friend H AbslHashValue(H state, const session_id& value) {
+    return H::combine(std::move(state), value.shard, value.random_high, value.random_low);
+  }
+};
+
+/// All that a join fixes about a session. It travels, signed, in the session's URL.
+struct session_claims {
+  session_id session;
+  match_id match = 0;
+  site_id nearest_site = 0;  // the site that got the join
+  combination first_choice;  // the preferences at version 0
+};
+
+}  // namespace touchline

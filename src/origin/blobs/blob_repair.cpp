@@ -1,0 +1,78 @@
+#include "origin/blobs/blob_repair.h"
+
+#include "util/bytes.h"
+#include "util/log.h"
+#include "util/metrics.h"
+
+namespace touchline::origin {
+namespace {
+
+constexpr millis sweep_period_ms = 1000;
+constexpr millis first_sweep_retry_ms = 10;
+constexpr std::size_t max_in_flight = 4;
+
+}  // namespace
+
+blob_repair::blob_repair(util::scheduler& clock, local_blob_store& shelf, replicated_blob_store& store,
+                         census wanted)
+    : shelf_(shelf), store_(store), wanted_(std::move(wanted)), next_step_(clock) {
+  next_step_.once(0, [this] { sweep(); });
+}
+
+void blob_repair::sweep() {
+  static auto& missing =
+      util::gauge("touchline_origin_missing_files", "Needed segments that are not on this origin's disk");
+  const auto wanted = wanted_();
+  if (!wanted) {
+    next_step_.once(swept_once_ ? sweep_period_ms : first_sweep_retry_ms, [this] { sweep(); });
+    return;
+  }
+  shelf_.prune(*wanted);
+  for (const std::string& hash : *wanted) {
+    if (!shelf_.on_disk(hash)) {
+      to_fetch_.push_back(hash);
+    }
+  }
+  missing.Set(static_cast<double>(to_fetch_.size()));
+  fetch_more();
+}
+
+void blob_repair::fetch_more() {
+  if (to_fetch_.empty() && in_flight_ == 0) {
+    swept_once_ = true;
+    next_step_.once(sweep_period_ms, [this] { sweep(); });
+  }
+  while (!to_fetch_.empty() && in_flight_ < max_in_flight) {
+    const std::string hash = std::move(to_fetch_.back());
+    to_fetch_.pop_back();
+    ++in_flight_;
+    store_.read(hash, [this, hash](const shared_bytes& bytes) { on_read(hash, bytes); });
+  }
+}
+
+void blob_repair::on_read(const std::string& hash, const shared_bytes& bytes) {
+  static auto& repaired = util::counter("touchline_origin_repairs_total",
+                                        "Segments that this origin lacked and has stored again");
+  if (!bytes) {
+    log::warn("no origin in reach has a needed segment", {{"hash", util::to_hex(hash)}});
+  }
+  if (!bytes || shelf_.on_disk(hash)) {
+    one_done();
+    return;
+  }
+  shelf_.write({hash, bytes}, [this](const std::string& error) {
+    if (error.empty()) {
+      repaired.Increment();
+    } else {
+      to_fetch_.clear();  // the disk would refuse these too
+    }
+    one_done();
+  });
+}
+
+void blob_repair::one_done() {
+  --in_flight_;
+  next_step_.once(0, [this] { fetch_more(); });
+}
+
+}  // namespace touchline::origin

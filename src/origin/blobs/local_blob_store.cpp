@@ -1,0 +1,161 @@
+#include "origin/blobs/local_blob_store.h"
+
+#include <system_error>
+
+#include "util/bytes.h"
+#include "util/files.h"
+#include "util/log.h"
+#include "util/metrics.h"
+
+namespace touchline::origin {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr std::size_t max_cache_bytes = std::size_t{64} << 20;
+constexpr std::size_t max_cache_entries = 2048;
+constexpr std::size_t max_writing_bytes = std::size_t{128} << 20;
+/// Longer than any request may take from its flush to its seal.
+constexpr millis unsealed_grace_ms = 60'000;
+
+std::string flush_file(const fs::path& path, std::string_view bytes) {
+  try {
+    fs::create_directories(path.parent_path());
+    util::write_file(path, bytes);
+    return {};
+  } catch (const std::system_error& failure) {
+    std::error_code ignored;
+    fs::remove(path.string() + ".draft", ignored);
+    return failure.code().message();
+  }
+}
+
+shared_bytes read_checked(const fs::path& path, const std::string& hash) {
+  try {
+    std::string bytes = util::read_file(path);
+    return util::sha256(bytes) == hash ? share(std::move(bytes)) : nullptr;
+  } catch (const std::system_error&) {
+    return nullptr;
+  }
+}
+
+}  // namespace
+
+blob blob::of(std::string content) {
+  std::string hash = util::sha256(content);
+  return {std::move(hash), share(std::move(content))};
+}
+
+local_blob_store::local_blob_store(util::scheduler& clock, fs::path folder, offload writer, offload reader)
+    : clock_(clock), folder_(std::move(folder)), writer_(std::move(writer)), reader_(std::move(reader)) {
+  list_files();
+}
+
+fs::path local_blob_store::path_of(const std::string& hash) const {
+  return folder_ / util::to_hex(hash);
+}
+
+void local_blob_store::list_files() {
+  std::error_code ignored;
+  for (const auto& entry : fs::directory_iterator(folder_, ignored)) {
+    if (const auto hash = util::from_hex(entry.path().filename().string())) {
+      files_[*hash] = {.written_ms = clock_.now_ms()};
+    } else if (entry.path().extension() == ".draft") {
+      fs::remove(entry.path(), ignored);
+    }
+  }
+}
+
+void local_blob_store::write(const blob& item, write_callback done) {
+  remember(item);
+  if (!writing_.contains(item.hash) && writing_bytes_ > max_writing_bytes) {
+    clock_.after(0, [done = std::move(done)] { done("the disk is too slow"); });
+    return;
+  }
+  auto& waiters = writing_[item.hash];
+  waiters.push_back(std::move(done));
+  if (waiters.size() == 1) {
+    writing_bytes_ += item.bytes->size();
+    compute(
+        writer_, [path = path_of(item.hash), bytes = item.bytes] { return flush_file(path, *bytes); },
+        [this, item](const std::string& error) { on_written(item, error); });
+  }
+}
+
+void local_blob_store::on_written(const blob& item, const std::string& error) {
+  static auto& failures =
+      util::counter("touchline_origin_disk_failures_total", "Segments that this origin's disk did not take");
+  writing_bytes_ -= item.bytes->size();
+  if (error.empty()) {
+    files_[item.hash] = {.written_ms = clock_.now_ms(), .sound = true};
+  } else {
+    failures.Increment();
+    log::error("the disk did not take a segment", {{"folder", folder_.string()}, {"cause", error}});
+  }
+  const auto waiters = writing_.extract(item.hash);
+  for (const write_callback& done : waiters.mapped()) {
+    done(error);
+  }
+}
+
+void local_blob_store::read(const std::string& hash, read_callback done) {
+  const auto cached = cache_.find(hash);
+  const auto stored = files_.find(hash);
+  const bool unchecked = stored != files_.end() && !stored->second.sound;
+  if (stored == files_.end() || (cached != cache_.end() && !unchecked)) {
+    done(cached == cache_.end() ? nullptr : cached->second);
+    return;
+  }
+  compute(
+      reader_, [path = path_of(hash), hash] { return read_checked(path, hash); },
+      [this, hash, done = std::move(done)](const shared_bytes& bytes) {
+        static auto& damaged =
+            util::counter("touchline_origin_damaged_files_total", "Stored segments that failed their hash");
+        if (const auto still = files_.find(hash); still != files_.end()) {
+          still->second.sound = bytes != nullptr;
+          if (!bytes) {
+            damaged.Increment();
+            log::warn("a stored segment is damaged, and will be fetched again",
+                      {{"file", path_of(hash).string()}});
+          }
+        }
+        done(bytes);
+      });
+}
+
+void local_blob_store::remember(const blob& item) {
+  if (cache_.emplace(item.hash, item.bytes).second) {
+    cache_order_.push_back(item.hash);
+    cache_bytes_ += item.bytes->size();
+  }
+  while (cache_bytes_ > max_cache_bytes || cache_.size() > max_cache_entries) {
+    cache_bytes_ -= cache_.extract(cache_order_.front()).mapped()->size();
+    cache_order_.pop_front();
+  }
+}
+
+bool local_blob_store::on_disk(const std::string& hash) const {
+  const auto stored = files_.find(hash);
+  return stored != files_.end() && stored->second.sound;
+}
+
+void local_blob_store::prune(const std::set<std::string>& wanted) {
+  static auto& held = util::gauge("touchline_origin_files", "Segments on this origin's disk");
+  const millis spare_after_ms = clock_.now_ms() - unsealed_grace_ms;
+  std::erase_if(files_, [&](const auto& entry) {
+    const auto& [hash, stored] = entry;
+    if (wanted.contains(hash) || stored.written_ms > spare_after_ms || writing_.contains(hash)) {
+      return false;
+    }
+    writer_(
+        [path = path_of(hash)] {
+          std::error_code ignored;
+          fs::remove(path, ignored);
+        },
+        [] {});
+    return true;
+  });
+  held.Set(static_cast<double>(files_.size()));
+}
+
+}  // namespace touchline::origin

@@ -1,0 +1,65 @@
+// One origin's own copies of segments, by SHA-256: a file each, and the newest in memory too.
+// The disk is never trusted. A file counts only once this process has flushed it or checked its hash.
+#pragma once
+
+#include <deque>
+#include <filesystem>
+#include <functional>
+#include <map>
+#include <set>
+#include <string>
+#include <vector>
+
+#include "origin/offload.h"
+#include "util/scheduler.h"
+
+namespace touchline::origin {
+
+struct blob {
+  std::string hash;
+  shared_bytes bytes;
+
+  static blob of(std::string content);
+};
+
+class local_blob_store {
+ public:
+  /// Empty once the bytes are flushed; otherwise why they are not.
+  using write_callback = std::function<void(const std::string& error)>;
+  using read_callback = std::function<void(shared_bytes)>;
+
+  local_blob_store(util::scheduler& clock, std::filesystem::path folder, offload writer, offload reader);
+
+  void write(const blob& item, write_callback done);
+  /// Null if there is no sound copy. `done` may run before this returns.
+  void read(const std::string& hash, read_callback done);
+  /// In memory only.
+  void remember(const blob& item);
+
+  [[nodiscard]] bool on_disk(const std::string& hash) const;
+  /// Deletes the files that are not wanted, sparing any that a publisher may be about to seal.
+  void prune(const std::set<std::string>& wanted);
+
+ private:
+  struct file {
+    millis written_ms = 0;
+    bool sound = false;
+  };
+
+  [[nodiscard]] std::filesystem::path path_of(const std::string& hash) const;
+  void list_files();
+  void on_written(const blob& item, const std::string& error);
+
+  util::scheduler& clock_;
+  std::filesystem::path folder_;
+  offload writer_;
+  offload reader_;
+  std::map<std::string, file> files_;
+  std::map<std::string, std::vector<write_callback>> writing_;
+  std::size_t writing_bytes_ = 0;
+  std::map<std::string, shared_bytes> cache_;
+  std::deque<std::string> cache_order_;  // oldest first
+  std::size_t cache_bytes_ = 0;
+};
+
+}  // namespace touchline::origin

@@ -1,0 +1,149 @@
+#include "origin/controller/cluster_controller.h"
+
+#include <algorithm>
+
+#include "cluster/map_check.h"
+#include "util/log.h"
+#include "util/metrics.h"
+
+namespace touchline::origin {
+namespace {
+
+constexpr const char* map_key = "map/v1";
+constexpr millis step_period_ms = 500;
+constexpr std::size_t max_orders = 256;
+/// Longer than an etcd election. After a gap like this, the origin itself may be why machines seem silent.
+constexpr millis blind_gap_ms = 3000;
+
+void log_changes(const cluster::cluster_map& before, const cluster::cluster_map& after) {
+  for (int id = 0; id < std::min(before.nodes_size(), after.nodes_size()); ++id) {
+    if (const cluster::node_state now = after.nodes(id).state(); now != before.nodes(id).state()) {
+      const std::string& state = cluster::node_state_Name(now);
+      log::info("a machine changed state", {{"machine", after.nodes(id).name()}, {"state", state}});
+      util::counter("touchline_machine_changes_total", "Machines that entered each state.",
+                    {{"state", state}})
+          .Increment();
+    }
+  }
+  util::gauge("touchline_map_epoch", "The newest cluster map here.").Set(static_cast<double>(after.epoch()));
+}
+
+}  // namespace
+
+cluster_controller::cluster_controller(util::scheduler& clock, etcd& store, cluster::map_view& view,
+                                       silence_of silence_ms, reviser revise)
+    : clock_(clock),
+      store_(store),
+      view_(view),
+      silence_ms_(std::move(silence_ms)),
+      revise_(std::move(revise)),
+      roster_(view.map()) {
+  steps_.once(0, [this] { step(); });
+}
+
+void cluster_controller::submit(edit change, edit_done done) {
+  if (orders_.size() == max_orders) {
+    done(map_refusal{503, "Too many changes are waiting. Try again in a moment."});
+    return;
+  }
+  orders_.push_back({.change = std::move(change), .done = std::move(done)});
+  step();
+}
+
+void cluster_controller::step() {
+  if (std::exchange(asking_, true)) {
+    return;
+  }
+  const revision known = stored_at_.value_or(0);
+  transaction work{.conditions = {{.key = map_key, .modified = known}},
+                   .reads = {{.first = map_key, .modified_after = known}}};
+  if (std::optional<std::string> next = stored_at_ ? propose() : std::nullopt) {
+    work.puts.emplace_back(map_key, std::move(*next));
+  }
+  store_.run(work, [this, alive = std::weak_ptr(alive_), tried = orders_.size()](const outcome& result) {
+    if (!alive.expired()) {
+      conclude(result, tried);
+    }
+  });
+}
+
+std::optional<std::string> cluster_controller::propose() {
+  cluster::cluster_map next = view_.map();
+  if (roster_) {
+    cluster::readdress(next, *roster_);
+    if (const std::optional<map_refusal> refusal = extend(next, *roster_)) {
+      log::error("the settings file does not match the cluster", {{"cause", refusal->detail}});
+    }
+  }
+  for (order& waiting : orders_) {
+    waiting.refusal = waiting.change(next);
+  }
+  judge_silence(next, silence_ms_, watched_ms());
+  const bool edited = stored_at_ == 0 || next.SerializeAsString() != view_.map().SerializeAsString();
+  next.set_epoch(next.epoch() + 1);
+  return revise_(next) || edited ? std::optional(next.SerializeAsString()) : std::nullopt;
+}
+
+// Silence counts only while this origin has been awake, in touch with etcd, and hearing of some machine.
+millis cluster_controller::watched_ms() {
+  const millis now_ms = clock_.now_ms();
+  bool hears_any = false;
+  for (node_id id = 0; view_.knows(id) && !hears_any; ++id) {
+    hears_any =
+        view_.node(id).role() == cluster::edge && silence_ms_(id).value_or(blind_gap_ms) < blind_gap_ms;
+  }
+  if (!hears_any || now_ms - answered_ms_ > blind_gap_ms) {
+    watching_since_ms_ = now_ms;
+  }
+  return now_ms - watching_since_ms_;
+}
+
+void cluster_controller::conclude(const outcome& result, std::size_t orders_tried) {
+  const bool proposed = stored_at_.has_value();
+  if (result.answered()) {
+    watched_ms();
+    answered_ms_ = clock_.now_ms();
+    take_stored(result);
+  } else {
+    finish(orders_tried, map_refusal{503,
+                                     "etcd did not answer, so the change may or may not have been made. "
+                                     "Repeat it at another origin."});
+  }
+  if (result.held && proposed) {
+    roster_.reset();
+    finish(orders_tried, std::nullopt);
+  }
+  asking_ = false;
+  const bool hurry = result.answered() && stored_at_ && (!proposed || !orders_.empty());
+  steps_.once(hurry ? 0 : step_period_ms, [this] { step(); });
+}
+
+void cluster_controller::take_stored(const outcome& result) {
+  if (result.reads.at(0).empty()) {
+    stored_at_ = result.held ? stored_at_.value_or(0) : 0;
+    return;
+  }
+  const key_value& stored = result.reads.at(0).front();
+  cluster::cluster_map map;
+  const std::string fault =
+      map.ParseFromString(stored.value) ? cluster::fault_in(map, view_) : "it is garbled";
+  if (!fault.empty()) {
+    log::error("the map in etcd cannot be used", {{"cause", fault}});
+    stored_at_.reset();
+    finish(orders_.size(), map_refusal{503, "This origin cannot use the stored map. Ask another."});
+    return;
+  }
+  stored_at_ = stored.modified;
+  log_changes(view_.map(), map);
+  view_.adopt(std::move(map));
+}
+
+void cluster_controller::finish(std::size_t count, const std::optional<map_refusal>& failure) {
+  for (; count > 0 && !orders_.empty(); --count) {
+    const order finished = std::move(orders_.front());
+    orders_.pop_front();
+    finished.done(failure ? failure : finished.refusal);
+  }
+}
+
+}  // namespace touchline::origin

@@ -1,0 +1,40 @@
+// The changes that operators and silence make to the nodes of the cluster map. Each can be repeated, since a
+// compare-and-set may run twice or lose its race.
+#pragma once
+
+#include <functional>
+#include <optional>
+#include <string>
+#include <string_view>
+
+#include "cluster/map.pb.h"
+#include "util/types.h"
+
+namespace touchline::origin {
+
+constexpr millis deadly_silence_ms = 20'000;
+
+/// Why a change was not made: an HTTP status, then the cause and the mend. The map is left as it was.
+struct map_refusal {
+  int status = 0;
+  std::string detail;
+};
+
+enum class map_scope : std::uint8_t { machine, site };
+enum class map_order : std::uint8_t { drain, undrain, remove };
+
+std::optional<map_refusal> carry_out(cluster::cluster_map& map, map_order order, map_scope scope,
+                                     std::string_view name);
+
+/// Appends the roster's further sites and nodes. A new machine counts as dead until it is heard of, so that
+/// nothing is handed to it too soon.
+std::optional<map_refusal> extend(cluster::cluster_map& map, const cluster::cluster_map& roster);
+
+/// How long ago a machine was last heard of; nothing if it never was.
+using silence_of = std::function<std::optional<millis>(node_id)>;
+
+/// Marks silent machines dead, and dead ones that are heard active. Only the last `watched_ms` count as
+/// silence. A draining machine stays so.
+void judge_silence(cluster::cluster_map& map, const silence_of& silence_ms, millis watched_ms);
+
+}  // namespace touchline::origin

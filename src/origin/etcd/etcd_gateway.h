@@ -1,0 +1,45 @@
+// The client of a real etcd, through its JSON gateway over mutual TLS.
+// A member that is frozen, or that passed a request to a leader that has died, says nothing for seconds. So
+// a request that is not answered promptly is also sent to the next member, and the first answer wins.
+#pragma once
+
+#include <map>
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "cluster/config/settings.h"
+#include "http/http_client.h"
+#include "origin/etcd/etcd.h"
+
+namespace touchline::origin {
+
+class etcd_gateway final : public etcd {
+ public:
+  etcd_gateway(io::loop& loop, const cluster::etcd_access& access, const std::string& source_address = {});
+  ~etcd_gateway() override;
+
+  void run(const transaction& work, callback done) override;
+  void compact(revision before) override;
+
+ private:
+  struct call;
+  struct member {
+    std::string url;
+    std::size_t in_flight = 0;
+  };
+
+  void attempt(std::uint64_t id);
+  void on_response(std::uint64_t id, std::size_t from, const http::client_response& response);
+  void finish(std::uint64_t id, outcome result);
+
+  io::loop& loop_;
+  std::string prefix_;
+  std::vector<member> members_;
+  std::size_t favourite_ = 0;  // the member that answered last
+  std::uint64_t calls_made_ = 0;
+  std::map<std::uint64_t, std::unique_ptr<call>> calls_;
+  http::http_client http_;
+};
+
+}  // namespace touchline::origin

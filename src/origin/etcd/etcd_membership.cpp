@@ -1,0 +1,139 @@
+#include "origin/etcd/etcd_membership.h"
+
+#include <fmt/format.h>
+#include <poll.h>
+
+#include <algorithm>
+#include <chrono>
+#include <thread>
+
+#include "io/socket.h"
+#include "origin/etcd/etcd_wire.h"
+#include "util/log.h"
+
+namespace touchline::origin {
+namespace {
+
+using util::json;
+
+constexpr millis probe_timeout_ms = 500;
+constexpr millis change_timeout_ms = 3000;
+constexpr int checks_for_agreement = 40;
+constexpr std::chrono::milliseconds check_gap{25};
+
+std::string peer_url_of(const json& member) {
+  return member.value("/peerURLs/0"_json_pointer, "");
+}
+
+/// Only a refusal shows that nothing runs there. Any other failure may be the network's.
+bool refuses_connections(std::string_view url) {
+  const auto addresses = io::look_up(io::split_endpoint(url.substr(url.rfind('/') + 1)));
+  if (addresses.empty()) {
+    return false;
+  }
+  const io::unique_fd socket = io::start_connect(addresses.front(), {});
+  int error = socket ? 0 : errno;
+  socklen_t size = sizeof error;
+  if (pollfd connected{.fd = socket.get(), .events = POLLOUT};
+      socket && ::poll(&connected, 1, probe_timeout_ms) == 1) {
+    ::getsockopt(socket.get(), SOL_SOCKET, SO_ERROR, &error, &size);
+  }
+  return error == ECONNREFUSED;
+}
+
+}  // namespace
+
+etcd_membership::etcd_membership(const cluster::node_settings& settings)
+    : client_{.tls = http::make_tls_client(settings.etcd.ca_file, settings.etcd.certificate_file,
+                                           settings.etcd.key_file)} {
+  for (const cluster::etcd_member_address& member : settings.etcd_members) {
+    if (member.name == settings.name) {
+      self_ = member;
+    } else {
+      others_.push_back(member);
+    }
+  }
+  if (self_.name.empty()) {
+    throw std::runtime_error(fmt::format("the settings list no etcd member called {}", settings.name));
+  }
+}
+
+http::fetched etcd_membership::post(const std::string& url, std::string_view target, const json& body,
+                                    millis timeout_ms) const {
+  return http::fetch(
+      url, {.verb = "POST", .target = target, .body = util::dump(body), .timeout_ms = timeout_ms}, client_);
+}
+
+membership_survey etcd_membership::call() const {
+  const json linearizable_read = json::parse(encode_transaction({.reads = {{.first = "roll-call"}}}, ""));
+  membership_survey roll;
+  for (const cluster::etcd_member_address& other : others_) {
+    // A member that has not had a quorum since it started answers on its peer port only.
+    if (http::fetch(other.peer_url, {.target = "/version", .timeout_ms = probe_timeout_ms}, client_).status ==
+        0) {
+      ++(refuses_connections(other.peer_url) ? roll.stopped : roll.silent);
+    } else if (post(other.client_url, "/v3/kv/txn", linearizable_read, probe_timeout_ms).status == 200) {
+      roll.working_url = other.client_url;
+      break;
+    } else {
+      ++roll.waiting;
+    }
+  }
+  return roll;
+}
+
+std::optional<json> etcd_membership::change(const std::string& url, const std::string& verb,
+                                            const json& body) const {
+  const auto answer = post(url, "/v3/cluster/member/" + verb, body, change_timeout_ms);
+  const auto parsed = util::parse_json(answer.body);
+  if (answer.status != 200 || !parsed || !parsed->contains("members")) {
+    log::warn("etcd refused a membership call", {{"call", verb}, {"at", url}, {"cause", answer.body}});
+    return std::nullopt;
+  }
+  return parsed->at("members");
+}
+
+/// etcd refuses to start if the member that it happens to ask has not yet heard of the change.
+bool etcd_membership::known_to_all(const json& members) const {
+  const auto ids = [](const json& list) {
+    std::vector<std::string> sorted;
+    for (const json& member : list) {
+      sorted.push_back(member.value("ID", ""));
+    }
+    std::ranges::sort(sorted);
+    return sorted;
+  };
+  return std::ranges::all_of(others_, [&](const cluster::etcd_member_address& other) {
+    const auto theirs = change(other.client_url, "list", json::object());
+    return !theirs || ids(*theirs) == ids(members);
+  });
+}
+
+std::optional<std::string> etcd_membership::enrol_afresh(const std::string& url) const {
+  const auto before = change(url, "list", json::object());
+  if (!before) {
+    return std::nullopt;
+  }
+  for (const json& member : *before) {
+    if (peer_url_of(member) == self_.peer_url && !change(url, "remove", {{"ID", member.value("ID", "")}})) {
+      return std::nullopt;
+    }
+  }
+  const auto after = change(url, "add", {{"peerURLs", json::array({self_.peer_url})}});
+  if (!after) {
+    return std::nullopt;
+  }
+  for (int check = 0; check < checks_for_agreement && !known_to_all(*after); ++check) {
+    std::this_thread::sleep_for(check_gap);
+  }
+  std::vector<std::string> listed;
+  for (const json& member : *after) {
+    const std::string peer_url = peer_url_of(member);
+    const std::string name =
+        peer_url == self_.peer_url ? self_.name : member.value("name", member.value("ID", ""));
+    listed.push_back(fmt::format("{}={}", name, peer_url));
+  }
+  return fmt::to_string(fmt::join(listed, ","));
+}
+
+}  // namespace touchline::origin

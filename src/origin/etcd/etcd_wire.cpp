@@ -1,0 +1,101 @@
+#include "origin/etcd/etcd_wire.h"
+
+#include <absl/strings/escaping.h>
+#include <absl/strings/numbers.h>
+
+#include "util/json.h"
+
+namespace touchline::origin {
+namespace {
+
+using util::json;
+
+json encode_span(const key_range& range, const std::string& prefix) {
+  json span{{"key", absl::Base64Escape(prefix + range.first)}};
+  if (!range.end.empty()) {
+    span["range_end"] = absl::Base64Escape(prefix + range.end);
+  }
+  return span;
+}
+
+void append_reads(json& operations, const std::vector<key_range>& reads, const std::string& prefix) {
+  for (const key_range& range : reads) {
+    json read = encode_span(range, prefix);
+    read["limit"] = range.limit;
+    read["min_mod_revision"] = range.modified_after == 0 ? 0 : range.modified_after + 1;
+    operations.push_back({{"request_range", std::move(read)}});
+  }
+}
+
+revision decode_revision(const json& text) {
+  revision number = 0;
+  return absl::SimpleAtoi(text.get_ref<const std::string&>(), &number) ? number : 0;
+}
+
+/// The gateway leaves out a field that is empty.
+std::string decode_bytes(const json& holder, const char* name) {
+  std::string bytes;
+  if (const auto field = holder.find(name); field != holder.end()) {
+    absl::Base64Unescape(field->get_ref<const std::string&>(), &bytes);
+  }
+  return bytes;
+}
+
+std::vector<key_value> decode_range(const json& range, const std::string& prefix) {
+  std::vector<key_value> found;
+  if (range.contains("kvs")) {
+    for (const json& entry : range["kvs"]) {
+      found.push_back({.key = decode_bytes(entry, "key").erase(0, prefix.size()),
+                       .value = decode_bytes(entry, "value"),
+                       .modified = decode_revision(entry.at("mod_revision"))});
+    }
+  }
+  return found;
+}
+
+}  // namespace
+
+std::string encode_transaction(const transaction& work, const std::string& prefix) {
+  json compare = json::array();
+  json success = json::array();
+  json failure = json::array();
+  for (const unchanged& condition : work.conditions) {
+    compare.push_back({{"key", absl::Base64Escape(prefix + condition.key)},
+                       {"target", "MOD"},
+                       {"mod_revision", condition.modified}});
+  }
+  for (const key_range& range : work.erases) {
+    success.push_back({{"request_delete_range", encode_span(range, prefix)}});
+  }
+  for (const auto& [key, value] : work.puts) {
+    success.push_back(
+        {{"request_put", {{"key", absl::Base64Escape(prefix + key)}, {"value", absl::Base64Escape(value)}}}});
+  }
+  append_reads(success, work.reads, prefix);
+  if (!work.conditions.empty()) {
+    append_reads(failure, work.reads, prefix);
+    append_reads(failure, work.reads_on_conflict, prefix);
+  }
+  return util::dump(
+      {{"compare", std::move(compare)}, {"success", std::move(success)}, {"failure", std::move(failure)}});
+}
+
+outcome decode_outcome(std::string_view body, const std::string& prefix) {
+  try {
+    const json answer = json::parse(body);
+    outcome result{.held = answer.value("succeeded", false),
+                   .at = decode_revision(answer.at("header").at("revision"))};
+    if (answer.contains("responses")) {
+      for (const json& response : answer["responses"]) {
+        if (response.contains("response_range")) {
+          result.reads.push_back(decode_range(response["response_range"], prefix));
+        }
+      }
+    }
+    return result;
+  } catch (const json::exception& cause) {
+    return {.error = std::string("the answer is not etcd's: ") + cause.what()};
+  }
+}
+
+}  // namespace touchline::origin

@@ -1,0 +1,17 @@
+// Transactions in the JSON of etcd's gateway, where bytes are base64 and 64-bit numbers are strings.
+#pragma once
+
+#include <string>
+#include <string_view>
+
+#include "origin/etcd/etcd.h"
+
+namespace touchline::origin {
+
+/// The body for POST /v3/kv/txn. `prefix` goes before every key.
+std::string encode_transaction(const transaction& work, const std::string& prefix);
+
+/// Takes `prefix` off again. A body that is not such an answer gives an outcome with an error.
+outcome decode_outcome(std::string_view body, const std::string& prefix);
+
+}  // namespace touchline::origin

@@ -1,0 +1,178 @@
+// The requests that change a match's video head without sealing anything.
+#include <limits>
+
+#include "media/fmp4.h"
+#include "origin/ingest/requests.h"
+#include "origin/ingest/seal_draft.h"
+#include "overlay/catalogue.h"
+#include "util/json.h"
+
+namespace touchline::origin {
+namespace {
+
+std::string describe(const std::string& name) {
+  return util::dump({{"match", name}});
+}
+
+class creation final : public operation {
+ public:
+  creation(const publishing_context& parts, std::string name, model::catalogue choices)
+      : operation(parts, std::move(name)), choices_(std::move(choices)) {}
+
+ private:
+  void step(const match_metadata& match) override {
+    if (overlay::same_catalogue(match.video().info().choices(), choices_)) {
+      answer({match.video().created_by() == signature() ? 201 : 200, describe(match_name())});
+    } else {
+      answer({409, "The match exists with another catalogue, which cannot change. Use another name."});
+    }
+  }
+
+  /// Ids are taken in order, and all below the free one have other names: so names are unique.
+  void step_without_match() override {
+    const match_id id = parts().feed.free_id();
+    video_head head;
+    head.set_format(stored_format);
+    head.set_created_by(signature());
+    head.mutable_info()->set_id(id);
+    head.mutable_info()->set_name(match_name());
+    *head.mutable_info()->mutable_choices() = choices_;
+    const std::string key = key_of(record::video_head, id);
+    commit(id, {.conditions = {{key, 0}}, .puts = {{key, head.SerializeAsString()}}},
+           {201, describe(match_name())});
+  }
+
+  model::catalogue choices_;
+};
+
+class lookup final : public operation {
+ public:
+  using operation::operation;
+
+ private:
+  void step(const match_metadata& /*match*/) override { answer({200, describe(match_name())}); }
+};
+
+class ending final : public operation {
+ public:
+  using operation::operation;
+
+ private:
+  void step(const match_metadata& match) override {
+    video_head head = match.video();
+    const verdict ended{200, util::dump({{"match", match_name()}, {"segments", head.next()}})};
+    if (head.info().ended_ms() != 0) {
+      answer(ended);
+      return;
+    }
+    head.mutable_info()->set_ended_ms(parts().clock.wall_ms());
+    head.mutable_info()->set_segment_count(head.next());
+    commit(match.id(), replace_head(match, head), ended);
+  }
+};
+
+class retirement final : public operation {
+ public:
+  using operation::operation;
+
+ private:
+  void step(const match_metadata& match) override {
+    video_head head = match.video();
+    if (head.retired()) {
+      answer({});
+      return;
+    }
+    head.set_retired(true);
+    head.set_first(std::max(head.next(), 1U) - 1);
+    head.set_dropped_events(match.stored_through());
+    head.clear_snapshot();
+    event_head events;
+    events.set_stored_through(match.stored_through());
+
+    // Writing the event head too makes a batch that is on its way lose its race.
+    const std::string events_key = key_of(record::event_head, match.id());
+    constexpr auto all = std::numeric_limits<std::uint64_t>::max();
+    transaction work = replace_head(match, head);
+    work.conditions.push_back({events_key, match.events_at()});
+    work.puts.emplace_back(events_key, events.SerializeAsString());
+    work.erases = {range_of(record::batch, match.id(), 0, all),
+                   range_of(record::event_prints, match.id(), 0, all)};
+    if (head.first() > 0) {
+      work.erases.push_back(range_of(record::seal, match.id(), 0, head.first()));
+    }
+    commit(match.id(), std::move(work), {});
+  }
+};
+
+class init_change final : public operation {
+ public:
+  init_change(const publishing_context& parts, std::string name, std::string bytes, bool encoder_started)
+      : operation(parts, std::move(name)),
+        init_(blob::of(std::move(bytes))),
+        encoder_started_(encoder_started) {}
+
+ private:
+  void step(const match_metadata& match) override {
+    const video_head& head = match.video();
+    const bool same = head.init().hash() == init_.hash;
+    const auto track = media::read_init(*init_.bytes);
+    if (encoder_started_ && !track) {
+      answer({422, "This is not an fMP4 initialisation segment. Give ffmpeg -hls_segment_type fmp4."});
+    } else if (same && !(encoder_started_ && head.previous().has_encoder_number())) {
+      answer_if_fresh({tried_ ? 201 : 200, describe(match_name())});
+    } else if (head.info().ended_ms() != 0) {
+      answer({409, "The match has ended. Publish to a new match."});
+    } else if (secure(init_)) {
+      tried_ = !same;
+      commit(match.id(), replace_head(match, changed(head, track.value_or(media::init_info{}))),
+             {same ? 200 : 201, describe(match_name())});
+    }
+  }
+
+  [[nodiscard]] video_head changed(video_head head, const media::init_info& track) const {
+    head.mutable_previous()->clear_encoder_number();
+    init_record& init = *head.mutable_init();
+    init.set_count(init.count() + (init.hash() == init_.hash ? 0 : 1));
+    init.set_hash(init_.hash);
+    init.set_timescale(track.timescale);
+    init.set_track_id(track.track_id);
+    init.set_default_sample_duration(track.default_sample_duration);
+    return head;
+  }
+
+  blob init_;
+  bool encoder_started_;
+  bool tried_ = false;
+};
+
+}  // namespace
+
+submission create_match(const publish_queue& at, std::string name, model::catalogue choices) {
+  return {std::make_shared<creation>(at.parts(), std::move(name), std::move(choices))};
+}
+
+submission look_up_match(const publish_queue& at, std::string name) {
+  return {std::make_shared<lookup>(at.parts(), std::move(name)), lane::lookup};
+}
+
+submission end_match(const publish_queue& at, std::string name) {
+  return {std::make_shared<ending>(at.parts(), std::move(name))};
+}
+
+submission retire_match(const publish_queue& at, std::string name) {
+  return {std::make_shared<retirement>(at.parts(), std::move(name))};
+}
+
+submission put_init(const publish_queue& at, std::string name, std::string bytes) {
+  const std::size_t size = bytes.size();
+  return {std::make_shared<init_change>(at.parts(), std::move(name), std::move(bytes), false), lane::video,
+          size};
+}
+
+submission ingest_init(const publish_queue& at, std::string name, std::string bytes) {
+  const std::size_t size = bytes.size();
+  return {std::make_shared<init_change>(at.parts(), std::move(name), std::move(bytes), true), lane::video,
+          size, encoder_patience_ms};
+}
+
+}  // namespace touchline::origin

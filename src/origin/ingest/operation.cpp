@@ -1,0 +1,115 @@
+#include "origin/ingest/operation.h"
+
+#include <fmt/format.h>
+
+#include "util/bytes.h"
+
+namespace touchline::origin {
+namespace {
+
+constexpr millis retry_pause_ms = 100;
+
+}  // namespace
+
+operation::operation(const publishing_context& parts, std::string match_name)
+    : parts_(parts),
+      match_name_(std::move(match_name)),
+      signature_(util::random_u64()),
+      pause_(parts.clock),
+      deadline_(parts.clock) {}
+
+void operation::begin(millis patience_ms, std::function<void()> wake, callback done) {
+  wake_ = std::move(wake);
+  done_ = std::move(done);
+  deadline_.once(patience_ms, [this] {
+    answer({503, fmt::format("The request is not confirmed: {}. Repeat it, here or at another origin.",
+                             obstacle_)});
+  });
+}
+
+void operation::advance() {
+  if (busy_ || pause_.pending() || answered()) {
+    return;
+  }
+  if (const match_metadata* match = parts_.feed.match(match_name_)) {
+    step(*match);
+  } else {
+    step_without_match();
+  }
+}
+
+void operation::step_without_match() {
+  answer_if_fresh({404, "There is no such match. Create it with PUT /v1/matches/{match}."});
+}
+
+void operation::answer(const verdict& result) {
+  deadline_.stop();
+  wake_();
+  std::exchange(done_, nullptr)(result);
+}
+
+void operation::answer_if_fresh(const verdict& result) {
+  if (fresh_) {
+    answer(result);
+    return;
+  }
+  obstacle_ = "etcd has not answered";
+  parts_.feed.refresh({}, then([this](const outcome& read) { note(read); }));
+}
+
+void operation::commit(match_id id, transaction work, verdict if_held) {
+  obstacle_ = "etcd has not answered";
+  parts_.feed.commit(id, std::move(work),
+                     then([this, id, if_held = std::move(if_held)](const outcome& result) {
+                       note(result);
+                       if (result.held) {
+                         answer(if_held);
+                       } else if (result.answered() && !events_at_conflict_) {
+                         events_at_conflict_ = parts_.feed.matches().at(id).stored_through();
+                       }
+                     }));
+}
+
+bool operation::secure(const blob& item) {
+  if (secured_hash_ == item.hash) {
+    return true;
+  }
+  obstacle_ = "two origins have not flushed the bytes";
+  parts_.blobs.secure(
+      item, then([this, hash = item.hash](const std::string& error) {
+        if (error.empty()) {
+          secured_hash_ = hash;
+        } else {
+          answer(
+              {503, fmt::format("Nothing was stored: {}. Mend those origins or their disks, and repeat it.",
+                                error)});
+        }
+      }));
+  return false;
+}
+
+const std::string* operation::page_of_prints(record kind, match_id id, std::uint64_t page) {
+  const std::string key = key_of(kind, id, page);
+  if (const auto found = pages_.find(key); found != pages_.end()) {
+    return &found->second;
+  }
+  obstacle_ = "etcd has not answered";
+  parts_.feed.refresh({{.first = key}}, then([this, key](const outcome& read) {
+                        note(read);
+                        if (read.answered()) {
+                          pages_[key] = read.reads.front().empty() ? "" : read.reads.front().front().value;
+                        }
+                      }));
+  return nullptr;
+}
+
+void operation::note(const outcome& result) {
+  if (result.answered()) {
+    fresh_ = true;
+    obstacle_ = "this origin is catching up";
+  } else {
+    pause_.once(retry_pause_ms, wake_);
+  }
+}
+
+}  // namespace touchline::origin

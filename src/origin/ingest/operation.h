@@ -1,0 +1,106 @@
+// One publishing request on its way to an answer. Any origin may be writing to the same match, so a request
+// never plans ahead: step() looks at the mirror as it is now, and either answers or starts the one thing that
+// it lacks, after which it runs again from the top. A lost race or a lost answer is then no special case.
+//
+// The mirror may be behind. What it holds is true for good, so a repeat can be confirmed from it, but nothing
+// may be refused on it until etcd has been heard since the request came.
+#pragma once
+
+#include <cstdint>
+#include <functional>
+#include <memory>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "model/types.h"
+#include "origin/blobs/replicated_blob_store.h"
+#include "origin/metadata/event_checkpointer.h"
+#include "origin/metadata/metadata_cache.h"
+#include "origin/offload.h"
+
+namespace touchline::origin {
+
+struct verdict {
+  int status = 200;
+  std::string text;  // JSON below 400; otherwise the cause and the mend
+  std::optional<std::uint64_t> expected;
+};
+
+struct publishing_context {
+  util::scheduler& clock;
+  metadata_cache& feed;
+  replicated_blob_store& blobs;
+  const event_checkpointer& ahead;
+  offload video_worker;
+  offload event_worker;
+};
+
+class operation : public std::enable_shared_from_this<operation> {
+ public:
+  using callback = std::function<void(const verdict&)>;
+
+  operation(const publishing_context& parts, std::string match_name);
+  operation(const operation&) = delete;
+  operation& operator=(const operation&) = delete;
+  virtual ~operation() = default;
+
+  /// `wake` asks for advance() to be called soon. After `patience_ms` the answer is 503.
+  void begin(millis patience_ms, std::function<void()> wake, callback done);
+  /// Does nothing while it waits for something that it started.
+  void advance();
+  [[nodiscard]] bool answered() const { return !done_; }
+  [[nodiscard]] const std::string& match_name() const { return match_name_; }
+
+ protected:
+  /// To return without doing any of the things below is to wait for the mirror to gain something.
+  virtual void step(const match_metadata& match) = 0;
+  virtual void step_without_match();
+
+  void answer(const verdict& result);
+  /// Answers if the mirror is known to be fresh, and otherwise makes it so.
+  void answer_if_fresh(const verdict& result);
+  void commit(match_id id, transaction work, verdict if_held);
+  /// True if the bytes are already safe. Otherwise it starts to make them so.
+  bool secure(const blob& item);
+  /// The page, or null if it is being read.
+  const std::string* page_of_prints(record kind, match_id id, std::uint64_t page);
+
+  /// Wraps the callback of something that step() starts. It is dropped if the request has been answered.
+  template <class Handler>
+  auto then(Handler handler) {
+    busy_ = true;
+    return [weak = weak_from_this(), handler = std::move(handler)](auto&& result) {
+      if (const auto self = weak.lock(); self && !self->answered()) {
+        self->busy_ = false;
+        handler(std::forward<decltype(result)>(result));
+        self->wake_();
+      }
+    };
+  }
+
+  [[nodiscard]] const publishing_context& parts() const { return parts_; }
+  /// Marks this request's writes.
+  [[nodiscard]] std::uint64_t signature() const { return signature_; }
+  /// The events that were stored when this request's first write lost. It needs to cover no later ones.
+  [[nodiscard]] std::optional<std::uint64_t> events_at_conflict() const { return events_at_conflict_; }
+
+ private:
+  void note(const outcome& result);
+
+  const publishing_context& parts_;
+  std::string match_name_;
+  std::uint64_t signature_;
+  std::function<void()> wake_;
+  callback done_;
+  bool busy_ = false;
+  bool fresh_ = false;
+  std::optional<std::uint64_t> events_at_conflict_;
+  std::string secured_hash_;
+  std::map<std::string, std::string> pages_;
+  std::string obstacle_ = "this origin is waiting for earlier requests, or catching up";
+  util::timer pause_;
+  util::timer deadline_;
+};
+
+}  // namespace touchline::origin

@@ -1,0 +1,35 @@
+// Everything that can be asked of the desk.
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <string>
+
+#include "model/match.pb.h"
+#include "origin/ingest/publish_queue.h"
+
+namespace touchline::origin {
+
+submission create_match(const publish_queue& at, std::string name, model::catalogue choices);
+/// 200 once the match is in the mirror.
+submission look_up_match(const publish_queue& at, std::string name);
+submission end_match(const publish_queue& at, std::string name);
+/// Erases all but the newest seal and the prints of the segments. The match must have ended.
+submission retire_match(const publish_queue& at, std::string name);
+
+submission post_events(const publish_queue& at, std::string name, std::string json_lines);
+
+submission put_init(const publish_queue& at, std::string name, std::string bytes);
+submission put_segment(const publish_queue& at, std::string name, std::uint64_t number, millis time_ms,
+                       std::string bytes);
+
+/// From an encoder that numbers as it likes and gives no times. It sends its init each time that it starts.
+submission ingest_init(const publish_queue& at, std::string name, std::string bytes);
+/// `delay_ms` is how long the picture takes to get through the encoder.
+submission ingest_segment(const publish_queue& at, std::string name, std::uint64_t encoder_number,
+                          millis delay_ms, std::string bytes);
+
+/// An encoder ignores answers and never repeats, so its requests wait out more trouble.
+constexpr millis encoder_patience_ms = 30'000;
+
+}  // namespace touchline::origin

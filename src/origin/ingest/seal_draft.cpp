@@ -1,0 +1,130 @@
+#include "origin/ingest/seal_draft.h"
+
+#include <algorithm>
+
+#include "feed/follower.h"
+#include "origin/metadata/fingerprints.h"
+
+namespace touchline::origin {
+namespace {
+
+/// A little longer than the sites keep a segment, so that they never ask for one that is gone.
+constexpr millis kept_ms = feed::retention_ms + 10'000;
+constexpr segment_number max_kept_seals = 4096;
+
+model::seal make_seal(const video_head& head, const seal_facts& facts, const event_applier::result& folded) {
+  const placing& place = facts.place;
+  model::seal sealed;
+  sealed.set_match(head.info().id());
+  sealed.set_number(head.next());
+  sealed.set_time_ms(place.time_ms);
+  sealed.set_feed_seq(folded.feed_seq);
+  sealed.set_figures(folded.figures);
+  sealed.set_base_hash(facts.base_hash);
+  sealed.set_init_hash(head.init().hash());
+  sealed.set_discontinuities(head.previous().discontinuities() + (place.break_cause.empty() ? 0 : 1));
+  sealed.set_sealed_ms(facts.now_ms);
+  sealed.set_duration_ms(
+      static_cast<std::uint32_t>(place.timing ? place.timing->duration_ms : segment_period_ms));
+  sealed.set_timescale(place.timing ? head.init().timescale() : 1000);
+  sealed.set_media_time(place.timing ? place.timing->presentation_time
+                                     : static_cast<std::uint64_t>(place.time_ms));
+  return sealed;
+}
+
+previous_segment as_previous(const model::seal& sealed, const placing& place,
+                             const previous_segment& before) {
+  previous_segment previous;
+  previous.set_time_ms(sealed.time_ms());
+  previous.set_feed_seq(sealed.feed_seq());
+  previous.set_base_hash(sealed.base_hash());
+  previous.set_init_hash(sealed.init_hash());
+  previous.set_duration_ms(sealed.duration_ms());
+  previous.set_discontinuities(sealed.discontinuities());
+  if (place.encoder_number) {
+    previous.set_encoder_number(*place.encoder_number);
+  }
+  if (place.timing) {
+    const bool new_run = sealed.number() == 0 || !place.break_cause.empty();
+    previous.set_decode_start(place.timing->decode_time);
+    previous.set_decode_end(place.timing->decode_time + place.timing->duration);
+    previous.set_run_decode_start(new_run ? place.timing->decode_time : before.run_decode_start());
+    previous.set_run_time_ms(new_run ? sealed.time_ms() : before.run_time_ms());
+  }
+  return previous;
+}
+
+/// Age is measured from the newest seal, so a match that stalls or ends keeps its last five minutes.
+segment_number first_kept(const match_metadata& match, const model::seal& newest) {
+  const millis own_horizon_ms = std::min(newest.time_ms(), newest.sealed_ms()) - kept_ms;
+  segment_number first = match.video().first();
+  for (; first < newest.number(); ++first) {
+    const auto stored = match.seal(first);
+    const bool old = stored && (stored->sealed().time_ms() < own_horizon_ms ||
+                                stored->sealed().sealed_ms() < newest.sealed_ms() - kept_ms);
+    if (!old && newest.number() - first < max_kept_seals) {
+      break;
+    }
+  }
+  return first;
+}
+
+void expire_segments(const match_metadata& match, const model::seal& newest, video_head& head,
+                     transaction& work) {
+  head.mutable_open_segment_page()->append(segment_print(newest.base_hash(), newest.time_ms()));
+  if (head.next() % segments_a_page == 0) {
+    work.puts.emplace_back(key_of(record::segment_prints, match.id(), newest.number() / segments_a_page),
+                           head.open_segment_page());
+    head.clear_open_segment_page();
+  }
+  if (const segment_number first = first_kept(match, newest); first > head.first()) {
+    work.erases.push_back(range_of(record::seal, match.id(), head.first(), first));
+    head.set_first(first);
+  }
+}
+
+void expire_events(const match_metadata& match, const event_applier::result& folded, video_head& head,
+                   transaction& work) {
+  if (folded.event_pages.empty()) {
+    return;
+  }
+  for (const std::string& page : folded.event_pages) {
+    work.puts.emplace_back(key_of(record::event_prints, match.id(), head.printed_events() / events_a_page),
+                           page);
+    head.set_printed_events(head.printed_events() + events_a_page);
+  }
+  const batch& boundary = match.batch_with(head.printed_events());
+  const std::uint64_t dropped = boundary.last == head.printed_events() ? boundary.last : boundary.first - 1;
+  if (dropped > head.dropped_events()) {
+    work.erases.push_back(range_of(record::batch, match.id(), head.dropped_events() + 1, dropped + 1));
+    head.set_dropped_events(dropped);
+  }
+}
+
+}  // namespace
+
+transaction seal_next(const match_metadata& match, const seal_facts& facts,
+                      const event_applier::result& folded) {
+  stored_seal stored;
+  stored.set_sealed_by(facts.signature);
+  const model::seal& sealed = *stored.mutable_sealed() = make_seal(match.video(), facts, folded);
+
+  video_head head = match.video();
+  head.set_next(sealed.number() + 1);
+  head.set_snapshot(folded.snapshot);
+  *head.mutable_previous() = as_previous(sealed, facts.place, match.video().previous());
+
+  transaction work{.puts = {{key_of(record::seal, match.id(), sealed.number()), stored.SerializeAsString()}}};
+  expire_segments(match, sealed, head, work);
+  expire_events(match, folded, head, work);
+  return replace_head(match, head, std::move(work));
+}
+
+transaction replace_head(const match_metadata& match, const video_head& head, transaction along_with) {
+  const std::string key = key_of(record::video_head, match.id());
+  along_with.conditions.push_back({key, match.video_at()});
+  along_with.puts.emplace_back(key, head.SerializeAsString());
+  return along_with;
+}
+
+}  // namespace touchline::origin

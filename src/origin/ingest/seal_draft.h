@@ -1,0 +1,27 @@
+// Making a seal, as plain functions of what is stored. The same transaction that seals a segment also erases
+// what has passed retention, so a match's size in etcd is bounded with no janitor to fail.
+#pragma once
+
+#include <cstdint>
+#include <string>
+
+#include "origin/ingest/timeline.h"
+#include "origin/metadata/apply_events.h"
+
+namespace touchline::origin {
+
+struct seal_facts {
+  std::string base_hash;
+  placing place;
+  millis now_ms = 0;  // Unix time
+  std::uint64_t signature = 0;
+};
+
+/// Seals the match's next segment. `folded` must have been made from its present video head.
+transaction seal_next(const match_metadata& match, const seal_facts& facts,
+                      const event_applier::result& folded);
+
+/// Holds only if the video head has not changed since the copy saw it.
+transaction replace_head(const match_metadata& match, const video_head& head, transaction along_with = {});
+
+}  // namespace touchline::origin

@@ -1,0 +1,50 @@
+// What a segment shows: which events, and what they add up to.
+#pragma once
+
+#include <cstdint>
+#include <string>
+#include <vector>
+
+#include "origin/metadata/match_metadata.h"
+
+namespace touchline::origin {
+
+/// The longest prefix of the loaded events in which every stamp is at or before `time_ms`. That time must be
+/// after the newest segment's, whose prefix this one therefore extends.
+std::uint64_t prefix_for(const match_metadata& match, millis time_ms);
+
+/// The tracker's snapshot after a prefix of the feed.
+struct event_checkpoint {
+  std::uint64_t feed_seq = 0;
+  std::string snapshot;
+};
+
+/// A job for a worker, with its own copy of all that it needs.
+class event_applier {
+ public:
+  struct result {
+    bool sound = false;  // the snapshot could be read
+    std::uint64_t feed_seq = 0;
+    std::string snapshot;
+    std::string figures;
+    std::vector<std::string> event_pages;  // those that follow the head's printed_events
+  };
+
+  /// Folds the loaded events after `from`, which is at or after the newest seal, up to `feed_seq`.
+  event_applier(const match_metadata& match, event_checkpoint from, std::uint64_t feed_seq);
+  /// Also prints the pages of events that a seal of this prefix may put away.
+  static event_applier for_seal(const match_metadata& match, event_checkpoint from, std::uint64_t feed_seq);
+
+  result operator()() const;
+
+ private:
+  event_checkpoint from_;
+  std::uint64_t feed_seq_;
+  std::uint64_t sealed_feed_seq_;
+  std::vector<batch> to_fold_;
+  std::uint64_t printed_ = 0;
+  std::uint64_t print_through_ = 0;
+  std::vector<batch> to_print_;
+};
+
+}  // namespace touchline::origin

@@ -1,0 +1,49 @@
+#include "origin/metadata/event_checkpointer.h"
+
+namespace touchline::origin {
+namespace {
+
+constexpr std::uint64_t events_between_waypoints = 1024;
+
+}  // namespace
+
+event_checkpointer::event_checkpointer(metadata_cache& feed, offload worker)
+    : feed_(feed), worker_(std::move(worker)) {
+  feed.on_progress([this] { look_ahead(); });
+}
+
+event_checkpoint event_checkpointer::nearest(const match_metadata& match, std::uint64_t feed_seq) const {
+  const std::uint64_t sealed = match.video().previous().feed_seq();
+  const auto after = snapshots_.upper_bound({match.id(), feed_seq});
+  if (after == snapshots_.begin() || std::prev(after)->first <= std::pair(match.id(), sealed)) {
+    return {sealed, match.video().snapshot()};
+  }
+  return {std::prev(after)->first.second, std::prev(after)->second};
+}
+
+void event_checkpointer::look_ahead() {
+  for (const auto& [id, match] : feed_.matches()) {
+    const bool wanted = match.exists() && match.video().info().ended_ms() == 0;
+    const std::uint64_t sealed = match.video().previous().feed_seq();
+    snapshots_.erase(snapshots_.lower_bound({id, 0}),
+                     snapshots_.upper_bound({id, wanted ? sealed : match.loaded_through()}));
+    if (busy_ || !wanted || match.loaded_through() < sealed + events_between_waypoints) {
+      continue;
+    }
+    event_checkpoint from = nearest(match, match.loaded_through());
+    if (const std::uint64_t target = from.feed_seq + events_between_waypoints;
+        target <= match.loaded_through()) {
+      busy_ = true;
+      compute(worker_, event_applier(match, std::move(from), target),
+              [this, id = id](event_applier::result folded) {
+                busy_ = false;
+                if (folded.sound) {
+                  snapshots_[{id, folded.feed_seq}] = std::move(folded.snapshot);
+                  look_ahead();
+                }
+              });
+    }
+  }
+}
+
+}  // namespace touchline::origin

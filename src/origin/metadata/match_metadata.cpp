@@ -1,0 +1,137 @@
+#include "origin/metadata/match_metadata.h"
+
+#include <algorithm>
+
+namespace touchline::origin {
+
+bool match_metadata::absorb(const record_key& key, const key_value& entry) {
+  bool sound = true;
+  if (key.kind == record::video_head && entry.modified > video_at_) {
+    sound = absorb_video_head(entry);
+  } else if (key.kind == record::event_head && entry.modified > events_at_) {
+    sound = events_.ParseFromString(entry.value);
+    events_at_ = sound ? entry.modified : events_at_;
+  } else if (key.kind == record::seal && key.index >= seals_held_to_) {
+    auto parsed = std::make_shared<stored_seal>();
+    sound = parsed->ParseFromString(entry.value);
+    if (sound) {
+      seals_.emplace(static_cast<segment_number>(key.index), std::move(parsed));
+    }
+  } else if (key.kind == record::batch && key.index > loaded_through_ && !batches_.contains(key.index)) {
+    sound = absorb_batch(key.index, entry.value);
+  }
+  advance();
+  return sound;
+}
+
+bool match_metadata::absorb_video_head(const key_value& entry) {
+  video_head head;
+  if (!head.ParseFromString(entry.value) || head.format() != stored_format) {
+    return false;
+  }
+  video_ = std::move(head);
+  video_at_ = entry.modified;
+  while (!batches_.empty() && batches_.begin()->first <= video_.dropped_events()) {
+    event_bytes_ -= batches_.begin()->second.bytes;
+    list_hashes_.erase(batches_.begin()->first);
+    batches_.erase(batches_.begin());
+  }
+  return true;
+}
+
+bool match_metadata::absorb_batch(std::uint64_t first, const std::string& value) {
+  stored_batch stored;
+  if (!stored.ParseFromString(value) || stored.count() == 0) {
+    return false;
+  }
+  batch& added = batches_[first] = {.first = first, .last = first + stored.count() - 1};
+  if (stored.has_list()) {
+    set_list(added, std::move(*stored.mutable_list()));
+  } else {
+    added.list_hash = list_hashes_[first] = stored.list_hash();
+  }
+  return true;
+}
+
+void match_metadata::load_batch(std::uint64_t first, const std::string& bytes) {
+  event_list list;
+  const auto found = batches_.find(first);
+  if (found != batches_.end() && !found->second.list && list.ParseFromString(bytes)) {
+    set_list(found->second, std::move(list));
+    advance();
+  }
+}
+
+void match_metadata::set_list(batch& target, event_list list) {
+  if (static_cast<std::uint64_t>(list.events_size()) == target.last - target.first + 1) {
+    target.bytes = list.ByteSizeLong();
+    event_bytes_ += target.bytes;
+    target.list = std::make_shared<const event_list>(std::move(list));
+  }
+}
+
+void match_metadata::advance() {
+  seals_held_to_ = std::max(seals_held_to_, video_.first());
+  while (seals_.contains(seals_held_to_)) {
+    ++seals_held_to_;
+  }
+  recorded_through_ = std::max(recorded_through_, video_.dropped_events());
+  while (batches_.contains(recorded_through_ + 1)) {
+    recorded_through_ = batches_.at(recorded_through_ + 1).last;
+  }
+  loaded_through_ = std::max(loaded_through_, video_.dropped_events());
+  for (auto next = batches_.find(loaded_through_ + 1); next != batches_.end() && next->second.list;
+       next = batches_.find(loaded_through_ + 1)) {
+    loaded_through_ = next->second.last;
+  }
+}
+
+bool match_metadata::show() {
+  if (shown_at_ == video_at_ || !has_all_seals()) {
+    return false;
+  }
+  shown_at_ = video_at_;
+  shown_ = {.info = video_.info(),
+            .first = video_.first(),
+            .next = video_.next(),
+            .init_hash = video_.init().hash(),
+            .init_revision = video_.init().count()};
+  seals_.erase(seals_.begin(), seals_.lower_bound(video_.first()));
+  return true;
+}
+
+std::shared_ptr<const stored_seal> match_metadata::seal(segment_number number) const {
+  const auto found = seals_.find(number);
+  return found == seals_.end() ? nullptr : found->second;
+}
+
+const batch* match_metadata::awaited_batch() const {
+  const auto next = batches_.find(loaded_through_ + 1);
+  return next == batches_.end() ? nullptr : &next->second;
+}
+
+const batch& match_metadata::batch_with(std::uint64_t seq) const {
+  return std::prev(batches_.upper_bound(seq))->second;
+}
+
+std::vector<batch> match_metadata::batches_with(std::uint64_t first, std::uint64_t last) const {
+  std::vector<batch> found;
+  for (std::uint64_t seq = first; seq <= last; seq = found.back().last + 1) {
+    found.push_back(batch_with(seq));
+  }
+  return found;
+}
+
+void match_metadata::list_blobs(std::set<std::string>& hashes) const {
+  for (const auto& [number, stored] : seals_) {
+    hashes.insert(stored->sealed().base_hash());
+    hashes.insert(stored->sealed().init_hash());
+  }
+  for (const auto& [first, hash] : list_hashes_) {
+    hashes.insert(hash);
+  }
+  hashes.insert(video_.init().hash());
+  hashes.erase("");
+}
+
+}  // namespace touchline::origin

@@ -1,0 +1,93 @@
+// What this origin knows of one match. Records may arrive in any order and any number of times, from etcd or
+// from another origin: a head counts if its revision is higher, and every other record never changes.
+// The copy may be behind etcd, but holds nothing that etcd has not committed.
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <memory>
+#include <optional>
+#include <set>
+#include <string>
+#include <vector>
+
+#include "feed/source.h"
+#include "model/types.h"
+#include "origin/metadata/record_keys.h"
+#include "origin/records.pb.h"
+
+namespace touchline::origin {
+
+/// Consecutive events.
+struct batch {
+  std::uint64_t first = 0;
+  std::uint64_t last = 0;
+  std::string list_hash;                   // if the list is a blob
+  std::shared_ptr<const event_list> list;  // null until that blob has been read
+  std::size_t bytes = 0;
+
+  [[nodiscard]] const stored_event& at(std::uint64_t seq) const {
+    return list->events(static_cast<int>(seq - first));
+  }
+};
+
+class match_metadata {
+ public:
+  /// False if the record is damaged or of another format.
+  bool absorb(const record_key& key, const key_value& entry);
+  /// Supplies the blob that awaited_batch() named.
+  void load_batch(std::uint64_t first, const std::string& bytes);
+
+  /// False until the video head has come.
+  [[nodiscard]] bool exists() const { return video_at_ != 0; }
+  [[nodiscard]] match_id id() const { return video_.info().id(); }
+  [[nodiscard]] const video_head& video() const { return video_; }
+  [[nodiscard]] revision video_at() const { return video_at_; }
+  [[nodiscard]] std::uint64_t stored_through() const { return events_.stored_through(); }
+  [[nodiscard]] revision events_at() const { return events_at_; }
+
+  /// Every kept seal below this number is held.
+  [[nodiscard]] segment_number seals_held_to() const { return seals_held_to_; }
+  [[nodiscard]] bool has_all_seals() const { return seals_held_to_ >= video_.next(); }
+  [[nodiscard]] std::shared_ptr<const stored_seal> seal(segment_number number) const;
+  /// The newest head whose seals are all held.
+  [[nodiscard]] const std::optional<feed::match_head>& shown() const { return shown_; }
+  /// Brings shown() up to date, and says whether it changed.
+  bool show();
+
+  /// Every batch from video().dropped_events() + 1 to here is known, though its blob may be missing.
+  [[nodiscard]] std::uint64_t recorded_through() const { return recorded_through_; }
+  [[nodiscard]] bool has_all_batches() const { return recorded_through_ >= stored_through(); }
+  /// To here no blob is missing.
+  [[nodiscard]] std::uint64_t loaded_through() const { return loaded_through_; }
+  /// The batch after loaded_through(), if only its blob is missing.
+  [[nodiscard]] const batch* awaited_batch() const;
+  /// These two take loaded events only.
+  [[nodiscard]] const batch& batch_with(std::uint64_t seq) const;
+  [[nodiscard]] std::vector<batch> batches_with(std::uint64_t first, std::uint64_t last) const;
+  [[nodiscard]] std::size_t event_bytes() const { return event_bytes_; }
+
+  void list_blobs(std::set<std::string>& hashes) const;
+
+ private:
+  bool absorb_video_head(const key_value& entry);
+  bool absorb_batch(std::uint64_t first, const std::string& value);
+  void set_list(batch& target, event_list list);
+  void advance();
+
+  video_head video_;
+  revision video_at_ = 0;
+  event_head events_;
+  revision events_at_ = 0;
+  std::map<segment_number, std::shared_ptr<const stored_seal>> seals_;
+  segment_number seals_held_to_ = 0;
+  std::optional<feed::match_head> shown_;
+  revision shown_at_ = 0;
+  std::map<std::uint64_t, batch> batches_;            // by first
+  std::map<std::uint64_t, std::string> list_hashes_;  // of those that are blobs
+  std::uint64_t recorded_through_ = 0;
+  std::uint64_t loaded_through_ = 0;
+  std::size_t event_bytes_ = 0;
+};
+
+}  // namespace touchline::origin

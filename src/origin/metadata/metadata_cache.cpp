@@ -1,0 +1,244 @@
+#include "origin/metadata/metadata_cache.h"
+
+#include <algorithm>
+
+#include "util/log.h"
+#include "util/metrics.h"
+
+namespace touchline::origin {
+namespace {
+
+constexpr millis poll_period_ms = 250;
+constexpr millis retry_ms = 50;
+/// Bounds on one read. etcd walks all of a range's keys whatever the limit, so the range is bounded too.
+constexpr std::uint64_t indexes_a_read = 1024;
+constexpr std::int64_t records_a_read = 256;
+
+}  // namespace
+
+metadata_cache::metadata_cache(util::scheduler& clock, rpc::transport& peers, const cluster::map_view& view,
+                               etcd& store, replicated_blob_store& blobs)
+    : clock_(clock), peers_(peers), view_(view), store_(store), blobs_(blobs), next_poll_(clock) {
+  peers_.listen_for<news>(rpc::channel::origin, [this](node_id, const news& told) { on_news(told); });
+  poll();
+}
+
+bool metadata_cache::current() const {
+  return !unreadable_ && vouched_ms_ && clock_.now_ms() - *vouched_ms_ < lease_ms;
+}
+
+std::vector<feed::match_head> metadata_cache::heads() const {
+  std::vector<feed::match_head> all;
+  for (const auto& [id, copy] : matches_) {
+    if (const auto& shown = copy.shown()) {
+      all.push_back(*shown);
+    }
+  }
+  return all;
+}
+
+std::shared_ptr<const model::seal> metadata_cache::find(match_id match, segment_number number) const {
+  const auto copy = matches_.find(match);
+  if (copy == matches_.end()) {
+    return nullptr;
+  }
+  const auto& shown = copy->second.shown();
+  const auto stored = shown && number < shown->next ? copy->second.seal(number) : nullptr;
+  return stored ? std::shared_ptr<const model::seal>(stored, &stored->sealed()) : nullptr;
+}
+
+void metadata_cache::read(std::string_view hash, std::function<void(shared_bytes)> done) {
+  blobs_.read(std::string(hash), std::move(done));
+}
+
+void metadata_cache::watch(std::function<void(match_id)> on_change) {
+  watchers_.push_back(std::move(on_change));
+}
+
+const match_metadata* metadata_cache::match(std::string_view name) const {
+  const auto found = ids_.find(name);
+  return found == ids_.end() ? nullptr : &matches_.at(found->second);
+}
+
+match_id metadata_cache::free_id() const {
+  match_id free = 1;
+  for (const auto& [id, copy] : matches_) {
+    free += id == free && copy.exists() ? 1 : 0;
+  }
+  return free;
+}
+
+std::optional<std::set<std::string>> metadata_cache::needed_blobs() const {
+  std::set<std::string> hashes;
+  for (const auto& [id, copy] : matches_) {
+    if (!copy.has_all_seals() || !copy.has_all_batches()) {
+      return std::nullopt;
+    }
+    copy.list_blobs(hashes);
+  }
+  return current() ? std::optional(std::move(hashes)) : std::nullopt;
+}
+
+void metadata_cache::commit(match_id id, transaction work, etcd::callback done) {
+  work.reads_on_conflict = {{.first = key_of(record::video_head, id)},
+                            {.first = key_of(record::event_head, id)},
+                            next_records(id, gap::seals),
+                            next_records(id, gap::batches)};
+  run(work, [this, work, done = std::move(done)](outcome result) {
+    if (result.held) {
+      tell_others(work, result.at);
+      for (const auto& [key, value] : work.puts) {
+        absorb({key, value, result.at});
+      }
+    }
+    settle();
+    done(std::move(result));
+  });
+}
+
+void metadata_cache::refresh(std::vector<key_range> also, etcd::callback done) {
+  also.push_back(all_heads(polled_at_));
+  run({.reads = std::move(also)}, [this, done = std::move(done)](outcome result) {
+    polled_at_ = std::max(polled_at_, result.at);
+    settle();
+    done(std::move(result));
+  });
+}
+
+/// Absorbs what the transaction read.
+void metadata_cache::run(const transaction& work, etcd::callback done) {
+  store_.run(work, [this, known = newest_, done = std::move(done)](outcome result) {
+    if (result.answered() && result.at < known) {
+      log::error("etcd has gone back in time",
+                 {{"mend", "if it was restored on purpose, restart every node"}});
+      result = {.error = "etcd has gone back in time"};
+    }
+    newest_ = std::max(newest_, result.at);
+    for (const auto& range : result.reads) {
+      std::ranges::for_each(range, [this](const key_value& entry) { absorb(entry); });
+    }
+    done(std::move(result));
+  });
+}
+
+void metadata_cache::poll() {
+  refresh({}, [this, sent_ms = clock_.now_ms()](const outcome& result) { on_polled(sent_ms, result); });
+}
+
+void metadata_cache::on_polled(millis sent_ms, const outcome& result) {
+  static auto& shown = util::gauge("touchline_origin_current", "1 while this origin vouches for the feed");
+  if (result.answered()) {
+    polled_ms_ = sent_ms;
+    settle();
+  }
+  if (was_current_ && !current()) {
+    log::warn("the origin is not current, and sends no heartbeats", {{"cause", result.error}});
+  } else if (!was_current_ && current()) {
+    log::info("the origin is current");
+  }
+  was_current_ = current();
+  shown.Set(was_current_ ? 1 : 0);
+  const millis period_ms = result.answered() ? poll_period_ms : retry_ms;
+  next_poll_.once(std::max<millis>(0, sent_ms + period_ms - clock_.now_ms()), [this] { poll(); });
+}
+
+void metadata_cache::tell_others(const transaction& work, revision at) {
+  news told;
+  told.set_revision(at);
+  for (const auto& [key, value] : work.puts) {
+    auto& entry = *told.add_entries();
+    entry.set_key(key);
+    entry.set_value(value);
+  }
+  const std::string bytes = told.SerializeAsString();
+  for (const node_id other : view_.origins()) {
+    if (other != view_.self()) {
+      peers_.send(other, rpc::channel::origin, bytes);
+    }
+  }
+}
+
+void metadata_cache::on_news(const news& told) {
+  newest_ = std::max(newest_, told.revision());
+  for (const auto& entry : told.entries()) {
+    absorb({entry.key(), entry.value(), told.revision()});
+  }
+  settle();
+}
+
+void metadata_cache::absorb(const key_value& entry) {
+  const auto key = parse_key(entry.key);
+  if (!key || !matches_[key->match].absorb(*key, entry)) {
+    unreadable_ = true;
+    log::error("etcd holds a record that this release cannot read",
+               {{"key", entry.key}, {"mend", "run the release that wrote it, or a later one"}});
+    return;
+  }
+  if (key->kind == record::video_head) {
+    ids_.emplace(matches_[key->match].video().info().name(), key->match);
+  }
+  unsettled_.insert(key->match);
+}
+
+/// Shows what is complete, and asks for what is not.
+void metadata_cache::settle() {
+  bool all_seals = true;
+  std::vector<match_id> changed;
+  for (const match_id id : std::exchange(unsettled_, {})) {
+    match_metadata& copy = matches_.at(id);
+    if (copy.show()) {
+      changed.push_back(id);
+    }
+    if (!copy.has_all_seals()) {
+      all_seals = false;
+      fill(id, gap::seals);
+    }
+    if (!copy.has_all_batches()) {
+      fill(id, gap::batches);
+    }
+    if (copy.awaited_batch() != nullptr) {
+      fill(id, gap::batch_blob);
+    }
+  }
+  vouched_ms_ = all_seals ? polled_ms_ : vouched_ms_;
+  for (const match_id id : changed) {
+    std::ranges::for_each(watchers_, [id](const auto& on_change) { on_change(id); });
+  }
+  std::ranges::for_each(on_progress_, [](const auto& handler) { handler(); });
+}
+
+void metadata_cache::fill(match_id id, gap lacking) {
+  unsettled_.insert(id);
+  if (!filling_.emplace(id, lacking).second) {
+    return;
+  }
+  const auto go_on = [this, id, lacking](bool gained) {
+    clock_.after(gained ? 0 : retry_ms, [this, id, lacking] {
+      filling_.erase({id, lacking});
+      settle();
+    });
+  };
+  if (lacking != gap::batch_blob) {
+    run({.reads = {next_records(id, lacking)}},
+        [go_on](const outcome& result) { go_on(result.answered() && !result.reads.front().empty()); });
+    return;
+  }
+  const batch* awaited = matches_.at(id).awaited_batch();
+  blobs_.read(awaited->list_hash, [this, id, first = awaited->first, go_on](const shared_bytes& bytes) {
+    if (bytes) {
+      matches_.at(id).load_batch(first, *bytes);
+    }
+    go_on(bytes != nullptr);
+  });
+}
+
+key_range metadata_cache::next_records(match_id id, gap lacking) {
+  const match_metadata& copy = matches_[id];
+  const std::uint64_t first = lacking == gap::seals ? copy.seals_held_to() : copy.recorded_through() + 1;
+  key_range range =
+      range_of(lacking == gap::seals ? record::seal : record::batch, id, first, first + indexes_a_read);
+  range.limit = records_a_read;
+  return range;
+}
+
+}  // namespace touchline::origin

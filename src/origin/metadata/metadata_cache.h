@@ -1,0 +1,88 @@
+// This origin's copy of every match. Other origins tell it of their writes at once, and it reads etcd's heads
+// four times a second, which both finds what it was not told and is its only ground for being current.
+#pragma once
+
+#include <functional>
+#include <map>
+#include <optional>
+#include <set>
+#include <string>
+#include <vector>
+
+#include "cluster/map_view.h"
+#include "feed/source.h"
+#include "model/types.h"
+#include "origin/blobs/replicated_blob_store.h"
+#include "origin/etcd/etcd.h"
+#include "origin/metadata/match_metadata.h"
+#include "rpc/transport.h"
+
+namespace touchline::origin {
+
+/// How long a read vouches for the heads, counted from when it was sent. It outlasts an etcd election.
+constexpr millis lease_ms = 1000;
+
+class metadata_cache final : public feed::source {
+ public:
+  metadata_cache(util::scheduler& clock, rpc::transport& peers, const cluster::map_view& view, etcd& store,
+                 replicated_blob_store& blobs);
+
+  [[nodiscard]] bool current() const override;
+  [[nodiscard]] std::vector<feed::match_head> heads() const override;
+  [[nodiscard]] std::shared_ptr<const model::seal> find(match_id match, segment_number number) const override;
+  void read(std::string_view hash, std::function<void(shared_bytes)> done) override;
+  void watch(std::function<void(match_id)> on_change) override;
+
+  /// Null if it is not known here. The address is stable.
+  [[nodiscard]] const match_metadata* match(std::string_view name) const;
+  [[nodiscard]] const std::map<match_id, match_metadata>& matches() const { return matches_; }
+  /// The lowest id that is not known to be taken.
+  [[nodiscard]] match_id free_id() const;
+  [[nodiscard]] revision newest_revision() const { return newest_; }
+  /// Nothing unless it is current and knows every record.
+  [[nodiscard]] std::optional<std::set<std::string>> needed_blobs() const;
+
+  /// Runs a transaction on one match. When `done` runs, the copy holds what was written or, after a conflict,
+  /// the match's heads as they then were.
+  void commit(match_id id, transaction work, etcd::callback done);
+  /// Reads every head afresh, and `also`, whose results come first.
+  void refresh(std::vector<key_range> also, etcd::callback done);
+  /// Runs whenever a copy may have gained something.
+  void on_progress(std::function<void()> handler) { on_progress_.push_back(std::move(handler)); }
+
+ private:
+  enum class gap : std::uint8_t { seals, batches, batch_blob };
+
+  void poll();
+  void on_polled(millis sent_ms, const outcome& result);
+  void run(const transaction& work, etcd::callback done);
+  void tell_others(const transaction& work, revision at);
+  void on_news(const news& told);
+  void absorb(const key_value& entry);
+  void settle();
+  void fill(match_id id, gap lacking);
+  [[nodiscard]] key_range next_records(match_id id, gap lacking);
+
+  util::scheduler& clock_;
+  rpc::transport& peers_;
+  const cluster::map_view& view_;
+  etcd& store_;
+  replicated_blob_store& blobs_;
+
+  std::map<match_id, match_metadata> matches_;
+  std::map<std::string, match_id, std::less<>> ids_;
+  std::set<match_id> unsettled_;  // these have changed, or lack records
+  std::set<std::pair<match_id, gap>> filling_;
+  revision newest_ = 0;     // the highest that etcd or an origin has named
+  revision polled_at_ = 0;  // every head has been read as of this
+  std::optional<millis> polled_ms_;
+  std::optional<millis> vouched_ms_;  // the last poll all of whose seals are held
+  bool unreadable_ = false;
+  bool was_current_ = false;
+
+  std::vector<std::function<void(match_id)>> watchers_;
+  std::vector<std::function<void()>> on_progress_;
+  util::timer next_poll_;
+};
+
+}  // namespace touchline::origin

@@ -1,0 +1,32 @@
+// A segment's overlay, as a pure function of (sealed segment, combination): the same bytes on every node.
+#pragma once
+
+#include <memory>
+#include <string>
+#include <string_view>
+
+#include "model/match.pb.h"
+#include "model/types.h"
+
+namespace touchline::overlay {
+
+/// Prepared once for a segment. Its methods may be called from many threads at once.
+class compositor {
+ public:
+  compositor(const model::match_info& match, const model::seal& sealed, shared_bytes base);
+  ~compositor();
+
+  /// emsg(overlay) followed by the base. This is the expensive call. `choice` must be in the catalogue.
+  [[nodiscard]] std::string composite(combination choice) const;
+  /// The same with the plain descriptor, at one round.
+  [[nodiscard]] std::string plain() const;
+
+ private:
+  struct prepared;
+  std::unique_ptr<const prepared> prepared_;
+};
+
+/// Appends emsg(viewer) holding this JSON. It runs once a viewer a segment, so it allocates nothing.
+void append_viewer_box(std::string& out, const model::seal& sealed, std::string_view viewer_json);
+
+}  // namespace touchline::overlay

@@ -1,0 +1,57 @@
+// How many viewers a machine can really serve. The capacity setting is a guess, so it is corrected by what
+// the last few bursts cost, in two steps:
+//
+//   bound  what it can serve on time. Above it, viewers go elsewhere if anywhere is better, but none is
+//   refused:
+//          lateness that comes from compositing is relieved by plain segments, not by empty seats.
+//   limit  what it can write to within a second. Plain segments do not help with that, so joins stop here.
+//
+// Invariant: bound <= limit <= capacity. One or two bad bursts, as after a pause, change nothing.
+#pragma once
+
+#include <cstdint>
+#include <deque>
+
+#include "placement/placement_service.h"
+
+namespace touchline::placement {
+
+/// For a machine with no capacity setting. It leaves files for a reserve as large again, and for peers.
+std::uint32_t safe_capacity(double cores, std::uint64_t file_limit);
+
+class adaptive_limit {
+ public:
+  explicit adaptive_limit(std::uint32_t capacity) : capacity_(capacity), limit_(capacity), bound_(capacity) {}
+
+  /// Once a segment period. The same figures twice running mean that there was no burst in between.
+  void observe(const pressure& burst, std::uint32_t viewers);
+
+  [[nodiscard]] std::uint32_t capacity() const { return capacity_; }
+  [[nodiscard]] std::uint32_t limit() const { return limit_; }
+  [[nodiscard]] std::uint32_t bound() const { return bound_; }
+  /// Every one of the last few bursts was very late.
+  [[nodiscard]] bool running_late() const { return running_late_; }
+  /// Every one of them ended with time in hand.
+  [[nodiscard]] bool at_ease() const { return at_ease_; }
+
+ private:
+  /// What one burst says that the machine can serve.
+  struct verdict {
+    millis late_ms = 0;
+    double on_time = 0;
+    double written = 0;
+  };
+
+  [[nodiscard]] std::uint32_t within_range(double viewers) const;
+
+  std::uint32_t capacity_;
+  std::uint32_t limit_;
+  std::uint32_t bound_;
+  bool running_late_ = false;
+  bool at_ease_ = true;
+  pressure last_;
+  std::uint32_t last_viewers_ = 0;
+  std::deque<verdict> recent_;
+};
+
+}  // namespace touchline::placement

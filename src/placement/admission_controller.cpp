@@ -1,0 +1,112 @@
+#include "placement/admission_controller.h"
+
+#include "util/bytes.h"
+#include "util/log.h"
+#include "util/metrics.h"
+
+namespace touchline::placement {
+namespace {
+
+/// An empty machine takes this long to fill with viewers who did not have to move.
+constexpr double refill_s = 30;
+/// A viewer who is moved comes with its next request. One that does not had already gone.
+constexpr millis move_within_ms = 4 * segment_period_ms;
+
+token_bucket optional_move_allowance(std::uint32_t capacity, millis now_ms) {
+  const double per_second = std::max(1.0, capacity / refill_s);
+  return {per_second, 2 * per_second, now_ms};
+}
+
+prometheus::Gauge& bound_gauge() {
+  static auto& gauge = util::gauge("touchline_load_bound", "Viewers that this machine can serve on time.");
+  return gauge;
+}
+
+}  // namespace
+
+admission_controller::admission_controller(util::scheduler& clock, cluster::map_view& map,
+                                           viewer_host& machine, std::uint32_t capacity)
+    : clock_(clock),
+      map_(map),
+      machine_(machine),
+      bounds_(capacity),
+      optional_moves_(optional_move_allowance(capacity, clock.now_ms())),
+      measurer_(clock) {
+  util::gauge("touchline_capacity", "Viewers that this machine admits.").Set(capacity);
+  bound_gauge().Set(capacity);
+  find_home_shards();
+  map.watch([this] { find_home_shards(); });
+  measurer_.every(segment_period_ms, [this] {
+    release_no_shows();
+    measure();
+  });
+}
+
+std::optional<session_id> admission_controller::admit(const admission_request& viewer, need wanted) {
+  if (own_load().room_for(wanted) == 0) {
+    return std::nullopt;
+  }
+  if (wanted == need::roomy) {
+    optional_moves_.spend(clock_.now_ms());
+  }
+  session_claims session = viewer.session;
+  if (viewer.joining) {
+    session.session = new_session();
+  } else {
+    movers_.push_back({session.session, clock_.now_ms() + move_within_ms});
+  }
+  machine_.reserve(session, viewer.choice, viewer.joining);
+  return session.session;
+}
+
+load admission_controller::own_load() const {
+  const std::uint32_t viewers = machine_.seated();
+  if (map_.node(map_.self()).state() != cluster::active || home_shards_.empty()) {
+    return {.viewers = viewers};
+  }
+  const auto under = [viewers](std::uint32_t most) { return most - std::min(most, viewers); };
+  const std::uint32_t seats = under(bounds_.limit());
+  const std::uint32_t bound = bounds_.bound();
+  if (!machine_.serving()) {
+    return {.viewers = viewers, .bound = bound, .room = {0, 0, 0, seats}};
+  }
+  const std::uint32_t welcome = bounds_.at_ease() ? optional_moves_.available(clock_.now_ms()) : 0;
+  const std::uint32_t roomy = std::min(under(roomy_below(bound)), welcome);
+  return {.viewers = viewers, .bound = bound, .machines = 1, .room = {roomy, under(bound), seats, seats}};
+}
+
+void admission_controller::find_home_shards() {
+  home_shards_.clear();
+  for (int shard = 0; shard < map_.map().shards_size(); ++shard) {
+    if (map_.map().shards(shard).home() == map_.self()) {
+      home_shards_.push_back(shard);
+    }
+  }
+}
+
+void admission_controller::release_no_shows() {
+  for (; !movers_.empty() && movers_.front().by_ms <= clock_.now_ms(); movers_.pop_front()) {
+    machine_.release(movers_.front().session);
+  }
+}
+
+void admission_controller::measure() {
+  const std::uint32_t before = bounds_.bound();
+  const pressure burst = machine_.measured();
+  bounds_.observe(burst, machine_.seated());
+  bound_gauge().Set(bounds_.bound());
+  if (bounds_.bound() < before) {
+    log::warn("running late, so the load bound falls",
+              {{"bound", bounds_.bound()}, {"join_limit", bounds_.limit()}, {"late_ms", burst.late_ms}});
+  } else if (bounds_.bound() > before && bounds_.bound() == bounds_.capacity()) {
+    log::info("the load bound is back at capacity", {{"bound", bounds_.bound()}});
+  }
+}
+
+session_id admission_controller::new_session() {
+  return {.shard = home_shards_[joins_++ % home_shards_.size()],
+          .random_high = static_cast<std::uint32_t>(util::random_u64()),
+          .random_low = util::random_u64()};
+}
+
+}  // namespace touchline::placement

@@ -1,0 +1,66 @@
+// Admits viewers to this machine. What others believe about its load is stale, so only this decides.
+//
+// Invariant: no join or planned move takes the machine past its capacity. Only viewers who turn up do.
+#pragma once
+
+#include <deque>
+#include <optional>
+#include <vector>
+
+#include "model/types.h"
+#include "placement/adaptive_limit.h"
+#include "placement/load.h"
+#include "placement/placement_service.h"
+#include "placement/token_bucket.h"
+
+namespace touchline::placement {
+
+/// Someone who needs a place.
+struct admission_request {
+  session_claims session;  // a joiner's has no id yet
+  combination choice;
+  bool joining = false;
+  std::uint64_t key = 0;         // orders the sites, and for a mover the machines
+  std::optional<node_id> maker;  // of a joiner's combination: there its composite need not travel
+};
+
+class admission_controller {
+ public:
+  admission_controller(util::scheduler& clock, cluster::map_view& map, viewer_host& machine,
+                       std::uint32_t capacity);
+
+  /// Reserves a place if there is room of that kind. A joiner gets a new session in one of this machine's
+  /// shards.
+  std::optional<session_id> admit(const admission_request& viewer, need wanted);
+
+  [[nodiscard]] load own_load() const;
+  [[nodiscard]] const adaptive_limit& bounds() const { return bounds_; }
+
+ private:
+  struct expected {
+    session_id session;
+    millis by_ms = 0;
+  };
+
+  void release_no_shows();
+  void find_home_shards();
+  void measure();
+  [[nodiscard]] session_id new_session();
+
+  util::scheduler& clock_;
+  const cluster::map_view& map_;
+  viewer_host& machine_;
+  adaptive_limit bounds_;
+  token_bucket optional_moves_;
+  std::vector<shard_id> home_shards_;
+  std::deque<expected> movers_;
+  std::size_t joins_ = 0;
+  util::timer measurer_;
+};
+
+/// Optional moves fill a machine only up to here, so that the next few joins do not undo them.
+constexpr std::uint32_t roomy_below(std::uint32_t bound) {
+  return bound - (bound / 20);
+}
+
+}  // namespace touchline::placement

@@ -1,0 +1,58 @@
+// Where a viewer goes when there is no time to search: its fallbacks, and the redirects of a machine that
+// cannot keep it. These follow the session's keepers, which hold its state already.
+//
+// Invariant: no viewer is redirected round in a circle for long. Machines' maps can disagree, so each one
+// remembers whom it has lately sent on, and serves a viewer who keeps coming back.
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <optional>
+#include <vector>
+
+#include "model/types.h"
+#include "placement/load_table.h"
+
+namespace touchline::placement {
+
+/// Null if this map is too old to have the session's shard.
+const cluster::shard_entry* shard_of(const cluster::map_view& map, const session_id& session);
+
+/// The machine, then the session's other keepers: those in other sites first, and those out of service last.
+std::vector<node_id> route_of(const cluster::map_view& map, const session_id& session, node_id machine);
+
+class failover_policy {
+ public:
+  failover_policy(util::scheduler& clock, const rpc::transport& peers, const cluster::map_view& map,
+                  const load_table& hints);
+
+  /// For a viewer of a machine that is out of service: a working machine, the same one each time.
+  [[nodiscard]] std::optional<node_id> successor(const session_id& session) const;
+  /// For a viewer who turns up at a machine whose reserve is used up: somewhere that has seats.
+  [[nodiscard]] std::optional<node_id> overflow(const session_id& session) const;
+  /// For a viewer whom this machine cannot serve rightly: the next keeper.
+  std::optional<node_id> next_keeper(const session_id& session);
+
+  /// Another machine that is in service and not known to be down.
+  [[nodiscard]] bool works(node_id machine) const;
+
+  /// Counts a redirect of a viewer who has no place here. False if it has been coming straight back.
+  bool may_send_on(const session_id& session);
+
+ private:
+  struct redirects {
+    int count = 0;
+    millis forget_ms = 0;
+  };
+
+  bool count_redirect(const session_id& session, int most, millis span_ms);
+
+  util::scheduler& clock_;
+  const rpc::transport& peers_;
+  const cluster::map_view& map_;
+  const load_table& hints_;
+  absl::flat_hash_map<session_id, redirects> recent_;
+  util::timer forgetter_;
+};
+
+}  // namespace touchline::placement

@@ -1,0 +1,156 @@
+#include "placement/load_table.h"
+
+#include "placement/placement.pb.h"
+
+namespace touchline::placement {
+namespace {
+
+constexpr millis round_ms = 200;
+constexpr std::uint64_t rounds_per_report = 2;
+constexpr std::uint64_t rounds_per_repeat = 5;
+constexpr int reporters_per_site = 2;
+
+constexpr millis hint_life_ms = 2500;
+constexpr millis bulletin_life_ms = 1500;
+// Each can be this old on arrival, so it must not replace a later answer.
+constexpr millis note_age_ms = 400;
+constexpr millis bulletin_age_ms = 1000;
+
+constexpr millis calm_after_loss_ms = 35'000;
+constexpr millis calm_after_return_ms = 15'000;
+
+std::optional<load> parse_load(std::string_view bytes) {
+  wire::load told;
+  if (!told.ParseFromArray(bytes.data(), static_cast<int>(bytes.size()))) {
+    return std::nullopt;
+  }
+  return from_wire(told);
+}
+
+}  // namespace
+
+load_table::load_table(util::scheduler& clock, const cluster::map_view& map, cluster::gossip& notes,
+                       const admission_controller& door)
+    : clock_(clock), map_(map), notes_(notes), door_(door), publisher_(clock) {
+  notes.on_site_note(cluster::topic::placement, [this](node_id from, std::string_view bytes) {
+    const auto told = parse_load(bytes);
+    hint& mate = mates_[from];
+    // In a surge the note would undo what later answers have said, and the mate would be overfilled.
+    if (told && (told->viewers >= mate.known.viewers || !within(mate.answered_ms, note_age_ms))) {
+      mate.known = *told;
+    }
+  });
+  notes.on_bulletin(cluster::topic::placement,
+                    [this](node_id, std::string_view bytes) { read_bulletin(bytes); });
+  publisher_.every(round_ms, [this] { publish(); });
+}
+
+load load_table::of_mate(node_id mate) const {
+  if (mate == map_.self()) {
+    return door_.own_load();
+  }
+  const auto found = mates_.find(mate);
+  const bool usable =
+      found != mates_.end() && map_.node(mate).state() == cluster::active && notes_.alive(mate);
+  return usable ? found->second.known : load{};
+}
+
+load load_table::of_own_site() const {
+  load sum;
+  for (const node_id mate : map_.machines_of(map_.own_site())) {
+    sum += of_mate(mate);
+  }
+  return sum;
+}
+
+bool load_table::site_may_have_room(site_id site, need wanted) const {
+  if (const hint* about = fresh_hint(site)) {
+    return about->known.room_for(wanted) > 0;
+  }
+  return !site_missing(site);
+}
+
+bool load_table::site_missing(site_id site) const {
+  return within(bulletin_ms_, bulletin_life_ms) && fresh_hint(site) == nullptr;
+}
+
+bool load_table::network_calm() {
+  watch_for_faults();
+  return within(bulletin_ms_, bulletin_life_ms) && clock_.now_ms() >= unsettled_until_ms_;
+}
+
+void load_table::told_by(node_id peer, const load& told) {
+  const site_id site = map_.node(peer).site();
+  hint& about = site == map_.own_site() ? mates_[peer] : sites_[site];
+  about.known = told;
+  about.heard_ms = about.answered_ms = clock_.now_ms();
+}
+
+void load_table::expect_one(node_id peer) {
+  const site_id site = map_.node(peer).site();
+  (site == map_.own_site() ? mates_[peer] : sites_[site]).known.expect_one();
+}
+
+void load_table::publish() {
+  const load own = door_.own_load();
+  if (own != published_ || rounds_ % rounds_per_repeat == 0) {
+    published_ = own;
+    notes_.tell_site(cluster::topic::placement, to_wire(own).SerializeAsString());
+  }
+  if (rounds_ % rounds_per_report == 0 && reports_for_site()) {
+    notes_.tell_origins(cluster::topic::placement, to_wire(of_own_site()).SerializeAsString());
+  }
+  ++rounds_;
+}
+
+bool load_table::reports_for_site() const {
+  // A machine that has just started has not heard from its mates yet, and would report them gone.
+  if (rounds_ <= rounds_per_repeat) {
+    return false;
+  }
+  const auto ahead = std::ranges::count_if(map_.machines_of(map_.own_site()), [this](node_id mate) {
+    return mate < map_.self() && of_mate(mate).machines > 0;
+  });
+  return ahead < reporters_per_site;
+}
+
+void load_table::read_bulletin(std::string_view bytes) {
+  wire::bulletin bulletin;
+  if (!bulletin.ParseFromArray(bytes.data(), static_cast<int>(bytes.size()))) {
+    return;
+  }
+  bulletin_ms_ = clock_.now_ms();
+  for (const wire::site_load& entry : bulletin.sites()) {
+    hint& about = sites_[entry.site()];
+    if (!within(about.answered_ms, bulletin_age_ms)) {
+      about.known = from_wire(entry.load());
+      about.heard_ms = bulletin_ms_;
+    }
+  }
+}
+
+void load_table::watch_for_faults() {
+  for (site_id site = 0; site < static_cast<site_id>(map_.map().sites_size()); ++site) {
+    hint& about = sites_[site];
+    std::uint32_t machines = within(about.heard_ms, hint_life_ms) ? about.known.machines : 0;
+    if (site == map_.own_site()) {
+      machines = of_own_site().machines;
+    }
+    if (machines != about.machines) {
+      const millis wait_ms = machines < about.machines ? calm_after_loss_ms : calm_after_return_ms;
+      unsettled_until_ms_ = std::max(unsettled_until_ms_, clock_.now_ms() + wait_ms);
+      about.machines = machines;
+    }
+  }
+}
+
+bool load_table::within(std::optional<millis> then_ms, millis span_ms) const {
+  return then_ms && clock_.now_ms() - *then_ms < span_ms;
+}
+
+const load_table::hint* load_table::fresh_hint(site_id site) const {
+  const auto found = sites_.find(site);
+  return found != sites_.end() && within(found->second.heard_ms, hint_life_ms) ? &found->second : nullptr;
+}
+
+}  // namespace touchline::placement

@@ -1,0 +1,65 @@
+// What this machine believes about the load of its site-mates and of other sites. It comes from gossip, from
+// the origins' bulletins and from answers to its own requests. All of it is stale, and only shortens
+// searches.
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <optional>
+#include <vector>
+
+#include "placement/admission_controller.h"
+
+namespace touchline::placement {
+
+class load_table {
+ public:
+  /// Also starts telling others about this machine.
+  load_table(util::scheduler& clock, const cluster::map_view& map, cluster::gossip& notes,
+             const admission_controller& door);
+
+  /// Exact for this machine. Empty for a mate that is dead or out of service.
+  [[nodiscard]] load of_mate(node_id mate) const;
+  [[nodiscard]] load of_own_site() const;
+  /// With no word of a site, as when the origins are down, it is worth asking.
+  [[nodiscard]] bool site_may_have_room(site_id site, need wanted) const;
+  [[nodiscard]] bool site_reports(site_id site) const { return fresh_hint(site) != nullptr; }
+  /// The origins are heard from, and they have not heard from this site.
+  [[nodiscard]] bool site_missing(site_id site) const;
+  /// No machine anywhere has gone or come back lately, as far as this one can see. Call it every second.
+  bool network_calm();
+
+  /// From a mate, its own load; from any other machine, its site's.
+  void told_by(node_id peer, const load& told);
+  /// A viewer is being offered to that mate, or to that machine's site.
+  void expect_one(node_id peer);
+
+ private:
+  struct hint {
+    load known;
+    std::optional<millis> heard_ms;
+    std::optional<millis> answered_ms;
+    std::uint32_t machines = 0;  // when last checked for change
+  };
+
+  void publish();
+  [[nodiscard]] bool reports_for_site() const;
+  void read_bulletin(std::string_view bytes);
+  void watch_for_faults();
+  [[nodiscard]] bool within(std::optional<millis> then_ms, millis span_ms) const;
+  [[nodiscard]] const hint* fresh_hint(site_id site) const;
+
+  util::scheduler& clock_;
+  const cluster::map_view& map_;
+  cluster::gossip& notes_;
+  const admission_controller& door_;
+  absl::flat_hash_map<node_id, hint> mates_;
+  absl::flat_hash_map<site_id, hint> sites_;
+  std::optional<millis> bulletin_ms_;
+  millis unsettled_until_ms_ = 0;
+  load published_;
+  std::uint64_t rounds_ = 0;
+  util::timer publisher_;
+};
+
+}  // namespace touchline::placement

@@ -1,0 +1,111 @@
+// Decides which machine serves which viewer: at the join, after a fault, and when the fault has passed.
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <optional>
+#include <vector>
+
+#include "cluster/gossip.h"
+#include "cluster/map_view.h"
+#include "model/types.h"
+#include "rpc/transport.h"
+#include "util/scheduler.h"
+
+namespace touchline::placement {
+
+/// A viewer who holds a place on this machine.
+struct viewer_slot {
+  session_claims session;
+  combination choice;
+  millis since_ms = 0;     // monotonic
+  bool displaced = false;  // turned up with no place reserved
+  bool movable = false;    // asks at the live edge and stays where a redirect points; a stock player does not
+};
+
+/// How this machine coped with its last burst. The director does the smoothing.
+struct pressure {
+  std::uint32_t combinations = 0;  // distinct among its viewers
+  millis write_ms = 0;             // spent writing the last burst
+  millis compose_ms = 0;           // spent compositing it, over the threads that did
+  millis late_ms = 0;              // from the last base arriving to the last viewer answered
+  double plain_share = 0;
+  bool operator==(const pressure&) const = default;
+};
+
+/// The machine that a director places viewers on.
+class viewer_host {
+ public:
+  virtual ~viewer_host() = default;
+
+  /// Exact, reservations included.
+  [[nodiscard]] virtual std::uint32_t seated() const = 0;
+  /// Whether it has the feed and could serve a new viewer.
+  [[nodiscard]] virtual bool serving() const = 0;
+  [[nodiscard]] virtual pressure measured() const = 0;
+  /// The machine of this site that makes that combination, if it is known.
+  [[nodiscard]] virtual std::optional<node_id> maker_of(match_id /*match*/, combination /*choice*/) const {
+    return std::nullopt;
+  }
+  /// Visits the seats, reservations included, that are not already being moved,
+  /// until the visitor returns false.
+  virtual void for_each_seat(const std::function<bool(const viewer_slot&)>& visit) const = 0;
+
+  /// Holds a place for a viewer who is about to come: from a join, or moved from another machine.
+  virtual void reserve(const session_claims& session, combination choice, bool just_joined) = 0;
+  /// The viewer's next request between segments gets a redirect, and its place here is freed. So does the one
+  /// that a displaced viewer has waiting, so that it is gone before the next burst.
+  virtual void move(const session_id& session, node_id to) = 0;
+  /// The viewer is no longer displaced: it stays here.
+  virtual void settle(const session_id& session) = 0;
+  /// The viewer has a place elsewhere. Frees the one here, if any, unless it has a request held here or has
+  /// made one in the last 2 s.
+  virtual void release(const session_id& session) = 0;
+  /// The viewer has left. Frees its place, and says whether it had one.
+  virtual bool vacate(const session_id& session) = 0;
+};
+
+struct placed {
+  session_claims session;
+  node_id machine = 0;
+};
+
+class placement_service {
+ public:
+  virtual ~placement_service() = default;
+
+  /// Finds a machine with room, which makes the ticket and reserves the place. Nothing if there is none.
+  /// `done` may run before this returns.
+  virtual void join(match_id match, combination choice, std::function<void(std::optional<placed>)> done) = 0;
+  /// For a refused join, spread out so that the refused do not come back together.
+  virtual int retry_after_s() = 0;
+
+  /// The machine, then fallbacks in the order to try.
+  [[nodiscard]] virtual std::vector<node_id> route(const session_claims& session, node_id machine) const = 0;
+
+  /// A viewer has turned up with no place. Nothing means serve it here; else send it on to that machine.
+  virtual std::optional<node_id> turn_away(const session_claims& session) = 0;
+  /// Where to send a viewer whom this machine cannot serve rightly just now, if anywhere.
+  virtual std::optional<node_id> alternative(const session_claims& session) = 0;
+
+  /// Frees the viewer's place here and, unless that was its first place, at its session's keepers.
+  virtual void leave(const session_id& session) = 0;
+
+  [[nodiscard]] virtual std::uint32_t capacity() const = 0;
+  /// The viewers that it can serve on time: the capacity, or fewer while it is running late.
+  [[nodiscard]] virtual std::uint32_t bound() const = 0;
+};
+
+struct options {
+  std::uint32_t capacity = 0;  // viewers that this machine admits; 0 works out a safe one from the next two
+  double cores = 1;            // its share of the host
+  std::uint64_t file_limit = 1024;
+  std::uint64_t seed = 0;  // for jitter only: session ids never come from it
+};
+
+/// Listens on the placement channel and topic. The arguments must outlive it.
+std::unique_ptr<placement_service> make_director(util::scheduler& clock, rpc::transport& peers,
+                                                 cluster::map_view& map, cluster::gossip& notes,
+                                                 viewer_host& machine, options chosen);
+
+}  // namespace touchline::placement

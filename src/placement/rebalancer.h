@@ -1,0 +1,72 @@
+// Moves this machine's viewers elsewhere, for four reasons: it is being drained, displaced viewers have taken
+// it over its bound, it keeps running late, or a viewer's home has room again.
+//
+// Invariants:
+// - A viewer who has a place is never moved to make room for another. Only the displaced are.
+// - Except in a drain, a viewer is moved only to a place that is already reserved for it.
+// - A viewer stays half a minute between optional moves, and drifts only towards home, so none bounces.
+#pragma once
+
+#include <absl/container/flat_hash_set.h>
+
+#include <cstdint>
+#include <deque>
+#include <vector>
+
+#include "model/types.h"
+#include "placement/failover_policy.h"
+#include "placement/placement_search.h"
+
+namespace touchline::placement {
+
+class rebalancer {
+ public:
+  rebalancer(util::scheduler& clock, const cluster::map_view& map, viewer_host& machine,
+             const admission_controller& door, load_table& hints, placement_search& places,
+             const failover_policy& routes);
+
+  /// A viewer with no place is being served here.
+  void turned_up(const session_id& session);
+
+ private:
+  enum class reason : std::uint8_t { drain, displaced, late, homeward };
+  using seat_filter = std::function<bool(const viewer_slot&)>;
+
+  struct arrival {
+    session_id session;
+    millis at_ms = 0;
+  };
+
+  void tick();
+  void release_old_places();
+  void drain();
+  void rehouse_displaced();
+  void shed();
+  void drift_home();
+  [[nodiscard]] bool may_drift(const viewer_slot& viewer, bool over_share) const;
+  [[nodiscard]] bool has_dwelt(const viewer_slot& viewer) const;
+
+  /// Both leave out viewers who are being moved or searched for.
+  [[nodiscard]] std::vector<viewer_slot> seats_where(const seat_filter& wanted) const;
+  [[nodiscard]] std::size_t staying_over(std::uint32_t bound) const;
+
+  /// False if the search failed at once, as the next would.
+  bool start(const viewer_slot& viewer, reason why, plan passes);
+  void move(const session_id& session, node_id to, reason why);
+
+  util::scheduler& clock_;
+  const cluster::map_view& map_;
+  viewer_host& machine_;
+  const admission_controller& door_;
+  load_table& hints_;
+  placement_search& places_;
+  const failover_policy& routes_;
+  absl::flat_hash_set<session_id> searching_;
+  std::deque<arrival> arrivals_;
+  bool has_displaced_ = false;
+  std::uint64_t ticks_ = 0;
+  util::timer ticker_;
+  util::timer wave_;
+};
+
+}  // namespace touchline::placement

@@ -1,1 +1,0 @@
-touchline_embed(touchline_rehearsal report_style src/rehearsal/report_page.css)

@@ -1,0 +1,29 @@
+// The real transport: TLS 1.3 connections under the cluster's key, opened on demand and closed when idle.
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <optional>
+#include <string>
+
+#include "io/loop.h"
+#include "rpc/transport.h"
+
+namespace touchline::rpc {
+
+struct mesh_options {
+  node_id self = 0;
+  std::string listen;  // host:port. Outgoing connections come from the same host address.
+  std::string key;     // 32 bytes, shared by the cluster
+  /// host:port, or nothing for a node that is not known yet.
+  std::function<std::optional<std::string>(node_id)> address_of;
+  /// Optional: holds each message this long before sending it, to rehearse distance on one host.
+  std::function<millis(node_id)> delay_ms_to;
+  /// Long, since giving up on a busy peer and starting again only makes it busier.
+  millis handshake_timeout_ms = 30'000;
+};
+
+/// Throws if it cannot listen.
+std::unique_ptr<transport> make_mesh(io::loop& owner, const mesh_options& options);
+
+}  // namespace touchline::rpc

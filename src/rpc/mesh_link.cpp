@@ -1,0 +1,237 @@
+#include "rpc/mesh_link.h"
+
+#include <algorithm>
+
+#include "util/bytes.h"
+#include "util/log.h"
+
+namespace touchline::rpc {
+namespace {
+
+constexpr millis lookup_timeout_ms = 10'000;
+constexpr millis connect_timeout_ms = 700;  // under the second that the kernel waits to repeat a SYN
+constexpr millis prompt_handshake_ms = 2000;
+constexpr millis backoff_step_ms = 200;
+constexpr millis max_backoff_ms = 1000;
+constexpr millis max_waiting_ms = 2000;
+constexpr millis max_idle_ms = 60'000;
+
+constexpr std::size_t max_queued_bytes(lane on) {
+  return std::size_t{on == lane::bulk ? 64U : 16U} << 20;
+}
+
+void drop(std::shared_ptr<mesh_connection>& connection) {
+  if (connection) {
+    connection->close();
+    connection.reset();
+  }
+}
+
+}  // namespace
+
+mesh_link::mesh_link(mesh_context& mesh, node_id peer, lane on)
+    : mesh_(mesh),
+      peer_(peer),
+      lane_(on),
+      dial_timer_(mesh.owner),
+      last_used_ms_(mesh.owner.now_ms()),
+      release_timer_(mesh.owner) {}
+
+void mesh_link::send(channel on, std::initializer_list<std::string_view> parts) {
+  last_used_ms_ = mesh_.owner.now_ms();
+  const std::size_t size = total_size(parts);
+  if (size > max_frame_bytes || queued_bytes() >= max_queued_bytes(lane_)) {
+    mesh_metrics::dropped(peer_, size > max_frame_bytes ? "too_large" : "queue_full");
+    return;
+  }
+  mesh_.metrics.sent(on, size);
+  const bool to_self = peer_ == mesh_.options.self;
+  const millis delay_ms = mesh_.options.delay_ms_to && !to_self ? mesh_.options.delay_ms_to(peer_) : 0;
+  if (open_ && waiting_.empty() && delay_ms <= 0) {
+    open_->send(static_cast<std::uint8_t>(on), parts);
+    return;
+  }
+  hold(delay_ms, on, parts);
+  if (!open_ && !to_self && !dial_timer_.pending()) {
+    dial();
+  }
+}
+
+void mesh_link::hold(millis delay_ms, channel on, std::initializer_list<std::string_view> parts) {
+  std::string bytes;
+  bytes.reserve(total_size(parts));
+  for (const std::string_view part : parts) {
+    bytes += part;
+  }
+  waiting_bytes_ += bytes.size();
+  waiting_.push_back({last_used_ms_ + delay_ms, on, std::move(bytes)});
+  if (!release_timer_.pending()) {
+    release_timer_.once(delay_ms, [this] { release_waiting(); });
+  }
+}
+
+void mesh_link::release_waiting() {
+  const millis now_ms = mesh_.owner.now_ms();
+  const bool to_self = peer_ == mesh_.options.self;
+  const millis patience_ms = open_ || to_self ? 0 : max_waiting_ms;
+  // Counted first, since a receiver may add more.
+  for (auto left = waiting_.size(); left > 0 && waiting_.front().due_ms + patience_ms <= now_ms; --left) {
+    const waiting_message message = std::move(waiting_.front());
+    waiting_.pop_front();
+    waiting_bytes_ -= message.bytes.size();
+    if (to_self) {
+      mesh_.deliver(peer_, message.on, message.bytes);
+    } else if (open_) {
+      open_->send(static_cast<std::uint8_t>(message.on), {message.bytes});
+    } else {
+      mesh_.metrics.expired();
+    }
+  }
+  if (!waiting_.empty()) {
+    release_timer_.once(waiting_.front().due_ms + patience_ms - now_ms, [this] { release_waiting(); });
+  }
+}
+
+void mesh_link::flush() {
+  if (open_) {
+    open_->flush();
+  }
+}
+
+std::size_t mesh_link::queued_bytes() const {
+  return waiting_bytes_ + (open_ ? open_->queued_bytes() : 0);
+}
+
+void mesh_link::dial() {
+  const std::optional<std::string> address = mesh_.options.address_of(peer_);
+  if (!address) {
+    fail("its address is not known yet", backoff_ms());
+    return;
+  }
+  dial_timer_.once(lookup_timeout_ms, [this] { fail("looking up its name timed out", 0); });
+  dialer_.dial(mesh_.owner, io::split_endpoint(*address), mesh_.source_host,
+               [this](io::unique_fd socket, const std::string& failure) {
+                 if (socket) {
+                   greet(std::move(socket));
+                 } else {
+                   fail(failure, backoff_ms());
+                 }
+               });
+}
+
+void mesh_link::greet(io::unique_fd socket) {
+  attempt_ = std::make_shared<mesh_connection>(mesh_.owner, std::move(socket), mesh_.tls.connect(), *this);
+  say_hello(*attempt_);
+  dial_timer_.once(connect_timeout_ms, [this] {
+    if (attempt_->connected()) {
+      dial_timer_.once(prompt_handshake_ms, [this] { wait_for_slow_peer(); });
+    } else {
+      fail("connecting timed out", 0);
+    }
+  });
+}
+
+void mesh_link::wait_for_slow_peer() {
+  // Its kernel answers, so it is frozen or short of CPU. Starting again would only give it more to do.
+  mark_unreachable("the handshake is slow");
+  dial_timer_.once(mesh_.options.handshake_timeout_ms,
+                   [this] { fail("the handshake timed out", backoff_ms()); });
+}
+
+void mesh_link::say_hello(mesh_connection& to) {
+  const hello ours{.on = lane_,
+                   .from = mesh_.options.self,
+                   .to = peer_,
+                   .incarnation = mesh_.incarnation,
+                   .serial = ++mesh_.hellos_sent};
+  to.send(hello_kind, {ours.bytes()});
+}
+
+bool mesh_link::adopt(const std::shared_ptr<mesh_connection>& connection, const hello& said) {
+  const bool abandoned = said.incarnation == peer_hello_.incarnation && said.serial < peer_hello_.serial;
+  const bool ours_wins = attempt_ && attempt_->connected() && mesh_.options.self < peer_;
+  if (abandoned || ours_wins) {
+    return false;
+  }
+  connection->hand_to(*this);
+  say_hello(*connection);
+  establish(connection, said);
+  return true;
+}
+
+void mesh_link::establish(std::shared_ptr<mesh_connection> connection, const hello& said) {
+  dial_timer_.stop();
+  dialer_.cancel();
+  drop(attempt_);
+  drop(open_);
+  open_ = std::move(connection);
+  open_->stop_probing();
+  peer_hello_ = said;
+  failures_ = 0;
+  mesh_.metrics.opened();
+  if (mesh_.unreachable.erase(peer_) > 0) {
+    log::info("peer reached", {{"peer", peer_}});
+  }
+  release_waiting();
+}
+
+void mesh_link::on_frame(mesh_connection& from, std::uint8_t kind, std::string_view bytes) {
+  if (&from == attempt_.get()) {
+    if (const auto said = hello::parse(kind, bytes, mesh_.options.self)) {
+      establish(std::exchange(attempt_, nullptr), *said);
+    } else {
+      fail("it answered with the wrong hello", backoff_ms());
+    }
+  } else if (kind != goodbye_kind) {
+    last_used_ms_ = mesh_.owner.now_ms();
+    mesh_.deliver(peer_, static_cast<channel>(kind), bytes);
+  } else if (&from == open_.get()) {
+    open_->flush();
+    drop(open_);
+  }
+}
+
+void mesh_link::on_end(mesh_connection& ended, const std::string& cause) {
+  if (&ended == parting_.get()) {
+    drop(parting_);
+  } else {
+    fail(cause, backoff_ms());
+  }
+}
+
+void mesh_link::fail(const std::string& cause, millis retry_ms) {
+  dialer_.cancel();
+  dialer_.skip_address();
+  drop(attempt_);
+  drop(open_);
+  ++failures_;
+  mesh_.metrics.failed();
+  mark_unreachable(cause);
+  dial_timer_.once(retry_ms, [this] { dial(); });
+}
+
+void mesh_link::mark_unreachable(const std::string& cause) {
+  if (mesh_.unreachable.insert(peer_).second) {
+    log::info("peer unreachable", {{"peer", peer_}, {"cause", cause}});
+  }
+}
+
+millis mesh_link::backoff_ms() const {
+  const millis ceiling_ms = std::clamp(failures_ * backoff_step_ms, backoff_step_ms / 4, max_backoff_ms);
+  return ceiling_ms - static_cast<millis>(util::random_u64() % static_cast<std::uint64_t>(ceiling_ms / 2));
+}
+
+bool mesh_link::retire_if_idle() {
+  if (mesh_.owner.now_ms() - last_used_ms_ < max_idle_ms) {
+    return false;
+  }
+  if (!open_) {
+    mesh_.unreachable.erase(peer_);
+    return true;
+  }
+  open_->send(goodbye_kind, {});
+  parting_ = std::exchange(open_, nullptr);
+  return false;
+}
+
+}  // namespace touchline::rpc

@@ -1,0 +1,54 @@
+#include "rpc/mesh_metrics.h"
+
+#include "util/log.h"
+#include "util/metrics.h"
+
+namespace touchline::rpc {
+namespace {
+
+constexpr std::array<std::string_view, channel_slots> channel_names{
+    "",         "gossip",        "feed",   "feed_bulk",   "ledger", "ledger_bulk", "placement",
+    "assembly", "assembly_bulk", "origin", "origin_bulk", "map",    "map_bulk"};
+
+prometheus::Counter& drops(const std::string& reason) {
+  return util::counter("touchline_mesh_dropped_total", "Messages to other nodes that were never written.",
+                       {{"reason", reason}});
+}
+
+}  // namespace
+
+mesh_metrics::mesh_metrics()
+    : opened_(util::counter("touchline_mesh_opened_total", "Connections opened with other nodes.")),
+      failed_(util::counter("touchline_mesh_failures_total", "Connections to nodes that failed or broke.")),
+      expired_(drops("unreachable")) {}
+
+void mesh_metrics::count(traffic_by_channel& counters, std::string_view direction, channel on,
+                         std::size_t bytes) {
+  const auto slot = static_cast<std::size_t>(on);
+  traffic& counted = counters.at(slot);
+  if (counted.messages == nullptr) {
+    const util::labels labels{{"channel", std::string(channel_names.at(slot))},
+                              {"direction", std::string(direction)}};
+    counted = {&util::counter("touchline_mesh_messages_total", "Messages between nodes.", labels),
+               &util::counter("touchline_mesh_bytes_total", "Bytes in messages between nodes.", labels)};
+  }
+  counted.messages->Increment();
+  counted.bytes->Increment(static_cast<double>(bytes));
+}
+
+void mesh_metrics::dropped(node_id peer, const std::string& reason) {
+  drops(reason).Increment();
+  log::warn("message to a peer dropped", {{"peer", peer}, {"reason", reason}});
+}
+
+void mesh_metrics::stranger_refused(const std::string& cause) {
+  util::counter("touchline_mesh_refused_total", "Calls to the peer port that ended without a valid hello.")
+      .Increment();
+  log::info("call to the peer port came to nothing", {{"cause", cause}});
+}
+
+void mesh_metrics::set_open_links(std::size_t count) {
+  util::gauge("touchline_mesh_links", "Open connections with other nodes.").Set(static_cast<double>(count));
+}
+
+}  // namespace touchline::rpc

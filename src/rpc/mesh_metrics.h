@@ -1,0 +1,46 @@
+// What a node's links carry and lose, for Prometheus.
+#pragma once
+
+#include <prometheus/counter.h>
+
+#include <array>
+#include <string>
+
+#include "rpc/transport.h"
+
+namespace touchline::rpc {
+
+constexpr std::size_t channel_slots = 16;
+
+class mesh_metrics {
+ public:
+  mesh_metrics();
+
+  void sent(channel on, std::size_t bytes) { count(sent_, "sent", on, bytes); }
+  void received(channel on, std::size_t bytes) { count(received_, "received", on, bytes); }
+  void opened() { opened_.Increment(); }
+  void failed() { failed_.Increment(); }
+  /// A message waited too long for its connection.
+  void expired() { expired_.Increment(); }
+
+  static void dropped(node_id peer, const std::string& reason);
+  static void stranger_refused(const std::string& cause);
+  static void set_open_links(std::size_t count);
+
+ private:
+  struct traffic {
+    prometheus::Counter* messages = nullptr;
+    prometheus::Counter* bytes = nullptr;
+  };
+  using traffic_by_channel = std::array<traffic, channel_slots>;
+
+  static void count(traffic_by_channel& counters, std::string_view direction, channel on, std::size_t bytes);
+
+  traffic_by_channel sent_;
+  traffic_by_channel received_;
+  prometheus::Counter& opened_;
+  prometheus::Counter& failed_;
+  prometheus::Counter& expired_;
+};
+
+}  // namespace touchline::rpc

@@ -1,0 +1,266 @@
+#include "sessions/client/lease_table.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "sessions/model/record_codec.h"
+#include "util/log.h"
+#include "util/metrics.h"
+
+namespace touchline::sessions {
+namespace {
+
+constexpr millis lease_ms = 3000;
+/// Rounds fall into step with the bursts, one a segment, unless that would put a lease at risk.
+constexpr millis renew_when_settled_ms = 1500;
+constexpr millis renew_regardless_ms = 2200;
+constexpr millis renew_again_ms = 400;
+/// Stragglers' acknowledgements go in smaller rounds between those.
+constexpr millis acks_when_settled_ms = 500;
+constexpr millis acks_regardless_ms = 1500;
+
+constexpr millis tick_ms = 50;
+constexpr millis gather_urgent_ms = 2;
+constexpr millis ask_again_ms = 150;
+constexpr millis refresh_timeout_ms = 400;
+
+/// Beyond these, acknowledgements and confirmations are dropped, and the player repeats its receipt.
+constexpr std::size_t max_queued_acks = 1 << 17;
+constexpr std::size_t max_confirmed = 512;
+
+}  // namespace
+
+lease_table::lease_table(util::scheduler& clock, quorum_client& keepers, const cadence& bursts)
+    : clock_(clock),
+      keepers_(keepers),
+      bursts_(bursts),
+      tick_timer_(clock),
+      urgent_timer_(clock),
+      wake_timer_(clock) {}
+
+lease_id lease_table::attach(const session_claims& session, bool just_joined) {
+  const millis now_ms = clock_.now_ms();
+  std::shared_ptr<group>& joined = groups_[{session.session.shard, session.match}];
+  if (!joined) {
+    joined = std::make_shared<group>(
+        group{.shard = session.session.shard, .match = session.match, .renewed_ms = now_ms});
+  }
+  if (free_.empty()) {
+    free_.push_back(static_cast<lease_id>(slots_.size()));
+    slots_.emplace_back();
+  }
+  const lease_id lease = free_.back();
+  free_.pop_back();
+  slot& taken = slots_[lease];
+  taken.key = session_key::of(session.session);
+  taken.known = {0, session.first_choice};
+  taken.valid_until_ms = just_joined ? now_ms + lease_ms : 0;
+  taken.in = joined;
+  taken.place = static_cast<std::uint32_t>(joined->members.size());
+  joined->members.push_back(lease);
+  if (!just_joined) {
+    ask_soon(lease);
+  }
+  if (!tick_timer_.pending()) {
+    tick_timer_.every(tick_ms, [this] { tick(); });
+  }
+  return lease;
+}
+
+void lease_table::detach(lease_id lease) {
+  slot& freed = slots_[lease];
+  std::vector<lease_id>& members = freed.in->members;
+  members[freed.place] = members.back();
+  slots_[members.back()].place = freed.place;
+  members.pop_back();
+  freed.in.reset();
+  freed.confirmed.clear();
+  ++freed.generation;
+  free_.push_back(lease);
+}
+
+void lease_table::refresh(lease_id lease, std::function<void(bool)> done) {
+  const millis now_ms = clock_.now_ms();
+  const bool valid = leased(lease, now_ms).has_value();
+  if (valid || now_ms - slots_[lease].asked_ms >= ask_again_ms) {
+    ask_soon(lease);
+  }
+  waiters_.push_back({{lease, slots_[lease].generation}, now_ms + refresh_timeout_ms, std::move(done)});
+  if (valid && !wake_timer_.pending()) {
+    wake_timer_.once(0, [this] { wake_waiters(); });
+  }
+}
+
+void lease_table::acknowledge(lease_id lease, impression seen) {
+  const slot& held = slots_[lease];
+  if (held.in->acks.size() < max_queued_acks) {
+    held.in->acks.push_back({{lease, held.generation}, held.key, seen});
+  }
+}
+
+void lease_table::take_confirmed(lease_id lease, std::vector<segment_number>& out) {
+  auto& confirmed = slots_[lease].confirmed;
+  out.insert(out.end(), confirmed.begin(), confirmed.end());
+  confirmed.clear();
+}
+
+lease_table::slot* lease_table::resolve(lease_ref ref) {
+  return slots_[ref.lease].generation == ref.generation ? &slots_[ref.lease] : nullptr;
+}
+
+void lease_table::tick() {
+  const millis now_ms = clock_.now_ms();
+  const bool settled = bursts_.settled(now_ms);
+  for (const auto& [name, each] : groups_) {
+    if (!each->members.empty() && now_ms - each->tried_ms >= renew_again_ms &&
+        now_ms - each->renewed_ms >= (settled ? renew_when_settled_ms : renew_regardless_ms)) {
+      renew_all(each, now_ms);
+    } else if (!each->acks.empty() &&
+               now_ms - each->acks_sent_ms >= (settled ? acks_when_settled_ms : acks_regardless_ms)) {
+      send(*each, take_acks(*each, now_ms));
+    }
+  }
+  std::erase_if(groups_,
+                [](const auto& each) { return each.second->members.empty() && each.second->acks.empty(); });
+  wake_waiters();
+  if (groups_.empty() && waiters_.empty()) {
+    tick_timer_.stop();
+  }
+}
+
+void lease_table::ask_soon(lease_id lease) {
+  slot& asking = slots_[lease];
+  asking.asked_ms = clock_.now_ms();
+  if (asking.in->urgent.empty()) {
+    urgent_groups_.push_back(asking.in);
+  }
+  asking.in->urgent.push_back({lease, asking.generation});
+  if (!urgent_timer_.pending()) {
+    urgent_timer_.once(gather_urgent_ms, [this] { ask_urgent(); });
+  }
+}
+
+void lease_table::ask_urgent() {
+  for (const std::shared_ptr<group>& each : std::exchange(urgent_groups_, {})) {
+    round batch{.sent_ms = clock_.now_ms()};
+    for (const lease_ref ref : std::exchange(each->urgent, {})) {
+      if (const slot* asking = resolve(ref)) {
+        add_record(batch, ref, asking->key);
+      }
+    }
+    send(*each, std::move(batch));
+  }
+}
+
+void lease_table::add_record(round& batch, lease_ref ref, const session_key& key, std::span<const run> runs) {
+  const slot* held = resolve(ref);
+  pack(batch.records, key, held ? held->known : preferences{}, runs);
+  batch.leases.push_back(ref);
+}
+
+lease_table::round lease_table::take_acks(group& from, millis now_ms) {
+  round batch{.sent_ms = now_ms};
+  for (const queued_ack& ack : from.acks) {
+    const run seen = run::of(ack.seen);
+    add_record(batch, ack.of, ack.key, {&seen, 1});
+    batch.segments.push_back(ack.seen.segment);
+  }
+  from.acks.clear();  // it keeps its room, since the next ones come during the burst
+  from.acks_sent_ms = now_ms;
+  return batch;
+}
+
+void lease_table::renew_all(const std::shared_ptr<group>& due, millis now_ms) {
+  round batch = take_acks(*due, now_ms);
+  std::vector<bool> covered(due->members.size());
+  for (const lease_ref ref : batch.leases) {
+    if (const slot* held = resolve(ref)) {
+      covered[held->place] = true;
+    }
+  }
+  for (std::size_t place = 0; place < covered.size(); ++place) {
+    if (!covered[place]) {
+      const lease_id lease = due->members[place];
+      add_record(batch, {lease, slots_[lease].generation}, slots_[lease].key);
+    }
+  }
+  if (now_ms - due->renewed_ms >= lease_ms) {
+    static auto& lapses = util::counter("touchline_ledger_lapsed_rounds_total",
+                                        "Rounds sent after the leases of a shard's viewers had lapsed.");
+    lapses.Increment();
+    log::warn("leases have lapsed", {{"shard", due->shard}, {"viewers", due->members.size()}});
+  }
+  due->tried_ms = now_ms;
+  send(*due, std::move(batch), [due, now_ms] { due->renewed_ms = std::max(due->renewed_ms, now_ms); });
+}
+
+void lease_table::send(const group& from, round batch, std::function<void()> on_renewed) {
+  wire::batch request;
+  request.set_match(from.match);
+  request.set_records(std::move(batch.records));
+  request.set_asks(wire::newer_preferences);
+  const auto sent = std::make_shared<const round>(std::move(batch));
+  call_handlers handlers{.on_answer = [this, sent](const wire::answer& answer) { learn(*sent, answer); }};
+  handlers.on_read = [this, sent, on_renewed = std::move(on_renewed)](bool answered) {
+    if (answered && on_renewed) {
+      on_renewed();
+    }
+    if (answered) {
+      extend(*sent);
+    }
+  };
+  if (!sent->segments.empty()) {
+    request.set_flush(wire::flush_soon);
+    handlers.on_stored = [this, sent](bool stored) {
+      if (stored) {
+        confirm(*sent);
+      }
+    };
+  }
+  keepers_.call(from.shard, std::move(request), std::move(handlers));
+}
+
+void lease_table::learn(const round& batch, const wire::answer& answer) {
+  for (const wire::preference_update& update : answer.updates()) {
+    slot* held = update.index() < batch.leases.size() ? resolve(batch.leases[update.index()]) : nullptr;
+    const preferences told{update.version(), combination::unpack(update.choice())};
+    if (held && outranks(told, held->known)) {
+      held->known = told;
+      on_change_(batch.leases[update.index()].lease);
+    }
+  }
+}
+
+void lease_table::extend(const round& batch) {
+  for (const lease_ref ref : batch.leases) {
+    if (slot* held = resolve(ref)) {
+      held->valid_until_ms = std::max(held->valid_until_ms, batch.sent_ms + lease_ms);
+    }
+  }
+  if (!waiters_.empty() && !wake_timer_.pending()) {
+    wake_timer_.once(0, [this] { wake_waiters(); });
+  }
+}
+
+void lease_table::confirm(const round& batch) {
+  for (std::size_t index = 0; index < batch.segments.size(); ++index) {
+    slot* held = resolve(batch.leases[index]);
+    if (held && held->confirmed.size() < max_confirmed && !holds(held->confirmed, batch.segments[index])) {
+      held->confirmed.push_back(batch.segments[index]);
+    }
+  }
+}
+
+void lease_table::wake_waiters() {
+  for (waiter& each : std::exchange(waiters_, {})) {
+    const millis now_ms = clock_.now_ms();
+    const bool valid = resolve(each.of) != nullptr && leased(each.of.lease, now_ms).has_value();
+    if (valid || now_ms >= each.until_ms || !resolve(each.of)) {
+      each.done(valid);
+    } else {
+      waiters_.push_back(std::move(each));
+    }
+  }
+}
+
+}  // namespace touchline::sessions

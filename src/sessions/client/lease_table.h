@@ -1,0 +1,112 @@
+// The sessions that this machine serves, and the rounds that renew their leases and write their impressions.
+//
+// A session's preferences may be used for 3 s from the *sending* of a round that a read quorum answered. Any
+// change confirmed before that meets the quorum, so the 4 s promise needs no clocks in step, and a machine
+// that was frozen or cut off knows by itself that it is stale.
+#pragma once
+
+#include <absl/container/inlined_vector.h>
+
+#include <map>
+#include <memory>
+#include <vector>
+
+#include "model/types.h"
+#include "sessions/cadence.h"
+#include "sessions/client/quorum_client.h"
+#include "sessions/model/record.h"
+#include "util/prefetch.h"
+
+namespace touchline::sessions {
+
+/// The methods are those of `sessions`.
+class lease_table {
+ public:
+  lease_table(util::scheduler& clock, quorum_client& keepers, const cadence& bursts);
+
+  lease_id attach(const session_claims& session, bool just_joined);
+  void detach(lease_id lease);
+  [[nodiscard]] std::optional<preferences> leased(lease_id lease, millis now_ms) const {
+    const slot& held = slots_[lease];
+    return now_ms < held.valid_until_ms ? std::optional(held.known) : std::nullopt;
+  }
+  [[nodiscard]] preferences last_known(lease_id lease) const { return slots_[lease].known; }
+  void prefetch(lease_id lease) const { util::prefetch(slots_[lease]); }
+  void refresh(lease_id lease, std::function<void(bool)> done);
+  void on_change(std::function<void(lease_id)> handler) { on_change_ = std::move(handler); }
+  void acknowledge(lease_id lease, impression seen);
+  void take_confirmed(lease_id lease, std::vector<segment_number>& out);
+
+ private:
+  /// Outlives its lease harmlessly: a slot's generation changes when it is freed.
+  struct lease_ref {
+    lease_id lease = 0;
+    std::uint32_t generation = 0;
+  };
+  struct queued_ack {
+    lease_ref of;
+    session_key key;
+    impression seen;
+  };
+  /// The sessions that share their keepers and their match, and so a batch.
+  struct group {
+    shard_id shard = 0;
+    match_id match = 0;
+    std::vector<lease_id> members;
+    std::vector<queued_ack> acks;
+    std::vector<lease_ref> urgent;
+    millis renewed_ms = 0;  // the sending of the last full round that succeeded
+    millis tried_ms = 0;    // the sending of the last full round
+    millis acks_sent_ms = 0;
+  };
+  struct slot {
+    session_key key;
+    preferences known;
+    millis valid_until_ms = 0;
+    millis asked_ms = 0;
+    std::shared_ptr<group> in;
+    std::uint32_t place = 0;  // among the group's members
+    std::uint32_t generation = 0;
+    absl::InlinedVector<segment_number, 4> confirmed;
+  };
+  /// One batch on its way. The records that carry acknowledgements come first.
+  struct round {
+    millis sent_ms = 0;
+    std::string records;
+    std::vector<lease_ref> leases;
+    std::vector<segment_number> segments;
+  };
+  struct waiter {
+    lease_ref of;
+    millis until_ms = 0;
+    std::function<void(bool)> done;
+  };
+
+  slot* resolve(lease_ref ref);
+  void tick();
+  void ask_soon(lease_id lease);
+  void ask_urgent();
+  void add_record(round& batch, lease_ref ref, const session_key& key, std::span<const run> runs = {});
+  round take_acks(group& from, millis now_ms);
+  void renew_all(const std::shared_ptr<group>& due, millis now_ms);
+  void send(const group& from, round batch, std::function<void()> on_renewed = nullptr);
+  void learn(const round& batch, const wire::answer& answer);
+  void extend(const round& batch);
+  void confirm(const round& batch);
+  void wake_waiters();
+
+  util::scheduler& clock_;
+  quorum_client& keepers_;
+  const cadence& bursts_;
+  std::vector<slot> slots_;
+  std::vector<lease_id> free_;
+  std::map<std::pair<shard_id, match_id>, std::shared_ptr<group>> groups_;
+  std::vector<std::shared_ptr<group>> urgent_groups_;
+  std::vector<waiter> waiters_;
+  std::function<void(lease_id)> on_change_ = [](lease_id) {};
+  util::timer tick_timer_;
+  util::timer urgent_timer_;
+  util::timer wake_timer_;
+};
+
+}  // namespace touchline::sessions

@@ -1,0 +1,127 @@
+#include "sessions/client/quorum_client.h"
+
+#include <array>
+#include <utility>
+
+#include "util/metrics.h"
+
+namespace touchline::sessions {
+namespace {
+
+constexpr millis sweep_ms = 50;
+constexpr millis lifetime_ms = 1500;
+constexpr std::array<millis, 3> resend_after_ms{200, 550, 1000};
+constexpr std::size_t max_open_calls = 50'000;
+
+void finish(std::function<void(bool)>& handler, bool success) {
+  if (handler) {
+    std::exchange(handler, nullptr)(success);
+  }
+}
+
+void count_failure() {
+  static auto& failures = util::counter("touchline_ledger_quorum_failures_total",
+                                        "Reads and writes that too few keepers answered in time.");
+  failures.Increment();
+}
+
+}  // namespace
+
+quorum_client::quorum_client(util::scheduler& clock, rpc_channel& box, const shard_table& shards)
+    : clock_(clock), box_(box), shards_(shards), sweep_timer_(clock) {}
+
+void quorum_client::call(shard_id shard, wire::batch batch, call_handlers handlers) {
+  const auto call = calls_.emplace(calls_.end());
+  call->request.set_shard(shard);
+  *call->request.mutable_merge() = std::move(batch);
+  call->handlers = std::move(handlers);
+  call->started_ms = clock_.now_ms();
+  if (calls_.size() > max_open_calls) {
+    call->started_ms -= lifetime_ms;  // the next sweep fails it
+  } else {
+    attempt(call);
+  }
+  if (!sweep_timer_.pending()) {
+    sweep_timer_.every(sweep_ms, [this] { sweep(); });
+  }
+}
+
+void quorum_client::attempt(call_ref call) {
+  const cluster::shard_entry* entry = shards_.find(call->request.shard());
+  if (!entry) {
+    return;
+  }
+  call->reply_to.emplace(box_,
+                         [this, call](node_id from, const wire::reply& reply) { take(call, from, reply); });
+  call->attempted_ms = clock_.now_ms();
+  call->resends = 0;
+  call->answered.clear();
+  call->stored.clear();
+  call->request.set_id(call->reply_to->id());
+  *call->request.mutable_entry() = *entry;
+  for (const node_id member : members_of(*entry)) {
+    box_.send(member, call->request);
+  }
+}
+
+void quorum_client::take(call_ref call, node_id from, const wire::reply& reply) {
+  if (reply.has_newer_entry()) {
+    attempt(call);
+    return;
+  }
+  if (reply.has_answered()) {
+    include(call->answered, from);
+    if (call->handlers.on_answer) {
+      call->handlers.on_answer(reply.answered());
+    }
+    if (is_read_quorum(call->request.entry(), call->answered)) {
+      finish(call->handlers.on_read, true);
+    }
+  }
+  if (reply.stored() && clock_.now_ms() - call->attempted_ms < flush_window_ms) {
+    include(call->stored, from);
+    if (is_write_quorum(call->request.entry(), call->stored)) {
+      finish(call->handlers.on_stored, true);
+    }
+  }
+  if (!call->handlers.on_read && !call->handlers.on_stored) {
+    calls_.erase(call);
+  }
+}
+
+void quorum_client::resend(open_call& call) {
+  // The first resend is too early to expect a flush, and the last too late to use one.
+  const bool wants_flush = call.handlers.on_stored && call.resends == 1;
+  for (const node_id member : members_of(call.request.entry())) {
+    if ((call.handlers.on_read && !holds(call.answered, member)) ||
+        (wants_flush && !holds(call.stored, member))) {
+      box_.send(member, call.request);
+    }
+  }
+  ++call.resends;
+}
+
+void quorum_client::sweep() {
+  const millis now_ms = clock_.now_ms();
+  for (auto call = calls_.begin(); call != calls_.end();) {
+    if (now_ms - call->started_ms >= lifetime_ms) {
+      count_failure();
+      finish(call->handlers.on_read, false);
+      finish(call->handlers.on_stored, false);
+      call = calls_.erase(call);
+      continue;
+    }
+    if (!call->reply_to) {
+      attempt(call);
+    } else if (call->resends < resend_after_ms.size() &&
+               now_ms - call->attempted_ms >= resend_after_ms[call->resends]) {
+      resend(*call);
+    }
+    ++call;
+  }
+  if (calls_.empty()) {
+    sweep_timer_.stop();
+  }
+}
+
+}  // namespace touchline::sessions

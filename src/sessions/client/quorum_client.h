@@ -1,0 +1,58 @@
+// Sends one batch to all of a shard's members, and says when enough have answered and enough have flushed.
+// There is no leader and no failure detector: a dead or silent minority costs nothing.
+#pragma once
+
+#include <functional>
+#include <list>
+#include <optional>
+
+#include "sessions/client/rpc_channel.h"
+#include "sessions/model/quorum.h"
+#include "util/scheduler.h"
+
+namespace touchline::sessions {
+
+/// None runs before call() returns. Those that the batch has no use for may be left out.
+struct call_handlers {
+  /// Each keeper's answer, until the call ends.
+  std::function<void(const wire::answer&)> on_answer;
+  /// Once. True means that the answers so far cover every write confirmed before call().
+  std::function<void(bool)> on_read;
+  /// Once. True means that the records are confirmed.
+  std::function<void(bool)> on_stored;
+};
+
+class quorum_client {
+ public:
+  quorum_client(util::scheduler& clock, rpc_channel& box, const shard_table& shards);
+
+  /// Ends within 1.5 s.
+  void call(shard_id shard, wire::batch batch, call_handlers handlers);
+
+ private:
+  struct open_call {
+    wire::request request;
+    call_handlers handlers;
+    millis started_ms = 0;
+    // One attempt lasts for one term of the shard.
+    std::optional<rpc_channel::address> reply_to;
+    millis attempted_ms = 0;
+    std::size_t resends = 0;
+    node_set answered;
+    node_set stored;
+  };
+  using call_ref = std::list<open_call>::iterator;
+
+  void attempt(call_ref call);
+  void take(call_ref call, node_id from, const wire::reply& reply);
+  void resend(open_call& call);
+  void sweep();
+
+  util::scheduler& clock_;
+  rpc_channel& box_;
+  const shard_table& shards_;
+  std::list<open_call> calls_;
+  util::timer sweep_timer_;
+};
+
+}  // namespace touchline::sessions

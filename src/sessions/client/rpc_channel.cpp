@@ -1,0 +1,79 @@
+#include "sessions/client/rpc_channel.h"
+
+namespace touchline::sessions {
+namespace {
+
+constexpr std::size_t bulk_bytes = 32 << 10;
+
+}  // namespace
+
+rpc_channel::address::address(rpc_channel& box, reply_handler handler) : box_(box), id_(box.next_id_++) {
+  box_.waiting_[id_] = std::move(handler);
+}
+
+rpc_channel::rpc_channel(util::scheduler& clock, rpc::transport& peers, shard_table& shards,
+                         std::uint64_t first_id)
+    : peers_(peers), shards_(shards), next_id_(first_id), flush_timer_(clock) {
+  for (const rpc::channel channel : {rpc::channel::ledger, rpc::channel::ledger_bulk}) {
+    peers_.listen_for<wire::envelope>(
+        channel, [this](node_id from, const wire::envelope& envelope) { open(from, envelope); });
+  }
+}
+
+void rpc_channel::send(node_id to, const wire::request& request) {
+  *envelope_for(to).add_requests() = request;
+}
+
+void rpc_channel::send(node_id to, wire::reply reply) {
+  *envelope_for(to).add_replies() = std::move(reply);
+}
+
+void rpc_channel::send_repair(node_id to, wire::request request) {
+  wire::envelope alone;
+  const bool large = request.ByteSizeLong() > bulk_bytes;
+  *(large ? alone : envelope_for(to)).add_requests() = std::move(request);
+  if (large) {
+    peers_.send_message(to, rpc::channel::ledger_bulk, alone);
+  }
+}
+
+void rpc_channel::send_repair(node_id to, wire::reply reply) {
+  wire::envelope alone;
+  const bool large = reply.ByteSizeLong() > bulk_bytes;
+  *(large ? alone : envelope_for(to)).add_replies() = std::move(reply);
+  if (large) {
+    peers_.send_message(to, rpc::channel::ledger_bulk, alone);
+  }
+}
+
+wire::envelope& rpc_channel::envelope_for(node_id to) {
+  if (!flush_timer_.pending()) {
+    flush_timer_.once(0, [this] { flush(); });
+  }
+  return outgoing_[to];
+}
+
+void rpc_channel::flush() {
+  for (const auto& [to, envelope] : outgoing_) {
+    peers_.send_message(to, rpc::channel::ledger, envelope);
+  }
+  outgoing_.clear();
+}
+
+void rpc_channel::open(node_id from, const wire::envelope& envelope) {
+  for (const wire::request& request : envelope.requests()) {
+    shards_.adopt(request.shard(), request.entry());
+    on_request_(from, request);
+  }
+  for (const wire::reply& reply : envelope.replies()) {
+    if (reply.has_newer_entry()) {
+      shards_.adopt(reply.shard(), reply.newer_entry());
+    }
+    if (const auto found = waiting_.find(reply.id()); found != waiting_.end()) {
+      const reply_handler handler = found->second;
+      handler(from, reply);
+    }
+  }
+}
+
+}  // namespace touchline::sessions

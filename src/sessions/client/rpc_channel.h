@@ -1,0 +1,63 @@
+// The ledger's use of the transport: all that one turn of the loop has for a peer goes in one message, and
+// each reply finds whoever waits for it.
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <functional>
+#include <map>
+
+#include "rpc/transport.h"
+#include "sessions/model/shard_table.h"
+#include "sessions/sessions.pb.h"
+#include "util/scheduler.h"
+
+namespace touchline::sessions {
+
+class rpc_channel {
+ public:
+  using request_handler = std::function<void(node_id from, const wire::request&)>;
+  using reply_handler = std::function<void(node_id from, const wire::reply&)>;
+
+  /// Replies that carry its id reach the handler for as long as it lives. The handler may destroy it.
+  class address {
+   public:
+    address(rpc_channel& box, reply_handler handler);
+    address(const address&) = delete;
+    address& operator=(const address&) = delete;
+    ~address() { box_.waiting_.erase(id_); }
+
+    [[nodiscard]] std::uint64_t id() const { return id_; }
+
+   private:
+    rpc_channel& box_;
+    std::uint64_t id_;
+  };
+
+  /// `first_id` must be random, so that a reply to an earlier life of this node matches nothing.
+  rpc_channel(util::scheduler& clock, rpc::transport& peers, shard_table& shards, std::uint64_t first_id);
+
+  /// The table has adopted the entry in a request or a refusal before any handler sees it.
+  void on_request(request_handler handler) { on_request_ = std::move(handler); }
+
+  void send(node_id to, const wire::request& request);
+  void send(node_id to, wire::reply reply);
+  /// For repairs: large ones take the bulk connection, where they cannot hold up a lease.
+  void send_repair(node_id to, wire::request request);
+  void send_repair(node_id to, wire::reply reply);
+
+ private:
+  wire::envelope& envelope_for(node_id to);
+  void flush();
+  void open(node_id from, const wire::envelope& envelope);
+
+  rpc::transport& peers_;
+  shard_table& shards_;
+  std::uint64_t next_id_;
+  request_handler on_request_ = [](node_id, const wire::request&) {};
+  absl::flat_hash_map<std::uint64_t, reply_handler> waiting_;
+  std::map<node_id, wire::envelope> outgoing_;
+  util::timer flush_timer_;
+};
+
+}  // namespace touchline::sessions

@@ -1,0 +1,27 @@
+// An edge's whole part in the ledger: it holds leases for its viewers, and keeps shards for other machines.
+#pragma once
+
+#include <memory>
+
+#include "cluster/gossip.h"
+#include "cluster/node_context.h"
+#include "sessions/session_context.h"
+#include "sessions/session_store.h"
+#include "store/disk.h"
+
+namespace touchline::sessions {
+
+class edge_sessions : public session_store, public accounts {
+ public:
+  /// The network can rely on this machine: every shard that it keeps has recovered and counts toward a
+  /// majority, and none is short of keepers for want of it.
+  [[nodiscard]] virtual bool ready() const = 0;
+};
+
+/// Stores under the node's data directory. Listens on the two ledger channels and the ledger topic.
+std::unique_ptr<edge_sessions> make_edge_ledger(const cluster::node_context& node, cluster::gossip& gossip);
+std::unique_ptr<edge_sessions> make_edge_ledger(const session_context& world, cluster::gossip& gossip,
+                                                std::unique_ptr<store::disk> disk,
+                                                storage_limits limits = {});
+
+}  // namespace touchline::sessions

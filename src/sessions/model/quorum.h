@@ -1,0 +1,49 @@
+// Whose word is enough for a shard.
+// A write needs a majority of the keepers, and a read needs enough of them to meet every majority. In the
+// joint stage of a handover, the same must hold among the successors.
+#pragma once
+
+#include <absl/container/inlined_vector.h>
+
+#include <algorithm>
+
+#include "cluster/map.pb.h"
+#include "util/types.h"
+
+namespace touchline::sessions {
+
+/// A flush counts only if it is heard of this soon after its request was sent. A restarted keeper waits
+/// longer than this before it recovers, so a flush that it has forgotten completes no write that it misses.
+constexpr millis flush_window_ms = 1000;
+
+using node_list = google::protobuf::RepeatedField<node_id>;
+using node_set = absl::InlinedVector<node_id, 10>;
+
+template <class Nodes>
+bool holds(const Nodes& nodes, node_id node) {
+  return std::find(nodes.begin(), nodes.end(), node) != nodes.end();
+}
+
+inline void include(node_set& nodes, node_id node) {
+  if (!holds(nodes, node)) {
+    nodes.push_back(node);
+  }
+}
+
+/// Keepers, then the successors that are not keepers.
+node_set members_of(const cluster::shard_entry& entry);
+bool is_member(const cluster::shard_entry& entry, node_id node);
+bool is_voter(const cluster::shard_entry& entry, node_id node);
+
+bool is_majority(const node_list& voters, const node_set& votes);
+bool meets_every_majority(const node_list& voters, const node_set& votes);
+
+template <class Test>
+bool each_electorate(const cluster::shard_entry& entry, Test passes) {
+  return passes(entry.keepers()) && (!entry.joint() || passes(entry.successors()));
+}
+
+bool is_write_quorum(const cluster::shard_entry& entry, const node_set& votes);
+bool is_read_quorum(const cluster::shard_entry& entry, const node_set& votes);
+
+}  // namespace touchline::sessions

@@ -1,0 +1,57 @@
+#include "sessions/model/record.h"
+
+#include <algorithm>
+#include <limits>
+#include <tuple>
+
+namespace touchline::sessions {
+namespace {
+
+constexpr std::uint64_t never = std::numeric_limits<std::uint64_t>::max();
+
+/// Drops the runs that end before `from`, and returns the first segment held from there on.
+std::uint64_t advance(std::span<const run>& runs, std::uint64_t from) {
+  while (!runs.empty() && runs.front().last < from) {
+    runs = runs.subspan(1);
+  }
+  return runs.empty() ? never : std::max<std::uint64_t>(from, runs.front().first);
+}
+
+bool counts_before(const run& a, const run& b) {
+  return std::tie(a.version, a.sponsor) < std::tie(b.version, b.sponsor);
+}
+
+}  // namespace
+
+void append(run_list& runs, const run& next) {
+  if (!runs.empty() && runs.back().last + 1 == next.first && runs.back().version == next.version &&
+      runs.back().sponsor == next.sponsor) {
+    runs.back().last = next.last;
+  } else {
+    runs.push_back(next);
+  }
+}
+
+run_list united(std::span<const run> a, std::span<const run> b) {
+  run_list both;
+  for (std::uint64_t from = 0;;) {
+    std::uint64_t start_a = advance(a, from);
+    std::uint64_t start_b = advance(b, from);
+    if (start_b < start_a) {
+      std::swap(a, b);
+      std::swap(start_a, start_b);
+    }
+    if (start_a == never) {
+      return both;
+    }
+    const bool overlap = start_a == start_b;
+    run piece = overlap && counts_before(b.front(), a.front()) ? b.front() : a.front();
+    piece.first = static_cast<segment_number>(start_a);
+    piece.last = static_cast<segment_number>(
+        std::min<std::uint64_t>(a.front().last, overlap ? b.front().last : start_b - 1));
+    append(both, piece);
+    from = std::uint64_t{piece.last} + 1;
+  }
+}
+
+}  // namespace touchline::sessions

@@ -1,0 +1,59 @@
+#include "sessions/replica/diff_page.h"
+
+#include <algorithm>
+
+namespace touchline::sessions {
+namespace {
+
+/// False if the page is full.
+bool add_book(wire::page& page, std::size_t& page_bytes, match_id match, const partition& mine,
+              const wire::comparison& theirs) {
+  const auto listed = theirs.books().find(match);
+  const auto their_digests =
+      listed == theirs.books().end() ? bucket_digests{} : digests_in(listed->second.buckets());
+  wire::difference& difference = *page.add_differences();
+  difference.set_match(match);
+  difference.mutable_buckets()->Add(mine.digests().begin(), mine.digests().end());
+  for (std::size_t bucket = 0; bucket < bucket_count; ++bucket) {
+    if (position_of(match, bucket) < theirs.position() || mine.digests()[bucket] == their_digests[bucket]) {
+      continue;
+    }
+    if (page_bytes + difference.records().size() >= theirs.budget_bytes()) {
+      page.set_next_position(position_of(match, bucket));
+      return false;
+    }
+    mine.pack_bucket(bucket, *difference.mutable_records());
+  }
+  page_bytes += difference.records().size() + sizeof(bucket_digests);
+  return true;
+}
+
+}  // namespace
+
+wire::page differences(partition_store& books, shard_id shard, const wire::comparison& theirs) {
+  summaries mine = books.describe(shard);
+  for (const auto& [match, summary] : theirs.books()) {
+    mine.try_emplace(match);
+  }
+  wire::page page;
+  page.set_position(theirs.position());
+  std::size_t page_bytes = 0;
+  for (const auto& [match, summary] : mine) {
+    const auto listed = theirs.books().find(match);
+    const bool same = listed != theirs.books().end() && listed->second.digest() == summary.digest();
+    if (same || position_of(match, bucket_count) <= theirs.position()) {
+      continue;
+    }
+    const partition* contents = books.open({shard, match});
+    if (!contents) {
+      page.set_next_position(std::max(theirs.position(), position_of(match, 0)));
+      break;
+    }
+    if (!add_book(page, page_bytes, match, *contents, theirs)) {
+      break;
+    }
+  }
+  return page;
+}
+
+}  // namespace touchline::sessions

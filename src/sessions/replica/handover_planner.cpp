@@ -1,0 +1,167 @@
+#include "sessions/replica/handover_planner.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "sessions/model/shard_layout.h"
+
+namespace touchline::sessions {
+namespace {
+
+/// How many shards one machine copies at once: to replace a keeper, and to even things out.
+constexpr int max_repairs = 8;
+constexpr int max_rebalances = 3;
+/// A joint stage waits this long for every successor, and then makes do with a majority.
+constexpr millis straggler_wait_ms = 10'000;
+
+bool running(const cluster::cluster_map& map, node_id node) {
+  return map.nodes(static_cast<int>(node)).state() == cluster::active;
+}
+
+bool all_running_or_wanted(const cluster::cluster_map& map, const node_list& nodes, const node_set& wanted) {
+  return std::ranges::all_of(nodes, [&](node_id node) { return running(map, node) || holds(wanted, node); });
+}
+
+/// By shard. Shards that a machine should have and lacks are added to the map.
+std::vector<node_set> wanted_keepers(cluster::cluster_map& map) {
+  const shard_layout plan(map);
+  std::vector<node_set> wanted;
+  std::vector<std::size_t> in_site(map.sites_size());
+  std::vector<bool> is_home(map.nodes_size());
+  for (const cluster::shard_entry& entry : map.shards()) {
+    is_home.at(entry.home()) = true;
+    wanted.push_back(
+        plan.keepers_for(entry.home(), in_site[map.nodes(static_cast<int>(entry.home())).site()]++));
+  }
+  for (node_id home = 0; home < is_home.size(); ++home) {
+    const cluster::node_entry& node = map.nodes(static_cast<int>(home));
+    if (is_home[home] || node.role() != cluster::edge || node.state() != cluster::active) {
+      continue;
+    }
+    for (std::size_t made = 0; made < plan.shards_a_machine(node.site()); ++made) {
+      const node_set keepers = plan.keepers_for(home, in_site[node.site()]);
+      if (!keepers.empty()) {
+        ++in_site[node.site()];
+        cluster::shard_entry& entry = *map.add_shards();
+        entry.set_home(home);
+        entry.set_term(1);
+        entry.mutable_keepers()->Add(keepers.begin(), keepers.end());
+        wanted.push_back(keepers);
+      }
+    }
+  }
+  return wanted;
+}
+
+void name_successors(cluster::shard_entry& entry, const node_set& successors) {
+  entry.mutable_successors()->Assign(successors.begin(), successors.end());
+  entry.set_joint(false);
+  entry.set_term(entry.term() + 1);
+}
+
+/// Starts handovers, as far as their newcomers have room.
+class starter {
+ public:
+  explicit starter(const cluster::cluster_map& map) : copying_(map.nodes_size()) {
+    for (const cluster::shard_entry& entry : map.shards()) {
+      count(entry);
+    }
+  }
+
+  bool start(cluster::shard_entry& entry, const node_set& wanted, int limit) {
+    const auto has_room = [&](node_id node) {
+      return holds(entry.keepers(), node) || copying_[node] < limit;
+    };
+    if (!entry.successors().empty() || wanted.empty() || std::ranges::equal(wanted, entry.keepers()) ||
+        !std::ranges::all_of(wanted, has_room)) {
+      return false;
+    }
+    name_successors(entry, wanted);
+    count(entry);
+    return true;
+  }
+
+ private:
+  void count(const cluster::shard_entry& entry) {
+    for (const node_id successor : entry.successors()) {
+      copying_[successor] += holds(entry.keepers(), successor) ? 0 : 1;
+    }
+  }
+
+  std::vector<int> copying_;  // by node
+};
+
+}  // namespace
+
+void handover_planner::note_ready(shard_id shard, std::uint32_t term, node_id successor, millis now_ms) {
+  progress& known = progress_[shard];
+  if (term > known.term) {
+    known.term = term;
+    known.since_ms = now_ms;
+    known.ready.clear();
+  }
+  if (term == known.term) {
+    include(known.ready, successor);
+  }
+}
+
+bool handover_planner::revise(cluster::cluster_map& map, millis now_ms) {
+  const int shards_before = map.shards_size();
+  const std::vector<node_set> wanted = wanted_keepers(map);
+  auto& shards = *map.mutable_shards();
+  bool changed = shards.size() != shards_before;
+
+  for (int shard = 0; shard < shards.size(); ++shard) {
+    cluster::shard_entry& entry = shards[shard];
+    if (entry.successors().empty()) {
+      continue;
+    }
+    if (!all_running_or_wanted(map, entry.successors(), wanted[shard]) ||
+        std::ranges::equal(wanted[shard], entry.keepers())) {
+      name_successors(entry, {});
+      changed = true;
+    } else {
+      changed |= advance(map, shard, now_ms);
+    }
+  }
+
+  // Repairs come first, and then the shards that a machine needs in order to be a home again.
+  starter handovers(map);
+  const auto start_where = [&](int limit, const auto& chosen) {
+    for (int shard = 0; shard < shards.size(); ++shard) {
+      changed |= chosen(shards[shard], wanted[shard]) && handovers.start(shards[shard], wanted[shard], limit);
+    }
+  };
+  start_where(max_repairs, [&](const auto& entry, const node_set& keepers) {
+    return std::cmp_less(entry.keepers_size(), keepers.size()) ||
+           !all_running_or_wanted(map, entry.keepers(), {});
+  });
+  start_where(max_rebalances,
+              [](const auto& entry, const auto&) { return !holds(entry.keepers(), entry.home()); });
+  start_where(max_rebalances, [](const auto&, const auto&) { return true; });
+  return changed;
+}
+
+bool handover_planner::advance(cluster::cluster_map& map, shard_id shard, millis now_ms) {
+  cluster::shard_entry& entry = *map.mutable_shards(static_cast<int>(shard));
+  const auto found = progress_.find(shard);
+  if (found == progress_.end() || found->second.term != entry.term()) {
+    return false;
+  }
+  const progress& known = found->second;
+  const bool everyone = std::ranges::all_of(
+      entry.successors(), [&](node_id node) { return holds(known.ready, node) || !running(map, node); });
+  const bool waited = entry.joint() && now_ms - known.since_ms >= straggler_wait_ms;
+  if (!(everyone || waited) || !is_majority(entry.successors(), known.ready)) {
+    return false;
+  }
+  if (entry.joint()) {
+    *entry.mutable_keepers() = entry.successors();
+    entry.clear_successors();
+  }
+  entry.set_joint(!entry.joint());
+  entry.set_term(entry.term() + 1);
+  return true;
+}
+
+}  // namespace touchline::sessions

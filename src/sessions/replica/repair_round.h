@@ -1,0 +1,51 @@
+// One pass of repair over a shard, which also yields its row of the totals.
+//
+// It pulls from the members and pushes back what each lacks. Once a read quorum has been pulled, this keeper
+// holds every impression confirmed before the audit began. Its counts are reported only when a majority has
+// flushed all that they count, so every later row counts at least as much, whoever makes it.
+// When the members agree, as they do between rounds, it costs one small message each way.
+#pragma once
+
+#include <list>
+
+#include "model/types.h"
+#include "sessions/replica/repair_fetch.h"
+
+namespace touchline::sessions {
+
+class repair_round {
+ public:
+  /// `on_done` runs at most once, and must not destroy the audit.
+  repair_round(const replica_context& parts, shard_id shard, const cluster::shard_entry& entry,
+               bool reporting, std::function<void(const summaries&)> on_done);
+
+ private:
+  struct member_state {
+    summaries holds;  // at least this much, or it has been sent the rest
+    std::uint64_t compared_below = 0;
+    std::size_t pushed_bytes = 0;
+    std::size_t unflushed_pushes = 0;
+    bool flush_assured = false;  // once those pushes are flushed, so is all of `holds`
+    bool level = false;          // `holds` covers the target
+  };
+
+  void take_page(node_id from, const wire::page& page);
+  void level(node_id member);
+  bool level_book(node_id member, match_id match, const wire::summary& target);
+  void push(node_id member, match_id match, std::string records);
+  void conclude();
+
+  replica_context parts_;
+  shard_id shard_;
+  cluster::shard_entry entry_;
+  std::function<void(const summaries&)> on_done_;
+  millis started_ms_;
+  summaries target_;  // what will be reported
+  bool target_fixed_ = false;
+  bool succeeded_ = false;
+  std::map<node_id, member_state> members_;
+  std::list<std::optional<rpc_channel::address>> pushes_;
+  repair_fetch pull_;
+};
+
+}  // namespace touchline::sessions

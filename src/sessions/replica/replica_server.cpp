@@ -1,0 +1,176 @@
+#include "sessions/replica/replica_server.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "sessions/model/record_codec.h"
+#include "sessions/replica/diff_page.h"
+#include "util/metrics.h"
+
+namespace touchline::sessions {
+namespace {
+
+/// Longer than the flush window on any clock that runs within a tenth of the right rate.
+constexpr millis recovery_wait_ms = flush_window_ms * 11 / 10;
+
+wire::reply reply_to(const wire::request& request) {
+  wire::reply reply;
+  reply.set_id(request.id());
+  reply.set_shard(request.shard());
+  return reply;
+}
+
+void copy_records(const partition& from, std::string_view wanted, wire::answer& out) {
+  for (record_reader reader(wanted); reader.next();) {
+    if (const record* held = from.find(reader.key())) {
+      pack(*out.mutable_records(), reader.key(), held->chosen, held->runs);
+    }
+  }
+}
+
+}  // namespace
+
+replica_server::replica_server(util::scheduler& clock, const cluster::map_view& view, shard_table& shards,
+                               rpc_channel& box, quorum_client& keepers, store::disk& disk,
+                               storage_limits limits)
+    : shards_(shards),
+      books_(
+          clock, disk, limits, [this] { start(); }, [this] { start_again(); }),
+      parts_{clock, view, box, keepers, books_},
+      recover_after_ms_(clock.now_ms() + recovery_wait_ms) {
+  shards_.watch([this](shard_id shard) { reconcile(shard); });
+  box.on_request([this](node_id from, const wire::request& request) { handle(from, request); });
+}
+
+bool replica_server::recovered() const {
+  return books_.loaded() && std::ranges::all_of(replicas_, [this](const auto& each) {
+           return each.second.counts() || !is_voter(each.second.entry(), parts_.view.self());
+         });
+}
+
+void replica_server::tick(bool busy) {
+  static auto& kept =
+      util::gauge("touchline_ledger_shards", "Shards that this machine keeps or is taking on.");
+  static auto& recovering =
+      util::gauge("touchline_ledger_shards_recovering", "Shards in which this machine does not count yet.");
+  double behind = 0;
+  for (auto& [shard, each] : replicas_) {
+    each.tick();
+    behind += each.counts() ? 0 : 1;
+  }
+  kept.Set(static_cast<double>(replicas_.size()));
+  recovering.Set(behind);
+  if (!busy) {
+    books_.tidy();
+  }
+}
+
+void replica_server::start() {
+  const auto stored = books_.entries();
+  for (const auto& [shard, entry] : stored) {
+    shards_.adopt(shard, entry);
+    reconcile(shard);
+  }
+  for (shard_id shard = 0; shard < static_cast<shard_id>(parts_.view.map().shards_size()); ++shard) {
+    reconcile(shard);
+  }
+}
+
+/// Damage to the disk is treated as a restart.
+void replica_server::start_again() {
+  for (const auto& [shard, each] : replicas_) {
+    on_loss_(shard);
+  }
+  replicas_.clear();
+  recover_after_ms_ = parts_.clock.now_ms() + recovery_wait_ms;
+}
+
+void replica_server::reconcile(shard_id shard) {
+  const cluster::shard_entry* entry = shards_.find(shard);
+  if (!books_.loaded() || !entry) {
+    return;
+  }
+  const bool member = is_member(*entry, parts_.view.self());
+  const auto stored = books_.entries().find(shard);
+  const bool was_stored = stored != books_.entries().end();
+  if (!member && !was_stored) {
+    return;
+  }
+  if (!was_stored || stored->second.term() < entry->term()) {
+    books_.save_entry(shard, *entry);
+  }
+  if (!member) {
+    on_loss_(shard);
+    replicas_.erase(shard);
+    books_.discard(shard);
+    return;
+  }
+  shard_replica& mine = replicas_.try_emplace(shard, parts_, shard, *entry, recover_after_ms_).first->second;
+  if (mine.entry().term() < entry->term()) {
+    mine.follow(*entry);
+  }
+}
+
+void replica_server::handle(node_id from, const wire::request& request) {
+  const cluster::shard_entry* entry = shards_.find(request.shard());
+  if (entry && entry->term() > request.entry().term()) {
+    wire::reply refusal = reply_to(request);
+    *refusal.mutable_newer_entry() = *entry;
+    parts_.box.send(from, std::move(refusal));
+    return;
+  }
+  if (!replicas_.contains(request.shard())) {
+    reconcile(request.shard());  // the entry may have come before the disk was read
+  }
+  const auto found = replicas_.find(request.shard());
+  if (found != replicas_.end() && request.has_merge()) {
+    merge(from, request, found->second.counts());
+  } else if (found != replicas_.end() && request.has_compare()) {
+    compare(from, request, found->second.counts());
+  }
+}
+
+void replica_server::merge(node_id from, const wire::request& request, bool counts) {
+  const wire::batch& batch = request.merge();
+  const book_name name{request.shard(), batch.match()};
+  wire::reply reply = reply_to(request);
+  wire::answer& answer = *reply.mutable_answered();
+  if (!books_.merge(name, batch.records(), batch.asks() == wire::newer_preferences ? &answer : nullptr)) {
+    return;  // the sender will ask again, and by then the book will be open
+  }
+  if (batch.asks() == wire::newer_preferences) {
+    books_.keep_open(name);
+  }
+  if (!counts) {
+    return;
+  }
+  if (batch.asks() == wire::whole_records) {
+    copy_records(*books_.open(name), batch.records(), answer);
+  } else if (batch.asks() == wire::stretch_counts) {
+    books_.open(name)->count_stretches(answer);
+  }
+  if (batch.asks() != wire::no_question && batch.flush() != wire::flush_now) {
+    parts_.box.send(from, std::exchange(reply, reply_to(request)));
+  }
+  if (batch.flush() != wire::no_flush) {
+    reply.set_stored(true);
+    books_.writes().when_flushed(batch.flush() == wire::flush_now,
+                                 [this, from, reply = std::move(reply)] { parts_.box.send(from, reply); });
+  }
+}
+
+void replica_server::compare(node_id from, const wire::request& request, bool counts) {
+  if (request.compare().reporting()) {
+    on_reporter_(request.shard(), from);
+  }
+  if (!counts && !request.compare().even_if_recovering()) {
+    return;
+  }
+  wire::reply reply = reply_to(request);
+  wire::page& page = *reply.mutable_compared() = differences(books_, request.shard(), request.compare());
+  page.set_counts(counts);
+  page.set_flushed(books_.writes().flushed());
+  parts_.box.send_repair(from, std::move(reply));
+}
+
+}  // namespace touchline::sessions

@@ -1,0 +1,47 @@
+// Keeps the shards that name this machine, and answers for them.
+// It refuses a request from an older term than its own. It merges whatever else it is sent, even while it
+// recovers, but votes only when it counts. A lease never waits for the disk.
+#pragma once
+
+#include <map>
+
+#include "sessions/replica/shard_replica.h"
+
+namespace touchline::sessions {
+
+class replica_server {
+ public:
+  replica_server(util::scheduler& clock, const cluster::map_view& view, shard_table& shards, rpc_channel& box,
+                 quorum_client& keepers, store::disk& disk, storage_limits limits);
+
+  [[nodiscard]] const replica_context& parts() const { return parts_; }
+  [[nodiscard]] const std::map<shard_id, shard_replica>& replicas() const { return replicas_; }
+  /// The disk has been read, and every replica that has a vote counts.
+  [[nodiscard]] bool recovered() const;
+
+  /// Runs when a replica has gone, or has stopped counting.
+  void on_loss(std::function<void(shard_id)> handler) { on_loss_ = std::move(handler); }
+  /// Runs when a member's audit says that it reports the shard's totals.
+  void on_reporter(std::function<void(shard_id, node_id)> handler) { on_reporter_ = std::move(handler); }
+
+  /// Call it several times a second. Work that can wait does, while the machine is busy.
+  void tick(bool busy);
+
+ private:
+  void start();
+  void start_again();
+  void reconcile(shard_id shard);
+  void handle(node_id from, const wire::request& request);
+  void merge(node_id from, const wire::request& request, bool counts);
+  void compare(node_id from, const wire::request& request, bool counts);
+
+  shard_table& shards_;
+  partition_store books_;
+  replica_context parts_;
+  millis recover_after_ms_;
+  std::map<shard_id, shard_replica> replicas_;
+  std::function<void(shard_id)> on_loss_;
+  std::function<void(shard_id, node_id)> on_reporter_;
+};
+
+}  // namespace touchline::sessions

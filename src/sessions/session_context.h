@@ -1,0 +1,24 @@
+// All that the ledger uses of the world, so that a seeded simulation can run the same code as a real node.
+#pragma once
+
+#include "cluster/map_view.h"
+#include "rpc/transport.h"
+#include "util/scheduler.h"
+
+namespace touchline::sessions {
+
+struct session_context {
+  util::scheduler& clock;
+  rpc::transport& peers;
+  cluster::map_view& view;
+  std::uint64_t random = 0;  // drawn afresh at each start
+};
+
+struct storage_limits {
+  /// The log is compacted at this size, or at twice that of the snapshots that would replace it.
+  std::size_t log_bytes = 4 << 20;
+  /// A match's sessions leave memory when no viewer has used them for this long.
+  millis close_after_ms = 600'000;
+};
+
+}  // namespace touchline::sessions

@@ -1,0 +1,90 @@
+// What an edge asks of the keepers: preferences under a lease, and impressions that cannot be lost.
+// No callback runs before the call that took it returns, and each runs exactly once, within about 2 s.
+#pragma once
+
+#include <cstdint>
+#include <functional>
+#include <optional>
+#include <vector>
+
+#include "model/types.h"
+
+namespace touchline::sessions {
+
+struct preferences {
+  std::uint64_t version = 0;  // below 2^53, so that JSON keeps it whole
+  combination choice;
+  bool operator==(const preferences&) const = default;
+};
+
+struct impression {
+  segment_number segment = 0;
+  std::uint16_t sponsor = 0;
+  std::uint64_t version = 0;
+};
+
+struct impression_run {
+  segment_number first = 0;
+  segment_number last = 0;
+  std::uint16_t sponsor = 0;
+};
+
+/// Totals can also be had by stretches of this many segments.
+constexpr segment_number stretch_segments = 150;
+
+/// A session that this machine serves. Small numbers, reused after detach().
+using lease_id = std::uint32_t;
+
+class session_store {
+ public:
+  virtual ~session_store() = default;
+
+  /// Starts keeping the session's preferences fresh. `just_joined` says that its URL has not been given out
+  /// yet, so the first preferences hold without asking anyone. Otherwise the keepers are asked at once.
+  virtual lease_id attach(const session_claims& session, bool just_joined) = 0;
+  /// Acknowledgements that are still queued are written all the same.
+  virtual void detach(lease_id lease) = 0;
+
+  /// The preferences, if they may be written into a segment at this instant. Called once a viewer a segment.
+  [[nodiscard]] virtual std::optional<preferences> leased(lease_id lease, millis now_ms) const = 0;
+  /// The newest known here, lease or no lease: good for predicting demand and nothing else.
+  [[nodiscard]] virtual preferences last_known(lease_id lease) const = 0;
+  /// A hint that the lease is about to be used.
+  virtual void prefetch(lease_id lease) const = 0;
+  /// Asks the keepers now, batched with others. True as soon as leased() has an answer; false after 400 ms.
+  virtual void refresh(lease_id lease, std::function<void(bool)> done) = 0;
+  /// Runs when last_known() changes.
+  virtual void on_change(std::function<void(lease_id)> handler) = 0;
+
+  /// Queues it for the next round, which normally ends before the next segment is due.
+  virtual void acknowledge(lease_id lease, impression seen) = 0;
+  /// Appends the numbers confirmed since the last call. Called once a viewer a segment.
+  virtual void take_confirmed(lease_id lease, std::vector<segment_number>& out) = 0;
+  /// A segment has just arrived: rounds keep clear of this burst and the next, as far as leases allow.
+  virtual void burst_started() = 0;
+
+  // These need no lease. Nothing, or false, means that no majority answered.
+  virtual void change(const session_claims& session, combination choice,
+                      std::function<void(std::optional<preferences>)> done) = 0;
+  virtual void read(const session_claims& session, std::function<void(std::optional<preferences>)> done) = 0;
+  virtual void record(const session_claims& session, std::vector<impression> seen,
+                      std::function<void(bool)> done) = 0;
+};
+
+struct totals {
+  std::vector<std::uint64_t> by_sponsor;  // by catalogue index; may be shorter than the catalogue
+  millis complete_as_of_ms = 0;
+};
+
+/// What operators read, at an edge or an origin.
+class accounts {
+ public:
+  virtual ~accounts() = default;
+
+  /// Nothing if this node cannot tell.
+  [[nodiscard]] virtual std::optional<totals> totals_of(match_id match) const = 0;
+  virtual void runs_of(match_id match, session_id session,
+                       std::function<void(std::optional<std::vector<impression_run>>)> done) = 0;
+};
+
+}  // namespace touchline::sessions

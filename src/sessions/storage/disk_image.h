@@ -1,0 +1,26 @@
+// Reads what a keeper needs of its disk in order to start: the books that the log touches, and only the
+// summaries of the rest. So the time that a restart takes does not grow with the matches already played.
+#pragma once
+
+#include <functional>
+#include <map>
+#include <memory>
+
+#include "sessions/storage/disk_keys.h"
+#include "sessions/storage/partition.h"
+#include "store/disk.h"
+
+namespace touchline::sessions {
+
+struct disk_image {
+  std::map<shard_id, cluster::shard_entry> entries;
+  std::map<book_name, wire::summary> closed_books;
+  std::map<book_name, std::vector<std::string>> open_books;  // packed records, to be merged
+  std::uint64_t next_log_serial = 0;
+  std::size_t log_bytes = 0;
+};
+
+/// Stops at the first read that fails, and passes on its outcome.
+void read_image(store::disk& disk, std::function<void(const store::outcome&, disk_image)> done);
+
+}  // namespace touchline::sessions

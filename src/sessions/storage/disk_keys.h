@@ -1,0 +1,54 @@
+// Where things lie on a keeper's disk. A key is a kind, then big-endian numbers, so that keys sort by them.
+//
+//   entry    shard                  the newest entry seen, kept even after the shard has gone elsewhere
+//   summary  shard, match           of the snapshot with the same numbers
+//   snapshot shard, match           a whole book
+//   log      serial, shard, match   records that may be in no snapshot yet
+#pragma once
+
+#include <boost/endian/conversion.hpp>
+#include <cstdint>
+#include <string>
+#include <string_view>
+
+#include "model/types.h"
+
+namespace touchline::sessions {
+
+using book_name = std::pair<shard_id, match_id>;
+
+namespace disk_keys {
+
+constexpr char entry = 'E';
+constexpr char summary = 'S';
+constexpr char snapshot = 'B';
+constexpr char log = 'L';
+
+template <class... Numbers>
+std::string make(char kind, Numbers... numbers) {
+  std::string key(1, kind);
+  const auto append = [&key](auto number) {
+    boost::endian::native_to_big_inplace(number);
+    key.append(reinterpret_cast<const char*>(&number), sizeof number);
+  };
+  (append(numbers), ...);
+  return key;
+}
+
+/// 0 if the key is too short.
+template <class Number>
+Number number_at(std::string_view key, std::size_t offset) {
+  Number number = 0;
+  if (offset <= key.size() && key.size() - offset >= sizeof number) {
+    key.copy(reinterpret_cast<char*>(&number), sizeof number, offset);
+  }
+  return boost::endian::big_to_native(number);
+}
+
+/// Of a summary, a snapshot or a log row.
+inline book_name book_of(std::string_view key) {
+  return {number_at<shard_id>(key, key.size() - 8), number_at<match_id>(key, key.size() - 4)};
+}
+
+}  // namespace disk_keys
+}  // namespace touchline::sessions

@@ -1,0 +1,51 @@
+// The sessions of one match in one shard.
+// Counts by sponsor and a digest of each bucket of sessions are kept up as records merge. So reporting totals
+// reads no session, and two keepers that agree find that out in half a kilobyte.
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <array>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "sessions/model/record.h"
+#include "sessions/sessions.pb.h"
+
+namespace touchline::sessions {
+
+constexpr std::size_t bucket_count = 64;
+
+/// Equal contents have equal digests, and an empty bucket's is 0.
+using bucket_digests = std::array<std::uint64_t, bucket_count>;
+
+class partition {
+ public:
+  /// True if it learned anything. `answer` gets the preferences that are newer here than in the records.
+  bool merge(std::string_view records, wire::answer* answer = nullptr);
+
+  [[nodiscard]] const record* find(const session_key& key) const;
+  [[nodiscard]] const bucket_digests& digests() const { return digests_; }
+  [[nodiscard]] wire::summary summary() const;
+  [[nodiscard]] std::size_t size() const;
+
+  void pack_bucket(std::size_t bucket, std::string& out) const;
+  [[nodiscard]] std::string pack_all() const;
+  void count_stretches(wire::answer& out) const;
+
+ private:
+  bool merge_preferences(const session_key& key, preferences& held, const preferences& given);
+  bool merge_runs(const session_key& key, run_list& held, const run_list& given);
+  /// `sign` is 1 for a run that enters the book, and -1 for one that leaves it.
+  void account(const session_key& key, const run& counted, int sign);
+
+  std::array<absl::flat_hash_map<session_key, record>, bucket_count> buckets_;
+  bucket_digests digests_{};
+  std::vector<std::uint64_t> by_sponsor_;
+};
+
+/// All zero if the summary has none.
+bucket_digests digests_in(const google::protobuf::RepeatedField<std::uint64_t>& buckets);
+
+}  // namespace touchline::sessions

@@ -1,0 +1,155 @@
+#include "sessions/storage/write_ahead_log.h"
+
+#include <algorithm>
+#include <iterator>
+#include <utility>
+
+#include "sessions/model/quorum.h"
+#include "util/log.h"
+#include "util/metrics.h"
+
+namespace touchline::sessions {
+namespace {
+
+/// The rounds of all of a keeper's peers arrive within about this long of each other.
+constexpr millis linger_ms = 60;
+constexpr millis urgent_spacing_ms = 20;
+constexpr millis retry_ms = 500;
+constexpr std::size_t max_log_backlog_bytes = 32 << 20;
+constexpr std::size_t max_waiters = 100'000;
+
+struct disk_metrics {
+  prometheus::Histogram& flush_time =
+      util::latency_histogram("touchline_ledger_flush_seconds", "Time taken by each group commit.");
+  prometheus::Counter& failed = errors("failed");
+  prometheus::Counter& damaged = errors("damaged");
+  prometheus::Counter& slow = errors("slow");
+  prometheus::Gauge& behind = util::gauge("touchline_ledger_disk_behind",
+                                          "1 while this keeper confirms nothing because of its disk.");
+
+  static prometheus::Counter& errors(const std::string& kind) {
+    return util::counter("touchline_ledger_disk_errors_total", "Disk operations that went wrong.",
+                         {{"kind", kind}});
+  }
+};
+
+disk_metrics& metrics() {
+  static disk_metrics all;
+  return all;
+}
+
+}  // namespace
+
+write_ahead_log::write_ahead_log(util::scheduler& clock, store::disk& disk, std::function<void()> on_damage)
+    : clock_(clock), disk_(disk), on_damage_(std::move(on_damage)), timer_(clock) {
+  metrics();
+}
+
+void write_ahead_log::log(std::string key, std::string value) {
+  if (next_.log_bytes > max_log_backlog_bytes) {
+    open_gap();
+  }
+  next_.log_bytes += value.size();
+  next_.log_rows.push_back({store::edit::action::put, std::move(key), std::move(value)});
+  schedule();
+}
+
+void write_ahead_log::edit(store::edit change) {
+  next_.edit_bytes += change.value.size();
+  next_.edits.push_back(std::move(change));
+  schedule();
+}
+
+void write_ahead_log::when_flushed(bool urgent, std::function<void()> done) {
+  if (has_gap()) {
+    return;
+  }
+  if (idle()) {
+    done();
+    return;
+  }
+  group_commit& last = next_.edits.empty() && next_.log_rows.empty() ? current_ : next_;
+  if (last.waiters.size() < max_waiters) {
+    last.waiters.push_back(std::move(done));
+    last.urgent |= urgent;
+    schedule();
+  }
+}
+
+void write_ahead_log::open_gap() {
+  ++gaps_;
+  metrics().behind.Set(1);
+  next_.log_rows.clear();
+  next_.log_bytes = 0;
+  next_.waiters.clear();
+  current_.waiters.clear();
+}
+
+void write_ahead_log::close_gaps(std::uint64_t through) {
+  if (has_gap() && through == gaps_) {
+    closed_gaps_ = through;
+    metrics().behind.Set(0);
+    log::info("the ledger's disk works again");
+  }
+}
+
+bool write_ahead_log::check(const store::outcome& result) {
+  if (result.state == store::health::failed) {
+    metrics().failed.Increment();
+    log::error("the ledger's disk fails, so this keeper confirms nothing", {{"cause", result.cause}});
+  } else if (result.state == store::health::damaged) {
+    metrics().damaged.Increment();
+    log::error("the ledger's file is corrupt, and is refilled from other keepers", {{"cause", result.cause}});
+    on_damage_();
+  }
+  return result.state == store::health::good;
+}
+
+void write_ahead_log::schedule() {
+  if (writing_ || idle()) {
+    return;
+  }
+  const millis now_ms = clock_.now_ms();
+  const millis due_ms = std::max(not_before_ms_, now_ms + (next_.urgent ? 0 : linger_ms));
+  if (!timer_.pending() || due_ms < due_ms_) {
+    due_ms_ = due_ms;
+    timer_.once(due_ms - now_ms, [this] { commit(); });
+  }
+}
+
+void write_ahead_log::commit() {
+  current_ = std::exchange(next_, {});
+  writing_ = true;
+  started_ms_ = clock_.now_ms();
+  // Log rows go first, so that an edit may erase them. The edits are copied, in case of a retry.
+  std::vector<store::edit> all = std::move(current_.log_rows);
+  all.insert(all.end(), current_.edits.begin(), current_.edits.end());
+  disk_.commit(std::move(all), [this](const store::outcome& result) { committed(result); });
+}
+
+void write_ahead_log::committed(const store::outcome& result) {
+  const millis taken_ms = clock_.now_ms() - started_ms_;
+  metrics().flush_time.Observe(static_cast<double>(taken_ms) / 1000);
+  if (taken_ms >= flush_window_ms) {
+    metrics().slow.Increment();
+    log::warn("the ledger's flush was too slow to confirm anything", {{"taken_ms", taken_ms}});
+  }
+  group_commit done = std::exchange(current_, {});
+  writing_ = false;
+  not_before_ms_ = started_ms_ + urgent_spacing_ms;
+  if (result.state != store::health::good) {
+    not_before_ms_ = clock_.now_ms() + retry_ms;
+    next_.edits.insert(next_.edits.begin(), std::make_move_iterator(done.edits.begin()),
+                       std::make_move_iterator(done.edits.end()));
+    next_.edit_bytes += done.edit_bytes;
+    done.waiters.clear();
+    open_gap();
+    check(result);
+  }
+  for (const auto& waiter : done.waiters) {
+    waiter();
+  }
+  schedule();
+}
+
+}  // namespace touchline::sessions

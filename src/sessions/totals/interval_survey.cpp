@@ -1,0 +1,84 @@
+#include "sessions/totals/interval_survey.h"
+
+#include <algorithm>
+#include <numeric>
+#include <utility>
+
+namespace touchline::sessions {
+namespace {
+
+constexpr std::size_t shards_at_once = 256;
+constexpr std::uint32_t max_stretches = 1 << 16;
+
+std::uint64_t total_of(const wire::answer& answer) {
+  std::uint64_t total = 0;
+  for (const auto& [stretch, counts] : answer.stretches()) {
+    total = std::accumulate(counts.by_sponsor().begin(), counts.by_sponsor().end(), total);
+  }
+  return total;
+}
+
+struct survey : std::enable_shared_from_this<survey> {
+  survey(quorum_client& asked, std::size_t shards, match_id wanted,
+         std::function<void(std::optional<stretch_table>)> on_done)
+      : keepers(asked), shard_count(shards), match(wanted), done(std::move(on_done)) {}
+
+  /// Takes the fullest answer of a read quorum. Audits make them all the same soon after load stops.
+  void ask_next() {
+    wire::batch batch;
+    batch.set_match(match);
+    batch.set_asks(wire::stretch_counts);
+    const auto best = std::make_shared<wire::answer>();
+    const auto keep_fullest = [best](const wire::answer& answer) {
+      if (total_of(answer) > total_of(*best)) {
+        *best = answer;
+      }
+    };
+    keepers.call(next_shard++, std::move(batch),
+                 {.on_answer = keep_fullest,
+                  .on_read = [self = shared_from_this(), best](bool read) { self->take(read, *best); }});
+  }
+
+  void take(bool read, const wire::answer& answer) {
+    if (!done) {
+      return;
+    }
+    add(answer);
+    if (!read || ++answered == shard_count) {
+      std::exchange(done, nullptr)(read ? std::optional(std::move(table)) : std::nullopt);
+    } else if (next_shard < shard_count) {
+      ask_next();
+    }
+  }
+
+  void add(const wire::answer& answer) {
+    for (const auto& [stretch, counts] : answer.stretches()) {
+      if (stretch < max_stretches) {
+        table.resize(std::max<std::size_t>(table.size(), stretch + 1));
+        std::vector<std::uint64_t>& sums = table[stretch];
+        sums.resize(std::max<std::size_t>(sums.size(), counts.by_sponsor_size()));
+        std::ranges::transform(counts.by_sponsor(), sums, sums.begin(), std::plus{});
+      }
+    }
+  }
+
+  quorum_client& keepers;
+  std::size_t shard_count;
+  match_id match;
+  std::function<void(std::optional<stretch_table>)> done;
+  shard_id next_shard = 0;
+  std::size_t answered = 0;
+  stretch_table table;
+};
+
+}  // namespace
+
+void survey_stretches(quorum_client& keepers, std::size_t shard_count, match_id match,
+                      std::function<void(std::optional<stretch_table>)> done) {
+  const auto running = std::make_shared<survey>(keepers, shard_count, match, std::move(done));
+  while (running->next_shard < std::min(shard_count, shards_at_once)) {
+    running->ask_next();
+  }
+}
+
+}  // namespace touchline::sessions

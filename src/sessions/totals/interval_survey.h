@@ -1,0 +1,15 @@
+// Asks every shard for its counts by stretch of a match, a few at a time, and adds them up.
+// They are too many to ride in every row, and are wanted only now and then.
+#pragma once
+
+#include "model/types.h"
+#include "sessions/client/quorum_client.h"
+#include "sessions/origin_sessions.h"
+
+namespace touchline::sessions {
+
+/// There must be at least one shard.
+void survey_stretches(quorum_client& keepers, std::size_t shard_count, match_id match,
+                      std::function<void(std::optional<stretch_table>)> done);
+
+}  // namespace touchline::sessions

@@ -1,0 +1,105 @@
+#include "sessions/totals/monotonic_totals.h"
+
+#include <algorithm>
+#include <numeric>
+#include <utility>
+
+#include "util/bytes.h"
+
+namespace touchline::sessions {
+namespace {
+
+constexpr millis max_age_ms = 29'000;
+constexpr std::size_t rows_a_turn = 8;
+
+std::uint64_t sum(const auto& counts) {
+  return std::accumulate(counts.begin(), counts.end(), std::uint64_t{0});
+}
+
+/// The limit also undoes a time from a clock that has since been set back.
+void advance(millis& held_ms, millis given_ms, millis limit_ms) {
+  held_ms = std::min(limit_ms, std::max(held_ms, given_ms));
+}
+
+}  // namespace
+
+std::uint64_t row_digest(match_id match, const sponsor_counts& by_sponsor) {
+  std::uint64_t digest = 0;
+  std::uint64_t place = std::uint64_t{match} << 32;
+  for (const std::uint64_t count : by_sponsor) {
+    digest += count == 0 ? 0 : util::stable_hash(count, place);
+    ++place;
+  }
+  return digest;
+}
+
+void omit_row(wire::statement& from, match_id match, std::uint64_t digest) {
+  from.set_omitted_below(std::max(from.omitted_below(), match + 1));
+  from.set_omitted_digest(from.omitted_digest() + digest);
+}
+
+bool has_turn(std::size_t index, std::size_t of_rows, std::uint64_t statements_made) {
+  return (index + statements_made * rows_a_turn) % of_rows < rows_a_turn;
+}
+
+void monotonic_totals::take(const wire::statement& statement, millis now_ms,
+                            const std::function<void(match_id)>& on_change) {
+  for (const auto& [match, row] : statement.matches()) {
+    held_row& held = rows_[match];
+    const millis as_of_ms = std::min(now_ms, row.as_of_ms());
+    if (as_of_ms == 0 || as_of_ms < std::min(now_ms, held.complete_as_of_ms) ||
+        sum(row.by_sponsor()) < sum(held.by_sponsor)) {
+      continue;
+    }
+    held.by_sponsor.assign(row.by_sponsor().begin(), row.by_sponsor().end());
+    held.complete_as_of_ms = as_of_ms;
+    const std::uint64_t digest = row_digest(match, row.by_sponsor());
+    if (std::exchange(held.digest, digest) != digest) {
+      on_change(match);
+    }
+  }
+  if (statement.as_of_ms() >= std::min(now_ms, newest_ms_)) {
+    omitted_below_ = statement.omitted_below();
+  }
+  advance(newest_ms_, statement.as_of_ms(), now_ms);
+  take_omitted(statement, now_ms);
+}
+
+void monotonic_totals::take_omitted(const wire::statement& statement, millis now_ms) {
+  const auto is_omitted = [&](match_id match) {
+    return match < statement.omitted_below() && !statement.matches().contains(match);
+  };
+  std::uint64_t digest = 0;
+  for (const auto& [match, held] : rows_) {
+    digest += is_omitted(match) ? held.digest : 0;
+  }
+  const millis as_of_ms = digest == statement.omitted_digest() ? statement.omitted_as_of_ms() : 0;
+  advance(verified_ms_, as_of_ms, now_ms);
+  oldest_ms_ = std::min(verified_ms_, newest_ms_);
+  for (auto& [match, held] : rows_) {
+    advance(held.complete_as_of_ms, is_omitted(match) ? as_of_ms : 0, now_ms);
+    oldest_ms_ = std::min(oldest_ms_, held.complete_as_of_ms);
+  }
+}
+
+const std::vector<std::uint64_t>* monotonic_totals::counts_of(match_id match) const {
+  const auto found = rows_.find(match);
+  return found == rows_.end() ? nullptr : &found->second.by_sponsor;
+}
+
+millis monotonic_totals::as_of_ms(match_id match) const {
+  if (const auto found = rows_.find(match); found != rows_.end()) {
+    return found->second.complete_as_of_ms;
+  }
+  return match >= omitted_below_ ? newest_ms_ : std::min(verified_ms_, newest_ms_);
+}
+
+std::optional<totals> monotonic_totals::totals_of(match_id match, millis now_ms) const {
+  if (now_ms - as_of_ms(match) > max_age_ms) {
+    return std::nullopt;
+  }
+  const auto* counts = counts_of(match);
+  return totals{counts ? *counts : std::vector<std::uint64_t>{}, as_of_ms(match)};
+}
+
+}  // namespace touchline::sessions

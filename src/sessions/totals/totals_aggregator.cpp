@@ -1,0 +1,92 @@
+#include "sessions/totals/totals_aggregator.h"
+
+#include <algorithm>
+
+#include "util/metrics.h"
+
+namespace touchline::sessions {
+namespace {
+
+constexpr millis overdue_after_ms = 2500;
+constexpr int max_overdue_listed = 512;
+constexpr std::size_t max_shards = 1 << 20;
+/// A row is in every bulletin for this long after it has changed.
+constexpr millis listed_for_ms = 5000;
+constexpr millis far_future_ms = std::numeric_limits<millis>::max();
+
+wire::row sum_of(const std::vector<monotonic_totals>& shards, match_id match) {
+  wire::row sum;
+  sum.set_as_of_ms(far_future_ms);
+  sponsor_counts& counts = *sum.mutable_by_sponsor();
+  for (const monotonic_totals& shard : shards) {
+    sum.set_as_of_ms(std::min(sum.as_of_ms(), shard.as_of_ms(match)));
+    if (const auto* row = shard.counts_of(match)) {
+      counts.Resize(std::max(counts.size(), static_cast<int>(row->size())), 0);
+      std::ranges::transform(*row, counts, counts.begin(), std::plus{});
+    }
+  }
+  return sum;
+}
+
+}  // namespace
+
+void totals_aggregator::take(const wire::report& report, millis now_ms) {
+  expect(report.shard_count());  // the reporter's map may be newer than ours
+  for (const auto& [shard, statement] : report.shards()) {
+    expect(std::size_t{shard} + 1);
+    if (shard < shards_.size()) {
+      shards_[shard].take(statement, now_ms,
+                          [&](match_id match) { matches_[match] = {.changed_ms = now_ms}; });
+    }
+  }
+}
+
+wire::bulletin totals_aggregator::publish(std::size_t shards_in_map, millis now_ms) {
+  static auto& lag = util::gauge("touchline_impressions_lag_seconds", "The age of the oldest shard's row.");
+  expect(shards_in_map);
+  wire::bulletin bulletin;
+  bulletin.set_sent_ms(now_ms);
+  for (shard_id shard = 0; shard < shards_.size(); ++shard) {
+    if (now_ms - shards_[shard].newest_ms() > overdue_after_ms &&
+        bulletin.overdue_shards_size() < max_overdue_listed) {
+      bulletin.add_overdue_shards(shard);
+    }
+  }
+  if (shards_in_map > 0) {  // without a map, the shards heard of may not be all
+    *bulletin.mutable_totals() = add_up(now_ms);
+    totals_.take(bulletin.totals(), now_ms);
+  }
+  if (totals_.newest_ms() > 0) {
+    lag.Set(static_cast<double>(now_ms - totals_.newest_ms()) / 1000);
+  }
+  return bulletin;
+}
+
+void totals_aggregator::expect(std::size_t shard_count) {
+  shards_.resize(std::clamp(shard_count, shards_.size(), max_shards));
+}
+
+wire::statement totals_aggregator::add_up(millis now_ms) {
+  wire::statement sum;
+  sum.set_as_of_ms(far_future_ms);
+  sum.set_omitted_as_of_ms(far_future_ms);
+  for (const monotonic_totals& shard : shards_) {
+    sum.set_as_of_ms(std::min(sum.as_of_ms(), shard.newest_ms()));
+    sum.set_omitted_as_of_ms(std::min(sum.omitted_as_of_ms(), shard.oldest_ms()));
+    sum.set_omitted_below(std::max(sum.omitted_below(), shard.omitted_below()));
+  }
+  std::size_t index = 0;
+  for (auto& [match, state] : matches_) {
+    const bool recent = now_ms - state.changed_ms < listed_for_ms;
+    if (has_turn(index++, matches_.size(), statements_made_) || recent || !state.digest) {
+      const wire::row& row = (*sum.mutable_matches())[match] = sum_of(shards_, match);
+      state.digest = row_digest(match, row.by_sponsor());
+    } else {
+      omit_row(sum, match, *state.digest);
+    }
+  }
+  ++statements_made_;
+  return sum;
+}
+
+}  // namespace touchline::sessions

@@ -1,0 +1,99 @@
+#include "util/bytes.h"
+
+#include <absl/strings/escaping.h>
+#include <openssl/sha.h>
+#include <sodium.h>
+#define XXH_INLINE_ALL
+#include <xxhash.h>
+
+#include <array>
+#include <boost/endian/conversion.hpp>
+
+namespace touchline::util {
+namespace {
+
+const unsigned char* unsigned_data(std::string_view bytes) {
+  return reinterpret_cast<const unsigned char*>(bytes.data());
+}
+
+unsigned char* unsigned_buffer(std::string& bytes) {
+  return reinterpret_cast<unsigned char*>(bytes.data());
+}
+
+}  // namespace
+
+std::string to_hex(std::string_view bytes) {
+  return absl::BytesToHexString({bytes.data(), bytes.size()});
+}
+
+std::optional<std::string> from_hex(std::string_view text) {
+  std::string bytes(text.size() / 2, '\0');
+  if (sodium_hex2bin(unsigned_buffer(bytes), bytes.size(), text.data(), text.size(), nullptr, nullptr,
+                     nullptr) != 0) {
+    return std::nullopt;
+  }
+  return bytes;
+}
+
+std::string to_base64url(std::string_view bytes) {
+  return absl::WebSafeBase64Escape({bytes.data(), bytes.size()});
+}
+
+std::optional<std::string> from_base64url(std::string_view text) {
+  std::string bytes;
+  if (!absl::WebSafeBase64Unescape({text.data(), text.size()}, &bytes)) {
+    return std::nullopt;
+  }
+  return bytes;
+}
+
+std::string random_bytes(std::size_t count) {
+  std::string bytes(count, '\0');
+  randombytes_buf(bytes.data(), count);
+  return bytes;
+}
+
+std::uint64_t random_u64() {
+  std::uint64_t value = 0;
+  randombytes_buf(&value, sizeof value);
+  return value;
+}
+
+std::string sha256(std::string_view bytes) {
+  std::string digest(SHA256_DIGEST_LENGTH, '\0');
+  SHA256(unsigned_data(bytes), bytes.size(), unsigned_buffer(digest));
+  return digest;
+}
+
+bool same_secret(std::string_view a, std::string_view b) {
+  return a.size() == b.size() && sodium_memcmp(a.data(), b.data(), a.size()) == 0;
+}
+
+std::uint64_t stable_hash(std::uint64_t key, std::uint64_t salt) {
+  const std::uint64_t little = boost::endian::native_to_little(key);
+  return XXH3_64bits_withSeed(&little, sizeof little, salt);
+}
+
+std::uint64_t stable_hash(std::string_view bytes, std::uint64_t salt) {
+  return XXH3_64bits_withSeed(bytes.data(), bytes.size(), salt);
+}
+
+std::string to_text(const session_id& session) {
+  std::array<unsigned char, 16> bytes{};
+  boost::endian::store_big_u32(bytes.data(), session.shard);
+  boost::endian::store_big_u32(&bytes[4], session.random_high);
+  boost::endian::store_big_u64(&bytes[8], session.random_low);
+  return to_hex({reinterpret_cast<const char*>(bytes.data()), bytes.size()});
+}
+
+std::optional<session_id> parse_session(std::string_view text) {
+  const auto bytes = from_hex(text);
+  if (!bytes || bytes->size() != 16) {
+    return std::nullopt;
+  }
+  const unsigned char* data = unsigned_data(*bytes);
+  return session_id{boost::endian::load_big_u32(data), boost::endian::load_big_u32(data + 4),
+                    boost::endian::load_big_u64(data + 8)};
+}
+
+}  // namespace touchline::util

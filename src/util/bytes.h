@@ -1,0 +1,36 @@
+// Bytes to text and back, random bytes, and hashes.
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <string_view>
+
+#include "model/types.h"
+
+namespace touchline::util {
+
+std::string to_hex(std::string_view bytes);
+std::optional<std::string> from_hex(std::string_view text);
+/// Without padding.
+std::string to_base64url(std::string_view bytes);
+std::optional<std::string> from_base64url(std::string_view text);
+
+/// From the operating system's generator: fit for keys.
+std::string random_bytes(std::size_t count);
+std::uint64_t random_u64();
+
+/// 32 bytes.
+std::string sha256(std::string_view bytes);
+/// Takes the same time wherever the two differ.
+bool same_secret(std::string_view a, std::string_view b);
+
+/// The same on every machine and in every release, so nodes can agree by it. Not for secrets.
+std::uint64_t stable_hash(std::uint64_t key, std::uint64_t salt);
+std::uint64_t stable_hash(std::string_view bytes, std::uint64_t salt = 0);
+
+/// 32 hex digits: how viewers and operators see a session.
+std::string to_text(const session_id& session);
+std::optional<session_id> parse_session(std::string_view text);
+
+}  // namespace touchline::util

@@ -1,0 +1,46 @@
+#include "util/metrics.h"
+
+#include <prometheus/registry.h>
+#include <prometheus/text_serializer.h>
+#include <unistd.h>
+
+#include <ctime>
+#include <fstream>
+
+namespace touchline::util {
+namespace {
+
+prometheus::Registry& registry() {
+  static prometheus::Registry instance;
+  return instance;
+}
+
+}  // namespace
+
+prometheus::Counter& counter(const std::string& name, const std::string& help, const labels& with) {
+  return prometheus::BuildCounter().Name(name).Help(help).Register(registry()).Add(with);
+}
+
+prometheus::Gauge& gauge(const std::string& name, const std::string& help, const labels& with) {
+  return prometheus::BuildGauge().Name(name).Help(help).Register(registry()).Add(with);
+}
+
+prometheus::Histogram& latency_histogram(const std::string& name, const std::string& help,
+                                         const labels& with) {
+  const prometheus::Histogram::BucketBoundaries seconds{0.001, 0.005, 0.01, 0.025, 0.05, 0.1,
+                                                        0.2,   0.3,   0.5,  1,     2,    5};
+  return prometheus::BuildHistogram().Name(name).Help(help).Register(registry()).Add(with, seconds);
+}
+
+std::string metrics_text() {
+  prometheus::Counter& cpu = counter("process_cpu_seconds_total", "Processor time used by this process.");
+  cpu.Increment(static_cast<double>(std::clock()) / CLOCKS_PER_SEC - cpu.Value());
+  double size_pages = 0;
+  double resident_pages = 0;
+  std::ifstream("/proc/self/statm") >> size_pages >> resident_pages;
+  gauge("process_resident_memory_bytes", "Memory that this process holds.")
+      .Set(resident_pages * static_cast<double>(sysconf(_SC_PAGESIZE)));
+  return prometheus::TextSerializer().Serialize(registry().Collect());
+}
+
+}  // namespace touchline::util

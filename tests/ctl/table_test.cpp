@@ -1,0 +1,30 @@
+#include "ctl/table.h"
+
+#include <gtest/gtest.h>
+
+namespace touchline::ctl {
+namespace {
+
+TEST(Table, CsvKeepsFormulasAsTextAndNumbersAsNumbers) {
+  const auto totals = util::json::parse(
+      R"({"sponsors": {"=1+1": 1, " @sum": 2, "-x": 3, "a,\"b\"": 4, "x;=2": 5, "Señor": 6500000000}})");
+  EXPECT_EQ(sponsor_table(totals).to_csv(),
+            "sponsor,impressions\r\n'=1+1,1\r\n' @sum,2\r\n'-x,3\r\n\"a,\"\"b\"\"\",4\r\n\"x;=2\",5\r\n"
+            "Señor,6500000000\r\n");
+}
+
+TEST(Table, TextIsAlignedAndCannotSteerATerminal) {
+  const table rows{{"name", "n"}, {{"a\x1b[2J", 12}, {"b", nullptr}}};
+  EXPECT_EQ(rows.to_text(), "name    n\na?[2J  12\nb       -\n");
+}
+
+TEST(Table, StretchesHaveARowASponsor) {
+  const auto totals =
+      util::json::parse(R"({"stretches": [{"first": 150, "last": 299, "sponsors": {"a": 7, "b": 0}}]})");
+  EXPECT_EQ(
+      stretch_table(totals).to_csv(),
+      "first_segment,last_segment,from_minute,sponsor,impressions\r\n150,299,5,a,7\r\n150,299,5,b,0\r\n");
+}
+
+}  // namespace
+}  // namespace touchline::ctl

@@ -1,0 +1,91 @@
+#include <deque>
+#include <thread>
+
+#include "http/server_fixture.h"
+#include "io/pacer.h"
+
+namespace touchline::http {
+namespace {
+
+using harness::run_until;
+
+struct Burst : server_fixture {
+  /// Each asks again as soon as it is answered, as players do.
+  void add_viewers(std::size_t count) {
+    for (std::size_t i = 0; i < count; ++i) {
+      viewers.emplace_back(events, "http://" + address);
+      watch(i);
+    }
+  }
+
+  void watch(std::size_t viewer) {
+    const std::string name = std::to_string(viewer);
+    viewers[viewer].send({.verb = "PUT", .target = "/v1/hold", .body = name, .timeout_ms = 60'000},
+                         [this, viewer, name](const client_response& answer) {
+                           ++(answer.body == name + *tail ? right : wrong);
+                           watch(viewer);
+                         });
+  }
+
+  void answer_all() {
+    for (std::size_t i = 0; i < held.size(); ++i) {
+      held[i].respond({.body = bodies[i], .tail = tail});
+      EXPECT_FALSE(held[i].open());
+    }
+    held.clear();
+    bodies.clear();
+  }
+
+  std::deque<http_connection> viewers;
+  shared_bytes tail;
+  std::size_t right = 0;
+  std::size_t wrong = 0;
+};
+
+TEST_F(Burst, WriteThreadsGiveEveryViewerItsOwnAnswer) {
+  start({.write_threads = 4});
+  add_viewers(150);
+  for (const std::size_t size : {4096, 300'000, 1, 4096}) {
+    ASSERT_TRUE(holds(150));
+    tail = share(util::random_bytes(size));
+    answer_all();
+  }
+  ASSERT_TRUE(holds(150));
+  EXPECT_EQ(right, 600);
+  EXPECT_EQ(wrong, 0);
+}
+
+TEST_F(Burst, AnAnswerThatWaitedThroughAFreezeIsNeverSent) {
+  start({.write_threads = 2});
+  add_viewers(3);
+  ASSERT_TRUE(holds(3));
+  tail = share("stale");
+  answer_all();
+  std::this_thread::sleep_for(std::chrono::milliseconds(450));
+  ASSERT_TRUE(run_until(events, [&] { return right + wrong == 3; }));
+  EXPECT_EQ(right, 0);
+}
+
+TEST_F(Burst, TheServerIsSaturatedUntilTheLinkHasCarriedItsAnswers) {
+  start({.burst_mbit_s = 8});
+  add_viewers(1);
+  ASSERT_TRUE(holds(1));
+  EXPECT_FALSE(server->saturated());
+  const millis began_ms = events.now_ms();
+  tail = share(std::string(200'000, 'x'));
+  answer_all();
+  ASSERT_TRUE(run_until(events, [&] { return !server->saturated(); }));
+  EXPECT_GE(events.now_ms() - began_ms, 198);
+}
+
+TEST(Pacer, SavesUpNothingWhileIdle) {
+  io::pacer link(8);  // 1,000 bytes a millisecond
+  link.sent(10'000, 5000);
+  EXPECT_TRUE(link.ahead_of_link(5007));
+  EXPECT_FALSE(link.ahead_of_link(5008));
+  link.sent(10'000, 9000);
+  EXPECT_TRUE(link.ahead_of_link(9007));
+}
+
+}  // namespace
+}  // namespace touchline::http

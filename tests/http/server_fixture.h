@@ -1,0 +1,70 @@
+// An HTTP server that echoes each request, or holds it for the test to answer.
+#pragma once
+
+#include <gmock/gmock.h>
+
+#include <optional>
+#include <stdexcept>
+#include <thread>
+
+#include "http/http_client.h"
+#include "http/http_server.h"
+#include "support/io_harness.h"
+
+namespace touchline::http {
+
+using harness::raw_client;
+using harness::run_until;
+
+struct server_fixture : ::testing::Test {
+  void start(http_server_options options = {}) {
+    options.listen = "127.0.0.1:0";
+    server.emplace(events, std::move(options), std::bind_front(&server_fixture::handle, this));
+    address = fmt::format("127.0.0.1:{}", server->port());
+  }
+
+  void handle(const request& asked, response_handle answer) {
+    bodies.emplace_back(asked.body);
+    if (asked.path == "/v1/hold") {
+      held.push_back(answer);
+    } else if (asked.path == "/v1/large") {
+      answer.respond({.body = "head", .tail = large});
+    } else if (asked.path == "/v1/copied") {
+      answer.respond({.body = *large});
+    } else if (asked.path == "/v1/costly") {
+      std::this_thread::sleep_for(std::chrono::milliseconds(5));
+    } else if (asked.path == "/v1/throw") {
+      throw std::runtime_error("planted");
+    } else {
+      answer.respond({.content_type = "text/plain", .body = fmt::format("<{}|{}>", asked.path, asked.body)});
+    }
+  }
+
+  raw_client client_that_sent(std::string_view bytes) {
+    raw_client client(events, address);
+    client.send(bytes);
+    return client;
+  }
+
+  bool holds(std::size_t count) {
+    return run_until(events, [&] { return held.size() == count; });
+  }
+
+  fetched ask(http_connection& connection, const client_request& request) {
+    std::optional<fetched> result;
+    connection.send(request, [&](const client_response& answer) {
+      result = {answer.status, std::string(answer.status == 0 ? answer.error : answer.body)};
+    });
+    run_until(events, [&] { return result.has_value(); });
+    return result.value_or(fetched{-1, "no callback"});
+  }
+
+  io::loop events;
+  std::optional<http_server> server;
+  std::string address;
+  std::vector<std::string> bodies;
+  std::vector<response_handle> held;
+  shared_bytes large = share(util::random_bytes(std::size_t{12} << 20));
+};
+
+}  // namespace touchline::http

@@ -1,0 +1,177 @@
+#include "origin/controller/cluster_controller.h"
+
+#include <gtest/gtest.h>
+
+#include "cluster/map_json.h"
+#include "support/fake_etcd.h"
+#include "support/fake_world.h"
+
+namespace touchline::origin {
+namespace {
+
+using cluster::cluster_map;
+
+/// Nodes 0 to 2 are origins. Each site has two edges.
+cluster_map roster_with(int sites) {
+  cluster_map roster;
+  for (int id = 0; id < 3 + 2 * sites; ++id) {
+    cluster::node_entry& node = *roster.add_nodes();
+    node.set_name("n" + std::to_string(id));
+    node.set_role(id < 3 ? cluster::origin : cluster::edge);
+    node.set_site(id < 3 ? 0 : (id - 3) / 2);
+  }
+  for (int site = 0; site < sites; ++site) {
+    roster.add_sites()->set_name("s" + std::to_string(site));
+  }
+  return roster;
+}
+
+class keeping_the_map : public ::testing::Test {
+ protected:
+  struct running {
+    std::unique_ptr<cluster::map_view> view;
+    std::unique_ptr<testing::fake_etcd> store;
+    std::unique_ptr<cluster_controller> keeper;
+  };
+
+  keeping_the_map() {
+    for (node_id id = 0; id < origins.size(); ++id) {
+      start(id, roster_with(2));
+    }
+    world.run_for(1000);
+  }
+
+  void start(node_id id, cluster_map roster) {
+    running& origin = origins.at(id);
+    origin.keeper.reset();
+    origin.view = std::make_unique<cluster::map_view>(id, std::move(roster));
+    origin.store = std::make_unique<testing::fake_etcd>(world[id], data);
+    origin.keeper = std::make_unique<cluster_controller>(
+        world[id], *origin.store, *origin.view,
+        [this](node_id edge) {
+          return silent_since_ms.contains(edge) ? world.now_ms() - silent_since_ms[edge] : 0;
+        },
+        [](cluster_map& next) { return next.shards().empty() && (next.add_shards()->add_keepers(3), true); });
+  }
+  void silence(const std::vector<node_id>& edges) {
+    std::ranges::for_each(edges, [&](node_id id) { silent_since_ms[id] = world.now_ms(); });
+  }
+  /// 200, or the refusal's status.
+  int submit(cluster_controller::edit change) {
+    int status = 0;
+    origins[0].keeper->submit(std::move(change),
+                              [&](const auto& refusal) { status = refusal ? refusal->status : 200; });
+    world.run_for(600);
+    return status;
+  }
+  int order(map_order what, map_scope scope, const std::string& name) {
+    return submit([=](cluster_map& map) { return carry_out(map, what, scope, name); });
+  }
+  [[nodiscard]] const cluster_map& map() const { return origins[2].view->map(); }
+  [[nodiscard]] cluster::node_state state(int id) const { return map().nodes(id).state(); }
+
+  testing::fake_world world{1};
+  testing::fake_etcd_data data;
+  std::map<node_id, millis> silent_since_ms;
+  std::array<running, 3> origins;
+};
+
+TEST_F(keeping_the_map, three_origins_seed_one_map_and_then_leave_it_alone) {
+  const std::size_t writes = data.writes;
+  world.run_for(60'000);
+  for (const running& origin : origins) {
+    EXPECT_EQ(origin.view->map().epoch(), 1);
+    EXPECT_EQ(origin.view->map().shards_size(), 1);
+  }
+  EXPECT_EQ(data.writes, writes);
+}
+
+TEST_F(keeping_the_map, a_machine_is_dead_after_twenty_silent_seconds_and_active_on_its_return) {
+  silence({4});
+  world.run_for(19'900);
+  EXPECT_EQ(state(4), cluster::active);
+  world.run_for(1200);
+  EXPECT_EQ(state(4), cluster::dead);
+  silent_since_ms.clear();
+  world.run_for(1100);
+  EXPECT_EQ(state(4), cluster::active);
+  EXPECT_EQ(map().epoch(), 3);
+}
+
+TEST_F(keeping_the_map, origins_that_were_frozen_cut_off_or_restarted_declare_nobody_dead) {
+  silence({4});
+  world[0].pause();
+  origins[1].store->reachable = false;
+  world.run_for(15'000);
+  start(2, roster_with(2));
+  world.run_for(15'000);
+  world[0].resume();
+  origins[1].store->reachable = true;
+  world.run_for(4000);
+  EXPECT_EQ(map().epoch(), 1);
+  world.run_for(2000);
+  EXPECT_EQ(state(4), cluster::dead);
+}
+
+TEST_F(keeping_the_map, origins_that_hear_nobody_blame_themselves) {
+  silence({3, 4, 5, 6});
+  world.run_for(60'000);
+  silent_since_ms.erase(3);
+  world.run_for(5000);
+  EXPECT_EQ(map().epoch(), 1);
+}
+
+TEST_F(keeping_the_map, a_drained_site_stays_drained_while_it_is_down) {
+  origins[0].store->runs_twice = true;
+  EXPECT_EQ(order(map_order::drain, map_scope::site, "s1"), 200);
+  silence({5, 6});
+  world.run_for(30'000);
+  EXPECT_EQ(state(5), cluster::draining);
+  silent_since_ms.clear();
+  EXPECT_EQ(order(map_order::undrain, map_scope::machine, "n5"), 200);
+  EXPECT_EQ(state(5), cluster::active);
+  EXPECT_EQ(state(6), cluster::draining);
+}
+
+TEST_F(keeping_the_map, unsafe_orders_are_refused) {
+  EXPECT_EQ(order(map_order::drain, map_scope::machine, "n0"), 404);
+  EXPECT_EQ(order(map_order::remove, map_scope::machine, "n4"), 409) << "it is active";
+  EXPECT_EQ(order(map_order::drain, map_scope::site, "s0"), 200);
+  EXPECT_EQ(order(map_order::drain, map_scope::site, "s1"), 409) << "it is the last";
+  EXPECT_EQ(order(map_order::remove, map_scope::site, "s0"), 409) << "n3 keeps a shard";
+  EXPECT_EQ(state(4), cluster::draining);
+  EXPECT_EQ(order(map_order::remove, map_scope::machine, "n4"), 200);
+  EXPECT_EQ(order(map_order::undrain, map_scope::machine, "n4"), 409) << "it has gone for good";
+  origins[0].store->reachable = false;
+  EXPECT_EQ(order(map_order::undrain, map_scope::machine, "n3"), 503);
+}
+
+TEST_F(keeping_the_map, a_new_site_is_in_service_once_it_is_heard) {
+  silent_since_ms = {{7, 0}, {8, 0}};
+  const cluster_map roster =
+      cluster::roster_from_json(cluster::to_json(roster_with(3))).value_or(cluster_map());
+  EXPECT_EQ(submit([&](cluster_map& map) { return extend(map, roster); }), 200);
+  EXPECT_EQ(map().nodes(8).site(), 2);
+  EXPECT_EQ(state(7), cluster::dead);
+  silent_since_ms.clear();
+  start(1, roster_with(2));  // with the older settings file
+  world.run_for(1100);
+  EXPECT_EQ(state(7), cluster::active);
+  EXPECT_EQ(origins[1].view->map().nodes_size(), 9);
+
+  cluster_map shuffled = roster;
+  shuffled.mutable_nodes()->SwapElements(3, 4);
+  EXPECT_EQ(submit([&](cluster_map& map) { return extend(map, shuffled); }), 409);
+}
+
+TEST_F(keeping_the_map, a_restarted_origin_brings_changed_addresses) {
+  cluster_map moved = roster_with(2);
+  moved.mutable_nodes(5)->set_peer_address("10.0.0.5:8101");
+  start(0, moved);
+  world.run_for(5000);
+  EXPECT_EQ(map().nodes(5).peer_address(), "10.0.0.5:8101");
+  EXPECT_EQ(map().epoch(), 2);
+}
+
+}  // namespace
+}  // namespace touchline::origin

@@ -1,0 +1,184 @@
+#include "player/viewer.h"
+
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include "support/scripted_edge.h"
+
+namespace touchline::player {
+namespace {
+
+using ::testing::Contains;
+using ::testing::ElementsAre;
+using ::testing::HasSubstr;
+using ::testing::Not;
+using ::testing::StartsWith;
+using touchline::testing::admit;
+using touchline::testing::handmade_segment;
+using touchline::testing::run_until;
+using touchline::testing::scripted_edge;
+
+std::string segment_bytes(segment_number number) {
+  const std::string box = fmt::format(
+      R"({{"session":"S","segment":{0},"preferences":{{"version":0,"language":"en","stats":"none","sponsor":"a"}},"receipt":"R{0}"}})",
+      number);
+  return handmade_segment(box, "{}", "00", "video");
+}
+
+/// Serves the segments below `end`, and holds requests for the others.
+scripted_edge::script serving(segment_number end, std::string headers = {}) {
+  return [end, headers = std::move(headers)](const http::request& request, http::response_handle asker) {
+    const std::string name(request.path.substr(request.path.rfind('/') + 1));
+    if (name.ends_with(".m4s") && std::stoul(name) < end) {
+      asker.respond(
+          {.headers = headers, .body = segment_bytes(static_cast<segment_number>(std::stoul(name)))});
+    }
+  };
+}
+
+struct Viewer : ::testing::Test, viewer_observer {
+  std::string door(unsigned /*attempt*/) override { return home.url(); }
+  void joined(std::string_view /*session*/, std::string_view /*origin*/, segment_number /*next*/) override {}
+  void join_failed(int status, std::string_view /*detail*/) override { refusals.push_back(status); }
+  void delivered(const delivery& answer) override { numbers.push_back(answer.number); }
+  void undelivered(segment_number /*number*/, int status, std::string_view /*origin*/) override {
+    refusals.push_back(status);
+  }
+  void acknowledged(segment_number number, std::string_view /*sponsor*/) override { acks.push_back(number); }
+  void confirmed(segment_number number) override { confirmations.push_back(number); }
+
+  void attach(viewer& who, segment_number next) const {
+    who.attach({home.url() + "/v1/s/T", second.url() + "/v1/s/T"}, next);
+  }
+
+  io::loop loop;
+  scripted_edge home{loop};
+  scripted_edge second{loop};
+  viewer_group group{loop, "final", {}};
+  viewer live{group, *this, player_kind::live};
+  std::vector<segment_number> numbers;
+  std::vector<segment_number> acks;
+  std::vector<segment_number> confirmations;
+  std::vector<int> refusals;
+};
+
+TEST_F(Viewer, JoinsAgainAfterARefusalAndStartsAtTheNumberGiven) {
+  home.answer = [&](const http::request& request, http::response_handle asker) {
+    EXPECT_EQ(request.bearer(), "JWT");
+    home.asked.size() == 1 ? asker.problem(503, "full", "Retry-After: 0\r\n")
+                           : admit(asker, {second.url()}, 7);
+  };
+  second.answer = serving(9);
+  live.join("JWT", {"en", "none", "a"});
+  ASSERT_TRUE(run_until(loop, [&] { return numbers.size() == 2; }));
+  EXPECT_THAT(numbers, ElementsAre(7, 8));
+  EXPECT_EQ(refusals.front(), 503);
+  EXPECT_EQ(home.asked[1], R"(/v1/matches/final/sessions?{"language":"en","stats":"none","sponsor":"a"})");
+}
+
+TEST_F(Viewer, RepeatsAReceiptUntilItIsConfirmed) {
+  home.answer = [&](const http::request& request, http::response_handle asker) {
+    serving(4, home.asked.size() == 3 ? "Touchline-Acked: 0,1\r\n" : "")(request, asker);
+  };
+  attach(live, 0);
+  ASSERT_TRUE(run_until(loop, [&] { return home.asked.size() >= 5; }));
+  EXPECT_THAT(home.asked[2], ::testing::EndsWith("&ack=R0,R1"));
+  EXPECT_THAT(home.asked[4], ::testing::EndsWith("&ack=R2,R3"));
+  EXPECT_THAT(acks, ElementsAre(0, 1, 2, 3));
+  EXPECT_THAT(confirmations, ElementsAre(0, 1));
+}
+
+TEST_F(Viewer, AsksTheNextUrlForTheSameNumberAfterSilence) {
+  second.answer = serving(6);
+  attach(live, 5);
+  ASSERT_TRUE(run_until(loop, [&] { return !numbers.empty(); }));
+  EXPECT_THAT(home.asked.at(0), StartsWith("/v1/s/T/5.m4s?wait="));
+  EXPECT_THAT(numbers, ElementsAre(5));
+  EXPECT_EQ(refusals.at(0), 0);
+}
+
+TEST_F(Viewer, StaysOnA204AndWhereARedirectSendsIt) {
+  scripted_edge third(loop);
+  third.answer = serving(2);
+  home.answer = [&](const http::request& /*request*/, http::response_handle asker) {
+    const std::string location = fmt::format("Location: {}/v1/s/T/0.m4s\r\n", third.url());
+    asker.respond({.status = home.asked.size() == 1 ? 204 : 307, .headers = location});
+  };
+  attach(live, 0);
+  ASSERT_TRUE(run_until(loop, [&] { return numbers.size() == 2; }));
+  EXPECT_EQ(home.asked.size(), 2);
+  EXPECT_TRUE(second.asked.empty());
+}
+
+TEST_F(Viewer, BacksOffAfterEachWholeRoundOfFailures) {
+  home.answer = second.answer = [](const http::request&, http::response_handle asker) {
+    asker.problem(503, "no feed");
+  };
+  const millis began_ms = loop.now_ms();
+  attach(live, 0);
+  ASSERT_TRUE(run_until(loop, [&] { return refusals.size() >= 8; }));
+  EXPECT_GE(loop.now_ms() - began_ms, 125 + 250 + 500);
+}
+
+TEST_F(Viewer, SettlesItsReceiptsElsewhereAfterLeaving) {
+  home.answer = [&](const http::request& request, http::response_handle asker) {
+    request.verb == http::method::get ? serving(1)(request, asker) : asker.problem(503, "no majority");
+  };
+  second.answer = [](const http::request&, http::response_handle asker) {
+    asker.json(200, R"({"acked":[0]})");
+  };
+  attach(live, 0);
+  ASSERT_TRUE(run_until(loop, [&] { return !acks.empty(); }));
+  live.leave(false);
+  ASSERT_TRUE(run_until(loop, [&] { return !confirmations.empty(); }));
+  EXPECT_THAT(second.asked, Contains(R"(/v1/s/T/acks?{"receipts":["R0"]})"));
+  EXPECT_THAT(home.asked, Not(Contains("/v1/s/T?")));
+}
+
+TEST_F(Viewer, AStockPlayerStaysThreeSegmentsBehindThePlaylist) {
+  home.answer = [&](const http::request& request, http::response_handle asker) {
+    serving(100)(request, asker);
+    asker.respond(
+        {.body = "#EXTM3U\n#EXT-X-MEDIA-SEQUENCE:1\n#EXTINF:2,\n1.m4s\n2.m4s\n3.m4s\n4.m4s\n5.m4s\n"});
+  };
+  viewer stock(group, *this, player_kind::stock);
+  attach(stock, 1);
+  ASSERT_TRUE(run_until(loop, [&] { return home.asked.size() == 4; }));
+  EXPECT_THAT(numbers, ElementsAre(1, 2));
+  EXPECT_THAT(home.asked.back(), HasSubstr("live.m3u8"));
+}
+
+TEST(ViewerPlaylist, RefusesAGap) {
+  EXPECT_EQ(read_playlist("#EXTM3U\n#EXT-X-MEDIA-SEQUENCE:4\n4.m4s\n5.m4s\n")->end, 6);
+  EXPECT_FALSE(read_playlist("#EXTM3U\n#EXT-X-MEDIA-SEQUENCE:4\n4.m4s\n6.m4s\n"));
+  EXPECT_FALSE(read_playlist("<html>"));
+}
+
+TEST(ViewerSegment, SplitsTheBoxesAndRefusesEveryTruncationOfThem) {
+  const std::string bytes = segment_bytes(3);
+  const auto parts = split_segment(bytes);
+  ASSERT_TRUE(parts);
+  EXPECT_EQ(parts->base, "video");
+  EXPECT_EQ(parts->proof, "00");
+  EXPECT_EQ(read_viewer_box(parts->viewer_json)->receipt, "R3");
+  for (std::size_t size = 0; size < bytes.size() - parts->base.size(); ++size) {
+    EXPECT_FALSE(split_segment(bytes.substr(0, size))) << size;
+  }
+}
+
+TEST(ViewerSegment, NeverReadsOutsideBytesThatHaveBeenSpoilt) {
+  const std::string sound = segment_bytes(3);
+  for (std::size_t place = 0; place < sound.size(); ++place) {
+    for (const char byte : {'\0', '\x7f', '\xff'}) {
+      std::string bytes = sound;
+      bytes[place] = byte;
+      if (const auto parts = split_segment(bytes)) {
+        EXPECT_TRUE(bytes.ends_with(parts->base));
+        read_viewer_box(parts->viewer_json);
+      }
+    }
+  }
+}
+
+}  // namespace
+}  // namespace touchline::player

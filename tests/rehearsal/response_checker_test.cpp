@@ -1,0 +1,328 @@
+// Each test takes an answer that keeps every promise, breaks one thing, and sees just that caught.
+#include "rehearsal/checker/response_checker.h"
+
+#include <gtest/gtest.h>
+
+#include "rehearsal/report/report.h"
+#include "rehearsal/small_venue.h"
+#include "support/handmade_segment.h"
+#include "util/json.h"
+
+namespace touchline::rehearsal {
+namespace {
+
+using util::json;
+
+constexpr millis published_ms(segment_number number) {
+  return kick_off_ms + number * segment_period_ms;
+}
+
+struct draft {
+  segment_number number = 0;
+  json box;
+  json descriptor;
+  std::string base;
+  std::string origin = "http://s0-m0";
+  millis asked_ms = 0;
+  millis received_ms = 0;
+};
+
+/// A home goal, a card and the goal's retraction come before every segment, and a goal after all of them.
+struct Judge : ::testing::Test {
+  Judge() {
+    tell_start(facts);
+    for (const json& event : feed) {
+      wire::news news;
+      *news.mutable_incident() = *log.event_sending(event["time"].get<millis>(), util::dump(event));
+      facts.learn(news);
+    }
+    log.events_confirmed(2);
+    for (segment_number number = 0; number < 8; ++number) {
+      publish(number);
+    }
+    who.preferences.confirmed.push_back({});
+    referee.take_join(who);
+  }
+
+  void publish(segment_number number, bool backlog = false) {
+    wire::segment segment;
+    segment.set_number(number);
+    segment.set_own_time_ms(100 + number);
+    segment.set_published_ms(published_ms(number));
+    segment.set_base_digest(digest_of(fmt::format("video {}", number)));
+    segment.set_backlog(backlog);
+    log.segment_sending(segment);
+    wire::news news;
+    *news.mutable_segment() = log.segment_confirmed(number);
+    facts.learn(news);
+  }
+
+  [[nodiscard]] draft sound(segment_number number) const {
+    return {.number = number,
+            .box = {{"session", "S"},
+                    {"segment", number},
+                    {"preferences",
+                     {{"version", 0}, {"language", "en"}, {"stats", "none"}, {"sponsor", "aurora"}}},
+                    {"receipt", "R"}},
+            .descriptor = {{"match", "final"},
+                           {"segment", number},
+                           {"time", 100 + number},
+                           {"plain", false},
+                           {"language", "en"},
+                           {"stats", "none"},
+                           {"sponsor", "aurora"},
+                           {"feed_seq", 3},
+                           {"score", {{"home", 0}, {"away", 0}}},
+                           {"events", {feed[0], feed[1], feed[2]}},
+                           {"layer", json::object()}},
+            .base = fmt::format("video {}", number),
+            .asked_ms = published_ms(number) - 1900,
+            .received_ms = published_ms(number) + 50};
+  }
+
+  [[nodiscard]] draft plain(segment_number number) const {
+    draft answer = sound(number);
+    answer.descriptor["plain"] = true;
+    for (const char* key : {"language", "stats", "sponsor", "layer"}) {
+      answer.descriptor.erase(key);
+    }
+    answer.box.erase("receipt");
+    return answer;
+  }
+
+  /// The site held the base 10 ms after its PUT began.
+  std::string hand_in(const draft& answer, std::size_t bytes_lost = 0) {
+    const std::string bytes =
+        testing::handmade_segment(util::dump(answer.box), util::dump(answer.descriptor), "00", answer.base)
+            .substr(bytes_lost);
+    player::delivery got{answer.number,
+                         answer.origin,
+                         answer.asked_ms,
+                         answer.asked_ms,
+                         answer.received_ms,
+                         published_ms(answer.number) + 10,
+                         player::split_segment(bytes)};
+    got.box = got.parts ? player::read_viewer_box(got.parts->viewer_json) : std::nullopt;
+    referee.take(who, got);
+    referee.judge_some(never, true);
+    return broken(results);
+  }
+
+  std::string spoilt(const std::function<void(draft&)>& spoil) {
+    results = counters();
+    who.next = 0;
+    draft answer = sound(0);
+    spoil(answer);
+    return hand_in(answer);
+  }
+
+  [[nodiscard]] std::optional<millis> longest(timing what) const { return results.total(what).quantile(1); }
+
+  std::vector<json> feed = {{{"seq", 1}, {"time", 10}, {"type", "goal"}, {"team", "home"}, {"player", "h9"}},
+                            {{"seq", 2}, {"time", 5}, {"type", "card"}, {"team", "away"}, {"colour", "red"}},
+                            {{"seq", 3}, {"time", 30}, {"type", "retract"}, {"ref", 1}},
+                            {{"seq", 4}, {"time", 900}, {"type", "goal"}, {"team", "away"}}};
+  name_table names{small_cluster(), small_catalogue()};
+  match_facts facts;
+  feed_log log;
+  counters results;
+  response_checker referee{names, facts, results, "final", false};
+  viewer_record who{
+      .session = "S", .join_sent_ms = kick_off_ms - 20, .joined_ms = kick_off_ms - 10, .node = 0};
+};
+
+TEST_F(Judge, PassesASoundAnswerAndTimesItFromTheSite) {
+  EXPECT_EQ(hand_in(sound(0)), "none");
+  EXPECT_EQ(longest(timing::headline), 40);
+  EXPECT_EQ(longest(timing::from_publish), 50);
+  EXPECT_EQ(longest(timing::first_segment), 70);
+  EXPECT_EQ(results.total(count::on_time), 1);
+  EXPECT_EQ(referee.take_sightings().size(), 1);
+}
+
+TEST_F(Judge, CatchesWrongBytes) {
+  EXPECT_EQ(spoilt([](draft& it) { it.base = "video 1"; }), "bytes 1");
+  EXPECT_EQ(longest(timing::headline), std::nullopt);
+  EXPECT_EQ(spoilt([](draft& it) { it.box["session"] = "another"; }), "bytes 1");
+  EXPECT_EQ(spoilt([](draft& it) { it.descriptor["match"] = "semi"; }), "bytes 1");
+  EXPECT_EQ(spoilt([](draft& it) { it.descriptor["time"] = 99; }), "bytes 1");
+  EXPECT_EQ(spoilt([](draft& it) { it.descriptor.erase("layer"); }), "bytes 1");
+  EXPECT_EQ(spoilt([](draft& it) { it.descriptor["plain"] = true; }), "bytes 1");
+  EXPECT_EQ(hand_in(sound(1), 1), "bytes 2");
+}
+
+TEST_F(Judge, CatchesAnEventFromTheFuture) {
+  EXPECT_EQ(spoilt([&](draft& it) { it.descriptor["events"].push_back(feed[3]); }), "events 1");
+  EXPECT_EQ(spoilt([&](draft& it) {
+              it.descriptor["feed_seq"] = 4;
+              it.descriptor["score"]["away"] = 1;
+              it.descriptor["events"].push_back(feed[3]);
+            }),
+            "events 1");
+}
+
+TEST_F(Judge, AllowsAPrefixWithoutAnUnconfirmedEventButNotWithoutAConfirmedOne) {
+  const auto showing = [&](std::ptrdiff_t events) {
+    return spoilt([&](draft& it) {
+      it.descriptor["feed_seq"] = events;
+      it.descriptor["score"]["home"] = 1;
+      it.descriptor["events"] = std::vector(feed.begin(), feed.begin() + events);
+    });
+  };
+  EXPECT_EQ(showing(2), "none");
+  EXPECT_EQ(showing(1), "events 1");
+}
+
+TEST_F(Judge, CatchesAWrongScoreAndAWrongList) {
+  EXPECT_EQ(spoilt([](draft& it) { it.descriptor["score"]["home"] = 1; }), "events 1");
+  EXPECT_EQ(spoilt([&](draft& it) { it.descriptor["events"] = {feed[1], feed[0], feed[2]}; }), "events 1");
+  EXPECT_EQ(spoilt([](draft& it) { it.descriptor["events"].erase(0); }), "events 1");
+  EXPECT_EQ(spoilt([](draft& it) { it.descriptor["events"][0]["player"] = "h10"; }), "events 1");
+}
+
+TEST_F(Judge, CatchesStalePreferencesFromFourSecondsOn) {
+  who.preferences.confirmed.push_back(
+      {.version = 9, .choice = {1, 0, 0}, .confirmed_ms = published_ms(1) - 4000});
+  EXPECT_EQ(hand_in(sound(0)), "none");
+  EXPECT_EQ(hand_in(sound(1)), "preferences 1");
+  EXPECT_EQ(hand_in(plain(2)), "preferences 2");
+  EXPECT_EQ(spoilt([](draft& it) { it.asked_ms = it.received_ms = published_ms(1); }), "preferences 1");
+}
+
+TEST_F(Judge, CatchesPreferencesThatTheViewerNeverChose) {
+  const auto spanish = [](int version) {
+    return [version](draft& it) {
+      it.box["preferences"]["version"] = version;
+      it.box["preferences"]["language"] = it.descriptor["language"] = "es";
+    };
+  };
+  EXPECT_EQ(spoilt([](draft& it) { it.descriptor["language"] = "es"; }), "preferences 1");
+  EXPECT_EQ(spoilt([](draft& it) { it.box["preferences"] = nullptr; }), "preferences 1");
+  EXPECT_EQ(spoilt(spanish(5)), "preferences 1");
+  who.preferences.doubtful.push_back({1, 0, 0});
+  EXPECT_EQ(spoilt(spanish(5)), "none");
+  EXPECT_EQ(spoilt(spanish(0)), "preferences 1");
+}
+
+TEST_F(Judge, CatchesAMissingReceiptAndOneOnAPlainSegment) {
+  EXPECT_EQ(spoilt([](draft& it) { it.box.erase("receipt"); }), "impressions 1");
+  EXPECT_EQ(spoilt([&](draft& it) { it.descriptor = plain(0).descriptor; }), "impressions 1");
+}
+
+TEST_F(Judge, CatchesARepeatedSkippedOrInventedNumber) {
+  EXPECT_EQ(spoilt([](draft& it) { it.box["segment"] = 1; }), "sequence 1");
+  EXPECT_EQ(spoilt([](draft& it) { it.descriptor["segment"] = 1; }), "sequence 1");
+  EXPECT_EQ(hand_in(sound(2)), "sequence 2");
+  EXPECT_EQ(hand_in(sound(2)), "sequence 3");
+  EXPECT_EQ(spoilt([&](draft& it) { it = sound(50); }), "sequence 1");
+}
+
+TEST_F(Judge, CatchesLateVideo) {
+  EXPECT_EQ(spoilt([](draft& it) { it.received_ms = published_ms(0) + 2300; }), "none");
+  EXPECT_EQ(spoilt([](draft& it) { it.received_ms = published_ms(0) + 2301; }), "delay 1");
+  tell_fault(facts, 4, published_ms(0), true);
+  EXPECT_EQ(spoilt([](draft& it) { it.received_ms = published_ms(0) + 9000; }), "none");
+}
+
+TEST_F(Judge, CatchesSegmentsThatNeverCame) {
+  hand_in(sound(0));
+  referee.take_departure(who, published_ms(2) + 2400);
+  referee.judge_some(never, true);
+  EXPECT_EQ(broken(results), "delay 2");
+  EXPECT_EQ(results.total(count::due), 3);
+  EXPECT_EQ(worst_window_p99_ms(results, 8), std::nullopt);
+}
+
+TEST_F(Judge, APlainSegmentBreaksNoPromiseButHasNotArrived) {
+  EXPECT_EQ(hand_in(plain(0)), "none");
+  EXPECT_EQ(longest(timing::headline), std::nullopt);
+  EXPECT_EQ(longest(timing::video), 40);
+  EXPECT_EQ(results.total(count::plain), 1);
+}
+
+TEST_F(Judge, TimesADisplacedViewerFromThePutAndApartFromTheHeadline) {
+  tell_fault(facts, 0, published_ms(0) - 5);
+  draft moved = sound(0);
+  moved.origin = "http://s1-m0";
+  moved.received_ms = published_ms(0) + 900;
+  hand_in(moved);
+  draft settled = sound(1);
+  settled.origin = "http://s1-m1";
+  EXPECT_EQ(hand_in(settled), "none");
+  EXPECT_EQ(longest(timing::displaced), 900);
+  EXPECT_EQ(longest(timing::headline), 40);
+  EXPECT_EQ(results.found(topic::bystander), 0);
+}
+
+TEST_F(Judge, CountsABystanderWhoIsMovedLateOrGivenPlainOnce) {
+  const auto hurt_by = [&](const std::function<void(draft&)>& harm) {
+    who.hurt = false;
+    spoilt(harm);
+    return results.found(topic::bystander);
+  };
+  const auto lateness = [](draft& it) { it.received_ms += 300; };
+  EXPECT_EQ(hurt_by(lateness), 0);
+  tell_fault(facts, 3, published_ms(0) - 5);
+  EXPECT_EQ(hurt_by(lateness), 1);
+  EXPECT_EQ(hurt_by([&](draft& it) { it = plain(0); }), 1);
+  EXPECT_EQ(hurt_by([](draft& it) { it.origin = "http://s0-m1"; }), 1);
+  hand_in(plain(1));
+  EXPECT_EQ(results.found(topic::bystander), 1);
+}
+
+TEST_F(Judge, TimesSlowViewersAndBacklogsApart) {
+  who.habit = manner::slow;
+  EXPECT_EQ(spoilt([](draft& it) {
+              it.asked_ms = published_ms(5);
+              it.received_ms = it.asked_ms + 7;
+            }),
+            "none");
+  EXPECT_EQ(longest(timing::slow), 7);
+  who.habit = manner::live;
+  who.next = 8;
+  publish(8, true);
+  hand_in(sound(8));
+  EXPECT_EQ(longest(timing::backlog), 50);
+  EXPECT_EQ(results.total(count::due), 0);
+}
+
+TEST(Layer, MustShowTheLastFrameOfThePrefixAndItsScore) {
+  feed_log log;
+  for (const int frame : {1, 2, 3}) {
+    log.event_sending(
+        frame * 100,
+        fmt::format(
+            R"({{"type":"tracking","ball":{{"x":{0}.04,"y":0}},"players":[{{"id":"h9","team":"home","x":5,"y":{0}}}]}})",
+            frame));
+  }
+  log.events_confirmed(1);
+  wire::segment published;
+  published.set_own_time_ms(250);
+  log.segment_sending(published);
+  published = log.segment_confirmed(0);
+  const name_table names(small_cluster(), small_catalogue());
+  const auto passes = [&](int feed_seq, std::string_view stats, std::string_view layer) {
+    const std::string descriptor = fmt::format(
+        R"({{"match":"m","segment":0,"time":250,"plain":false,"language":"en","stats":"{}","sponsor":"aurora",)"
+        R"("feed_seq":{},"score":{{"home":0,"away":0}},"events":[],"layer":{}}})",
+        stats, feed_seq, layer);
+    return !check_descriptor(descriptor, {match_facts(), names, "m", published}).wrong;
+  };
+  EXPECT_TRUE(passes(1, "radar", R"({"ball":[1.0,0],"home":{"h9":[5,1]}})"));
+  EXPECT_TRUE(passes(2, "radar", R"({"ball":[2.0,0],"home":{"h9":[5,2]}})"));
+  EXPECT_FALSE(passes(2, "radar", R"({"ball":[3.0,0],"home":{"h9":[5,2]}})"));
+  EXPECT_FALSE(passes(1, "radar", R"({"ball":[1.0,0],"home":{"h9":[5,2]}})"));
+  EXPECT_TRUE(passes(1, "score", R"({"home":0,"away":0})"));
+  EXPECT_FALSE(passes(1, "score", R"({"home":0,"away":1})"));
+}
+
+TEST(Proof, MatchesAPublishedVectorAndNothingElse) {
+  // RFC 7914, section 11, cut to 32 bytes.
+  const std::string proof = "55ac046e56e3089fec1691c22544b605f94185216dde0465e68b9d57c20dacbc";
+  EXPECT_TRUE(proof_holds("passwd", "salt", 1, proof));
+  EXPECT_FALSE(proof_holds("passwd", "salt", 2, proof));
+  EXPECT_FALSE(proof_holds("passwd", "sale", 1, proof));
+}
+
+}  // namespace
+}  // namespace touchline::rehearsal

@@ -1,0 +1,164 @@
+#include <gtest/gtest.h>
+
+#include <set>
+
+#include "sessions/replica/handover_planner.h"
+#include "sessions/roster.h"
+
+namespace touchline::sessions {
+namespace {
+
+using cluster::cluster_map;
+
+cluster_map planned(std::uint32_t sites, std::uint32_t machines) {
+  cluster_map map = testing::roster_of(sites, machines);
+  handover_planner().revise(map, 0);
+  return map;
+}
+
+site_id site_of(const cluster_map& map, node_id node) {
+  return map.nodes(static_cast<int>(node)).site();
+}
+
+std::size_t sites_of(const cluster_map& map, const cluster::shard_entry& entry) {
+  std::set<site_id> sites;
+  for (const node_id keeper : entry.keepers()) {
+    sites.insert(site_of(map, keeper));
+  }
+  return sites.size();
+}
+
+void set_site(cluster_map& map, site_id site, cluster::node_state state) {
+  for (cluster::node_entry& node : *map.mutable_nodes()) {
+    node.set_state(node.site() == site ? state : node.state());
+  }
+}
+
+/// With successors that are always ready. Returns the number of maps published.
+int settle(cluster_map& map) {
+  handover_planner plan;
+  int maps = 0;
+  for (; plan.revise(map, 0); ++maps) {
+    for (int shard = 0; shard < map.shards_size(); ++shard) {
+      for (const node_id successor : map.shards(shard).successors()) {
+        plan.note_ready(shard, map.shards(shard).term(), successor, 0);
+      }
+    }
+  }
+  return maps;
+}
+
+std::size_t most_peers(const cluster_map& map) {
+  std::vector<std::set<node_id>> peers(map.nodes_size());
+  for (const cluster::shard_entry& entry : map.shards()) {
+    for (const node_id keeper : entry.keepers()) {
+      peers[entry.home()].insert(keeper);
+      peers[keeper].insert(entry.home());
+    }
+  }
+  return std::ranges::max_element(peers, {}, &std::set<node_id>::size)->size();
+}
+
+TEST(Layout, EveryShapeGetsKeepersAsFarApartAsItAllows) {
+  struct shape {
+    std::uint32_t sites, machines;
+    std::size_t keepers, in_sites;
+  };
+  for (const shape each : {shape{1, 1, 1, 1},
+                           {1, 2, 2, 1},
+                           {1, 25, 3, 1},
+                           {2, 1, 2, 2},
+                           {2, 3, 3, 2},
+                           {3, 1, 3, 3},
+                           {4, 3, 3, 3},
+                           {5, 1, 5, 5},
+                           {6, 3, 5, 5},
+                           {40, 25, 5, 5}}) {
+    cluster_map map = planned(each.sites, each.machines);
+    EXPECT_GE(map.shards_size(), 4 * map.nodes_size());
+    for (const cluster::shard_entry& entry : map.shards()) {
+      ASSERT_EQ(members_of(entry).size(), each.keepers) << each.sites << " x " << each.machines;
+      ASSERT_EQ(entry.keepers(0), entry.home());
+      ASSERT_EQ(sites_of(map, entry), each.in_sites);
+    }
+    EXPECT_EQ(settle(map), 0);
+  }
+}
+
+TEST(Layout, ALostSiteFallsEvenlyOnADozenOthers) {
+  const cluster_map map = planned(40, 25);
+  for (site_id lost = 0; lost < 40; ++lost) {
+    std::map<site_id, int> by_site;
+    std::set<node_id> machines;
+    for (const cluster::shard_entry& entry : map.shards()) {
+      if (site_of(map, entry.home()) == lost) {
+        ++by_site[site_of(map, entry.keepers(1))];
+        EXPECT_TRUE(machines.insert(entry.keepers(1)).second);
+      }
+    }
+    EXPECT_EQ(by_site.size(), 12);
+    for (const auto& [site, shards] : by_site) {
+      EXPECT_TRUE(shards == 8 || shards == 9);
+    }
+  }
+}
+
+TEST(Layout, PeersDoNotGrowWithTheNetwork) {
+  for (const std::uint32_t sites : {10, 20, 40, 80}) {
+    EXPECT_LE(most_peers(planned(sites, 25)), 16) << sites;
+  }
+}
+
+TEST(Layout, ADeadSiteIsReplacedAndLaterGetsItsShardsBack) {
+  const cluster_map before = planned(40, 25);
+  cluster_map map = before;
+  set_site(map, 7, cluster::dead);
+  EXPECT_LE(settle(map), 7);
+  for (int shard = 0; shard < map.shards_size(); ++shard) {
+    const auto in_dead_site = [&](node_id node) { return site_of(map, node) == 7; };
+    ASSERT_EQ(sites_of(map, map.shards(shard)), 5);
+    ASSERT_TRUE(std::ranges::none_of(map.shards(shard).keepers(), in_dead_site));
+    ASSERT_EQ(map.shards(shard).term() > 1,
+              std::ranges::any_of(before.shards(shard).keepers(), in_dead_site));
+  }
+  set_site(map, 7, cluster::active);
+  EXPECT_GT(settle(map), 10);  // gradually
+  for (int shard = 0; shard < map.shards_size(); ++shard) {
+    ASSERT_TRUE(std::ranges::equal(map.shards(shard).keepers(), before.shards(shard).keepers()));
+  }
+}
+
+TEST(Layout, NoMachineKeepsTwiceItsShare) {
+  for (const auto& [sites, machines] : {std::pair{4U, 3U}, {6U, 3U}, {8U, 3U}, {10U, 25U}, {40U, 25U}}) {
+    const cluster_map map = planned(sites, machines);
+    std::vector<int> kept(map.nodes_size());
+    for (const cluster::shard_entry& entry : map.shards()) {
+      for (const node_id keeper : entry.keepers()) {
+        ++kept[keeper];
+      }
+    }
+    EXPECT_LT(std::ranges::max(kept),
+              2 * map.shards_size() * map.shards(0).keepers_size() / map.nodes_size());
+  }
+}
+
+TEST(Layout, ADeathNeverPutsAMajorityInOneSite) {
+  cluster_map map = planned(3, 3);
+  set_site(map, 0, cluster::dead);
+  EXPECT_EQ(settle(map), 0);
+}
+
+TEST(Layout, AHandoverToAMachineThatDiesIsAbandoned) {
+  cluster_map map = planned(4, 1);
+  handover_planner plan;
+  set_site(map, 0, cluster::draining);
+  ASSERT_TRUE(plan.revise(map, 0));
+  set_site(map, 1, cluster::dead);
+  ASSERT_TRUE(plan.revise(map, 0));
+  for (const cluster::shard_entry& entry : map.shards()) {
+    EXPECT_TRUE(entry.successors().empty());
+  }
+}
+
+}  // namespace
+}  // namespace touchline::sessions

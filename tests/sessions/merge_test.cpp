@@ -1,0 +1,126 @@
+#include <gtest/gtest.h>
+#include <rapidcheck/gtest.h>
+
+#include <map>
+#include <random>
+
+#include "sessions/model/record_codec.h"
+#include "sessions/storage/partition.h"
+
+namespace touchline::sessions {
+namespace {
+
+/// Few sessions, segments and versions, so that facts often collide.
+struct fact {
+  session_key key;
+  preferences chosen;
+  run seen;
+};
+
+std::vector<fact> any_facts() {
+  const auto pick = [](std::uint32_t below) { return *rc::gen::resize(100, rc::gen::inRange(0U, below)); };
+  std::vector<fact> facts(pick(40));
+  for (fact& each : facts) {
+    const std::uint32_t first = pick(30);
+    const std::uint64_t version = pick(3);
+    each = {{pick(3) * 32ULL, pick(2)},
+            {version, {0, 0, static_cast<std::uint16_t>(version == 0 ? 0 : pick(2))}},
+            {first, first + pick(4), pick(3), static_cast<std::uint16_t>(pick(3))}};
+  }
+  return facts;
+}
+
+partition book_of(const std::vector<fact>& facts) {
+  partition made;
+  for (const fact& each : facts) {
+    std::string records;
+    pack(records, each.key, each.chosen, {&each.seen, 1});
+    made.merge(records);
+  }
+  return made;
+}
+
+std::vector<std::uint64_t> counts_of(const partition& counted) {
+  const wire::summary summary = counted.summary();
+  std::vector<std::uint64_t> counts(summary.by_sponsor().begin(), summary.by_sponsor().end());
+  counts.resize(3);
+  return counts;
+}
+
+bool same(const partition& a, const partition& b, const std::vector<fact>& facts) {
+  return a.digests() == b.digests() && counts_of(a) == counts_of(b) &&
+         std::ranges::all_of(facts, [&](const fact& each) { return *a.find(each.key) == *b.find(each.key); });
+}
+
+RC_GTEST_PROP(Merge, OrderAndRepetitionDoNotMatter, (std::uint64_t seed)) {
+  const std::vector<fact> facts = any_facts();
+  std::vector<fact> twice = facts;
+  twice.insert(twice.end(), facts.begin(), facts.end());
+  std::ranges::shuffle(twice, std::mt19937_64(seed));
+  RC_ASSERT(same(book_of(facts), book_of(twice), facts));
+}
+
+RC_GTEST_PROP(Merge, WholeBooksMergeAsTheirFactsDo, ()) {
+  std::vector<fact> facts = any_facts();
+  const std::vector<fact> others = any_facts();
+  partition merged = book_of(facts);
+  merged.merge(book_of(others).pack_all());
+  RC_ASSERT_FALSE(merged.merge(book_of(others).pack_all()));
+  facts.insert(facts.end(), others.begin(), others.end());
+  RC_ASSERT(same(merged, book_of(facts), facts));
+}
+
+RC_GTEST_PROP(Merge, EachSegmentCountsOnceUnderItsLowestVersion, ()) {
+  const std::vector<fact> facts = any_facts();
+  std::map<std::tuple<std::uint64_t, std::uint32_t, segment_number>, std::pair<std::uint64_t, int>> model;
+  for (const fact& each : facts) {
+    for (segment_number segment = each.seen.first; segment <= each.seen.last; ++segment) {
+      const std::pair<std::uint64_t, int> claim{each.seen.version, each.seen.sponsor};
+      auto& held = model.try_emplace({each.key.low, each.key.high, segment}, claim).first->second;
+      held = std::min(held, claim);
+    }
+  }
+  std::vector<std::uint64_t> expected(3);
+  for (const auto& [impression, claim] : model) {
+    ++expected[claim.second];
+  }
+  RC_ASSERT(counts_of(book_of(facts)) == expected);
+}
+
+RC_GTEST_PROP(Merge, DigestsChangeExactlyWhenSomethingIsLearned, ()) {
+  partition held = book_of(any_facts());
+  const bucket_digests before = held.digests();
+  const bool learned = held.merge(book_of(any_facts()).pack_all());
+  RC_ASSERT(learned == (held.digests() != before));
+}
+
+RC_GTEST_PROP(Merge, AnyBytesLeaveABookThatPacksAndUnpacksToItself, (const std::string& bytes)) {
+  partition held;
+  held.merge(bytes);
+  partition copy;
+  copy.merge(held.pack_all());
+  RC_ASSERT(copy.digests() == held.digests());
+}
+
+TEST(Merge, AWholeMatchIsOneRunAndAFewBytes) {
+  partition held;
+  for (segment_number segment = 0; segment < 5400; ++segment) {
+    std::string records;
+    const run seen{segment, segment, 0, 7};
+    pack(records, {1, 2}, {}, {&seen, 1});
+    held.merge(records);
+  }
+  EXPECT_EQ(held.find({1, 2})->runs, (run_list{{0, 5399, 0, 7}}));
+  EXPECT_EQ(held.pack_all().size(), 19);
+}
+
+TEST(Merge, AskingAboutASessionStoresNothing) {
+  std::string records;
+  pack(records, {1, 2}, {});
+  partition held;
+  EXPECT_FALSE(held.merge(records));
+  EXPECT_EQ(held.find({1, 2}), nullptr);
+}
+
+}  // namespace
+}  // namespace touchline::sessions

@@ -1,0 +1,161 @@
+#include "sessions/sim_cluster.h"
+
+#include "sessions/model/shard_layout.h"
+#include "sessions/roster.h"
+
+namespace touchline::testing {
+namespace {
+
+constexpr int origin_count = 2;
+constexpr millis govern_period_ms = 500;
+
+void plan_one_shard_each(cluster::cluster_map& map, std::uint32_t edges, std::uint32_t machines) {
+  const sessions::shard_layout plan(map);
+  for (node_id home = 0; home < edges; ++home) {
+    const sessions::node_set keepers = plan.keepers_for(home, home % machines);
+    cluster::shard_entry& entry = *map.add_shards();
+    entry.set_home(home);
+    entry.set_term(1);
+    entry.mutable_keepers()->Add(keepers.begin(), keepers.end());
+  }
+}
+
+}  // namespace
+
+sim_cluster::sim_cluster(std::uint64_t seed, sim_options options) : world(seed), options_(options) {
+  cluster::cluster_map first = roster_of(options.sites, options.machines, seed);
+  for (int origin = 0; origin < origin_count; ++origin) {
+    first.add_nodes()->set_role(cluster::origin);
+  }
+  maps_.push_back(first);
+  if (options.few_shards) {
+    plan_one_shard_each(first, options.sites * options.machines, options.machines);
+    first.set_epoch(1);
+    maps_.push_back(first);
+  }
+  world.network.distance_ms = [this](node_id from, node_id to) {
+    const auto site_of = [&](node_id id) { return map().nodes(static_cast<int>(id)).site(); };
+    return static_cast<millis>(cluster::round_trip_ms(map(), site_of(from), site_of(to)) / 2);
+  };
+  for (node_id id = 0; id < static_cast<node_id>(first.nodes_size()); ++id) {
+    (first.nodes(static_cast<int>(id)).role() == cluster::edge ? edges_ : origins_).push_back(id);
+    machines_.emplace_back(*this, id).heard_ms = world.now_ms();
+    start(id, true);
+  }
+  govern();
+}
+
+std::vector<node_id> sim_cluster::site(site_id wanted) const {
+  std::vector<node_id> found = edges_;
+  std::erase_if(found, [&](node_id id) { return map().nodes(static_cast<int>(id)).site() != wanted; });
+  return found;
+}
+
+bool sim_cluster::settled() {
+  const auto caught_up = [this](node_id id) {
+    return !running(id) ||
+           (machines_[id].view->map().epoch() == map().epoch() && machines_[id].edge->ready());
+  };
+  return std::ranges::all_of(edges_, caught_up) &&
+         std::ranges::all_of(map().shards(), [](const auto& entry) { return entry.successors().empty(); });
+}
+
+void sim_cluster::kill(node_id id) {
+  world[id].kill();
+  machine& dead = machines_[id];
+  ++dead.life;
+  dead.hear = nullptr;
+  dead.edge.reset();
+  dead.origin.reset();
+  dead.view.reset();
+}
+
+void sim_cluster::start(node_id id, bool stale_map) {
+  machine& born = machines_[id];
+  world[id].revive();
+  world[id].monotonic_offset_ms = world.between(0, 1'000'000);
+  const auto knows_it = [id](const auto& each) { return id < static_cast<node_id>(each.nodes_size()); };
+  const millis oldest = std::ranges::find_if(maps_, knows_it) - maps_.begin();
+  const millis newest = std::ssize(maps_) - 1;
+  born.view =
+      std::make_unique<cluster::map_view>(id, maps_[world.between(stale_map ? oldest : newest, newest)]);
+  const sessions::session_context surroundings{world[id], world[id], *born.view, world.random()};
+  if (born.view->node(id).role() == cluster::edge) {
+    born.edge = sessions::make_edge_ledger(
+        surroundings, born, std::make_unique<fake_disk>(world, id, born.media), options_.limits);
+  } else {
+    born.origin = sessions::make_origin_ledger(surroundings, born);
+  }
+}
+
+node_id sim_cluster::add_machine(site_id site) {
+  const auto id = static_cast<node_id>(machines_.size());
+  cluster::cluster_map next = map();
+  add_edge(next, site);
+  next.set_epoch(next.epoch() + 1);
+  maps_.push_back(std::move(next));
+  edges_.push_back(id);
+  machines_.emplace_back(*this, id).heard_ms = world.now_ms();
+  start(id);
+  return id;
+}
+
+void sim_cluster::spread(node_id from, bool upward, const std::string& bytes) {
+  const shared_bytes note = share(bytes);
+  for (const node_id to : upward ? origins_ : edges_) {
+    if (!world.connected(from, to) || world.chance(world.network.loss)) {
+      continue;
+    }
+    const auto deliver = [this, from, to, note] { machines_[to].hear(from, *note); };
+    // A node's timers wait while it is paused, and go when it is killed, as its messages do.
+    if (!world[to].killed()) {
+      world[to].after(upward ? world.between(50, 700) : world.between(10, 250), deliver);
+    }
+    // As when a machine on its way has been frozen.
+    if (!world[to].killed() && world.chance(0.02)) {
+      world[to].after(world.between(0, 15'000), deliver);
+    }
+  }
+}
+
+bool sim_cluster::linked(node_id a, node_id b) {
+  return running(a) && running(b) && world.connected(a, b);
+}
+
+void sim_cluster::govern() {
+  world.at(world.now_ms() + govern_period_ms, [this] { govern(); });
+  ship_maps();
+  const node_id origin = origins_[world.between(0, origin_count - 1)];
+  const bool any_origin = std::ranges::any_of(origins_, [this](node_id id) { return running(id); });
+  cluster::cluster_map next = map();
+  bool changed = false;
+  for (const node_id id : edges_) {
+    machine& each = machines_[id];
+    if (!any_origin || std::ranges::any_of(origins_, [&](node_id to) { return linked(id, to); })) {
+      each.heard_ms = world.now_ms();
+    }
+    const bool dead =
+        each.wanted_state == cluster::active && world.now_ms() - each.heard_ms >= options_.dead_after_ms;
+    cluster::node_entry& entry = *next.mutable_nodes(static_cast<int>(id));
+    const cluster::node_state state = dead ? cluster::dead : each.wanted_state;
+    changed |= state != entry.state();
+    entry.set_state(state);
+  }
+  if (running(origin) && (machines_[origin].origin->revise(next) || changed)) {
+    next.set_epoch(next.epoch() + 1);
+    maps_.push_back(std::move(next));
+    ship_maps();
+  }
+}
+
+void sim_cluster::ship_maps() {
+  for (node_id id = 0; id < machines_.size(); ++id) {
+    const bool reached = std::ranges::any_of(origins_, [&](node_id from) { return linked(from, id); });
+    if (reached && machines_[id].view->map().epoch() < map().epoch()) {
+      world[id].after(world.between(0, options_.max_map_delay_ms),
+                      [this, id, &newest = map()] { machines_[id].view->adopt(newest); });
+    }
+  }
+}
+
+}  // namespace touchline::testing

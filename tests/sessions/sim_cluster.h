@@ -1,0 +1,92 @@
+// The real edge and origin ledgers on a simulated clock, network and disks.
+// What lies outside the ledger is modelled: gossip is late and lossy, etcd is one variable, and maps reach
+// nodes late, or stale after a restart.
+#pragma once
+
+#include <deque>
+#include <memory>
+#include <vector>
+
+#include "sessions/edge_sessions.h"
+#include "sessions/fake_disk.h"
+#include "sessions/origin_sessions.h"
+
+namespace touchline::testing {
+
+/// What a right wall clock adds to the simulation's time.
+constexpr millis true_wall_offset_ms = 1'800'000'000'000;
+
+struct sim_options {
+  std::uint32_t sites = 6;
+  std::uint32_t machines = 1;
+  /// One shard a machine, which keeps a run short, and not the planner's several.
+  bool few_shards = true;
+  millis dead_after_ms = 20'000;
+  millis max_map_delay_ms = 400;
+  sessions::storage_limits limits;
+};
+
+class sim_cluster {
+ public:
+  class machine final : public cluster::gossip, public cluster::broadcaster {
+   public:
+    machine(sim_cluster& owner, node_id id) : owner_(owner), id_(id) {}
+
+    void tell_site(cluster::topic, std::string) override {}
+    void on_site_note(cluster::topic, cluster::note_handler) override {}
+    void tell_origins(cluster::topic, std::string bytes) override { owner_.spread(id_, true, bytes); }
+    void on_bulletin(cluster::topic, cluster::note_handler handler) override { hear = std::move(handler); }
+    [[nodiscard]] bool alive(node_id) const override { return true; }
+    void on_report(cluster::topic, cluster::note_handler handler) override { hear = std::move(handler); }
+    void announce(cluster::topic, std::string bytes) override { owner_.spread(id_, false, bytes); }
+
+    [[nodiscard]] sessions::accounts& accounts() const {
+      return edge ? static_cast<sessions::accounts&>(*edge) : *origin;
+    }
+
+    platter media;
+    std::unique_ptr<cluster::map_view> view;
+    std::unique_ptr<sessions::edge_sessions> edge;
+    std::unique_ptr<sessions::origin_sessions> origin;
+    cluster::note_handler hear;
+    std::uint64_t life = 0;
+    millis heard_ms = 0;
+    cluster::node_state wanted_state = cluster::active;  // by the operator
+
+   private:
+    sim_cluster& owner_;
+    node_id id_;
+  };
+
+  sim_cluster(std::uint64_t seed, sim_options options);
+
+  machine& operator[](node_id id) { return machines_[id]; }
+  [[nodiscard]] const std::vector<node_id>& edges() const { return edges_; }
+  [[nodiscard]] const std::vector<node_id>& origins() const { return origins_; }
+  [[nodiscard]] std::vector<node_id> site(site_id wanted) const;
+  [[nodiscard]] const cluster::cluster_map& map() const { return maps_.back(); }
+  [[nodiscard]] bool running(node_id id) { return !world[id].killed() && !world[id].paused(); }
+  /// Every running edge has the newest map and is ready, and no shard is changing hands.
+  [[nodiscard]] bool settled();
+
+  void kill(node_id id);
+  /// With `stale_map`, from any map that has ever been published.
+  void start(node_id id, bool stale_map = false);
+  node_id add_machine(site_id site);
+
+  fake_world world;
+
+ private:
+  void spread(node_id from, bool upward, const std::string& bytes);
+  void govern();
+  void ship_maps();
+  [[nodiscard]] bool linked(node_id a, node_id b);
+
+  sim_options options_;
+  std::deque<cluster::cluster_map> maps_;
+  std::deque<machine> machines_;
+  std::vector<node_id> edges_;
+  std::vector<node_id> origins_;
+};
+
+}  // namespace touchline::testing

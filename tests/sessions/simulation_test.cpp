@@ -1,0 +1,105 @@
+// Each seed picks a network, an audience and half a minute of faults. To replay seed 17, or run 5,000 from
+// it:
+//   TOUCHLINE_FIRST_SEED=17 TOUCHLINE_SEEDS=1 sessions_tests --gtest_filter='Simulation.*'
+#include <absl/strings/numbers.h>
+#include <fmt/format.h>
+#include <gtest/gtest.h>
+
+#include <cstdlib>
+
+#include "sessions/mischief.h"
+
+namespace touchline::testing {
+namespace {
+
+#ifdef __SANITIZE_ADDRESS__
+constexpr std::uint64_t usual_seeds = 60;  // each takes over ten times as long
+#else
+constexpr std::uint64_t usual_seeds = 300;
+#endif
+
+std::uint64_t setting(const char* name, std::uint64_t otherwise) {
+  const char* text = std::getenv(name);  // NOLINT(concurrency-mt-unsafe): there is one thread
+  std::uint64_t value = 0;
+  return text && absl::SimpleAtoi(text, &value) ? value : otherwise;
+}
+
+sim_options options_for(std::uint64_t seed, bool bounded) {
+  constexpr std::array<std::pair<std::uint32_t, std::uint32_t>, 12> shapes{
+      {{1, 1}, {1, 4}, {2, 1}, {2, 2}, {3, 1}, {3, 2}, {4, 1}, {5, 1}, {6, 1}, {6, 1}, {7, 1}, {7, 1}}};
+  std::mt19937_64 random(seed);
+  const auto [sites, machines] = shapes[random() % shapes.size()];
+  return {.sites = sites,
+          .machines = machines,
+          .dead_after_ms = static_cast<millis>(1000 + random() % 5000),
+          .max_map_delay_ms = bounded ? 400 : 3000,
+          .limits = {.log_bytes = 200 + random() % 5000, .close_after_ms = bounded ? 600'000 : 500}};
+}
+
+bool becomes(fake_world& world, const std::function<bool()>& condition, millis limit_ms) {
+  for (millis waited_ms = 0; waited_ms < limit_ms && !condition(); waited_ms += 250) {
+    world.run_for(250);
+  }
+  return condition();
+}
+
+/// Once the faults are undone, everything must come right.
+void check_ending(sim_cluster& cluster, audience& viewers) {
+  fake_world& world = cluster.world;
+  viewers.stop_watching();
+  if (!becomes(world, [&] { return cluster.settled() && viewers.all_confirmed(); }, 90'000)) {
+    viewers.judge.complain("the cluster did not settle");
+  }
+  if (!becomes(world, [&] { return viewers.totals_exact() && cluster.settled(); }, 30'000)) {
+    viewers.judge.complain("the totals did not become exact");
+  }
+  const auto unread = viewers.read_everything();
+  if (!becomes(world, [&] { return *unread == 0; }, 2000)) {
+    viewers.judge.complain("a session could not be read");
+  }
+}
+
+struct verdict {
+  std::string violations;
+  std::string story;
+  std::uint64_t messages = 0;
+};
+
+verdict simulate(std::uint64_t seed) {
+  const bool bounded = seed % 3 == 0;
+  sim_cluster cluster(seed, options_for(seed, bounded));
+  cluster.world.run_for(bounded ? 5000 : 1000);
+  audience viewers(cluster, 10);
+  viewers.origin_skew_ms = bounded ? 0 : 300;
+  mischief faults(cluster, viewers, bounded);
+  viewers.must_be_well = [&](node_id machine) { return bounded && faults.untouched(machine); };
+  cluster.world.run_for(30'000);
+  faults.stop();
+  check_ending(cluster, viewers);
+  return {fmt::format("{}", fmt::join(viewers.judge.violations(), "\n")),
+          fmt::format("{} sites, {} machines\n{}", cluster.map().sites_size(), cluster.edges().size(),
+                      faults.story()),
+          cluster.world[0].messages_sent};
+}
+
+TEST(Simulation, NoSeedBreaksAPromise) {
+  const std::uint64_t first = setting("TOUCHLINE_FIRST_SEED", 1);
+  const std::uint64_t count = setting("TOUCHLINE_SEEDS", usual_seeds);
+  for (std::uint64_t seed = first; seed < first + count; ++seed) {
+    const verdict result = simulate(seed);
+    ASSERT_TRUE(result.violations.empty()) << "seed " << seed << ": " << result.violations << "\n"
+                                           << result.story;
+  }
+}
+
+TEST(Replay, ASeedGivesTheSameRunAgain) {
+  for (const std::uint64_t seed : {1, 2, 3, 4, 5, 6}) {
+    const verdict once = simulate(seed);
+    const verdict again = simulate(seed);
+    EXPECT_EQ(once.story, again.story);
+    EXPECT_EQ(once.messages, again.messages);
+  }
+}
+
+}  // namespace
+}  // namespace touchline::testing

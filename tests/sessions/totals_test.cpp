@@ -1,0 +1,104 @@
+#include <gtest/gtest.h>
+#include <rapidcheck/gtest.h>
+
+#include <numeric>
+
+#include "sessions/totals/cluster_clock.h"
+#include "sessions/totals/totals_aggregator.h"
+
+namespace touchline::sessions {
+namespace {
+
+constexpr millis now_ms = 1'800'000'000'000;
+constexpr match_id match = 3;
+
+wire::report report_of(shard_id shard, std::uint64_t count, millis as_of_ms) {
+  wire::report report;
+  wire::statement& statement = (*report.mutable_shards())[shard];
+  statement.set_as_of_ms(as_of_ms);
+  statement.set_omitted_as_of_ms(as_of_ms);
+  wire::row& row = (*statement.mutable_matches())[match];
+  row.add_by_sponsor(count);
+  row.set_as_of_ms(as_of_ms);
+  return report;
+}
+
+std::optional<totals> shown(totals_aggregator& origin, std::size_t shards, millis at_ms = now_ms) {
+  origin.publish(shards, at_ms);
+  return origin.totals().totals_of(match, at_ms);
+}
+
+RC_GTEST_PROP(Totals, AreTheSumOfEachShardsBestRowInAnyOrder,
+              (const std::vector<std::pair<bool, std::uint8_t>>& rows)) {
+  totals_aggregator origin;
+  origin.take(report_of(0, 0, now_ms), now_ms);
+  origin.take(report_of(1, 0, now_ms), now_ms);
+  std::array<std::uint64_t, 2> best{};
+  for (const auto& [second, count] : rows) {
+    const shard_id shard = second ? 1 : 0;
+    origin.take(report_of(shard, count, now_ms), now_ms);
+    best[shard] = std::max<std::uint64_t>(best[shard], count);
+    const std::vector<std::uint64_t> counts = shown(origin, 2)->by_sponsor;
+    RC_ASSERT(std::reduce(counts.begin(), counts.end()) == best[0] + best[1]);
+  }
+}
+
+TEST(Totals, AreUnknownUntilEveryShardIsHeardOfAndAsOldAsTheOldest) {
+  totals_aggregator origin;
+  origin.take(report_of(0, 5, now_ms), now_ms);
+  EXPECT_FALSE(shown(origin, 2));
+  origin.take(report_of(1, 7, now_ms - 3000), now_ms);
+  EXPECT_EQ(shown(origin, 2)->complete_as_of_ms, now_ms - 3000);
+  EXPECT_EQ(origin.publish(2, now_ms).overdue_shards(0), 1);
+  EXPECT_FALSE(shown(origin, 2, now_ms + 27'000));
+}
+
+TEST(Totals, DoNotAgeWhenAWokenKeeperReportsWithAnOldDate) {
+  totals_aggregator origin;
+  origin.take(report_of(0, 5, now_ms), now_ms);
+  origin.take(report_of(0, 6, now_ms - 12'000), now_ms);
+  EXPECT_EQ(shown(origin, 1)->complete_as_of_ms, now_ms);
+}
+
+TEST(OriginClock, IgnoresAStaleBulletinButFollowsAClockThatWasSetBack) {
+  cluster_clock origins;
+  EXPECT_EQ(origins.time_ms(0), std::nullopt);
+  EXPECT_TRUE(origins.hear(now_ms, 0));
+  EXPECT_FALSE(origins.hear(now_ms + 400, 12'000));
+  EXPECT_EQ(origins.time_ms(12'000), now_ms + 12'000);
+  EXPECT_TRUE(origins.hear(now_ms + 2400, 14'000));
+  EXPECT_EQ(origins.time_ms(14'000), now_ms + 2400);
+}
+
+TEST(Totals, AreUnknownWithoutAMap) {
+  totals_aggregator origin;
+  origin.take(report_of(0, 5, now_ms), now_ms);
+  EXPECT_FALSE(shown(origin, 0));
+}
+
+TEST(Totals, StayReadableWhileANewShardHasNotReported) {
+  totals_aggregator origin;
+  origin.take(report_of(0, 5, now_ms), now_ms);
+  ASSERT_TRUE(shown(origin, 1));
+  origin.take(report_of(0, 6, now_ms + 1000), now_ms + 1000);
+  EXPECT_EQ(shown(origin, 2, now_ms + 1000)->complete_as_of_ms, now_ms);
+}
+
+TEST(Totals, AnOmittedRowThatDiffersIsNotTakenForFresh) {
+  monotonic_totals rows;
+  rows.take(report_of(0, 5, now_ms).shards().at(0), now_ms);
+  for (const std::uint64_t count : {6, 5}) {
+    wire::statement later;
+    later.set_as_of_ms(now_ms + 1000);
+    later.set_omitted_as_of_ms(now_ms + 1000);
+    omit_row(later, match,
+             row_digest(match, report_of(0, count, 0).shards().at(0).matches().at(match).by_sponsor()));
+    rows.take(later, now_ms + 1000);
+    EXPECT_EQ(rows.as_of_ms(match), count == 5 ? now_ms + 1000 : now_ms);
+    EXPECT_EQ(rows.as_of_ms(match - 1), rows.as_of_ms(match));
+    EXPECT_EQ(rows.as_of_ms(match + 1), now_ms + 1000);
+  }
+}
+
+}  // namespace
+}  // namespace touchline::sessions

@@ -1,0 +1,236 @@
+// `touchline feed`: stands in for an encoder and an event feed.
+#include <fmt/format.h>
+
+#include <csignal>
+
+#include "ctl/cluster_file.h"
+#include "main/command.h"
+#include "main/tool_summaries.h"
+#include "overlay/catalogue.h"
+#include "publishing/folder_video.h"
+#include "publishing/match_generator.h"
+#include "publishing/pitch_video.h"
+#include "publishing/publisher.h"
+#include "publishing/recorded_events.h"
+#include "util/files.h"
+#include "util/log.h"
+
+namespace touchline::cli {
+namespace {
+
+constexpr const char* examples = R"(Examples:
+  touchline feed --cluster run --match derby                  a generated match with stand-in bytes
+  touchline feed --cluster run --match derby --pitch          the same, with real video of the pitch
+  touchline feed --cluster run --match cup --video out/ --events cup.jsonl --catalogue cup.json
+  touchline feed --events cup.jsonl --check                   print the events as they are understood
+
+The match ends when its video, its events or --duration run out. Ctrl-C leaves it open, and the same
+command then carries on from the next segment.)";
+
+struct feed_options {
+  std::string cluster;
+  std::string ca_file;
+  std::string catalogue_file;
+  std::string video_folder;
+  std::string events_file;
+  bool pitch = false;
+  bool check = false;
+  bool keep_open = false;
+  millis duration_s = 0;
+  publishing::match_settings generated;
+  publishing::publisher_options publishing{.match = "final"};
+};
+
+/// Null if no file was named.
+std::unique_ptr<publishing::recorded_events> read_events(const std::string& path) {
+  if (path.empty()) {
+    return nullptr;
+  }
+  const std::string text = util::read_file(path);
+  try {
+    return std::make_unique<publishing::recorded_events>(text);
+  } catch (const std::runtime_error& error) {
+    throw std::runtime_error(fmt::format("{}: {}", path, error.what()));
+  }
+}
+
+model::catalogue choose_catalogue(const feed_options& options) {
+  if (options.catalogue_file.empty()) {
+    return publishing::generate_catalogue(options.generated);
+  }
+  overlay::parsed_catalogue parsed = overlay::parse_catalogue(util::read_file(options.catalogue_file));
+  if (!parsed.error.empty()) {
+    throw std::runtime_error(fmt::format("{}: {}", options.catalogue_file, parsed.error));
+  }
+  return std::move(parsed.choices);
+}
+
+std::unique_ptr<publishing::video_source> choose_video(const feed_options& options) {
+  if (options.pitch) {
+    return std::make_unique<publishing::pitch_video>(options.generated);
+  }
+  if (!options.video_folder.empty()) {
+    return std::make_unique<publishing::folder_video>(options.video_folder);
+  }
+  return std::make_unique<publishing::synthetic_video>(options.generated);
+}
+
+/// A file of events sets the length when nothing else does: long enough for a segment to show the last.
+std::optional<segment_number> choose_length(const feed_options& options,
+                                            const publishing::recorded_events* file) {
+  millis length_ms = options.duration_s * 1000;
+  if (length_ms == 0 && file != nullptr && options.video_folder.empty()) {
+    length_ms =
+        file->length_ms() + 2 * segment_period_ms + std::max<millis>(-options.publishing.feed_lead_ms, 0);
+  }
+  if (length_ms == 0 && options.publishing.speed > 1) {
+    throw std::runtime_error("--speed needs --duration, since no stamp may be in the future");
+  }
+  const auto segments = static_cast<segment_number>((length_ms + segment_period_ms - 1) / segment_period_ms);
+  return segments == 0 ? std::nullopt : std::optional(segments);
+}
+
+publishing::publisher_options choose_publishing(const feed_options& options,
+                                                const publishing::recorded_events* file) {
+  publishing::publisher_options publishing = options.publishing;
+  std::string ca_file = options.ca_file;
+  if (publishing.origins.empty() && !options.cluster.empty()) {
+    const ctl::cluster_file cluster = ctl::read_cluster_file(options.cluster);
+    publishing.origins = cluster.urls(ctl::process_role::origin);
+    publishing.publisher_token = cluster.publisher_token;
+    publishing.operator_token = cluster.operator_token;
+    ca_file = ca_file.empty() ? cluster.ca_file : ca_file;
+  }
+  if (publishing.origins.empty() || publishing.publisher_token.empty()) {
+    throw std::runtime_error(
+        "name the cluster: --cluster DIR, or --origin URL and TOUCHLINE_PUBLISHER_TOKEN");
+  }
+  for (std::string& origin : publishing.origins) {
+    origin = http::split_url(origin).origin;
+    if (origin.empty()) {
+      throw std::runtime_error("each --origin must be a URL, such as http://127.0.0.1:8100");
+    }
+  }
+  if (!ca_file.empty()) {
+    publishing.http.tls = http::make_tls_client(ca_file);
+  }
+  publishing.choices = choose_catalogue(options);
+  publishing.any_catalogue = options.catalogue_file.empty();
+  publishing.segments = choose_length(options, file);
+  publishing.end_match = !options.keep_open;
+  return publishing;
+}
+
+void publish(const publishing::publisher_options& options, publishing::video_source& video,
+             publishing::event_source& events) {
+  io::loop loop;
+  std::size_t segments = 0;
+  std::uint64_t stored_through = 0;
+  std::string failure;
+  const publishing::publisher publisher(
+      loop, options, video, events,
+      {.started =
+           [&](segment_number segment, std::uint64_t seq) {
+             stored_through = seq - 1;
+             log::info("publishing",
+                       {{"match", options.match}, {"from_segment", segment}, {"from_seq", seq}});
+           },
+       .segment_confirmed = [&](segment_number) { ++segments; },
+       .events_confirmed = [&](std::uint64_t through) { stored_through = through; },
+       .finished =
+           [&](const std::string& error) {
+             failure = error;
+             loop.stop();
+           }});
+  for (const int signal : {SIGINT, SIGTERM}) {
+    loop.on_signal(signal, [&loop] { loop.stop(); });
+  }
+  loop.run();
+  if (!failure.empty()) {
+    throw std::runtime_error(failure);
+  }
+  log::info("stopped publishing", {{"segments_sent", segments}, {"events_stored", stored_through}});
+}
+
+int run(const feed_options& options) {
+  const auto file = read_events(options.events_file);
+  if (options.check && file) {
+    for (const overlay::event& event : file->all()) {
+      fmt::print("{}\n", event.canonical);
+    }
+    return 0;
+  }
+  const publishing::publisher_options publishing = choose_publishing(options, file.get());
+  publishing::match_generator generator(options.generated);
+  publish(publishing, *choose_video(options),
+          file ? static_cast<publishing::event_source&>(*file) : generator);
+  if (file && file->unplayed() != 0) {
+    log::warn("the video stopped before the events did", {{"events_not_sent", file->unplayed()}});
+  }
+  return 0;
+}
+
+void declare_destination(CLI::App& app, feed_options& options) {
+  publishing::publisher_options& publishing = options.publishing;
+  app.add_option("--cluster", options.cluster, "cluster.json, or the folder that holds it")
+      ->envname("TOUCHLINE_CLUSTER");
+  app.add_option("--origin", publishing.origins, "An origin's URL, instead of --cluster; repeat it for each");
+  app.add_option("--publisher-token", publishing.publisher_token, "With --origin")
+      ->envname("TOUCHLINE_PUBLISHER_TOKEN");
+  app.add_option("--operator-token", publishing.operator_token, "With --origin, to create the match")
+      ->envname("TOUCHLINE_OPERATOR_TOKEN");
+  app.add_option("--ca-file", options.ca_file, "Trust this authority for HTTPS")->check(CLI::ExistingFile);
+  app.add_option("--match", publishing.match, "The match's name")
+      ->capture_default_str()
+      ->check([](const std::string& name) {
+        const bool fits_a_url = !name.empty() && name.find_first_of("/?#% \t\r\n") == std::string::npos;
+        return fits_a_url ? "" : "use letters, digits, - and _";
+      });
+  app.add_option("--catalogue", options.catalogue_file, "Create the match with this JSON catalogue")
+      ->check(CLI::ExistingFile);
+}
+
+void declare_content(CLI::App& app, feed_options& options) {
+  auto* pitch = app.add_flag("--pitch", options.pitch, "Real video of the generated match (needs ffmpeg)");
+  app.add_option("--video", options.video_folder, "A folder of fMP4: init.mp4 and numbered .m4s files")
+      ->check(CLI::ExistingDirectory)
+      ->excludes(pitch);
+  auto* events = app.add_option("--events", options.events_file, "Replay these JSON Lines events")
+                     ->check(CLI::ExistingFile);
+  app.add_flag("--check", options.check, "Only read --events, and print them numbered")->needs(events);
+  app.add_option("--seed", options.generated.seed, "Of the generated match")->capture_default_str();
+  app.add_option("--cost", options.generated.cost, "Rounds of compositing, in the generated catalogue")
+      ->capture_default_str()
+      ->check(CLI::Range(1U, overlay::max_cost));
+  app.add_option("--segment-bytes", options.generated.least_segment_bytes, "Of the stand-in video")
+      ->capture_default_str()
+      ->check(CLI::Range(1, 8 << 20));
+}
+
+void declare_timing(CLI::App& app, feed_options& options) {
+  app.add_option("--duration", options.duration_s, "Seconds of video to send")
+      ->check(CLI::Range(1, 1'000'000));
+  app.add_option("--speed", options.publishing.speed, "Times faster than real time; needs --duration")
+      ->check(CLI::Range(1, 10'000));
+  app.add_option("--feed-lead-ms", options.publishing.feed_lead_ms, "How far events run ahead of the video")
+      ->capture_default_str()
+      ->check(CLI::Range(-60'000, 60'000));
+  app.add_flag("--keep-open", options.keep_open, "Do not end the match afterwards");
+}
+
+action declare(CLI::App& app) {
+  auto options = std::make_shared<feed_options>();
+  declare_destination(app, *options);
+  declare_content(app, *options);
+  declare_timing(app, *options);
+  app.footer(examples);
+  return [options] {
+    options->generated.most_segment_bytes = options->generated.least_segment_bytes;
+    return run(*options);
+  };
+}
+
+const command feed_command("feed", feed_summary, declare);
+
+}  // namespace
+}  // namespace touchline::cli

@@ -1,0 +1,205 @@
+#include <fmt/format.h>
+
+#include <csignal>
+#include <fstream>
+
+#include "ctl/cluster_file.h"
+#include "main/command.h"
+#include "main/tool_summaries.h"
+#include "player/viewer.h"
+#include "util/json.h"
+
+namespace touchline::cli {
+namespace {
+
+struct watch_options {
+  std::filesystem::path cluster;
+  std::string site;
+  std::vector<std::string> edges;
+  std::string token;
+  std::string ca_file;
+  std::string match = "final";
+  std::string language;
+  std::string stats;
+  std::string sponsor;
+  std::uint64_t segments = 0;
+  std::filesystem::path output;
+};
+
+/// Prints one line of JSON for each segment.
+class console final : public player::viewer_observer {
+ public:
+  console(io::loop& owner, const watch_options& options, const http::http_client_options& http)
+      : loop_(owner),
+        options_(options),
+        group_(owner, options.match, http),
+        viewer_(group_, *this, player::player_kind::live),
+        farewell_(owner) {
+    if (!options.output.empty()) {
+      output_.exceptions(std::ios::failbit | std::ios::badbit);
+      output_.open(options.output, std::ios::binary);
+    }
+    viewer_.join(options.token, {options.language, options.stats, options.sponsor});
+  }
+
+  /// Stops the loop once every impression is confirmed, or after a few seconds.
+  void leave() {
+    if (farewell_.pending()) {
+      return;
+    }
+    viewer_.leave(true);
+    farewell_.every(100, [this, give_up_ms = loop_.now_ms() + 5000] {
+      if (viewer_.session().unconfirmed() == 0 || loop_.now_ms() > give_up_ms) {
+        fmt::print(stderr, "{} segments watched, {} impressions confirmed\n", watched_, confirmed_);
+        loop_.stop();
+      }
+    });
+  }
+
+  [[nodiscard]] const std::string& failure() const { return failure_; }
+
+ private:
+  std::string door(unsigned attempt) override { return options_.edges[attempt % options_.edges.size()]; }
+
+  void joined(std::string_view session, std::string_view origin, segment_number /*next*/) override {
+    fmt::print(stderr, "session {:?} at {}\n", session, origin);
+    if (output_.is_open()) {
+      const std::string target = viewer_.session().path() + "/init.mp4";
+      const http::fetched init = http::fetch(origin, {.target = target}, group_.http());
+      output_ << (init.status == 200 ? init.body : "");
+    }
+  }
+
+  void join_failed(int status, std::string_view detail) override {
+    if (status / 100 == 4) {
+      failure_ = fmt::format("the join got {}: {}", status, detail);
+      loop_.stop();
+    } else {
+      fmt::print(stderr, "the join failed and will be tried again: {}\n", detail);
+    }
+  }
+
+  void delivered(const player::delivery& answer) override {
+    const auto overlay = answer.parts ? util::parse_json(answer.parts->descriptor) : std::nullopt;
+    util::json line = {{"segment", answer.number},
+                       {"from", answer.origin},
+                       {"wait_ms", nullptr},
+                       {"overlay", overlay.value_or(nullptr)}};
+    if (answer.arrived_ms && watched_ > 0) {
+      line["wait_ms"] = answer.received_ms - *answer.arrived_ms;
+    }
+    fmt::print("{}\n", util::dump(line));
+    if (output_.is_open() && answer.parts) {
+      output_ << answer.parts->base << std::flush;
+    }
+    if (++watched_ == options_.segments || std::fflush(stdout) != 0) {
+      leave();
+    }
+  }
+
+  void undelivered(segment_number number, int status, std::string_view origin) override {
+    if (status == 410) {
+      fmt::print(stderr, "segment {} is past the end of the match, or too old\n", number);
+      leave();
+    } else if (status != 204) {
+      fmt::print(stderr, "segment {}: {} gave {}\n", number, origin,
+                 status == 0 ? "no answer" : std::to_string(status));
+    }
+  }
+
+  void confirmed(segment_number /*number*/) override { ++confirmed_; }
+
+  io::loop& loop_;
+  const watch_options& options_;
+  player::viewer_group group_;
+  player::viewer viewer_;
+  util::timer farewell_;
+  std::ofstream output_;
+  std::string failure_;
+  std::uint64_t watched_ = 0;
+  std::uint64_t confirmed_ = 0;
+};
+
+void find_edges(watch_options& options) {
+  if (options.edges.empty() && !options.cluster.empty()) {
+    const ctl::cluster_file file = ctl::read_cluster_file(options.cluster);
+    for (const std::string& name :
+         options.site.empty() ? file.names(ctl::process_role::edge) : file.machines_of(options.site)) {
+      options.edges.push_back(file.node(name).url);
+    }
+    options.token = ctl::mint_member_token(file.member_secret, "watcher");
+    options.ca_file = options.ca_file.empty() ? file.ca_file : options.ca_file;
+  }
+  for (std::string& edge : options.edges) {
+    edge = http::split_url(edge).origin;
+  }
+  if (options.edges.empty() || std::ranges::count(options.edges, "") > 0) {
+    throw std::runtime_error(
+        "no edge to join at; give --cluster (and a --site that it has), or --edge http://HOST:PORT");
+  }
+}
+
+/// What was not chosen is the first of the catalogue.
+void fill_choices(watch_options& options, const http::http_client_options& http) {
+  const std::string target = "/v1/matches/" + options.match;
+  const std::string header = fmt::format("Authorization: Bearer {}\r\n", options.token);
+  http::fetched answer;
+  for (const std::string& edge : options.edges) {
+    answer = http::fetch(edge, {.target = target, .headers = header}, http);
+    if (answer.status != 0 && answer.status != 503) {
+      break;
+    }
+  }
+  if (answer.status != 200) {
+    throw std::runtime_error(fmt::format("the match {:?} cannot be watched: {}", options.match, answer.body));
+  }
+  const util::json catalogue = util::json::parse(answer.body);
+  for (const auto& [choice, list] : {std::pair{&options.language, "languages"},
+                                     {&options.stats, "stats"},
+                                     {&options.sponsor, "sponsors"}}) {
+    *choice = choice->empty() ? catalogue.at(list).at(0).get<std::string>() : *choice;
+  }
+}
+
+int run(watch_options options) {
+  find_edges(options);
+  const http::http_client_options http{
+      .tls = options.ca_file.empty() ? nullptr : http::make_tls_client(options.ca_file)};
+  fill_choices(options, http);
+  io::loop loop;
+  console screen(loop, options, http);
+  for (const int signal : {SIGINT, SIGTERM}) {
+    loop.on_signal(signal, [&] { screen.leave(); });
+  }
+  loop.run();
+  if (!screen.failure().empty()) {
+    throw std::runtime_error(screen.failure());
+  }
+  return 0;
+}
+
+action declare(CLI::App& app) {
+  auto options = std::make_shared<watch_options>();
+  app.add_option("--cluster", options->cluster, "The cluster's cluster.json, or the folder that holds it")
+      ->envname("TOUCHLINE_CLUSTER");
+  app.add_option("--site", options->site, "Join at this site of it (the first)");
+  auto* token = app.add_option("--token", options->token, "A member's token, for --edge")
+                    ->envname("TOUCHLINE_MEMBER_TOKEN");
+  app.add_option("--edge", options->edges, "Join at these URLs instead")->delimiter(',')->needs(token);
+  app.add_option("--ca-file", options->ca_file, "Trust this authority for HTTPS")->check(CLI::ExistingFile);
+  app.add_option("--match", options->match, "The match (final)");
+  app.add_option("--language", options->language, "The language (the catalogue's first)");
+  app.add_option("--stats", options->stats, "The stats layer (the catalogue's first)");
+  app.add_option("--sponsor", options->sponsor, "The sponsor (the catalogue's first)");
+  app.add_option("--segments", options->segments, "Leave after this many (at the end of the match)");
+  app.add_option("--output", options->output, "Save the video here");
+  app.footer(R"(Examples:
+  touchline watch --cluster /tmp/touchline --language es --stats radar
+  touchline watch --edge http://edge.example:8100 --token "$TOKEN" --segments 30 --output minute.mp4)");
+  return [options] { return run(*options); };
+}
+
+const command watch("watch", watch_summary, declare);
+
+}  // namespace
+}  // namespace touchline::cli

@@ -1,0 +1,45 @@
+#include "player/viewer_group.h"
+
+#include <algorithm>
+
+#include "util/bytes.h"
+
+namespace touchline::player {
+
+viewer_group::viewer_group(io::loop& owner, std::string match, const http::http_client_options& http)
+    : loop_(owner),
+      match_(std::move(match)),
+      http_(http),
+      side_(owner, http),
+      turn_(owner),
+      draws_(util::random_u64()) {}
+
+void viewer_group::when_idle(std::function<void()> task) {
+  waiting_.push_back(std::move(task));
+  if (!turn_.pending()) {
+    turn_.once(0, [this] { run_some(); });
+  }
+}
+
+void viewer_group::run_some() {
+  constexpr int tasks_a_turn = 16;
+  for (int done = 0; done < tasks_a_turn && !waiting_.empty(); ++done) {
+    const std::function<void()> task = std::move(waiting_.front());
+    waiting_.pop_front();
+    task();
+  }
+  if (!waiting_.empty()) {
+    turn_.once(0, [this] { run_some(); });
+  }
+}
+
+millis viewer_group::backoff_ms(unsigned rounds) {
+  const std::uint64_t most_ms = std::uint64_t{125} << std::min(rounds, 5U);  // 250 ms to 4 s
+  return static_cast<millis>(most_ms - below(most_ms / 2));
+}
+
+std::uint64_t viewer_group::below(std::uint64_t bound) {
+  return util::stable_hash(draws_++, 0) % bound;
+}
+
+}  // namespace touchline::player

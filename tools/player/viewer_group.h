@@ -1,0 +1,44 @@
+// What the viewers on one loop share. Above all, their turn to send: when thousands of answers arrive
+// together, every one is read before the next requests go out.
+#pragma once
+
+#include <cstdint>
+#include <deque>
+#include <functional>
+#include <string>
+
+#include "http/http_client.h"
+#include "io/loop.h"
+
+namespace touchline::player {
+
+class viewer_group {
+ public:
+  viewer_group(io::loop& owner, std::string match, const http::http_client_options& http);
+
+  /// Runs the task soon, a few at a time, whenever no input is waiting.
+  void when_idle(std::function<void()> task);
+  /// How long to stay away after this many whole rounds of failures. It doubles, and has jitter.
+  millis backoff_ms(unsigned rounds);
+  /// Uniform in [0, bound).
+  std::uint64_t below(std::uint64_t bound);
+
+  io::loop& loop() { return loop_; }
+  /// For requests that cannot wait for a viewer's own connection, on which a segment request is held.
+  http::http_client& side() { return side_; }
+  [[nodiscard]] const std::string& match() const { return match_; }
+  [[nodiscard]] const http::http_client_options& http() const { return http_; }
+
+ private:
+  void run_some();
+
+  io::loop& loop_;
+  std::string match_;
+  http::http_client_options http_;
+  http::http_client side_;
+  std::deque<std::function<void()>> waiting_;  // at most two for each viewer
+  util::timer turn_;
+  std::uint64_t draws_;
+};
+
+}  // namespace touchline::player

@@ -1,0 +1,124 @@
+#include "player/viewer_segment.h"
+
+#include <simdjson.h>
+
+namespace touchline::player {
+namespace {
+
+using namespace std::string_view_literals;
+
+/// Takes bytes off the front. Running out spoils it for good, so the caller checks once, at the end.
+class cursor {
+ public:
+  explicit cursor(std::string_view bytes) : rest_(bytes) {}
+
+  std::string_view take(std::size_t count) {
+    sound_ = sound_ && count <= rest_.size();
+    const std::string_view taken = sound_ ? rest_.substr(0, count) : std::string_view{};
+    rest_.remove_prefix(sound_ ? count : rest_.size());
+    return taken;
+  }
+  void expect(std::string_view bytes) { sound_ = take(bytes.size()) == bytes && sound_; }
+  /// Four bytes, high first. ID3 sizes use seven bits of each.
+  std::size_t size(unsigned bits_a_byte) {
+    std::size_t value = 0;
+    for (const char each : take(4)) {
+      const std::size_t byte = static_cast<unsigned char>(each);
+      sound_ = sound_ && byte >> bits_a_byte == 0;
+      value = value << bits_a_byte | byte;
+    }
+    return value;
+  }
+  std::string_view until_nul() {
+    const std::string_view text = take(rest_.find('\0'));
+    take(1);
+    return text;
+  }
+  [[nodiscard]] std::string_view rest() const { return rest_; }
+  [[nodiscard]] bool sound() const { return sound_; }
+
+ private:
+  std::string_view rest_;
+  bool sound_ = true;
+};
+
+bool read_frame(cursor& tag, segment_parts& parts) {
+  tag.expect("TXXX");
+  const std::size_t size = tag.size(7);
+  tag.expect("\0\0"sv);
+  cursor frame(tag.take(size));
+  frame.expect("\3");  // UTF-8
+  const std::string_view description = frame.until_nul();
+  const std::string_view value = frame.rest().substr(0, frame.rest().find('\0'));
+  if (description == "touchline.viewer") {
+    parts.viewer_json = value;
+  } else if (description == "touchline.overlay") {
+    parts.descriptor = value;
+  } else if (description == "touchline.proof") {
+    parts.proof = value;
+  }
+  return tag.sound() && frame.sound();
+}
+
+bool read_box(cursor& segment, segment_parts& parts) {
+  constexpr std::size_t timing_bytes = 20;
+  cursor box(segment.take(segment.size(8) - 4));
+  box.expect("emsg\1\0\0\0"sv);
+  box.take(timing_bytes);
+  box.expect("https://aomedia.org/emsg/ID3\0"sv);
+  box.until_nul();
+  box.expect("ID3\4\0\0"sv);
+  cursor tag(box.take(box.size(7)));
+  while (!tag.rest().empty() && tag.rest().front() != '\0') {
+    if (!read_frame(tag, parts)) {
+      return false;
+    }
+  }
+  return box.sound() && box.rest().empty();
+}
+
+bool has(simdjson::dom::element object, std::string_view key, auto& value) {
+  return object[key].get(value) == simdjson::SUCCESS;
+}
+
+}  // namespace
+
+std::optional<segment_parts> split_segment(std::string_view bytes) {
+  cursor segment(bytes);
+  segment_parts parts;
+  if (!read_box(segment, parts)) {
+    return std::nullopt;
+  }
+  if (!parts.viewer_json.empty() && (!parts.descriptor.empty() || !read_box(segment, parts))) {
+    return std::nullopt;
+  }
+  if (parts.descriptor.empty() || parts.proof.empty()) {
+    return std::nullopt;
+  }
+  parts.base = segment.rest();
+  return parts;
+}
+
+std::optional<viewer_box> read_viewer_box(std::string_view json) {
+  static thread_local simdjson::dom::parser parser;
+  simdjson::dom::element root;
+  simdjson::dom::element chosen;
+  viewer_box box;
+  if (json.empty() || parser.parse(json.data(), json.size()).get(root) != simdjson::SUCCESS ||
+      !has(root, "session", box.session) || !has(root, "segment", box.segment) ||
+      !has(root, "preferences", chosen)) {
+    return std::nullopt;
+  }
+  has(root, "receipt", box.receipt);
+  if (chosen.is_null()) {
+    return box;
+  }
+  auto& [version, names] = box.preferences.emplace(versioned_choice{});
+  if (!has(chosen, "version", version) || !has(chosen, "language", names.language) ||
+      !has(chosen, "stats", names.stats) || !has(chosen, "sponsor", names.sponsor)) {
+    return std::nullopt;
+  }
+  return box;
+}
+
+}  // namespace touchline::player

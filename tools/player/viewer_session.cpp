@@ -1,0 +1,196 @@
+#include "player/viewer_session.h"
+
+#include <absl/strings/numbers.h>
+#include <absl/strings/str_split.h>
+
+#include <algorithm>
+#include <span>
+
+#include "util/json.h"
+
+namespace touchline::player {
+namespace {
+
+constexpr std::size_t receipts_a_request = 16;
+constexpr millis write_timeout_ms = 1500;
+constexpr std::string_view json_header = "Content-Type: application/json\r\n";
+
+}  // namespace
+
+std::string choice_body(const choice_names& names) {
+  return util::dump({{"language", names.language}, {"stats", names.stats}, {"sponsor", names.sponsor}});
+}
+
+bool viewer_session::open(const std::vector<std::string>& urls) {
+  origins_.clear();
+  for (const std::string& url : urls) {
+    http::url_parts parts = http::split_url(url);
+    if (parts.origin.empty()) {
+      return false;
+    }
+    origins_.push_back(std::move(parts.origin));
+    path_ = std::move(parts.target);
+  }
+  origin_ = origins_.empty() ? "" : origins_.front();
+  return !origins_.empty();
+}
+
+void viewer_session::fail_over() {
+  const auto advance = [this] {
+    url_index_ = static_cast<std::uint32_t>((url_index_ + 1) % origins_.size());
+  };
+  if (origin_ == origins_.front()) {
+    url_index_ = 0;  // it has been sent home since it last failed over
+  }
+  advance();
+  if (origins_[url_index_] == origin_) {
+    advance();
+  }
+  origin_ = origins_[url_index_];
+}
+
+void viewer_session::keep_receipt(segment_number number, std::string_view text, std::string_view sponsor) {
+  receipts_.push_back({.number = number, .text = std::string(text), .sponsor = std::string(sponsor)});
+}
+
+std::vector<std::string_view> viewer_session::receipts_to_send() {
+  std::vector<std::string_view> texts;
+  for (receipt& each : std::span(receipts_).first(std::min(receipts_.size(), receipts_a_request))) {
+    if (!std::exchange(each.sent, true)) {
+      acknowledged_end_ = each.number + 1;
+      observer_.acknowledged(each.number, each.sponsor);
+    }
+    texts.emplace_back(each.text);
+  }
+  return texts;
+}
+
+void viewer_session::append_acks(std::string& target) {
+  std::string_view separator = "&ack=";
+  for (const std::string_view text : receipts_to_send()) {
+    target.append(std::exchange(separator, ",")).append(text);
+  }
+}
+
+void viewer_session::confirm(std::string_view numbers) {
+  for (const auto text : absl::StrSplit(absl::string_view(numbers.data(), numbers.size()), ',')) {
+    if (segment_number number = 0; absl::SimpleAtoi(text, &number)) {
+      confirm(number);
+    }
+  }
+}
+
+void viewer_session::confirm(segment_number number) {
+  if (number >= acknowledged_end_) {
+    observer_.confirmed_unasked(number);
+  } else if (std::erase_if(receipts_, [&](const receipt& each) { return each.number == number; }) > 0) {
+    observer_.confirmed(number);
+  }
+}
+
+bool viewer_session::confirm_posted(std::string_view body) {
+  const auto answer = util::parse_json(body);
+  if (!answer || !answer->contains("acked")) {
+    return false;
+  }
+  for (const util::json& number : answer->at("acked")) {
+    if (number.is_number_unsigned()) {
+      confirm(number.get<segment_number>());
+    }
+  }
+  return true;
+}
+
+void viewer_session::post_acks() {
+  if (posting_ || receipts_.empty()) {
+    return;
+  }
+  posting_ = true;
+  const auto accept = [this, oldest = receipts_.front().number](std::string_view body, bool /*retried*/) {
+    if (!confirm_posted(body) || (!receipts_.empty() && receipts_.front().number == oldest)) {
+      return false;
+    }
+    posting_ = false;
+    post_acks();
+    return true;
+  };
+  persist({.verb = "POST",
+           .route = "/acks",
+           .body = util::dump({{"receipts", receipts_to_send()}}),
+           .accept = accept,
+           .origin = origin_});
+}
+
+void viewer_session::repeat_ack(segment_number number) {
+  receipts_to_send();
+  const auto found = std::ranges::find(receipts_, number, &receipt::number);
+  if (found == receipts_.end() || !found->sent) {
+    return;
+  }
+  const std::string target = path_ + "/acks";
+  const std::string body = util::dump({{"receipts", util::json::array({found->text})}});
+  group_.side().send(another_site(),
+                     {.verb = "POST",
+                      .target = target,
+                      .headers = json_header,
+                      .body = body,
+                      .timeout_ms = write_timeout_ms},
+                     [this](const http::client_response& answer) {
+                       if (answer.status == 200) {
+                         confirm_posted(answer.body);
+                       }
+                     });
+}
+
+void viewer_session::forget_unsent() {
+  std::erase_if(receipts_, [](const receipt& each) { return !each.sent; });
+}
+
+void viewer_session::change_preferences(const choice_names& names, bool through_another_site, changed done) {
+  const auto accept = [done = std::move(done)](std::string_view body, bool retried) {
+    const auto answer = util::parse_json(body);
+    if (!answer || !answer->contains("version") || !answer->at("version").is_number_unsigned()) {
+      return false;
+    }
+    done(answer->at("version").get<std::uint64_t>(), retried);
+    return true;
+  };
+  persist({.verb = "PUT",
+           .route = "/preferences",
+           .body = choice_body(names),
+           .accept = accept,
+           .origin = through_another_site ? another_site() : origin_});
+}
+
+void viewer_session::persist(const write& request) {
+  const std::string target = path_ + std::string(request.route);
+  const auto answered = [this, again = request](const http::client_response& answer) mutable {
+    if (answer.status == 200 && again.accept(answer.body, again.failures > 0)) {
+      return;
+    }
+    const std::string location = http::split_url(answer.header("Location")).origin;
+    again.origin = location.empty() ? after(again.origin) : location;
+    const auto urls = static_cast<unsigned>(origins_.size());
+    const millis delay_ms = ++again.failures % urls == 0 ? group_.backoff_ms(again.failures / urls) : 0;
+    group_.loop().after(delay_ms, [this, again] { persist(again); });
+  };
+  group_.side().send(request.origin,
+                     {.verb = request.verb,
+                      .target = target,
+                      .headers = json_header,
+                      .body = request.body,
+                      .timeout_ms = write_timeout_ms},
+                     answered);
+}
+
+const std::string& viewer_session::after(const std::string& origin) const {
+  const auto found = std::ranges::find(origins_, origin);
+  return found == origins_.end() || found + 1 == origins_.end() ? origins_.front() : *(found + 1);
+}
+
+const std::string& viewer_session::another_site() {
+  const std::string& drawn = origins_[group_.below(origins_.size())];
+  return drawn == origin_ ? after(drawn) : drawn;
+}
+
+}  // namespace touchline::player

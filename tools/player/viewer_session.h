@@ -1,0 +1,85 @@
+// A joined viewer's standing with the network: where it may ask, which receipts are still unconfirmed, and
+// the writes that it repeats until some node confirms them.
+// Invariant: a receipt that has been sent once is kept until it is confirmed.
+#pragma once
+
+#include <functional>
+#include <string>
+#include <vector>
+
+#include "model/types.h"
+#include "player/viewer_group.h"
+#include "player/viewer_observer.h"
+
+namespace touchline::player {
+
+/// The body of a join or of a preference change.
+std::string choice_body(const choice_names& names);
+
+class viewer_session {
+ public:
+  viewer_session(viewer_group& group, viewer_observer& observer) : group_(group), observer_(observer) {}
+
+  /// The session's URLs, in the order to try. False if there is none, or one is not a URL.
+  bool open(const std::vector<std::string>& urls);
+  void set_path(std::string path) { path_ = std::move(path); }
+  [[nodiscard]] const std::string& path() const { return path_; }
+  /// The node that the viewer is at.
+  [[nodiscard]] const std::string& origin() const { return origin_; }
+  [[nodiscard]] std::size_t url_count() const { return origins_.size(); }
+  void move_to(std::string origin) { origin_ = std::move(origin); }
+  /// Goes to the next URL.
+  void fail_over();
+
+  void keep_receipt(segment_number number, std::string_view text, std::string_view sponsor);
+  /// Appends `&ack=R1,R2`, if there is anything to acknowledge.
+  void append_acks(std::string& target);
+  /// Takes the value of Touchline-Acked.
+  void confirm(std::string_view numbers);
+  /// Posts the unconfirmed receipts, again and elsewhere if need be, until none is left.
+  void post_acks();
+  /// Posts an unconfirmed receipt once more, to another site.
+  void repeat_ack(segment_number number);
+  void forget_unsent();
+  [[nodiscard]] std::size_t unconfirmed() const { return receipts_.size(); }
+
+  /// `done` gets the confirmed version. `retried` says that an abandoned attempt may yet take effect.
+  using changed = std::function<void(std::uint64_t version, bool retried)>;
+  void change_preferences(const choice_names& names, bool through_another_site, changed done);
+
+ private:
+  struct receipt {
+    segment_number number = 0;
+    bool sent = false;
+    std::string text;
+    std::string sponsor;
+  };
+  struct write {
+    std::string_view verb;
+    std::string_view route;
+    std::string body;
+    /// Says whether the body of a 200 was understood.
+    std::function<bool(std::string_view body, bool retried)> accept;
+    std::string origin;
+    unsigned failures = 0;
+  };
+
+  std::vector<std::string_view> receipts_to_send();
+  void confirm(segment_number number);
+  bool confirm_posted(std::string_view body);
+  void persist(const write& request);
+  [[nodiscard]] const std::string& after(const std::string& origin) const;
+  const std::string& another_site();
+
+  viewer_group& group_;
+  viewer_observer& observer_;
+  std::vector<std::string> origins_;
+  std::string path_;
+  std::string origin_;
+  std::vector<receipt> receipts_;
+  std::uint32_t url_index_ = 0;
+  segment_number acknowledged_end_ = 0;
+  bool posting_ = false;
+};
+
+}  // namespace touchline::player

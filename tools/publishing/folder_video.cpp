@@ -1,0 +1,66 @@
+#include "publishing/folder_video.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <stdexcept>
+
+#include "util/files.h"
+
+namespace touchline::publishing {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr std::string_view how_to_make = "ffmpeg makes them with -f hls -hls_segment_type fmp4";
+
+/// Shorter names first, which puts 9.m4s before 10.m4s. Hidden files are the operating system's.
+std::vector<fs::path> files_ending(const fs::path& folder, std::string_view extension) {
+  std::vector<fs::path> files;
+  for (const fs::directory_entry& entry : fs::directory_iterator(folder)) {
+    if (entry.path().extension() == extension && !entry.path().filename().string().starts_with('.')) {
+      files.push_back(entry.path());
+    }
+  }
+  std::ranges::sort(files, {}, [](const fs::path& file) { return std::pair(file.native().size(), file); });
+  return files;
+}
+
+}  // namespace
+
+folder_video::folder_video(const fs::path& folder) : files_(files_ending(folder, ".m4s")) {
+  std::vector<fs::path> inits = files_ending(folder, ".mp4");
+  if (fs::exists(folder / "init.mp4")) {
+    inits = {folder / "init.mp4"};
+  }
+  if (inits.size() != 1 || files_.empty()) {
+    throw std::runtime_error(
+        fmt::format("{} should hold init.mp4 and numbered .m4s files; {}", folder.string(), how_to_make));
+  }
+  init_ = share(util::read_file(inits.front()));
+  const auto track = media::read_init(*init_);
+  if (!track) {
+    throw std::runtime_error(
+        fmt::format("{} is not an fMP4 initialisation segment; {}", inits.front().string(), how_to_make));
+  }
+  track_ = *track;
+  for (const fs::path& file : files_) {
+    std::ignore = read(file);
+  }
+}
+
+std::optional<base_segment> folder_video::segment(segment_number number) {
+  return number < files_.size() ? std::optional(read(files_[number])) : std::nullopt;
+}
+
+base_segment folder_video::read(const fs::path& file) const {
+  std::string bytes = util::read_file(file);
+  const auto timing = media::read_segment(bytes, track_);
+  if (!timing) {
+    throw std::runtime_error(
+        fmt::format("{} is not an fMP4 segment of this folder's video; {}", file.string(), how_to_make));
+  }
+  return {.bytes = std::move(bytes), .duration_ms = std::max<millis>(timing->duration_ms, 1), .init = init_};
+}
+
+}  // namespace touchline::publishing

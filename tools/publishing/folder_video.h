@@ -1,0 +1,31 @@
+// Video from a folder as ffmpeg's HLS muxer leaves it: one initialisation segment (*.mp4) and numbered media
+// segments (*.m4s). Segment n of the match is the folder's nth, so a second run carries on from the first.
+#pragma once
+
+#include <filesystem>
+#include <vector>
+
+#include "media/fmp4.h"
+#include "model/types.h"
+#include "publishing/sources.h"
+
+namespace touchline::publishing {
+
+class folder_video final : public video_source {
+ public:
+  /// Reads every file once, and throws if any could not be played.
+  explicit folder_video(const std::filesystem::path& folder);
+
+  std::optional<base_segment> segment(segment_number number) override;
+
+  [[nodiscard]] std::size_t size() const { return files_.size(); }
+
+ private:
+  [[nodiscard]] base_segment read(const std::filesystem::path& file) const;
+
+  shared_bytes init_;
+  media::init_info track_;
+  std::vector<std::filesystem::path> files_;
+};
+
+}  // namespace touchline::publishing

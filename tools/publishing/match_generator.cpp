@@ -1,0 +1,178 @@
+#include "publishing/match_generator.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <array>
+#include <cstring>
+#include <map>
+
+#include "publishing/play_simulation.h"
+#include "util/bytes.h"
+
+namespace touchline::publishing {
+namespace {
+
+constexpr std::array languages{"en", "es", "pt", "fr", "de", "it", "ar",    "zh",    "ja",    "hi",
+                               "ko", "nl", "tr", "pl", "ru", "sv", "es-MX", "pt-BR", "en-GB", "fr-CA"};
+constexpr std::array layers{"score",     "none",      "radar",      "possession", "speed",     "distance",
+                            "player:h9", "player:a9", "player:h10", "player:a10", "player:h7", "player:a7"};
+constexpr std::array sponsors{"aurora",  "kestrel", "meridian", "halcyon", "juniper", "cobalt", "solstice",
+                              "harbour", "quartz",  "lantern",  "zephyr",  "marlin",  "ember",  "tundra",
+                              "saffron", "vertex",  "willow",   "pioneer", "onyx",    "cascade"};
+
+/// The usual names first, and then made-up ones.
+template <class Names>
+void fill(google::protobuf::RepeatedPtrField<std::string>& list, std::size_t count, const Names& usual,
+          std::string_view made_up_prefix) {
+  for (std::size_t index = 0; index < count; ++index) {
+    list.Add(index < usual.size() ? usual.at(index) : fmt::format("{}{}", made_up_prefix, index + 1));
+  }
+}
+
+std::string player_members(std::size_t player, std::string_view key) {
+  return fmt::format(R"("{}":"{}","team":"{}")", key, player_id(player), is_home(player) ? "home" : "away");
+}
+
+std::string position_members(point at) {
+  return fmt::format(R"("x":{:.2f},"y":{:.2f})", at.real(), at.imag());
+}
+
+std::string tracking_members(const play_simulation& pitch) {
+  std::string members =
+      fmt::format(R"("type":"tracking","ball":{{{}}},"players":[)", position_members(pitch.ball()));
+  for (std::size_t player = 0; player < players_in_all; ++player) {
+    members += fmt::format("{}{{{},{}}}", player == 0 ? "" : ",", player_members(player, "id"),
+                           position_members(pitch.position(player)));
+  }
+  return members + ']';
+}
+
+std::string goal_members(std::size_t player) {
+  return R"("type":"goal",)" + player_members(player, "player");
+}
+
+}  // namespace
+
+model::catalogue generate_catalogue(const match_settings& settings) {
+  model::catalogue choices;
+  fill(*choices.mutable_languages(), settings.languages, languages, "en-x-");
+  fill(*choices.mutable_stats(), settings.stats, layers, "player:h");
+  fill(*choices.mutable_sponsors(), settings.sponsors, sponsors, "sponsor-");
+  choices.set_cost(settings.cost);
+  return choices;
+}
+
+std::string synthetic_base(const match_settings& settings, segment_number number) {
+  const std::uint64_t key = util::stable_hash(number, settings.seed);
+  const auto [least, most] = std::minmax(settings.least_segment_bytes, settings.most_segment_bytes);
+  std::string bytes(least + key % (most - least + 1), '\0');
+  for (std::size_t offset = 0; offset < bytes.size(); offset += sizeof key) {
+    const std::uint64_t word = util::stable_hash(offset, key);
+    std::memcpy(&bytes[offset], &word, std::min(sizeof word, bytes.size() - offset));
+  }
+  return bytes;
+}
+
+class match_generator::state {
+ public:
+  explicit state(const match_settings& settings)
+      : settings_(settings),
+        pitch_(settings.seed, settings.incidents_per_minute),
+        random_(util::stable_hash("reporting", settings.seed)) {}
+
+  void begin(std::uint64_t next_seq, millis start_ms) {
+    next_seq_ = next_seq;
+    start_ms_ = start_ms;
+  }
+
+  std::vector<overlay::event> until(millis match_ms) {
+    std::vector<overlay::event> events;
+    while (now_ms() <= match_ms) {
+      send_frames(events);
+      send_reports(events);
+      for (const play_incident& incident : pitch_.step()) {
+        report(incident);
+      }
+    }
+    return events;
+  }
+
+  void add_goal() { reports_.emplace(now_ms(), pending_report{now_ms(), goal_members(pitch_.carrier())}); }
+
+ private:
+  struct pending_report {
+    millis stamp_ms = 0;
+    std::string members;
+    bool to_be_retracted = false;
+  };
+
+  [[nodiscard]] millis now_ms() const { return start_ms_ + pitch_.elapsed_ms(); }
+  bool chance(double share) { return std::uniform_real_distribution()(random_) < share; }
+  millis between(millis least, millis most) { return std::uniform_int_distribution(least, most)(random_); }
+
+  overlay::event numbered(millis stamp_ms, const std::string& members) {
+    return overlay::parse_event(fmt::format(R"({{"seq":{},"time":{},{}}})", next_seq_++, stamp_ms, members))
+        .value();
+  }
+
+  void send_frames(std::vector<overlay::event>& events) {
+    const double frames_due = static_cast<double>(pitch_.elapsed_ms()) * settings_.tracking_hz / 1000;
+    for (; settings_.tracking_hz > 0 && static_cast<double>(frames_sent_) <= frames_due; ++frames_sent_) {
+      events.push_back(numbered(now_ms(), tracking_members(pitch_)));
+    }
+  }
+
+  void send_reports(std::vector<overlay::event>& events) {
+    while (!reports_.empty() && reports_.begin()->first <= now_ms()) {
+      const pending_report due = std::move(reports_.extract(reports_.begin()).mapped());
+      events.push_back(numbered(due.stamp_ms, due.members));
+      if (due.to_be_retracted) {
+        const millis then_ms = now_ms() + between(20'000, 120'000);
+        reports_.emplace(
+            then_ms, pending_report{then_ms, fmt::format(R"("type":"retract","ref":{})", events.back().seq)});
+      }
+    }
+  }
+
+  void report(const play_incident& incident) {
+    constexpr double red_share = 0.08;
+    pending_report pending{.stamp_ms = now_ms()};
+    if (incident.goal) {
+      pending.members = goal_members(incident.player);
+      pending.to_be_retracted = chance(settings_.retracted_goal_share);
+    } else {
+      pending.members = fmt::format(R"("type":"card","colour":"{}",{})", chance(red_share) ? "red" : "yellow",
+                                    player_members(incident.player, "player"));
+    }
+    const millis late_ms = chance(settings_.late_incident_share) ? between(500, 8000) : 0;
+    reports_.emplace(now_ms() + late_ms, std::move(pending));
+  }
+
+  match_settings settings_;
+  play_simulation pitch_;
+  std::mt19937_64 random_;
+  std::multimap<millis, pending_report> reports_;  // by when each enters the feed
+  std::uint64_t next_seq_ = 1;
+  std::uint64_t frames_sent_ = 0;
+  millis start_ms_ = 0;
+};
+
+match_generator::match_generator(const match_settings& settings)
+    : state_(std::make_unique<state>(settings)) {}
+
+match_generator::~match_generator() = default;
+
+void match_generator::begin(std::uint64_t next_seq, millis start_ms) {
+  state_->begin(next_seq, start_ms);
+}
+
+std::vector<overlay::event> match_generator::until(millis match_ms) {
+  return state_->until(match_ms);
+}
+
+void match_generator::add_goal() {
+  state_->add_goal();
+}
+
+}  // namespace touchline::publishing

@@ -1,0 +1,68 @@
+#include "publishing/origin_client.h"
+
+#include <utility>
+
+#include "util/log.h"
+
+namespace touchline::publishing {
+namespace {
+
+constexpr millis silence_ms = 500;
+/// Between attempts, once every origin has failed.
+constexpr millis pause_ms = 150;
+constexpr millis attempt_timeout_ms = 10'000;
+constexpr std::size_t failures_between_warnings = 60;
+
+}  // namespace
+
+origin_client::origin_client(io::loop& owner, const std::vector<std::string>& origins,
+                             const http::http_client_options& http)
+    : patience_(owner) {
+  for (const std::string& origin : origins) {
+    routes_.push_back({origin, std::make_unique<http::http_connection>(owner, origin, http)});
+  }
+}
+
+void origin_client::send(origin_request request, callback done) {
+  request_ = std::move(request);
+  done_ = std::move(done);
+  failures_ = 0;
+  ask_next();
+}
+
+void origin_client::ask_next() {
+  for (std::size_t tried = 0; tried < routes_.size(); ++tried) {
+    const std::size_t index = std::exchange(next_, (next_ + 1) % routes_.size());
+    if (!std::exchange(routes_[index].asking, true)) {
+      routes_[index].connection->send(
+          {request_.verb, request_.target, request_.headers, request_.body, attempt_timeout_ms},
+          [this, index](const http::client_response& response) { on_response(index, response); });
+      patience_.once(silence_ms, [this] { ask_next(); });
+      return;
+    }
+  }
+}
+
+void origin_client::on_response(std::size_t index, const http::client_response& response) {
+  routes_[index].asking = false;
+  if (response.status == 0 || response.status >= 500) {
+    if (++failures_ % failures_between_warnings == 2 * routes_.size()) {
+      log::warn("no origin is taking the feed; still trying",
+                {{"origin", routes_[index].origin},
+                 {"status", response.status},
+                 {"cause", response.status == 0 ? response.error : response.body}});
+    }
+    patience_.once(failures_ < routes_.size() ? 0 : pause_ms, [this] { ask_next(); });
+    return;
+  }
+  patience_.stop();
+  for (route& other : routes_) {
+    if (std::exchange(other.asking, false)) {
+      other.connection->close();
+    }
+  }
+  next_ = index;
+  std::exchange(done_, nullptr)(response.status, std::string(response.body));
+}
+
+}  // namespace touchline::publishing

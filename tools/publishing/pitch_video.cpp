@@ -1,0 +1,118 @@
+#include "publishing/pitch_video.h"
+
+#include <absl/strings/str_split.h>
+#include <fmt/format.h>
+#include <spawn.h>
+#include <sys/socket.h>
+#include <sys/wait.h>
+#include <unistd.h>
+
+#include <array>
+#include <csignal>
+#include <system_error>
+
+#include "media/boxes.h"
+#include "publishing/pitch_picture.h"
+
+namespace touchline::publishing {
+namespace {
+
+constexpr millis frame_ms = 40;
+constexpr int frames_a_segment = segment_period_ms / frame_ms;
+/// The muxer closes a fragment only when it has the first frames of the next.
+constexpr int frames_ahead = 5;
+constexpr const char* encoder_died =
+    "ffmpeg stopped making the pitch's video; it needs to be built with libx264";
+
+/// Its own process group keeps Ctrl-C from it. It ends when its input does, so it cannot outlive us.
+int spawn_encoder(int socket, pid_t& pid) {
+  std::vector<std::string> words = absl::StrSplit(
+      fmt::format(
+          "ffmpeg -loglevel error -probesize 32 -f rawvideo -pixel_format yuv420p -video_size {0}x{1} "
+          "-framerate {2} -i pipe:0 -c:v libx264 -threads 1 -preset veryfast -tune zerolatency -crf 36 "
+          "-g {3} -sc_threshold 0 -movflags frag_keyframe+empty_moov+default_base_moof+skip_trailer "
+          "-flush_packets 1 -f mp4 pipe:1",
+          picture_width, picture_height, 1000 / frame_ms, frames_a_segment),
+      ' ');
+  std::vector<char*> argv(words.size() + 1);
+  std::ranges::transform(words, argv.begin(), [](std::string& word) { return word.data(); });
+  posix_spawn_file_actions_t actions;
+  posix_spawn_file_actions_init(&actions);
+  posix_spawn_file_actions_adddup2(&actions, socket, STDIN_FILENO);
+  posix_spawn_file_actions_adddup2(&actions, socket, STDOUT_FILENO);
+  posix_spawnattr_t attributes;
+  posix_spawnattr_init(&attributes);
+  posix_spawnattr_setflags(&attributes, POSIX_SPAWN_SETPGROUP);
+  const int error = posix_spawnp(&pid, argv[0], &actions, &attributes, argv.data(), environ);
+  posix_spawnattr_destroy(&attributes);
+  posix_spawn_file_actions_destroy(&actions);
+  return error;
+}
+
+}  // namespace
+
+pitch_video::pitch_video(const match_settings& settings)
+    : pitch_(settings.seed, settings.incidents_per_minute) {
+  std::array<int, 2> ends{};
+  if (socketpair(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC, 0, ends.data()) != 0) {
+    throw std::system_error(errno, std::generic_category(), "cannot open a socket to ffmpeg");
+  }
+  socket_ = ends[0];
+  const int error = spawn_encoder(ends[1], encoder_);
+  close(ends[1]);
+  if (error != 0) {
+    close(socket_);
+    throw std::system_error(error, std::generic_category(), "the pitch's video needs ffmpeg; install it");
+  }
+}
+
+pitch_video::~pitch_video() {
+  kill(encoder_, SIGKILL);
+  waitpid(encoder_, nullptr, 0);
+  close(socket_);
+}
+
+std::optional<base_segment> pitch_video::segment(segment_number /*number*/) {
+  send_frames(init_ ? frames_a_segment : frames_a_segment + frames_ahead);
+  if (!init_) {
+    init_ = share(receive_through("moov"));
+  }
+  return base_segment{.bytes = receive_through("mdat"), .init = init_};
+}
+
+void pitch_video::send_frames(int count) {
+  std::string frame;
+  for (int index = 0; index < count; ++index) {
+    draw_play(pitch_, frame);
+    for (std::string_view unsent = frame; !unsent.empty();) {
+      const ssize_t sent = send(socket_, unsent.data(), unsent.size(), MSG_NOSIGNAL);
+      if (sent < 0 && errno != EINTR) {
+        throw std::runtime_error(encoder_died);
+      }
+      unsent.remove_prefix(std::max<ssize_t>(sent, 0));
+    }
+    for (millis passed_ms = 0; passed_ms < frame_ms; passed_ms += play_simulation::step_ms) {
+      pitch_.step();
+    }
+  }
+}
+
+std::string pitch_video::receive_through(std::string_view type) {
+  for (std::array<char, 16384> buffer{};;) {
+    std::string_view rest = received_;
+    while (const auto next = media::take_box(rest)) {
+      if (next->type == type) {
+        std::string boxes = received_.substr(0, received_.size() - rest.size());
+        received_.erase(0, boxes.size());
+        return boxes;
+      }
+    }
+    const ssize_t count = recv(socket_, buffer.data(), buffer.size(), 0);
+    if (count == 0 || (count < 0 && errno != EINTR)) {
+      throw std::runtime_error(encoder_died);
+    }
+    received_.append(buffer.data(), std::max<ssize_t>(count, 0));
+  }
+}
+
+}  // namespace touchline::publishing

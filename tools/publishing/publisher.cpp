@@ -1,0 +1,310 @@
+#include "publishing/publisher.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <limits>
+
+#include "overlay/catalogue.h"
+#include "publishing/origin_client.h"
+#include "util/json.h"
+
+namespace touchline::publishing {
+namespace {
+
+constexpr millis event_poll_ms = 100;
+constexpr std::size_t batch_bytes = std::size_t{256} << 10;
+/// A backlog of events is drawn from its source this much of the match at a time.
+constexpr millis longest_draw_ms = 10'000;
+/// Far past anything stored, so the origin refuses it and says what it expects.
+constexpr std::uint64_t probe_number = std::numeric_limits<std::int32_t>::max();
+
+template <class Callback, class... Arguments>
+void tell(const Callback& callback, const Arguments&... arguments) {
+  if (callback) {
+    callback(arguments...);
+  }
+}
+
+util::json problem_member(const std::string& body, const char* key) {
+  const util::json problem = util::parse_json(body).value_or(nullptr);
+  return problem.contains(key) ? problem[key] : util::json();
+}
+
+}  // namespace
+
+/// The match's clock is the time that events are stamped with as they happen. Video trails it by a positive
+/// feed lead, and events by a negative one.
+class publisher::state {
+ public:
+  state(io::loop& owner, publisher_options options, video_source& video, event_source& events,
+        publisher_observer observer)
+      : loop_(owner),
+        options_(std::move(options)),
+        video_(video),
+        events_(events),
+        observer_(std::move(observer)),
+        video_line_(owner, options_.origins, options_.http),
+        event_line_(owner, options_.origins, options_.http),
+        video_timer_(owner),
+        event_timer_(owner) {
+    video_timer_.once(0, [this] { create_match(); });
+  }
+
+  void stall_video(bool stalled) {
+    if (std::exchange(video_stalled_, stalled) && !stalled) {
+      backlog_until_ms_ = match_ms();
+      send_video();
+    }
+  }
+
+  void stall_events(bool stalled) {
+    events_stalled_ = stalled;
+    send_events();
+  }
+
+  void finish() {
+    if (stage_ == stage::preparing) {
+      video_timer_.once(0, [this] { conclude({}); });
+    } else if (stage_ == stage::playing) {
+      stop_at_ms_ = match_ms();
+      stall_video(false);
+      stall_events(false);
+      send_video();
+    }
+  }
+
+ private:
+  enum class stage : std::uint8_t { preparing, playing, ending, over };
+
+  [[nodiscard]] millis video_delay_ms() const { return std::max<millis>(options_.feed_lead_ms, 0); }
+  [[nodiscard]] millis event_delay_ms() const { return std::max<millis>(-options_.feed_lead_ms, 0); }
+
+  /// Never ahead of real time, which is how a faster clock ends.
+  [[nodiscard]] millis match_ms() const {
+    const millis played_ms = loop_.now_ms() - began_ms_;
+    const auto faster_ms = static_cast<millis>(static_cast<double>(played_ms) * options_.speed);
+    return std::min({began_match_ms_ + faster_ms, began_wall_ms_ + played_ms, stop_at_ms_});
+  }
+
+  [[nodiscard]] origin_request request(const char* verb, std::string_view path, std::string body) const {
+    const std::string& token = path.empty() ? options_.operator_token : options_.publisher_token;
+    return {verb, fmt::format("/v1/matches/{}{}", options_.match, path),
+            fmt::format("Authorization: Bearer {}\r\n", token), std::move(body)};
+  }
+
+  [[nodiscard]] origin_request segment_request(std::uint64_t number, millis time_ms,
+                                               std::string bytes) const {
+    origin_request put = request("PUT", fmt::format("/segments/{}", number), std::move(bytes));
+    put.headers += fmt::format("Touchline-Time: {}\r\n", time_ms);
+    return put;
+  }
+
+  /// Any answer but a 2xx or `also_fine` ends the run.
+  void ask(origin_client& line, origin_request asked, origin_client::callback then, int also_fine = 0) {
+    std::string what = fmt::format("{} {}", asked.verb, asked.target);
+    line.send(std::move(asked), [this, what = std::move(what), then = std::move(then), also_fine](
+                                    int status, const std::string& body) {
+      if (stage_ == stage::over) {
+        return;
+      }
+      if (status / 100 == 2 || status == also_fine) {
+        then(status, body);
+      } else {
+        refused(what, status, body);
+      }
+    });
+  }
+
+  void refused(std::string_view what, int status, const std::string& body) {
+    const util::json detail = problem_member(body, "detail");
+    conclude(fmt::format("{} got {}: {}", what, status,
+                         detail.is_string() ? detail.get<std::string>() : "is that an origin's address?"));
+  }
+
+  void conclude(const std::string& error) {
+    stage_ = stage::over;
+    video_timer_.stop();
+    event_timer_.stop();
+    tell(observer_.finished, error);
+  }
+
+  void create_match() {
+    if (options_.operator_token.empty()) {
+      find_our_place();
+      return;
+    }
+    ask(
+        video_line_, request("PUT", "", overlay::catalogue_json(options_.choices)),
+        [this](int status, const std::string&) { status == 201 ? begin(0, 1) : find_our_place(); },
+        options_.any_catalogue ? 409 : 0);
+  }
+
+  void probe(origin_request impossible, std::function<void(std::uint64_t expected)> then) {
+    const auto read_expected = [this, then = std::move(then)](int status, const std::string& body) {
+      const util::json expected = problem_member(body, "expected");
+      if (expected.is_number_unsigned()) {
+        then(expected.get<std::uint64_t>());
+      } else {
+        refused("carrying on with the match", status, body);
+      }
+    };
+    ask(video_line_, std::move(impossible), read_expected, 409);
+  }
+
+  void find_our_place() {
+    probe(segment_request(probe_number, loop_.wall_ms(), "probe"), [this](std::uint64_t next_segment) {
+      const std::string event = fmt::format(R"({{"seq":{},"time":0,"type":"probe"}})", probe_number);
+      probe(request("POST", "/events", event), [this, next_segment](std::uint64_t next_seq) {
+        begin(static_cast<segment_number>(next_segment), next_seq);
+      });
+    });
+  }
+
+  void begin(segment_number next_segment, std::uint64_t next_seq) {
+    first_segment_ = next_segment_ = next_segment;
+    draw_segment();
+    const double length_ms = static_cast<double>(options_.segments.value_or(0)) * segment_period_ms;
+    began_ms_ = loop_.now_ms();
+    began_wall_ms_ = loop_.wall_ms();
+    began_match_ms_ = began_wall_ms_ - static_cast<millis>(length_ms - length_ms / options_.speed);
+    own_time_ms_ = drawn_until_ms_ = began_match_ms_ - video_delay_ms();
+    events_.begin(next_seq, own_time_ms_);
+    stage_ = stage::playing;
+    tell(observer_.started, next_segment, next_seq);
+    event_timer_.every(event_poll_ms, [this] { send_events(); });
+    send_events();
+    send_video();
+  }
+
+  void draw_segment() {
+    const bool enough = options_.segments && next_segment_ - first_segment_ >= *options_.segments;
+    segment_ = enough ? std::nullopt : video_.segment(next_segment_);
+  }
+
+  [[nodiscard]] millis segment_due_ms() const { return own_time_ms_ + video_delay_ms(); }
+  [[nodiscard]] bool video_over() const { return !segment_ || segment_due_ms() > stop_at_ms_; }
+
+  void send_video() {
+    if (stage_ != stage::playing || video_stalled_ || video_line_.busy()) {
+      return;
+    }
+    if (video_over()) {
+      stop_at_ms_ = match_ms();
+      stall_events(false);
+    } else if (segment_->init != sent_init_ && segment_->init) {
+      sent_init_ = segment_->init;
+      ask(video_line_, request("PUT", "/init", *sent_init_),
+          [this](int, const std::string&) { send_video(); });
+    } else if (const millis early_ms = segment_due_ms() - match_ms(); early_ms > 0) {
+      video_timer_.once(static_cast<millis>(static_cast<double>(early_ms) / options_.speed) + 1,
+                        [this] { send_video(); });
+    } else {
+      put_segment();
+    }
+  }
+
+  void put_segment() {
+    tell(observer_.segment_sending, next_segment_, own_time_ms_, segment_due_ms() <= backlog_until_ms_);
+    ask(video_line_, segment_request(next_segment_, own_time_ms_, std::move(segment_->bytes)),
+        [this](int, const std::string&) {
+          const segment_number confirmed = next_segment_++;
+          own_time_ms_ += segment_->duration_ms;
+          draw_segment();
+          tell(observer_.segment_confirmed, confirmed);
+          send_video();
+        });
+  }
+
+  void send_events() {
+    if (stage_ != stage::playing || events_stalled_ || event_line_.busy()) {
+      return;
+    }
+    const millis due_ms = match_ms() - event_delay_ms();
+    while (unsent_.empty() && drawn_until_ms_ < due_ms) {
+      drawn_until_ms_ = std::min(due_ms, drawn_until_ms_ + longest_draw_ms);
+      unsent_ = events_.until(drawn_until_ms_);
+    }
+    if (!unsent_.empty()) {
+      post_batch(drawn_until_ms_ < due_ms);
+    } else if (video_over() && !video_line_.busy()) {
+      end_match();
+    }
+  }
+
+  void post_batch(bool behind) {
+    std::string lines;
+    auto batch_end = unsent_.begin();
+    for (; batch_end != unsent_.end() && lines.size() < batch_bytes; ++batch_end) {
+      lines += batch_end->canonical;
+      lines += '\n';
+    }
+    tell(observer_.events_sending, std::span<const overlay::event>(unsent_.begin(), batch_end));
+    const std::uint64_t last_seq = std::prev(batch_end)->seq;
+    unsent_.erase(unsent_.begin(), batch_end);
+    ask(event_line_, request("POST", "/events", std::move(lines)),
+        [this, last_seq, behind](int, const std::string&) {
+          tell(observer_.events_confirmed, last_seq);
+          if (behind || !unsent_.empty()) {
+            send_events();
+          }
+        });
+  }
+
+  void end_match() {
+    stage_ = stage::ending;
+    if (options_.end_match) {
+      ask(video_line_, request("POST", "/end", {}), [this](int, const std::string&) { conclude({}); });
+    } else {
+      video_timer_.once(0, [this] { conclude({}); });
+    }
+  }
+
+  io::loop& loop_;
+  publisher_options options_;
+  video_source& video_;
+  event_source& events_;
+  publisher_observer observer_;
+  origin_client video_line_;
+  origin_client event_line_;
+  util::timer video_timer_;
+  util::timer event_timer_;
+  stage stage_ = stage::preparing;
+
+  millis began_ms_ = 0;  // monotonic
+  millis began_wall_ms_ = 0;
+  millis began_match_ms_ = 0;
+  millis stop_at_ms_ = std::numeric_limits<millis>::max();
+
+  segment_number first_segment_ = 0;
+  segment_number next_segment_ = 0;
+  std::optional<base_segment> segment_;  // that of next_segment_
+  millis own_time_ms_ = 0;
+  shared_bytes sent_init_;
+  bool video_stalled_ = false;
+  millis backlog_until_ms_ = 0;
+
+  std::vector<overlay::event> unsent_;
+  millis drawn_until_ms_ = 0;
+  bool events_stalled_ = false;
+};
+
+publisher::publisher(io::loop& owner, publisher_options options, video_source& video, event_source& events,
+                     publisher_observer observer)
+    : state_(std::make_unique<state>(owner, std::move(options), video, events, std::move(observer))) {}
+
+publisher::~publisher() = default;
+
+void publisher::stall_video(bool stalled) {
+  state_->stall_video(stalled);
+}
+
+void publisher::stall_events(bool stalled) {
+  state_->stall_events(stalled);
+}
+
+void publisher::finish() {
+  state_->finish();
+}
+
+}  // namespace touchline::publishing

@@ -1,0 +1,91 @@
+#include "publishing/recorded_events.h"
+
+#include <absl/strings/ascii.h>
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <array>
+#include <nlohmann/json.hpp>
+#include <set>
+#include <stdexcept>
+
+#include "util/log.h"
+
+namespace touchline::publishing {
+namespace {
+
+constexpr std::array known_types{"tracking", "goal", "card", "retract"};
+constexpr millis longest_match_ms = millis{24} * 3600 * 1000;
+
+/// As Unix seconds these are the years 2001 to 2286. As milliseconds they are too late for a match's clock
+/// and too early for a date.
+bool looks_like_seconds(millis stamp) {
+  return stamp >= 1'000'000'000 && stamp < 10'000'000'000;
+}
+
+/// An unknown type is allowed and shows nothing, so a misspelt one would be lost in silence.
+void check_type(const overlay::event& event, std::size_t line, std::set<std::string>& seen) {
+  const std::string type = nlohmann::json::parse(event.canonical)["type"];
+  if (!seen.insert(type).second || std::ranges::count(known_types, type) != 0) {
+    return;
+  }
+  std::string letters = absl::AsciiStrToLower(type);
+  std::erase_if(letters, [](char each) { return absl::ascii_isspace(each) || absl::ascii_ispunct(each); });
+  if (std::ranges::count(known_types, letters) != 0) {
+    throw std::runtime_error(
+        fmt::format(R"(line {}: the type "{}" would change no overlay; write "{}")", line, type, letters));
+  }
+  log::warn("events of this type will change no overlay", {{"type", type}, {"first_line", line}});
+}
+
+}  // namespace
+
+recorded_events::recorded_events(std::string_view json_lines) {
+  overlay::event_batch batch = overlay::parse_events(json_lines, overlay::numbering::if_absent);
+  if (batch.events.empty()) {
+    throw std::runtime_error(batch.error.empty() ? "it has no events; write one JSON object a line"
+                                                 : batch.error);
+  }
+  std::set<std::string> types;
+  for (std::size_t index = 0; index < batch.events.size(); ++index) {
+    check_type(batch.events[index], batch.lines[index], types);
+    const millis stamp = batch.events[index].time_ms;
+    if (looks_like_seconds(stamp)) {
+      throw std::runtime_error(fmt::format(
+          R"(line {}: "time" {} looks like seconds; give it in milliseconds)", batch.lines[index], stamp));
+    }
+    if (std::abs(stamp - batch.events.front().time_ms) > longest_match_ms) {
+      throw std::runtime_error(fmt::format(
+          R"(line {}: "time" {} is over a day from the first event's; use one clock and one unit)",
+          batch.lines[index], stamp));
+    }
+  }
+  events_ = std::move(batch.events);
+}
+
+void recorded_events::begin(std::uint64_t next_seq, millis start_ms) {
+  if (next_seq > events_.size()) {
+    throw std::runtime_error(
+        fmt::format("the match holds {} events already, and the file has only {}; name a new match",
+                    next_seq - 1, events_.size()));
+  }
+  next_ = next_seq - 1;
+  shift_ms_ = start_ms - events_[next_].time_ms;
+}
+
+std::vector<overlay::event> recorded_events::until(millis match_ms) {
+  std::vector<overlay::event> due;
+  for (; next_ < events_.size() && events_[next_].time_ms + shift_ms_ <= match_ms; ++next_) {
+    const overlay::event& original = events_[next_];
+    nlohmann::json moved = nlohmann::json::parse(original.canonical);
+    moved["time"] = original.time_ms + shift_ms_;
+    due.push_back({original.seq, original.time_ms + shift_ms_, moved.dump()});
+  }
+  return due;
+}
+
+millis recorded_events::length_ms() const {
+  return std::ranges::max(events_, {}, &overlay::event::time_ms).time_ms - events_.front().time_ms;
+}
+
+}  // namespace touchline::publishing

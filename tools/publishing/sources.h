@@ -1,0 +1,38 @@
+// What a publisher plays: one source of video and one of events. Either can be generated or read from files.
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "model/types.h"
+#include "overlay/events.h"
+
+namespace touchline::publishing {
+
+struct base_segment {
+  std::string bytes;
+  millis duration_ms = segment_period_ms;
+  shared_bytes init;  // null unless the bytes are fMP4
+};
+
+class video_source {
+ public:
+  virtual ~video_source() = default;
+
+  /// Asked for consecutive numbers, which start above 0 in a resumed match. Nothing once it has run out.
+  virtual std::optional<base_segment> segment(segment_number number) = 0;
+};
+
+class event_source {
+ public:
+  virtual ~event_source() = default;
+
+  /// Called once, first. `start_ms` is the own time of the first segment that will be sent.
+  virtual void begin(std::uint64_t next_seq, millis start_ms) = 0;
+  /// The events that enter the feed by this time on the match's clock and have not been given yet.
+  virtual std::vector<overlay::event> until(millis match_ms) = 0;
+};
+
+}  // namespace touchline::publishing

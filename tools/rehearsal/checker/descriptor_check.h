@@ -1,0 +1,42 @@
+// Whether one overlay is right for its segment, worked out from what was published and nothing else.
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <string_view>
+
+#include "model/types.h"
+#include "rehearsal/checker/match_facts.h"
+#include "rehearsal/report/counters.h"
+
+namespace touchline::rehearsal {
+
+struct flaw {
+  topic about = topic::bytes;
+  std::string detail;
+};
+
+struct descriptor_verdict {
+  std::optional<flaw> wrong;
+  std::optional<combination> choice;  // nothing if it is plain
+  std::uint64_t feed_seq = 0;
+};
+
+struct descriptor_context {
+  const match_facts& facts;
+  const name_table& names;
+  std::string_view match;
+  const wire::segment& published;
+  /// Incidents above this are new in the segment.
+  std::uint64_t previous_feed_seq = 0;
+  bool check_events = true;
+};
+
+descriptor_verdict check_descriptor(std::string_view descriptor, const descriptor_context& context);
+
+/// Costs as much as making the composite.
+bool proof_holds(std::string_view base, std::string_view descriptor, std::uint32_t rounds,
+                 std::string_view proof);
+
+}  // namespace touchline::rehearsal

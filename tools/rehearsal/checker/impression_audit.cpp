@@ -1,0 +1,165 @@
+#include "rehearsal/checker/impression_audit.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <numeric>
+
+#include "util/json.h"
+
+namespace touchline::rehearsal {
+namespace {
+
+/// Element t is the sum over the ticks before t.
+std::vector<std::uint64_t> sums_before(const counters::counts& by_tick) {
+  std::vector<std::uint64_t> sums(1);
+  for (const auto& [tick, amount] : by_tick) {
+    sums.resize(std::max<std::size_t>(sums.size(), tick + 2));
+    sums[tick + 1] = amount;
+  }
+  std::partial_sum(sums.begin(), sums.end(), sums.begin());
+  return sums;
+}
+
+/// Adjacent runs of one sponsor are joined, so that two spellings of the same impressions compare equal.
+std::string spell(const wire::session_record& session) {
+  std::string text;
+  for (int i = 0; i < session.runs_size(); ++i) {
+    const std::uint32_t first = session.runs(i).first();
+    while (i + 1 < session.runs_size() && session.runs(i + 1).first() == session.runs(i).last() + 1 &&
+           session.runs(i + 1).sponsor() == session.runs(i).sponsor()) {
+      ++i;
+    }
+    text += fmt::format(" {}-{} {};", first, session.runs(i).last(), session.runs(i).sponsor());
+  }
+  return text;
+}
+
+std::optional<wire::session_record> read_runs(std::string_view body) try {
+  const util::json answer = util::json::parse(body);
+  wire::session_record session;
+  for (const util::json& run : answer.at("runs")) {
+    wire::run& added = *session.add_runs();
+    added.set_first(run.at("first").get<std::uint32_t>());
+    added.set_last(run.at("last").get<std::uint32_t>());
+    added.set_sponsor(run.at("sponsor").get<std::string>());
+  }
+  std::ranges::sort(*session.mutable_runs(), {}, &wire::run::first);
+  return session;
+} catch (const util::json::exception&) {
+  return std::nullopt;
+}
+
+}  // namespace
+
+bool read_totals(std::string_view body, totals_reading& reading) try {
+  const util::json answer = util::json::parse(body);
+  answer.at("total").get_to(reading.total);
+  answer.at("complete_as_of").get_to(reading.complete_as_of_ms);
+  answer.at("sponsors").get_to(reading.sponsors);
+  return true;
+} catch (const util::json::exception&) {
+  return false;
+}
+
+void impression_audit::take(totals_reading reading) {
+  std::uint64_t by_sponsor = 0;
+  for (const auto& [sponsor, count] : reading.sponsors) {
+    by_sponsor += count;
+  }
+  if (by_sponsor != reading.total) {
+    convict(fmt::format("{}, but its sponsors add up to {}", describe(reading), by_sponsor));
+  }
+  if (const auto last = last_at_node_.find(reading.node); last != last_at_node_.end()) {
+    const totals_reading& before = readings_[last->second];
+    if (reading.total < before.total && before.received_ms < reading.sent_ms &&
+        !facts_.under_fault(reading.node, before.sent_ms, reading.received_ms)) {
+      convict(fmt::format("{}, down from {}", describe(reading), before.total));
+    }
+  }
+  take_lag(reading.sent_ms, reading.complete_as_of_ms, names_.name(reading.node));
+  if (!readings_.empty()) {
+    readings_.back().sponsors.clear();
+  }
+  last_at_node_[reading.node] = readings_.size();
+  readings_.push_back(std::move(reading));
+}
+
+void impression_audit::take_silence(millis at_ms) {
+  take_lag(at_ms, readings_.empty() ? facts_.start_ms() : readings_.back().complete_as_of_ms,
+           "the last node to answer");
+}
+
+void impression_audit::take_lag(millis at_ms, millis complete_as_of_ms, std::string_view where) {
+  constexpr millis promised_ms = 30'000;
+  const millis lag_ms = at_ms - complete_as_of_ms;
+  lag_max_ms_ = std::max(lag_max_ms_, lag_ms);
+  results_.time(timing::totals_lag, lag_ms, facts_.second(at_ms));
+  if (lag_ms > promised_ms + slack_ms_ && !facts_.origins_lost(complete_as_of_ms, at_ms)) {
+    convict(fmt::format("at {} s the totals of {} were {} ms old", facts_.second(at_ms), where, lag_ms));
+  }
+}
+
+void impression_audit::conclude() {
+  const std::vector<std::uint64_t> acknowledged = sums_before(results_.of(count::acknowledged_at));
+  const std::vector<std::uint64_t> confirmed = sums_before(results_.of(count::confirmed_at));
+  check_last();
+  for (const totals_reading& reading : readings_) {
+    check_bounds(reading, acknowledged, confirmed);
+  }
+}
+
+void impression_audit::check_bounds(const totals_reading& reading,
+                                    const std::vector<std::uint64_t>& acknowledged,
+                                    const std::vector<std::uint64_t>& confirmed) {
+  const auto before = [](const std::vector<std::uint64_t>& sums, std::size_t tick) {
+    return sums[std::min(tick, sums.size() - 1)];
+  };
+  const std::uint64_t least = before(confirmed, facts_.steps(reading.complete_as_of_ms - slack_ms_, tick_ms));
+  const std::uint64_t most = before(acknowledged, facts_.steps(reading.received_ms + slack_ms_, tick_ms) + 1);
+  if (reading.total < least) {
+    convict(fmt::format("{}, but {} were confirmed before its complete_as_of, {} ms earlier",
+                        describe(reading), least, reading.received_ms - reading.complete_as_of_ms));
+  } else if (reading.total > most) {
+    convict(fmt::format("{}, but only {} had been acknowledged", describe(reading), most));
+  }
+}
+
+void impression_audit::check_last() {
+  const std::uint64_t acknowledged = results_.total(count::acknowledged);
+  const std::uint64_t confirmed = results_.total(count::confirmed_at);
+  const totals_reading last = readings_.empty() ? totals_reading{} : readings_.back();
+  if (readings_.empty() || acknowledged != confirmed || acknowledged != last.total) {
+    convict(fmt::format("at the end {} were acknowledged, {} confirmed and {} counted{}", acknowledged,
+                        confirmed, last.total, readings_.empty() ? ", and no node gave totals" : ""));
+    return;
+  }
+  for (int index = 0; index < names_.catalogue().sponsors_size(); ++index) {
+    const std::string& sponsor = names_.catalogue().sponsors(index);
+    const std::uint64_t counted = last.sponsors.contains(sponsor) ? last.sponsors.at(sponsor) : 0;
+    const std::uint64_t owed = results_.at(count::acknowledged, static_cast<std::uint32_t>(index));
+    if (counted != owed) {
+      convict(fmt::format("at the end {} has {} counted, but {} acknowledged", sponsor, counted, owed));
+    }
+  }
+}
+
+void impression_audit::check_session(const wire::session_record& acknowledged, std::string_view body) {
+  ++sessions_checked_;
+  const std::optional<wire::session_record> counted = read_runs(body);
+  if (!counted || spell(*counted) != spell(acknowledged)) {
+    convict(fmt::format("session {} acknowledged{} but is counted with{}", acknowledged.session(),
+                        spell(acknowledged), counted ? spell(*counted) : " no readable answer"));
+  }
+}
+
+void impression_audit::convict(const std::string& detail) {
+  results_.find(topic::impressions, [&] { return detail; });
+}
+
+std::string impression_audit::describe(const totals_reading& reading) const {
+  return fmt::format("at {} s the total of {} was {}", facts_.second(reading.received_ms),
+                     names_.name(reading.node), reading.total);
+}
+
+}  // namespace touchline::rehearsal

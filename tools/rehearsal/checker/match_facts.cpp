@@ -1,0 +1,83 @@
+#include "rehearsal/checker/match_facts.h"
+
+#include <algorithm>
+
+#include "util/json.h"
+
+namespace touchline::rehearsal {
+
+namespace {
+
+bool overlaps(const wire::fault& fault, millis from_ms, millis to_ms) {
+  return fault.from_ms() <= to_ms && (!fault.has_until_ms() || from_ms <= fault.until_ms());
+}
+
+}  // namespace
+
+void match_facts::learn(const wire::news& news) {
+  if (news.has_start_ms()) {
+    start_ms_ = news.start_ms();
+  } else if (news.has_segment()) {
+    segments_.push_back(news.segment());
+  } else if (news.has_incident()) {
+    learn(news.incident());
+  } else if (news.has_off_air()) {
+    off_air_ = true;
+  } else if (news.has_fault()) {
+    faults_[news.fault().id()] = news.fault();
+  }
+}
+
+void match_facts::learn(const wire::incident& incident) {
+  const util::json event = util::json::parse(incident.json());
+  known_incident known{.seq = incident.seq(),
+                       .home = incidents_.empty() ? 0 : incidents_.back().home,
+                       .away = incidents_.empty() ? 0 : incidents_.back().away};
+  for (const auto& [key, value] : event.items()) {
+    known.fields.emplace_back(key, util::dump(value));
+  }
+  if (event.at("type") == "goal") {
+    known.counts_for = event.at("team");
+    ++(known.counts_for == "home" ? known.home : known.away);
+  } else if (event.at("type") == "retract") {
+    const auto cancelled =
+        std::ranges::find(incidents_, event.at("ref").get<std::uint64_t>(), &known_incident::seq);
+    if (cancelled != incidents_.end() && !cancelled->counts_for.empty()) {
+      --(std::exchange(cancelled->counts_for, {}) == "home" ? known.home : known.away);
+    }
+  }
+  incidents_.push_back(std::move(known));
+}
+
+std::uint32_t match_facts::steps(millis at_ms, millis step_ms) const {
+  return start_ms_ == 0 ? 0 : static_cast<std::uint32_t>(std::max<millis>(at_ms - start_ms_, 0) / step_ms);
+}
+
+const wire::segment* match_facts::segment(segment_number number) const {
+  return number < segments_.size() ? &segments_[number] : nullptr;
+}
+
+bool match_facts::under_fault(node_index node, millis from_ms, millis to_ms) const {
+  constexpr millis coming_back_ms = 5000;
+  return std::ranges::any_of(faults_, [&](const auto& entry) {
+    const wire::fault& fault = entry.second;
+    return overlaps(fault, from_ms - coming_back_ms, to_ms) &&
+           std::ranges::find(fault.nodes(), node) != fault.nodes().end();
+  });
+}
+
+bool match_facts::origins_lost(millis from_ms, millis to_ms) const {
+  constexpr millis recovery_ms = 15'000;
+  return std::ranges::any_of(faults_, [&](const auto& entry) {
+    return entry.second.origins_lost() && overlaps(entry.second, from_ms - recovery_ms, to_ms);
+  });
+}
+
+bool match_facts::soon_after_fault(millis at_ms) const {
+  constexpr millis aftermath_ms = 30'000;
+  return std::ranges::any_of(faults_, [&](const auto& entry) {
+    return entry.second.applied_ms() <= at_ms && at_ms <= entry.second.applied_ms() + aftermath_ms;
+  });
+}
+
+}  // namespace touchline::rehearsal

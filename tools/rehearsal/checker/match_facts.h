@@ -1,0 +1,62 @@
+// What a worker has been told happened: the segments and incidents that were published, and the faults.
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <string>
+#include <utility>
+#include <vector>
+
+#include "model/types.h"
+#include "rehearsal/name_table.h"
+#include "rehearsal/wire.pb.h"
+
+namespace touchline::rehearsal {
+
+/// Second 0 comes this long after the first segment, so even seconds fall midway between two bursts.
+constexpr millis lead_in_ms = 1000;
+
+/// A goal, a card or a retraction, with the score once it has happened.
+struct known_incident {
+  std::uint64_t seq = 0;
+  std::vector<std::pair<std::string, std::string>> fields;  // each value as compact JSON
+  std::uint64_t home = 0;
+  std::uint64_t away = 0;
+  std::string counts_for;  // the team, while it is a goal that stands
+};
+
+class match_facts {
+ public:
+  /// Ignores news of other things.
+  void learn(const wire::news& news);
+
+  [[nodiscard]] millis start_ms() const { return start_ms_; }
+  /// Whole steps from the start to this moment.
+  [[nodiscard]] std::uint32_t steps(millis at_ms, millis step_ms) const;
+  [[nodiscard]] std::uint32_t second(millis at_ms) const { return steps(at_ms, 1000); }
+
+  /// Null until its PUT has been confirmed.
+  [[nodiscard]] const wire::segment* segment(segment_number number) const;
+  [[nodiscard]] segment_number segment_count() const { return static_cast<segment_number>(segments_.size()); }
+  [[nodiscard]] bool off_air() const { return off_air_; }
+  [[nodiscard]] const std::vector<known_incident>& incidents() const { return incidents_; }
+
+  /// Whether a fault held this node at any time in the span, or had only just let it go.
+  [[nodiscard]] bool under_fault(node_index node, millis from_ms, millis to_ms) const;
+  /// Whether some fault began in the 30 s before this moment.
+  [[nodiscard]] bool soon_after_fault(millis at_ms) const;
+  /// Whether, at any time in the span, most origins were down or had only just come back. Video may then be
+  /// late.
+  [[nodiscard]] bool origins_lost(millis from_ms, millis to_ms) const;
+
+ private:
+  void learn(const wire::incident& incident);
+
+  millis start_ms_ = 0;
+  bool off_air_ = false;
+  std::vector<wire::segment> segments_;
+  std::vector<known_incident> incidents_;
+  std::map<std::uint32_t, wire::fault> faults_;
+};
+
+}  // namespace touchline::rehearsal

@@ -1,0 +1,50 @@
+// One copy of each distinct base and overlay that a worker has lately received, so that an answer costs two
+// hashes when it is read, and each descriptor is parsed once however many viewers got it.
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+#include <absl/container/inlined_vector.h>
+
+#include <map>
+#include <memory>
+#include <optional>
+#include <string>
+
+#include "model/types.h"
+#include "player/viewer_segment.h"
+#include "rehearsal/checker/descriptor_check.h"
+
+namespace touchline::rehearsal {
+
+/// What a sighting has in place of a combination.
+constexpr std::uint64_t plain_combination = ~std::uint64_t{0};
+
+struct cached_overlay {
+  std::uint64_t digest = 0;  // of the descriptor, the proof and the base
+  std::uint64_t base_digest = 0;
+  shared_bytes base;
+  std::string descriptor;
+  std::string proof;
+  std::optional<descriptor_verdict> verdict;
+  absl::InlinedVector<std::uint16_t, 8> reported_sites;
+};
+
+struct cached_segment {
+  absl::flat_hash_map<std::uint64_t, shared_bytes> bases;
+  absl::flat_hash_map<std::uint64_t, std::shared_ptr<cached_overlay>> overlays;
+};
+
+class overlay_cache {
+ public:
+  std::shared_ptr<cached_overlay> keep(segment_number number, const player::segment_parts& parts);
+  /// Null once it has been forgotten.
+  [[nodiscard]] std::shared_ptr<const cached_overlay> find(segment_number number, std::uint64_t digest) const;
+  void forget_before(segment_number number) {
+    segments_.erase(segments_.begin(), segments_.lower_bound(number));
+  }
+
+ private:
+  std::map<segment_number, cached_segment> segments_;
+};
+
+}  // namespace touchline::rehearsal

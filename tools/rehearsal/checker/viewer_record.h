@@ -1,0 +1,75 @@
+// What the judge remembers of one viewer, and of one answer until it is judged.
+// Times are Unix ms by the coordinator's clock.
+#pragma once
+
+#include <absl/container/inlined_vector.h>
+
+#include <cstdint>
+#include <memory>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "model/types.h"
+#include "rehearsal/checker/overlay_cache.h"
+#include "rehearsal/scenario/audience.h"
+
+namespace touchline::rehearsal {
+
+struct preference_state {
+  std::uint64_t version = 0;
+  combination choice;
+  millis confirmed_ms = 0;
+};
+
+/// A viewer's preferences over time. It makes one change at a time.
+struct preference_history {
+  absl::InlinedVector<preference_state, 1> confirmed;  // from version 0, oldest first
+  /// Changes that may have taken effect under a version that the viewer was never told.
+  std::vector<combination> doubtful;
+
+  /// Why a segment may not carry these, if it was requested or published at `at_ms`. Empty if it may.
+  [[nodiscard]] std::string objection(const preference_state& shown, millis at_ms) const;
+};
+
+/// A request that got no segment.
+struct miss {
+  node_index node = unknown_node;
+  int status = 0;
+  millis at_ms = 0;
+};
+
+struct viewer_record {
+  std::string session;
+  site_id nearest_site = 0;
+  manner habit = manner::live;
+  millis join_sent_ms = 0;
+  millis joined_ms = 0;
+  preference_history preferences;
+  std::vector<miss> misses;  // the last few since the last segment
+
+  // As of the last answer that was judged.
+  segment_number next = 0;
+  node_index node = unknown_node;
+  millis answered_ms = 0;    // 0 before the first
+  millis displaced_ms = 0;   // when a fault last moved it
+  bool catching_up = false;  // since then
+  bool unsettled = false;    // it has had a reason of its own to move
+  bool hurt = false;
+};
+
+struct answer_record {
+  viewer_record* who = nullptr;
+  segment_number number = 0;
+  node_index node = unknown_node;
+  millis asked_ms = 0;
+  millis sent_ms = 0;
+  millis received_ms = 0;
+  std::shared_ptr<cached_overlay> overlay;  // null if the answer has already been found wrong
+  std::optional<preference_state> preferences;
+  std::vector<miss> misses;
+  bool has_receipt = false;
+  bool departure = false;  // not an answer: the viewer left at `received_ms`
+};
+
+}  // namespace touchline::rehearsal

@@ -1,0 +1,50 @@
+// Runs one rehearsal from start to finish: gathers the workers, publishes the match, has the happenings
+// happen, shows progress, waits for the last impression to be counted, and makes the report.
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <optional>
+#include <string>
+
+#include "http/http_client.h"
+#include "local/local_cluster.h"
+#include "rehearsal/scenario/scenario.h"
+#include "util/json.h"
+
+namespace touchline::rehearsal {
+
+struct coordinator_options {
+  std::string scenario_text;
+  resizing changes;
+  ctl::cluster_file cluster;
+  local::local_cluster* own_cluster = nullptr;
+  std::string listen = "127.0.0.1:0";
+  std::size_t workers = 1;
+  bool many_hosts = false;  // so clocks must be measured
+  bool peer = false;
+  millis start_at_ms = 0;  // Unix time of second 0; 0 for as soon as it can
+  std::shared_ptr<io::tls_client> tls;
+  std::vector<std::string> conditions;
+  std::function<void(const std::string& line)> say;
+};
+
+class coordinator {
+ public:
+  /// Throws if the scenario cannot be played on this cluster. The loop must not run after this has gone.
+  coordinator(io::loop& owner, coordinator_options options);
+  ~coordinator();
+
+  /// Where workers reach it.
+  [[nodiscard]] std::uint16_t port() const;
+  /// Runs the loop to the end and returns the report. Throws if the rehearsal could not start.
+  util::json run();
+  /// Ends the play early, and still reports. A second call stops waiting for anything.
+  void cut_short(const std::string& why);
+
+ private:
+  class state;
+  std::unique_ptr<state> state_;
+};
+
+}  // namespace touchline::rehearsal

@@ -1,0 +1,48 @@
+// What the parts of a rehearsal's coordinator share. All of it outlives them.
+#pragma once
+
+#include <functional>
+#include <string>
+#include <vector>
+
+#include "http/http_client.h"
+#include "rehearsal/coordinator/worker_registry.h"
+#include "rehearsal/scenario/scenario.h"
+
+namespace touchline::local {
+class local_cluster;
+}
+
+namespace touchline::rehearsal {
+
+struct coordinator_context {
+  io::loop& loop;
+  const scenario& play;
+  const name_table& names;
+  std::string match;
+  worker_registry& workers;
+  counters& results;
+  http::http_client_options connections;
+  http::http_client& http;
+  local::local_cluster* own_cluster;  // null if someone else started it
+  std::function<void(const std::string& line)> say;
+  /// What was not as the scenario says, or could not be measured.
+  std::vector<std::string> conditions;
+
+  /// A request with the operator's token.
+  void operate(std::string_view verb, node_index node, const std::string& target,
+               http::http_connection::callback done) const {
+    const std::string header = "Authorization: Bearer " + names.file().operator_token + "\r\n";
+    http.send(names.url(node), {.verb = verb, .target = target, .headers = header, .timeout_ms = 3000},
+              std::move(done));
+  }
+  [[nodiscard]] double seconds(millis at_ms) const {
+    return static_cast<double>(at_ms - workers.facts().start_ms()) / 1000;
+  }
+  /// Whether no fault holds it, and it has had time to come back from the last.
+  [[nodiscard]] bool healthy(node_index node) const {
+    return !workers.facts().under_fault(node, loop.wall_ms(), loop.wall_ms());
+  }
+};
+
+}  // namespace touchline::rehearsal

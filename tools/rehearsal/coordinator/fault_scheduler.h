@@ -1,0 +1,72 @@
+// Makes the scenario's happenings happen, on time. Workers hear of a fault before it is applied, so that they
+// can tell whom it displaced. On a cluster that it did not start, it announces each fault ahead for someone
+// else to apply, and has it judged all the same.
+#pragma once
+
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "faults/fault_injector.h"
+#include "model/types.h"
+#include "rehearsal/coordinator/match_publisher.h"
+#include "rehearsal/coordinator/targets.h"
+
+namespace touchline::rehearsal {
+
+/// A happening as it turned out.
+struct happened {
+  action what = action::kill;
+  std::string target;
+  double at_s = 0;
+  std::optional<double> until_s;
+  std::vector<node_index> nodes;
+  bool from_outside = false;
+};
+
+class fault_scheduler {
+ public:
+  /// Throws if a happening cannot be applied on this host.
+  explicit fault_scheduler(coordinator_context& show);
+
+  /// Once the start has been told.
+  void begin(match_publisher& feed);
+  /// Nothing more happens, and what is in force stays.
+  void end() { ended_ = true; }
+  [[nodiscard]] std::vector<happened> history() const;
+
+ private:
+  struct progress {
+    std::optional<victims> hit;
+    wire::fault told;
+    faults::fault_injector::fault_id applied = 0;
+    bool in_force = false;
+    bool begun = false;
+  };
+
+  void at(double at_s, std::function<void()> task);
+  [[nodiscard]] bool from_outside(const happening& what) const;
+  [[nodiscard]] bool running(node_index node) const;
+  victims& aim_at(std::uint32_t index, std::optional<std::size_t> leader = std::nullopt);
+  void remember_disks(std::uint32_t index);
+  void announce(std::uint32_t index);
+  void start(std::uint32_t index);
+  void strike(std::uint32_t index);
+  void undo(std::uint32_t index);
+  void tell_fault(std::uint32_t index);
+  void cue(std::uint32_t index, bool undo);
+  void drain(const victims& hit, std::string_view verb);
+  void operate(const std::string& target, std::size_t attempt);
+  [[nodiscard]] combination unused_combination() const;
+  [[nodiscard]] std::vector<std::string> names_of(const std::vector<node_index>& nodes) const;
+  faults::fault_injector::callback note_problem(std::uint32_t index);
+
+  coordinator_context& show_;
+  match_publisher* feed_ = nullptr;
+  std::unique_ptr<faults::fault_injector> faults_;  // null on someone else's cluster
+  targets targets_;
+  std::vector<progress> progress_;
+  bool ended_ = false;
+};
+
+}  // namespace touchline::rehearsal

@@ -1,0 +1,37 @@
+// Publishes the scenario's match, and tells the workers what each segment must be.
+#pragma once
+
+#include <functional>
+#include <string>
+
+#include "model/types.h"
+#include "publishing/publisher.h"
+#include "rehearsal/checker/feed_log.h"
+#include "rehearsal/coordinator/coordinator_context.h"
+
+namespace touchline::rehearsal {
+
+class match_publisher {
+ public:
+  /// `on_air` runs when the first segment is confirmed, and `off_air` last, with an error or empty text.
+  match_publisher(coordinator_context& show, std::function<void()> on_air,
+                  std::function<void(const std::string&)> off_air);
+
+  publishing::publisher& publisher() { return publisher_; }
+  void score_goal() { events_.add_goal(); }
+
+ private:
+  publishing::publisher_observer observer(std::function<void(const std::string&)> off_air);
+  void segment_sending(segment_number number, millis own_time_ms, bool backlog);
+  void segment_confirmed(segment_number number);
+  void events_sending(std::span<const overlay::event> events);
+
+  coordinator_context& show_;
+  std::function<void()> on_air_;
+  feed_log log_;
+  publishing::synthetic_video video_;
+  publishing::match_generator events_;
+  publishing::publisher publisher_;
+};
+
+}  // namespace touchline::rehearsal

@@ -1,0 +1,104 @@
+#include "rehearsal/coordinator/resource_sampler.h"
+
+#include <absl/strings/numbers.h>
+#include <absl/strings/str_split.h>
+#include <absl/strings/strip.h>
+
+#include <algorithm>
+#include <ctime>
+
+#include "local/local_cluster.h"
+
+namespace touchline::rehearsal {
+
+std::optional<double> read_metric(std::string_view text, std::string_view name) {
+  std::optional<double> sum;
+  for (absl::string_view line : absl::StrSplit(absl::string_view(text.data(), text.size()), '\n')) {
+    double value = 0;
+    if (absl::ConsumePrefix(&line, {name.data(), name.size()}) && line.find_first_of(" {") == 0 &&
+        absl::SimpleAtod(line.substr(line.rfind(' ') + 1), &value)) {
+      sum = sum.value_or(0) + value;
+    }
+  }
+  return sum;
+}
+
+void resource_sampler::growth::take(node_index node, std::optional<double> value) {
+  if (value) {
+    double& before = last.try_emplace(node, *value).first->second;
+    sum = sum.value_or(0) + *value - (*value < before ? 0 : before);
+    before = *value;
+  }
+}
+
+void resource_sampler::scrape() {
+  read_own_cluster();
+  for (node_index node = 0; node < show_.names.file().nodes.size(); ++node) {
+    if (show_.names.file().nodes[node].role != ctl::process_role::etcd) {
+      show_.operate("GET", node, "/metrics",
+                    [this, node](const http::client_response& answer) { take_metrics(node, answer.body); });
+    }
+  }
+}
+
+void resource_sampler::take_metrics(node_index node, std::string_view text) {
+  composites_.take(node, read_metric(text, "touchline_composites_total"));
+  if (show_.own_cluster == nullptr && timer_.pending()) {
+    cpu_s_.take(node, read_metric(text, "process_cpu_seconds_total"));
+    rss_mib_[node] = read_metric(text, "process_resident_memory_bytes").value_or(0) / (1 << 20);
+  }
+}
+
+void resource_sampler::read_own_cluster() {
+  if (show_.own_cluster != nullptr && timer_.pending()) {
+    const local::resource_use use = show_.own_cluster->usage();
+    cpu_s_.take(0, use.cpu_s);
+    rss_mib_[0] = use.rss_mib;
+  }
+}
+
+void resource_sampler::begin() {
+  take_moment();
+}
+
+void resource_sampler::end() {
+  read_own_cluster();
+  timer_.stop();
+}
+
+void resource_sampler::take_moment() {
+  const millis next_ms = show_.workers.facts().start_ms() + 1000 * static_cast<millis>(moments_.size() + 1);
+  timer_.once(std::max<millis>(next_ms - show_.loop.wall_ms(), 0), [this] { take_moment(); });
+  // Even seconds fall between two bursts.
+  const std::size_t scrape_period_s = show_.names.edges().size() <= 100 ? 2 : 10;
+  if (moments_.size() % scrape_period_s == 0) {
+    scrape();
+  }
+  double rss_mib = 0;
+  for (const auto& [node, mib] : rss_mib_) {
+    rss_mib += mib;
+  }
+  if (rss_mib > peak_rss_mib_.value_or(0)) {
+    peak_rss_mib_ = rss_mib;
+  }
+
+  audience_now now = show_.workers.audience();
+  moment& taken = moments_.emplace_back(
+      moment{.viewers = now.viewers,
+             .by_site = std::move(now.by_site),
+             .fullest_machine = std::ranges::max(now.by_node),
+             .server_cpu_s = cpu_s_.sum,
+             .generator_cpu_s = now.cpu_s + static_cast<double>(std::clock()) / CLOCKS_PER_SEC});
+  const std::uint32_t capacity = show_.play.network.capacity;
+  for (site_id site = 0; site < show_.names.site_count(); ++site) {
+    double free_seats = 0;
+    for (const node_index node : show_.names.machines(site)) {
+      taken.machines_over_capacity += now.by_node[node] > capacity ? 1 : 0;
+      free_seats += show_.healthy(node) ? capacity - std::min(capacity, now.by_node[node]) : 0;
+    }
+    taken.most_room = std::max(
+        taken.most_room, free_seats / capacity / static_cast<double>(show_.names.machines(site).size()));
+  }
+}
+
+}  // namespace touchline::rehearsal

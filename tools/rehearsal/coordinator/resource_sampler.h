@@ -1,0 +1,64 @@
+// What is sampled rather than counted: who watches where each second, and the servers' CPU, memory and
+// composites. The servers' counters are read often, so that little is lost with a node that dies.
+#pragma once
+
+#include <map>
+#include <optional>
+#include <string_view>
+#include <vector>
+
+#include "rehearsal/coordinator/coordinator_context.h"
+
+namespace touchline::rehearsal {
+
+struct moment {
+  std::uint64_t viewers = 0;
+  std::vector<std::uint32_t> by_site;
+  std::uint32_t fullest_machine = 0;
+  std::uint32_t machines_over_capacity = 0;
+  /// Seats that are free in the healthy machines of the site with the most, as a share of all its seats.
+  double most_room = 0;
+  std::optional<double> server_cpu_s;
+  double generator_cpu_s = 0;
+};
+
+/// The sum of a metric's samples in Prometheus text.
+std::optional<double> read_metric(std::string_view text, std::string_view name);
+
+class resource_sampler {
+ public:
+  explicit resource_sampler(coordinator_context& show) : show_(show), timer_(show.loop) {}
+
+  /// Reads every node's metrics. The first reading is the zero.
+  void scrape();
+  /// Takes a moment each second from now on.
+  void begin();
+  void end();
+
+  [[nodiscard]] const std::vector<moment>& moments() const { return moments_; }
+  [[nodiscard]] std::optional<double> composites() const { return composites_.sum; }
+  [[nodiscard]] std::optional<double> server_cpu_s() const { return cpu_s_.sum; }
+  [[nodiscard]] std::optional<double> server_rss_mib() const { return peak_rss_mib_; }
+
+ private:
+  /// The growth of a counter over all nodes, each of which may start again from zero.
+  struct growth {
+    std::map<node_index, double> last;
+    std::optional<double> sum;
+    void take(node_index node, std::optional<double> value);
+  };
+
+  void take_moment();
+  void read_own_cluster();
+  void take_metrics(node_index node, std::string_view text);
+
+  coordinator_context& show_;
+  util::timer timer_;
+  std::vector<moment> moments_;
+  growth composites_;
+  growth cpu_s_;
+  std::map<node_index, double> rss_mib_;
+  std::optional<double> peak_rss_mib_;
+};
+
+}  // namespace touchline::rehearsal

@@ -1,0 +1,39 @@
+// Reads the network's impression totals all through a rehearsal, from a different healthy node each time, and
+// at the end asks for the runs of the sampled sessions.
+#pragma once
+
+#include <functional>
+
+#include "rehearsal/checker/impression_audit.h"
+#include "rehearsal/coordinator/coordinator_context.h"
+#include "rehearsal/scenario/rng.h"
+
+namespace touchline::rehearsal {
+
+class totals_poller {
+ public:
+  totals_poller(coordinator_context& show, millis clock_slack_ms);
+
+  void begin();
+  /// Call it once every viewer has left. It waits for totals that are complete as of then, and judges them.
+  void conclude(std::function<void()> done);
+  [[nodiscard]] const impression_audit& audit() const { return audit_; }
+
+ private:
+  node_index any_healthy_node();
+  void read_totals();
+  void check_sessions();
+  void check_session(std::size_t index, int attempt);
+
+  coordinator_context& show_;
+  millis slack_ms_;
+  impression_audit audit_;
+  rng dice_;
+  util::timer timer_;
+  std::function<void()> done_;
+  millis all_left_ms_ = 0;
+  std::size_t sessions_asked_ = 0;
+  bool concluded_ = false;
+};
+
+}  // namespace touchline::rehearsal

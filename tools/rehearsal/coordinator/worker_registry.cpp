@@ -1,0 +1,141 @@
+#include "rehearsal/coordinator/worker_registry.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+namespace touchline::rehearsal {
+
+worker_registry::worker_registry(io::loop& owner, const std::string& listen, std::size_t workers,
+                                 wire::plan plan, const name_table& names, counters& results)
+    : loop_(owner),
+      expected_(workers),
+      plan_(std::move(plan)),
+      names_(names),
+      results_(results),
+      incoming_(names.file().operator_token, message_cipher::direction::to_coordinator),
+      outgoing_(names.file().operator_token, message_cipher::direction::to_worker),
+      overlays_(names, results),
+      server_(owner, {.listen = listen, .max_body_bytes = std::size_t{32} << 20},
+              [this](const http::request& request, http::response_handle asker) { serve(request, asker); }) {}
+
+void worker_registry::tell(wire::news news) {
+  facts_.learn(news);
+  news_.push_back(std::move(news));
+}
+
+void worker_registry::serve(const http::request& request, http::response_handle asker) {
+  const std::optional<std::string> opened = incoming_.open(request.body);
+  wire::report report;
+  if (request.path != exchange_path || !opened || !report.ParseFromString(*opened)) {
+    asker.problem(401,
+                  "This port is for a rehearsal's workers. Start them with the coordinator's cluster file.");
+    return;
+  }
+  wire::reply reply;
+  reply.set_worker(report.worker());
+  reply.set_serial(report.serial());
+  reply.set_now_ms(loop_.wall_ms());
+  if (report.version() != wire_version) {
+    reply.set_refusal("the coordinator is another release of touchline; use the same one everywhere");
+  } else if (!members_.contains(report.worker()) && (members_.size() == expected_ || report.serial() > 1)) {
+    reply.set_refusal(
+        fmt::format("this worker is not one of the coordinator's {}; check --workers", expected_));
+  } else {
+    answer(report, reply);
+  }
+  asker.respond(
+      {.content_type = "application/octet-stream", .body = outgoing_.seal(reply.SerializeAsString())});
+}
+
+void worker_registry::answer(wire::report& report, wire::reply& reply) {
+  const auto [entry, added] = members_.try_emplace(report.worker());
+  member& from = entry->second;
+  from.heard_ms = loop_.now_ms();
+  for (std::size_t i = report.news_seen(); i < news_.size(); ++i) {
+    *reply.add_news() = news_[i];
+  }
+  if (report.serial() > from.latest.serial()) {
+    add_up(report, reply);
+    from.latest = std::move(report);
+  }
+  if (added && members_.size() == expected_) {
+    share_out();
+  }
+  reply.set_refusal(problem_);
+  if (members_.size() == expected_ && from.latest.stage() == wire::waiting) {
+    *reply.mutable_plan() = from.plan;
+  }
+}
+
+void worker_registry::add_up(wire::report& report, wire::reply& reply) {
+  results_.merge(report.tally());
+  for (const wire::sighting& seen : report.sightings()) {
+    if (overlays_.enter(seen,
+                        static_cast<std::uint32_t>(reply.proofs_to_check_size()) < report.proofs_wanted())) {
+      *reply.add_proofs_to_check() = seen;
+    }
+  }
+  sessions_.insert(sessions_.end(), report.sessions().begin(), report.sessions().end());
+  report.clear_tally();
+  report.clear_sightings();
+  report.clear_sessions();
+}
+
+void worker_registry::share_out() {
+  std::uint32_t number = 0;
+  for (auto& [id, each] : members_) {
+    each.plan = plan_;
+    each.plan.set_worker_number(number++);
+  }
+  for (node_index node = 0; node < names_.file().nodes.size(); ++node) {
+    std::vector<wire::part*> players;
+    for (auto& [id, each] : members_) {
+      wire::part* part = each.plan.add_parts();
+      const auto& offered = each.latest.machines();
+      if (offered.empty() || std::ranges::find(offered, names_.name(node)) != offered.end()) {
+        part->set_rank(static_cast<std::uint32_t>(players.size()));
+        players.push_back(part);
+      }
+    }
+    for (wire::part* part : players) {
+      part->set_of(static_cast<std::uint32_t>(players.size()));
+    }
+    if (const auto site = names_.site_of(node); site && players.empty()) {
+      problem_ = fmt::format("no worker plays the viewers of {}; name site {} in a worker's --sites",
+                             names_.name(node), names_.site_name(*site));
+    }
+  }
+}
+
+std::size_t worker_registry::workers_at(wire::stage stage) const {
+  return static_cast<std::size_t>(std::ranges::count_if(
+      members_, [&](const auto& entry) { return entry.second.latest.stage() == stage; }));
+}
+
+std::size_t worker_registry::workers_lost() const {
+  constexpr millis patience_ms = 35'000;
+  return static_cast<std::size_t>(std::ranges::count_if(members_, [&](const auto& entry) {
+    return entry.second.latest.stage() != wire::done && loop_.now_ms() - entry.second.heard_ms > patience_ms;
+  }));
+}
+
+audience_now worker_registry::audience() const {
+  audience_now sum{.by_node = std::vector<std::uint32_t>(names_.file().nodes.size()),
+                   .by_site = std::vector<std::uint32_t>(names_.site_count())};
+  for (const auto& [id, each] : members_) {
+    sum.viewers += each.latest.viewers();
+    sum.cpu_s += each.latest.cpu_s();
+    sum.clock_error_ms = std::max(sum.clock_error_ms, each.latest.clock_error_ms());
+    sum.server_clock_error_ms = std::max(sum.server_clock_error_ms, each.latest.server_clock_error_ms());
+    for (const auto& [node, viewers] : each.latest.viewers_by_node()) {
+      if (const auto site = names_.site_of(node)) {
+        sum.by_node[node] += viewers;
+        sum.by_site[*site] += viewers;
+      }
+    }
+  }
+  return sum;
+}
+
+}  // namespace touchline::rehearsal

@@ -1,0 +1,74 @@
+// The coordinator's end of the workers' line: splits the audience among them, passes on the news, and adds up
+// what they send. A report that is repeated counts once.
+#pragma once
+
+#include <map>
+#include <string>
+#include <vector>
+
+#include "http/http_server.h"
+#include "rehearsal/checker/match_facts.h"
+#include "rehearsal/checker/overlay_register.h"
+#include "rehearsal/coordinator/message_cipher.h"
+
+namespace touchline::rehearsal {
+
+/// The newest that all the workers have said.
+struct audience_now {
+  std::uint64_t viewers = 0;
+  std::vector<std::uint32_t> by_node;
+  std::vector<std::uint32_t> by_site;
+  double cpu_s = 0;
+  millis clock_error_ms = 0;
+  millis server_clock_error_ms = 0;
+};
+
+class worker_registry {
+ public:
+  /// `plan` lacks what differs by worker.
+  worker_registry(io::loop& owner, const std::string& listen, std::size_t workers, wire::plan plan,
+                  const name_table& names, counters& results);
+
+  [[nodiscard]] std::uint16_t port() const { return server_.port(); }
+  void tell(wire::news news);
+  /// All that has been told.
+  [[nodiscard]] const match_facts& facts() const { return facts_; }
+
+  [[nodiscard]] std::size_t workers_at(wire::stage stage) const;
+  /// Those that have been silent for too long, and were not done.
+  [[nodiscard]] std::size_t workers_lost() const;
+  /// Why the rehearsal cannot go on with these workers, or empty text.
+  [[nodiscard]] const std::string& problem() const { return problem_; }
+  [[nodiscard]] audience_now audience() const;
+  [[nodiscard]] const overlay_register& overlays() const { return overlays_; }
+  [[nodiscard]] const std::vector<wire::session_record>& sessions() const { return sessions_; }
+
+ private:
+  struct member {
+    wire::report latest;  // without what has been added up
+    wire::plan plan;
+    millis heard_ms = 0;
+  };
+
+  void serve(const http::request& request, http::response_handle asker);
+  void answer(wire::report& report, wire::reply& reply);
+  void add_up(wire::report& report, wire::reply& reply);
+  void share_out();
+
+  io::loop& loop_;
+  std::size_t expected_;
+  wire::plan plan_;
+  const name_table& names_;
+  counters& results_;
+  message_cipher incoming_;
+  message_cipher outgoing_;
+  overlay_register overlays_;
+  match_facts facts_;
+  std::vector<wire::news> news_;
+  std::map<std::uint64_t, member> members_;
+  std::vector<wire::session_record> sessions_;
+  std::string problem_;
+  http::http_server server_;
+};
+
+}  // namespace touchline::rehearsal

@@ -1,0 +1,90 @@
+// One person in the audience: a viewer with habits, which hands all that it sees to the judge.
+#pragma once
+
+#include <absl/container/inlined_vector.h>
+
+#include <functional>
+#include <optional>
+
+#include "model/types.h"
+#include "player/viewer.h"
+#include "rehearsal/checker/response_checker.h"
+#include "rehearsal/load/clocks.h"
+
+namespace touchline::rehearsal {
+
+/// What a worker's spectators share. All of it outlives them.
+struct viewer_context {
+  const scenario& play;
+  const audience& people;
+  const name_table& names;
+  const match_facts& facts;
+  player::viewer_group& group;
+  clocks& time;
+  response_checker& referee;
+  counters& results;
+  bool peer = false;
+  std::uint32_t watching = 0;
+  std::uint64_t unconfirmed = 0;  // acknowledgements
+};
+
+class virtual_viewer final : private player::viewer_observer {
+ public:
+  static combination first_choice(const viewer_context& shared, site_id nearest, const rng& own);
+
+  virtual_viewer(viewer_context& shared, site_id nearest, rng own);
+
+  /// Returns how long it means to stay.
+  millis arrive();
+  void leave();
+  void leave(bool goodbye);
+
+  /// These do nothing unless it is watching.
+  void change_to(combination choice);
+  void change_anyhow(rng& from);
+  void lose_connection();
+
+  [[nodiscard]] const viewer_record& record() const { return record_; }
+  [[nodiscard]] wire::session_record acknowledged_runs() const;
+
+ private:
+  struct run {
+    segment_number first = 0;
+    segment_number last = 0;
+    std::uint16_t sponsor = 0;
+  };
+  enum stream : std::uint8_t { tastes, changes, stalls, doors, repeats, stay, farewell, devices, member_id };
+
+  std::string door(unsigned attempt) override;
+  void joined(std::string_view session, std::string_view origin, segment_number next) override;
+  void join_failed(int status, std::string_view detail) override;
+  void delivered(const player::delivery& answer) override;
+  void undelivered(segment_number number, int status, std::string_view origin) override;
+  void listed(const player::playlist_span& span, millis sent_ms, std::string_view origin) override;
+  void acknowledged(segment_number number, std::string_view sponsor) override;
+  void confirmed(segment_number number) override;
+  void confirmed_unasked(segment_number number) override;
+
+  static manner draw_manner(const viewer_context& shared, rng own);
+  void plan_change(std::uint32_t nth);
+  void plan_stall(std::uint32_t nth);
+  void send_change();
+  void change_confirmed(combination choice, std::uint64_t version, bool retried, millis sent_ms);
+  [[nodiscard]] std::string peer_path(combination choice) const;
+  void complain(topic about, std::string_view origin, std::string_view what);
+
+  viewer_context& ground_;
+  rng dice_;
+  viewer_record record_;
+  player::viewer viewer_;
+  util::timer change_timer_;
+  util::timer stall_timer_;
+  absl::InlinedVector<run, 1> runs_;
+  std::optional<combination> wanted_;  // a change that has not been sent yet
+  segment_number listed_end_ = 0;
+  bool refused_ = false;  // the last attempt to join was, so the next starts the clock again
+  bool changing_ = false;
+  bool present_ = false;  // it has joined and not left
+};
+
+}  // namespace touchline::rehearsal

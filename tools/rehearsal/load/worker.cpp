@@ -1,0 +1,110 @@
+#include "rehearsal/load/worker.h"
+
+#include <fmt/format.h>
+
+#include "rehearsal/coordinator/message_cipher.h"
+#include "rehearsal/load/worker_run.h"
+
+namespace touchline::rehearsal {
+namespace {
+
+constexpr millis report_period_ms = 250;
+constexpr millis first_contact_patience_ms = 600'000;
+constexpr millis patience_ms = 30'000;
+
+}  // namespace
+
+class worker::state {
+ public:
+  state(io::loop& owner, worker_options options, std::function<void(const std::string&)> done)
+      : loop_(owner),
+        options_(std::move(options)),
+        done_(std::move(done)),
+        outgoing_(options_.cluster.operator_token, message_cipher::direction::to_coordinator),
+        incoming_(options_.cluster.operator_token, message_cipher::direction::to_worker),
+        line_(owner, options_.coordinator),
+        timer_(owner),
+        give_up_ms_(owner.now_ms() + first_contact_patience_ms) {
+    timer_.once(0, [this] { report(); });
+  }
+
+ private:
+  void report() {
+    wire::report next;
+    next.set_version(wire_version);
+    next.set_worker(id_);
+    next.set_serial(++serial_);
+    next.set_news_seen(news_seen_);
+    if (!shift_) {
+      next.mutable_machines()->Assign(options_.machines.begin(), options_.machines.end());
+    }
+    if (shift_) {
+      shift_->fill(next);
+    }
+    last_report_ = next.stage() == wire::done;
+    unanswered_ = outgoing_.seal(next.SerializeAsString());
+    send();
+  }
+
+  void send() {
+    line_.send({.verb = "POST", .target = exchange_path, .body = unanswered_},
+               [this, sent_ms = loop_.wall_ms()](const http::client_response& answer) {
+                 answered(answer, sent_ms);
+               });
+  }
+
+  void answered(const http::client_response& answer, millis sent_ms) {
+    const millis received_ms = loop_.wall_ms();
+    const std::optional<std::string> opened = incoming_.open(answer.body);
+    if (wire::reply reply;
+        opened && reply.ParseFromString(*opened) && reply.worker() == id_ && reply.serial() == serial_) {
+      coordinator_clock_.sample(sent_ms, reply.now_ms(), received_ms);
+      give_up_ms_ = loop_.now_ms() + patience_ms;
+      hear(reply);
+    } else if (answer.status == 401) {
+      done_("the coordinator has another cluster's keys; give both the same cluster file");
+    } else if (loop_.now_ms() > give_up_ms_) {
+      done_(fmt::format("no coordinator answers at {}: {}", options_.coordinator, answer.error));
+    } else {
+      timer_.once(report_period_ms, [this] { send(); });
+    }
+  }
+
+  void hear(const wire::reply& reply) {
+    if (!reply.refusal().empty() || last_report_) {
+      done_(reply.refusal());
+      return;
+    }
+    if (!shift_ && reply.has_plan()) {
+      shift_ = std::make_unique<worker_run>(loop_, options_, reply.plan(), coordinator_clock_);
+    }
+    if (shift_) {
+      shift_->hear(reply);
+      news_seen_ += static_cast<std::uint32_t>(reply.news_size());
+    }
+    timer_.once(report_period_ms, [this] { report(); });
+  }
+
+  io::loop& loop_;
+  worker_options options_;
+  std::function<void(const std::string&)> done_;
+  message_cipher outgoing_;
+  message_cipher incoming_;
+  http::http_connection line_;
+  util::timer timer_;
+  clock_offset coordinator_clock_;
+  std::unique_ptr<worker_run> shift_;
+  std::string unanswered_;
+  std::uint64_t id_ = util::random_u64();
+  std::uint64_t serial_ = 0;
+  std::uint32_t news_seen_ = 0;
+  millis give_up_ms_;
+  bool last_report_ = false;
+};
+
+worker::worker(io::loop& owner, worker_options options, std::function<void(const std::string&)> done)
+    : state_(std::make_unique<state>(owner, std::move(options), std::move(done))) {}
+
+worker::~worker() = default;
+
+}  // namespace touchline::rehearsal

@@ -1,0 +1,46 @@
+// What a worker does once it has its plan: plays its viewers, judges their answers between bursts, and times
+// its own loop, so that a report can tell when the load generator was the bottleneck.
+#pragma once
+
+#include "rehearsal/checker/proof_checker.h"
+#include "rehearsal/load/viewer_pool.h"
+#include "rehearsal/load/worker.h"
+
+namespace touchline::rehearsal {
+
+class worker_run {
+ public:
+  worker_run(io::loop& owner, const worker_options& options, const wire::plan& plan,
+             const clock_offset& coordinator);
+
+  void hear(const wire::reply& reply);
+  /// Adds everything since the last report.
+  void fill(wire::report& report);
+
+ private:
+  void tick();
+  void judge_some();
+  [[nodiscard]] bool finished() const;
+
+  io::loop& loop_;
+  scenario play_;
+  name_table names_;
+  audience people_;
+  match_facts facts_;
+  counters results_;
+  player::viewer_group group_;
+  clocks time_;
+  response_checker referee_;
+  proof_checker proofs_;
+  viewer_context ground_;
+  viewer_pool stand_;
+  std::vector<site_id> sites_;
+  util::timer tick_timer_;
+  util::timer judge_timer_;
+  millis ticked_ms_;
+  millis told_until_ms_ = 0;  // the news is complete up to here
+  millis finish_ms_ = 0;      // when it was told to finish
+  bool emptied_ = false;
+};
+
+}  // namespace touchline::rehearsal

@@ -1,0 +1,111 @@
+#include "rehearsal/name_table.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <cmath>
+#include <numeric>
+#include <stdexcept>
+
+namespace touchline::rehearsal {
+namespace {
+
+template <class Index>
+Index index_of(const google::protobuf::RepeatedPtrField<std::string>& names) {
+  Index places;
+  for (const std::string& name : names) {
+    places.emplace(name, places.size());
+  }
+  return places;
+}
+
+std::optional<std::uint32_t> place_in(const auto& places, std::string_view name) {
+  const auto found = places.find(absl::string_view(name.data(), name.size()));
+  return found == places.end() ? std::nullopt : std::optional(found->second);
+}
+
+std::vector<site_id> nearest_first(const std::vector<ctl::site_record>& sites, site_id from) {
+  std::vector<site_id> order(sites.size());
+  std::iota(order.begin(), order.end(), 0);
+  std::ranges::sort(order, {}, [&](site_id to) {
+    return std::pair(to == from ? -1 : std::hypot(sites[to].x - sites[from].x, sites[to].y - sites[from].y),
+                     to);
+  });
+  return order;
+}
+
+}  // namespace
+
+name_table::name_table(ctl::cluster_file file, model::catalogue choices)
+    : file_(std::move(file)),
+      choices_(std::move(choices)),
+      languages_(index_of<index>(choices_.languages())),
+      stats_(index_of<index>(choices_.stats())),
+      sponsors_(index_of<index>(choices_.sponsors())) {
+  list_nodes();
+  if (edges_.empty() || origins_.empty() || std::ranges::any_of(machines_, &std::vector<node_index>::empty)) {
+    throw std::runtime_error("the cluster file needs an origin, and an edge in every site");
+  }
+  for (site_id site = 0; site < site_count(); ++site) {
+    nearness_.push_back(nearest_first(file_.sites, site));
+  }
+}
+
+void name_table::list_nodes() {
+  sites_of_nodes_.resize(file_.nodes.size());
+  for (node_index node = 0; node < file_.nodes.size(); ++node) {
+    const ctl::node_record& record = file_.nodes[node];
+    urls_.emplace(record.url, node);
+    if (record.role == ctl::process_role::origin) {
+      origins_.push_back(node);
+    } else if (record.role == ctl::process_role::edge) {
+      const auto site = static_cast<site_id>(
+          std::ranges::find(file_.sites, record.site, &ctl::site_record::name) - file_.sites.begin());
+      if (site == file_.sites.size()) {
+        file_.sites.push_back({.name = record.site});
+      }
+      machines_.resize(file_.sites.size());
+      machines_[site].push_back(node);
+      sites_of_nodes_[node] = site;
+      edges_.push_back(node);
+    }
+  }
+}
+
+node_index name_table::node_at(std::string_view origin) const {
+  return place_in(urls_, origin).value_or(unknown_node);
+}
+
+std::string_view name_table::name(node_index node) const {
+  return node < file_.nodes.size() ? std::string_view(file_.nodes[node].name) : "an unlisted node";
+}
+
+std::optional<site_id> name_table::site_of(node_index node) const {
+  return node < sites_of_nodes_.size() ? sites_of_nodes_[node] : std::nullopt;
+}
+
+std::optional<combination> name_table::find(const player::choice_names& names) const {
+  const auto language = place_in(languages_, names.language);
+  const auto stats = place_in(stats_, names.stats);
+  const auto sponsor = find_sponsor(names.sponsor);
+  if (!language || !stats || !sponsor) {
+    return std::nullopt;
+  }
+  return combination{static_cast<std::uint16_t>(*language), static_cast<std::uint16_t>(*stats), *sponsor};
+}
+
+std::optional<std::uint16_t> name_table::find_sponsor(std::string_view name) const {
+  return place_in(sponsors_, name);
+}
+
+player::choice_names name_table::names(combination choice) const {
+  return {choices_.languages(choice.language), choices_.stats(choice.stats),
+          choices_.sponsors(choice.sponsor)};
+}
+
+std::string name_table::describe(combination choice) const {
+  const auto [language, stats, sponsor] = names(choice);
+  return fmt::format("{}/{}/{}", language, stats, sponsor);
+}
+
+}  // namespace touchline::rehearsal

@@ -1,0 +1,268 @@
+#include "rehearsal/report/report.h"
+
+#include <algorithm>
+#include <cmath>
+
+#include "rehearsal/report/report_text.h"
+
+namespace touchline::rehearsal {
+namespace {
+
+using util::json;
+
+template <class Number>
+json or_null(std::optional<Number> value) {
+  return value ? json(*value) : json(nullptr);
+}
+
+json rounded(std::optional<double> value, double steps = 1000) {
+  return value ? json(std::round(*value * steps) / steps) : json(nullptr);
+}
+
+double share(std::uint64_t part, std::uint64_t whole) {
+  return whole == 0 ? 0 : static_cast<double>(part) / static_cast<double>(whole);
+}
+
+json percentiles(const histogram& waits) {
+  return {{"p50", or_null(waits.quantile(0.5))},
+          {"p99", or_null(waits.quantile(0.99))},
+          {"p999", or_null(waits.quantile(0.999))},
+          {"max", or_null(waits.quantile(1))},
+          {"count", waits.count()}};
+}
+
+std::optional<millis> worse(std::optional<millis> a, std::optional<millis> b) {
+  return a && b ? std::max(a, b) : std::nullopt;
+}
+
+std::optional<millis> worst_site_p99_ms(const counters& results) {
+  std::optional<millis> worst = 0;
+  for (const auto& [site, waits] : results.of(timing::site)) {
+    worst = worse(worst, waits.quantile(0.99));
+  }
+  return worst;
+}
+
+/// Null too if nothing was timed under this index.
+json quantile_at(const counters& results, timing what, std::uint32_t index, double share_of) {
+  const auto found = results.of(what).find(index);
+  return found == results.of(what).end() ? json() : or_null(found->second.quantile(share_of));
+}
+
+template <class Each>
+json series(std::size_t length, Each value_at) {
+  json values = json::array();
+  for (std::uint32_t index = 0; index < length; ++index) {
+    values.push_back(value_at(index));
+  }
+  return values;
+}
+
+json by_second(const evidence& from) {
+  const std::vector<moment>& moments = from.sampled.moments();
+  const counters& results = from.show.results;
+  const auto sampled = [&](auto member) {
+    return series(moments.size(), [&](std::uint32_t second) { return moments[second].*member; });
+  };
+  const auto counted = [&](count what) {
+    return series(moments.size(), [&](std::uint32_t second) { return results.at(what, second); });
+  };
+  json sites = json::object();
+  for (site_id site = 0; site < from.show.names.site_count(); ++site) {
+    sites[from.show.names.site_name(site)] =
+        series(moments.size(), [&](std::uint32_t second) { return moments[second].by_site[site]; });
+  }
+  return {
+      {"viewers", sampled(&moment::viewers)},
+      {"viewers_by_site", std::move(sites)},
+      {"fullest_machine", sampled(&moment::fullest_machine)},
+      {"machines_over_capacity", sampled(&moment::machines_over_capacity)},
+      {"answers", counted(count::answers)},
+      {"plain", counted(count::plain)},
+      {"joins", counted(count::joins)},
+      {"joins_refused", counted(count::joins_refused)},
+      {"moves", counted(count::moves)},
+      {"failed_requests", counted(count::failures)},
+      {"totals_lag_ms",
+       series(moments.size(),
+              [&](std::uint32_t second) { return quantile_at(results, timing::totals_lag, second, 1); })},
+      {"first_segment_p99_ms", series(moments.size(),
+                                      [&](std::uint32_t second) {
+                                        return quantile_at(results, timing::first_segment, second, 0.99);
+                                      })},
+      {"server_cpu_s",
+       series(moments.size(), [&](std::uint32_t second) { return rounded(moments[second].server_cpu_s); })},
+      {"generator_cpu_s", series(moments.size(), [&](std::uint32_t second) {
+         return rounded(moments[second].generator_cpu_s);
+       })}};
+}
+
+json by_segment(const evidence& from) {
+  const match_facts& facts = from.show.workers.facts();
+  const counters& results = from.show.results;
+  const auto timed = [&](timing what, double share_of) {
+    return series(facts.segment_count(),
+                  [&](std::uint32_t n) { return quantile_at(results, what, n, share_of); });
+  };
+  return {
+      {"at_s", series(facts.segment_count(),
+                      [&](std::uint32_t n) { return from.show.seconds(facts.segment(n)->published_ms()); })},
+      {"due", series(facts.segment_count(), [&](std::uint32_t n) { return results.at(count::due, n); })},
+      {"combinations", series(facts.segment_count(),
+                              [&](std::uint32_t n) { return from.show.workers.overlays().servings(n); })},
+      {"publish_ms", timed(timing::publish, 1)},
+      {"generator_lag_max_ms", timed(timing::loop_lag, 1)},
+      {"wait_p50_ms", timed(timing::headline, 0.5)},
+      {"wait_p99_ms", timed(timing::headline, 0.99)},
+      {"wait_max_ms", timed(timing::headline, 1)}};
+}
+
+/// Seats whose viewers left without a word stay taken for 30 s, and counts are a second old, so only room
+/// that is ample and has lasted counts as room.
+std::uint64_t joins_refused_with_room(const evidence& from) {
+  constexpr double ample_share = 0.05;
+  const std::vector<moment>& moments = from.sampled.moments();
+  std::uint64_t refused = 0;
+  for (std::uint32_t second = 0; second + 2 < moments.size(); ++second) {
+    const bool room = std::min(moments[second].most_room, moments[second + 2].most_room) > ample_share;
+    refused += room ? from.show.results.at(count::joins_refused, second) : 0;
+  }
+  return refused;
+}
+
+json happenings(const evidence& from) {
+  constexpr double settled_s = 10;
+  const std::vector<moment>& moments = from.sampled.moments();
+  json all = json::array();
+  for (const happened& each : from.history) {
+    json& entry = all.emplace_back(json{{"do", name_of(each.what)},
+                                        {"target", each.target},
+                                        {"at_s", rounded(each.at_s)},
+                                        {"until_s", rounded(each.until_s)},
+                                        {"from_outside", each.from_outside}});
+    // A moment shows the answers of about a second before it.
+    const auto later = static_cast<std::size_t>(std::ceil(each.at_s + settled_s)) + 1;
+    if (hits_machines(each.what) && later < moments.size()) {
+      entry["fullest_machine_after_10_s"] = moments[later].fullest_machine;
+      entry["machines_over_capacity_after_10_s"] = moments[later].machines_over_capacity;
+    }
+  }
+  return all;
+}
+
+json generator(const evidence& from) {
+  const std::vector<moment>& moments = from.sampled.moments();
+  const audience_now last = from.show.workers.audience();
+  const std::uint64_t checked = from.show.results.total(count::proofs_checked);
+  return {{"workers", from.workers},
+          {"cpu_s",
+           rounded(moments.empty() ? 0 : moments.back().generator_cpu_s - moments.front().generator_cpu_s)},
+          {"loop_lag_ms", percentiles(from.show.results.total(timing::loop_lag))},
+          {"distinct_overlays", from.show.workers.overlays().overlays()},
+          {"proofs_checked", checked},
+          {"proofs_checked_share", rounded(share(checked, from.show.workers.overlays().overlays()))},
+          {"wait_clock_error_ms", last.server_clock_error_ms},
+          {"from_publish_clock_error_ms", last.clock_error_ms}};
+}
+
+json findings(const counters& results) {
+  json all = json::array();
+  for (const counters::note& note : results.notes()) {
+    all.push_back({{"kind", topic_names.at(static_cast<std::size_t>(note.about))}, {"detail", note.text}});
+  }
+  return all;
+}
+
+json violations(const counters& results) {
+  json counts = json::object();
+  for (std::size_t kind = 0; kind < violation_kinds; ++kind) {
+    counts[topic_names.at(kind)] = results.found(static_cast<topic>(kind));
+  }
+  return counts;
+}
+
+json other_answers(const counters& results) {
+  const counters::counts& by_status = results.of(count::undelivered);
+  json counts = json::object();
+  for (const auto& [status, amount] : std::map(by_status.begin(), by_status.end())) {
+    counts[status == 0 ? "none" : std::to_string(status)] = amount;
+  }
+  return counts;
+}
+
+json impressions(const evidence& from) {
+  const totals_reading* last = from.audit.latest();
+  return {{"acknowledged", from.show.results.total(count::acknowledged)},
+          {"confirmed", from.show.results.total(count::confirmed_at)},
+          {"counted", last == nullptr ? json(nullptr) : json(last->total)},
+          {"lag_max_s", static_cast<double>(from.audit.lag_max_ms()) / 1000},
+          {"sessions_checked", from.audit.sessions_checked()}};
+}
+
+}  // namespace
+
+std::optional<millis> worst_window_p99_ms(const counters& results, segment_number segments) {
+  constexpr segment_number window = 10'000 / segment_period_ms;
+  std::optional<millis> worst = 0;
+  for (segment_number first = 0; first == 0 || first + window <= segments; ++first) {
+    worst = worse(worst, results.span(timing::headline, first, first + window).quantile(0.99));
+  }
+  return worst;
+}
+
+json make_report(const evidence& from) {
+  const counters& results = from.show.results;
+  const std::vector<moment>& moments = from.sampled.moments();
+  const auto timed = [&](timing what) { return percentiles(results.total(what)); };
+  const std::uint64_t due = results.total(count::due);
+  const auto servings = static_cast<double>(from.show.workers.overlays().servings());
+  const std::optional<double> composites = from.sampled.composites();
+  return {
+      {"format", 1},
+      {"scenario", scenario_json(from.show.play)},
+      {"match", from.show.match},
+      {"complete", from.complete},
+      {"start_ms", from.show.workers.facts().start_ms()},
+      {"worst_window_p99_ms",
+       or_null(worst_window_p99_ms(results, from.show.workers.facts().segment_count()))},
+      {"wait_ms", timed(timing::site)},
+      {"worst_site_p99_ms", or_null(worst_site_p99_ms(results))},
+      {"from_publish_p99_ms", timed(timing::from_publish)["p99"]},
+      {"displaced_max_ms", timed(timing::displaced)["max"]},
+      {"displaced_viewers", results.total(count::displaced)},
+      {"bystanders_hurt", results.found(topic::bystander)},
+      {"first_segment_p99_ms", timed(timing::first_segment)["p99"]},
+      {"due", due},
+      {"on_time_share", share(results.total(count::on_time), due)},
+      {"plain_share", share(results.total(count::plain), results.total(count::answers))},
+      {"joins_refused", results.total(count::joins_refused)},
+      {"joins_refused_with_room", joins_refused_with_room(from)},
+      {"peak_viewers", moments.empty() ? 0 : std::ranges::max(moments, {}, &moment::viewers).viewers},
+      {"impressions", impressions(from)},
+      {"composites_per_combination",
+       rounded(composites && servings > 0 ? std::optional(*composites / servings) : std::nullopt)},
+      {"server_cpu_s", rounded(from.sampled.server_cpu_s())},
+      {"server_rss_mib", rounded(from.sampled.server_rss_mib(), 10)},
+      {"violations", violations(results)},
+      {"answers", results.total(count::answers)},
+      {"plain_answers", results.total(count::plain)},
+      {"answers_without_preferences", results.total(count::unsure)},
+      {"other_answers", other_answers(results)},
+      {"moves", results.total(count::moves)},
+      {"video_wait_ms", timed(timing::video)},
+      {"stock_wait_ms", timed(timing::stock)},
+      {"slow_wait_ms", timed(timing::slow)},
+      {"backlog_wait_ms", timed(timing::backlog)},
+      {"publish_ms", timed(timing::publish)},
+      {"join_ms", timed(timing::join)},
+      {"preference_change_ms", timed(timing::change)},
+      {"generator", generator(from)},
+      {"conditions", from.show.conditions},
+      {"happenings", happenings(from)},
+      {"findings", findings(results)},
+      {"by_second", by_second(from)},
+      {"by_segment", by_segment(from)},
+  };
+}
+
+}  // namespace touchline::rehearsal

@@ -1,0 +1,29 @@
+// A rehearsal's results, as JSON.
+#pragma once
+
+#include <string>
+
+#include "model/types.h"
+#include "rehearsal/checker/impression_audit.h"
+#include "rehearsal/coordinator/fault_scheduler.h"
+#include "rehearsal/coordinator/resource_sampler.h"
+#include "util/json.h"
+
+namespace touchline::rehearsal {
+
+struct evidence {
+  const coordinator_context& show;
+  const resource_sampler& sampled;
+  const impression_audit& audit;
+  std::vector<happened> history;
+  std::size_t workers = 0;
+  bool complete = true;  // false if it was cut short, or a worker's records are missing
+};
+
+/// The wait of the slowest 1% in the worst five consecutive segments. Nothing if over 1% of some never
+/// arrived.
+std::optional<millis> worst_window_p99_ms(const counters& results, segment_number segments);
+
+util::json make_report(const evidence& from);
+
+}  // namespace touchline::rehearsal

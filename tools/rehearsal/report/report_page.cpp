@@ -1,0 +1,174 @@
+// The report as one page: the verdict, the main figures, plots over time, and then everything in words.
+#include <fmt/format.h>
+
+#include "embedded/report_style.h"
+#include "rehearsal/report/plot.h"
+#include "rehearsal/report/report_text.h"
+
+namespace touchline::rehearsal {
+namespace {
+
+using util::json;
+
+plot_line each_second(std::string name, const json& values, double scale = 1) {
+  plot_line line{.name = std::move(name)};
+  for (const json& value : values) {
+    line.at_s.push_back(static_cast<double>(line.at_s.size()));
+    line.values.push_back(value.is_number() ? std::optional(value.get<double>() * scale) : std::nullopt);
+  }
+  return line;
+}
+
+plot_line each_segment(std::string name, const json& segments, std::string_view key) {
+  plot_line line = each_second(std::move(name), segments[key]);
+  segments["at_s"].get_to(line.at_s);
+  return line;
+}
+
+/// A running total that is read now and then, as a rate.
+plot_line rate(std::string name, const json& totals) {
+  plot_line line{.name = std::move(name)};
+  for (std::size_t from = 0, to = 2; to < totals.size(); to += 2) {
+    if (totals[from].is_number() && totals[to].is_number() && totals[to] != totals[from]) {
+      line.at_s.push_back(static_cast<double>(to));
+      line.values.emplace_back((totals[to].get<double>() - totals[from].get<double>()) /
+                               static_cast<double>(to - from));
+    }
+    from = totals[to] != totals[from] ? to : from;
+  }
+  return line;
+}
+
+/// Answers come in a burst every other second, so two seconds are taken together.
+plot_line per_second(std::string name, const json& counts) {
+  plot_line line{.name = std::move(name)};
+  for (std::size_t second = 0; second + 1 < counts.size(); second += 2) {
+    line.at_s.push_back(static_cast<double>(second + 1));
+    line.values.emplace_back((counts[second].get<double>() + counts[second + 1].get<double>()) / 2);
+  }
+  return line;
+}
+
+std::vector<plot> plots(const json& report) {
+  const json& seconds = report["by_second"];
+  const json& segments = report["by_segment"];
+  const json& network = report["scenario"]["network"];
+  const auto capacity = network["capacity"].get<double>();
+  plot sites{.title = "Viewers by site",
+             .limit = capacity * network["machines_per_site"].get<double>(),
+             .limit_name = "capacity"};
+  for (const auto& [name, viewers] : seconds["viewers_by_site"].items()) {
+    sites.lines.push_back(each_second(name, viewers));
+  }
+  return {
+      {"Wait for each segment, ms (a gap: plain, missing or none due)",
+       {each_segment("p99", segments, "wait_p99_ms"), each_segment("longest", segments, "wait_max_ms"),
+        each_segment("median", segments, "wait_p50_ms")},
+       300,
+       "on time"},
+      std::move(sites),
+      {"Segments and joins a second",
+       {per_second("segments", seconds["answers"]), per_second("plain", seconds["plain"]),
+        per_second("joins", seconds["joins"]), per_second("joins refused", seconds["joins_refused"])}},
+      {"Viewers at the fullest machine",
+       {each_second("viewers", seconds["fullest_machine"])},
+       capacity,
+       "capacity"},
+      {"Moves and failed requests a second",
+       {each_second("moves", seconds["moves"]),
+        each_second("failed or redirected", seconds["failed_requests"])}},
+      {"Age of the impression totals, s", {each_second("age", seconds["totals_lag_ms"], 1e-3)}, 5, "goal"},
+      {"Time to publish a segment, ms", {each_segment("until confirmed", segments, "publish_ms")}},
+      {"Cores in use",
+       {rate("servers", seconds["server_cpu_s"]), rate("load generator", seconds["generator_cpu_s"])}},
+  };
+}
+
+std::vector<plot_band> bands(const json& report) {
+  std::vector<plot_band> all;
+  for (const json& each : report["happenings"]) {
+    const auto at_s = each["at_s"].get<double>();
+    all.push_back({each["do"].get<std::string>(), at_s,
+                   each["until_s"].is_number() ? each["until_s"].get<double>() : at_s});
+  }
+  return all;
+}
+
+std::string tiles(const json& report) {
+  std::string html;
+  const auto tile = [&](std::string_view name, const std::string& value, bool good) {
+    html += fmt::format(R"(<div><small>{}</small><strong class="{}">{}</strong></div>)", name,
+                        good ? "" : "bad", value);
+  };
+  const auto wait = [&](std::string_view name, std::string_view key, double goal_ms) {
+    const json& value = report[key];
+    tile(name, value.is_null() ? "never" : util::dump(value) + " ms", value.is_number() && value <= goal_ms);
+  };
+  const json& counts = report["impressions"];
+  wait("Headline wait", "worst_window_p99_ms", 300);
+  wait("Displaced, at worst", "displaced_max_ms", 1200);
+  tile("Peak viewers", util::dump(report["peak_viewers"]), true);
+  tile("On time", fmt::format("{:.2f}%", 100 * report["on_time_share"].get<double>()),
+       report["on_time_share"] >= 0.99);
+  tile("Plain", fmt::format("{:.2f}%", 100 * report["plain_share"].get<double>()),
+       report["plain_share"] == 0);
+  tile("Joins refused", util::dump(report["joins_refused"]), report["joins_refused_with_room"] == 0);
+  tile("Bystanders hurt", util::dump(report["bystanders_hurt"]), report["bystanders_hurt"] == 0);
+  tile("Impressions counted", util::dump(counts["counted"]), counts["counted"] == counts["acknowledged"]);
+  return html;
+}
+
+std::string list(std::string_view title, const json& entries, std::string (*in_words)(const json&)) {
+  std::string items;
+  for (const json& entry : entries) {
+    items += "<li>" + escape_html(in_words(entry)) + "</li>";
+  }
+  return items.empty() ? "" : fmt::format("<section><h2>{}</h2><ul>{}</ul></section>", title, items);
+}
+
+std::string happening_in_words(const json& each) {
+  return fmt::format(
+      "{:.0f} s{}: {} {}", each["at_s"].get<double>(),
+      each["until_s"].is_null() ? "" : fmt::format(" to {:.0f} s", each["until_s"].get<double>()),
+      each["do"].get<std::string>(), each["target"].get<std::string>());
+}
+
+std::string finding_in_words(const json& each) {
+  return fmt::format("{}: {}", each["kind"].get<std::string>(), each["detail"].get<std::string>());
+}
+
+}  // namespace
+
+std::string report_page(const json& report) {
+  constexpr std::array verdicts = {"every promise kept", "a promise was broken", "it did not run to its end"};
+  const json& play = report["scenario"];
+  const auto duration_s = play["duration_s"].get<double>();
+  const int status = exit_status(report);
+  std::string figures;
+  for (const plot& chart : plots(report)) {
+    figures += draw(chart, bands(report), duration_s) + "\n";
+  }
+  return fmt::format(
+      R"(<!doctype html>
+<html lang="en"><meta charset="utf-8"><meta name="viewport" content="width=device-width">
+<title>Rehearsal: {name}</title><style>{style}</style>
+<header><h1>Rehearsal of {name}: <span class="{mood}">{verdict}</span></h1>
+<p>{sites} sites of {machines} machines, {duration_s:g} s, seed {seed}</p></header>
+<div id="tiles">{tiles}</div>
+<div id="plots">{figures}</div>
+{happenings}{findings}
+<section><h2>All figures</h2><pre>{summary}</pre></section></html>
+)",
+      fmt::arg("name", escape_html(play["name"].get<std::string>())),
+      fmt::arg("style", embedded::report_style()[0].bytes), fmt::arg("mood", status == 0 ? "good" : "bad"),
+      fmt::arg("verdict", verdicts.at(static_cast<std::size_t>(status))),
+      fmt::arg("sites", util::dump(play["network"]["sites"])),
+      fmt::arg("machines", util::dump(play["network"]["machines_per_site"])),
+      fmt::arg("duration_s", duration_s), fmt::arg("seed", util::dump(play["seed"])),
+      fmt::arg("tiles", tiles(report)), fmt::arg("figures", figures),
+      fmt::arg("happenings", list("Happenings", report["happenings"], happening_in_words)),
+      fmt::arg("findings", list("The first findings of each kind", report["findings"], finding_in_words)),
+      fmt::arg("summary", escape_html(report_summary(report))));
+}
+
+}  // namespace touchline::rehearsal

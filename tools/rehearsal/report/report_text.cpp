@@ -1,0 +1,116 @@
+#include "rehearsal/report/report_text.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <array>
+
+namespace touchline::rehearsal {
+namespace {
+
+constexpr std::array<std::string_view, 12> left_out = {
+    "format",   "match",     "start_ms",   "scenario",   "conditions", "happenings",
+    "findings", "by_second", "by_segment", "violations", "complete",   "worst_window_p99_ms"};
+
+std::string in_words(const util::json& value) {
+  if (value.is_number_float()) {
+    return fmt::format("{:.6g}", value.get<double>());
+  }
+  if (!value.is_object()) {
+    return util::dump(value);
+  }
+  std::vector<std::string> members;
+  for (const auto& [key, member] : value.items()) {
+    members.push_back(member.is_object() ? fmt::format("{} ({})", key, in_words(member))
+                                         : fmt::format("{} {}", key, in_words(member)));
+  }
+  return fmt::format("{}", fmt::join(members, ", "));
+}
+
+util::json happening_json(const happening& each) {
+  util::json entry = {{"at_s", each.at_s}, {"do", name_of(each.what)}};
+  if (each.target != aim::none) {
+    entry["target"] = target_name(each);
+  }
+  if (each.for_s) {
+    entry["for_s"] = *each.for_s;
+  }
+  if (each.share > 0) {
+    entry["share"] = each.share;
+  }
+  if (each.viewers > 0) {
+    entry["viewers"] = each.viewers;
+  }
+  return entry;
+}
+
+}  // namespace
+
+util::json scenario_json(const scenario& play) {
+  const auto& [name, seed, duration_s, network, match, people, happenings] = play;
+  util::json curve = util::json::array();
+  for (const audience_point& point : people.viewers) {
+    curve.push_back({point.at_s, point.viewers});
+  }
+  util::json list = util::json::array();
+  std::ranges::transform(happenings, std::back_inserter(list), happening_json);
+  return {{"name", name},
+          {"seed", seed},
+          {"duration_s", duration_s},
+          {"network",
+           {{"sites", network.sites},
+            {"machines_per_site", network.machines_per_site},
+            {"capacity", network.capacity},
+            {"rtt_ms", {network.least_rtt_ms, network.most_rtt_ms}}}},
+          {"match",
+           {{"segment_bytes", {match.least_segment_bytes, match.most_segment_bytes}},
+            {"cost", match.cost},
+            {"languages", match.languages},
+            {"stats", match.stats},
+            {"sponsors", match.sponsors},
+            {"tracking_hz", match.tracking_hz},
+            {"incidents_per_minute", match.incidents_per_minute},
+            {"late_incident_share", match.late_incident_share},
+            {"retracted_goal_share", match.retracted_goal_share},
+            {"feed_lead_ms", match.feed_lead_ms}}},
+          {"audience",
+           {{"viewers", curve},
+            {"site_skew", people.site_skew},
+            {"choice_skew", people.choice_skew},
+            {"local_taste", people.local_taste},
+            {"changes_per_hour", people.changes_per_hour},
+            {"other_device_share", people.other_device_share},
+            {"leaves_per_hour", people.leaves_per_hour},
+            {"playlist_share", people.playlist_share},
+            {"slow_share", people.slow_share},
+            {"repeat_ack_share", people.repeat_ack_share}}},
+          {"happening", list}};
+}
+
+int exit_status(const util::json& report) {
+  if (std::ranges::any_of(report["violations"], [](const util::json& count) { return count != 0; })) {
+    return 1;
+  }
+  return report["complete"] == true ? 0 : 2;
+}
+
+std::string report_summary(const util::json& report) {
+  std::string text;
+  const auto line = [&](std::string_view key, std::string_view value) {
+    text += fmt::format("{:<28} {}\n", key, value);
+  };
+  for (const auto& [key, value] : report.items()) {
+    const bool untimed = value.is_object() && value.value("count", -1) == 0;
+    if (std::ranges::count(left_out, key) == 0 && !untimed && !(value.is_object() && value.empty())) {
+      line(key, in_words(value));
+    }
+  }
+  for (const util::json& condition : report["conditions"]) {
+    line("condition", condition.get<std::string>());
+  }
+  line("worst_window_p99_ms", in_words(report["worst_window_p99_ms"]) + "  (the headline)");
+  line("violations", in_words(report["violations"]));
+  return text;
+}
+
+}  // namespace touchline::rehearsal

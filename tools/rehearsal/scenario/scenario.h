@@ -1,0 +1,116 @@
+// One match day, as a scenario file describes it: the network, the match, the audience and what goes wrong.
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "publishing/match_generator.h"
+
+namespace touchline::rehearsal {
+
+struct network_settings {
+  std::uint32_t sites = 0;
+  std::uint32_t machines_per_site = 0;
+  std::uint32_t capacity = 0;
+  double least_rtt_ms = 10;
+  double most_rtt_ms = 80;
+};
+
+struct audience_point {
+  double at_s = 0;
+  double viewers = 0;
+};
+
+struct audience_settings {
+  std::vector<audience_point> viewers;  // never empty; times do not fall
+  double site_skew = 0;
+  double choice_skew = 1.1;
+  double local_taste = 0;
+  double changes_per_hour = 6;
+  double other_device_share = 0.1;
+  double leaves_per_hour = 1;
+  double playlist_share = 0;
+  double slow_share = 0;
+  double repeat_ack_share = 0.01;
+};
+
+enum class action : std::uint8_t {
+  kill,
+  wipe,
+  rollback,
+  pause,
+  isolate,
+  cut,
+  slow,
+  drain,
+  goal,
+  scatter,
+  herd,
+  reconnect,
+  crowd,
+  stall_video,
+  stall_events,
+};
+std::string_view name_of(action what);
+/// Whether it is done to machines, rather than by the audience or the publisher.
+constexpr bool hits_machines(action what) {
+  return what <= action::drain;
+}
+
+enum class aim : std::uint8_t {
+  none,
+  busiest_site,
+  random_site,
+  numbered_site,
+  neighbour_site,
+  random_machine,
+  busiest_machine,
+  some_machines,
+  random_origin,
+  leader_origin,
+  all_origins,
+};
+
+struct happening {
+  double at_s = 0;
+  std::optional<double> for_s;
+  action what = action::kill;
+  aim target = aim::none;
+  std::uint32_t number = 0;  // of site:N and machines:K
+  double share = 0;
+  double viewers = 0;
+};
+
+/// As a file spells it.
+std::string target_name(const happening& what);
+
+struct scenario {
+  std::string name;
+  std::uint64_t seed = 0;
+  double duration_s = 0;
+  network_settings network;
+  publishing::match_settings match;
+  audience_settings audience;
+  std::vector<happening> happenings;  // in the file's order
+};
+
+/// Throws std::runtime_error, naming `source`, the line, the cause and the mend.
+scenario parse_scenario(std::string_view text, const std::string& source);
+
+/// What the command line changes.
+struct resizing {
+  std::optional<std::uint32_t> sites;
+  std::optional<std::uint32_t> machines;
+  std::optional<double> density;
+  std::optional<double> duration_s;
+  std::optional<std::uint32_t> capacity;  // not multiplied by `density`
+  std::optional<std::uint32_t> cost;
+  std::optional<std::uint64_t> seed;
+};
+
+scenario resized(scenario play, const resizing& to);
+
+}  // namespace touchline::rehearsal

@@ -1,0 +1,286 @@
+// Reads a scenario file strictly: every key is known, of the right type and within its range.
+#include <absl/strings/numbers.h>
+#include <fmt/format.h>
+#include <toml++/toml.h>
+
+#include <algorithm>
+#include <array>
+#include <cmath>
+#include <stdexcept>
+
+#include "rehearsal/scenario/scenario.h"
+
+namespace touchline::rehearsal {
+namespace {
+
+constexpr double most_viewers = 1e8;
+constexpr double longest_s = 86400;
+
+constexpr std::array<std::string_view, 15> action_names = {
+    "kill", "wipe",    "rollback", "pause",     "isolate", "cut",         "slow",        "drain",
+    "goal", "scatter", "herd",     "reconnect", "crowd",   "stall_video", "stall_events"};
+
+constexpr std::array<std::pair<std::string_view, aim>, 8> named_targets = {{
+    {"site:busiest", aim::busiest_site},
+    {"site:random", aim::random_site},
+    {"site:neighbour", aim::neighbour_site},
+    {"machine:random", aim::random_machine},
+    {"machine:busiest", aim::busiest_machine},
+    {"origin:random", aim::random_origin},
+    {"origin:leader", aim::leader_origin},
+    {"origin:all", aim::all_origins},
+}};
+
+[[noreturn]] void refuse(const toml::source_region& where, std::string_view why) {
+  throw std::runtime_error(
+      fmt::format("{}, line {}: {}", where.path ? *where.path : "", where.begin.line, why));
+}
+
+template <class Number>
+Number number_in(const toml::node& node, std::string_view key, double least, double most) {
+  const std::optional<double> value = node.is_number() ? node.value<double>() : std::nullopt;
+  constexpr bool whole = std::is_integral_v<Number>;
+  if (!value || std::isnan(*value) || *value < least || *value > most ||
+      (whole && *value != std::floor(*value))) {
+    refuse(node.source(), fmt::format("`{}` must be a {}number from {} to {}, without quotes", key,
+                                      whole ? "whole " : "", least, most));
+  }
+  return static_cast<Number>(*value);
+}
+
+const toml::array& pair_at(const toml::node& node, std::string_view key, std::string_view form) {
+  if (!node.is_array() || node.as_array()->size() != 2) {
+    refuse(node.source(), fmt::format("`{}` takes the form {}", key, form));
+  }
+  return *node.as_array();
+}
+
+/// One table, whose keys are all named up front.
+class section {
+ public:
+  section(const toml::node& node, std::string title, const std::vector<std::string_view>& keys)
+      : table_(node.as_table()), title_(std::move(title)) {
+    if (table_ == nullptr) {
+      refuse(node.source(), fmt::format("{} must be a table", title_));
+    }
+    for (const auto& [key, value] : *table_) {
+      if (std::ranges::find(keys, key.str()) == keys.end()) {
+        refuse(key.source(),
+               fmt::format("{} has no key {:?}; its keys are {}", title_, key.str(), fmt::join(keys, ", ")));
+      }
+    }
+  }
+
+  [[nodiscard]] const toml::node* find(std::string_view key) const { return table_->get(key); }
+  [[nodiscard]] const toml::node& at(std::string_view key) const {
+    if (find(key) == nullptr) {
+      refuse(table_->source(), fmt::format("{} needs `{}`; add it", title_, key));
+    }
+    return *find(key);
+  }
+  [[nodiscard]] std::string text(std::string_view key) const {
+    if (!at(key).is_string()) {
+      refuse(at(key).source(), fmt::format("`{}` must be text in quotes", key));
+    }
+    return at(key).as_string()->get();
+  }
+  template <class Number>
+  void required(std::string_view key, Number& value, double least, double most) const {
+    value = number_in<Number>(at(key), key, least, most);
+  }
+  template <class Number>
+  void optional(std::string_view key, Number& value, double least, double most) const {
+    if (find(key) != nullptr) {
+      required(key, value, least, most);
+    }
+  }
+  template <class Number>
+  void range(std::string_view key, Number& low, Number& high, double least, double most) const {
+    const toml::node* node = find(key);
+    if (node != nullptr && node->is_array()) {
+      const toml::array& both = pair_at(*node, key, "[least, most]");
+      low = number_in<Number>(both[0], key, least, most);
+      high = number_in<Number>(both[1], key, static_cast<double>(low), most);
+    } else if (node != nullptr) {
+      low = high = number_in<Number>(*node, key, least, most);
+    }
+  }
+
+ private:
+  const toml::table* table_;
+  std::string title_;
+};
+
+void read_network(const toml::node& node, network_settings& network) {
+  const section table(node, "[network]", {"sites", "machines_per_site", "capacity", "rtt_ms"});
+  table.required("sites", network.sites, 1, 1000);
+  table.required("machines_per_site", network.machines_per_site, 1, 1000);
+  table.required("capacity", network.capacity, 1, most_viewers);
+  table.range("rtt_ms", network.least_rtt_ms, network.most_rtt_ms, 0, 10000);
+}
+
+void read_match(const toml::node& node, publishing::match_settings& match) {
+  const section table(
+      node, "[match]",
+      {"segment_bytes", "cost", "languages", "stats", "sponsors", "tracking_hz", "incidents_per_minute",
+       "late_incident_share", "retracted_goal_share", "feed_lead_ms"});
+  table.range("segment_bytes", match.least_segment_bytes, match.most_segment_bytes, 1, 8 << 20);
+  table.optional("cost", match.cost, 1, 1e8);
+  table.optional("languages", match.languages, 1, 1000);
+  table.optional("stats", match.stats, 1, 1000);
+  table.optional("sponsors", match.sponsors, 1, 1000);
+  table.optional("tracking_hz", match.tracking_hz, 0, 1000);
+  table.optional("incidents_per_minute", match.incidents_per_minute, 0, 6000);
+  table.optional("late_incident_share", match.late_incident_share, 0, 1);
+  table.optional("retracted_goal_share", match.retracted_goal_share, 0, 1);
+  table.optional("feed_lead_ms", match.feed_lead_ms, -60000, 60000);
+}
+
+std::vector<audience_point> read_curve(const toml::node& node) {
+  constexpr std::string_view form = "[[second, viewers], ...], with the seconds in order";
+  if (!node.is_array() || node.as_array()->empty()) {
+    refuse(node.source(), fmt::format("`viewers` takes the form {}", form));
+  }
+  std::vector<audience_point> curve;
+  for (const toml::node& each : *node.as_array()) {
+    const toml::array& point = pair_at(each, "viewers", form);
+    const double earliest_s = curve.empty() ? 0 : curve.back().at_s;
+    curve.push_back({.at_s = number_in<double>(point[0], "second", earliest_s, longest_s),
+                     .viewers = number_in<double>(point[1], "viewers", 0, most_viewers)});
+  }
+  return curve;
+}
+
+void read_audience(const toml::node& node, audience_settings& audience) {
+  const section table(
+      node, "[audience]",
+      {"viewers", "site_skew", "choice_skew", "local_taste", "changes_per_hour", "other_device_share",
+       "leaves_per_hour", "playlist_share", "slow_share", "repeat_ack_share"});
+  audience.viewers = read_curve(table.at("viewers"));
+  table.optional("site_skew", audience.site_skew, 0, 100);
+  table.optional("choice_skew", audience.choice_skew, 0, 100);
+  table.optional("local_taste", audience.local_taste, 0, 1);
+  table.optional("changes_per_hour", audience.changes_per_hour, 0, 36000);
+  table.optional("other_device_share", audience.other_device_share, 0, 1);
+  table.optional("leaves_per_hour", audience.leaves_per_hour, 0, 3600);
+  table.optional("playlist_share", audience.playlist_share, 0, 1);
+  table.optional("slow_share", audience.slow_share, 0, 1);
+  table.optional("repeat_ack_share", audience.repeat_ack_share, 0, 1);
+}
+
+void read_target(const section& table, const network_settings& network, happening& each) {
+  const std::string text = table.text("target");
+  const toml::source_region& where = table.at("target").source();
+  const auto* named = std::ranges::find(named_targets, text, &std::pair<std::string_view, aim>::first);
+  const bool numbered = absl::SimpleAtoi(text.substr(text.find(':') + 1), &each.number);
+  if (named != named_targets.end()) {
+    each.target = named->second;
+  } else if (numbered && text.starts_with("site:")) {
+    each.target = aim::numbered_site;
+  } else if (numbered && text.starts_with("machines:")) {
+    each.target = aim::some_machines;
+    if (each.number == 0 || each.number > network.machines_per_site) {
+      refuse(where, fmt::format("machines:K needs K from 1 to {}", network.machines_per_site));
+    }
+  } else {
+    refuse(where, fmt::format("{:?} is not a target; use site:busiest, site:random, site:N, site:neighbour, "
+                              "machine:random, machine:busiest, machines:K, origin:random, origin:leader or "
+                              "origin:all",
+                              text));
+  }
+  if (each.target >= aim::random_origin && (each.what == action::crowd || each.what == action::drain)) {
+    refuse(where,
+           fmt::format("{} needs a site or machines as its target, not an origin", name_of(each.what)));
+  }
+}
+
+action read_action(const toml::node& node) {
+  const section table(node, "[[happening]]", {"at_s", "do", "target", "for_s", "share", "viewers"});
+  const std::string text = table.text("do");
+  const auto* found = std::ranges::find(action_names, text);
+  if (found == action_names.end()) {
+    refuse(table.at("do").source(),
+           fmt::format("{:?} is not a happening; use one of {}", text, fmt::join(action_names, ", ")));
+  }
+  return static_cast<action>(found - action_names.begin());
+}
+
+happening read_happening(const toml::node& node, const scenario& play) {
+  happening each{.what = read_action(node)};
+  const bool instant = each.what >= action::goal && each.what <= action::reconnect;
+  const bool aimed = hits_machines(each.what) || each.what == action::crowd;
+  const bool shared = instant || each.what == action::slow;
+  std::vector<std::string_view> keys = {"at_s", "do"};
+  for (const auto& [key, taken] :
+       {std::pair{"for_s", !instant}, std::pair{"target", aimed}, std::pair{"share", shared},
+        std::pair{"viewers", each.what == action::crowd}}) {
+    if (taken) {
+      keys.emplace_back(key);
+    }
+  }
+  const section table(node, fmt::format("the happening {}", name_of(each.what)), keys);
+  table.required("at_s", each.at_s, 0, play.duration_s);
+  if (table.find("for_s") != nullptr) {
+    table.required("for_s", each.for_s.emplace(), 0, longest_s);
+  }
+  if (aimed) {
+    read_target(table, play.network, each);
+  }
+  if (shared) {
+    table.required("share", each.share, 0, 1);
+  }
+  if (each.what == action::crowd) {
+    table.required("viewers", each.viewers, 0, most_viewers);
+  }
+  return each;
+}
+
+scenario read_scenario(const toml::table& file) {
+  const section top(file, "a scenario",
+                    {"name", "seed", "duration_s", "network", "match", "audience", "happening"});
+  scenario play{.name = top.text("name")};
+  const toml::node& seed = top.at("seed");
+  if (!seed.is_integer() || seed.as_integer()->get() < 0) {
+    refuse(seed.source(), "`seed` must be a whole number, 0 or more, without quotes");
+  }
+  play.seed = play.match.seed = static_cast<std::uint64_t>(seed.as_integer()->get());
+  top.required("duration_s", play.duration_s, 1, longest_s);
+  read_network(top.at("network"), play.network);
+  read_audience(top.at("audience"), play.audience);
+  if (const toml::node* match = top.find("match")) {
+    read_match(*match, play.match);
+  }
+  if (const toml::node* list = top.find("happening")) {
+    if (!list->is_array()) {
+      refuse(list->source(), "write each happening under [[happening]], with two pairs of brackets");
+    }
+    for (const toml::node& each : *list->as_array()) {
+      play.happenings.push_back(read_happening(each, play));
+    }
+  }
+  return play;
+}
+
+}  // namespace
+
+std::string_view name_of(action what) {
+  return action_names.at(static_cast<std::size_t>(what));
+}
+
+std::string target_name(const happening& what) {
+  const auto* named =
+      std::ranges::find(named_targets, what.target, &std::pair<std::string_view, aim>::second);
+  return named != named_targets.end()
+             ? std::string(named->first)
+             : fmt::format("{}:{}", what.target == aim::numbered_site ? "site" : "machines", what.number);
+}
+
+scenario parse_scenario(std::string_view text, const std::string& source) {
+  try {
+    return read_scenario(toml::parse(text, std::string_view(source)));
+  } catch (const toml::parse_error& error) {
+    refuse(error.source(), fmt::format("this is not valid TOML in UTF-8: {}", error.description()));
+  }
+}
+
+}  // namespace touchline::rehearsal
