@@ -1,12 +1,13 @@
-// A session's URLs, and the rules for moving among them. A request goes to the first. On an error, or on
-// silence for 500 ms past its `wait`, the same request goes to the next; a redirect is followed and kept.
+// A session's URLs: which one serves the viewer, and in what order the others are tried. Writes go to one
+// URL at a time from here; hedging.js does the reading.
 
 /**
  * @typedef {object} Answer
  * @property {number} status
  * @property {Headers} headers
  * @property {Uint8Array<ArrayBuffer>} body
- * @property {number} tookMs Of the attempt that was answered.
+ * @property {number} beganAt When its head arrived, by performance.now().
+ * @property {string} url After any redirects.
  *
  * @typedef {object} Question
  * @property {string} path Under the session's URL, with its query.
@@ -15,17 +16,18 @@
  */
 
 const SILENCE_MS = 500;
-const LONGEST_SILENCE_MS = 8000;
+const MAX_SILENCE_MS = 8000;
 const FIRST_BACKOFF_MS = 200;
-const LONGEST_BACKOFF_MS = 3000;
-const MOST_URLS = 8;
+const MAX_BACKOFF_MS = 3000;
+/** How long a URL that failed, and the others of its site, stay at the end of the order. */
+const AVOID_MS = 30000;
+const MAX_SAVED_URLS = 8;
 
 /** An answer that asking again, here or elsewhere, would not change. */
 export class Refusal extends Error {
   /** @param {Answer} answer */
   constructor(answer) {
-    const isProblem = answer.headers.get("Content-Type")?.includes("json");
-    super(isProblem ? jsonOf(answer).detail : `the service answered ${answer.status}`);
+    super(problemOf(answer)?.detail ?? `the service answered ${answer.status}`);
     this.status = answer.status;
   }
 }
@@ -34,6 +36,18 @@ export class Refusal extends Error {
 export const textOf = (answer) => new TextDecoder().decode(answer.body);
 /** @param {Answer} answer */
 export const jsonOf = (answer) => JSON.parse(textOf(answer));
+/**
+ * Null for an error that is not the service's own, such as a proxy's page.
+ * @param {Answer} answer
+ */
+export const problemOf = (answer) =>
+  answer.headers.get("Content-Type")?.includes("json") ? jsonOf(answer) : null;
+
+/**
+ * Whether another node might do better.
+ * @param {Answer} answer
+ */
+export const isFailure = ({ status }) => status >= 500 || [404, 408, 429].includes(status);
 
 /**
  * @param {number} ms
@@ -45,32 +59,45 @@ export async function sleep(ms, signal) {
 }
 
 /**
+ * Waits after each whole round of failures, twice as long each time, with jitter.
+ * @param {number} failures In a row.
+ * @param {number} urlCount
+ * @param {AbortSignal} signal
+ */
+export async function backOff(failures, urlCount, signal) {
+  if (failures === 0 || failures % urlCount !== 0) return;
+  const backoffMs = Math.min(FIRST_BACKOFF_MS * 2 ** (failures / urlCount - 1), MAX_BACKOFF_MS);
+  await sleep(backoffMs * (0.5 + Math.random()), signal);
+}
+
+/**
  * One request. It fails if nothing comes for `silenceMs`, beyond `waitMs` at first, however long the body is.
  * @param {string} url
  * @param {RequestInit} init
  * @param {number} waitMs
  * @param {number} silenceMs
- * @returns {Promise<Answer & {url: string}>}
+ * @param {() => void} [onProgress] Runs as each piece of a 200 arrives.
+ * @returns {Promise<Answer>}
  */
-export async function attempt(url, init, waitMs, silenceMs) {
+export async function attempt(url, init, waitMs, silenceMs, onProgress) {
   const silence = new AbortController();
   const signal = AbortSignal.any(init.signal ? [init.signal, silence.signal] : [silence.signal]);
-  const started = performance.now();
   let timer = setTimeout(() => silence.abort(), waitMs + silenceMs);
   try {
     const response = await fetch(url, { ...init, signal, cache: "no-store" });
-    const tookMs = performance.now() - started;
+    const beganAt = performance.now();
     const reader = response.body?.getReader();
     const chunks = [];
     for (;;) {
       clearTimeout(timer);
       timer = setTimeout(() => silence.abort(), silenceMs);
+      if (response.status === 200) onProgress?.();
       const chunk = (await reader?.read())?.value;
       if (!chunk) break;
       chunks.push(chunk);
     }
     const body = new Uint8Array(await new Blob(chunks).arrayBuffer());
-    return { status: response.status, headers: response.headers, body, tookMs, url: response.url };
+    return { status: response.status, headers: response.headers, body, beganAt, url: response.url };
   } finally {
     clearTimeout(timer);
   }
@@ -79,60 +106,93 @@ export async function attempt(url, init, waitMs, silenceMs) {
 export class Routes {
   #urls;
   #path;
+  /** @type {Map<string, string>} By URL, where the service has said. */
+  #sites = new Map();
+  /** @type {Map<string, number>} */
+  #failedAt = new Map();
 
-  /** @param {string[]} urls As a join gave them. */
-  constructor(urls) {
+  /**
+   * @param {string[]} urls As a join gave them.
+   * @param {string[]} sites The site of each, if the join gave those too.
+   */
+  constructor(urls, sites = []) {
     this.#urls = [...urls];
     this.#path = new URL(urls[0]).pathname.replace(/.*(?=\/v1\/s\/)/, "");
+    /** The URL that serves the viewer. */
+    this.current = urls[0];
+    sites.forEach((site, index) => this.#sites.set(urls[index], site));
   }
 
-  get current() {
-    return this.#urls[0];
+  /** The arguments that would make the same again. */
+  toJSON() {
+    const urls = [this.current, ...this.fallbacks(this.current)].slice(0, MAX_SAVED_URLS);
+    return { urls, sites: urls.map((url) => this.#sites.get(url) ?? url) };
+  }
+
+  get count() {
+    return this.#urls.length;
   }
 
   /**
-   * Asks until some node gives an answer that is not its own failure. It never gives up.
-   * @param {(failures: number) => Question} question Called afresh for each attempt.
-   * @param {AbortSignal} signal
-   * @param {(answer: Answer) => boolean} [usable] False for a 200 that shows its node to be behind.
-   * @returns {Promise<Answer>}
+   * The join's other URLs, in the order to try. Those that may share a fault with this one, or with one that
+   * failed lately, come last.
+   * @param {string} url
    */
-  async ask(question, signal, usable = () => true) {
-    for (let failures = 0; ; failures++) {
-      const rounds = Math.floor(failures / this.#urls.length);
-      if (failures > 0 && failures % this.#urls.length === 0) {
-        const backoffMs = Math.min(FIRST_BACKOFF_MS * 2 ** (rounds - 1), LONGEST_BACKOFF_MS);
-        await sleep(backoffMs * (0.5 + Math.random()), signal);
-      }
-      // If every node seems silent, it is more likely that the viewer's own link is slow.
-      const silenceMs = Math.min(SILENCE_MS * 2 ** rounds, LONGEST_SILENCE_MS);
-      const base = this.current;
-      const { path, waitMs = 0, init } = question(failures);
-      const answer = await attempt(base + path, { ...init, signal }, waitMs, silenceMs).catch(() => null);
-      signal.throwIfAborted();
-      if (answer && answer.status < 500 && ![404, 408, 429].includes(answer.status) && usable(answer)) {
-        this.#follow(base, answer.url);
-        return answer;
-      }
-      this.#demote(base);
-    }
+  fallbacks(url) {
+    const now = performance.now();
+    for (const [failed, at] of this.#failedAt) if (now - at > AVOID_MS) this.#failedAt.delete(failed);
+    const suspects = new Set([url, ...this.#failedAt.keys()].map((each) => this.#sites.get(each) ?? each));
+    const rank = (/** @type {string} */ other) =>
+      this.#failedAt.get(other) ?? (suspects.has(this.#sites.get(other) ?? other) ? 0 : -1);
+    return this.#urls.filter((other) => other !== url).sort((a, b) => rank(a) - rank(b));
   }
 
   /** @param {string} url */
-  #demote(url) {
-    this.#urls = [...this.#urls.filter((other) => other !== url), url];
+  markFailed(url) {
+    this.#failedAt.set(url, performance.now());
+  }
+
+  /** @param {string} url */
+  failOver(url) {
+    this.markFailed(url);
+    if (url === this.current) this.current = this.fallbacks(url)[0] ?? url;
   }
 
   /**
-   * @param {string} asked
-   * @param {string} answeredAt
+   * The viewer stays wherever this answer came from.
+   * @param {string} url Where the request was sent.
+   * @param {Answer} answer
    */
-  #follow(asked, answeredAt) {
-    const pathAt = answeredAt.indexOf(this.#path);
-    const moved = answeredAt.slice(0, pathAt) + this.#path;
-    if (pathAt >= 0 && moved !== new URL(asked).href) {
-      this.#demote(asked);
-      this.#urls = [...new Set([moved, ...this.#urls])].slice(0, MOST_URLS);
+  servedBy(url, answer) {
+    const pathAt = answer.url.indexOf(this.#path);
+    const final = answer.url.slice(0, pathAt) + this.#path;
+    this.current = pathAt >= 0 && final !== new URL(url).href ? final : url;
+    this.#failedAt.delete(this.current);
+    const site = answer.headers.get("Touchline-Site");
+    if (site) this.#sites.set(this.current, site);
+  }
+
+  /**
+   * Sends a write to one URL after another, until some node gives an answer that is not its own failure. It
+   * never gives up, and never moves the viewer.
+   * @param {(failures: number) => Question} question Called afresh for each attempt.
+   * @param {AbortSignal} signal
+   * @returns {Promise<Answer>}
+   */
+  async ask(question, signal) {
+    /** @type {string[]} */
+    let untried = [];
+    for (let failures = 0; ; failures++) {
+      await backOff(failures, this.count, signal);
+      if (untried.length === 0) untried = [this.current, ...this.fallbacks(this.current)];
+      // If every node seems silent, it is more likely that the viewer's own link is slow.
+      const silenceMs = Math.min(SILENCE_MS * 2 ** Math.floor(failures / this.count), MAX_SILENCE_MS);
+      const { path, waitMs = 0, init } = question(failures);
+      const url = untried.shift() + path;
+      const answer = await attempt(url, { ...init, signal }, waitMs, silenceMs).catch(() => null);
+      signal.throwIfAborted();
+      // 409: a later attempt's number has been used, so this one needs a new number.
+      if (answer && !isFailure(answer) && answer.status !== 409) return answer;
     }
   }
 }

@@ -2,24 +2,26 @@
 // acknowledgements. It waits for the next segment with a `wait`, and reads the playlist only afterwards,
 // because a held playlist request cannot tell a frozen site from a late encoder.
 
-import { Refusal, Routes, attempt, jsonOf, sleep, textOf } from "./routes.js";
+import { HedgedReader } from "./hedging.js";
+import { Refusal, Routes, attempt, jsonOf, problemOf, sleep, textOf } from "./routes.js";
+import { Timeouts } from "./timeouts.js";
 
 /**
  * @typedef {import('./routes.js').Answer} Answer
  * @typedef {{language: string, stats: string, sponsor: string}} Choices
  * @typedef {Choices & {version: number}} Preferences
- * @typedef {{session: string, next_segment: number, urls: string[], preferences: Preferences}} Joined
+ * @typedef {{session: string, next_segment: number, urls: string[], sites?: string[], preferences: Preferences}} Joined
+ * @typedef {Joined & {receipts?: [number, string][], sender?: string, attempt?: number}} Saved
  * @typedef {{url: string, site: string | null, node: string | null}} Server
  */
 
-const SEGMENT_MS = 2000;
-const PAST_DUE_MS = 100;
 const POLL_MS = 500;
-/** An answer that took longer was held, so it marks the moment at which segments appear. */
-const HELD_MS = 150;
 const WRITE_WAIT_MS = 1500;
 const JOIN_SILENCE_MS = 10000;
+const NAMED_EDGE_SILENCE_MS = 1000;
 const RECEIPTS_A_REQUEST = 8;
+const RECEIPTS_A_POST = 256;
+/** Longer than a receipt takes to ride on one segment request and be confirmed in its answer. */
 const POST_RECEIPTS_AFTER_MS = 5000;
 
 /** @param {string} playlist */
@@ -39,7 +41,8 @@ function insist(answer) {
 }
 
 /**
- * Joins a match, and waits as it is told to while there is no room.
+ * Joins a match. If there is no room, it tries the edges that the refusal names. Then, or if there was no
+ * answer, it waits and starts again.
  * @param {object} options
  * @param {string} options.edge The nearest edge's URL.
  * @param {string} options.match
@@ -49,13 +52,20 @@ function insist(answer) {
  * @param {(seconds: number) => void} [options.onWait]
  */
 export async function join({ edge, match, token, choices, signal, onWait }) {
-  const url = `${edge.replace(/\/$/, "")}/v1/matches/${encodeURIComponent(match)}/sessions`;
   const headers = { Authorization: `Bearer ${token}`, "Content-Type": "application/json" };
   const init = { method: "POST", headers, body: JSON.stringify(choices), signal };
+  const path = `/v1/matches/${encodeURIComponent(match)}/sessions`;
+  /** @type {(at: string, silenceMs: number) => Promise<Answer | null>} */
+  const post = (at, silenceMs) => attempt(at.replace(/\/$/, "") + path, init, 0, silenceMs).catch(() => null);
   for (;;) {
-    const answer = await attempt(url, init, 0, JOIN_SILENCE_MS);
-    if (answer.status !== 503) return new Session(jsonOf(insist(answer)));
-    const seconds = Number(answer.headers.get("Retry-After")) || 1 + 4 * Math.random();
+    const answer = await post(edge, JOIN_SILENCE_MS);
+    if (answer && answer.status < 500 && answer.status !== 429) return new Session(jsonOf(insist(answer)));
+    for (const named of (answer && problemOf(answer)?.edges) ?? []) {
+      const other = await post(named, NAMED_EDGE_SILENCE_MS);
+      if (other?.status === 201) return new Session(jsonOf(other));
+    }
+    signal?.throwIfAborted();
+    const seconds = Number(answer?.headers.get("Retry-After")) || 1 + 4 * Math.random();
     onWait?.(seconds);
     await sleep(seconds * 1000, signal);
   }
@@ -66,27 +76,56 @@ export class Session {
   onServer = () => {};
   /** @type {(segment: number) => void} Told once of each acknowledgement that the service has confirmed. */
   onConfirmed = () => {};
+  /** @type {(connected: boolean) => void} Told when none of the session's URLs answers, and when one does again. */
+  onConnection = () => {};
 
   #routes;
+  #timeouts = new Timeouts();
+  #reader;
   #left = new AbortController();
   #newest;
-  #dueAt = 0;
   #servedBy = "";
   /** @type {{number: number, body: Uint8Array<ArrayBuffer>} | null} What the last wait brought. */
   #held = null;
   /** @type {Map<number, string>} Unconfirmed receipts, by segment. */
-  #receipts = new Map();
+  #receipts;
+  /** With the attempt's number, it keeps a change that was held up from replacing a later one. */
+  #sender;
+  #attempt;
   /** @type {Promise<unknown>} */
   #changes = Promise.resolve();
   /** @type {ReturnType<typeof setTimeout> | undefined} */
   #postTimer;
 
-  /** @param {Joined} joined The answer to a join, which your own back end may have made. */
+  /** @param {Saved} joined The answer to a join, which your own back end may have made, or toJSON()'s. */
   constructor(joined) {
     this.id = joined.session;
     this.preferences = joined.preferences;
-    this.#routes = new Routes(joined.urls);
+    this.#routes = new Routes(joined.urls, joined.sites);
+    this.#reader = new HedgedReader(this.#routes, this.#timeouts, (connected) =>
+      this.onConnection(connected),
+    );
     this.#newest = joined.next_segment - 1;
+    this.#receipts = new Map(joined.receipts);
+    this.#sender = joined.sender ?? crypto.getRandomValues(new Uint32Array(2)).join("-");
+    this.#attempt = joined.attempt ?? 0;
+    this.#postReceiptsLater();
+  }
+
+  /**
+   * What `new Session` needs to resume, after a reload for instance. It holds the viewer's credential.
+   * @returns {Saved}
+   */
+  toJSON() {
+    return {
+      session: this.id,
+      next_segment: Math.max(this.#newest, 0),
+      ...this.#routes.toJSON(),
+      preferences: this.preferences,
+      receipts: [...this.#receipts],
+      sender: this.#sender,
+      attempt: this.#attempt,
+    };
   }
 
   /**
@@ -99,14 +138,14 @@ export class Session {
     const least = segment.status === 200 ? number : this.#newest;
     if (segment.status === 200) this.#held = { number, body: segment.body };
     else if (segment.status !== 410) insist(segment);
-    const answer = await this.#routes.ask(
-      () => ({ path: `/live.m3u8?movable=1&_HLS_msn=${Math.max(least, 0)}` }),
-      this.#until(signal),
+    const answer = await this.#read(
+      `/live.m3u8?movable=1&_HLS_msn=${Math.max(least, 0)}`,
+      signal,
       (got) => got.status !== 200 || reaches(textOf(got), least),
     );
     const playlist = textOf(insist(answer));
     this.#newest = newestListed(playlist);
-    this.#noteServer(answer.headers);
+    if (answer.url.startsWith(this.#routes.current)) this.#noteServer(answer.headers);
     return playlist;
   }
 
@@ -125,7 +164,7 @@ export class Session {
    * @param {AbortSignal} signal
    */
   async init(name, signal) {
-    return insist(await this.#routes.ask(() => ({ path: `/${name}` }), this.#until(signal))).body;
+    return insist(await this.#read(`/${name}`, signal)).body;
   }
 
   /**
@@ -135,7 +174,8 @@ export class Session {
    */
   setPreferences(choices) {
     const change = this.#changes.then(async () => {
-      this.preferences = jsonOf(insist(await this.#write("PUT", "/preferences", choices)));
+      const numbered = () => ({ ...choices, sender: this.#sender, attempt: ++this.#attempt });
+      this.preferences = jsonOf(insist(await this.#write("PUT", "/preferences", numbered)));
       return this.preferences;
     });
     this.#changes = change.catch(() => {});
@@ -149,19 +189,24 @@ export class Session {
    */
   acknowledge(segment, receipt) {
     this.#receipts.set(segment, receipt);
-    clearTimeout(this.#postTimer);
-    this.#postTimer = setTimeout(() => this.#postReceipts().catch(() => {}), POST_RECEIPTS_AFTER_MS);
+    this.#postReceiptsLater();
+  }
+
+  /** Posts every unconfirmed receipt now, once. It works while the page is closing. */
+  flush() {
+    if (this.#receipts.size === 0) return;
+    const body = JSON.stringify({ receipts: this.#oldestReceipts(RECEIPTS_A_POST) });
+    fetch(`${this.#routes.current}/acks`, { method: "POST", body, keepalive: true })
+      .then(async (response) => this.#confirm((await response.json()).acked ?? []))
+      .catch(() => {});
   }
 
   /** Sends the last receipts and frees the viewer's place. It works while the page is closing. */
   leave() {
     this.#left.abort();
     clearTimeout(this.#postTimer);
-    const url = this.#routes.current;
-    const body = JSON.stringify({ receipts: this.#someReceipts() });
-    if (this.#receipts.size > 0)
-      fetch(`${url}/acks`, { method: "POST", body, keepalive: true }).catch(() => {});
-    fetch(url, { method: "DELETE", keepalive: true }).catch(() => {});
+    this.flush();
+    fetch(this.#routes.current, { method: "DELETE", keepalive: true }).catch(() => {});
   }
 
   /** @param {AbortSignal} signal */
@@ -169,8 +214,9 @@ export class Session {
     return AbortSignal.any([signal, this.#left.signal]);
   }
 
-  #someReceipts() {
-    return [...this.#receipts.values()].slice(0, RECEIPTS_A_REQUEST);
+  /** @param {number} count */
+  #oldestReceipts(count) {
+    return [...this.#receipts.values()].slice(0, count);
   }
 
   /**
@@ -179,35 +225,71 @@ export class Session {
    */
   async #awaitSegment(number, signal) {
     const atLiveEdge = number > this.#newest;
-    const question = (/** @type {number} */ failures) => {
-      const untilDueMs = atLiveEdge ? Math.round(this.#dueAt - performance.now()) : 0;
-      const pollMs = failures > 0 ? PAST_DUE_MS : POLL_MS;
-      const waitMs = untilDueMs > 0 ? untilDueMs + PAST_DUE_MS : pollMs;
-      const ack = this.#receipts.size > 0 ? `&ack=${this.#someReceipts().join(",")}` : "";
-      return { path: `/${number}.m4s?wait=${waitMs}${ack}`, waitMs };
+    const firstSentAt = performance.now();
+    /** @type {import('./hedging.js').Read} */
+    const read = {
+      isSegment: true,
+      plan: (now) => (atLiveEdge ? this.#timeouts.planLive(now) : this.#timeouts.planNow(now)),
+      path: (waitMs) => {
+        const receipts = this.#oldestReceipts(RECEIPTS_A_REQUEST).join(",");
+        return `/${number}.m4s?wait=${waitMs}${receipts && `&ack=${receipts}`}`;
+      },
     };
-    for (let waited = false; ; waited = true) {
-      const answer = await this.#routes.ask(question, this.#until(signal));
+    for (let polled = false; ; polled = true) {
+      const answer = await this.#reader.read(read, this.#until(signal));
       this.#confirm(answer.headers.get("Touchline-Acked")?.split(",").map(Number) ?? []);
       if (answer.status === 204) continue;
-      if (atLiveEdge) this.#dueAt = waited || answer.tookMs > HELD_MS ? performance.now() + SEGMENT_MS : 0;
+      if (atLiveEdge && answer.status === 200) {
+        this.#timeouts.delivered(answer.beganAt, { firstSentAt, polled, failedOver: answer.failedOver });
+        this.#reader.segmentDelivered();
+      }
       return answer;
     }
   }
 
   /**
+   * @param {string} path
+   * @param {AbortSignal} signal
+   * @param {(answer: Answer) => boolean} [usable]
+   */
+  #read(path, signal, usable) {
+    const plan = (/** @type {number} */ now) => this.#timeouts.planNow(now);
+    return this.#reader.read({ plan, path: () => path, usable }, this.#until(signal));
+  }
+
+  /**
    * @param {string} method
    * @param {string} path
-   * @param {object} value
+   * @param {() => object} value Called afresh for each attempt.
    */
   #write(method, path, value) {
-    const init = { method, headers: { "Content-Type": "application/json" }, body: JSON.stringify(value) };
-    return this.#routes.ask(() => ({ path, init, waitMs: WRITE_WAIT_MS }), this.#left.signal);
+    const headers = { "Content-Type": "application/json" };
+    const question = () => ({
+      path,
+      init: { method, headers, body: JSON.stringify(value()) },
+      waitMs: WRITE_WAIT_MS,
+    });
+    return this.#routes.ask(question, this.#left.signal);
+  }
+
+  /** Times the oldest receipt, and posts them all if it is still unconfirmed then. */
+  #postReceiptsLater() {
+    const [oldest] = this.#receipts.keys();
+    if (oldest === undefined || this.#postTimer !== undefined || this.#left.signal.aborted) return;
+    // The session has been ended, so these receipts can never count.
+    const refused = (/** @type {unknown} */ error) => error instanceof Refusal && this.#receipts.clear();
+    this.#postTimer = setTimeout(async () => {
+      if (this.#receipts.has(oldest)) await this.#postReceipts().catch(refused);
+      this.#postTimer = undefined;
+      this.#postReceiptsLater();
+    }, POST_RECEIPTS_AFTER_MS);
   }
 
   async #postReceipts() {
     while (this.#receipts.size > 0) {
-      const answer = await this.#write("POST", "/acks", { receipts: this.#someReceipts() });
+      const answer = await this.#write("POST", "/acks", () => ({
+        receipts: this.#oldestReceipts(RECEIPTS_A_POST),
+      }));
       this.#confirm(jsonOf(insist(answer)).acked);
       if (this.#receipts.size > 0) await sleep(POLL_MS, this.#left.signal);
     }

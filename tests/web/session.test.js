@@ -1,8 +1,9 @@
 // The session's rules, against scripted nodes on loopback.
 
 import assert from "node:assert/strict";
-import { once } from "node:events";
+import { EventEmitter, once } from "node:events";
 import { createServer } from "node:http";
+import { json } from "node:stream/consumers";
 import { test } from "node:test";
 import { Session, join } from "../../web/session.js";
 
@@ -15,7 +16,7 @@ async function sessionOn(t, ...handlers) {
   const urls = [];
   for (const [node, handler] of handlers.entries()) {
     const server = createServer((request, response) => {
-      asked.push(`${node} ${request.url.replace(PATH, "").replace(/\?wait=\d+/, "")}`);
+      asked.push(`${node} ${request.url.replace(PATH, "").replace(/\?wait=\d+|&from=[^&]+/g, "")}`);
       handler(response, request, urls);
     }).listen(0, "127.0.0.1");
     await once(server, "listening");
@@ -47,7 +48,8 @@ for (const [name, failure] of Object.entries(failures)) {
     const { session, asked } = await sessionOn(t, failure, well);
     assert.equal(text(await session.segment(5, signal)), "video");
     await session.segment(6, signal);
-    assert.deepEqual(asked, ["0 /5.m4s", "1 /5.m4s", "1 /6.m4s"]);
+    const hedge = ["silence", "a body that stops"].includes(name) ? "&hedge=1" : "";
+    assert.deepEqual(asked, ["0 /5.m4s", `1 /5.m4s${hedge}`, "1 /6.m4s"]);
   });
 }
 
@@ -101,4 +103,104 @@ test("a join waits as long as it is told to", async (t) => {
   const options = { edge: new URL(urls[0]).origin, match: "final", onWait: (seconds) => waits.push(seconds) };
   assert.equal((await join(options)).id, "mine");
   assert.deepEqual(waits, [1]);
+});
+
+const stay = status(204, { "Touchline-Stay": "1" });
+const silent = () => {};
+
+test("told to stay, it is served by its slow machine on the first request", async (t) => {
+  let release;
+  const slow = (...args) => (release = () => well(...args));
+  const stayOnce = (response) => (stay(response), release());
+  const { session, asked } = await sessionOn(t, inTurn(slow, well), stayOnce, well);
+  await session.segment(5, signal);
+  await session.segment(6, signal);
+  assert.deepEqual(asked, ["0 /5.m4s", "1 /5.m4s&hedge=1", "0 /6.m4s"]);
+});
+
+test("it overrules a stay when it cannot hear its own machine, and names that machine", async (t) => {
+  const froms = new Set();
+  const fallback = (response, request) => {
+    froms.add(new URL(request.url, "http://edge").searchParams.get("from"));
+    (request.url.includes("hedge=1") ? stay : well)(response, request);
+  };
+  const { session, asked, urls } = await sessionOn(t, silent, fallback, well);
+  await session.segment(5, signal);
+  await session.segment(6, signal);
+  assert.deepEqual(asked.slice(-2), ["1 /5.m4s&hedge=2", "1 /6.m4s"]);
+  assert.deepEqual([...froms], [new URL(urls[0]).host, null]);
+});
+
+test("with two machines silent it reaches the third, and keeps the first two requests open", async (t) => {
+  const held = [];
+  const hold = (response) => held.push(response);
+  const third = (response) => response.end(`${held.filter(({ destroyed }) => !destroyed).length} open`);
+  const { session } = await sessionOn(t, hold, hold, third);
+  assert.equal(text(await session.segment(5, signal)), "2 open");
+});
+
+test("a body that keeps coming is not hedged, however long it takes", async (t) => {
+  const trickle = (response) => {
+    let left = 25;
+    const timer = setInterval(
+      () => (left-- > 0 ? response.write("v") : (clearInterval(timer), response.end())),
+      80,
+    );
+  };
+  const { session, asked } = await sessionOn(t, trickle, well);
+  assert.equal((await session.segment(5, signal)).length, 25);
+  assert.deepEqual(asked, ["0 /5.m4s"]);
+});
+
+test("it skips the other URLs of a site that is silent", async (t) => {
+  const { urls, asked } = await sessionOn(t, silent, silent, well);
+  await new Session({ session: "s", next_segment: 7, urls, sites: ["a", "a", "b"] }).segment(5, signal);
+  assert.deepEqual(asked, ["0 /5.m4s", "2 /5.m4s&hedge=1"]);
+});
+
+test("a refused join goes at once to the edges that the refusal names", async (t) => {
+  const joined = JSON.stringify({ session: "mine", next_segment: 0, urls: [`http://127.0.0.1${PATH}`] });
+  const full = (response, _, urls) =>
+    response
+      .writeHead(503, { "Content-Type": "application/problem+json", "Retry-After": "60" })
+      .end(JSON.stringify({ edges: urls.slice(1).map((url) => new URL(url).origin) }));
+  const { urls } = await sessionOn(t, full, (response) => response.destroy(), status(201, {}, joined));
+  const options = { edge: new URL(urls[0]).origin, match: "final", onWait: () => assert.fail("it waited") };
+  assert.equal((await join(options)).id, "mine");
+});
+
+test("every attempt at a change has the next number, across a reload too", async (t) => {
+  const bodies = [];
+  const record = (code) => async (response, request) => {
+    bodies.push(await json(request));
+    response.writeHead(code).end('{"version":1}');
+  };
+  const { session } = await sessionOn(t, inTurn(record(503), record(200)), record(200));
+  await session.setPreferences({ language: "de" });
+  await new Session(JSON.parse(JSON.stringify(session))).setPreferences({ language: "fr" });
+  assert.deepEqual(
+    bodies.map(({ language, attempt }) => `${language} ${attempt}`),
+    ["de 1", "de 2", "fr 3"],
+  );
+  assert.equal(new Set(bodies.map(({ sender }) => sender)).size, 1);
+});
+
+test("leaving posts every unconfirmed receipt", async (t) => {
+  const posted = new EventEmitter();
+  const { session } = await sessionOn(t, async (response, request) => {
+    if (request.method === "POST") posted.emit("body", await json(request));
+    response.end("{}");
+  });
+  for (let segment = 0; segment < 30; segment++) session.acknowledge(segment, `R${segment}`);
+  session.leave();
+  const [{ receipts }] = await once(posted, "body");
+  assert.equal(receipts.length, 30);
+});
+
+test("it says when no URL answers, and when one does again", async (t) => {
+  const { session } = await sessionOn(t, inTurn(status(503), well), status(503));
+  const told = [];
+  session.onConnection = (connected) => told.push(connected);
+  await session.segment(5, signal);
+  assert.deepEqual(told, [false, true]);
 });

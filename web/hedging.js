@@ -1,0 +1,246 @@
+// Reads something under a session's URL without abandoning a machine that may only be slow. The request to
+// the viewer's own machine stays open while fallbacks are asked too, and the first whole answer is the only
+// one used. tools/player/hedged_fetcher.h is the same in C++, and docs/players.md gives the rules.
+
+import { attempt, backOff, isFailure } from "./routes.js";
+import { CONNECT_MS, PLAIN_DEADLINE_MS } from "./timeouts.js";
+
+/**
+ * @typedef {import('./routes.js').Answer} Answer
+ * @typedef {import('./routes.js').Routes} Routes
+ * @typedef {import('./timeouts.js').Timeouts} Timeouts
+ * @typedef {import('./timeouts.js').Plan} Plan
+ *
+ * @typedef {object} Read
+ * @property {(now: number) => Plan} plan
+ * @property {(waitMs: number) => string} path Under the session's URL, with its query.
+ * @property {boolean} [isSegment] Only the answer to a segment request says where the viewer belongs.
+ * @property {(answer: Answer) => boolean} [usable] False for a 200 that shows its node to be behind.
+ *
+ * @typedef {Answer & {failedOver: boolean}} Result
+ */
+
+const HEDGE_WAIT_MS = 400;
+const MAX_EARLY_HEDGES = 2;
+const RECHECK_MS = 200;
+/** After this long without a byte, past `wait`, a request has failed. */
+const DEAD_MS = 10000;
+const MAX_BUDGET = 3;
+const BUDGET_PER_SEGMENT = 0.1;
+
+export class HedgedReader {
+  /** Hedges that may be sent before the deadline. Only false alarms use it up. */
+  budget = MAX_BUDGET;
+  /** The URL that answered last, so a connection to it is probably open. */
+  connectedTo = "";
+  #reachable = true;
+  #onReachable;
+
+  /**
+   * @param {Routes} routes
+   * @param {Timeouts} timeouts
+   * @param {(reachable: boolean) => void} onReachable
+   */
+  constructor(routes, timeouts, onReachable) {
+    this.#onReachable = onReachable;
+    this.routes = routes;
+    this.timeouts = timeouts;
+  }
+
+  /**
+   * Asks until some node gives an answer that is not its own failure. It never gives up.
+   * @param {Read} read
+   * @param {AbortSignal} signal
+   * @returns {Promise<Result>}
+   */
+  async read(read, signal) {
+    for (let failures = 0; ; failures++) {
+      await backOff(failures, this.routes.count, signal);
+      const url = this.routes.current;
+      const result = await new HedgedRequest(this, read, signal).result;
+      signal.throwIfAborted();
+      if (result || failures + 1 >= this.routes.count) this.setReachable(result !== null);
+      if (result) return { ...result, failedOver: result.failedOver || failures > 0 };
+      this.routes.failOver(url);
+    }
+  }
+
+  /** @param {boolean} reachable Whether any of the session's URLs answers. */
+  setReachable(reachable) {
+    if (reachable !== this.#reachable) this.#onReachable((this.#reachable = reachable));
+  }
+
+  segmentDelivered() {
+    this.budget = Math.min(this.budget + BUDGET_PER_SEGMENT, MAX_BUDGET);
+  }
+}
+
+/** One request to the viewer's own machine, and its hedges. */
+class HedgedRequest {
+  /** @type {(result: Result | null) => void} */
+  #resolve = () => {};
+  /** @type {Promise<Result | null>} Null if the viewer's own machine failed. */
+  result = new Promise((resolve) => (this.#resolve = resolve));
+
+  #reader;
+  #read;
+  #own;
+  #done = new AbortController();
+  #signal;
+  /** @type {Set<string>} */
+  #pending = new Set();
+  /** @type {Set<string>} */
+  #failed = new Set();
+  /** From then on hedges need no budget, and a "stay" is overruled. */
+  #deadline;
+  /** The fallback that last said "stay". */
+  #stayAt = "";
+  #lateHedges = 0;
+  /** @type {ReturnType<typeof setTimeout> | undefined} */
+  #timer;
+
+  /**
+   * @param {HedgedReader} reader
+   * @param {Read} read
+   * @param {AbortSignal} signal
+   */
+  constructor(reader, read, signal) {
+    this.#reader = reader;
+    this.#read = read;
+    this.#own = reader.routes.current;
+    this.#signal = AbortSignal.any([signal, this.#done.signal]);
+    const now = performance.now();
+    const { waitMs, expectedAt } = read.plan(now);
+    const connected = reader.connectedTo === this.#own;
+    const silentAt = now + waitMs + reader.timeouts.graceMs + (connected ? 0 : CONNECT_MS);
+    this.#deadline = Math.max(silentAt, expectedAt + PLAIN_DEADLINE_MS);
+    this.#wakeAt(Math.min(silentAt, expectedAt + PLAIN_DEADLINE_MS));
+    this.#send(this.#own, read.path(waitMs), waitMs).then((answer) => {
+      if (answer && connected) reader.timeouts.answered(answer.beganAt - now - waitMs, answer.status === 204);
+      this.#finish(this.#own, answer);
+    });
+  }
+
+  /**
+   * @param {string} url
+   * @param {string} path
+   * @param {number} waitMs
+   * @returns {Promise<Answer | null>}
+   */
+  async #send(url, path, waitMs) {
+    const onProgress = () => this.#noteProgress();
+    const answer = await attempt(url + path, { signal: this.#signal }, waitMs, DEAD_MS, onProgress).catch(
+      () => null,
+    );
+    return answer && !isFailure(answer) && (this.#read.usable?.(answer) ?? true) ? answer : null;
+  }
+
+  get #stallMs() {
+    return this.#reader.timeouts.graceMs + CONNECT_MS;
+  }
+
+  /** A body that is arriving needs no hedge, however slowly it comes. */
+  #noteProgress() {
+    const now = performance.now();
+    this.#deadline = Math.max(this.#deadline, now + PLAIN_DEADLINE_MS);
+    this.#wakeAt(now + this.#stallMs);
+  }
+
+  /**
+   * @param {number} at
+   * @param {() => void} task
+   */
+  #wakeAt(at, task = () => this.#suspect()) {
+    clearTimeout(this.#timer);
+    if (!this.#signal.aborted) this.#timer = setTimeout(task, Math.ceil(at - performance.now()));
+  }
+
+  /** Nothing has come in time, from the viewer's own machine or from the last fallback asked. */
+  #suspect() {
+    const now = performance.now();
+    const late = now >= this.#deadline;
+    const url = this.#nextFallback();
+    if (late) {
+      if (!url || this.#failed.has(url)) this.#reader.setReachable(false);
+      if (url) this.#hedge(url, this.#stayAt ? 2 : 1);
+      this.#wakeAt(now + this.#stallMs * 2 ** Math.min(this.#lateHedges++, 3));
+    } else if (url && !this.#stayAt && this.#reader.budget >= 1 && this.#pending.size < MAX_EARLY_HEDGES) {
+      this.#reader.budget--;
+      this.#hedge(url, 1);
+      this.#wakeAt(now + this.#stallMs);
+    } else {
+      this.#wakeAt(this.#deadline);
+    }
+  }
+
+  #nextFallback() {
+    const urls = [this.#stayAt, ...this.#reader.routes.fallbacks(this.#own)];
+    const free = urls.filter((url) => url && !this.#pending.has(url));
+    return free.find((url) => !this.#failed.has(url)) ?? free[0];
+  }
+
+  /**
+   * @param {string} url
+   * @param {1 | 2} level 2 says that the viewer cannot reach its own machine, whatever the fallback hears.
+   */
+  async #hedge(url, level) {
+    const path = this.#read.path(HEDGE_WAIT_MS);
+    const query = `${path.includes("?") ? "&" : "?"}hedge=${level}&from=${new URL(this.#own).host}`;
+    this.#pending.add(url);
+    const answer = await this.#send(url, path + query, HEDGE_WAIT_MS);
+    this.#pending.delete(url);
+    if (this.#signal.aborted) return;
+    if (answer?.headers.has("Touchline-Stay")) this.#stay(url);
+    else if (answer) this.#finish(url, answer);
+    else this.#replace(url, level);
+  }
+
+  /** @param {string} url */
+  #stay(url) {
+    const now = performance.now();
+    const first = !this.#stayAt;
+    this.#stayAt = url;
+    this.#deadline = Math.max(this.#deadline, now + this.#reader.timeouts.graceMs);
+    if (!first || now + RECHECK_MS >= this.#deadline) return this.#wakeAt(this.#deadline);
+    // A machine may have gone silent so lately that the fallback did not know yet.
+    this.#wakeAt(now + RECHECK_MS, () => {
+      this.#hedge(url, 1);
+      this.#wakeAt(this.#deadline);
+    });
+  }
+
+  /**
+   * A fallback failed, so its hedge goes to another that has not.
+   * @param {string} url
+   * @param {1 | 2} level
+   */
+  #replace(url, level) {
+    this.#failed.add(url);
+    this.#reader.routes.markFailed(url);
+    const next = this.#nextFallback();
+    if (!next || this.#failed.has(next)) return;
+    this.#hedge(next, level);
+    this.#wakeAt(performance.now() + this.#stallMs);
+  }
+
+  /**
+   * @param {string} url
+   * @param {Answer | null} answer
+   */
+  #finish(url, answer) {
+    if (this.#done.signal.aborted) return;
+    clearTimeout(this.#timer);
+    this.#done.abort();
+    const reader = this.#reader;
+    const failedOver = url !== this.#own;
+    if (answer && (!failedOver || this.#read.isSegment)) {
+      if (failedOver) {
+        reader.budget = MAX_BUDGET;
+        reader.routes.markFailed(this.#own);
+      }
+      reader.routes.servedBy(url, answer);
+      reader.connectedTo = reader.routes.current;
+    }
+    this.#resolve(answer && { ...answer, failedOver });
+  }
+}

@@ -1,0 +1,119 @@
+// How long a player asks an edge to hold a request, and when silence becomes suspicious. Both are learnt from
+// this viewer's own answers. All times are performance.now(), so no wall clock matters, here or at the edge.
+// tools/player/timeouts.h is the same in C++, and docs/players.md gives the rules.
+
+const SEGMENT_MS = 2000;
+const MIN_POLL_MS = 200;
+const MAX_POLL_MS = 1000;
+const MAX_DRIFT_MS = 100;
+const MAX_GRACE_MS = 8000;
+/** What a new connection may add to an answer, and what a lost packet may add to a body. */
+export const CONNECT_MS = 250;
+/** An edge that is only slow has sent plain video by this long after a segment was expected. */
+export const PLAIN_DEADLINE_MS = 1400;
+
+/** An upper bound on a varying delay, as TCP keeps one for its round trip (RFC 6298). */
+class DelayEstimator {
+  /** @type {number | null} */
+  #meanMs = null;
+  #deviationMs = 0;
+  #minSlackMs;
+
+  /**
+   * @param {number} initialMs The bound before the first sample.
+   * @param {number} minSlackMs
+   */
+  constructor(initialMs, minSlackMs) {
+    this.boundMs = initialMs;
+    this.#minSlackMs = minSlackMs;
+  }
+
+  /** @param {number} delayMs */
+  sample(delayMs) {
+    if (this.#meanMs === null) {
+      this.#meanMs = delayMs;
+      this.#deviationMs = delayMs / 2;
+    } else {
+      this.#deviationMs += (Math.abs(delayMs - this.#meanMs) - this.#deviationMs) / 4;
+      this.#meanMs += (delayMs - this.#meanMs) / 8;
+    }
+    this.boundMs = this.#meanMs + Math.max(this.#minSlackMs, 4 * this.#deviationMs);
+  }
+}
+
+/**
+ * @typedef {object} Plan
+ * @property {number} waitMs The request's `wait`.
+ * @property {number} expectedAt When its answer should come.
+ */
+
+export class Timeouts {
+  /** Of a segment, past the time that it was due. */
+  #lateness = new DelayEstimator(300, 80);
+  /** Of an answer, past the end of its `wait`. */
+  #overrun = new DelayEstimator(500, 50);
+  #roundTripMs = Infinity;
+  /** Until the phase is known, the latest time at which the next segment should appear. */
+  #dueAt = 0;
+  #phaseKnown = false;
+
+  /** How long after the end of `wait` the viewer's own machine may still be silent. */
+  get graceMs() {
+    return Math.min(this.#overrun.boundMs, MAX_GRACE_MS);
+  }
+
+  get #marginMs() {
+    return Math.min(this.#lateness.boundMs, MAX_POLL_MS);
+  }
+
+  /**
+   * For a request for the next segment.
+   * @param {number} now
+   * @returns {Plan}
+   */
+  planLive(now) {
+    if (this.#phaseKnown && now < this.#dueAt) {
+      return { waitMs: Math.round(this.#dueAt + this.#marginMs - now), expectedAt: this.#dueAt };
+    }
+    const overdueMs = this.#dueAt === 0 ? 0 : Math.min(now - this.#dueAt, MAX_POLL_MS);
+    return { waitMs: Math.round(Math.max(this.planNow(now).waitMs, overdueMs)), expectedAt: now };
+  }
+
+  /**
+   * For a request for something that exists.
+   * @param {number} now
+   * @returns {Plan}
+   */
+  planNow(now) {
+    return { waitMs: Math.round(Math.max(MIN_POLL_MS, this.#marginMs)), expectedAt: now };
+  }
+
+  /**
+   * The viewer's own machine began an answer on a connection that was already open.
+   * @param {number} overrunMs Past the end of its `wait`; negative if before.
+   * @param {boolean} waitRanOut
+   */
+  answered(overrunMs, waitRanOut) {
+    if (waitRanOut) this.#roundTripMs = Math.min(this.#roundTripMs, Math.max(overrunMs, 0));
+    if (this.#roundTripMs < Infinity) this.#overrun.sample(Math.max(overrunMs, this.#roundTripMs));
+  }
+
+  /**
+   * The next segment began to arrive.
+   * @param {number} at
+   * @param {{firstSentAt: number, polled: boolean, failedOver: boolean}} request `polled`: it had a 204 first.
+   */
+  delivered(at, { firstSentAt, polled, failedOver }) {
+    const lateMs = at - this.#dueAt;
+    if (!this.#phaseKnown || lateMs < -SEGMENT_MS / 2 || (polled && lateMs > SEGMENT_MS)) {
+      // Only a segment that was waited for shows when segments appear.
+      this.#phaseKnown = polled && !failedOver;
+      this.#dueAt = at;
+    } else if (!failedOver) {
+      const sampleMs = Math.max(at - Math.max(this.#dueAt, firstSentAt), 0);
+      this.#lateness.sample(polled ? Math.min(sampleMs, 2 * this.#marginMs) : sampleMs);
+      this.#dueAt += lateMs < 0 ? lateMs : Math.min(lateMs / 4, MAX_DRIFT_MS);
+    }
+    this.#dueAt += SEGMENT_MS;
+  }
+}
