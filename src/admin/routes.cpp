@@ -15,13 +15,16 @@
 namespace touchline::admin {
 namespace {
 
-void serve_health(const http::response_handle& reply, bool healthy) {
-  // Lets a client on another host measure this node's clock.
-  const std::string now = fmt::format("Touchline-Now: {}\r\n", absl::ToUnixMillis(absl::Now()));
-  if (healthy) {
-    reply.json(200, R"({"healthy":true})", now);
+void serve_health(const http::response_handle& reply, const node_facts& node) {
+  // These let a client on another host measure this node's clocks.
+  std::string clocks = fmt::format("Touchline-Now: {}\r\n", absl::ToUnixMillis(absl::Now()));
+  if (const std::optional<millis> cluster_ms = node.time.now_ms()) {
+    clocks += fmt::format("Touchline-Cluster-Time: {}\r\n", *cluster_ms);
+  }
+  if (const std::string problem = node.problem(); problem.empty()) {
+    reply.json(200, R"({"healthy":true})", clocks);
   } else {
-    reply.problem(503, "This node is catching up or has lost the feed. Use another, or wait.", now);
+    reply.problem(503, problem, clocks);
   }
 }
 
@@ -89,7 +92,7 @@ void routes::handle(const http::request& request, http::response_handle reply) {
         404,
         "This node has no such route for that method. Publishers talk to origins, and viewers to edges.");
   } else if (request.path == "/healthz") {
-    serve_health(reply, node_.healthy());
+    serve_health(reply, node_);
   } else if (page) {
     serve_page(reply, *page);
   } else if (path.empty()) {

@@ -6,6 +6,7 @@
 #include <functional>
 #include <string_view>
 
+#include "cluster/cluster_clock.h"
 #include "cluster/config/settings.h"
 #include "http/http_server.h"
 #include "model/match.pb.h"
@@ -24,8 +25,9 @@ bool authorise(const http::request& request, const http::response_handle& reply,
 
 /// What the routes need to know of the node that serves them.
 struct node_facts {
-  /// It has caught up and serves.
-  std::function<bool()> healthy;
+  /// Why it is not healthy, and the mend. Empty once it has caught up and serves.
+  std::function<std::string()> problem;
+  const cluster::cluster_clock& time;
   /// Calls back, now or shortly, with the match. If there is none it answers 404 or 503 itself instead.
   std::function<void(std::string_view name, http::response_handle,
                      std::function<void(const model::match_info&)>)>

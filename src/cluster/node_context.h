@@ -1,6 +1,7 @@
 // What every part of a running node is built from. All of it outlives the parts.
 #pragma once
 
+#include "cluster/cluster_clock.h"
 #include "cluster/config/settings.h"
 #include "cluster/map_view.h"
 #include "io/loop.h"
@@ -13,6 +14,7 @@ struct node_context {
   io::loop& loop;
   rpc::transport& peers;
   map_view& view;
+  cluster_clock& time;
 };
 
 }  // namespace touchline::cluster

@@ -60,20 +60,26 @@ class node {
                   meter_, server_),
         playlists_(services_),
         sessions_(services_),
-        operations_(context.settings.secrets, *ledger_, facts()),
+        operations_(context.settings.secrets, *ledger_, facts(context.time)),
         router_(services_, context.settings.secrets, {segments_, playlists_, sessions_, operations_}) {
     feed_->watch([this](const feed::match& match) {
       segments_.match_changed(match);
       playlists_.match_changed(match);
       if (!match.seals.empty()) {
-        feed_lag_ms_ = services_.clock.wall_ms() - match.seals.back()->sealed.sealed_ms();
+        feed_lag_ms_ = match.seals.back()->arrived_ms - match.seals.back()->sealed.sealed_ms();
       }
     });
   }
 
  private:
-  admin::node_facts facts() {
-    return {.healthy = [this] { return feed_->current() && ledger_->ready(); },
+  admin::node_facts facts(const cluster::cluster_clock& time) {
+    return {.problem =
+                [this] {
+                  return feed_->current() && ledger_->ready()
+                             ? ""
+                             : "This node is catching up or has lost the feed. Use another, or wait.";
+                },
+            .time = time,
             .with_match =
                 [this](std::string_view name, http::response_handle reply,
                        std::function<void(const model::match_info&)> found) {

@@ -15,7 +15,7 @@ constexpr millis save_period_ms = 3000;
 class persistent_member final : public feed_subscriber {
  public:
   explicit persistent_member(const cluster::node_context& node)
-      : feed_subscriber(node.loop, node.peers, node.view, util::random_u64()), node_(node) {
+      : feed_subscriber(node.loop, node.peers, node.view, node.time, util::random_u64()), node_(node) {
     if (const std::optional<wire::update> saved = load_feed(file_, node.settings.cluster_id)) {
       restore(*saved);
     }

@@ -4,6 +4,7 @@
 
 #include "feed/gossip_messages.h"
 #include "feed/last_seen_table.h"
+#include "feed/origin_clock_sync.h"
 #include "feed/subscriber_table.h"
 #include "feed/update_builder.h"
 #include "util/metrics.h"
@@ -28,14 +29,15 @@ wire::head head_of(const match_head& head) {
 
 class feed_publisher::state final : public update_source {
  public:
-  state(util::scheduler& clock, rpc::transport& peers, cluster::map_view& view, source& feed)
-      : clock_(clock), peers_(peers), view_(view), source_(feed) {
+  state(util::scheduler& clock, rpc::transport& peers, cluster::map_view& view, cluster::cluster_clock& time,
+        source& feed)
+      : clock_(clock), peers_(peers), view_(view), time_(time), source_(feed) {
     listen(peers_, [this](node_id from, wire::packet& packet) { receive(from, packet); });
     source_.watch([this](match_id) { ship_changes(); });
     view_.watch([this] {
       supplier_.send_map(audience_.wanting_updates());
-      supplier_.send_map(
-          other_origins());  // or their sites would hear of it before they had read it from etcd
+      // Or their sites would hear of it before they had read it from etcd.
+      supplier_.send_map(other_origins(view_));
       beat_soon();
     });
     ship_changes();
@@ -46,6 +48,7 @@ class feed_publisher::state final : public update_source {
     });
   }
 
+  [[nodiscard]] std::string clock_problem() const { return clock_sync_.problem(); }
   gossip_inbox& reports() { return reports_; }
   void announce(cluster::topic about, std::string bytes) {
     bulletins_.put(writer_.write(about, std::move(bytes)));
@@ -101,11 +104,18 @@ class feed_publisher::state final : public update_source {
     } else if (packet.has_heard()) {
       heard_elsewhere_.heard(from);
       heard_elsewhere_.merge(packet.heard());
+    } else if (packet.has_clock_probe()) {
+      clock_sync_.on_probe(from, packet.clock_probe());
+    } else if (packet.has_clock_reading()) {
+      clock_sync_.on_reading(from, packet.clock_reading());
     }
   }
 
   void hear(node_id from, const wire::pulse& pulse) {
     pulses_.Increment();
+    if (pulse.has_cluster_ms()) {
+      clock_sync_.on_edge_time(pulse.cluster_ms());
+    }
     heard_here_.heard(from);
     heard_here_.merge(pulse.roll());
     if (audience_.admit(from, pulse)) {
@@ -161,7 +171,8 @@ class feed_publisher::state final : public update_source {
 
   [[nodiscard]] std::optional<millis> vouched_ms() const {
     const millis now_ms = clock_.now_ms();  // read first, in case the process freezes in between
-    return source_.current() && view_.map().epoch() != 0 ? std::optional(now_ms) : std::nullopt;
+    return source_.current() && view_.map().epoch() != 0 && time_.offset() ? std::optional(now_ms)
+                                                                           : std::nullopt;
   }
 
   [[nodiscard]] wire::packet beat_packet() const {
@@ -202,13 +213,7 @@ class feed_publisher::state final : public update_source {
   void share_roll() {
     wire::packet packet;
     *packet.mutable_heard() = heard_here_.roll();
-    send(peers_, other_origins(), packet);
-  }
-
-  [[nodiscard]] std::vector<node_id> other_origins() const {
-    std::vector<node_id> others = view_.origins();
-    std::erase(others, view_.self());
-    return others;
+    send(peers_, other_origins(view_), packet);
   }
 
   static constexpr segment_number max_pushed_at_once = 16;
@@ -216,10 +221,12 @@ class feed_publisher::state final : public update_source {
   util::scheduler& clock_;
   rpc::transport& peers_;
   cluster::map_view& view_;
+  cluster::cluster_clock& time_;
   source& source_;
+  origin_clock_sync clock_sync_{clock_, peers_, view_, time_};
   absl::btree_map<match_id, match_head> heads_;
   absl::btree_map<match_id, std::uint64_t> base_bytes_;  // of each match's newest
-  subscriber_table audience_{clock_, peers_};
+  subscriber_table audience_{clock_, peers_, time_};
   update_builder supplier_{peers_, view_, *this, std::bind_front(&source::read, &source_)};
   last_seen_table heard_here_{clock_};
   last_seen_table heard_elsewhere_{clock_};
@@ -239,11 +246,11 @@ class feed_publisher::state final : public update_source {
 };
 
 feed_publisher::feed_publisher(const cluster::node_context& node, source& feed)
-    : feed_publisher(node.loop, node.peers, node.view, feed) {}
+    : feed_publisher(node.loop, node.peers, node.view, node.time, feed) {}
 
 feed_publisher::feed_publisher(util::scheduler& clock, rpc::transport& peers, cluster::map_view& view,
-                               source& feed)
-    : state_(std::make_unique<state>(clock, peers, view, feed)) {}
+                               cluster::cluster_clock& time, source& feed)
+    : state_(std::make_unique<state>(clock, peers, view, time, feed)) {}
 
 feed_publisher::~feed_publisher() = default;
 
@@ -257,6 +264,10 @@ void feed_publisher::announce(cluster::topic about, std::string bytes) {
 
 std::optional<millis> feed_publisher::last_heard_ms(node_id edge) const {
   return state_->last_heard_ms(edge);
+}
+
+std::string feed_publisher::clock_problem() const {
+  return state_->clock_problem();
 }
 
 }  // namespace touchline::feed

@@ -10,11 +10,13 @@
 
 namespace touchline::feed {
 
-/// Ships whatever map the node's map_view holds. It sends no heartbeat while that has epoch 0.
+/// Ships whatever map the node's map_view holds. It vouches for nothing while that has epoch 0, or
+/// before it knows cluster time, which it keeps for the node.
 class feed_publisher : public cluster::broadcaster {
  public:
   feed_publisher(const cluster::node_context& node, source& feed);
-  feed_publisher(util::scheduler& clock, rpc::transport& peers, cluster::map_view& view, source& feed);
+  feed_publisher(util::scheduler& clock, rpc::transport& peers, cluster::map_view& view,
+                 cluster::cluster_clock& time, source& feed);
   ~feed_publisher() override;
 
   void on_report(cluster::topic about, cluster::note_handler handler) override;
@@ -22,6 +24,8 @@ class feed_publisher : public cluster::broadcaster {
 
   /// When this edge was last heard of, by the monotonic clock. Nothing if it has not been since the start.
   [[nodiscard]] std::optional<millis> last_heard_ms(node_id edge) const;
+  /// What is wrong with this origin's clock, and the mend. Empty if nothing is.
+  [[nodiscard]] std::string clock_problem() const;
 
  private:
   class state;

@@ -21,12 +21,14 @@ prometheus::Counter* bases_received(const char* from) {
 }  // namespace
 
 feed_subscriber::feed_subscriber(util::scheduler& clock, rpc::transport& peers, cluster::map_view& view,
-                                 std::uint64_t incarnation, std::size_t cache_bytes)
+                                 cluster::cluster_clock& time, std::uint64_t incarnation,
+                                 std::size_t cache_bytes)
     : clock_(clock),
       peers_(peers),
       view_(view),
+      time_(time),
       blobs_(clock, cache_bytes),
-      beats_(clock, peers, view, incarnation,
+      beats_(clock, peers, view, time, incarnation,
              [this] {
                wire::position held = replica_.position();
                held.set_map_epoch(view_.map().epoch());
@@ -82,7 +84,7 @@ void feed_subscriber::take(node_id from, wire::packet& packet) {
   wire::update& update = *packet.mutable_news();
   const peer_roles sender = kinship_of(view_, from);
   if (sender != peer_roles::site) {
-    const millis now_ms = clock_.wall_ms();
+    const millis now_ms = time_.now_ms().value_or(clock_.wall_ms());
     for (wire::shipped_seal& shipped : *update.mutable_seals()) {
       shipped.set_arrived_ms(now_ms);
     }

@@ -19,7 +19,8 @@ class feed_subscriber : public edge_feed {
  public:
   /// `incarnation` must differ at each start.
   feed_subscriber(util::scheduler& clock, rpc::transport& peers, cluster::map_view& view,
-                  std::uint64_t incarnation, std::size_t cache_bytes = default_cache_bytes);
+                  cluster::cluster_clock& time, std::uint64_t incarnation,
+                  std::size_t cache_bytes = default_cache_bytes);
 
   [[nodiscard]] bool current() const override { return beats_.current(); }
   [[nodiscard]] const match* find(match_id id) const override { return replica_.find(id); }
@@ -48,8 +49,9 @@ class feed_subscriber : public edge_feed {
   util::scheduler& clock_;
   rpc::transport& peers_;
   cluster::map_view& view_;
+  const cluster::cluster_clock& time_;
   blob_cache blobs_;
-  match_replica replica_{clock_, blobs_};
+  match_replica replica_{clock_, time_, blobs_};
   heartbeats beats_;
   catch_up catch_up_{clock_, peers_, view_, replica_, beats_};
   blob_fetcher fetcher_{clock_, peers_, blobs_, beats_};

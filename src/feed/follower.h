@@ -13,10 +13,13 @@
 namespace touchline::feed {
 
 constexpr millis retention_ms = 300'000;
+/// An ended match keeps its last five minutes for as long as its sessions work.
+constexpr millis ended_retention_ms = 3'600'000;
 
 struct held_seal {
   model::seal sealed;
-  millis arrived_ms = 0;  // Unix time at which this site first held the base
+  millis arrived_ms = 0;        // when this site first held the base, in cluster time
+  millis arrived_local_ms = 0;  // the same moment by this node's monotonic clock
 };
 
 /// Its address is stable for the life of the follower.

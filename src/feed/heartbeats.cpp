@@ -23,8 +23,14 @@ peer_roles kinship_of(const cluster::map_view& view, node_id other) {
 }
 
 heartbeats::heartbeats(util::scheduler& clock, rpc::transport& peers, const cluster::map_view& view,
-                       std::uint64_t incarnation, std::function<wire::position()> position)
-    : clock_(clock), peers_(peers), view_(view), incarnation_(incarnation), position_(std::move(position)) {
+                       cluster::cluster_clock& time, std::uint64_t incarnation,
+                       std::function<wire::position()> position)
+    : clock_(clock),
+      peers_(peers),
+      view_(view),
+      time_(time),
+      incarnation_(incarnation),
+      position_(std::move(position)) {
   pulses_.once(0, [this] {
     pulses_.every(heartbeat_period_ms, [this] { pulse(); });
     pulse();
@@ -116,17 +122,15 @@ void heartbeats::pulse_outside(wire::packet packet) {
   }
   wire::pulse& pulse = *packet.mutable_up();
   pulse.set_wants_bulletins(outside_.stranded());
+  if (const std::optional<millis> cluster_ms = time_.now_ms()) {
+    pulse.set_cluster_ms(*cluster_ms);
+  }
+  wire::packet bare = packet;
   *pulse.mutable_roll() = heard_.roll();
   *pulse.mutable_reports() = reports_up_.take();
   for (const node_id supplier : outside_.suppliers()) {
-    // Reports go straight to the origins, or else through the neighbour.
-    const bool carries_reports = (supplier == outside_.neighbour()) == outside_.stranded();
-    wire::packet light;
-    if (!carries_reports) {
-      light.mutable_up()->set_incarnation(incarnation_);
-      light.mutable_up()->set_clock_ms(pulse.clock_ms());
-    }
-    wire::packet& chosen = carries_reports ? packet : light;
+    // An origin that cannot vouch for the feed may still hear, so reports always go to the origins.
+    wire::packet& chosen = supplier != outside_.neighbour() || outside_.stranded() ? packet : bare;
     chosen.mutable_up()->set_wants_updates(duty_ == duty::taker && supplier == outside_.suppliers().front());
     send(peers_, supplier, chosen);
   }
@@ -163,6 +167,10 @@ bool heartbeats::hear(node_id from, const wire::beat& beat) {
     return false;
   }
   const bool vouching = beat.has_vouched_ms() && fresh(beat.vouched_ms());
+  // An edge without the live feed may have missed a step, so its time is only better than none.
+  if (beat.has_time() && (vouching || kinship_of(view_, from) == peer_roles::origin || !time_.offset())) {
+    time_.add_sample({beat.time().earliest_ms() - clock_.now_ms(), beat.time().max_offset_ms()});
+  }
   if (kinship_of(view_, from) == peer_roles::site) {
     mates_.heard(from);
     mates_.merge(beat.roll());

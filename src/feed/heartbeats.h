@@ -23,7 +23,8 @@ class heartbeats {
 
   /// `incarnation` differs at each start. `position` says what this node holds.
   heartbeats(util::scheduler& clock, rpc::transport& peers, const cluster::map_view& view,
-             std::uint64_t incarnation, std::function<wire::position()> position);
+             cluster::cluster_clock& time, std::uint64_t incarnation,
+             std::function<wire::position()> position);
 
   void hear(node_id from, const wire::pulse& pulse);
   /// False if the beat was meant for an earlier process.
@@ -55,12 +56,13 @@ class heartbeats {
   util::scheduler& clock_;
   rpc::transport& peers_;
   const cluster::map_view& view_;
+  cluster::cluster_clock& time_;
   std::uint64_t incarnation_;
   std::function<wire::position()> position_;
 
   last_seen_table heard_{clock_};  // directly, and what stranded neighbours have heard
   last_seen_table mates_{clock_};  // directly or through a relay
-  subscriber_table audience_{clock_, peers_};
+  subscriber_table audience_{clock_, peers_, time_};
   relay_selector choice_{clock_, view_, peers_, mates_};
   upstream_selector outside_{clock_, view_};
   duty duty_ = duty::none;

@@ -66,7 +66,9 @@ bool match_replica::apply(const wire::shipped_seal& shipped) {
     return false;
   }
   track& copy = found->second;
-  copy.early[number] = std::make_shared<const held_seal>(shipped.sealed(), shipped.arrived_ms());
+  const millis age_ms = std::max<millis>(time_.now_ms().value_or(0) - shipped.arrived_ms(), 0);
+  copy.early[number] =
+      std::make_shared<const held_seal>(shipped.sealed(), shipped.arrived_ms(), clock_.now_ms() - age_ms);
   advance(copy);
   if (copy.early.size() > max_early_seals) {
     copy.early.erase(std::prev(copy.early.end()));
@@ -116,12 +118,15 @@ void match_replica::trim(const wire::position& elsewhere) {
 void match_replica::expire() {
   std::erase_if(live_, [&](match_id id) {
     track& copy = tracks_.at(id);
-    if (!copy.ended() || clock_.now_ms() - copy.seen_to_end_ms <= retention_ms) {
+    const millis ended_for_ms = copy.ended() ? clock_.now_ms() - copy.seen_to_end_ms : 0;
+    if (ended_for_ms > retention_ms) {
+      copy.newest_bases = {};
+    }
+    if (ended_for_ms <= ended_retention_ms) {
       return false;
     }
     copy.shown.seals = {};
     copy.shown.newest_init = nullptr;
-    copy.newest_bases = {};
     return true;
   });
 }

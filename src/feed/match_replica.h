@@ -8,6 +8,7 @@
 #include <map>
 #include <set>
 
+#include "cluster/cluster_clock.h"
 #include "feed/blob_cache.h"
 #include "feed/follower.h"
 #include "feed/update_builder.h"
@@ -17,13 +18,14 @@ namespace touchline::feed {
 
 class match_replica final : public update_source {
  public:
-  match_replica(const util::scheduler& clock, const blob_cache& blobs) : clock_(clock), blobs_(blobs) {}
+  match_replica(const util::scheduler& clock, const cluster::cluster_clock& time, const blob_cache& blobs)
+      : clock_(clock), time_(time), blobs_(blobs) {}
 
   /// Takes the update's matches and seals; its blobs must be in the cache. True if any of it was new.
   bool apply(const wire::update& update);
   /// Drops the seals that another node says are past retention.
   void trim(const wire::position& elsewhere);
-  /// Drops the seals of matches that were seen to end five minutes ago.
+  /// Lets go of the bases of matches that were seen to end five minutes ago, and after an hour their seals.
   void expire();
   /// Picks up initialisation segments that have reached the cache, and names those that have not.
   std::vector<std::string> missing_inits();
@@ -66,6 +68,7 @@ class match_replica final : public update_source {
   [[nodiscard]] bool covers(const wire::head& named) const;
 
   const util::scheduler& clock_;
+  const cluster::cluster_clock& time_;
   const blob_cache& blobs_;
   std::map<match_id, track> tracks_;
   absl::flat_hash_map<std::string, match_id> by_name_;

@@ -21,6 +21,12 @@ void listen(rpc::transport& peers, const std::function<void(node_id from, wire::
   peers.listen_for<wire::packet>(rpc::channel::feed_bulk, handler);
 }
 
+std::vector<node_id> other_origins(const cluster::map_view& view) {
+  std::vector<node_id> others = view.origins();
+  std::erase(others, view.self());
+  return others;
+}
+
 void adopt_map(cluster::map_view& view, const wire::update& update) {
   if (update.map_epoch() <= view.map().epoch()) {
     return;

@@ -23,6 +23,8 @@ inline void send(rpc::transport& peers, node_id to, const wire::packet& packet) 
 
 void listen(rpc::transport& peers, const std::function<void(node_id from, wire::packet&)>& handler);
 
+std::vector<node_id> other_origins(const cluster::map_view& view);
+
 /// Takes the update's map, if it has one that is newer and sound.
 void adopt_map(cluster::map_view& view, const wire::update& update);
 

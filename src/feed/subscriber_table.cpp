@@ -55,6 +55,10 @@ void subscriber_table::send_beat(node_id to, wire::packet& packet, std::optional
   if (vouched_ms) {
     beat.set_vouched_ms(*vouched_ms + known.ahead_ms);
   }
+  if (const std::optional<cluster::offset_bounds> offset = time_.offset()) {
+    beat.mutable_time()->set_earliest_ms(clock_.now_ms() + offset->min_ms);
+    beat.mutable_time()->set_max_offset_ms(offset->max_ms - known.ahead_ms);
+  }
   send(peers_, to, packet);
 }
 

@@ -12,6 +12,7 @@
 #include <optional>
 #include <vector>
 
+#include "cluster/cluster_clock.h"
 #include "feed/packets.h"
 #include "util/scheduler.h"
 
@@ -28,7 +29,8 @@ class subscriber_table {
     bool wants_bulletins = false;
   };
 
-  subscriber_table(const util::scheduler& clock, rpc::transport& peers) : clock_(clock), peers_(peers) {}
+  subscriber_table(const util::scheduler& clock, rpc::transport& peers, const cluster::cluster_clock& time)
+      : clock_(clock), peers_(peers), time_(time) {}
 
   /// True if the sender should have a beat at once: it is new, or only probing.
   bool admit(node_id from, const wire::pulse& pulse);
@@ -47,6 +49,7 @@ class subscriber_table {
  private:
   const util::scheduler& clock_;
   rpc::transport& peers_;
+  const cluster::cluster_clock& time_;
   absl::btree_map<node_id, listener> listeners_;
 };
 

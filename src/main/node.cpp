@@ -61,7 +61,8 @@ int run_node(const cluster::node_settings& settings) {
   }
   cluster::map_view view(settings.self, settings.roster);
   const auto peers = rpc::make_mesh(loop, mesh_options(settings, view));
-  const cluster::node_context context{settings, loop, *peers, view};
+  cluster::cluster_clock time(loop);
+  const cluster::node_context context{settings, loop, *peers, view, time};
   return settings.role == cluster::process_role::origin ? origin::run(context) : edge::run(context);
 }
 

@@ -33,6 +33,7 @@ class node {
  public:
   explicit node(const cluster::node_context& context)
       : view_(context.view),
+        time_(context.time),
         disk_writer_(context.loop, 1, "disk-writer"),
         disk_reader_(context.loop, 1, "disk-reader"),
         video_worker_(context.loop, 1, "sealer"),
@@ -67,9 +68,19 @@ class node {
     }
   }
 
+  [[nodiscard]] std::string problem() const {
+    if (std::string wrong_clock = shipper_.clock_problem(); !wrong_clock.empty()) {
+      return wrong_clock;
+    }
+    return publishing_.healthy() && view_.map().epoch() > 0
+               ? ""
+               : "This origin is catching up, or etcd does not answer it. Use another, or wait.";
+  }
+
   admin::node_facts facts() {
     return {
-        .healthy = [this] { return publishing_.healthy() && view_.map().epoch() > 0; },
+        .problem = [this] { return problem(); },
+        .time = time_,
         .with_match = [this](std::string_view name, http::response_handle reply,
                              const match_user& use) { with_match(std::string(name), reply, use); },
         .status = [this](http::response_handle reply) { status_.serve(reply); },
@@ -96,6 +107,7 @@ class node {
   }
 
   const cluster::map_view& view_;
+  const cluster::cluster_clock& time_;
   io::workers disk_writer_;
   io::workers disk_reader_;
   io::workers video_worker_;

@@ -33,7 +33,7 @@ TEST(shipping, a_site_agrees_on_when_a_base_arrived) {
   simulated_feed cluster(2, 5);
   const match_id final = cluster.create("final");
   cluster.world.run_for(100);
-  const millis published_ms = cluster.world[cluster.site(1)[0]].wall_ms();
+  const millis published_ms = cluster.time(0).now_ms().value();
   cluster.play(final, 1, cluster.edges);
   const millis arrived_ms = cluster.edge(cluster.site(1)[0]).find(final)->find(0)->arrived_ms;
   EXPECT_NEAR(arrived_ms - published_ms, 28, 6);
@@ -83,8 +83,10 @@ TEST(shipping, ended_matches_cost_nothing_a_heartbeat_and_are_forgotten) {
   EXPECT_EQ(cluster.edge(cluster.edges[2]).find("m199")->next(), 1);
 
   cluster.world.run_for(retention_ms);
-  EXPECT_TRUE(cluster.edge(cluster.edges[2]).find("m199")->seals.empty());
   EXPECT_EQ(cluster.edge(cluster.edges[2]).held(hash), nullptr);
+  EXPECT_NE(cluster.edge(cluster.edges[2]).find("m199")->find(0), nullptr) << "it is not behind the newest";
+  cluster.world.run_for(ended_retention_ms - retention_ms);
+  EXPECT_TRUE(cluster.edge(cluster.edges[2]).find("m199")->seals.empty());
   EXPECT_TRUE(cluster.all_current(cluster.edges));
 }
 

@@ -74,11 +74,13 @@ class simulated_feed {
     host.wall_offset_ms += world.between(-50, 50);
     running& node = nodes_[id];
     node.view = std::make_unique<cluster::map_view>(id, id < origins.size() ? map : roster_);
+    node.time = std::make_unique<cluster::cluster_clock>(host);
     if (id < origins.size()) {
       agreed.starting = id;
-      node.origin = std::make_unique<feed_publisher>(host, host, *node.view, agreed);
+      node.origin = std::make_unique<feed_publisher>(host, host, *node.view, *node.time, agreed);
     } else {
-      node.edge = std::make_unique<feed_subscriber>(host, host, *node.view, world.random(), cache_bytes);
+      node.edge =
+          std::make_unique<feed_subscriber>(host, host, *node.view, *node.time, world.random(), cache_bytes);
     }
   }
   void kill(node_id id) {
@@ -90,6 +92,7 @@ class simulated_feed {
 
   feed_subscriber& edge(node_id id) { return *nodes_[id].edge; }
   feed_publisher& origin(node_id id) { return *nodes_[id].origin; }
+  const cluster::cluster_clock& time(node_id id) { return *nodes_[id].time; }
   cluster::map_view& view(node_id id) { return *nodes_[id].view; }
   [[nodiscard]] std::vector<node_id> site(site_id which) const {
     const auto first = edges.begin() + std::ptrdiff_t{which} * machines_;
@@ -178,6 +181,7 @@ class simulated_feed {
  private:
   struct running {
     std::unique_ptr<cluster::map_view> view;
+    std::unique_ptr<cluster::cluster_clock> time;
     std::unique_ptr<feed_publisher> origin;
     std::unique_ptr<feed_subscriber> edge;
   };

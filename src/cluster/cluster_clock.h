@@ -1,0 +1,48 @@
+// Cluster time: the one Unix time that origins and edges decide things by, whatever their own wall clocks
+// say. It is the median of the origins' clocks (feed/origin_clock_sync.h), reaches the edges with the
+// heartbeats, and runs on each node's monotonic clock in between, so a node that has learnt it keeps it
+// through any cut.
+//
+// It is adjusted by a few milliseconds either way, and steps if most origins' clocks do. Use the monotonic
+// clock for ages, and never order writes by either.
+#pragma once
+
+#include <optional>
+
+#include "cluster/clock_estimate.h"
+#include "util/scheduler.h"
+
+namespace touchline::cluster {
+
+class cluster_clock {
+ public:
+  explicit cluster_clock(const util::scheduler& local) : local_(local) {}
+
+  /// Empty until this node has learnt it. A healthy origin has, and so has an edge with the live feed.
+  [[nodiscard]] std::optional<millis> now_ms() const {
+    const std::optional<offset_bounds> known = offset();
+    return known ? std::optional(local_.now_ms() + known->middle_ms()) : std::nullopt;
+  }
+  /// A time that has certainly passed: behind now_ms() by the one-way delay from the origins.
+  [[nodiscard]] std::optional<millis> earliest_ms() const {
+    const std::optional<offset_bounds> known = offset();
+    return known ? std::optional(local_.now_ms() + known->min_ms) : std::nullopt;
+  }
+  /// How far this machine's wall clock is ahead of cluster time.
+  [[nodiscard]] std::optional<millis> wall_clock_error_ms() const {
+    const std::optional<millis> time_ms = now_ms();
+    return time_ms ? std::optional(local_.wall_ms() - *time_ms) : std::nullopt;
+  }
+  /// Cluster time minus this node's monotonic clock.
+  [[nodiscard]] std::optional<offset_bounds> offset() const { return estimate_.bounds(local_.now_ms()); }
+
+  void add_sample(offset_bounds sample) { estimate_.add(sample, local_.now_ms()); }
+  void set_offset(millis offset_ms) { add_sample({offset_ms, offset_ms}); }
+  void set(millis unix_ms) { set_offset(unix_ms - local_.now_ms()); }
+
+ private:
+  const util::scheduler& local_;
+  clock_estimate estimate_;
+};
+
+}  // namespace touchline::cluster

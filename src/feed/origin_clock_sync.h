@@ -1,0 +1,57 @@
+// Sets an origin's cluster time to the median of the origins' wall clocks.
+//
+// A silent origin's vote is cluster time as it has run on, so two origins that disagree cannot move it. It
+// steps only when a majority, of at least two, have agreed on the new time for a while. An origin that starts
+// takes the time from one that has it, or else waits for a second clock to agree with its own.
+#pragma once
+
+#include <absl/container/btree_map.h>
+
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "cluster/cluster_clock.h"
+#include "feed/packets.h"
+
+namespace touchline::feed {
+
+/// Clocks that differ by no more than this agree.
+constexpr millis clock_tolerance_ms = 2000;
+
+class origin_clock_sync {
+ public:
+  origin_clock_sync(util::scheduler& clock, rpc::transport& peers, const cluster::map_view& view,
+                    cluster::cluster_clock& time);
+
+  void on_probe(node_id from, const wire::clock_probe& probe);
+  void on_reading(node_id from, const wire::clock_reading& reading);
+  /// An edge still carries this cluster time. That can stand in for the second clock at the start.
+  void on_edge_time(millis cluster_ms);
+
+  /// What is wrong with this origin's clock, and the mend. Empty if nothing is.
+  [[nodiscard]] std::string problem() const;
+
+ private:
+  struct peer_clock {
+    cluster::clock_estimate wall;
+    millis probed_ms = 0;
+  };
+
+  void probe();
+  void vote();
+  void vote_at_start(const std::vector<millis>& offsets);
+  [[nodiscard]] std::vector<millis> wall_offsets() const;
+  [[nodiscard]] bool majority_agrees(const std::vector<millis>& offsets, millis with_ms) const;
+
+  util::scheduler& clock_;
+  rpc::transport& peers_;
+  const cluster::map_view& view_;
+  cluster::cluster_clock& time_;
+  absl::btree_map<node_id, peer_clock> peer_clocks_;
+  std::optional<millis> step_seen_ms_;  // since when a majority has agreed on another time
+  bool was_wrong_ = false;
+  util::timer probes_{clock_};
+};
+
+}  // namespace touchline::feed

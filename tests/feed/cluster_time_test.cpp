@@ -1,0 +1,152 @@
+#include <gmock/gmock.h>
+
+#include "feed/origin_clock_sync.h"
+#include "feed/simulated_feed.h"
+
+namespace touchline::feed {
+namespace {
+
+using ::testing::HasSubstr;
+
+constexpr millis hour_ms = 3'600'000;
+/// The simulated wall clocks start up to 50 ms out, and each restart adds as much again.
+constexpr millis skew_ms = 150;
+
+class cluster_time : public ::testing::TestWithParam<std::uint64_t> {
+ protected:
+  cluster_time() { cluster.world.network.jitter_ms = 5; }
+
+  [[nodiscard]] millis true_ms() const { return cluster.world.now_ms() + 1'800'000'000'000; }
+  void step(node_id id, millis by_ms) { cluster.world[id].wall_offset_ms += by_ms; }
+  void restart(node_id id) {
+    cluster.kill(id);
+    cluster.start(id);
+  }
+  /// Over the span, the furthest that any running node's cluster time is from the true time plus `ahead_ms`.
+  millis worst_error_ms(millis span_ms, millis ahead_ms = 0) {
+    millis worst_ms = 0;
+    for (; span_ms > 0; span_ms -= 10) {
+      cluster.world.run_for(10);
+      for (node_id id = 0; id <= cluster.edges.back(); ++id) {
+        if (const auto time_ms = cluster.time(id).now_ms(); time_ms && !cluster.world[id].killed()) {
+          worst_ms = std::max(worst_ms, std::abs(*time_ms - true_ms() - ahead_ms));
+        }
+      }
+    }
+    return worst_ms;
+  }
+  std::string problem(node_id origin) { return cluster.origin(origin).clock_problem(); }
+
+  simulated_feed cluster{3, 3, GetParam()};
+};
+INSTANTIATE_TEST_SUITE_P(seeds, cluster_time, ::testing::Range<std::uint64_t>(1, 7));
+
+TEST_P(cluster_time, every_edge_has_the_origins_median_whatever_its_own_clock) {
+  step(cluster.edges[0], hour_ms);
+  step(cluster.edges[8], -hour_ms);
+  cluster.world.run_for(5000);
+  std::vector<millis> walls;
+  std::ranges::transform(cluster.origins, std::back_inserter(walls),
+                         [&](node_id id) { return cluster.world[id].wall_ms(); });
+  std::ranges::sort(walls);
+  for (const node_id id : cluster.edges) {
+    EXPECT_NEAR(cluster.time(id).now_ms().value() - walls[1], 0, 10);
+    EXPECT_LE(cluster.time(id).earliest_ms().value(), walls[1] + 3);
+  }
+  const match_id final = cluster.create("final");
+  cluster.world.run_for(500);
+  cluster.publish(final);
+  cluster.world.run_for(200);
+  const auto held = cluster.edge(cluster.edges[0]).find(final)->find(0);
+  EXPECT_NEAR(held->arrived_ms - true_ms(), -200, skew_ms);
+  EXPECT_NEAR(cluster.world[cluster.edges[0]].now_ms() - held->arrived_local_ms, 190, 15);
+}
+
+TEST_P(cluster_time, one_origin_after_another_is_wrong_and_says_so_and_nothing_else_changes) {
+  for (const node_id wrong : cluster.origins) {
+    step(wrong, 360'000);
+    EXPECT_LE(worst_error_ms(5000), skew_ms);
+    EXPECT_THAT(problem(wrong), ::testing::ContainsRegex("3(59|60).. s ahead of cluster time"));
+    EXPECT_EQ(problem((wrong + 1) % 3), "");
+    EXPECT_TRUE(cluster.all_current(cluster.edges));
+    step(wrong, -360'000);
+    EXPECT_EQ(problem(wrong), "");
+  }
+}
+
+TEST_P(cluster_time, two_that_disagree_with_the_third_down_keep_the_time_that_they_had) {
+  cluster.kill(2);
+  step(0, -2 * hour_ms);
+  EXPECT_LE(worst_error_ms(10'000), skew_ms);
+  restart(0);
+  EXPECT_LE(worst_error_ms(5000), skew_ms);
+  EXPECT_THAT(problem(0), HasSubstr("behind cluster time"));
+  EXPECT_EQ(problem(1), "");
+}
+
+TEST_P(cluster_time, a_clock_that_is_wrong_at_the_start_is_never_believed) {
+  for (node_id id = 0; id <= cluster.edges.back(); ++id) {
+    cluster.kill(id);
+  }
+  step(0, hour_ms);
+  std::ranges::for_each(cluster.edges, [&](node_id id) { cluster.start(id); });
+  for (const node_id origin : {0, 1}) {
+    cluster.start(origin);
+    EXPECT_EQ(worst_error_ms(5000), 0);
+    EXPECT_THAT(problem(origin), HasSubstr("does not know cluster time"));
+    EXPECT_TRUE(cluster.none_current(cluster.edges));
+  }
+  cluster.start(2);
+  EXPECT_LE(worst_error_ms(3000), skew_ms);
+  EXPECT_THAT(problem(0), HasSubstr("ahead of cluster time"));
+  EXPECT_EQ(problem(1), "");
+  EXPECT_TRUE(cluster.all_current(cluster.edges));
+}
+
+TEST_P(cluster_time, an_origin_that_restarts_alone_checks_its_clock_against_the_time_that_edges_carry) {
+  std::ranges::for_each(cluster.origins, [&](node_id id) { cluster.kill(id); });
+  step(0, hour_ms);
+  cluster.start(0);
+  EXPECT_LE(worst_error_ms(3000), skew_ms);
+  EXPECT_NE(problem(0), "");
+  cluster.start(1);
+  EXPECT_LE(worst_error_ms(3000), skew_ms);
+  EXPECT_EQ(problem(1), "");
+}
+
+TEST_P(cluster_time, it_follows_when_most_origins_are_corrected) {
+  step(0, -hour_ms);
+  step(1, -hour_ms);
+  cluster.world.run_for(4000);
+  EXPECT_LE(worst_error_ms(2000, -hour_ms), skew_ms);
+  EXPECT_THAT(problem(2), HasSubstr("ahead of cluster time"));
+}
+
+TEST_P(cluster_time, heartbeats_that_waited_in_a_frozen_node_do_not_set_it_back) {
+  for (const node_id frozen : {cluster.origins[0], cluster.edges[0], cluster.edges[5]}) {
+    cluster.world[frozen].pause();
+    cluster.world.run_for(1500 + static_cast<millis>(GetParam() % 2) * 60'000);
+    cluster.world[frozen].resume();
+    EXPECT_LE(worst_error_ms(2000), skew_ms);
+  }
+}
+
+TEST(a_single_origin, keeps_the_time_that_it_started_with_through_a_step) {
+  testing::fake_world world(1);
+  cluster::cluster_map map;
+  map.add_nodes()->set_role(cluster::origin);
+  const cluster::map_view view(0, map);
+  cluster::cluster_clock time(world[0]);
+  const origin_clock_sync sync(world[0], world[0], view, time);
+  EXPECT_EQ(time.now_ms(), world[0].wall_ms());
+  world[0].wall_offset_ms += 300;
+  world.run_for(1000);
+  EXPECT_EQ(time.now_ms(), world[0].wall_ms()) << "a small correction is followed";
+  world[0].wall_offset_ms += hour_ms;
+  world.run_for(10'000);
+  EXPECT_EQ(time.now_ms(), world[0].wall_ms() - hour_ms);
+  EXPECT_THAT(sync.problem(), HasSubstr("or restart the origin"));
+}
+
+}  // namespace
+}  // namespace touchline::feed
