@@ -1,30 +1,33 @@
 #include "media/fmp4.h"
 
 #include <absl/strings/str_join.h>
-#include <fmt/format.h>
 
 #include <algorithm>
 #include <vector>
 
 #include "media/boxes.h"
+#include "media/codecs.h"
 
 namespace touchline::media {
 namespace {
 
-constexpr std::size_t visual_entry_bytes = 78;
-constexpr std::size_t audio_entry_bytes = 28;
+constexpr std::size_t max_tracks = 32;
 constexpr std::uint64_t longest_segment_s = 3600;
 
 // Flags of `tfhd` and of `trun` (ISO 14496-12, 8.8.7 and 8.8.8).
 constexpr std::uint64_t has_base_offset = 0x1;
 constexpr std::uint64_t has_description_index = 0x2;
 constexpr std::uint64_t has_default_duration = 0x8;
+constexpr std::uint64_t has_default_size = 0x10;
+constexpr std::uint64_t has_default_flags = 0x20;
 constexpr std::uint64_t has_data_offset = 0x1;
 constexpr std::uint64_t has_first_flags = 0x4;
 constexpr std::uint64_t has_durations = 0x100;
 constexpr std::uint64_t has_sizes = 0x200;
 constexpr std::uint64_t has_sample_flags = 0x400;
 constexpr std::uint64_t has_composition_offsets = 0x800;
+/// Of a sample's flags (8.8.3).
+constexpr std::uint64_t is_non_sync = 0x10000;
 
 constexpr std::size_t width_if(std::uint64_t flag, std::size_t width_bytes = 4) {
   return flag != 0 ? width_bytes : 0;
@@ -37,51 +40,21 @@ std::uint32_t field_after_dates(std::string_view content) {
   return fields.skip(wide ? 19 : 11).u32();
 }
 
-/// Steps into an MPEG-4 descriptor: a tag, then a length of seven bits to a byte.
-bool enter_descriptor(field_reader& fields, std::uint64_t tag) {
-  const bool found = fields.number(1) == tag;
-  while ((fields.number(1) & 0x80) != 0) {
-  }
-  return found;
-}
-
-std::string aac_codec(std::string_view esds) {
-  field_reader fields(esds);
-  const bool aac = enter_descriptor(fields.skip(4), 3) && enter_descriptor(fields.skip(3), 4) &&
-                   fields.number(1) == 0x40 && enter_descriptor(fields.skip(12), 5);
-  return aac ? fmt::format("mp4a.40.{}", fields.number(1) >> 3) : "";
-}
-
-std::string codec_of(const box& entry) {
-  field_reader fields(entry.content);
-  if (entry.type == "avc1" || entry.type == "avc3") {
-    field_reader configuration(find_box(fields.skip(visual_entry_bytes).rest(), {"avcC"}));
-    const std::uint64_t profile_and_level = configuration.skip(1).number(3);
-    return configuration.overran() ? "" : fmt::format("{}.{:06x}", entry.type, profile_and_level);
-  }
-  return entry.type == "mp4a" ? aac_codec(find_box(fields.skip(audio_entry_bytes).rest(), {"esds"})) : "";
-}
-
-struct track {
-  init_info info;
-  bool video = false;
-};
-
-track read_track(std::string_view trak) {
-  track found;
-  found.info.track_id = field_after_dates(find_box(trak, {"tkhd"}));
-  found.info.timescale = field_after_dates(find_box(trak, {"mdia", "mdhd"}));
-  found.video = field_reader(find_box(trak, {"mdia", "hdlr"})).skip(8).rest().starts_with("vide");
+init_info read_track(std::string_view trak) {
+  init_info track;
+  track.track_id = field_after_dates(find_box(trak, {"tkhd"}));
+  track.timescale = field_after_dates(find_box(trak, {"mdia", "mdhd"}));
+  track.video = field_reader(find_box(trak, {"mdia", "hdlr"})).skip(8).rest().starts_with("vide");
   std::string_view entries = field_reader(find_box(trak, {"mdia", "minf", "stbl", "stsd"})).skip(8).rest();
   if (const auto entry = take_box(entries)) {
-    found.info.codecs = codec_of(*entry);
-    if (found.video) {
+    track.codecs = codec_string(*entry);
+    if (track.video) {
       field_reader fields(entry->content);
-      found.info.width = static_cast<std::uint16_t>(fields.skip(24).number(2));
-      found.info.height = static_cast<std::uint16_t>(fields.number(2));
+      track.width = static_cast<std::uint16_t>(fields.skip(24).number(2));
+      track.height = static_cast<std::uint16_t>(fields.number(2));
     }
   }
-  return found;
+  return track;
 }
 
 /// Calls `visit` with the content of each child of this type.
@@ -94,62 +67,90 @@ void for_each_box(std::string_view bytes, std::string_view type, const Visit& vi
   }
 }
 
-/// Adds up one track's samples over the fragments of a segment.
-class timing_reader {
- public:
-  explicit timing_reader(const init_info& init) : init_(init) {}
+bool is_empty(const track_samples& track) {
+  return track.duration == 0 && track.untimed_samples == 0;
+}
 
-  void read_fragment(std::string_view traf) {
-    field_reader header(find_box(traf, {"tfhd"}));
-    const std::uint64_t flags = header.skip(1).number(3);
-    if (header.u32() != init_.track_id) {
-      return;
+/// Adds up each track's samples over the fragments of a segment.
+class fragment_reader {
+ public:
+  void read_moof(std::string_view moof) {
+    found_.last_sequence = field_reader(find_box(moof, {"mfhd"})).skip(4).u32();
+    if (found_.tracks.empty()) {
+      found_.first_sequence = found_.last_sequence;
     }
-    header.skip(width_if(flags & has_base_offset, 8) + width_if(flags & has_description_index));
-    const std::uint32_t usual_duration =
-        (flags & has_default_duration) != 0 ? header.u32() : init_.default_sample_duration;
-    if (timing_.duration == 0) {
-      field_reader start(find_box(traf, {"tfdt"}));
-      const bool wide = start.number(1) == 1;
-      timing_.decode_time = start.skip(3).number(wide ? 8 : 4);
-      damaged_ = damaged_ || start.overran();
-    }
-    for_each_box(traf, "trun", [&](std::string_view trun) { read_run(trun, usual_duration); });
+    for_each_box(moof, "traf", [this](std::string_view traf) { read_traf(traf); });
   }
 
-  std::optional<segment_timing> result() {
-    if (damaged_ || timing_.duration == 0 || timing_.duration / init_.timescale >= longest_segment_s) {
-      return std::nullopt;
+  void read_sidx(std::string_view sidx) {
+    field_reader fields(sidx);
+    const auto track = std::ranges::find(found_.tracks, fields.skip(4).u32(), &track_samples::track_id);
+    if (track != found_.tracks.end()) {
+      track->timescale = fields.u32();
     }
-    timing_.duration_ms =
-        static_cast<millis>((timing_.duration * 1000 + init_.timescale / 2) / init_.timescale);
-    return timing_;
+  }
+
+  fragments result() {
+    std::erase_if(found_.tracks, [this](const track_samples& track) { return damaged_ || is_empty(track); });
+    return std::move(found_);
   }
 
  private:
-  void read_run(std::string_view trun, std::uint32_t usual_duration) {
+  void read_traf(std::string_view traf) {
+    field_reader header(find_box(traf, {"tfhd"}));
+    const std::uint64_t flags = header.skip(1).number(3);
+    const std::uint32_t id = header.u32();
+    auto track = std::ranges::find(found_.tracks, id, &track_samples::track_id);
+    if (track == found_.tracks.end()) {
+      if (found_.tracks.size() == max_tracks) {
+        damaged_ = true;
+        return;
+      }
+      track = found_.tracks.insert(track, {.track_id = id});
+    }
+    found_.absolute_offsets = found_.absolute_offsets || (flags & has_base_offset) != 0;
+    header.skip(width_if(flags & has_base_offset, 8) + width_if(flags & has_description_index));
+    const std::uint64_t default_duration = header.number(width_if(flags & has_default_duration));
+    note_flags(*track,
+               header.skip(width_if(flags & has_default_size)).number(width_if(flags & has_default_flags)));
+    if (is_empty(*track)) {
+      field_reader start(find_box(traf, {"tfdt"}));
+      const bool wide = start.number(1) == 1;
+      track->decode_time = start.skip(3).number(wide ? 8 : 4);
+      damaged_ = damaged_ || start.overran();
+    }
+    for_each_box(traf, "trun", [&](std::string_view trun) { read_trun(trun, default_duration, *track); });
+  }
+
+  void read_trun(std::string_view trun, std::uint64_t default_duration, track_samples& track) {
     field_reader fields(trun);
     const std::uint64_t flags = fields.skip(1).number(3);
     const std::uint64_t samples = fields.u32();
     fields.skip(width_if(flags & has_data_offset) + width_if(flags & has_first_flags));
-    // Without durations of their own, only the first sample has anything to tell.
-    const std::uint64_t to_read =
-        (flags & has_durations) != 0 ? samples : std::min<std::uint64_t>(samples, 1);
-    for (std::uint64_t index = 0; index < to_read && !fields.overran(); ++index) {
-      const std::uint32_t duration = (flags & has_durations) != 0 ? fields.u32() : usual_duration;
-      fields.skip(width_if(flags & has_sizes) + width_if(flags & has_sample_flags));
+    const bool first_run = is_empty(track);
+    const bool has_entries =
+        (flags & (has_durations | has_sizes | has_sample_flags | has_composition_offsets)) != 0;
+    const std::uint64_t entries = has_entries ? samples : std::min<std::uint64_t>(samples, 1);
+    for (std::uint64_t index = 0; index < entries && !fields.overran(); ++index) {
+      track.duration += fields.number(width_if(flags & has_durations));
+      note_flags(track, fields.skip(width_if(flags & has_sizes)).number(width_if(flags & has_sample_flags)));
       const auto offset = static_cast<std::int32_t>(fields.number(width_if(flags & has_composition_offsets)));
-      if (timing_.duration == 0) {
-        timing_.presentation_time = timing_.decode_time + static_cast<std::uint64_t>(std::max(offset, 0));
+      if (first_run && index == 0) {
+        track.presentation_time = track.decode_time + static_cast<std::uint64_t>(std::max(offset, 0));
       }
-      timing_.duration += duration;
     }
-    timing_.duration += (samples - to_read) * usual_duration;
+    if ((flags & has_durations) == 0) {
+      track.duration += samples * default_duration;
+      track.untimed_samples += default_duration == 0 ? samples : 0;
+    }
     damaged_ = damaged_ || fields.overran();
   }
 
-  const init_info& init_;
-  segment_timing timing_;
+  static void note_flags(track_samples& track, std::uint64_t sample_flags) {
+    track.has_delta_frames = track.has_delta_frames || (sample_flags & is_non_sync) != 0;
+  }
+
+  fragments found_;
   bool damaged_ = false;
 };
 
@@ -157,38 +158,57 @@ class timing_reader {
 
 std::optional<init_info> read_init(std::string_view bytes) {
   const std::string_view moov = find_box(bytes, {"moov"});
-  std::optional<track> chosen;
+  std::optional<init_info> chosen;
   std::vector<std::string> codecs;
+  std::vector<std::uint32_t> track_ids;
   for_each_box(moov, "trak", [&](std::string_view trak) {
-    track found = read_track(trak);
-    codecs.push_back(found.info.codecs);
-    if (found.info.timescale != 0 && (!chosen || (found.video && !chosen->video))) {
-      chosen = std::move(found);
+    init_info track = read_track(trak);
+    track_ids.push_back(track.track_id);
+    if (std::ranges::count(codecs, track.codecs) == 0 && track_ids.size() <= max_tracks) {
+      codecs.push_back(track.codecs);
+    }
+    if (track.timescale != 0 && (!chosen || (track.video && !chosen->video))) {
+      chosen = std::move(track);
     }
   });
-  if (!chosen) {
+  if (!chosen || track_ids.size() > max_tracks) {
     return std::nullopt;
   }
-  init_info& info = chosen->info;
+  init_info& info = *chosen;
   info.codecs = std::ranges::count(codecs, "") == 0 ? absl::StrJoin(codecs, ",") : "";
+  info.track_ids = std::move(track_ids);
   for_each_box(find_box(moov, {"mvex"}), "trex", [&info](std::string_view trex) {
     field_reader fields(trex);
     if (fields.skip(4).u32() == info.track_id) {
       info.default_sample_duration = fields.skip(4).u32();
     }
   });
-  return info;
+  return chosen;
+}
+
+fragments read_fragments(std::string_view bytes) {
+  fragment_reader reader;
+  for_each_box(bytes, "moof", [&reader](std::string_view moof) { reader.read_moof(moof); });
+  for_each_box(bytes, "sidx", [&reader](std::string_view sidx) { reader.read_sidx(sidx); });
+  return reader.result();
+}
+
+std::optional<segment_timing> timing_of(const track_samples& samples, const init_info& init) {
+  const std::uint64_t duration = samples.duration + samples.untimed_samples * init.default_sample_duration;
+  if (init.timescale == 0 || duration == 0 || duration / init.timescale >= longest_segment_s) {
+    return std::nullopt;
+  }
+  return segment_timing{
+      .decode_time = samples.decode_time,
+      .presentation_time = samples.presentation_time,
+      .duration = duration,
+      .duration_ms = static_cast<millis>((duration * 1000 + init.timescale / 2) / init.timescale)};
 }
 
 std::optional<segment_timing> read_segment(std::string_view bytes, const init_info& init) {
-  if (init.timescale == 0) {
-    return std::nullopt;
-  }
-  timing_reader reader(init);
-  for_each_box(bytes, "moof", [&reader](std::string_view moof) {
-    for_each_box(moof, "traf", [&reader](std::string_view traf) { reader.read_fragment(traf); });
-  });
-  return reader.result();
+  const fragments found = read_fragments(bytes);
+  const auto track = std::ranges::find(found.tracks, init.track_id, &track_samples::track_id);
+  return track == found.tracks.end() ? std::nullopt : timing_of(*track, init);
 }
 
 }  // namespace touchline::media

@@ -6,6 +6,7 @@
 #include <optional>
 #include <string>
 #include <string_view>
+#include <vector>
 
 #include "util/types.h"
 
@@ -18,7 +19,9 @@ struct init_info {
   std::uint32_t default_sample_duration = 0;
   std::uint16_t width = 0;
   std::uint16_t height = 0;
-  std::string codecs;  // RFC 6381, of every track; empty if any is not H.264 or AAC
+  std::string codecs;  // RFC 6381, of every track; empty if any is unknown
+  bool video = false;
+  std::vector<std::uint32_t> track_ids;  // of every track
 };
 
 std::optional<init_info> read_init(std::string_view bytes);
@@ -31,6 +34,31 @@ struct segment_timing {
   millis duration_ms = 0;
 };
 
+/// One track's samples in a media segment, as far as they can be read without the initialisation segment.
+struct track_samples {
+  std::uint32_t track_id = 0;
+  std::uint32_t timescale = 0;  // 0 unless a `sidx` box gives it
+  std::uint64_t decode_time = 0;
+  std::uint64_t presentation_time = 0;
+  std::uint64_t duration = 0;         // of the samples that give theirs
+  std::uint64_t untimed_samples = 0;  // these have the initialisation segment's default duration
+  bool has_delta_frames = false;      // audio has none
+};
+
+struct fragments {
+  std::vector<track_samples> tracks;  // empty if the boxes are damaged
+  /// From the `mfhd` boxes. An encoder counts its fragments from 1 each time that it starts.
+  std::uint32_t first_sequence = 0;
+  std::uint32_t last_sequence = 0;
+  bool absolute_offsets = false;  // a `tfhd` box has base_data_offset
+};
+
+fragments read_fragments(std::string_view bytes);
+
+/// Nothing if the samples last no time, or an hour or more.
+std::optional<segment_timing> timing_of(const track_samples& samples, const init_info& init);
+
+/// The timing of the track that `init` describes.
 std::optional<segment_timing> read_segment(std::string_view bytes, const init_info& init);
 
 }  // namespace touchline::media

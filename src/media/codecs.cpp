@@ -1,0 +1,118 @@
+#include "media/codecs.h"
+
+#include <fmt/format.h>
+
+#include <array>
+
+namespace touchline::media {
+namespace {
+
+/// The fixed fields of a sample entry, before its child boxes.
+constexpr std::size_t visual_entry_bytes = 78;
+constexpr std::size_t audio_entry_bytes = 28;
+
+/// ISO 14496-15, E.2.
+std::string avc_parameters(field_reader& fields) {
+  return fmt::format("{:06x}", fields.skip(1).number(3));
+}
+
+/// ISO 14496-15, E.3.
+std::string hevc_parameters(field_reader& fields) {
+  constexpr std::array profile_spaces{"", "A", "B", "C"};
+  const std::uint64_t profile = fields.skip(1).number(1);
+  const std::uint32_t compatibility = fields.u32();
+  std::uint64_t constraints = fields.number(6);
+  std::uint32_t reversed = 0;
+  for (unsigned bit = 0; bit < 32; ++bit) {
+    reversed = reversed << 1 | (compatibility >> bit & 1);
+  }
+  std::string text = fmt::format("{}{}.{:X}.{}{}", profile_spaces.at(profile >> 6), profile & 0x1f, reversed,
+                                 (profile & 0x20) != 0 ? 'H' : 'L', fields.number(1));
+  for (; constraints != 0; constraints = constraints << 8 & 0xffff'ffff'ffff) {
+    text += fmt::format(".{:02X}", constraints >> 40);
+  }
+  return text;
+}
+
+/// AV1 Codec ISO Media File Format Binding, 5.
+std::string av1_parameters(field_reader& fields) {
+  const std::uint64_t profile_and_level = fields.skip(1).number(1);
+  const std::uint64_t flags = fields.number(1);
+  const int bit_depth = 8 + ((flags & 0x40) != 0 ? 2 : 0) + ((flags & 0x20) != 0 ? 2 : 0);
+  return fmt::format("{}.{:02}{}.{:02}", profile_and_level >> 5, profile_and_level & 0x1f,
+                     (flags & 0x80) != 0 ? 'H' : 'M', bit_depth);
+}
+
+std::string vp9_parameters(field_reader& fields) {
+  const std::uint64_t profile = fields.skip(4).number(1);
+  const std::uint64_t level = fields.number(1);
+  return fmt::format("{:02}.{:02}.{:02}", profile, level, fields.number(1) >> 4);
+}
+
+/// Steps into an MPEG-4 descriptor: a tag, then a length of seven bits to a byte.
+bool enter_descriptor(field_reader& fields, std::uint64_t tag) {
+  const bool found = fields.number(1) == tag;
+  while ((fields.number(1) & 0x80) != 0) {
+  }
+  return found;
+}
+
+/// RFC 6381, 3.3.
+std::string mpeg4_audio_parameters(field_reader& fields) {
+  constexpr std::uint64_t mpeg4_audio = 0x40;
+  constexpr std::uint64_t escaped_type = 31;
+  if (!enter_descriptor(fields.skip(4), 3) || !enter_descriptor(fields.skip(3), 4)) {
+    return {};
+  }
+  const std::uint64_t object_type = fields.number(1);
+  if (object_type == 0x69 || object_type == 0x6b) {
+    return "40.34";  // MP3, as HLS spells it
+  }
+  if (object_type != mpeg4_audio) {
+    return fmt::format("{:02x}", object_type);
+  }
+  if (!enter_descriptor(fields.skip(12), 5)) {
+    return {};
+  }
+  const std::uint64_t bits = fields.number(2);
+  return fmt::format("40.{}", bits >> 11 == escaped_type ? 32 + (bits >> 5 & 0x3f) : bits >> 11);
+}
+
+struct codec {
+  std::string_view entry_type;
+  std::size_t entry_bytes = 0;
+  std::string_view configuration_type;
+  std::string (*parameters)(field_reader&) = nullptr;  // null if the entry's type says it all
+};
+
+constexpr std::array<codec, 11> codecs{{{"avc1", visual_entry_bytes, "avcC", avc_parameters},
+                                        {"avc3", visual_entry_bytes, "avcC", avc_parameters},
+                                        {"hvc1", visual_entry_bytes, "hvcC", hevc_parameters},
+                                        {"hev1", visual_entry_bytes, "hvcC", hevc_parameters},
+                                        {"av01", visual_entry_bytes, "av1C", av1_parameters},
+                                        {"vp09", visual_entry_bytes, "vpcC", vp9_parameters},
+                                        {"mp4a", audio_entry_bytes, "esds", mpeg4_audio_parameters},
+                                        {"ac-3"},
+                                        {"ec-3"},
+                                        {"Opus"},
+                                        {"fLaC"}}};
+
+}  // namespace
+
+std::string codec_string(const box& sample_entry) {
+  for (const codec& known : codecs) {
+    if (known.entry_type != sample_entry.type) {
+      continue;
+    }
+    if (known.parameters == nullptr) {
+      return std::string(known.entry_type);
+    }
+    const std::string_view children = field_reader(sample_entry.content).skip(known.entry_bytes).rest();
+    field_reader fields(find_box(children, {known.configuration_type}));
+    const std::string parameters = known.parameters(fields);
+    return parameters.empty() || fields.overran() ? "" : fmt::format("{}.{}", known.entry_type, parameters);
+  }
+  return {};
+}
+
+}  // namespace touchline::media

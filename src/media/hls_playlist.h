@@ -1,0 +1,19 @@
+// What an encoder's own HLS playlist says about its files.
+#pragma once
+
+#include <string>
+#include <string_view>
+#include <vector>
+
+namespace touchline::media {
+
+struct hls_playlist {
+  int renditions = 0;                     // of a master playlist: its variants and their alternatives
+  std::string init_uri;                   // of the last EXT-X-MAP
+  std::vector<std::string> segment_uris;  // those that follow it
+  bool ended = false;
+};
+
+hls_playlist read_playlist(std::string_view text);
+
+}  // namespace touchline::media
