@@ -14,7 +14,7 @@ using ::testing::HasSubstr;
 /// Three origins over one store, as far as a publisher can tell.
 class publishing : public ::testing::Test {
  protected:
-  enum class mood : std::uint8_t { well, unavailable, stores_in_silence };
+  enum class mood : std::uint8_t { well, unavailable, stores_in_silence, refusing };
 
   publishing() {
     for (const mood& present : moods) {
@@ -24,6 +24,8 @@ class publishing : public ::testing::Test {
             ++requests;
             if (present == mood::unavailable) {
               reply.problem(503, "not now");
+            } else if (present == mood::refusing) {
+              reply.problem(422, "that stamp is in the future");
             } else if (const auto [status, expected] = store(request); present == mood::well) {
               reply.problem(status, "the reason", {}, expected);
             }
@@ -116,6 +118,19 @@ TEST_F(publishing, gets_past_an_origin_that_refuses_and_one_that_goes_silent) {
             "");
   EXPECT_EQ(own_times.size(), 10U);
   EXPECT_TRUE(ended);
+}
+
+TEST_F(publishing, one_origins_refusal_does_not_stop_the_match) {
+  EXPECT_EQ(run({.segment_confirmed = [this](segment_number) { moods[0] = mood::refusing; }}), "");
+  EXPECT_EQ(own_times.size(), 10U);
+  EXPECT_TRUE(ended);
+}
+
+TEST_F(publishing, the_refusal_of_the_only_origin_in_reach_stands) {
+  moods[1] = mood::refusing;
+  servers[0].reset();
+  servers[2].reset();
+  EXPECT_THAT(run(), HasSubstr("got 422"));
 }
 
 TEST_F(publishing, waits_out_an_outage_without_a_storm) {

@@ -127,10 +127,19 @@ struct fault_injector::state {
     in_background(network_worker, [partitions] { return local::set_partitions(partitions); }, done);
   }
 
+  void step_clocks(const std::vector<std::string>& names, millis by_ms) {
+    for (const std::string& name : names) {
+      nodes.step_clock(name, by_ms);
+    }
+  }
+
   [[nodiscard]] std::string leak_in(const fault& what) const {
     const bool hits_etcd = std::ranges::any_of(what.nodes, [this](const std::string& name) {
       return nodes.file().node(name).role == ctl::process_role::etcd;
     });
+    if (what.kind == fault_kind::clock && hits_etcd) {
+      return "etcd's own clock is not stepped, as Go programs do not read it through the C library";
+    }
     return is_partition(what.kind) && hits_etcd && !nodes.etcd_has_own_addresses()
                ? "the connections that etcd itself opens are not cut, which needs root"
                : "";
@@ -183,6 +192,9 @@ fault_injector::~fault_injector() {
 }
 
 std::string fault_injector::obstacle(fault_kind kind) const {
+  if (kind == fault_kind::clock && !state_->nodes.clocks_are_steppable()) {
+    return "the cluster was not started with clocks that can be stepped";
+  }
   if (!is_partition(kind)) {
     return "";
   }
@@ -217,6 +229,9 @@ fault_injector::fault_id fault_injector::apply(const fault& what, callback done)
   };
   if (is_partition(each.what.kind)) {
     state_->filter_packets(in_force);
+  } else if (each.what.kind == fault_kind::clock) {
+    state_->step_clocks(each.what.nodes, each.what.by_ms);
+    state_->reply(in_force, "");
   } else if (is_freeze(each.what.kind)) {
     each.what.kind == fault_kind::slow ? state_->cycle_slowly(each) : state_->set_freezing(each, true);
     state_->reply(in_force, "");
@@ -245,6 +260,9 @@ void fault_injector::undo(fault_id id, callback done) {
   state_->active.erase(found);
   if (is_partition(what.kind)) {
     state_->filter_packets(done);
+  } else if (what.kind == fault_kind::clock) {
+    state_->step_clocks(what.nodes, -what.by_ms);
+    state_->reply(done, "");
   } else {
     state_->reply(done, is_freeze(what.kind) ? "" : state_->revive(what.nodes));
   }

@@ -15,12 +15,13 @@
 
 namespace touchline::faults {
 
-enum class fault_kind : std::uint8_t { kill, wipe, rollback, pause, slow, isolate, cut };
+enum class fault_kind : std::uint8_t { kill, wipe, rollback, pause, slow, isolate, cut, clock };
 
 struct fault {
   fault_kind kind = fault_kind::kill;
   std::vector<std::string> nodes;  // in a partition they still reach each other
   double share = 1;                // of the time that a slow node runs
+  millis by_ms = 0;                // how far a clock steps
 };
 
 class fault_injector {
@@ -30,11 +31,11 @@ class fault_injector {
   using callback = std::function<void(const std::string& problem)>;
 
   fault_injector(io::loop& owner, local::local_cluster& nodes);
-  /// Wakes frozen nodes and heals partitions. Dead nodes stay dead.
+  /// Wakes frozen nodes and heals partitions. Dead nodes stay dead, and stepped clocks stepped.
   ~fault_injector();
 
   /// Why this cannot be applied here, or empty text. Partitions need enter_private_network(), the option
-  /// `own_addresses` and the nft program.
+  /// `own_addresses` and the nft program. Clocks need the option `steppable_clocks`.
   [[nodiscard]] std::string obstacle(fault_kind kind) const;
 
   /// Copies these nodes' disks, freezing each for the moment of its own copy. A rollback goes back to the

@@ -12,6 +12,7 @@
 #include "ctl/operator_client.h"
 #include "local/local_folder.h"
 #include "local/private_network.h"
+#include "local/stepped_clocks.h"
 #include "util/files.h"
 
 namespace touchline::local {
@@ -42,6 +43,9 @@ struct local_cluster::state {
                            options.program.empty() ? ctl::server_program() : options.program)),
         processes(file.nodes.size()),
         cores(options.cores) {
+    if (options.steppable_clocks) {
+      clocks.emplace(options.dir / "clocks", file);
+    }
     if (options.own_addresses && in_private_network() && can_run_as_group(first_machine_group)) {
       mark_origin_machines();
     }
@@ -80,9 +84,12 @@ struct local_cluster::state {
       process.earlier_cpu_s += process.child->cpu_s();
       process.earlier_peak_mib = std::max(process.earlier_peak_mib, process.child->peak_rss_mib());
     }
-    process.child = std::make_unique<ctl::child_process>(
-        ctl::child_options{node.argv, folder.log_file(name), cores, group_of(name)});
+    process.child = std::make_unique<ctl::child_process>(ctl::child_options{
+        clocks ? clocks->command_for(node) : node.argv, folder.log_file(name), cores, group_of(name)});
     node.pid = process.child->pid();
+    if (clocks) {
+      clocks->started(node.pid);
+    }
     starting.push_back(name);
   }
 
@@ -113,6 +120,7 @@ struct local_cluster::state {
   ctl::cluster_file file;
   std::vector<node_process> processes;  // in the order of file.nodes
   std::vector<int> cores;
+  std::optional<stepped_clocks> clocks;
   std::map<std::string, gid_t> groups;
   std::vector<std::string> starting;  // started, not killed on purpose, and not yet seen healthy
 };
@@ -189,6 +197,17 @@ void local_cluster::kill(const std::string& name) {
 
 void local_cluster::restart(const std::string& name) {
   state_->start(name);
+}
+
+bool local_cluster::clocks_are_steppable() const {
+  return state_->clocks.has_value();
+}
+
+void local_cluster::step_clock(const std::string& name, millis by_ms) {
+  if (!state_->clocks) {
+    throw std::logic_error("this cluster was started without steppable_clocks");
+  }
+  state_->clocks->step(name, by_ms);
 }
 
 resource_use local_cluster::usage(ctl::process_role role) {

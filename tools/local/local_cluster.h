@@ -29,7 +29,8 @@ struct local_cluster_options {
   double least_rtt_ms = 10;
   double most_rtt_ms = 80;
   bool emulate_distance = false;
-  std::vector<int> cores;  // every node is confined to these, if there are any
+  bool steppable_clocks = false;  // see stepped_clocks.h
+  std::vector<int> cores;         // every node is confined to these, if there are any
   /// As in the settings file, for a new cluster.
   std::string certificate_file;
   std::string key_file;
@@ -70,6 +71,10 @@ class local_cluster {
   void kill(const std::string& name);
   /// Kills the node first if it runs. Does not wait for it to be healthy.
   void restart(const std::string& name);
+
+  [[nodiscard]] bool clocks_are_steppable() const;
+  /// Steps an edge's or an origin's wall clock, at once and across restarts. Needs `steppable_clocks`.
+  void step_clock(const std::string& name, millis by_ms);
 
   resource_use usage();
   resource_use usage(ctl::process_role role);

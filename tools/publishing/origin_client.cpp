@@ -1,5 +1,6 @@
 #include "publishing/origin_client.h"
 
+#include <algorithm>
 #include <utility>
 
 #include "util/log.h"
@@ -27,6 +28,10 @@ void origin_client::send(origin_request request, callback done) {
   request_ = std::move(request);
   done_ = std::move(done);
   failures_ = 0;
+  refusal_.reset();
+  for (route& each : routes_) {
+    each.failed = false;
+  }
   ask_next();
 }
 
@@ -45,16 +50,31 @@ void origin_client::ask_next() {
 
 void origin_client::on_response(std::size_t index, const http::client_response& response) {
   routes_[index].asking = false;
-  if (response.status == 0 || response.status >= 500) {
-    if (++failures_ % failures_between_warnings == 2 * routes_.size()) {
-      log::warn("no origin is taking the feed; still trying",
-                {{"origin", routes_[index].origin},
-                 {"status", response.status},
-                 {"cause", response.status == 0 ? response.error : response.body}});
-    }
-    patience_.once(failures_ < routes_.size() ? 0 : pause_ms, [this] { ask_next(); });
+  const bool refused = response.status / 100 == 4;
+  const bool answered = response.status != 0 && response.status < 500;
+  if (answered && (!refused || (refusal_ && refusal_->route != index))) {
+    finish(index, response.status, std::string(response.body));
     return;
   }
+  routes_[index].failed = refused || response.status == 0;
+  if (refused) {
+    refusal_ = {index, response.status, std::string(response.body)};
+  }
+  if (refusal_ && std::ranges::all_of(routes_, &route::failed)) {
+    const refusal standing = *refusal_;
+    finish(standing.route, standing.status, standing.body);
+    return;
+  }
+  if (++failures_ % failures_between_warnings == 2 * routes_.size()) {
+    log::warn("no origin is taking the feed; still trying",
+              {{"origin", routes_[index].origin},
+               {"status", response.status},
+               {"cause", response.status == 0 ? response.error : response.body}});
+  }
+  patience_.once(failures_ < routes_.size() ? 0 : pause_ms, [this] { ask_next(); });
+}
+
+void origin_client::finish(std::size_t index, int status, const std::string& body) {
   patience_.stop();
   for (route& other : routes_) {
     if (std::exchange(other.asking, false)) {
@@ -62,7 +82,7 @@ void origin_client::on_response(std::size_t index, const http::client_response& 
     }
   }
   next_ = index;
-  std::exchange(done_, nullptr)(response.status, std::string(response.body));
+  std::exchange(done_, nullptr)(status, body);
 }
 
 }  // namespace touchline::publishing

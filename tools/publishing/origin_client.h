@@ -1,10 +1,14 @@
 // One request at a time to whichever origin will answer it. On an error or a 5xx it goes to the next origin,
 // and after 500 ms of silence to the next as well. It never gives up, and the origin that answered gets the
 // next request first. Every request of the publishing API can be repeated, so the duplicates are harmless.
+//
+// One origin may be misconfigured or behind, so a refusal stands only once a second origin refuses too, or
+// none of the others answers.
 #pragma once
 
 #include <functional>
 #include <memory>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -36,14 +40,23 @@ class origin_client {
     std::string origin;
     std::unique_ptr<http::http_connection> connection;
     bool asking = false;
+    bool failed = false;  // it has refused the present request, or could not be reached
+  };
+
+  struct refusal {
+    std::size_t route = 0;
+    int status = 0;
+    std::string body;
   };
 
   void ask_next();
   void on_response(std::size_t index, const http::client_response& response);
+  void finish(std::size_t index, int status, const std::string& body);
 
   std::vector<route> routes_;
   std::size_t next_ = 0;
-  std::size_t failures_ = 0;  // of the present request
+  std::size_t failures_ = 0;        // of the present request
+  std::optional<refusal> refusal_;  // the first
   origin_request request_;
   callback done_;
   util::timer patience_;

@@ -73,18 +73,20 @@ class own_cluster {
         temporary_(options.dir.empty()) {
     say(fmt::format("starting {} sites of {} machines in {}", play.network.sites,
                     play.network.machines_per_site, dir_.string()));
-    nodes_.emplace(local::local_cluster_options{.dir = dir_,
-                                                .sites = play.network.sites,
-                                                .machines = play.network.machines_per_site,
-                                                .capacity = play.network.capacity,
-                                                .threads = options.threads,
-                                                .first_port = options.first_port,
-                                                .own_addresses = true,
-                                                .seed = play.seed,
-                                                .least_rtt_ms = play.network.least_rtt_ms,
-                                                .most_rtt_ms = play.network.most_rtt_ms,
-                                                .emulate_distance = !options.no_distance,
-                                                .cores = options.server_cores});
+    nodes_.emplace(local::local_cluster_options{
+        .dir = dir_,
+        .sites = play.network.sites,
+        .machines = play.network.machines_per_site,
+        .capacity = play.network.capacity,
+        .threads = options.threads,
+        .first_port = options.first_port,
+        .own_addresses = true,
+        .seed = play.seed,
+        .least_rtt_ms = play.network.least_rtt_ms,
+        .most_rtt_ms = play.network.most_rtt_ms,
+        .emulate_distance = !options.no_distance,
+        .steppable_clocks = std::ranges::count(play.happenings, action::clock, &happening::what) > 0,
+        .cores = options.server_cores});
     nodes_->wait_until_healthy(start_timeout_ms);
   }
 

@@ -16,7 +16,7 @@ constexpr double notice_s = 15;
 
 faults::fault_kind kind_of(action what) {
   using enum faults::fault_kind;
-  constexpr std::array in_order_of_actions = {kill, wipe, rollback, pause, isolate, cut, slow};
+  constexpr std::array in_order_of_actions = {kill, wipe, rollback, pause, isolate, cut, slow, clock};
   return in_order_of_actions.at(static_cast<std::size_t>(what));
 }
 
@@ -133,6 +133,9 @@ void fault_scheduler::announce(std::uint32_t index) {
   if (each.what == action::slow) {
     notice["share"] = each.share;
   }
+  if (each.what == action::clock) {
+    notice["by_s"] = each.by_s;
+  }
   show_.say("APPLY FROM OUTSIDE " + util::dump(notice));
   show_.conditions.push_back(fmt::format("{} of {} at {:.0f} s was announced, for someone else to apply",
                                          name_of(each.what), hit.label, each.at_s));
@@ -144,12 +147,16 @@ void fault_scheduler::tell_fault(std::uint32_t index) {
   progress& state = progress_[index];
   state.in_force = true;
   state.told.set_id(index);
-  state.told.mutable_nodes()->Assign(state.hit->nodes.begin(), state.hit->nodes.end());
+  const bool excuses = each.what != action::clock;  // a node with a wrong clock must serve as before
+  if (excuses) {
+    state.told.mutable_nodes()->Assign(state.hit->nodes.begin(), state.hit->nodes.end());
+  }
   state.told.set_from_ms(show_.loop.wall_ms());
   state.told.set_applied_ms(show_.workers.facts().start_ms() + to_ms(each.at_s));
   const std::vector<node_index>& origins = show_.names.origins();
   const auto origins_left = std::ranges::count_if(origins, std::bind_front(&fault_scheduler::running, this));
-  state.told.set_origins_lost(each.target >= aim::random_origin && 2 * origins_left <= std::ssize(origins));
+  state.told.set_origins_lost(excuses && each.target >= aim::random_origin &&
+                              2 * origins_left <= std::ssize(origins));
   wire::news news;
   *news.mutable_fault() = state.told;
   show_.workers.tell(std::move(news));
@@ -191,9 +198,11 @@ void fault_scheduler::strike(std::uint32_t index) {
     drain(*state.hit, "drain");
   } else if (faults_) {
     tell_fault(index);
-    state.applied =
-        faults_->apply({.kind = kind_of(each.what), .nodes = names_of(state.hit->nodes), .share = each.share},
-                       note_problem(index));
+    state.applied = faults_->apply({.kind = kind_of(each.what),
+                                    .nodes = names_of(state.hit->nodes),
+                                    .share = each.share,
+                                    .by_ms = to_ms(each.by_s)},
+                                   note_problem(index));
   }
 }
 

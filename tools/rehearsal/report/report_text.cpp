@@ -35,6 +35,9 @@ util::json happening_json(const happening& each) {
   if (each.for_s) {
     entry["for_s"] = *each.for_s;
   }
+  if (each.what == action::clock) {
+    entry["by_s"] = each.by_s;
+  }
   if (each.share > 0) {
     entry["share"] = each.share;
   }

@@ -45,6 +45,7 @@ enum class action : std::uint8_t {
   isolate,
   cut,
   slow,
+  clock,
   drain,
   goal,
   scatter,
@@ -81,6 +82,7 @@ struct happening {
   aim target = aim::none;
   std::uint32_t number = 0;  // of site:N and machines:K
   double share = 0;
+  double by_s = 0;
   double viewers = 0;
 };
 

@@ -15,10 +15,11 @@ namespace {
 
 constexpr double most_viewers = 1e8;
 constexpr double longest_s = 86400;
+constexpr double max_clock_step_s = 1e9;
 
-constexpr std::array<std::string_view, 15> action_names = {
-    "kill", "wipe",    "rollback", "pause",     "isolate", "cut",         "slow",        "drain",
-    "goal", "scatter", "herd",     "reconnect", "crowd",   "stall_video", "stall_events"};
+constexpr std::array<std::string_view, 16> action_names = {
+    "kill",  "wipe", "rollback", "pause", "isolate",   "cut",   "slow",        "clock",
+    "drain", "goal", "scatter",  "herd",  "reconnect", "crowd", "stall_video", "stall_events"};
 
 constexpr std::array<std::pair<std::string_view, aim>, 8> named_targets = {{
     {"site:busiest", aim::busiest_site},
@@ -195,7 +196,7 @@ void read_target(const section& table, const network_settings& network, happenin
 }
 
 action read_action(const toml::node& node) {
-  const section table(node, "[[happening]]", {"at_s", "do", "target", "for_s", "share", "viewers"});
+  const section table(node, "[[happening]]", {"at_s", "do", "target", "for_s", "share", "viewers", "by_s"});
   const std::string text = table.text("do");
   const auto* found = std::ranges::find(action_names, text);
   if (found == action_names.end()) {
@@ -213,7 +214,7 @@ happening read_happening(const toml::node& node, const scenario& play) {
   std::vector<std::string_view> keys = {"at_s", "do"};
   for (const auto& [key, taken] :
        {std::pair{"for_s", !instant}, std::pair{"target", aimed}, std::pair{"share", shared},
-        std::pair{"viewers", each.what == action::crowd}}) {
+        std::pair{"viewers", each.what == action::crowd}, std::pair{"by_s", each.what == action::clock}}) {
     if (taken) {
       keys.emplace_back(key);
     }
@@ -228,6 +229,9 @@ happening read_happening(const toml::node& node, const scenario& play) {
   }
   if (shared) {
     table.required("share", each.share, 0, 1);
+  }
+  if (each.what == action::clock) {
+    table.required("by_s", each.by_s, -max_clock_step_s, max_clock_step_s);
   }
   if (each.what == action::crowd) {
     table.required("viewers", each.viewers, 0, most_viewers);

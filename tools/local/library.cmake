@@ -1,0 +1,1 @@
+target_compile_definitions(touchline_local PRIVATE TOUCHLINE_LIBRARY_ARCHITECTURE="${CMAKE_LIBRARY_ARCHITECTURE}")
