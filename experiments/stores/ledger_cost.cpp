@@ -1,5 +1,5 @@
-// What the ledger's own code costs a viewer, without sockets or a real disk: six machines in six sites, all
-// in this process, so that their books compete for one core's caches.
+// What the session store's own code costs a viewer, without sockets or a real disk: six machines in six sites, all
+// in this process, so that their partitions compete for one core's caches.
 //   ledger_cost VIEWERS_A_MACHINE CHANGES_AN_HOUR DISPLACED_PERCENT STRAGGLER_PERCENT
 #include <fmt/format.h>
 #include <malloc.h>

@@ -41,7 +41,7 @@ class node {
                   router_.handle(request, reply);
                 }),
         feed_(feed::make_edge_feed(context)),
-        ledger_(sessions::make_edge_ledger(context, *feed_)),
+        ledger_(sessions::make_edge_sessions(context, *feed_)),
         signer_(context.settings.secrets.session_key),
         addresses_(context.view, signer_),
         seats_(context.loop, *ledger_),

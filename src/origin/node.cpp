@@ -44,7 +44,7 @@ class node {
                     {onto(disk_writer_), onto(disk_reader_), onto(video_worker_), onto(event_worker_),
                      onto(scout_worker_)}),
         shipper_(context, publishing_.feed()),
-        ledger_(sessions::make_origin_ledger(context, shipper_)),
+        ledger_(sessions::make_origin_sessions(context, shipper_)),
         loads_(context.loop, context.view, shipper_),
         status_(context.loop, context.view, shipper_, [this] { return match_figures(); }),
         map_(context, etcd_, shipper_, [this](cluster::cluster_map& next) { return ledger_->revise(next); }),

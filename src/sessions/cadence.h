@@ -1,5 +1,5 @@
 // When the machine is busy with viewers. All load comes in a burst after each segment arrives, and the
-// acknowledgements of that segment follow it, so the ledger's own work belongs in the gap after both.
+// acknowledgements of that segment follow it, so the session store's own work belongs in the gap after both.
 #pragma once
 
 #include "model/types.h"

@@ -12,30 +12,30 @@ namespace {
 
 constexpr millis tick_ms = 100;
 
-class assembled_edge_ledger final : public edge_sessions {
+class edge_sessions_impl final : public edge_sessions {
  public:
-  assembled_edge_ledger(const session_context& world, cluster::gossip& gossip,
+  edge_sessions_impl(const session_context& context, cluster::gossip& gossip,
                         std::unique_ptr<store::disk> disk, storage_limits limits)
-      : world_(world),
+      : context_(context),
         disk_(std::move(disk)),
-        shards_(world.view),
-        box_(world.clock, world.peers, shards_, world.random),
-        caller_(world.clock, box_, shards_),
-        leases_(world.clock, caller_, bursts_),
-        clerk_(world, caller_),
-        keeper_(world.clock, world.view, shards_, box_, caller_, *disk_, limits),
-        reporter_(keeper_, gossip),
-        timer_(world.clock) {
+        shards_(context.view),
+        channel_(context.clock, context.peers, shards_, context.random),
+        quorum_(context.clock, channel_, shards_),
+        leases_(context.clock, quorum_, bursts_),
+        client_(context, quorum_),
+        replicas_(context.clock, context.view, shards_, channel_, quorum_, *disk_, limits),
+        reporter_(replicas_, gossip),
+        timer_(context.clock) {
     timer_.every(tick_ms, [this] {
-      keeper_.tick(bursts_.busy(world_.clock.now_ms()));
+      replicas_.tick(bursts_.busy(context_.clock.now_ms()));
       reporter_.tick();
     });
   }
 
   [[nodiscard]] bool ready() const override {
-    const cluster::map_view& view = world_.view;
+    const cluster::map_view& view = context_.view;
     return view.map().shards_size() > 0 && view.node(view.self()).state() != cluster::dead &&
-           keeper_.recovered() && !is_awaited(view.map(), view.self());
+           replicas_.recovered() && !is_awaited(view.map(), view.self());
   }
 
   lease_id attach(const session_claims& session, bool just_joined) override {
@@ -56,20 +56,20 @@ class assembled_edge_ledger final : public edge_sessions {
     leases_.take_confirmed(lease, out);
   }
   void burst_started() override {
-    bursts_.burst_started(world_.clock.now_ms());
+    bursts_.burst_started(context_.clock.now_ms());
     reporter_.burst_started();
   }
 
   void change(const session_claims& session, combination choice,
               std::function<void(std::optional<preferences>)> done) override {
-    clerk_.change(session, choice, std::move(done));
+    client_.change(session, choice, std::move(done));
   }
   void read(const session_claims& session, std::function<void(std::optional<preferences>)> done) override {
-    clerk_.read(session, std::move(done));
+    client_.read(session, std::move(done));
   }
   void record(const session_claims& session, std::vector<impression> seen,
               std::function<void(bool)> done) override {
-    clerk_.record(session, seen, std::move(done));
+    client_.record(session, seen, std::move(done));
   }
 
   [[nodiscard]] std::optional<totals> totals_of(match_id match) const override {
@@ -77,32 +77,32 @@ class assembled_edge_ledger final : public edge_sessions {
   }
   void runs_of(match_id match, session_id session,
                std::function<void(std::optional<std::vector<impression_run>>)> done) override {
-    clerk_.runs_of(match, session, std::move(done));
+    client_.runs_of(match, session, std::move(done));
   }
 
  private:
-  session_context world_;
+  session_context context_;
   std::unique_ptr<store::disk> disk_;
   cadence bursts_;
   shard_table shards_;
-  rpc_channel box_;
-  quorum_client caller_;
+  rpc_channel channel_;
+  quorum_client quorum_;
   lease_table leases_;
-  session_client clerk_;
-  replica_server keeper_;
+  session_client client_;
+  replica_server replicas_;
   totals_reporter reporter_;
   util::timer timer_;
 };
 
 }  // namespace
 
-std::unique_ptr<edge_sessions> make_edge_ledger(const session_context& world, cluster::gossip& gossip,
+std::unique_ptr<edge_sessions> make_edge_sessions(const session_context& context, cluster::gossip& gossip,
                                                 std::unique_ptr<store::disk> disk, storage_limits limits) {
-  return std::make_unique<assembled_edge_ledger>(world, gossip, std::move(disk), limits);
+  return std::make_unique<edge_sessions_impl>(context, gossip, std::move(disk), limits);
 }
 
-std::unique_ptr<edge_sessions> make_edge_ledger(const cluster::node_context& node, cluster::gossip& gossip) {
-  return make_edge_ledger({node.loop, node.peers, node.view, util::random_u64()}, gossip,
+std::unique_ptr<edge_sessions> make_edge_sessions(const cluster::node_context& node, cluster::gossip& gossip) {
+  return make_edge_sessions({node.loop, node.peers, node.view, util::random_u64()}, gossip,
                           store::make_sqlite_disk(node.loop, node.settings.data_dir / "ledger.db"));
 }
 

@@ -1,4 +1,4 @@
-// An edge's whole part in the ledger: it holds leases for its viewers, and keeps shards for other machines.
+// An edge's whole part in the session store: it holds leases for its viewers, and keeps shards for other machines.
 #pragma once
 
 #include <memory>
@@ -14,13 +14,13 @@ namespace touchline::sessions {
 class edge_sessions : public session_store, public accounts {
  public:
   /// The network can rely on this machine: every shard that it keeps has recovered and counts toward a
-  /// majority, and none is short of keepers for want of it.
+  /// majority, and none is short of replicas for want of it.
   [[nodiscard]] virtual bool ready() const = 0;
 };
 
-/// Stores under the node's data directory. Listens on the two ledger channels and the ledger topic.
-std::unique_ptr<edge_sessions> make_edge_ledger(const cluster::node_context& node, cluster::gossip& gossip);
-std::unique_ptr<edge_sessions> make_edge_ledger(const session_context& world, cluster::gossip& gossip,
+/// Stores under the node's data directory. Listens on the two ledger channels and the session store topic.
+std::unique_ptr<edge_sessions> make_edge_sessions(const cluster::node_context& node, cluster::gossip& gossip);
+std::unique_ptr<edge_sessions> make_edge_sessions(const session_context& context, cluster::gossip& gossip,
                                                 std::unique_ptr<store::disk> disk,
                                                 storage_limits limits = {});
 

@@ -1,4 +1,4 @@
-// An origin's part in the ledger: it adds up one row a shard, and decides who keeps each shard.
+// An origin's part in the session store: it adds up one row a shard, and decides who keeps each shard.
 #pragma once
 
 #include <memory>
@@ -25,11 +25,11 @@ class origin_sessions : public accounts {
   virtual void stretches_of(match_id match, std::function<void(std::optional<stretch_table>)> done) = 0;
 };
 
-/// Listens on the ledger channel and the ledger topic.
-std::unique_ptr<origin_sessions> make_origin_ledger(const cluster::node_context& node,
-                                                    cluster::broadcaster& board);
-std::unique_ptr<origin_sessions> make_origin_ledger(const session_context& world,
-                                                    cluster::broadcaster& board);
+/// Listens on the session store channel and the session store topic.
+std::unique_ptr<origin_sessions> make_origin_sessions(const cluster::node_context& node,
+                                                    cluster::broadcaster& broadcaster);
+std::unique_ptr<origin_sessions> make_origin_sessions(const session_context& context,
+                                                    cluster::broadcaster& broadcaster);
 
 /// No shard needs the node any longer, so it may be stopped for good.
 bool handed_over(const cluster::cluster_map& map, node_id node);

@@ -1,4 +1,4 @@
-// All that the ledger uses of the world, so that a seeded simulation can run the same code as a real node.
+// All that the session store uses of the world, so that a seeded simulation can run the same code as a real node.
 #pragma once
 
 #include "cluster/map_view.h"

@@ -1,4 +1,4 @@
-// What an edge asks of the keepers: preferences under a lease, and impressions that cannot be lost.
+// What an edge asks of the replicas: preferences under a lease, and impressions that cannot be lost.
 // No callback runs before the call that took it returns, and each runs exactly once, within about 2 s.
 #pragma once
 
@@ -40,7 +40,7 @@ class session_store {
   virtual ~session_store() = default;
 
   /// Starts keeping the session's preferences fresh. `just_joined` says that its URL has not been given out
-  /// yet, so the first preferences hold without asking anyone. Otherwise the keepers are asked at once.
+  /// yet, so the first preferences hold without asking anyone. Otherwise the replicas are asked at once.
   virtual lease_id attach(const session_claims& session, bool just_joined) = 0;
   /// Acknowledgements that are still queued are written all the same.
   virtual void detach(lease_id lease) = 0;
@@ -51,7 +51,7 @@ class session_store {
   [[nodiscard]] virtual preferences last_known(lease_id lease) const = 0;
   /// A hint that the lease is about to be used.
   virtual void prefetch(lease_id lease) const = 0;
-  /// Asks the keepers now, batched with others. True as soon as leased() has an answer; false after 400 ms.
+  /// Asks the replicas now, batched with others. True as soon as leased() has an answer; false after 400 ms.
   virtual void refresh(lease_id lease, std::function<void(bool)> done) = 0;
   /// Runs when last_known() changes.
   virtual void on_change(std::function<void(lease_id)> handler) = 0;

@@ -1,9 +1,9 @@
-# Shows that the ledger's simulation can tell right from wrong. Each test builds it against a copy of one
+# Shows that the session store's simulation can tell right from wrong. Each test builds it against a copy of one
 # source file with a bug planted in it, and passes only if some seed then breaks a promise.
-add_library(ledger_simulation OBJECT ../sessions/audience.cpp ../sessions/mischief.cpp ../sessions/sim_cluster.cpp
-                                     ../sessions/simulation_test.cpp ../sessions/witness.cpp)
-target_include_directories(ledger_simulation PRIVATE ..)
-target_link_libraries(ledger_simulation PUBLIC touchline_sessions GTest::gtest_main)
+add_library(sessions_simulation OBJECT ../sessions/simulated_viewers.cpp ../sessions/fault_injector.cpp ../sessions/sim_cluster.cpp
+                                     ../sessions/simulation_test.cpp ../sessions/history_checker.cpp)
+target_include_directories(sessions_simulation PRIVATE ..)
+target_link_libraries(sessions_simulation PUBLIC touchline_sessions GTest::gtest_main)
 
 function(plant_bug name file right wrong symptom)
   set(original ${CMAKE_SOURCE_DIR}/src/sessions/${file})
@@ -14,10 +14,10 @@ function(plant_bug name file right wrong symptom)
     message(FATAL_ERROR "cannot plant ${name}: ${file} no longer contains '${right}'")
   endif()
   file(CONFIGURE OUTPUT ${name}.cc CONTENT "@planted@" @ONLY)
-  # The linker takes these symbols before it looks in the ledger's library.
+  # The linker takes these symbols before it looks in the session store's library.
   add_executable(planted_${name} ${CMAKE_CURRENT_BINARY_DIR}/${name}.cc)
   target_compile_options(planted_${name} PRIVATE -w)
-  target_link_libraries(planted_${name} PRIVATE ledger_simulation)
+  target_link_libraries(planted_${name} PRIVATE sessions_simulation)
   add_test(NAME planted_${name} COMMAND planted_${name} --gtest_filter=Simulation.*)
   set_tests_properties(planted_${name} PROPERTIES ENVIRONMENT TOUCHLINE_SEEDS=300
                                                   PASS_REGULAR_EXPRESSION "seed [0-9]+: (${symptom})")
@@ -27,4 +27,4 @@ set(stale "a (lease|read|change) ")
 set(lost "runs read|totals as of")
 plant_bug(confirms_before_flush storage/write_ahead_log.cpp "if (idle()) {" "if (true) {" "${stale}|${lost}")
 plant_bug(no_lease client/lease_table.cpp "lease_ms = 3000" "lease_ms = 3'000'000" "a lease ")
-plant_bug(recovering_keeper_votes replica/replica_server.cpp "if (!counts) {" "if (false) {" "${stale}|${lost}")
+plant_bug(recovering_replica_votes replica/replica_server.cpp "if (!counts) {" "if (false) {" "${stale}|${lost}")

@@ -11,7 +11,7 @@
 namespace touchline::testing {
 
 /// What survives the death of the process.
-struct platter {
+struct disk_media {
   using contents = std::map<std::string, std::string>;
 
   contents stored;
@@ -43,7 +43,7 @@ struct platter {
 /// Operations that have not finished when the node is killed are lost, as they are when power fails.
 class fake_disk final : public store::disk {
  public:
-  fake_disk(fake_world& world, node_id owner, platter& media)
+  fake_disk(fake_world& world, node_id owner, disk_media& media)
       : world_(world), node_(world[owner]), media_(media) {}
 
   void commit(std::vector<store::edit> edits, std::function<void(const store::outcome&)> done) override {
@@ -112,7 +112,7 @@ class fake_disk final : public store::disk {
 
   fake_world& world_;
   fake_world::node& node_;
-  platter& media_;
+  disk_media& media_;
   std::deque<std::function<void()>> queue_;
 };
 

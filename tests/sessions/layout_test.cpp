@@ -3,7 +3,7 @@
 #include <set>
 
 #include "sessions/replica/handover_planner.h"
-#include "sessions/roster.h"
+#include "sessions/test_map.h"
 
 namespace touchline::sessions {
 namespace {
@@ -11,7 +11,7 @@ namespace {
 using cluster::cluster_map;
 
 cluster_map planned(std::uint32_t sites, std::uint32_t machines) {
-  cluster_map map = testing::roster_of(sites, machines);
+  cluster_map map = testing::test_map(sites, machines);
   handover_planner().revise(map, 0);
   return map;
 }
@@ -59,7 +59,7 @@ std::size_t most_peers(const cluster_map& map) {
   return std::ranges::max_element(peers, {}, &std::set<node_id>::size)->size();
 }
 
-TEST(Layout, EveryShapeGetsKeepersAsFarApartAsItAllows) {
+TEST(Layout, EveryShapeGetsReplicasAsFarApartAsItAllows) {
   struct shape {
     std::uint32_t sites, machines;
     std::size_t keepers, in_sites;

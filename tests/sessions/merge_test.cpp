@@ -30,7 +30,7 @@ std::vector<fact> any_facts() {
   return facts;
 }
 
-partition book_of(const std::vector<fact>& facts) {
+partition partition_of(const std::vector<fact>& facts) {
   partition made;
   for (const fact& each : facts) {
     std::string records;
@@ -57,17 +57,17 @@ RC_GTEST_PROP(Merge, OrderAndRepetitionDoNotMatter, (std::uint64_t seed)) {
   std::vector<fact> twice = facts;
   twice.insert(twice.end(), facts.begin(), facts.end());
   std::ranges::shuffle(twice, std::mt19937_64(seed));
-  RC_ASSERT(same(book_of(facts), book_of(twice), facts));
+  RC_ASSERT(same(partition_of(facts), partition_of(twice), facts));
 }
 
-RC_GTEST_PROP(Merge, WholeBooksMergeAsTheirFactsDo, ()) {
+RC_GTEST_PROP(Merge, WholePartitionsMergeAsTheirFactsDo, ()) {
   std::vector<fact> facts = any_facts();
   const std::vector<fact> others = any_facts();
-  partition merged = book_of(facts);
-  merged.merge(book_of(others).pack_all());
-  RC_ASSERT_FALSE(merged.merge(book_of(others).pack_all()));
+  partition merged = partition_of(facts);
+  merged.merge(partition_of(others).pack_all());
+  RC_ASSERT_FALSE(merged.merge(partition_of(others).pack_all()));
   facts.insert(facts.end(), others.begin(), others.end());
-  RC_ASSERT(same(merged, book_of(facts), facts));
+  RC_ASSERT(same(merged, partition_of(facts), facts));
 }
 
 RC_GTEST_PROP(Merge, EachSegmentCountsOnceUnderItsLowestVersion, ()) {
@@ -84,17 +84,17 @@ RC_GTEST_PROP(Merge, EachSegmentCountsOnceUnderItsLowestVersion, ()) {
   for (const auto& [impression, claim] : model) {
     ++expected[claim.second];
   }
-  RC_ASSERT(counts_of(book_of(facts)) == expected);
+  RC_ASSERT(counts_of(partition_of(facts)) == expected);
 }
 
 RC_GTEST_PROP(Merge, DigestsChangeExactlyWhenSomethingIsLearned, ()) {
-  partition held = book_of(any_facts());
+  partition held = partition_of(any_facts());
   const bucket_digests before = held.digests();
-  const bool learned = held.merge(book_of(any_facts()).pack_all());
+  const bool learned = held.merge(partition_of(any_facts()).pack_all());
   RC_ASSERT(learned == (held.digests() != before));
 }
 
-RC_GTEST_PROP(Merge, AnyBytesLeaveABookThatPacksAndUnpacksToItself, (const std::string& bytes)) {
+RC_GTEST_PROP(Merge, AnyBytesLeaveAPartitionThatPacksAndUnpacksToItself, (const std::string& bytes)) {
   partition held;
   held.merge(bytes);
   partition copy;

@@ -48,13 +48,13 @@ class NamedCase : public ::testing::Test {
   }
   /// As they stand once the lag that is allowed has passed.
   std::vector<std::uint64_t> totals(node_id node) {
-    const millis asked_ms = world[node].wall_ms();
+    const millis requested_ms = world[node].wall_ms();
     world.run_for(5000);
     const sessions::totals found = cluster[node].accounts().totals_of(match).value();
-    EXPECT_GE(found.complete_as_of_ms, asked_ms);
+    EXPECT_GE(found.complete_as_of_ms, requested_ms);
     return found.by_sponsor;
   }
-  /// What the first three keepers write, the other two do not hear of.
+  /// What the first three replicas write, the other two do not hear of.
   void cut_off_last_two() { world.isolate({keepers[3], keepers[4]}); }
 
   sim_cluster cluster{1, {.sites = 7, .limits = {.log_bytes = 4000, .close_after_ms = 20'000}}};
@@ -226,7 +226,7 @@ TEST_F(NamedCase, TheLogIsCompactedAndAnOldMatchLeavesMemoryButStaysReadable) {
   EXPECT_EQ(stretches, (sessions::stretch_table{{150}, {150}, {100}}));
 }
 
-TEST_F(NamedCase, ASeasonOfOldMatchesStaysReadableAndOutOfTheBulletins) {
+TEST_F(NamedCase, ASeasonOfOldMatchesStaysReadableAndOutOfTheBroadcasts) {
   constexpr match_id season = 100;
   for (match_id old = 1; old <= season; ++old) {
     at(home).record({.session = {old % 2, 1, 2}, .match = old}, {{5, 1, 0}}, [](bool) {});
@@ -256,7 +256,7 @@ TEST_F(NamedCase, ASeasonOfOldMatchesStaysReadableAndOutOfTheBulletins) {
   EXPECT_LT(largest_bulletin, 250);
 }
 
-TEST_F(NamedCase, AWipedKeeperCopiesALargeShardInPages) {
+TEST_F(NamedCase, AWipedReplicaCopiesALargeShardInPages) {
   for (std::uint64_t session = 0; session < 40'000; ++session) {
     at(home).acknowledge(at(home).attach({.session = {0, 0, world.random()}, .match = match}, true),
                          {1, 0, 0});
@@ -272,7 +272,7 @@ TEST_F(NamedCase, AWipedKeeperCopiesALargeShardInPages) {
   };
   cluster.start(home);
   EXPECT_LT(world.run_until([&] { return at(home).ready(); }, 5000), 5000);
-  EXPECT_LT(copied_bytes, 2 * 40'000 * 18);  // about once, though four keepers have it
+  EXPECT_LT(copied_bytes, 2 * 40'000 * 18);  // about once, though four replicas have it
   world.filter = nullptr;
 }
 

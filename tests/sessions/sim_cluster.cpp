@@ -1,7 +1,7 @@
 #include "sessions/sim_cluster.h"
 
 #include "sessions/model/shard_layout.h"
-#include "sessions/roster.h"
+#include "sessions/test_map.h"
 
 namespace touchline::testing {
 namespace {
@@ -12,7 +12,7 @@ constexpr millis govern_period_ms = 500;
 void plan_one_shard_each(cluster::cluster_map& map, std::uint32_t edges, std::uint32_t machines) {
   const sessions::shard_layout plan(map);
   for (node_id home = 0; home < edges; ++home) {
-    const sessions::node_set keepers = plan.keepers_for(home, home % machines);
+    const sessions::node_set keepers = plan.replicas_for(home, home % machines);
     cluster::shard_entry& entry = *map.add_shards();
     entry.set_home(home);
     entry.set_term(1);
@@ -23,7 +23,7 @@ void plan_one_shard_each(cluster::cluster_map& map, std::uint32_t edges, std::ui
 }  // namespace
 
 sim_cluster::sim_cluster(std::uint64_t seed, sim_options options) : world(seed), options_(options) {
-  cluster::cluster_map first = roster_of(options.sites, options.machines, seed);
+  cluster::cluster_map first = test_map(options.sites, options.machines, seed);
   for (int origin = 0; origin < origin_count; ++origin) {
     first.add_nodes()->set_role(cluster::origin);
   }
@@ -79,12 +79,12 @@ void sim_cluster::start(node_id id, bool stale_map) {
   const millis newest = std::ssize(maps_) - 1;
   born.view =
       std::make_unique<cluster::map_view>(id, maps_[world.between(stale_map ? oldest : newest, newest)]);
-  const sessions::session_context surroundings{world[id], world[id], *born.view, world.random()};
+  const sessions::session_context context{world[id], world[id], *born.view, world.random()};
   if (born.view->node(id).role() == cluster::edge) {
-    born.edge = sessions::make_edge_ledger(
-        surroundings, born, std::make_unique<fake_disk>(world, id, born.media), options_.limits);
+    born.edge = sessions::make_edge_sessions(
+        context, born, std::make_unique<fake_disk>(world, id, born.media), options_.limits);
   } else {
-    born.origin = sessions::make_origin_ledger(surroundings, born);
+    born.origin = sessions::make_origin_sessions(context, born);
   }
 }
 

@@ -1,5 +1,5 @@
 // The real edge and origin ledgers on a simulated clock, network and disks.
-// What lies outside the ledger is modelled: gossip is late and lossy, etcd is one variable, and maps reach
+// What lies outside the session store is modelled: gossip is late and lossy, etcd is one variable, and maps reach
 // nodes late, or stale after a restart.
 #pragma once
 
@@ -44,7 +44,7 @@ class sim_cluster {
       return edge ? static_cast<sessions::accounts&>(*edge) : *origin;
     }
 
-    platter media;
+    disk_media media;
     std::unique_ptr<cluster::map_view> view;
     std::unique_ptr<sessions::edge_sessions> edge;
     std::unique_ptr<sessions::origin_sessions> origin;

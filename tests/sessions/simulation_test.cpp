@@ -7,7 +7,7 @@
 
 #include <cstdlib>
 
-#include "sessions/mischief.h"
+#include "sessions/fault_injector.h"
 
 namespace touchline::testing {
 namespace {
@@ -44,24 +44,24 @@ bool becomes(fake_world& world, const std::function<bool()>& condition, millis l
 }
 
 /// Once the faults are undone, everything must come right.
-void check_ending(sim_cluster& cluster, audience& viewers) {
+void check_ending(sim_cluster& cluster, simulated_viewers& viewers) {
   fake_world& world = cluster.world;
   viewers.stop_watching();
   if (!becomes(world, [&] { return cluster.settled() && viewers.all_confirmed(); }, 90'000)) {
-    viewers.judge.complain("the cluster did not settle");
+    viewers.checker.report_violation("the cluster did not settle");
   }
   if (!becomes(world, [&] { return viewers.totals_exact() && cluster.settled(); }, 30'000)) {
-    viewers.judge.complain("the totals did not become exact");
+    viewers.checker.report_violation("the totals did not become exact");
   }
   const auto unread = viewers.read_everything();
   if (!becomes(world, [&] { return *unread == 0; }, 2000)) {
-    viewers.judge.complain("a session could not be read");
+    viewers.checker.report_violation("a session could not be read");
   }
 }
 
 struct verdict {
   std::string violations;
-  std::string story;
+  std::string trace;
   std::uint64_t messages = 0;
 };
 
@@ -69,16 +69,16 @@ verdict simulate(std::uint64_t seed) {
   const bool bounded = seed % 3 == 0;
   sim_cluster cluster(seed, options_for(seed, bounded));
   cluster.world.run_for(bounded ? 5000 : 1000);
-  audience viewers(cluster, 10);
+  simulated_viewers viewers(cluster, 10);
   viewers.origin_skew_ms = bounded ? 0 : 300;
-  mischief faults(cluster, viewers, bounded);
-  viewers.must_be_well = [&](node_id machine) { return bounded && faults.untouched(machine); };
+  fault_injector faults(cluster, viewers, bounded);
+  viewers.must_be_healthy = [&](node_id machine) { return bounded && faults.untouched(machine); };
   cluster.world.run_for(30'000);
   faults.stop();
   check_ending(cluster, viewers);
-  return {fmt::format("{}", fmt::join(viewers.judge.violations(), "\n")),
+  return {fmt::format("{}", fmt::join(viewers.checker.violations(), "\n")),
           fmt::format("{} sites, {} machines\n{}", cluster.map().sites_size(), cluster.edges().size(),
-                      faults.story()),
+                      faults.trace()),
           cluster.world[0].messages_sent};
 }
 
@@ -88,7 +88,7 @@ TEST(Simulation, NoSeedBreaksAPromise) {
   for (std::uint64_t seed = first; seed < first + count; ++seed) {
     const verdict result = simulate(seed);
     ASSERT_TRUE(result.violations.empty()) << "seed " << seed << ": " << result.violations << "\n"
-                                           << result.story;
+                                           << result.trace;
   }
 }
 
@@ -96,7 +96,7 @@ TEST(Replay, ASeedGivesTheSameRunAgain) {
   for (const std::uint64_t seed : {1, 2, 3, 4, 5, 6}) {
     const verdict once = simulate(seed);
     const verdict again = simulate(seed);
-    EXPECT_EQ(once.story, again.story);
+    EXPECT_EQ(once.trace, again.trace);
     EXPECT_EQ(once.messages, again.messages);
   }
 }

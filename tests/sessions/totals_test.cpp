@@ -53,7 +53,7 @@ TEST(Totals, AreUnknownUntilEveryShardIsHeardOfAndAsOldAsTheOldest) {
   EXPECT_FALSE(shown(origin, 2, now_ms + 27'000));
 }
 
-TEST(Totals, DoNotAgeWhenAWokenKeeperReportsWithAnOldDate) {
+TEST(Totals, DoNotAgeWhenAWokenReplicaReportsWithAnOldDate) {
   totals_aggregator origin;
   origin.take(report_of(0, 5, now_ms), now_ms);
   origin.take(report_of(0, 6, now_ms - 12'000), now_ms);

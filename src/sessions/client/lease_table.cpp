@@ -21,7 +21,7 @@ constexpr millis acks_regardless_ms = 1500;
 
 constexpr millis tick_ms = 50;
 constexpr millis gather_urgent_ms = 2;
-constexpr millis ask_again_ms = 150;
+constexpr millis refresh_retry_ms = 150;
 constexpr millis refresh_timeout_ms = 400;
 
 /// Beyond these, acknowledgements and confirmations are dropped, and the player repeats its receipt.
@@ -30,9 +30,9 @@ constexpr std::size_t max_confirmed = 512;
 
 }  // namespace
 
-lease_table::lease_table(util::scheduler& clock, quorum_client& keepers, const cadence& bursts)
+lease_table::lease_table(util::scheduler& clock, quorum_client& quorum, const cadence& bursts)
     : clock_(clock),
-      keepers_(keepers),
+      quorum_(quorum),
       bursts_(bursts),
       tick_timer_(clock),
       urgent_timer_(clock),
@@ -59,7 +59,7 @@ lease_id lease_table::attach(const session_claims& session, bool just_joined) {
   taken.place = static_cast<std::uint32_t>(joined->members.size());
   joined->members.push_back(lease);
   if (!just_joined) {
-    ask_soon(lease);
+    renew_soon(lease);
   }
   if (!tick_timer_.pending()) {
     tick_timer_.every(tick_ms, [this] { tick(); });
@@ -82,8 +82,8 @@ void lease_table::detach(lease_id lease) {
 void lease_table::refresh(lease_id lease, std::function<void(bool)> done) {
   const millis now_ms = clock_.now_ms();
   const bool valid = leased(lease, now_ms).has_value();
-  if (valid || now_ms - slots_[lease].asked_ms >= ask_again_ms) {
-    ask_soon(lease);
+  if (valid || now_ms - slots_[lease].requested_ms >= refresh_retry_ms) {
+    renew_soon(lease);
   }
   waiters_.push_back({{lease, slots_[lease].generation}, now_ms + refresh_timeout_ms, std::move(done)});
   if (valid && !wake_timer_.pending()) {
@@ -128,24 +128,24 @@ void lease_table::tick() {
   }
 }
 
-void lease_table::ask_soon(lease_id lease) {
-  slot& asking = slots_[lease];
-  asking.asked_ms = clock_.now_ms();
-  if (asking.in->urgent.empty()) {
-    urgent_groups_.push_back(asking.in);
+void lease_table::renew_soon(lease_id lease) {
+  slot& held = slots_[lease];
+  held.requested_ms = clock_.now_ms();
+  if (held.in->urgent.empty()) {
+    urgent_groups_.push_back(held.in);
   }
-  asking.in->urgent.push_back({lease, asking.generation});
+  held.in->urgent.push_back({lease, held.generation});
   if (!urgent_timer_.pending()) {
-    urgent_timer_.once(gather_urgent_ms, [this] { ask_urgent(); });
+    urgent_timer_.once(gather_urgent_ms, [this] { renew_urgent(); });
   }
 }
 
-void lease_table::ask_urgent() {
+void lease_table::renew_urgent() {
   for (const std::shared_ptr<group>& each : std::exchange(urgent_groups_, {})) {
     round batch{.sent_ms = clock_.now_ms()};
     for (const lease_ref ref : std::exchange(each->urgent, {})) {
-      if (const slot* asking = resolve(ref)) {
-        add_record(batch, ref, asking->key);
+      if (const slot* held = resolve(ref)) {
+        add_record(batch, ref, held->key);
       }
     }
     send(*each, std::move(batch));
@@ -198,7 +198,7 @@ void lease_table::send(const group& from, round batch, std::function<void()> on_
   wire::batch request;
   request.set_match(from.match);
   request.set_records(std::move(batch.records));
-  request.set_asks(wire::newer_preferences);
+  request.set_query(wire::newer_preferences);
   const auto sent = std::make_shared<const round>(std::move(batch));
   call_handlers handlers{.on_answer = [this, sent](const wire::answer& answer) { learn(*sent, answer); }};
   handlers.on_read = [this, sent, on_renewed = std::move(on_renewed)](bool answered) {
@@ -217,15 +217,15 @@ void lease_table::send(const group& from, round batch, std::function<void()> on_
       }
     };
   }
-  keepers_.call(from.shard, std::move(request), std::move(handlers));
+  quorum_.call(from.shard, std::move(request), std::move(handlers));
 }
 
 void lease_table::learn(const round& batch, const wire::answer& answer) {
   for (const wire::preference_update& update : answer.updates()) {
     slot* held = update.index() < batch.leases.size() ? resolve(batch.leases[update.index()]) : nullptr;
-    const preferences told{update.version(), combination::unpack(update.choice())};
-    if (held && outranks(told, held->known)) {
-      held->known = told;
+    const preferences reported{update.version(), combination::unpack(update.choice())};
+    if (held && outranks(reported, held->known)) {
+      held->known = reported;
       on_change_(batch.leases[update.index()].lease);
     }
   }

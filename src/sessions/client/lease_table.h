@@ -19,10 +19,10 @@
 
 namespace touchline::sessions {
 
-/// The methods are those of `sessions`.
+/// The methods are those of `session_store`.
 class lease_table {
  public:
-  lease_table(util::scheduler& clock, quorum_client& keepers, const cadence& bursts);
+  lease_table(util::scheduler& clock, quorum_client& quorum, const cadence& bursts);
 
   lease_id attach(const session_claims& session, bool just_joined);
   void detach(lease_id lease);
@@ -48,7 +48,7 @@ class lease_table {
     session_key key;
     impression seen;
   };
-  /// The sessions that share their keepers and their match, and so a batch.
+  /// The sessions that share their replicas and their match, and so a batch.
   struct group {
     shard_id shard = 0;
     match_id match = 0;
@@ -63,7 +63,7 @@ class lease_table {
     session_key key;
     preferences known;
     millis valid_until_ms = 0;
-    millis asked_ms = 0;
+    millis requested_ms = 0;
     std::shared_ptr<group> in;
     std::uint32_t place = 0;  // among the group's members
     std::uint32_t generation = 0;
@@ -84,8 +84,8 @@ class lease_table {
 
   slot* resolve(lease_ref ref);
   void tick();
-  void ask_soon(lease_id lease);
-  void ask_urgent();
+  void renew_soon(lease_id lease);
+  void renew_urgent();
   void add_record(round& batch, lease_ref ref, const session_key& key, std::span<const run> runs = {});
   round take_acks(group& from, millis now_ms);
   void renew_all(const std::shared_ptr<group>& due, millis now_ms);
@@ -96,7 +96,7 @@ class lease_table {
   void wake_waiters();
 
   util::scheduler& clock_;
-  quorum_client& keepers_;
+  quorum_client& quorum_;
   const cadence& bursts_;
   std::vector<slot> slots_;
   std::vector<lease_id> free_;

@@ -27,8 +27,8 @@ void count_failure() {
 
 }  // namespace
 
-quorum_client::quorum_client(util::scheduler& clock, rpc_channel& box, const shard_table& shards)
-    : clock_(clock), box_(box), shards_(shards), sweep_timer_(clock) {}
+quorum_client::quorum_client(util::scheduler& clock, rpc_channel& channel, const shard_table& shards)
+    : clock_(clock), channel_(channel), shards_(shards), sweep_timer_(clock) {}
 
 void quorum_client::call(shard_id shard, wire::batch batch, call_handlers handlers) {
   const auto call = calls_.emplace(calls_.end());
@@ -51,7 +51,7 @@ void quorum_client::attempt(call_ref call) {
   if (!entry) {
     return;
   }
-  call->reply_to.emplace(box_,
+  call->reply_to.emplace(channel_,
                          [this, call](node_id from, const wire::reply& reply) { take(call, from, reply); });
   call->attempted_ms = clock_.now_ms();
   call->resends = 0;
@@ -60,7 +60,7 @@ void quorum_client::attempt(call_ref call) {
   call->request.set_id(call->reply_to->id());
   *call->request.mutable_entry() = *entry;
   for (const node_id member : members_of(*entry)) {
-    box_.send(member, call->request);
+    channel_.send(member, call->request);
   }
 }
 
@@ -95,7 +95,7 @@ void quorum_client::resend(open_call& call) {
   for (const node_id member : members_of(call.request.entry())) {
     if ((call.handlers.on_read && !holds(call.answered, member)) ||
         (wants_flush && !holds(call.stored, member))) {
-      box_.send(member, call.request);
+      channel_.send(member, call.request);
     }
   }
   ++call.resends;

@@ -14,7 +14,7 @@ namespace touchline::sessions {
 
 /// None runs before call() returns. Those that the batch has no use for may be left out.
 struct call_handlers {
-  /// Each keeper's answer, until the call ends.
+  /// Each replica's answer, until the call ends.
   std::function<void(const wire::answer&)> on_answer;
   /// Once. True means that the answers so far cover every write confirmed before call().
   std::function<void(bool)> on_read;
@@ -24,7 +24,7 @@ struct call_handlers {
 
 class quorum_client {
  public:
-  quorum_client(util::scheduler& clock, rpc_channel& box, const shard_table& shards);
+  quorum_client(util::scheduler& clock, rpc_channel& channel, const shard_table& shards);
 
   /// Ends within 1.5 s.
   void call(shard_id shard, wire::batch batch, call_handlers handlers);
@@ -49,7 +49,7 @@ class quorum_client {
   void sweep();
 
   util::scheduler& clock_;
-  rpc_channel& box_;
+  rpc_channel& channel_;
   const shard_table& shards_;
   std::list<open_call> calls_;
   util::timer sweep_timer_;

@@ -7,16 +7,16 @@ constexpr std::size_t bulk_bytes = 32 << 10;
 
 }  // namespace
 
-rpc_channel::address::address(rpc_channel& box, reply_handler handler) : box_(box), id_(box.next_id_++) {
-  box_.waiting_[id_] = std::move(handler);
+rpc_channel::address::address(rpc_channel& channel, reply_handler handler) : channel_(channel), id_(channel.next_id_++) {
+  channel_.waiting_[id_] = std::move(handler);
 }
 
 rpc_channel::rpc_channel(util::scheduler& clock, rpc::transport& peers, shard_table& shards,
                          std::uint64_t first_id)
     : peers_(peers), shards_(shards), next_id_(first_id), flush_timer_(clock) {
-  for (const rpc::channel channel : {rpc::channel::ledger, rpc::channel::ledger_bulk}) {
+  for (const rpc::channel lane : {rpc::channel::ledger, rpc::channel::ledger_bulk}) {
     peers_.listen_for<wire::envelope>(
-        channel, [this](node_id from, const wire::envelope& envelope) { open(from, envelope); });
+        lane, [this](node_id from, const wire::envelope& envelope) { open(from, envelope); });
   }
 }
 

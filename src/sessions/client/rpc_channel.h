@@ -1,4 +1,4 @@
-// The ledger's use of the transport: all that one turn of the loop has for a peer goes in one message, and
+// The session store's use of the transport: all that one turn of the loop has for a peer goes in one message, and
 // each reply finds whoever waits for it.
 #pragma once
 
@@ -22,15 +22,15 @@ class rpc_channel {
   /// Replies that carry its id reach the handler for as long as it lives. The handler may destroy it.
   class address {
    public:
-    address(rpc_channel& box, reply_handler handler);
+    address(rpc_channel& channel, reply_handler handler);
     address(const address&) = delete;
     address& operator=(const address&) = delete;
-    ~address() { box_.waiting_.erase(id_); }
+    ~address() { channel_.waiting_.erase(id_); }
 
     [[nodiscard]] std::uint64_t id() const { return id_; }
 
    private:
-    rpc_channel& box_;
+    rpc_channel& channel_;
     std::uint64_t id_;
   };
 

@@ -15,18 +15,18 @@ constexpr millis max_clock_tick = (millis{1} << 41) - (millis{1} << 32);
 constexpr std::uint64_t max_step_ticks = 1000;
 constexpr std::uint64_t remember_ticks = 10'000;
 
-wire::batch batch_of(match_id match, const session_id& session, const record& facts = {}) {
+wire::batch batch_of(match_id match, const session_id& session, const record& update = {}) {
   wire::batch batch;
   batch.set_match(match);
-  pack(*batch.mutable_records(), session_key::of(session), facts.chosen, facts.runs);
+  pack(*batch.mutable_records(), session_key::of(session), update.chosen, update.runs);
   return batch;
 }
 
 auto keep_newest(const std::shared_ptr<preferences>& newest) {
   return [newest](const wire::answer& answer) {
     for (const wire::preference_update& update : answer.updates()) {
-      const preferences told{update.version(), combination::unpack(update.choice())};
-      *newest = outranks(told, *newest) ? told : *newest;
+      const preferences reported{update.version(), combination::unpack(update.choice())};
+      *newest = outranks(reported, *newest) ? reported : *newest;
     }
   };
 }
@@ -45,28 +45,28 @@ std::vector<impression_run> by_sponsor(const run_list& runs) {
 
 }  // namespace
 
-session_client::session_client(const session_context& world, quorum_client& keepers)
-    : clock_(world.clock), keepers_(keepers), self_(world.view.self()), random_(world.random) {}
+session_client::session_client(const session_context& context, quorum_client& quorum)
+    : clock_(context.clock), quorum_(quorum), self_(context.view.self()), random_(context.random) {}
 
 void session_client::read(const session_claims& session,
                           std::function<void(std::optional<preferences>)> done) {
   wire::batch batch = batch_of(session.match, session.session);
-  batch.set_asks(wire::newer_preferences);
+  batch.set_query(wire::newer_preferences);
   const auto newest = std::make_shared<preferences>(preferences{0, session.first_choice});
-  keepers_.call(
+  quorum_.call(
       session.session.shard, std::move(batch),
       {.on_answer = keep_newest(newest), .on_read = [newest, done = std::move(done)](bool answered) {
          done(answered ? std::optional(*newest) : std::nullopt);
        }});
 }
 
-/// The clock nearly always gives a high enough version, so the change is written at once and the keepers say
+/// The clock nearly always gives a high enough version, so the change is written at once and the replicas say
 /// if they hold a higher one. Only then is it written again, above that.
 void session_client::change(const session_claims& session, combination choice,
                             std::function<void(std::optional<preferences>)> done) {
   const preferences guess{next_version(session.session, 0), choice};
   wire::batch batch = batch_of(session.match, session.session, {guess, {}});
-  batch.set_asks(wire::newer_preferences);
+  batch.set_query(wire::newer_preferences);
   batch.set_flush(wire::flush_now);
   const auto newest = std::make_shared<preferences>(guess);
   const auto on_stored = [this, session, guess, newest, done = std::move(done)](bool stored) {
@@ -78,41 +78,41 @@ void session_client::change(const session_claims& session, combination choice,
     write(session, {chosen, {}},
           [chosen, done](bool rewritten) { done(rewritten ? std::optional(chosen) : std::nullopt); });
   };
-  keepers_.call(session.session.shard, std::move(batch),
+  quorum_.call(session.session.shard, std::move(batch),
                 {.on_answer = keep_newest(newest), .on_stored = on_stored});
 }
 
 void session_client::record(const session_claims& session, const std::vector<impression>& seen,
                             std::function<void(bool)> done) {
-  sessions::record facts;
+  sessions::record update;
   for (const impression& each : seen) {
     const run one = run::of(each);
-    facts.runs = united(facts.runs, {&one, 1});
+    update.runs = united(update.runs, {&one, 1});
   }
-  write(session, facts, std::move(done));
+  write(session, update, std::move(done));
 }
 
 void session_client::runs_of(match_id match, session_id session,
                              std::function<void(std::optional<std::vector<impression_run>>)> done) {
   wire::batch batch = batch_of(match, session);
-  batch.set_asks(wire::whole_records);
+  batch.set_query(wire::whole_records);
   const auto runs = std::make_shared<run_list>();
   const auto learn = [runs](const wire::answer& answer) {
     if (record_reader reader(answer.records()); reader.next()) {
       *runs = united(*runs, reader.value().runs);
     }
   };
-  keepers_.call(session.shard, std::move(batch),
+  quorum_.call(session.shard, std::move(batch),
                 {.on_answer = learn, .on_read = [runs, done = std::move(done)](bool answered) {
                    done(answered ? std::optional(by_sponsor(*runs)) : std::nullopt);
                  }});
 }
 
-void session_client::write(const session_claims& session, const sessions::record& facts,
+void session_client::write(const session_claims& session, const sessions::record& update,
                            std::function<void(bool)> done) {
-  wire::batch batch = batch_of(session.match, session.session, facts);
+  wire::batch batch = batch_of(session.match, session.session, update);
   batch.set_flush(wire::flush_now);
-  keepers_.call(session.session.shard, std::move(batch), {.on_stored = std::move(done)});
+  quorum_.call(session.session.shard, std::move(batch), {.on_stored = std::move(done)});
 }
 
 std::uint64_t session_client::next_version(const session_id& session, std::uint64_t highest_read) {

@@ -1,4 +1,4 @@
-// Errands to the keepers that need no lease: one session, one or two round trips.
+// Errands to the replicas that need no lease: one session, one or two round trips.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
@@ -10,10 +10,10 @@
 
 namespace touchline::sessions {
 
-/// The methods are those of `sessions` and `accounts`.
+/// The methods are those of `session_store` and `accounts`.
 class session_client {
  public:
-  session_client(const session_context& world, quorum_client& keepers);
+  session_client(const session_context& context, quorum_client& quorum);
 
   void read(const session_claims& session, std::function<void(std::optional<preferences>)> done);
   void change(const session_claims& session, combination choice,
@@ -24,11 +24,11 @@ class session_client {
                std::function<void(std::optional<std::vector<impression_run>>)> done);
 
  private:
-  void write(const session_claims& session, const sessions::record& facts, std::function<void(bool)> done);
+  void write(const session_claims& session, const sessions::record& update, std::function<void(bool)> done);
   std::uint64_t next_version(const session_id& session, std::uint64_t highest_read);
 
   util::scheduler& clock_;
-  quorum_client& keepers_;
+  quorum_client& quorum_;
   node_id self_;
   std::uint64_t random_;
   /// The last tick given to each session lately, so that this node never gives one twice.

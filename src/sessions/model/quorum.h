@@ -1,5 +1,5 @@
 // Whose word is enough for a shard.
-// A write needs a majority of the keepers, and a read needs enough of them to meet every majority. In the
+// A write needs a majority of the replicas, and a read needs enough of them to meet every majority. In the
 // joint stage of a handover, the same must hold among the successors.
 #pragma once
 
@@ -12,7 +12,7 @@
 
 namespace touchline::sessions {
 
-/// A flush counts only if it is heard of this soon after its request was sent. A restarted keeper waits
+/// A flush counts only if it is heard of this soon after its request was sent. A restarted replica waits
 /// longer than this before it recovers, so a flush that it has forgotten completes no write that it misses.
 constexpr millis flush_window_ms = 1000;
 
@@ -30,7 +30,7 @@ inline void include(node_set& nodes, node_id node) {
   }
 }
 
-/// Keepers, then the successors that are not keepers.
+/// Replicas, then the successors that are not replicas.
 node_set members_of(const cluster::shard_entry& entry);
 bool is_member(const cluster::shard_entry& entry, node_id node);
 bool is_voter(const cluster::shard_entry& entry, node_id node);
@@ -39,7 +39,7 @@ bool is_majority(const node_list& voters, const node_set& votes);
 bool meets_every_majority(const node_list& voters, const node_set& votes);
 
 template <class Test>
-bool each_electorate(const cluster::shard_entry& entry, Test passes) {
+bool in_each_voter_set(const cluster::shard_entry& entry, Test passes) {
   return passes(entry.keepers()) && (!entry.joint() || passes(entry.successors()));
 }
 

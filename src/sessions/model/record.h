@@ -41,7 +41,7 @@ struct run {
 using run_list = absl::InlinedVector<run, 1>;
 
 struct record {
-  preferences chosen;  // all zero until the first change: version 0 is in the session's ticket
+  preferences chosen;  // all zero until the first change: version 0 is in the session's claims
   run_list runs;
   bool operator==(const record&) const = default;
 };

@@ -15,13 +15,13 @@ namespace {
 constexpr std::size_t nearby_sites = 12;
 constexpr std::size_t max_chosen = 15;
 
-struct census {
+struct edge_count {
   std::set<site_id> sites;
   std::size_t machines = 0;
 };
 
-census count_edges(const cluster::cluster_map& map, std::initializer_list<cluster::node_state> states) {
-  census found;
+edge_count count_edges(const cluster::cluster_map& map, std::initializer_list<cluster::node_state> states) {
+  edge_count found;
   for (const cluster::node_entry& node : map.nodes()) {
     if (node.role() == cluster::edge && std::ranges::count(states, node.state()) > 0) {
       found.sites.insert(node.site());
@@ -33,22 +33,22 @@ census count_edges(const cluster::cluster_map& map, std::initializer_list<cluste
 
 /// Draining and removing change the network's shape. Deaths do not, so they never bring it below three sites
 /// or three machines: it would then confirm writes that the loss of one more could undo.
-std::size_t keeper_count(const cluster::cluster_map& map) {
-  const census running = count_edges(map, {cluster::active});
-  const census meant = count_edges(map, {cluster::active, cluster::dead});
-  const std::size_t least_sites = std::min<std::size_t>(meant.sites.size(), 3);
-  const std::size_t least_machines = std::min<std::size_t>(meant.machines, 3);
-  if (running.machines < least_machines || (least_sites == 3 && running.sites.size() < 3)) {
+std::size_t replica_count(const cluster::cluster_map& map) {
+  const edge_count running = count_edges(map, {cluster::active});
+  const edge_count meant = count_edges(map, {cluster::active, cluster::dead});
+  const std::size_t min_sites = std::min<std::size_t>(meant.sites.size(), 3);
+  const std::size_t min_machines = std::min<std::size_t>(meant.machines, 3);
+  if (running.machines < min_machines || (min_sites == 3 && running.sites.size() < 3)) {
     return 0;
   }
-  // With four sites running, a dead fifth keeper survives as much as three keepers would, and is back sooner.
-  return meant.sites.size() >= 5 && running.sites.size() >= 4 ? 5 : least_machines;
+  // With four sites running, a dead fifth replica survives as much as three replicas would, and is back sooner.
+  return meant.sites.size() >= 5 && running.sites.size() >= 4 ? 5 : min_machines;
 }
 
 /// By site: the others that have machines, the nearby ones first. A site in the middle of the map is near to
 /// most, so sites take turns to choose, and pass over one that has been chosen often enough.
 std::vector<std::vector<site_id>> neighbours(const cluster::cluster_map& map) {
-  const census present = count_edges(map, {cluster::active, cluster::draining, cluster::dead});
+  const edge_count present = count_edges(map, {cluster::active, cluster::draining, cluster::dead});
   std::vector<std::vector<site_id>> all;
   for (site_id site = 0; site < static_cast<site_id>(map.sites_size()); ++site) {
     all.push_back(cluster::sites_near(map, site));
@@ -72,13 +72,13 @@ std::vector<std::vector<site_id>> neighbours(const cluster::cluster_map& map) {
 }  // namespace
 
 shard_layout::shard_layout(const cluster::cluster_map& map)
-    : map_(map), machines_(map.sites_size()), keeper_count_(keeper_count(map)) {
+    : map_(map), machines_(map.sites_size()), replica_count_(replica_count(map)) {
   for (int id = 0; id < map.nodes_size(); ++id) {
     if (map.nodes(id).role() == cluster::edge) {
       machines_.at(map.nodes(id).site()).push_back(id);
     }
   }
-  std::vector<std::size_t> dealt(machines_.size());  // by site: each neighbour starts where the last left off
+  std::vector<std::size_t> assigned(machines_.size());  // by site: each neighbour starts where the last left off
   for (std::vector<site_id>& sites : neighbours(map)) {
     const std::size_t site = others_.size();
     const std::size_t nearby = std::min(sites.size(), nearby_sites);
@@ -86,42 +86,42 @@ shard_layout::shard_layout(const cluster::cluster_map& map)
                       [site](site_id other) { return util::stable_hash(other, site); });
     std::vector<place>& others = others_.emplace_back();
     for (const site_id other : sites) {
-      others.push_back({other, dealt[other] / nearby});
-      dealt[other] += others.size() <= nearby ? shards_a_machine(other) * machines_[other].size() : 0;
+      others.push_back({other, assigned[other] / nearby});
+      assigned[other] += others.size() <= nearby ? shards_per_machine(other) * machines_[other].size() : 0;
     }
   }
 }
 
 /// Small sites have more, so that even they scatter over many machines.
-std::size_t shard_layout::shards_a_machine(site_id site) const {
+std::size_t shard_layout::shards_per_machine(site_id site) const {
   return machines_.at(site).size() <= 4 ? 8 : 4;
 }
 
-node_set shard_layout::keepers_for(node_id home, std::size_t ordinal) const {
+node_set shard_layout::replicas_for(node_id home, std::size_t ordinal) const {
   node_set keepers;
-  if (keeper_count_ > 0 && node(home).state() == cluster::active) {
+  if (replica_count_ > 0 && node(home).state() == cluster::active) {
     keepers.push_back(home);
   }
   const std::vector<place> places = places_for(home, ordinal);
   const auto add_from_each_site = [&](cluster::node_state state, bool double_up) {
     for (const place& each : places) {
       const auto is_there = [&](node_id keeper) { return node(keeper).site() == each.site; };
-      if (keepers.size() < keeper_count_ && (double_up || std::ranges::none_of(keepers, is_there))) {
+      if (keepers.size() < replica_count_ && (double_up || std::ranges::none_of(keepers, is_there))) {
         add_machine(keepers, each, state);
       }
     }
   };
   add_from_each_site(cluster::active, false);
-  if (keeper_count_ == 5) {
+  if (replica_count_ == 5) {
     add_from_each_site(cluster::dead, false);
   }
-  while (keepers.size() < keeper_count_) {  // only in a network of fewer than three sites
+  while (keepers.size() < replica_count_) {  // only in a network of fewer than three sites
     add_from_each_site(cluster::active, true);
   }
   return keepers;
 }
 
-/// The shard's own turn among the nearby sites, the turns of the shards that share its keepers, the other
+/// The shard's own turn among the nearby sites, the turns of the shards that share its replicas, the other
 /// nearby sites, the distant ones, and last its home's.
 std::vector<shard_layout::place> shard_layout::places_for(node_id home, std::size_t ordinal) const {
   const site_id home_site = node(home).site();
@@ -142,9 +142,9 @@ std::vector<shard_layout::place> shard_layout::places_for(node_id home, std::siz
     shuffle(1, sharing, ordinal);
     shuffle(sharing, nearby, first_turn);
   }
-  const std::vector<node_id>& mates = machines_[home_site];
-  const std::size_t after_home = std::ranges::find(mates, home) - mates.begin() + 1;
-  places.push_back({home_site, after_home + ordinal % shards_a_machine(home_site)});
+  const std::vector<node_id>& site_peers = machines_[home_site];
+  const std::size_t after_home = std::ranges::find(site_peers, home) - site_peers.begin() + 1;
+  places.push_back({home_site, after_home + ordinal % shards_per_machine(home_site)});
   return places;
 }
 
@@ -160,7 +160,7 @@ void shard_layout::add_machine(node_set& keepers, place where, cluster::node_sta
 }
 
 bool is_awaited(const cluster::cluster_map& map, node_id machine) {
-  const auto is_short = [wanted = keeper_count(map)](const cluster::shard_entry& entry) {
+  const auto is_short = [wanted = replica_count(map)](const cluster::shard_entry& entry) {
     return std::cmp_less(entry.keepers_size(), wanted);
   };
   if (std::ranges::none_of(map.shards(), is_short)) {
@@ -171,7 +171,7 @@ bool is_awaited(const cluster::cluster_map& map, node_id machine) {
   return std::ranges::any_of(map.shards(), [&](const cluster::shard_entry& entry) {
     const std::size_t ordinal = in_site[map.nodes(static_cast<int>(entry.home())).site()]++;
     return is_short(entry) && !holds(entry.keepers(), machine) &&
-           holds(plan.keepers_for(entry.home(), ordinal), machine);
+           holds(plan.replicas_for(entry.home(), ordinal), machine);
   });
 }
 

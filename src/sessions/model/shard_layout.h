@@ -1,9 +1,9 @@
 // Who should keep each shard: a pure function of the map's nodes, so all origins agree, a fault moves only
 // the shards that it touches, and a machine that returns gets back exactly what it had.
 //
-// After its home, a shard's keepers lie in different sites among a dozen nearby. They are also its viewers'
+// After its home, a shard's replicas lie in different sites among a dozen nearby. They are also its viewers'
 // fallbacks, so the first of them are dealt out in turn: a lost site lands evenly on those sites' machines.
-// A machine's shards share their keepers, each putting another first, so its rounds go to four peers, not
+// A machine's shards share their replicas, each putting another first, so its rounds go to four peers, not
 // sixteen.
 #pragma once
 
@@ -19,13 +19,13 @@ class shard_layout {
   explicit shard_layout(const cluster::cluster_map& map);
 
   /// How many shards a machine of the site is home to.
-  [[nodiscard]] std::size_t shards_a_machine(site_id site) const;
+  [[nodiscard]] std::size_t shards_per_machine(site_id site) const;
   /// `ordinal` counts the shards whose homes are in the same site. Empty if too few machines are running to
   /// keep the shard as safely as the network's shape promises.
-  [[nodiscard]] node_set keepers_for(node_id home, std::size_t ordinal) const;
+  [[nodiscard]] node_set replicas_for(node_id home, std::size_t ordinal) const;
 
  private:
-  /// A site, and where among its machines the search for a keeper starts.
+  /// A site, and where among its machines the search for a replica starts.
   struct place {
     site_id site = 0;
     std::size_t start = 0;
@@ -38,10 +38,10 @@ class shard_layout {
   const cluster::cluster_map& map_;
   std::vector<std::vector<node_id>> machines_;  // by site, whatever their state
   std::vector<std::vector<place>> others_;      // by site: the nearby sites, shuffled, and then the rest
-  std::size_t keeper_count_ = 0;
+  std::size_t replica_count_ = 0;
 };
 
-/// A shard has fewer keepers than it should, and the machine is one that it lacks.
+/// A shard has fewer replicas than it should, and the machine is one that it lacks.
 bool is_awaited(const cluster::cluster_map& map, node_id machine);
 
 }  // namespace touchline::sessions

@@ -6,11 +6,11 @@ namespace touchline::sessions {
 namespace {
 
 /// False if the page is full.
-bool add_book(wire::page& page, std::size_t& page_bytes, match_id match, const partition& mine,
+bool add_partition(wire::page& page, std::size_t& page_bytes, match_id match, const partition& mine,
               const wire::comparison& theirs) {
-  const auto listed = theirs.books().find(match);
+  const auto listed = theirs.partitions().find(match);
   const auto their_digests =
-      listed == theirs.books().end() ? bucket_digests{} : digests_in(listed->second.buckets());
+      listed == theirs.partitions().end() ? bucket_digests{} : digests_in(listed->second.buckets());
   wire::difference& difference = *page.add_differences();
   difference.set_match(match);
   difference.mutable_buckets()->Add(mine.digests().begin(), mine.digests().end());
@@ -30,26 +30,26 @@ bool add_book(wire::page& page, std::size_t& page_bytes, match_id match, const p
 
 }  // namespace
 
-wire::page differences(partition_store& books, shard_id shard, const wire::comparison& theirs) {
-  summaries mine = books.describe(shard);
-  for (const auto& [match, summary] : theirs.books()) {
+wire::page differences(partition_store& partitions, shard_id shard, const wire::comparison& theirs) {
+  summaries mine = partitions.describe(shard);
+  for (const auto& [match, summary] : theirs.partitions()) {
     mine.try_emplace(match);
   }
   wire::page page;
   page.set_position(theirs.position());
   std::size_t page_bytes = 0;
   for (const auto& [match, summary] : mine) {
-    const auto listed = theirs.books().find(match);
-    const bool same = listed != theirs.books().end() && listed->second.digest() == summary.digest();
+    const auto listed = theirs.partitions().find(match);
+    const bool same = listed != theirs.partitions().end() && listed->second.digest() == summary.digest();
     if (same || position_of(match, bucket_count) <= theirs.position()) {
       continue;
     }
-    const partition* contents = books.open({shard, match});
+    const partition* contents = partitions.open({shard, match});
     if (!contents) {
       page.set_next_position(std::max(theirs.position(), position_of(match, 0)));
       break;
     }
-    if (!add_book(page, page_bytes, match, *contents, theirs)) {
+    if (!add_partition(page, page_bytes, match, *contents, theirs)) {
       break;
     }
   }

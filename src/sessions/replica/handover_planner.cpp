@@ -8,7 +8,7 @@
 namespace touchline::sessions {
 namespace {
 
-/// How many shards one machine copies at once: to replace a keeper, and to even things out.
+/// How many shards one machine copies at once: to replace a replica, and to even things out.
 constexpr int max_repairs = 8;
 constexpr int max_rebalances = 3;
 /// A joint stage waits this long for every successor, and then makes do with a majority.
@@ -23,7 +23,7 @@ bool all_running_or_wanted(const cluster::cluster_map& map, const node_list& nod
 }
 
 /// By shard. Shards that a machine should have and lacks are added to the map.
-std::vector<node_set> wanted_keepers(cluster::cluster_map& map) {
+std::vector<node_set> wanted_replicas(cluster::cluster_map& map) {
   const shard_layout plan(map);
   std::vector<node_set> wanted;
   std::vector<std::size_t> in_site(map.sites_size());
@@ -31,15 +31,15 @@ std::vector<node_set> wanted_keepers(cluster::cluster_map& map) {
   for (const cluster::shard_entry& entry : map.shards()) {
     is_home.at(entry.home()) = true;
     wanted.push_back(
-        plan.keepers_for(entry.home(), in_site[map.nodes(static_cast<int>(entry.home())).site()]++));
+        plan.replicas_for(entry.home(), in_site[map.nodes(static_cast<int>(entry.home())).site()]++));
   }
   for (node_id home = 0; home < is_home.size(); ++home) {
     const cluster::node_entry& node = map.nodes(static_cast<int>(home));
     if (is_home[home] || node.role() != cluster::edge || node.state() != cluster::active) {
       continue;
     }
-    for (std::size_t made = 0; made < plan.shards_a_machine(node.site()); ++made) {
-      const node_set keepers = plan.keepers_for(home, in_site[node.site()]);
+    for (std::size_t made = 0; made < plan.shards_per_machine(node.site()); ++made) {
+      const node_set keepers = plan.replicas_for(home, in_site[node.site()]);
       if (!keepers.empty()) {
         ++in_site[node.site()];
         cluster::shard_entry& entry = *map.add_shards();
@@ -60,9 +60,9 @@ void name_successors(cluster::shard_entry& entry, const node_set& successors) {
 }
 
 /// Starts handovers, as far as their newcomers have room.
-class starter {
+class handover_starter {
  public:
-  explicit starter(const cluster::cluster_map& map) : copying_(map.nodes_size()) {
+  explicit handover_starter(const cluster::cluster_map& map) : copying_(map.nodes_size()) {
     for (const cluster::shard_entry& entry : map.shards()) {
       count(entry);
     }
@@ -107,7 +107,7 @@ void handover_planner::note_ready(shard_id shard, std::uint32_t term, node_id su
 
 bool handover_planner::revise(cluster::cluster_map& map, millis now_ms) {
   const int shards_before = map.shards_size();
-  const std::vector<node_set> wanted = wanted_keepers(map);
+  const std::vector<node_set> wanted = wanted_replicas(map);
   auto& shards = *map.mutable_shards();
   bool changed = shards.size() != shards_before;
 
@@ -126,7 +126,7 @@ bool handover_planner::revise(cluster::cluster_map& map, millis now_ms) {
   }
 
   // Repairs come first, and then the shards that a machine needs in order to be a home again.
-  starter handovers(map);
+  handover_starter handovers(map);
   const auto start_where = [&](int limit, const auto& chosen) {
     for (int shard = 0; shard < shards.size(); ++shard) {
       changed |= chosen(shards[shard], wanted[shard]) && handovers.start(shards[shard], wanted[shard], limit);

@@ -21,56 +21,56 @@ void count_repair(const wire::page& page) {
 
 }  // namespace
 
-repair_fetch::repair_fetch(const replica_context& parts, shard_id shard, const cluster::shard_entry& entry,
+repair_fetch::repair_fetch(const replica_context& context, shard_id shard, const cluster::shard_entry& entry,
                            options chosen, page_handler on_page)
-    : parts_(parts),
+    : context_(context),
       on_page_(std::move(on_page)),
-      reply_to_(parts.box,
+      reply_to_(context.channel,
                 [this](node_id from, const wire::reply& reply) {
                   if (reply.has_compared()) {
                     take(from, reply.compared());
                   }
                 }),
-      timer_(parts.clock) {
+      timer_(context.clock) {
   request_.set_id(reply_to_.id());
   request_.set_shard(shard);
   *request_.mutable_entry() = entry;
   request_.mutable_compare()->set_even_if_recovering(chosen.even_if_recovering);
   request_.mutable_compare()->set_reporting(chosen.reporting);
   for (const node_id member : members_of(entry)) {
-    unfinished_[member] = {.ask_at_ms = parts.clock.now_ms()};
+    unfinished_[member] = {.request_at_ms = context.clock.now_ms()};
   }
-  ask_due();
-  timer_.every(poll_ms, [this] { ask_due(); });
+  send_due_requests();
+  timer_.every(poll_ms, [this] { send_due_requests(); });
 }
 
-void repair_fetch::ask_due() {
-  const millis now_ms = parts_.clock.now_ms();
-  if (sending_large_ && now_ms >= unfinished_[*sending_large_].ask_at_ms) {
+void repair_fetch::send_due_requests() {
+  const millis now_ms = context_.clock.now_ms();
+  if (sending_large_ && now_ms >= unfinished_[*sending_large_].request_at_ms) {
     unfinished_[*std::exchange(sending_large_, std::nullopt)].has_more = false;  // silent: others go first
   }
   bool described = false;
   for (auto& [member, state] : unfinished_) {
-    if (now_ms < state.ask_at_ms || (state.has_more && sending_large_)) {
+    if (now_ms < state.request_at_ms || (state.has_more && sending_large_)) {
       continue;
     }
     if (!std::exchange(described, true)) {
-      describe_books();
+      describe_partitions();
     }
     if (state.has_more) {
       sending_large_ = member;
     }
-    state.ask_at_ms = now_ms + (state.has_more ? large_page_timeout_ms : small_page_timeout_ms);
+    state.request_at_ms = now_ms + (state.has_more ? large_page_timeout_ms : small_page_timeout_ms);
     request_.mutable_compare()->set_position(state.position);
     request_.mutable_compare()->set_budget_bytes(state.has_more ? large_page_bytes : small_page_bytes);
-    parts_.box.send(member, request_);
+    context_.channel.send(member, request_);
   }
 }
 
-void repair_fetch::describe_books() {
+void repair_fetch::describe_partitions() {
   ++descriptions_;
-  auto& listed = *request_.mutable_compare()->mutable_books();
-  for (auto& [match, summary] : parts_.books.describe(request_.shard())) {
+  auto& listed = *request_.mutable_compare()->mutable_partitions();
+  for (auto& [match, summary] : context_.partitions.describe(request_.shard())) {
     summary.clear_by_sponsor();
     listed[match] = std::move(summary);
   }
@@ -87,13 +87,13 @@ void repair_fetch::take(node_id from, const wire::page& page) {
   }
   bool merged = true;
   for (const wire::difference& each : page.differences()) {
-    merged &= parts_.books.merge({request_.shard(), each.match()}, each.records());
+    merged &= context_.partitions.merge({request_.shard(), each.match()}, each.records());
   }
   count_repair(page);
   differed_ |= !page.differences().empty();
-  const millis now_ms = parts_.clock.now_ms();
+  const millis now_ms = context_.clock.now_ms();
   if (!merged || (page.has_next_position() && page.next_position() == page.position())) {
-    state.ask_at_ms = now_ms + poll_ms / 2;  // one of the two is reading a book back
+    state.request_at_ms = now_ms + poll_ms / 2;  // one of the two is reading a partition back
     return;
   }
   state = {page.next_position(), now_ms, true, state.counts && page.counts()};
@@ -103,14 +103,14 @@ void repair_fetch::take(node_id from, const wire::page& page) {
       include(counted_, from);
       unfinished_.erase(found);
     } else {
-      state = {.ask_at_ms = now_ms + small_page_timeout_ms};
+      state = {.request_at_ms = now_ms + small_page_timeout_ms};
     }
   }
   on_page_(from, page);
   if (unfinished_.empty()) {
     timer_.stop();
   }
-  ask_due();
+  send_due_requests();
 }
 
 }  // namespace touchline::sessions

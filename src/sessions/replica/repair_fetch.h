@@ -1,7 +1,7 @@
-// Merges into this keeper whatever a shard's members hold and it lacks. Audits, recovery and handovers are
+// Merges into this replica whatever a shard's members hold and it lacks. Repair rounds, recovery and handovers are
 // all built on it.
 //
-// Once a member's last page is in, this keeper holds all that the member held when the pull began. Members
+// Once a member's last page is in, this replica holds all that the member held when the fetch began. Members
 // are asked together for small pages, and one at a time for large ones: they hold much the same records, so
 // after the first the others have little left to send.
 #pragma once
@@ -19,32 +19,32 @@ class repair_fetch {
     bool even_if_recovering = false;
     bool reporting = false;
   };
-  /// Runs after the page has been merged. It must not destroy the pull.
+  /// Runs after the page has been merged. It must not destroy the fetch.
   using page_handler = std::function<void(node_id from, const wire::page&)>;
 
-  repair_fetch(const replica_context& parts, shard_id shard, const cluster::shard_entry& entry,
+  repair_fetch(const replica_context& context, shard_id shard, const cluster::shard_entry& entry,
                options chosen, page_handler on_page);
 
   /// The members whose last page is in, and those of them that had recovered throughout. The
   /// others are asked again from time to time, since they may have recovered by then.
   [[nodiscard]] const node_set& finished() const { return finished_; }
   [[nodiscard]] const node_set& counted() const { return counted_; }
-  /// No page has differed from the books as they were when it began.
+  /// No page has differed from the partitions as they were when it began.
   [[nodiscard]] bool all_as_at_start() const { return descriptions_ == 1 && !differed_; }
 
  private:
   struct source {
     std::uint64_t position = 0;
-    millis ask_at_ms = 0;
+    millis request_at_ms = 0;
     bool has_more = false;
     bool counts = true;
   };
 
-  void ask_due();
-  void describe_books();
+  void send_due_requests();
+  void describe_partitions();
   void take(node_id from, const wire::page& page);
 
-  replica_context parts_;
+  replica_context context_;
   page_handler on_page_;
   rpc_channel::address reply_to_;
   wire::request request_;

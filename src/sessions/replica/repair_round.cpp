@@ -7,20 +7,20 @@
 namespace touchline::sessions {
 namespace {
 
-/// A member that lacks more than this gets the rest from later audits.
+/// A member that lacks more than this gets the rest from later repair rounds.
 constexpr std::size_t max_pushed_bytes = 2 << 20;
 
 }  // namespace
 
-repair_round::repair_round(const replica_context& parts, shard_id shard, const cluster::shard_entry& entry,
+repair_round::repair_round(const replica_context& context, shard_id shard, const cluster::shard_entry& entry,
                            bool reporting, std::function<void(const summaries&)> on_done)
-    : parts_(parts),
+    : context_(context),
       shard_(shard),
       entry_(entry),
       on_done_(std::move(on_done)),
-      started_ms_(parts.clock.now_ms()),
-      target_(parts.books.describe(shard)),
-      pull_(parts, shard, entry, {.reporting = reporting},
+      started_ms_(context.clock.now_ms()),
+      target_(context.partitions.describe(shard)),
+      fetch_(context, shard, entry, {.reporting = reporting},
             [this](node_id from, const wire::page& page) { take_page(from, page); }) {
   for (const node_id member : members_of(entry)) {
     members_[member].holds = target_;  // until it says where it differs
@@ -37,37 +37,37 @@ void repair_round::take_page(node_id from, const wire::page& page) {
       page.has_next_position() ? page.next_position() : std::numeric_limits<std::uint64_t>::max();
   member.flush_assured = page.flushed();
 
-  if (!target_fixed_ && is_read_quorum(entry_, pull_.counted())) {
+  if (!target_fixed_ && is_read_quorum(entry_, fetch_.counted())) {
     target_fixed_ = true;
-    if (!pull_.all_as_at_start()) {
-      target_ = parts_.books.describe(shard_);
+    if (!fetch_.all_as_at_start()) {
+      target_ = context_.partitions.describe(shard_);
     }
-    for (const node_id finished : pull_.finished()) {
-      level(finished);
+    for (const node_id finished : fetch_.finished()) {
+      sync(finished);
     }
   }
-  level(from);
+  sync(from);
   conclude();
 }
 
-void repair_round::level(node_id member) {
+void repair_round::sync(node_id member) {
   member_state& state = members_[member];
-  state.level = target_fixed_;
+  state.in_sync = target_fixed_;
   for (const auto& [match, summary] : target_) {
-    state.level &= level_book(member, match, summary);
+    state.in_sync &= sync_partition(member, match, summary);
   }
-  if (state.level && holds(pull_.finished(), member) && !state.flush_assured) {
+  if (state.in_sync && holds(fetch_.finished(), member) && !state.flush_assured) {
     push(member, 0, "");
   }
 }
 
-bool repair_round::level_book(node_id member, match_id match, const wire::summary& target) {
+bool repair_round::sync_partition(node_id member, match_id match, const wire::summary& target) {
   member_state& state = members_[member];
   wire::summary& theirs = state.holds[match];
   if (theirs.digest() == target.digest()) {
     return true;
   }
-  const partition* mine = parts_.books.open({shard_, match});
+  const partition* mine = context_.partitions.open({shard_, match});
   if (!mine) {
     return false;
   }
@@ -98,7 +98,7 @@ void repair_round::push(node_id member, match_id match, std::string records) {
   state.flush_assured = true;
   ++state.unflushed_pushes;
   std::optional<rpc_channel::address>& reply_to = pushes_.emplace_back();
-  reply_to.emplace(parts_.box, [this, &state, &reply_to](node_id, const wire::reply& reply) {
+  reply_to.emplace(context_.channel, [this, &state, &reply_to](node_id, const wire::reply& reply) {
     if (reply.stored()) {
       reply_to.reset();
       --state.unflushed_pushes;
@@ -112,19 +112,19 @@ void repair_round::push(node_id member, match_id match, std::string records) {
   request.mutable_merge()->set_match(match);
   request.mutable_merge()->set_records(std::move(records));
   request.mutable_merge()->set_flush(wire::flush_soon);
-  parts_.box.send_repair(member, std::move(request));
+  context_.channel.send_repair(member, std::move(request));
 }
 
 void repair_round::conclude() {
   node_set flushed;
-  for (const node_id member : pull_.counted()) {
+  for (const node_id member : fetch_.counted()) {
     const member_state& state = members_[member];
-    if (state.level && state.flush_assured && state.unflushed_pushes == 0) {
+    if (state.in_sync && state.flush_assured && state.unflushed_pushes == 0) {
       flushed.push_back(member);
     }
   }
   if (!succeeded_ && is_write_quorum(entry_, flushed) &&
-      parts_.clock.now_ms() - started_ms_ < flush_window_ms) {
+      context_.clock.now_ms() - started_ms_ < flush_window_ms) {
     succeeded_ = true;
     on_done_(target_);
   }

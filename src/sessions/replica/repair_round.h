@@ -1,7 +1,7 @@
 // One pass of repair over a shard, which also yields its row of the totals.
 //
-// It pulls from the members and pushes back what each lacks. Once a read quorum has been pulled, this keeper
-// holds every impression confirmed before the audit began. Its counts are reported only when a majority has
+// It fetches from the members and pushes back what each lacks. Once a read quorum has been fetched, this replica
+// holds every impression confirmed before the repair round began. Its counts are reported only when a majority has
 // flushed all that they count, so every later row counts at least as much, whoever makes it.
 // When the members agree, as they do between rounds, it costs one small message each way.
 #pragma once
@@ -15,8 +15,8 @@ namespace touchline::sessions {
 
 class repair_round {
  public:
-  /// `on_done` runs at most once, and must not destroy the audit.
-  repair_round(const replica_context& parts, shard_id shard, const cluster::shard_entry& entry,
+  /// `on_done` runs at most once, and must not destroy the repair round.
+  repair_round(const replica_context& context, shard_id shard, const cluster::shard_entry& entry,
                bool reporting, std::function<void(const summaries&)> on_done);
 
  private:
@@ -26,16 +26,16 @@ class repair_round {
     std::size_t pushed_bytes = 0;
     std::size_t unflushed_pushes = 0;
     bool flush_assured = false;  // once those pushes are flushed, so is all of `holds`
-    bool level = false;          // `holds` covers the target
+    bool in_sync = false;          // `holds` covers the target
   };
 
   void take_page(node_id from, const wire::page& page);
-  void level(node_id member);
-  bool level_book(node_id member, match_id match, const wire::summary& target);
+  void sync(node_id member);
+  bool sync_partition(node_id member, match_id match, const wire::summary& target);
   void push(node_id member, match_id match, std::string records);
   void conclude();
 
-  replica_context parts_;
+  replica_context context_;
   shard_id shard_;
   cluster::shard_entry entry_;
   std::function<void(const summaries&)> on_done_;
@@ -45,7 +45,7 @@ class repair_round {
   bool succeeded_ = false;
   std::map<node_id, member_state> members_;
   std::list<std::optional<rpc_channel::address>> pushes_;
-  repair_fetch pull_;
+  repair_fetch fetch_;
 };
 
 }  // namespace touchline::sessions

@@ -1,4 +1,4 @@
-// What the parts of a keeper work with. All of it outlives them.
+// What the parts of a replica work with. All of it outlives them.
 #pragma once
 
 #include "sessions/client/quorum_client.h"
@@ -10,9 +10,9 @@ namespace touchline::sessions {
 struct replica_context {
   util::scheduler& clock;
   const cluster::map_view& view;
-  rpc_channel& box;
-  quorum_client& keepers;
-  partition_store& books;
+  rpc_channel& channel;
+  quorum_client& quorum;
+  partition_store& partitions;
 };
 
 }  // namespace touchline::sessions

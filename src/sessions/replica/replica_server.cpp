@@ -31,20 +31,20 @@ void copy_records(const partition& from, std::string_view wanted, wire::answer& 
 }  // namespace
 
 replica_server::replica_server(util::scheduler& clock, const cluster::map_view& view, shard_table& shards,
-                               rpc_channel& box, quorum_client& keepers, store::disk& disk,
+                               rpc_channel& channel, quorum_client& quorum, store::disk& disk,
                                storage_limits limits)
     : shards_(shards),
-      books_(
-          clock, disk, limits, [this] { start(); }, [this] { start_again(); }),
-      parts_{clock, view, box, keepers, books_},
+      partitions_(
+          clock, disk, limits, [this] { start(); }, [this] { restart(); }),
+      context_{clock, view, channel, quorum, partitions_},
       recover_after_ms_(clock.now_ms() + recovery_wait_ms) {
   shards_.watch([this](shard_id shard) { reconcile(shard); });
-  box.on_request([this](node_id from, const wire::request& request) { handle(from, request); });
+  channel.on_request([this](node_id from, const wire::request& request) { handle(from, request); });
 }
 
 bool replica_server::recovered() const {
-  return books_.loaded() && std::ranges::all_of(replicas_, [this](const auto& each) {
-           return each.second.counts() || !is_voter(each.second.entry(), parts_.view.self());
+  return partitions_.loaded() && std::ranges::all_of(replicas_, [this](const auto& each) {
+           return each.second.counts() || !is_voter(each.second.entry(), context_.view.self());
          });
 }
 
@@ -61,51 +61,51 @@ void replica_server::tick(bool busy) {
   kept.Set(static_cast<double>(replicas_.size()));
   recovering.Set(behind);
   if (!busy) {
-    books_.tidy();
+    partitions_.compact();
   }
 }
 
 void replica_server::start() {
-  const auto stored = books_.entries();
+  const auto stored = partitions_.entries();
   for (const auto& [shard, entry] : stored) {
     shards_.adopt(shard, entry);
     reconcile(shard);
   }
-  for (shard_id shard = 0; shard < static_cast<shard_id>(parts_.view.map().shards_size()); ++shard) {
+  for (shard_id shard = 0; shard < static_cast<shard_id>(context_.view.map().shards_size()); ++shard) {
     reconcile(shard);
   }
 }
 
 /// Damage to the disk is treated as a restart.
-void replica_server::start_again() {
+void replica_server::restart() {
   for (const auto& [shard, each] : replicas_) {
     on_loss_(shard);
   }
   replicas_.clear();
-  recover_after_ms_ = parts_.clock.now_ms() + recovery_wait_ms;
+  recover_after_ms_ = context_.clock.now_ms() + recovery_wait_ms;
 }
 
 void replica_server::reconcile(shard_id shard) {
   const cluster::shard_entry* entry = shards_.find(shard);
-  if (!books_.loaded() || !entry) {
+  if (!partitions_.loaded() || !entry) {
     return;
   }
-  const bool member = is_member(*entry, parts_.view.self());
-  const auto stored = books_.entries().find(shard);
-  const bool was_stored = stored != books_.entries().end();
+  const bool member = is_member(*entry, context_.view.self());
+  const auto stored = partitions_.entries().find(shard);
+  const bool was_stored = stored != partitions_.entries().end();
   if (!member && !was_stored) {
     return;
   }
   if (!was_stored || stored->second.term() < entry->term()) {
-    books_.save_entry(shard, *entry);
+    partitions_.save_entry(shard, *entry);
   }
   if (!member) {
     on_loss_(shard);
     replicas_.erase(shard);
-    books_.discard(shard);
+    partitions_.discard(shard);
     return;
   }
-  shard_replica& mine = replicas_.try_emplace(shard, parts_, shard, *entry, recover_after_ms_).first->second;
+  shard_replica& mine = replicas_.try_emplace(shard, context_, shard, *entry, recover_after_ms_).first->second;
   if (mine.entry().term() < entry->term()) {
     mine.follow(*entry);
   }
@@ -116,7 +116,7 @@ void replica_server::handle(node_id from, const wire::request& request) {
   if (entry && entry->term() > request.entry().term()) {
     wire::reply refusal = reply_to(request);
     *refusal.mutable_newer_entry() = *entry;
-    parts_.box.send(from, std::move(refusal));
+    context_.channel.send(from, std::move(refusal));
     return;
   }
   if (!replicas_.contains(request.shard())) {
@@ -132,30 +132,30 @@ void replica_server::handle(node_id from, const wire::request& request) {
 
 void replica_server::merge(node_id from, const wire::request& request, bool counts) {
   const wire::batch& batch = request.merge();
-  const book_name name{request.shard(), batch.match()};
+  const partition_id name{request.shard(), batch.match()};
   wire::reply reply = reply_to(request);
   wire::answer& answer = *reply.mutable_answered();
-  if (!books_.merge(name, batch.records(), batch.asks() == wire::newer_preferences ? &answer : nullptr)) {
-    return;  // the sender will ask again, and by then the book will be open
+  if (!partitions_.merge(name, batch.records(), batch.query() == wire::newer_preferences ? &answer : nullptr)) {
+    return;  // the sender will ask again, and by then the partition will be open
   }
-  if (batch.asks() == wire::newer_preferences) {
-    books_.keep_open(name);
+  if (batch.query() == wire::newer_preferences) {
+    partitions_.keep_open(name);
   }
   if (!counts) {
     return;
   }
-  if (batch.asks() == wire::whole_records) {
-    copy_records(*books_.open(name), batch.records(), answer);
-  } else if (batch.asks() == wire::stretch_counts) {
-    books_.open(name)->count_stretches(answer);
+  if (batch.query() == wire::whole_records) {
+    copy_records(*partitions_.open(name), batch.records(), answer);
+  } else if (batch.query() == wire::stretch_counts) {
+    partitions_.open(name)->count_stretches(answer);
   }
-  if (batch.asks() != wire::no_question && batch.flush() != wire::flush_now) {
-    parts_.box.send(from, std::exchange(reply, reply_to(request)));
+  if (batch.query() != wire::no_query && batch.flush() != wire::flush_now) {
+    context_.channel.send(from, std::exchange(reply, reply_to(request)));
   }
   if (batch.flush() != wire::no_flush) {
     reply.set_stored(true);
-    books_.writes().when_flushed(batch.flush() == wire::flush_now,
-                                 [this, from, reply = std::move(reply)] { parts_.box.send(from, reply); });
+    partitions_.wal().when_flushed(batch.flush() == wire::flush_now,
+                                 [this, from, reply = std::move(reply)] { context_.channel.send(from, reply); });
   }
 }
 
@@ -167,10 +167,10 @@ void replica_server::compare(node_id from, const wire::request& request, bool co
     return;
   }
   wire::reply reply = reply_to(request);
-  wire::page& page = *reply.mutable_compared() = differences(books_, request.shard(), request.compare());
+  wire::page& page = *reply.mutable_compared() = differences(partitions_, request.shard(), request.compare());
   page.set_counts(counts);
-  page.set_flushed(books_.writes().flushed());
-  parts_.box.send_repair(from, std::move(reply));
+  page.set_flushed(partitions_.wal().flushed());
+  context_.channel.send_repair(from, std::move(reply));
 }
 
 }  // namespace touchline::sessions

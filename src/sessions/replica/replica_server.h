@@ -11,17 +11,17 @@ namespace touchline::sessions {
 
 class replica_server {
  public:
-  replica_server(util::scheduler& clock, const cluster::map_view& view, shard_table& shards, rpc_channel& box,
-                 quorum_client& keepers, store::disk& disk, storage_limits limits);
+  replica_server(util::scheduler& clock, const cluster::map_view& view, shard_table& shards, rpc_channel& channel,
+                 quorum_client& quorum, store::disk& disk, storage_limits limits);
 
-  [[nodiscard]] const replica_context& parts() const { return parts_; }
+  [[nodiscard]] const replica_context& context() const { return context_; }
   [[nodiscard]] const std::map<shard_id, shard_replica>& replicas() const { return replicas_; }
   /// The disk has been read, and every replica that has a vote counts.
   [[nodiscard]] bool recovered() const;
 
   /// Runs when a replica has gone, or has stopped counting.
   void on_loss(std::function<void(shard_id)> handler) { on_loss_ = std::move(handler); }
-  /// Runs when a member's audit says that it reports the shard's totals.
+  /// Runs when a member's repair round says that it reports the shard's totals.
   void on_reporter(std::function<void(shard_id, node_id)> handler) { on_reporter_ = std::move(handler); }
 
   /// Call it several times a second. Work that can wait does, while the machine is busy.
@@ -29,15 +29,15 @@ class replica_server {
 
  private:
   void start();
-  void start_again();
+  void restart();
   void reconcile(shard_id shard);
   void handle(node_id from, const wire::request& request);
   void merge(node_id from, const wire::request& request, bool counts);
   void compare(node_id from, const wire::request& request, bool counts);
 
   shard_table& shards_;
-  partition_store books_;
-  replica_context parts_;
+  partition_store partitions_;
+  replica_context context_;
   millis recover_after_ms_;
   std::map<shard_id, shard_replica> replicas_;
   std::function<void(shard_id)> on_loss_;

@@ -1,12 +1,12 @@
 // This machine's standing in one shard.
 //
 // A replica starts out *recovering*, whether it is new or its machine has restarted: it cannot tell what an
-// earlier life promised, or whether its disk is whole. It *counts* toward quorums only after pulling from a
+// earlier life promised, or whether its disk is whole. It *counts* toward quorums only after fetching from a
 // read quorum that counts, or else from everyone, as after a restart of the whole cluster.
 //
 // A handover has two stages. In the first, new successors recover, which copies nearly everything while they
-// have no vote. In the second, the joint stage, each successor makes sure that a majority of the keepers has
-// stored the new term, and so refuses the old ones, and then pulls once more.
+// have no vote. In the second, the joint stage, each successor makes sure that a majority of the replicas has
+// stored the new term, and so refuses the old ones, and then fetches once more.
 #pragma once
 
 #include <memory>
@@ -19,7 +19,7 @@ namespace touchline::sessions {
 class shard_replica {
  public:
   /// It does not start to recover before `not_before_ms`.
-  shard_replica(const replica_context& parts, shard_id shard, cluster::shard_entry entry,
+  shard_replica(const replica_context& context, shard_id shard, cluster::shard_entry entry,
                 millis not_before_ms);
 
   [[nodiscard]] const cluster::shard_entry& entry() const { return entry_; }
@@ -40,21 +40,21 @@ class shard_replica {
     bool done = false;
   };
 
-  void keep_pulling(void (shard_replica::*check)());
+  void keep_fetching(void (shard_replica::*check)());
   void check_recovered();
   [[nodiscard]] bool heard_from_everyone(const node_list& voters) const;
   void advance_stage();
   void fence();
   void check_copied();
 
-  replica_context parts_;
+  replica_context context_;
   shard_id shard_;
   cluster::shard_entry entry_;
   millis not_before_ms_;
-  millis complained_ms_;
+  millis warned_ms_;
   bool counts_ = false;
   std::shared_ptr<stage_progress> stage_ = std::make_shared<stage_progress>();
-  std::optional<repair_fetch> pull_;
+  std::optional<repair_fetch> fetch_;
 };
 
 }  // namespace touchline::sessions

@@ -36,14 +36,14 @@ class image_reader : public std::enable_shared_from_this<image_reader> {
     for (store::item& each : found) {
       image_.next_log_serial = disk_keys::number_at<std::uint64_t>(each.key, 1) + 1;
       image_.log_bytes += each.value.size();
-      image_.open_books[disk_keys::book_of(each.key)].push_back(std::move(each.value));
+      image_.open_partitions[disk_keys::partition_of(each.key)].push_back(std::move(each.value));
     }
     read({disk_keys::summary}, store::fetch::values, &image_reader::take_summaries);
   }
 
   void take_summaries(items&& found) {
     for (const store::item& each : found) {
-      summaries_[disk_keys::book_of(each.key)].ParseFromString(each.value);
+      summaries_[disk_keys::partition_of(each.key)].ParseFromString(each.value);
     }
     read({disk_keys::snapshot}, store::fetch::keys, &image_reader::take_snapshot_keys);
   }
@@ -51,9 +51,9 @@ class image_reader : public std::enable_shared_from_this<image_reader> {
   /// Damage may have taken a summary or its snapshot. It is the snapshot that counts.
   void take_snapshot_keys(items&& found) {
     for (store::item& each : found) {
-      const book_name name = disk_keys::book_of(each.key);
-      if (summaries_.contains(name) && !image_.open_books.contains(name)) {
-        image_.closed_books[name] = std::move(summaries_[name]);
+      const partition_id name = disk_keys::partition_of(each.key);
+      if (summaries_.contains(name) && !image_.open_partitions.contains(name)) {
+        image_.closed_partitions[name] = std::move(summaries_[name]);
       } else {
         wanted_snapshots_.push_back(std::move(each.key));
       }
@@ -63,7 +63,7 @@ class image_reader : public std::enable_shared_from_this<image_reader> {
 
   void take_snapshot(items&& found) {
     for (store::item& each : found) {
-      auto& records = image_.open_books[disk_keys::book_of(each.key)];
+      auto& records = image_.open_partitions[disk_keys::partition_of(each.key)];
       records.insert(records.begin(), std::move(each.value));
     }
     if (wanted_snapshots_.empty()) {
@@ -78,7 +78,7 @@ class image_reader : public std::enable_shared_from_this<image_reader> {
   store::disk& disk_;
   std::function<void(const store::outcome&, disk_image)> done_;
   disk_image image_;
-  std::map<book_name, wire::summary> summaries_;
+  std::map<partition_id, wire::summary> summaries_;
   std::vector<std::string> wanted_snapshots_;
 };
 

@@ -1,4 +1,4 @@
-// Reads what a keeper needs of its disk in order to start: the books that the log touches, and only the
+// Reads what a replica needs of its disk in order to start: the partitions that the log touches, and only the
 // summaries of the rest. So the time that a restart takes does not grow with the matches already played.
 #pragma once
 
@@ -14,8 +14,8 @@ namespace touchline::sessions {
 
 struct disk_image {
   std::map<shard_id, cluster::shard_entry> entries;
-  std::map<book_name, wire::summary> closed_books;
-  std::map<book_name, std::vector<std::string>> open_books;  // packed records, to be merged
+  std::map<partition_id, wire::summary> closed_partitions;
+  std::map<partition_id, std::vector<std::string>> open_partitions;  // packed records, to be merged
   std::uint64_t next_log_serial = 0;
   std::size_t log_bytes = 0;
 };

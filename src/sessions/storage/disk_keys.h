@@ -1,8 +1,8 @@
-// Where things lie on a keeper's disk. A key is a kind, then big-endian numbers, so that keys sort by them.
+// Where things lie on a replica's disk. A key is a kind, then big-endian numbers, so that keys sort by them.
 //
 //   entry    shard                  the newest entry seen, kept even after the shard has gone elsewhere
 //   summary  shard, match           of the snapshot with the same numbers
-//   snapshot shard, match           a whole book
+//   snapshot shard, match           a whole partition
 //   log      serial, shard, match   records that may be in no snapshot yet
 #pragma once
 
@@ -15,7 +15,7 @@
 
 namespace touchline::sessions {
 
-using book_name = std::pair<shard_id, match_id>;
+using partition_id = std::pair<shard_id, match_id>;
 
 namespace disk_keys {
 
@@ -46,7 +46,7 @@ Number number_at(std::string_view key, std::size_t offset) {
 }
 
 /// Of a summary, a snapshot or a log row.
-inline book_name book_of(std::string_view key) {
+inline partition_id partition_of(std::string_view key) {
   return {number_at<shard_id>(key, key.size() - 8), number_at<match_id>(key, key.size() - 4)};
 }
 

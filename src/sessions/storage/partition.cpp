@@ -55,8 +55,8 @@ bool partition::merge(std::string_view records, wire::answer* answer) {
   for (std::uint32_t index = 0; reader.next(); ++index) {
     const record& given = reader.value();
     auto& bucket = buckets_[bucket_of(reader.key())];
-    const bool only_asks = given.chosen.version == 0 && given.runs.empty();
-    const auto found = only_asks ? bucket.find(reader.key()) : bucket.try_emplace(reader.key()).first;
+    const bool is_query = given.chosen.version == 0 && given.runs.empty();
+    const auto found = is_query ? bucket.find(reader.key()) : bucket.try_emplace(reader.key()).first;
     if (found == bucket.end()) {
       continue;
     }

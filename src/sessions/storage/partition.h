@@ -1,6 +1,6 @@
 // The sessions of one match in one shard.
 // Counts by sponsor and a digest of each bucket of sessions are kept up as records merge. So reporting totals
-// reads no session, and two keepers that agree find that out in half a kilobyte.
+// reads no session, and two replicas that agree find that out in half a kilobyte.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
@@ -37,7 +37,7 @@ class partition {
  private:
   bool merge_preferences(const session_key& key, preferences& held, const preferences& given);
   bool merge_runs(const session_key& key, run_list& held, const run_list& given);
-  /// `sign` is 1 for a run that enters the book, and -1 for one that leaves it.
+  /// `sign` is 1 for a run that enters the partition, and -1 for one that leaves it.
   void account(const session_key& key, const run& counted, int sign);
 
   std::array<absl::flat_hash_map<session_key, record>, bucket_count> buckets_;

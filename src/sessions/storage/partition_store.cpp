@@ -11,73 +11,73 @@ namespace {
 using action = store::edit::action;
 
 constexpr millis load_retry_ms = 1000;
-/// How long a book stays open after a repair has needed it.
-constexpr millis borrow_ms = 10'000;
+/// How long a partition stays open after a repair has needed it.
+constexpr millis repair_hold_ms = 10'000;
 constexpr std::size_t save_step_bytes = 256 << 10;
 
-template <class Volumes>
-auto books_of(Volumes& volumes, shard_id shard) {
-  return std::ranges::subrange(volumes.lower_bound({shard, 0}), volumes.upper_bound({shard, ~match_id{0}}));
+template <class Cache>
+auto partitions_of(Cache& cache, shard_id shard) {
+  return std::ranges::subrange(cache.lower_bound({shard, 0}), cache.upper_bound({shard, ~match_id{0}}));
 }
 
 }  // namespace
 
 partition_store::partition_store(util::scheduler& clock, store::disk& disk, storage_limits limits,
-                                 std::function<void()> on_loaded, std::function<void()> on_forgotten)
+                                 std::function<void()> on_loaded, std::function<void()> on_damage)
     : clock_(clock),
       disk_(disk),
       limits_(limits),
       on_loaded_(std::move(on_loaded)),
-      on_forgotten_(std::move(on_forgotten)),
-      journal_(clock, disk, [this] { forget(); }),
+      on_damage_(std::move(on_damage)),
+      wal_(clock, disk, [this] { handle_damage(); }),
       retry_timer_(clock) {
   load();
 }
 
-const partition* partition_store::open(const book_name& name) {
+const partition* partition_store::open(const partition_id& name) {
   static const partition empty;
-  const auto found = volumes_.find(name);
-  if (found == volumes_.end()) {
+  const auto found = cache_.find(name);
+  if (found == cache_.end()) {
     return &empty;
   }
-  volume& wanted = found->second;
-  wanted.needed_until_ms = std::max(wanted.needed_until_ms, clock_.now_ms() + borrow_ms);
+  cached_partition& wanted = found->second;
+  wanted.needed_until_ms = std::max(wanted.needed_until_ms, clock_.now_ms() + repair_hold_ms);
   if (!wanted.contents && !std::exchange(wanted.reading, true)) {
     read_back(name);
   }
   return wanted.contents.get();
 }
 
-bool partition_store::merge(const book_name& name, std::string_view records, wire::answer* answer) {
+bool partition_store::merge(const partition_id& name, std::string_view records, wire::answer* answer) {
   if (!open(name)) {
     return false;
   }
-  const auto [found, is_new] = volumes_.try_emplace(name);
-  volume& target = found->second;
+  const auto [found, is_new] = cache_.try_emplace(name);
+  cached_partition& target = found->second;
   if (is_new) {
     target.contents = std::make_unique<partition>();
-    target.needed_until_ms = clock_.now_ms() + borrow_ms;
+    target.needed_until_ms = clock_.now_ms() + repair_hold_ms;
   }
   if (target.contents->merge(records, answer)) {
     target.unsaved = true;
     log_bytes_ += records.size();
-    journal_.log(disk_keys::make(disk_keys::log, log_serial_++, name.first, name.second),
+    wal_.log(disk_keys::make(disk_keys::log, log_serial_++, name.first, name.second),
                  std::string(records));
   } else if (is_new) {
-    volumes_.erase(found);
+    cache_.erase(found);
   }
   return true;
 }
 
-void partition_store::keep_open(const book_name& name) {
-  if (const auto found = volumes_.find(name); found != volumes_.end()) {
+void partition_store::keep_open(const partition_id& name) {
+  if (const auto found = cache_.find(name); found != cache_.end()) {
     found->second.needed_until_ms = clock_.now_ms() + limits_.close_after_ms;
   }
 }
 
 summaries partition_store::describe(shard_id shard) const {
   summaries all;
-  for (const auto& [name, each] : books_of(volumes_, shard)) {
+  for (const auto& [name, each] : partitions_of(cache_, shard)) {
     all[name.second] = each.contents ? each.contents->summary() : each.closed_summary;
   }
   return all;
@@ -85,23 +85,23 @@ summaries partition_store::describe(shard_id shard) const {
 
 void partition_store::save_entry(shard_id shard, const cluster::shard_entry& entry) {
   entries_[shard] = entry;
-  journal_.edit({action::put, disk_keys::make(disk_keys::entry, shard), entry.SerializeAsString()});
+  wal_.edit({action::put, disk_keys::make(disk_keys::entry, shard), entry.SerializeAsString()});
 }
 
 void partition_store::discard(shard_id shard) {
-  const auto books = books_of(volumes_, shard);
-  if (!books.empty()) {
-    volumes_.erase(books.begin(), books.end());
-    journal_.edit({action::erase_prefix, disk_keys::make(disk_keys::summary, shard)});
-    journal_.edit({action::erase_prefix, disk_keys::make(disk_keys::snapshot, shard)});
+  const auto partitions = partitions_of(cache_, shard);
+  if (!partitions.empty()) {
+    cache_.erase(partitions.begin(), partitions.end());
+    wal_.edit({action::erase_prefix, disk_keys::make(disk_keys::summary, shard)});
+    wal_.edit({action::erase_prefix, disk_keys::make(disk_keys::snapshot, shard)});
   }
 }
 
 void partition_store::load() {
-  read_image(disk_, [this, life = life_](const store::outcome& result, disk_image image) {
-    if (!journal_.check(result) && life == life_) {
+  read_image(disk_, [this, life = generation_](const store::outcome& result, disk_image image) {
+    if (!wal_.check(result) && life == generation_) {
       retry_timer_.once(load_retry_ms, [this] { load(); });
-    } else if (life == life_) {
+    } else if (life == generation_) {
       restore(std::move(image));
     }
   });
@@ -111,11 +111,11 @@ void partition_store::restore(disk_image image) {
   for (auto& [shard, entry] : image.entries) {
     entries_.try_emplace(shard, std::move(entry));
   }
-  for (auto& [name, summary] : image.closed_books) {
-    volumes_[name].closed_summary = std::move(summary);
+  for (auto& [name, summary] : image.closed_partitions) {
+    cache_[name].closed_summary = std::move(summary);
   }
-  for (const auto& [name, batches] : image.open_books) {
-    volume& restored = volumes_[name];
+  for (const auto& [name, batches] : image.open_partitions) {
+    cached_partition& restored = cache_[name];
     if (!restored.contents) {
       restored.contents = std::make_unique<partition>();
     }
@@ -131,11 +131,11 @@ void partition_store::restore(disk_image image) {
   on_loaded_();
 }
 
-void partition_store::read_back(const book_name& name) {
-  const auto take = [this, name, life = life_](const store::outcome& result, std::vector<store::item> items) {
-    const bool good = journal_.check(result);
-    const auto found = volumes_.find(name);
-    if (life != life_ || found == volumes_.end() || !std::exchange(found->second.reading, false) || !good) {
+void partition_store::read_back(const partition_id& name) {
+  const auto take = [this, name, life = generation_](const store::outcome& result, std::vector<store::item> items) {
+    const bool good = wal_.check(result);
+    const auto found = cache_.find(name);
+    if (life != generation_ || found == cache_.end() || !std::exchange(found->second.reading, false) || !good) {
       return;
     }
     auto contents = std::make_unique<partition>();
@@ -143,43 +143,43 @@ void partition_store::read_back(const book_name& name) {
     if (contents->summary().digest() == found->second.closed_summary.digest()) {
       found->second.contents = std::move(contents);
     } else {
-      journal_.edit({action::erase_prefix, disk_keys::make(disk_keys::summary, name.first, name.second)});
-      journal_.check({store::health::damaged, "a snapshot does not match its summary"});
+      wal_.edit({action::erase_prefix, disk_keys::make(disk_keys::summary, name.first, name.second)});
+      wal_.check({store::health::damaged, "a snapshot does not match its summary"});
     }
   };
   disk_.read(disk_keys::make(disk_keys::snapshot, name.first, name.second), store::fetch::values, take);
 }
 
-void partition_store::forget() {
-  ++life_;
+void partition_store::handle_damage() {
+  ++generation_;
   loaded_ = false;
   checkpoint_.reset();
-  journal_.open_gap();
-  std::erase_if(volumes_, [](const auto& each) { return !each.second.contents; });
-  for (auto& [name, each] : volumes_) {
+  wal_.open_gap();
+  std::erase_if(cache_, [](const auto& each) { return !each.second.contents; });
+  for (auto& [name, each] : cache_) {
     each.unsaved = true;
   }
   for (const auto& [shard, entry] : entries_) {
     save_entry(shard, entry);
   }
-  on_forgotten_();
+  on_damage_();
   retry_timer_.once(load_retry_ms, [this] { load(); });
 }
 
-void partition_store::tidy() {
+void partition_store::compact() {
   if (!loaded_) {
     return;
   }
   if (!checkpoint_ && checkpoint_due()) {
-    checkpoint_ = {.log_serial = log_serial_, .gaps = journal_.gaps()};
+    checkpoint_ = {.log_serial = log_serial_, .gaps = wal_.gaps()};
     log_bytes_ = 0;
-    for (const auto& [name, each] : volumes_) {
+    for (const auto& [name, each] : cache_) {
       checkpoint_->remaining.push_back(name);
     }
   }
   if (checkpoint_) {
     continue_checkpoint();
-  } else if (journal_.flushed()) {
+  } else if (wal_.flushed()) {
     close_unused();
   }
 }
@@ -187,58 +187,58 @@ void partition_store::tidy() {
 bool partition_store::checkpoint_due() const {
   const millis now_ms = clock_.now_ms();
   std::size_t snapshot_bytes = 0;
-  for (const auto& [name, each] : volumes_) {
+  for (const auto& [name, each] : cache_) {
     if (each.unsaved && now_ms >= each.needed_until_ms) {
       return true;
     }
     snapshot_bytes += each.unsaved ? each.saved_bytes : 0;
   }
-  return journal_.has_gap() || log_bytes_ > std::max(limits_.log_bytes, 2 * snapshot_bytes);
+  return wal_.has_gap() || log_bytes_ > std::max(limits_.log_bytes, 2 * snapshot_bytes);
 }
 
 void partition_store::continue_checkpoint() {
-  while (!checkpoint_->remaining.empty() && journal_.backlog_bytes() < save_step_bytes) {
-    const auto found = volumes_.find(checkpoint_->remaining.back());
+  while (!checkpoint_->remaining.empty() && wal_.backlog_bytes() < save_step_bytes) {
+    const auto found = cache_.find(checkpoint_->remaining.back());
     checkpoint_->remaining.pop_back();
-    if (found != volumes_.end() && found->second.unsaved) {
+    if (found != cache_.end() && found->second.unsaved) {
       save(found->first, found->second);
     }
   }
   if (checkpoint_->remaining.empty() && !std::exchange(checkpoint_->log_erased, true)) {
-    journal_.edit({action::erase_below, disk_keys::make(disk_keys::log, checkpoint_->log_serial)});
+    wal_.edit({action::erase_below, disk_keys::make(disk_keys::log, checkpoint_->log_serial)});
   }
-  if (checkpoint_->log_erased && !journal_.has_edits()) {
+  if (checkpoint_->log_erased && !wal_.has_edits()) {
     static auto& done =
         util::counter("touchline_ledger_checkpoints_total", "Compactions of the ledger's log.");
     done.Increment();
-    journal_.close_gaps(checkpoint_->gaps);
+    wal_.close_gaps(checkpoint_->gaps);
     checkpoint_.reset();
   }
 }
 
-void partition_store::save(const book_name& name, volume& changed) {
+void partition_store::save(const partition_id& name, cached_partition& changed) {
   std::string records = changed.contents->pack_all();
   changed.unsaved = false;
   changed.saved_bytes = records.size();
   changed.closed_summary = changed.contents->summary();
   changed.closed_summary.clear_buckets();
-  journal_.edit(
+  wal_.edit(
       {action::put, disk_keys::make(disk_keys::snapshot, name.first, name.second), std::move(records)});
-  journal_.edit({action::put, disk_keys::make(disk_keys::summary, name.first, name.second),
+  wal_.edit({action::put, disk_keys::make(disk_keys::summary, name.first, name.second),
                  changed.closed_summary.SerializeAsString()});
 }
 
 void partition_store::close_unused() {
   static auto& in_memory = util::gauge("touchline_ledger_open_books", "Matches of shards held in memory.");
   const millis now_ms = clock_.now_ms();
-  double open_books = 0;
-  for (auto& [name, each] : volumes_) {
+  double open_partitions = 0;
+  for (auto& [name, each] : cache_) {
     if (!each.unsaved && now_ms >= each.needed_until_ms) {
       each.contents.reset();
     }
-    open_books += each.contents ? 1 : 0;
+    open_partitions += each.contents ? 1 : 0;
   }
-  in_memory.Set(open_books);
+  in_memory.Set(open_partitions);
 }
 
 }  // namespace touchline::sessions

@@ -1,8 +1,8 @@
-// A keeper's books, in memory and on disk.
+// A replica's partitions, in memory and on disk.
 //
-// What a book learns is logged at once. From time to time the changed books are saved whole, one after
+// What a partition learns is logged at once. From time to time the changed partitions are saved whole, one after
 // another between bursts, and the log before them is erased. Merges are idempotent, so it does not matter how
-// far a snapshot overlaps the log. A book that nobody has used lately is *closed*: only its summary stays in
+// far a snapshot overlaps the log. A partition that nobody has used lately is *closed*: only its summary stays in
 // memory, and whoever needs more asks again once it has been read back.
 #pragma once
 
@@ -26,28 +26,28 @@ class partition_store {
   /// `on_loaded` runs when the disk has been read, and `on_forgotten` when it has lost something, after
   /// which it is read again.
   partition_store(util::scheduler& clock, store::disk& disk, storage_limits limits,
-                  std::function<void()> on_loaded, std::function<void()> on_forgotten);
+                  std::function<void()> on_loaded, std::function<void()> on_damage);
 
   [[nodiscard]] bool loaded() const { return loaded_; }
-  write_ahead_log& writes() { return journal_; }
+  write_ahead_log& wal() { return wal_; }
 
-  /// Null while the book is being read back. An unknown book is empty.
-  const partition* open(const book_name& name);
-  /// As book::merge. False, with nothing done, while the book is being read back.
-  bool merge(const book_name& name, std::string_view records, wire::answer* answer = nullptr);
-  /// Viewers are using the book.
-  void keep_open(const book_name& name);
+  /// Null while the partition is being read back. An unknown partition is empty.
+  const partition* open(const partition_id& name);
+  /// As partition::merge. False, with nothing done, while the partition is being read back.
+  bool merge(const partition_id& name, std::string_view records, wire::answer* answer = nullptr);
+  /// Viewers are using the partition.
+  void keep_open(const partition_id& name);
   [[nodiscard]] summaries describe(shard_id shard) const;
 
   [[nodiscard]] const std::map<shard_id, cluster::shard_entry>& entries() const { return entries_; }
   void save_entry(shard_id shard, const cluster::shard_entry& entry);
   void discard(shard_id shard);
 
-  /// Takes one short step of saving and closing books. Call it several times a second.
-  void tidy();
+  /// Takes one short step of saving and closing partitions. Call it several times a second.
+  void compact();
 
  private:
-  struct volume {
+  struct cached_partition {
     std::unique_ptr<partition> contents;  // null while closed
     wire::summary closed_summary;
     bool unsaved = false;
@@ -58,30 +58,30 @@ class partition_store {
   struct checkpoint {
     std::uint64_t log_serial = 0;
     std::uint64_t gaps = 0;
-    std::vector<book_name> remaining;
+    std::vector<partition_id> remaining;
     bool log_erased = false;
   };
 
   void load();
   void restore(disk_image image);
-  void read_back(const book_name& name);
-  void forget();
+  void read_back(const partition_id& name);
+  void handle_damage();
 
   [[nodiscard]] bool checkpoint_due() const;
   void continue_checkpoint();
-  void save(const book_name& name, volume& changed);
+  void save(const partition_id& name, cached_partition& changed);
   void close_unused();
 
   util::scheduler& clock_;
   store::disk& disk_;
   storage_limits limits_;
   std::function<void()> on_loaded_;
-  std::function<void()> on_forgotten_;
-  write_ahead_log journal_;
-  std::map<book_name, volume> volumes_;
+  std::function<void()> on_damage_;
+  write_ahead_log wal_;
+  std::map<partition_id, cached_partition> cache_;
   std::map<shard_id, cluster::shard_entry> entries_;
   bool loaded_ = false;
-  std::uint64_t life_ = 0;  // changes when the disk forgets, so that older reads are ignored
+  std::uint64_t generation_ = 0;  // changes when the disk forgets, so that older reads are ignored
   std::uint64_t log_serial_ = 0;
   std::size_t log_bytes_ = 0;
   std::optional<checkpoint> checkpoint_;

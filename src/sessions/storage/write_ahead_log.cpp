@@ -11,7 +11,7 @@
 namespace touchline::sessions {
 namespace {
 
-/// The rounds of all of a keeper's peers arrive within about this long of each other.
+/// The rounds of all of a replica's peers arrive within about this long of each other.
 constexpr millis linger_ms = 60;
 constexpr millis urgent_spacing_ms = 20;
 constexpr millis retry_ms = 500;

@@ -1,8 +1,8 @@
 // Group commit: edits gather in memory, and one flush serves all who wait for them.
 //
 // Facts go to a log of whole batches, so a round costs the disk one row and not one a session. If the disk
-// fails or falls far behind, log rows are dropped and the journal has a *gap*: it reports no flush until its
-// owner has saved the books that those rows changed. Other edits are retried, in order.
+// fails or falls far behind, log rows are dropped and the log has a *gap*: it reports no flush until its
+// owner has saved the partitions that those rows changed. Other edits are retried, in order.
 #pragma once
 
 #include <functional>
@@ -33,7 +33,7 @@ class write_ahead_log {
 
   void open_gap();
   [[nodiscard]] bool has_gap() const { return closed_gaps_ != gaps_; }
-  /// Note this before saving the books, and pass it to close_gaps() afterwards.
+  /// Note this before saving the partitions, and pass it to close_gaps() afterwards.
   [[nodiscard]] std::uint64_t gaps() const { return gaps_; }
   void close_gaps(std::uint64_t through);
 

@@ -1,5 +1,5 @@
-// An edge's estimate of the origins' Unix time, from the stamps on their bulletins and its own monotonic
-// clock. A bulletin can only be late, so the estimate is never ahead. One that would set it far back has
+// An edge's estimate of the origins' Unix time, from the stamps on their broadcasts and its own monotonic
+// clock. A broadcast can only be late, so the estimate is never ahead. One that would set it far back has
 // probably waited in a frozen machine, and is believed only if all that follow say the same: a clock has then
 // been set back.
 #pragma once
@@ -12,7 +12,7 @@ namespace touchline::sessions {
 
 class cluster_clock {
  public:
-  /// False if the bulletin is stale.
+  /// False if the broadcast is stale.
   bool hear(millis stamp_ms, millis now_ms) {
     const millis offset_ms = stamp_ms - now_ms;
     if (offset_ms_ && offset_ms < *offset_ms_ - usual_delay_ms) {
@@ -26,7 +26,7 @@ class cluster_clock {
     return true;
   }
 
-  /// Nothing before the first bulletin.
+  /// Nothing before the first broadcast.
   [[nodiscard]] std::optional<millis> time_ms(millis now_ms) const {
     return offset_ms_ ? std::optional(now_ms + *offset_ms_) : std::nullopt;
   }

@@ -19,22 +19,22 @@ std::uint64_t total_of(const wire::answer& answer) {
 }
 
 struct survey : std::enable_shared_from_this<survey> {
-  survey(quorum_client& asked, std::size_t shards, match_id wanted,
+  survey(quorum_client& client, std::size_t shards, match_id wanted,
          std::function<void(std::optional<stretch_table>)> on_done)
-      : keepers(asked), shard_count(shards), match(wanted), done(std::move(on_done)) {}
+      : quorum(client), shard_count(shards), match(wanted), done(std::move(on_done)) {}
 
-  /// Takes the fullest answer of a read quorum. Audits make them all the same soon after load stops.
-  void ask_next() {
+  /// Takes the fullest answer of a read quorum. Repair rounds make them all the same soon after load stops.
+  void query_next() {
     wire::batch batch;
     batch.set_match(match);
-    batch.set_asks(wire::stretch_counts);
+    batch.set_query(wire::stretch_counts);
     const auto best = std::make_shared<wire::answer>();
     const auto keep_fullest = [best](const wire::answer& answer) {
       if (total_of(answer) > total_of(*best)) {
         *best = answer;
       }
     };
-    keepers.call(next_shard++, std::move(batch),
+    quorum.call(next_shard++, std::move(batch),
                  {.on_answer = keep_fullest,
                   .on_read = [self = shared_from_this(), best](bool read) { self->take(read, *best); }});
   }
@@ -47,7 +47,7 @@ struct survey : std::enable_shared_from_this<survey> {
     if (!read || ++answered == shard_count) {
       std::exchange(done, nullptr)(read ? std::optional(std::move(table)) : std::nullopt);
     } else if (next_shard < shard_count) {
-      ask_next();
+      query_next();
     }
   }
 
@@ -62,7 +62,7 @@ struct survey : std::enable_shared_from_this<survey> {
     }
   }
 
-  quorum_client& keepers;
+  quorum_client& quorum;
   std::size_t shard_count;
   match_id match;
   std::function<void(std::optional<stretch_table>)> done;
@@ -73,11 +73,11 @@ struct survey : std::enable_shared_from_this<survey> {
 
 }  // namespace
 
-void survey_stretches(quorum_client& keepers, std::size_t shard_count, match_id match,
+void survey_stretches(quorum_client& quorum, std::size_t shard_count, match_id match,
                       std::function<void(std::optional<stretch_table>)> done) {
-  const auto running = std::make_shared<survey>(keepers, shard_count, match, std::move(done));
+  const auto running = std::make_shared<survey>(quorum, shard_count, match, std::move(done));
   while (running->next_shard < std::min(shard_count, shards_at_once)) {
-    running->ask_next();
+    running->query_next();
   }
 }
 

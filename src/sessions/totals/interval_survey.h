@@ -9,7 +9,7 @@
 namespace touchline::sessions {
 
 /// There must be at least one shard.
-void survey_stretches(quorum_client& keepers, std::size_t shard_count, match_id match,
+void survey_stretches(quorum_client& quorum, std::size_t shard_count, match_id match,
                       std::function<void(std::optional<stretch_table>)> done);
 
 }  // namespace touchline::sessions

@@ -10,7 +10,7 @@ namespace touchline::sessions {
 namespace {
 
 constexpr millis max_age_ms = 29'000;
-constexpr std::size_t rows_a_turn = 8;
+constexpr std::size_t rows_per_statement = 8;
 
 std::uint64_t sum(const auto& counts) {
   return std::accumulate(counts.begin(), counts.end(), std::uint64_t{0});
@@ -39,7 +39,7 @@ void omit_row(wire::statement& from, match_id match, std::uint64_t digest) {
 }
 
 bool has_turn(std::size_t index, std::size_t of_rows, std::uint64_t statements_made) {
-  return (index + statements_made * rows_a_turn) % of_rows < rows_a_turn;
+  return (index + statements_made * rows_per_statement) % of_rows < rows_per_statement;
 }
 
 void monotonic_totals::take(const wire::statement& statement, millis now_ms,

@@ -10,7 +10,7 @@ namespace {
 constexpr millis overdue_after_ms = 2500;
 constexpr int max_overdue_listed = 512;
 constexpr std::size_t max_shards = 1 << 20;
-/// A row is in every bulletin for this long after it has changed.
+/// A row is in every broadcast for this long after it has changed.
 constexpr millis listed_for_ms = 5000;
 constexpr millis far_future_ms = std::numeric_limits<millis>::max();
 

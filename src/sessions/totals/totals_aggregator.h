@@ -1,4 +1,4 @@
-// Adds up the totals at an origin: the best row of each shard, whichever keeper made it.
+// Adds up the totals at an origin: the best row of each shard, whichever replica made it.
 // Rows are never added by site or by machine, since a shard that changed reporter would count twice.
 #pragma once
 

@@ -1,34 +1,34 @@
 // Simulated viewers and operators. They watch, change their minds, move, acknowledge and read totals at
-// random, and show the witness everything that they are told.
+// random, and show the checker everything that they are told.
 #pragma once
 
 #include <list>
 
 #include "model/types.h"
 #include "sessions/sim_cluster.h"
-#include "sessions/witness.h"
+#include "sessions/history_checker.h"
 
 namespace touchline::testing {
 
-class audience {
+class simulated_viewers {
  public:
-  audience(sim_cluster& cluster, std::size_t viewers);
+  simulated_viewers(sim_cluster& cluster, std::size_t viewers);
 
   /// Looks at every lease that the machine holds. Call it just before waking a paused one.
   void check_leases(node_id machine);
   /// No more segments or changes. Receipts are still repeated until they are confirmed.
   void stop_watching() { watching_ = false; }
   [[nodiscard]] bool all_confirmed() const;
-  /// Every running node has exactly the totals that the witness expects.
+  /// Every running node has exactly the totals that the checker expects.
   [[nodiscard]] bool totals_exact();
   /// Reads every session's preferences and runs. The count is of reads that are yet to succeed.
   std::shared_ptr<std::size_t> read_everything();
 
   /// Machines for which this is true must never lose a lease, nor show totals older than 5 s.
-  std::function<bool(node_id)> must_be_well = [](node_id) { return false; };
+  std::function<bool(node_id)> must_be_healthy = [](node_id) { return false; };
   /// How far ahead of true time an origin's clock may be.
   millis origin_skew_ms = 0;
-  witness judge;
+  history_checker checker;
 
  private:
   struct viewer {

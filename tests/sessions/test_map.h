@@ -12,7 +12,7 @@ inline void add_edge(cluster::cluster_map& map, std::uint32_t site) {
 }
 
 /// Machine m of site s is node s * machines + m. No two sites are more than 80 ms apart.
-inline cluster::cluster_map roster_of(std::uint32_t sites, std::uint32_t machines, std::uint64_t seed = 1) {
+inline cluster::cluster_map test_map(std::uint32_t sites, std::uint32_t machines, std::uint64_t seed = 1) {
   std::mt19937_64 random(seed);
   cluster::cluster_map map;
   for (std::uint32_t site = 0; site < sites; ++site) {

@@ -12,7 +12,7 @@
 
 namespace touchline::testing {
 
-class witness {
+class history_checker {
  public:
   void change_confirmed(const session_claims& session, const sessions::preferences& chosen, millis started_ms,
                         millis now_ms);
@@ -31,7 +31,7 @@ class witness {
   /// What the totals must be once everything sent has been confirmed.
   [[nodiscard]] std::vector<std::uint64_t> exact_totals(match_id match) const;
 
-  void complain(std::string violation);
+  void report_violation(std::string violation);
   [[nodiscard]] const std::vector<std::string>& violations() const { return violations_; }
 
  private:

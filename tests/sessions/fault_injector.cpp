@@ -1,4 +1,4 @@
-#include "sessions/mischief.h"
+#include "sessions/fault_injector.h"
 
 #include <fmt/format.h>
 
@@ -9,40 +9,40 @@ constexpr millis healed_after_ms = 3000;
 
 }  // namespace
 
-mischief::mischief(sim_cluster& cluster, audience& viewers, bool bounded)
+fault_injector::fault_injector(sim_cluster& cluster, simulated_viewers& viewers, bool bounded)
     : cluster_(cluster), world_(cluster.world), viewers_(viewers), bounded_(bounded) {
   // With two machines, a lost disk is survived but a pause is felt.
-  const std::size_t least_machines = bounded ? 3 : 2;
-  tolerated_ = cluster.edges().size() >= least_machines ? 1 : 0;
+  const std::size_t min_machines = bounded ? 3 : 2;
+  tolerated_ = cluster.edges().size() >= min_machines ? 1 : 0;
   tolerated_ += bounded && cluster.map().sites_size() >= 5 ? 1 : 0;
   draw();
   watch_healing();
 }
 
-void mischief::stop() {
+void fault_injector::stop() {
   stopped_ = true;
   for (const auto& [serial, undo] : std::exchange(undos_, {})) {
     undo();
   }
 }
 
-bool mischief::untouched(node_id machine) const {
+bool fault_injector::untouched(node_id machine) const {
   return !healing_.contains(machine);
 }
 
-void mischief::draw() {
+void fault_injector::draw() {
   if (stopped_) {
     return;
   }
   world_.at(world_.now_ms() + world_.between(0, 2500), [this] { draw(); });
   if (bounded_) {
-    strike_within_model();
+    inject_within_model();
   } else {
-    strike_anywhere();
+    inject_anywhere();
   }
 }
 
-void mischief::watch_healing() {
+void fault_injector::watch_healing() {
   world_.at(world_.now_ms() + 200, [this] { watch_healing(); });
   for (auto& [id, unwell_ms] : healing_) {
     const sim_cluster::machine& machine = cluster_[id];
@@ -53,12 +53,12 @@ void mischief::watch_healing() {
   }
   std::erase_if(healing_,
                 [this](const auto& each) { return world_.now_ms() - each.second >= healed_after_ms; });
-  std::erase_if(amnesiac_, [this](node_id id) { return untouched(id); });
+  std::erase_if(lost_disks_, [this](node_id id) { return untouched(id); });
 }
 
-void mischief::strike_within_model() {
+void fault_injector::inject_within_model() {
   if (world_.chance(0.1)) {
-    upset_clock(any_of(cluster_.edges()));
+    step_clock(any_of(cluster_.edges()));
     return;
   }
   const node_id target = any_of(cluster_.edges());
@@ -68,18 +68,18 @@ void mischief::strike_within_model() {
   }
   if (domains.size() <= tolerated_) {
     const bool whole_site = cluster_.map().sites_size() >= 3 && world_.chance(0.7);
-    strike(whole_site ? cluster_.site(fault_domain(target)) : nodes{target});
+    inject(whole_site ? cluster_.site(fault_domain(target)) : nodes{target});
   }
 }
 
-void mischief::strike_anywhere() {
+void fault_injector::inject_anywhere() {
   const node_id target = any_of(everyone());
   switch (world_.between(0, 11)) {
     case 0:
-      upset_network();
+      degrade_network();
       break;
     case 1:
-      upset_clock(target);
+      step_clock(target);
       break;
     case 2:
       operate(any_of(cluster_.edges()));
@@ -98,34 +98,34 @@ void mischief::strike_anywhere() {
       break;
     }
     default:
-      strike({target});
+      inject({target});
   }
 }
 
-void mischief::strike(const nodes& targets) {
-  const millis dice = world_.between(0, 7);
-  if (dice == 0) {
+void fault_injector::inject(const nodes& targets) {
+  const millis roll = world_.between(0, 7);
+  if (roll == 0) {
     crash(targets, "kill");
-  } else if (dice == 1) {
+  } else if (roll == 1) {
     pause(targets);
-  } else if (dice == 2) {
+  } else if (roll == 2) {
     nodes others = everyone();
     std::erase_if(others, [&](node_id id) { return std::ranges::count(targets, id) > 0; });
     const bool inward = world_.chance(0.5);
     cut(inward ? others : targets, inward ? targets : others, world_.chance(0.5));
-  } else if (dice == 3) {
-    hamper_disks(targets);
+  } else if (roll == 3) {
+    degrade_disks(targets);
   } else if (may_lose_disks(targets)) {
-    amnesiac_.insert(targets.begin(), targets.end());
-    if (dice == 4) {
+    lost_disks_.insert(targets.begin(), targets.end());
+    if (roll == 4) {
       corrupt_disks(targets);
     } else {
-      crash(targets, dice == 5 ? "roll back" : "wipe");
+      crash(targets, roll == 5 ? "roll back" : "wipe");
     }
   }
 }
 
-void mischief::upset_network() {
+void fault_injector::degrade_network() {
   network_conditions& network = world_.network;
   network.loss = static_cast<double>(world_.between(0, 40)) / 100;
   network.duplication = 0.1;
@@ -135,7 +135,7 @@ void mischief::upset_network() {
        [&network] { network = {.distance_ms = network.distance_ms}; });
 }
 
-void mischief::upset_clock(node_id target) {
+void fault_injector::step_clock(node_id target) {
   const bool is_origin = std::ranges::count(cluster_.origins(), target) > 0;
   const millis step_ms = is_origin ? world_.between(-viewers_.origin_skew_ms, viewers_.origin_skew_ms)
                                    : world_.between(-3'600'000, 3'600'000);
@@ -147,9 +147,9 @@ void mischief::upset_clock(node_id target) {
   }
 }
 
-void mischief::operate(node_id target) {
+void fault_injector::operate(node_id target) {
   if (world_.chance(0.1) && cluster_.edges().size() < 9) {
-    story_ += fmt::format("{}: add a machine\n", world_.now_ms());
+    trace_ += fmt::format("{}: add a machine\n", world_.now_ms());
     cluster_.add_machine(cluster_.map().nodes(static_cast<int>(target)).site());
     return;
   }
@@ -162,10 +162,10 @@ void mischief::operate(node_id target) {
   }
 }
 
-void mischief::crash(const nodes& targets, std::string_view how) {
+void fault_injector::crash(const nodes& targets, std::string_view how) {
   for (const node_id id : targets) {
     cluster_.kill(id);
-    platter& media = cluster_[id].media;
+    disk_media& media = cluster_[id].media;
     if (how == "wipe" || (how == "roll back" && media.backups.empty())) {
       media.stored.clear();
     } else if (how == "roll back") {
@@ -181,7 +181,7 @@ void mischief::crash(const nodes& targets, std::string_view how) {
   });
 }
 
-void mischief::pause(const nodes& targets) {
+void fault_injector::pause(const nodes& targets) {
   for (const node_id id : targets) {
     if (!world_[id].killed()) {
       world_[id].pause();
@@ -195,7 +195,7 @@ void mischief::pause(const nodes& targets) {
   });
 }
 
-void mischief::cut(const nodes& from, const nodes& to, bool both_ways) {
+void fault_injector::cut(const nodes& from, const nodes& to, bool both_ways) {
   std::vector<std::pair<node_id, node_id>> links;
   for (const node_id a : from) {
     for (const node_id b : to) {
@@ -220,7 +220,7 @@ void mischief::cut(const nodes& from, const nodes& to, bool both_ways) {
   });
 }
 
-void mischief::hamper_disks(const nodes& targets) {
+void fault_injector::degrade_disks(const nodes& targets) {
   const bool full = world_.chance(0.5);
   for (const node_id id : targets) {
     cluster_[id].media.full = full;
@@ -234,24 +234,24 @@ void mischief::hamper_disks(const nodes& targets) {
   });
 }
 
-void mischief::corrupt_disks(const nodes& targets) {
+void fault_injector::corrupt_disks(const nodes& targets) {
   for (const node_id id : targets) {
-    platter& media = cluster_[id].media;
+    disk_media& media = cluster_[id].media;
     std::erase_if(media.stored, [this](const auto&) { return world_.chance(0.3); });
     media.damaged = cluster_[id].edge != nullptr || world_[id].killed();
   }
   hold(targets, "corrupt the disk of", [] {});
 }
 
-bool mischief::may_lose_disks(const nodes& targets) {
-  std::set<node_id> lost = amnesiac_;
+bool fault_injector::may_lose_disks(const nodes& targets) {
+  std::set<node_id> lost = lost_disks_;
   lost.insert(targets.begin(), targets.end());
   return bounded_ || lost.size() <= tolerated_;
 }
 
-void mischief::hold(const nodes& targets, std::string_view what, std::function<void()> undo) {
+void fault_injector::hold(const nodes& targets, std::string_view what, std::function<void()> undo) {
   const millis for_ms = world_.chance(0.4) ? world_.between(0, 600) : world_.between(600, 12'000);
-  story_ += fmt::format("{}: {} {} for {} ms\n", world_.now_ms(), what, fmt::join(targets, " "), for_ms);
+  trace_ += fmt::format("{}: {} {} for {} ms\n", world_.now_ms(), what, fmt::join(targets, " "), for_ms);
   for (const node_id id : targets) {
     held_.insert(id);
     healing_[id] = world_.now_ms();
@@ -269,17 +269,17 @@ void mischief::hold(const nodes& targets, std::string_view what, std::function<v
   });
 }
 
-mischief::nodes mischief::everyone() const {
+fault_injector::nodes fault_injector::everyone() const {
   nodes all = cluster_.edges();
   all.insert(all.end(), cluster_.origins().begin(), cluster_.origins().end());
   return all;
 }
 
-std::size_t mischief::fault_domain(node_id machine) const {
+std::size_t fault_injector::fault_domain(node_id machine) const {
   return cluster_.map().sites_size() >= 3 ? cluster_.map().nodes(static_cast<int>(machine)).site() : machine;
 }
 
-node_id mischief::any_of(const nodes& choices) {
+node_id fault_injector::any_of(const nodes& choices) {
   return choices[world_.between(0, std::ssize(choices) - 1)];
 }
 

@@ -1,4 +1,4 @@
-#include "sessions/witness.h"
+#include "sessions/history_checker.h"
 
 #include <fmt/format.h>
 
@@ -9,35 +9,35 @@
 
 namespace touchline::testing {
 
-void witness::change_confirmed(const session_claims& session, const sessions::preferences& chosen,
+void history_checker::change_confirmed(const session_claims& session, const sessions::preferences& chosen,
                                millis started_ms, millis now_ms) {
   if (chosen.version <= confirmed_before(of(session), started_ms) || chosen.version >= 1ULL << 53) {
-    complain(fmt::format("a change at {} did not get a higher version", started_ms));
+    report_violation(fmt::format("a change at {} did not get a higher version", started_ms));
   }
   preferences_seen(session, chosen, started_ms, "a change");
   of(session).confirmed.emplace_back(now_ms, chosen.version);
 }
 
-void witness::preferences_seen(const session_claims& session, const sessions::preferences& seen,
+void history_checker::preferences_seen(const session_claims& session, const sessions::preferences& seen,
                                millis since_ms, std::string_view where) {
   history& past = of(session);
   if (seen.version < confirmed_before(past, since_ms)) {
-    complain(fmt::format("{} had preferences older than those confirmed before {}", where, since_ms));
+    report_violation(fmt::format("{} had preferences older than those confirmed before {}", where, since_ms));
   }
   if (past.choices.try_emplace(seen.version, seen.choice).first->second != seen.choice) {
-    complain(fmt::format("{} had another choice for version {}", where, seen.version));
+    report_violation(fmt::format("{} had another choice for version {}", where, seen.version));
   }
 }
 
-void witness::ack_sent(const session_claims& session, const sessions::impression& seen) {
+void history_checker::ack_sent(const session_claims& session, const sessions::impression& seen) {
   of(session).acks[seen.segment].sponsors[seen.version] = seen.sponsor;
 }
 
-void witness::ack_confirmed(const session_claims& session, segment_number segment,
+void history_checker::ack_confirmed(const session_claims& session, segment_number segment,
                             std::optional<std::uint64_t> version, millis now_ms) {
   const auto found = of(session).acks.find(segment);
   if (found == of(session).acks.end()) {
-    complain(fmt::format("segment {} was confirmed and never acknowledged", segment));
+    report_violation(fmt::format("segment {} was confirmed and never acknowledged", segment));
     return;
   }
   found->second.confirmed_ms = found->second.confirmed_ms.value_or(now_ms);
@@ -46,7 +46,7 @@ void witness::ack_confirmed(const session_claims& session, segment_number segmen
   }
 }
 
-void witness::runs_seen(const session_claims& session, const std::vector<sessions::impression_run>& runs,
+void history_checker::runs_seen(const session_claims& session, const std::vector<sessions::impression_run>& runs,
                         millis since_ms) {
   const auto& acks = of(session).acks;
   std::set<segment_number> listed;
@@ -55,33 +55,33 @@ void witness::runs_seen(const session_claims& session, const std::vector<session
       const auto ack = acks.find(segment);
       if (!listed.insert(segment).second || ack == acks.end() ||
           !may_count_under(ack->second, run.sponsor, since_ms)) {
-        complain(fmt::format("runs read at {} list segment {} wrongly", since_ms, segment));
+        report_violation(fmt::format("runs read at {} list segment {} wrongly", since_ms, segment));
       }
     }
   }
   for (const auto& [segment, ack] : acks) {
     if (ack.confirmed_ms && *ack.confirmed_ms < since_ms && !listed.contains(segment)) {
-      complain(fmt::format("runs read at {} lack segment {}, confirmed at {}", since_ms, segment,
+      report_violation(fmt::format("runs read at {} lack segment {}, confirmed at {}", since_ms, segment,
                            *ack.confirmed_ms));
     }
   }
 }
 
-void witness::totals_seen(match_id match, const std::vector<std::uint64_t>& by_sponsor, millis as_of_ms) {
+void history_checker::totals_seen(match_id match, const std::vector<std::uint64_t>& by_sponsor, millis as_of_ms) {
   // The last place is for all sponsors together.
-  std::array<std::uint64_t, sim_sponsors + 1> least{};
-  std::array<std::uint64_t, sim_sponsors + 1> most{};
+  std::array<std::uint64_t, sim_sponsors + 1> lower{};
+  std::array<std::uint64_t, sim_sponsors + 1> upper{};
   for (const auto& [id, past] : sessions_) {
     if (past.match != match) {
       continue;
     }
     for (const auto& [segment, ack] : past.acks) {
       const std::uint64_t due = ack.confirmed_ms && *ack.confirmed_ms < as_of_ms ? 1 : 0;
-      ++most.back();
-      least.back() += due;
-      least[ack.sponsors.begin()->second] += ack.sponsors.size() == 1 ? due : 0;
+      ++upper.back();
+      lower.back() += due;
+      lower[ack.sponsors.begin()->second] += ack.sponsors.size() == 1 ? due : 0;
       for (const auto& [version, sponsor] : ack.sponsors) {
-        ++most[sponsor];
+        ++upper[sponsor];
       }
     }
   }
@@ -89,14 +89,14 @@ void witness::totals_seen(match_id match, const std::vector<std::uint64_t>& by_s
   counted.resize(sim_sponsors);
   counted.push_back(std::accumulate(by_sponsor.begin(), by_sponsor.end(), std::uint64_t{0}));
   for (std::size_t place = 0; place < counted.size(); ++place) {
-    if (counted[place] < least[place] || counted[place] > most[place]) {
-      complain(fmt::format("totals as of {} count {} in place {}, outside {} to {}", as_of_ms, counted[place],
-                           place, least[place], most[place]));
+    if (counted[place] < lower[place] || counted[place] > upper[place]) {
+      report_violation(fmt::format("totals as of {} count {} in place {}, outside {} to {}", as_of_ms, counted[place],
+                           place, lower[place], upper[place]));
     }
   }
 }
 
-std::vector<std::uint64_t> witness::exact_totals(match_id match) const {
+std::vector<std::uint64_t> history_checker::exact_totals(match_id match) const {
   std::vector<std::uint64_t> by_sponsor(sim_sponsors);
   for (const auto& [id, past] : sessions_) {
     for (const auto& [segment, ack] : past.acks) {
@@ -106,13 +106,13 @@ std::vector<std::uint64_t> witness::exact_totals(match_id match) const {
   return by_sponsor;
 }
 
-void witness::complain(std::string violation) {
+void history_checker::report_violation(std::string violation) {
   if (violations_.size() < 3) {
     violations_.push_back(std::move(violation));
   }
 }
 
-witness::history& witness::of(const session_claims& session) {
+history_checker::history& history_checker::of(const session_claims& session) {
   const auto [found, is_new] = sessions_.try_emplace(session.session);
   if (is_new) {
     found->second.match = session.match;
@@ -121,7 +121,7 @@ witness::history& witness::of(const session_claims& session) {
   return found->second;
 }
 
-std::uint64_t witness::confirmed_before(const history& past, millis when_ms) {
+std::uint64_t history_checker::confirmed_before(const history& past, millis when_ms) {
   std::uint64_t highest = 0;
   for (const auto& [confirmed_ms, version] : past.confirmed) {
     highest = std::max(highest, confirmed_ms < when_ms ? version : 0);
@@ -129,7 +129,7 @@ std::uint64_t witness::confirmed_before(const history& past, millis when_ms) {
   return highest;
 }
 
-bool witness::may_count_under(const acknowledged& ack, std::uint16_t sponsor, millis since_ms) {
+bool history_checker::may_count_under(const acknowledged& ack, std::uint16_t sponsor, millis since_ms) {
   for (const auto& [version, sent_under] : ack.sponsors) {
     if (sent_under == sponsor) {
       return true;

@@ -1,4 +1,4 @@
-#include "sessions/audience.h"
+#include "sessions/simulated_viewers.h"
 
 #include <fmt/format.h>
 
@@ -16,12 +16,12 @@ constexpr millis first_lease_ms = 400;
 
 }  // namespace
 
-audience::audience(sim_cluster& cluster, std::size_t viewers) : cluster_(cluster), wanted_viewers_(viewers) {
+simulated_viewers::simulated_viewers(sim_cluster& cluster, std::size_t viewers) : cluster_(cluster), wanted_viewers_(viewers) {
   step();
   publish_segment();
 }
 
-void audience::step() {
+void simulated_viewers::step() {
   fake_world& world = cluster_.world;
   world.at(now_ms() + step_ms, [this] { step(); });
   std::erase_if(attachments_,
@@ -42,7 +42,7 @@ void audience::step() {
   read_totals(static_cast<node_id>(world.between(0, cluster_.map().nodes_size() - 1)));
 }
 
-void audience::publish_segment() {
+void simulated_viewers::publish_segment() {
   if (!watching_) {
     return;
   }
@@ -61,7 +61,7 @@ void audience::publish_segment() {
   }
 }
 
-void audience::join(viewer& joining) {
+void simulated_viewers::join(viewer& joining) {
   fake_world& world = cluster_.world;
   const auto shard = static_cast<shard_id>(world.between(0, std::min(cluster_.map().shards_size(), 4) - 1));
   joining.session = {.session = {shard, static_cast<std::uint32_t>(world.random()), world.random()},
@@ -73,12 +73,12 @@ void audience::join(viewer& joining) {
   }
 }
 
-void audience::attach(viewer& moving, node_id machine, bool just_joined) {
+void simulated_viewers::attach(viewer& moving, node_id machine, bool just_joined) {
   const sessions::lease_id lease = cluster_[machine].edge->attach(moving.session, just_joined);
   attachments_.push_back({&moving, machine, cluster_[machine].life, lease, now_ms()});
 }
 
-void audience::check_leases(node_id machine) {
+void simulated_viewers::check_leases(node_id machine) {
   for (const attachment& held : attachments_) {
     if (held.machine == machine && cluster_[machine].life == held.life) {
       check_lease(held);
@@ -86,39 +86,39 @@ void audience::check_leases(node_id machine) {
   }
 }
 
-std::optional<sessions::preferences> audience::check_lease(const attachment& held) {
+std::optional<sessions::preferences> simulated_viewers::check_lease(const attachment& held) {
   const auto leased = cluster_[held.machine].edge->leased(held.lease, cluster_.world[held.machine].now_ms());
   if (leased) {
-    judge.preferences_seen(held.of->session, *leased, now_ms() - stale_after_ms, "a lease");
-  } else if (now_ms() - held.since_ms > first_lease_ms && must_be_well(held.machine)) {
-    judge.complain(fmt::format("machine {} had no lease at {}", held.machine, now_ms()));
+    checker.preferences_seen(held.of->session, *leased, now_ms() - stale_after_ms, "a lease");
+  } else if (now_ms() - held.since_ms > first_lease_ms && must_be_healthy(held.machine)) {
+    checker.report_violation(fmt::format("machine {} had no lease at {}", held.machine, now_ms()));
   }
   return leased;
 }
 
-void audience::serve(const attachment& held) {
+void simulated_viewers::serve(const attachment& held) {
   sessions::edge_sessions& edge = *cluster_[held.machine].edge;
   viewer& served = *held.of;
   std::vector<segment_number> confirmed;
   edge.take_confirmed(held.lease, confirmed);
   for (const segment_number segment : confirmed) {
-    judge.ack_confirmed(served.session, segment, std::nullopt, now_ms());
+    checker.ack_confirmed(served.session, segment, std::nullopt, now_ms());
   }
   if (const auto leased = check_lease(held)) {
     const sessions::impression receipt{segment_, leased->choice.sponsor, leased->version};
     served.unconfirmed.push_back(receipt);
-    judge.ack_sent(served.session, receipt);
+    checker.ack_sent(served.session, receipt);
     edge.acknowledge(held.lease, receipt);
   }
 }
 
-void audience::act(viewer& acting, node_id machine) {
-  const millis dice = cluster_.world.between(0, 9);
-  if (!watching_ || dice == 0) {
+void simulated_viewers::act(viewer& acting, node_id machine) {
+  const millis roll = cluster_.world.between(0, 9);
+  if (!watching_ || roll == 0) {
     post_acks(acting, machine);
-  } else if (dice <= 4) {
+  } else if (roll <= 4) {
     change(acting, machine);
-  } else if (dice <= 8) {
+  } else if (roll <= 8) {
     read(acting, machine, [] {});
   } else {
     const auto is_theirs = [&](const attachment& held) { return held.of == &acting; };
@@ -131,20 +131,20 @@ void audience::act(viewer& acting, node_id machine) {
   }
 }
 
-void audience::change(viewer& changing, node_id machine) {
+void simulated_viewers::change(viewer& changing, node_id machine) {
   const auto done = [this, &changing, started_ms = now_ms()](std::optional<sessions::preferences> chosen) {
     if (chosen) {
-      judge.change_confirmed(changing.session, *chosen, started_ms, now_ms());
+      checker.change_confirmed(changing.session, *chosen, started_ms, now_ms());
     }
   };
   cluster_[machine].edge->change(changing.session, new_choice(), done);
 }
 
-void audience::post_acks(viewer& acking, node_id machine) {
+void simulated_viewers::post_acks(viewer& acking, node_id machine) {
   const std::vector<sessions::impression> receipts = acking.unconfirmed;
   cluster_[machine].edge->record(acking.session, receipts, [this, &acking, receipts](bool confirmed) {
     for (const sessions::impression& receipt : confirmed ? receipts : std::vector<sessions::impression>{}) {
-      judge.ack_confirmed(acking.session, receipt.segment, receipt.version, now_ms());
+      checker.ack_confirmed(acking.session, receipt.segment, receipt.version, now_ms());
       std::erase_if(acking.unconfirmed, [&](const sessions::impression& each) {
         return each.segment == receipt.segment && each.version == receipt.version;
       });
@@ -152,51 +152,51 @@ void audience::post_acks(viewer& acking, node_id machine) {
   });
 }
 
-void audience::read(const viewer& of, node_id machine, const std::function<void()>& on_success) {
+void simulated_viewers::read(const viewer& of, node_id machine, const std::function<void()>& on_success) {
   sessions::edge_sessions& edge = *cluster_[machine].edge;
   edge.read(of.session, [this, &of, on_success, since_ms = now_ms()](const auto& seen) {
     if (seen) {
-      judge.preferences_seen(of.session, *seen, since_ms, "a read");
+      checker.preferences_seen(of.session, *seen, since_ms, "a read");
       on_success();
     }
   });
   edge.runs_of(of.session.match, of.session.session,
                [this, &of, on_success, since_ms = now_ms()](const auto& runs) {
                  if (runs) {
-                   judge.runs_seen(of.session, *runs, since_ms);
+                   checker.runs_seen(of.session, *runs, since_ms);
                    on_success();
                  }
                });
 }
 
-void audience::read_totals(node_id machine) {
+void simulated_viewers::read_totals(node_id machine) {
   if (!cluster_.running(machine)) {
     return;
   }
   const auto match = static_cast<match_id>(cluster_.world.between(1, match_count));
   const auto totals = cluster_[machine].accounts().totals_of(match);
   const millis as_of_ms = totals ? totals->complete_as_of_ms - true_wall_offset_ms : 0;
-  if (now_ms() - as_of_ms > max_lag_ms && must_be_well(machine)) {
-    judge.complain(
+  if (now_ms() - as_of_ms > max_lag_ms && must_be_healthy(machine)) {
+    checker.report_violation(
         fmt::format("totals at node {} were {} ms old at {}", machine, now_ms() - as_of_ms, now_ms()));
   }
   if (!totals) {
     return;
   }
-  judge.totals_seen(match, totals->by_sponsor, as_of_ms - origin_skew_ms);
+  checker.totals_seen(match, totals->by_sponsor, as_of_ms - origin_skew_ms);
   const auto total = std::accumulate(totals->by_sponsor.begin(), totals->by_sponsor.end(), std::uint64_t{0});
   if (total < std::exchange(last_totals_[{machine, cluster_[machine].life, match}], total)) {
-    judge.complain(fmt::format("the total at node {} fell at {}", machine, now_ms()));
+    checker.report_violation(fmt::format("the total at node {} fell at {}", machine, now_ms()));
   }
 }
 
-bool audience::all_confirmed() const {
+bool simulated_viewers::all_confirmed() const {
   return std::ranges::all_of(viewers_, [](const viewer& each) { return each.unconfirmed.empty(); });
 }
 
-bool audience::totals_exact() {
+bool simulated_viewers::totals_exact() {
   for (match_id match = 1; match <= match_count; ++match) {
-    const std::vector<std::uint64_t> expected = judge.exact_totals(match);
+    const std::vector<std::uint64_t> expected = checker.exact_totals(match);
     for (node_id id = 0; id < static_cast<node_id>(cluster_.map().nodes_size()); ++id) {
       auto totals =
           cluster_.running(id) ? cluster_[id].accounts().totals_of(match) : sessions::totals{expected};
@@ -212,7 +212,7 @@ bool audience::totals_exact() {
   return true;
 }
 
-std::shared_ptr<std::size_t> audience::read_everything() {
+std::shared_ptr<std::size_t> simulated_viewers::read_everything() {
   auto outstanding = std::make_shared<std::size_t>(2 * viewers_.size());
   for (const viewer& each : viewers_) {
     read(each, *any_running_edge(), [outstanding] { --*outstanding; });
@@ -220,7 +220,7 @@ std::shared_ptr<std::size_t> audience::read_everything() {
   return outstanding;
 }
 
-std::optional<node_id> audience::any_running_edge() {
+std::optional<node_id> simulated_viewers::any_running_edge() {
   std::vector<node_id> running = cluster_.edges();
   std::erase_if(running, [this](node_id id) { return !cluster_.running(id); });
   if (running.empty()) {
@@ -230,7 +230,7 @@ std::optional<node_id> audience::any_running_edge() {
 }
 
 /// Each is unique, so that a version with two choices shows.
-combination audience::new_choice() {
+combination simulated_viewers::new_choice() {
   ++choices_made_;
   return {choices_made_, 0, static_cast<std::uint16_t>(cluster_.world.between(0, sim_sponsors - 1))};
 }
