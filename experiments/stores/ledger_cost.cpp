@@ -1,5 +1,5 @@
-// What the session store's own code costs a viewer, without sockets or a real disk: six machines in six sites, all
-// in this process, so that their partitions compete for one core's caches.
+// What the session store's own code costs a viewer, without sockets or a real disk: six machines in six
+// sites, all in this process, so that their partitions compete for one core's caches.
 //   ledger_cost VIEWERS_A_MACHINE CHANGES_AN_HOUR DISPLACED_PERCENT STRAGGLER_PERCENT
 #include <fmt/format.h>
 #include <malloc.h>
@@ -56,9 +56,6 @@ void watch(const viewer& each, segment_number segment, std::vector<segment_numbe
 void play_segment(sim_cluster& cluster, const std::vector<std::vector<viewer>>& slices, const workload& load,
                   segment_number segment) {
   fake_world& world = cluster.world;
-  for (const node_id machine : cluster.edges()) {
-    world.at(world.now_ms() + world.between(0, 40), [&, machine] { cluster[machine].edge->burst_started(); });
-  }
   const double changes_a_slice =
       load.changes_an_hour * static_cast<double>(load.viewers_a_machine * machines) * slice_ms / 3'600'000;
   std::vector<segment_number> confirmed;
@@ -68,7 +65,10 @@ void play_segment(sim_cluster& cluster, const std::vector<std::vector<viewer>>& 
     }
     for (int change = 0; world.chance(changes_a_slice - change); ++change) {
       const viewer& each = slices[0][world.between(0, std::ssize(slices[0]) - 1)];
-      each.at->change(each.session, {0, 0, static_cast<std::uint16_t>(world.between(0, 19))}, [](auto) {});
+      each.at->change(each.session,
+                      {.choice = {0, 0, static_cast<std::uint16_t>(world.between(0, 19))},
+                       .arrived_ms = world.now_ms() + 1'000'000},
+                      [](auto) {});
     }
     world.run_for(slice_ms);
   }

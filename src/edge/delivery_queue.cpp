@@ -80,9 +80,6 @@ void delivery_queue::look_ahead(const std::deque<outgoing>& queue) {
     util::prefetch(*held->viewer);
     held->reply.prefetch();
   }
-  if (const held_request* held = held_.find(queue[0].request)) {
-    sessions_.prefetch(held->viewer->lease);
-  }
 }
 
 }  // namespace touchline::edge

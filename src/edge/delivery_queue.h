@@ -16,10 +16,9 @@ class delivery_queue {
  public:
   using write_one = std::function<void(held_requests::name, const render::delivery&)>;
 
-  delivery_queue(util::scheduler& clock, const sessions::session_store& sessions, http::http_server& server,
-                 render::render_cache& assembler, held_requests& held, delivery_stats& meter, write_one write)
+  delivery_queue(util::scheduler& clock, http::http_server& server, render::render_cache& assembler,
+                 held_requests& held, delivery_stats& meter, write_one write)
       : clock_(clock),
-        sessions_(sessions),
         server_(server),
         assembler_(assembler),
         held_(held),
@@ -47,7 +46,6 @@ class delivery_queue {
   void look_ahead(const std::deque<outgoing>& queue);
 
   util::scheduler& clock_;
-  const sessions::session_store& sessions_;
   http::http_server& server_;
   render::render_cache& assembler_;
   held_requests& held_;

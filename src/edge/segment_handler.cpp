@@ -59,7 +59,7 @@ segment_handler::segment_handler(const edge_context& edge, const render::render_
       held_(
           edge.clock, [this] { return burst_.busy(); }, [this](name request) { expire(request); }),
       writer_(edge.signer, edge.sessions),
-      burst_(edge.clock, edge.sessions, server, assembler_, held_, meter,
+      burst_(edge.clock, server, assembler_, held_, meter,
              [this](name request, const render::delivery& ready) { write(request, ready); }),
       feed_check_(edge.clock),
       started_ms_(edge.clock.now_ms()) {
@@ -240,7 +240,6 @@ void segment_handler::match_changed(const feed::match& match) {
   if (assembler_.match_changed(match)) {
     burst_.burst_began();
     meter_.roll(assembler_.combinations(), compose_ms);
-    edge_.sessions.burst_started();
   }
   if (match.info.ended_ms() != 0) {
     for (const name request : held_.all()) {

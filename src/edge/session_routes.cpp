@@ -5,6 +5,7 @@
 #include <set>
 
 #include "edge/availability.h"
+#include "edge/preference_routes.h"
 #include "edge/response_builder.h"
 #include "overlay/catalogue.h"
 #include "util/bytes.h"
@@ -19,22 +20,6 @@ constexpr millis heartbeat_allowance_ms = 400;
 prometheus::Counter& join_counter(const char* outcome) {
   return util::counter("touchline_join_requests_total", "Valid joins that this machine was asked for.",
                        {{"outcome", outcome}});
-}
-
-void refuse_without_keepers(const http::response_handle& reply) {
-  reply.problem(
-      503, "Too few of this session's keepers answered, so nothing is confirmed. Repeat it at the next URL.",
-      "Retry-After: 1\r\n");
-}
-
-auto answer_with_preferences(const session_request& asked) {
-  return [reply = asked.reply, match = &asked.match](std::optional<sessions::preferences> chosen) {
-    if (chosen) {
-      reply.json(200, preferences_json(*match, *chosen), http::no_store);
-    } else {
-      refuse_without_keepers(reply);
-    }
-  };
 }
 
 }  // namespace
@@ -87,24 +72,11 @@ void session_routes::welcome(const feed::match& match, const placement::placed& 
 }
 
 void session_routes::put_preferences(const session_request& asked) {
-  const overlay::parsed_choice parsed = overlay::parse_choice(asked.match.info.choices(), asked.http.body);
-  if (!parsed.error.empty()) {
-    asked.reply.problem(parsed.status, parsed.error);
-    return;
-  }
-  edge_.sessions.change(asked.session, parsed.choice,
-                        [this, session = asked.session.session, answer = answer_with_preferences(asked)](
-                            std::optional<sessions::preferences> chosen) {
-                          // If the viewer is served here, its very next segment can show the change.
-                          if (const viewer_slot* viewer = edge_.seated.find(session)) {
-                            edge_.sessions.refresh(viewer->lease, [](bool /*renewed*/) {});
-                          }
-                          answer(chosen);
-                        });
+  edge::put_preferences(edge_, asked);
 }
 
 void session_routes::get_preferences(const session_request& asked) {
-  edge_.sessions.read(asked.session, answer_with_preferences(asked));
+  edge::get_preferences(edge_, asked);
 }
 
 void session_routes::post_acks(const session_request& asked) {
@@ -139,16 +111,22 @@ void session_routes::post_acks(const session_request& asked) {
     asked.reply.json(200, confirmation);
     return;
   }
-  edge_.sessions.record(asked.session, std::move(seen), [reply = asked.reply, confirmation](bool stored) {
-    if (stored) {
-      reply.json(200, confirmation);
-    } else {
-      refuse_without_keepers(reply);
-    }
-  });
+  edge_.sessions.record(asked.session, std::move(seen),
+                        [reply = asked.reply, confirmation](sessions::outcome status) {
+                          if (status == sessions::outcome::confirmed) {
+                            reply.json(200, confirmation);
+                          } else {
+                            refuse_unconfirmed(reply, status);
+                          }
+                        });
 }
 
 void session_routes::leave(const session_request& asked) {
+  // The viewer may have come back since a late one was sent.
+  if (asked.reply.age_ms() > sessions::unnumbered_write_deadline_ms) {
+    refuse_unconfirmed(asked.reply, sessions::outcome::too_late);
+    return;
+  }
   edge_.director.leave(asked.session.session);
   asked.reply.respond({.status = 204});
 }

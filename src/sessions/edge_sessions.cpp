@@ -1,6 +1,7 @@
 #include "sessions/edge_sessions.h"
 
 #include "sessions/client/lease_table.h"
+#include "sessions/client/preference_change.h"
 #include "sessions/client/session_client.h"
 #include "sessions/model/shard_layout.h"
 #include "sessions/totals/totals_reporter.h"
@@ -15,19 +16,20 @@ constexpr millis tick_ms = 100;
 class edge_sessions_impl final : public edge_sessions {
  public:
   edge_sessions_impl(const session_context& context, cluster::gossip& gossip,
-                        std::unique_ptr<store::disk> disk, storage_limits limits)
+                     std::unique_ptr<store::disk> disk, storage_limits limits)
       : context_(context),
         disk_(std::move(disk)),
         shards_(context.view),
         channel_(context.clock, context.peers, shards_, context.random),
         quorum_(context.clock, channel_, shards_),
-        leases_(context.clock, quorum_, bursts_),
-        client_(context, quorum_),
-        replicas_(context.clock, context.view, shards_, channel_, quorum_, *disk_, limits),
+        leases_(context.clock, quorum_),
+        client_(quorum_),
+        random_(context.random),
+        replicas_(context, shards_, channel_, quorum_, *disk_, limits),
         reporter_(replicas_, gossip),
         timer_(context.clock) {
     timer_.every(tick_ms, [this] {
-      replicas_.tick(bursts_.busy(context_.clock.now_ms()));
+      replicas_.tick();
       reporter_.tick();
     });
   }
@@ -46,7 +48,7 @@ class edge_sessions_impl final : public edge_sessions {
     return leases_.leased(lease, now_ms);
   }
   [[nodiscard]] preferences last_known(lease_id lease) const override { return leases_.last_known(lease); }
-  void prefetch(lease_id lease) const override { leases_.prefetch(lease); }
+  [[nodiscard]] bool ended(lease_id lease) const override { return leases_.ended(lease); }
   void refresh(lease_id lease, std::function<void(bool)> done) override {
     leases_.refresh(lease, std::move(done));
   }
@@ -55,21 +57,21 @@ class edge_sessions_impl final : public edge_sessions {
   void take_confirmed(lease_id lease, std::vector<segment_number>& out) override {
     leases_.take_confirmed(lease, out);
   }
-  void burst_started() override {
-    bursts_.burst_started(context_.clock.now_ms());
-    reporter_.burst_started();
-  }
 
-  void change(const session_claims& session, combination choice,
-              std::function<void(std::optional<preferences>)> done) override {
-    client_.change(session, choice, std::move(done));
+  void change(const session_claims& session, change_request request, preferences_callback done) override {
+    change_preferences({context_.clock, quorum_, random_}, session, std::move(request),
+                       replicas_.highest_version(session), std::move(done));
   }
-  void read(const session_claims& session, std::function<void(std::optional<preferences>)> done) override {
+  void read(const session_claims& session, preferences_callback done) override {
     client_.read(session, std::move(done));
   }
   void record(const session_claims& session, std::vector<impression> seen,
-              std::function<void(bool)> done) override {
+              std::function<void(outcome)> done) override {
     client_.record(session, seen, std::move(done));
+  }
+  void end(match_id match, session_id session, segment_number from,
+           std::function<void(std::optional<end_result>)> done) override {
+    client_.end(match, session, from, std::move(done));
   }
 
   [[nodiscard]] std::optional<totals> totals_of(match_id match) const override {
@@ -83,12 +85,12 @@ class edge_sessions_impl final : public edge_sessions {
  private:
   session_context context_;
   std::unique_ptr<store::disk> disk_;
-  cadence bursts_;
   shard_table shards_;
   rpc_channel channel_;
   quorum_client quorum_;
   lease_table leases_;
   session_client client_;
+  std::mt19937_64 random_;
   replica_server replicas_;
   totals_reporter reporter_;
   util::timer timer_;
@@ -97,13 +99,14 @@ class edge_sessions_impl final : public edge_sessions {
 }  // namespace
 
 std::unique_ptr<edge_sessions> make_edge_sessions(const session_context& context, cluster::gossip& gossip,
-                                                std::unique_ptr<store::disk> disk, storage_limits limits) {
+                                                  std::unique_ptr<store::disk> disk, storage_limits limits) {
   return std::make_unique<edge_sessions_impl>(context, gossip, std::move(disk), limits);
 }
 
-std::unique_ptr<edge_sessions> make_edge_sessions(const cluster::node_context& node, cluster::gossip& gossip) {
+std::unique_ptr<edge_sessions> make_edge_sessions(const cluster::node_context& node,
+                                                  cluster::gossip& gossip) {
   return make_edge_sessions({node.loop, node.peers, node.view, util::random_u64()}, gossip,
-                          store::make_sqlite_disk(node.loop, node.settings.data_dir / "ledger.db"));
+                            store::make_sqlite_disk(node.loop, node.settings.data_dir / "ledger.db"));
 }
 
 }  // namespace touchline::sessions

@@ -1,4 +1,5 @@
-// An edge's whole part in the session store: it holds leases for its viewers, and keeps shards for other machines.
+// An edge's whole part in the session store: it holds leases for its viewers, and keeps shards for other
+// machines.
 #pragma once
 
 #include <memory>
@@ -21,7 +22,7 @@ class edge_sessions : public session_store, public accounts {
 /// Stores under the node's data directory. Listens on the two ledger channels and the session store topic.
 std::unique_ptr<edge_sessions> make_edge_sessions(const cluster::node_context& node, cluster::gossip& gossip);
 std::unique_ptr<edge_sessions> make_edge_sessions(const session_context& context, cluster::gossip& gossip,
-                                                std::unique_ptr<store::disk> disk,
-                                                storage_limits limits = {});
+                                                  std::unique_ptr<store::disk> disk,
+                                                  storage_limits limits = {});
 
 }  // namespace touchline::sessions

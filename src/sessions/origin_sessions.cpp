@@ -22,10 +22,10 @@ class origin_sessions_impl final : public origin_sessions {
         shards_(context.view),
         channel_(context.clock, context.peers, shards_, context.random),
         quorum_(context.clock, channel_, shards_),
-        client_(context, quorum_),
+        client_(quorum_),
         timer_(context.clock) {
     broadcaster_.on_report(cluster::topic::ledger,
-                     [this](node_id from, std::string_view bytes) { hear(from, bytes); });
+                           [this](node_id from, std::string_view bytes) { hear(from, bytes); });
     timer_.every(announce_period_ms, [this] { announce(); });
   }
 
@@ -83,12 +83,12 @@ class origin_sessions_impl final : public origin_sessions {
 }  // namespace
 
 std::unique_ptr<origin_sessions> make_origin_sessions(const session_context& context,
-                                                    cluster::broadcaster& broadcaster) {
+                                                      cluster::broadcaster& broadcaster) {
   return std::make_unique<origin_sessions_impl>(context, broadcaster);
 }
 
 std::unique_ptr<origin_sessions> make_origin_sessions(const cluster::node_context& node,
-                                                    cluster::broadcaster& broadcaster) {
+                                                      cluster::broadcaster& broadcaster) {
   return make_origin_sessions({node.loop, node.peers, node.view, util::random_u64()}, broadcaster);
 }
 

@@ -27,9 +27,9 @@ class origin_sessions : public accounts {
 
 /// Listens on the session store channel and the session store topic.
 std::unique_ptr<origin_sessions> make_origin_sessions(const cluster::node_context& node,
-                                                    cluster::broadcaster& broadcaster);
+                                                      cluster::broadcaster& broadcaster);
 std::unique_ptr<origin_sessions> make_origin_sessions(const session_context& context,
-                                                    cluster::broadcaster& broadcaster);
+                                                      cluster::broadcaster& broadcaster);
 
 /// No shard needs the node any longer, so it may be stopped for good.
 bool handed_over(const cluster::cluster_map& map, node_id node);

@@ -1,7 +1,9 @@
-// All that the session store uses of the world, so that a seeded simulation can run the same code as a real node.
+// All that the session store uses of the world, so that a seeded simulation can run the same code as a real
+// node.
 #pragma once
 
 #include "cluster/map_view.h"
+#include "model/types.h"
 #include "rpc/transport.h"
 #include "util/scheduler.h"
 
@@ -12,6 +14,8 @@ struct session_context {
   rpc::transport& peers;
   cluster::map_view& view;
   std::uint64_t random = 0;  // drawn afresh at each start
+  /// True once the match takes no more receipts. Edges only.
+  std::function<bool(match_id)> receipts_closed = [](match_id) { return false; };
 };
 
 struct storage_limits {

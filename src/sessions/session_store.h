@@ -1,5 +1,5 @@
 // What an edge asks of the replicas: preferences under a lease, and impressions that cannot be lost.
-// No callback runs before the call that took it returns, and each runs exactly once, within about 2 s.
+// No callback runs before the call that took it returns, and each runs exactly once, within about 5 s.
 #pragma once
 
 #include <cstdint>
@@ -32,6 +32,40 @@ struct impression_run {
 /// Totals can also be had by stretches of this many segments.
 constexpr segment_number stretch_segments = 150;
 
+/// A write that carries no number is dropped if it has been at the edge for longer than this.
+constexpr millis unnumbered_write_deadline_ms = 500;
+
+struct attempt_id {
+  std::uint64_t sender = 0;
+  std::uint32_t number = 0;
+};
+
+struct change_request {
+  combination choice;
+  std::optional<attempt_id> attempt;
+  millis arrived_ms = 0;  // monotonic: when it reached this machine, however long it then lay unread
+  std::function<bool()> client_gone = [] { return false; };
+};
+
+enum class outcome : std::uint8_t {
+  confirmed,
+  no_quorum,      // a write may yet take effect, but never over a change that starts later
+  too_late,       // dropped: its deadline passed, or its client went
+  superseded,     // dropped: its sender has made a later attempt
+  session_ended,  // or, for receipts, the match's have closed
+};
+
+struct preferences_result {
+  outcome status = outcome::no_quorum;
+  preferences chosen;  // only if confirmed
+};
+using preferences_callback = std::function<void(const preferences_result&)>;
+
+struct end_result {
+  segment_number next_unearned = 0;  // one past the highest impression at any replica that answered
+  bool all_answered = false;
+};
+
 /// A session that this machine serves. Small numbers, reused after detach().
 using lease_id = std::uint32_t;
 
@@ -49,26 +83,28 @@ class session_store {
   [[nodiscard]] virtual std::optional<preferences> leased(lease_id lease, millis now_ms) const = 0;
   /// The newest known here, lease or no lease: good for predicting demand and nothing else.
   [[nodiscard]] virtual preferences last_known(lease_id lease) const = 0;
-  /// A hint that the lease is about to be used.
-  virtual void prefetch(lease_id lease) const = 0;
+  /// The session has been ended, so leased() has no answer for good.
+  [[nodiscard]] virtual bool ended(lease_id lease) const = 0;
   /// Asks the replicas now, batched with others. True as soon as leased() has an answer; false after 400 ms.
   virtual void refresh(lease_id lease, std::function<void(bool)> done) = 0;
-  /// Runs when last_known() changes.
+  /// Runs when last_known() or ended() changes.
   virtual void on_change(std::function<void(lease_id)> handler) = 0;
 
-  /// Queues it for the next round, which normally ends before the next segment is due.
+  /// Queues it for the next round, which normally ends before the next segment is due. A repeat takes no
+  /// room.
   virtual void acknowledge(lease_id lease, impression seen) = 0;
   /// Appends the numbers confirmed since the last call. Called once a viewer a segment.
   virtual void take_confirmed(lease_id lease, std::vector<segment_number>& out) = 0;
-  /// A segment has just arrived: rounds keep clear of this burst and the next, as far as leases allow.
-  virtual void burst_started() = 0;
 
-  // These need no lease. Nothing, or false, means that no majority answered.
-  virtual void change(const session_claims& session, combination choice,
-                      std::function<void(std::optional<preferences>)> done) = 0;
-  virtual void read(const session_claims& session, std::function<void(std::optional<preferences>)> done) = 0;
+  // These need no lease.
+  virtual void change(const session_claims& session, change_request request, preferences_callback done) = 0;
+  virtual void read(const session_claims& session, preferences_callback done) = 0;
   virtual void record(const session_claims& session, std::vector<impression> seen,
-                      std::function<void(bool)> done) = 0;
+                      std::function<void(outcome)> done) = 0;
+  /// The session gets no more leases, and no new impression from segment `from` on. It keeps those that it
+  /// has. Nothing means that no majority stored the end.
+  virtual void end(match_id match, session_id session, segment_number from,
+                   std::function<void(std::optional<end_result>)> done) = 0;
 };
 
 struct totals {

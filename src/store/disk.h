@@ -42,7 +42,8 @@ class disk {
 
   /// All or nothing. A good outcome means that it survives a loss of power.
   virtual void commit(std::vector<edit> edits, std::function<void(const outcome&)> done) = 0;
-  /// In order of key. A value is never returned altered.
+  /// In order of key. A value is never returned altered. It may come from a commit that an earlier
+  /// process began and never flushed: the next good commit makes it as durable as the rest.
   virtual void read(std::string prefix, fetch wanted,
                     std::function<void(const outcome&, std::vector<item>)> done) = 0;
 };

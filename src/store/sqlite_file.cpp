@@ -11,7 +11,8 @@
 namespace touchline::store {
 namespace {
 
-constexpr int format_version = 1;
+/// Format 2 has the same table, and values that a reader of format 1 would misread.
+constexpr int format_version = 2;
 
 std::int64_t checksum(std::string_view key, std::string_view value) {
   return static_cast<std::int64_t>(util::stable_hash(value, util::stable_hash(key)));
@@ -65,7 +66,7 @@ sqlite_file::sqlite_file(const std::filesystem::path& path) {
                                  stored, format_version),
                      false);
   }
-  if (stored == 0) {
+  if (stored < format_version) {
     execute(fmt::format("BEGIN; CREATE TABLE IF NOT EXISTS items (key BLOB PRIMARY KEY, checksum, value);"
                         "PRAGMA user_version = {}; COMMIT",
                         format_version)

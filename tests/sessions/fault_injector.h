@@ -1,8 +1,8 @@
 // Draws faults at random and undoes them after a while.
 //
 // *Bounded* injection stays within the fault model, where healthy machines must not notice. *Unbounded*
-// injection does anything at any time, where service may stop but no answer may be wrong. Its only limit is on
-// lost disks, since data whose every copy is gone cannot be told from data that never was.
+// injection does anything at any time, where service may stop but no answer may be wrong. Its only limit is
+// on lost disks, since data whose every copy is gone cannot be told from data that never was.
 #pragma once
 
 #include <map>
@@ -58,7 +58,7 @@ class fault_injector {
   std::multiset<std::pair<node_id, node_id>> cuts_;
   std::multiset<node_id> held_;        // under a fault now
   std::map<node_id, millis> healing_;  // to when it was last seen unwell
-  std::set<node_id> lost_disks_;         // its disk lacks what it once promised
+  std::set<node_id> lost_disks_;       // its disk lacks what it once promised
   std::string trace_;
 };
 

@@ -14,6 +14,11 @@ namespace touchline::testing {
 
 class history_checker {
  public:
+  /// Each change of a session must have a choice of its own.
+  void change_sent(const session_claims& session, combination choice,
+                   std::optional<sessions::attempt_id> attempt, millis now_ms);
+  /// From now on the change must lose to any that starts: it has been answered, or has passed its deadline.
+  void change_over(const session_claims& session, combination choice, millis now_ms);
   void change_confirmed(const session_claims& session, const sessions::preferences& chosen, millis started_ms,
                         millis now_ms);
   /// The preferences must be at least those confirmed before `since_ms`.
@@ -40,13 +45,24 @@ class history_checker {
     std::optional<millis> confirmed_ms;
     std::map<std::uint64_t, millis> confirmed_versions;
   };
+  struct change {
+    std::optional<sessions::attempt_id> attempt;
+    millis sent_ms = 0;
+    std::optional<millis> over_ms;
+    std::optional<std::uint64_t> version;  // once it has been seen
+    bool confirmed = false;
+
+    [[nodiscard]] bool must_lose_to(const change& other) const;
+  };
   struct history {
+    std::map<combination, change> changes;
     match_id match = 0;
     std::vector<std::pair<millis, std::uint64_t>> confirmed;
     std::map<std::uint64_t, combination> choices;
     std::map<segment_number, acknowledged> acks;
   };
 
+  void check_order(const history& past, const change& checked);
   history& of(const session_claims& session);
   static std::uint64_t confirmed_before(const history& past, millis when_ms);
   static bool may_count_under(const acknowledged& ack, std::uint16_t sponsor, millis since_ms);

@@ -15,6 +15,7 @@ struct fact {
   session_key key;
   preferences chosen;
   run seen;
+  session_control control;
 };
 
 std::vector<fact> any_facts() {
@@ -26,6 +27,9 @@ std::vector<fact> any_facts() {
     each = {{pick(3) * 32ULL, pick(2)},
             {version, {0, 0, static_cast<std::uint16_t>(version == 0 ? 0 : pick(2))}},
             {first, first + pick(4), pick(3), static_cast<std::uint16_t>(pick(3))}};
+    if (pick(2) == 0) {
+      each.control = {pick(2) == 0 ? never_ended : pick(30), pick(5), {{pick(3), pick(3), pick(3), pick(5)}}};
+    }
   }
   return facts;
 }
@@ -34,7 +38,7 @@ partition partition_of(const std::vector<fact>& facts) {
   partition made;
   for (const fact& each : facts) {
     std::string records;
-    pack(records, each.key, each.chosen, {&each.seen, 1});
+    pack(records, each.key, record{each.chosen, {each.seen}, each.control});
     made.merge(records);
   }
   return made;
@@ -116,7 +120,7 @@ TEST(Merge, AWholeMatchIsOneRunAndAFewBytes) {
 
 TEST(Merge, AskingAboutASessionStoresNothing) {
   std::string records;
-  pack(records, {1, 2}, {});
+  pack(records, {1, 2}, record{});
   partition held;
   EXPECT_FALSE(held.merge(records));
   EXPECT_EQ(held.find({1, 2}), nullptr);

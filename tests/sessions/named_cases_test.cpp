@@ -1,70 +1,12 @@
-// Particular histories, played on the simulated cluster. Sites have one machine each, so a node is a site.
-#include <gtest/gtest.h>
-
+// Particular histories of faults, played on the simulated cluster.
 #include <ranges>
 
-#include "sessions/model/quorum.h"
-#include "sessions/sim_cluster.h"
+#include "sessions/simulated_shard.h"
 
 namespace touchline::testing {
 namespace {
 
-using sessions::impression;
-using sessions::preferences;
-
-constexpr match_id match = 1;
-constexpr combination other_choice{1, 1, 1};
-
-class NamedCase : public ::testing::Test {
- protected:
-  void SetUp() override {
-    ASSERT_LT(world.run_until([&] { return cluster.settled(); }, 5000), 5000);
-  }
-
-  sessions::edge_sessions& at(node_id node) { return *cluster[node].edge; }
-  node_id outsider() {
-    return *std::ranges::find_if(cluster.edges(), [&](node_id id) { return !sessions::holds(keepers, id); });
-  }
-
-  template <class Result, class Start>
-  Result await(Start start) {
-    const auto result = std::make_shared<std::optional<Result>>();
-    start([result](Result given) { result->emplace(std::move(given)); });
-    world.run_until([&] { return result->has_value(); }, 4000);
-    return result->value();
-  }
-  std::optional<preferences> change(node_id node, combination choice = other_choice) {
-    return await<std::optional<preferences>>(
-        [&](const auto& done) { at(node).change(viewer, choice, done); });
-  }
-  std::optional<preferences> read(node_id node) {
-    return await<std::optional<preferences>>([&](const auto& done) { at(node).read(viewer, done); });
-  }
-  bool record(node_id node, impression seen) {
-    return await<bool>([&](const auto& done) { at(node).record(viewer, {seen}, done); });
-  }
-  std::optional<preferences> leased(node_id node, sessions::lease_id lease) {
-    return at(node).leased(lease, world[node].now_ms());
-  }
-  /// As they stand once the lag that is allowed has passed.
-  std::vector<std::uint64_t> totals(node_id node) {
-    const millis requested_ms = world[node].wall_ms();
-    world.run_for(5000);
-    const sessions::totals found = cluster[node].accounts().totals_of(match).value();
-    EXPECT_GE(found.complete_as_of_ms, requested_ms);
-    return found.by_sponsor;
-  }
-  /// What the first three replicas write, the other two do not hear of.
-  void cut_off_last_two() { world.isolate({keepers[3], keepers[4]}); }
-
-  sim_cluster cluster{1, {.sites = 7, .limits = {.log_bytes = 4000, .close_after_ms = 20'000}}};
-  fake_world& world = cluster.world;
-  const sessions::node_set keepers = sessions::members_of(cluster.map().shards(0));
-  const node_id home = keepers[0];
-  const session_claims viewer{.session = {0, 1, 2}, .match = match};
-};
-
-using counts = std::vector<std::uint64_t>;
+using NamedCase = simulated_shard;
 
 TEST_F(NamedCase, AFrozenSiteWakesAfterItsViewersChangedPreferencesElsewhere) {
   const sessions::lease_id lease = at(home).attach(viewer, true);
@@ -84,7 +26,8 @@ TEST_F(NamedCase, AReceiptFromADeadSiteIsAcknowledgedAtTwoOthersAtOnce) {
   cluster.kill(home);
   int confirmed = 0;
   for (const node_id node : {keepers[1], outsider()}) {
-    at(node).record(viewer, {{5, 1, 0}}, [&](bool stored) { confirmed += stored ? 1 : 0; });
+    at(node).record(viewer, {{5, 1, 0}},
+                    [&](outcome status) { confirmed += status == outcome::confirmed ? 1 : 0; });
   }
   EXPECT_EQ(totals(keepers[2]), (counts{0, 1}));
   EXPECT_EQ(confirmed, 2);
@@ -92,7 +35,7 @@ TEST_F(NamedCase, AReceiptFromADeadSiteIsAcknowledgedAtTwoOthersAtOnce) {
 
 TEST_F(NamedCase, ASiteDiesBetweenItsFlushAndItsAnswer) {
   const std::uint64_t commits = cluster[home].media.commits;
-  at(home).record(viewer, {{5, 0, 0}}, [](bool) { FAIL() << "it was to die first"; });
+  at(home).record(viewer, {{5, 0, 0}}, [](outcome) { FAIL() << "it was to die first"; });
   world.run_until([&] { return cluster[home].media.commits > commits; }, 100);
   cluster.kill(home);
   EXPECT_TRUE(record(keepers[1], {5, 0, 0}));
@@ -104,7 +47,7 @@ TEST_F(NamedCase, AForgottenFlushCompletesNoWrite) {
   cut_off_last_two();
   cluster[keepers[2]].media.latency_ms = 2500;
   std::optional<bool> confirmed;
-  at(home).record(viewer, {{5, 0, 0}}, [&](bool stored) { confirmed = stored; });
+  at(home).record(viewer, {{5, 0, 0}}, [&](outcome status) { confirmed = status == outcome::confirmed; });
   world.run_for(200);
   cluster.kill(keepers[1]);
   cluster[keepers[1]].media.stored.clear();
@@ -204,7 +147,6 @@ TEST_F(NamedCase, TheLogIsCompactedAndAnOldMatchLeavesMemoryButStaysReadable) {
   const sessions::lease_id lease = at(home).attach(viewer, true);
   std::vector<segment_number> confirmed;
   for (segment_number segment = 0; segment < 400; ++segment) {
-    at(home).burst_started();
     at(home).acknowledge(lease, {segment, 0, 0});
     world.run_for(segment_period_ms);
     at(home).take_confirmed(lease, confirmed);
@@ -215,11 +157,7 @@ TEST_F(NamedCase, TheLogIsCompactedAndAnOldMatchLeavesMemoryButStaysReadable) {
   world.run_for(25'000);
   EXPECT_LT(cluster[home].media.bytes(), 400);
 
-  for (const node_id node : cluster.edges()) {
-    cluster.kill(node);
-    cluster.start(node);
-  }
-  EXPECT_LT(world.run_until([&] { return cluster.settled(); }, 5000), 5000);
+  restart_edges();
   EXPECT_EQ(totals(home), counts{400});
   const auto stretches = await<std::optional<sessions::stretch_table>>(
       [&](const auto& done) { cluster[cluster.origins()[0]].origin->stretches_of(match, done); });
@@ -229,7 +167,7 @@ TEST_F(NamedCase, TheLogIsCompactedAndAnOldMatchLeavesMemoryButStaysReadable) {
 TEST_F(NamedCase, ASeasonOfOldMatchesStaysReadableAndOutOfTheBroadcasts) {
   constexpr match_id season = 100;
   for (match_id old = 1; old <= season; ++old) {
-    at(home).record({.session = {old % 2, 1, 2}, .match = old}, {{5, 1, 0}}, [](bool) {});
+    at(home).record({.session = {old % 2, 1, 2}, .match = old}, {{5, 1, 0}}, [](outcome) {});
   }
   world.run_for(30'000);
   const auto all_readable = [&](node_id node) {
@@ -291,7 +229,7 @@ TEST(NamedCaseInSmallNetworks, TwoSitesReturnAfterRepairAndAsSoonAsTheyAreReadyT
     int confirmed = 0;
     for (shard_id shard = 0; shard < static_cast<shard_id>(cluster.map().shards_size()); ++shard) {
       cluster[0].edge->record({.session = {shard, 1, 2}, .match = match}, {{5, 0, 0}},
-                              [&](bool stored) { confirmed += stored ? 1 : 0; });
+                              [&](outcome status) { confirmed += status == outcome::confirmed ? 1 : 0; });
     }
     cluster.world.run_for(2000);
     EXPECT_EQ(confirmed, cluster.map().shards_size()) << sites << " sites";

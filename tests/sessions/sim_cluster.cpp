@@ -79,7 +79,8 @@ void sim_cluster::start(node_id id, bool stale_map) {
   const millis newest = std::ssize(maps_) - 1;
   born.view =
       std::make_unique<cluster::map_view>(id, maps_[world.between(stale_map ? oldest : newest, newest)]);
-  const sessions::session_context context{world[id], world[id], *born.view, world.random()};
+  const sessions::session_context context{world[id], world[id], *born.view, world.random(),
+                                          [this](match_id) { return receipts_closed; }};
   if (born.view->node(id).role() == cluster::edge) {
     born.edge = sessions::make_edge_sessions(
         context, born, std::make_unique<fake_disk>(world, id, born.media), options_.limits);

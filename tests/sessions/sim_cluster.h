@@ -1,6 +1,6 @@
 // The real edge and origin ledgers on a simulated clock, network and disks.
-// What lies outside the session store is modelled: gossip is late and lossy, etcd is one variable, and maps reach
-// nodes late, or stale after a restart.
+// What lies outside the session store is modelled: gossip is late and lossy, etcd is one variable, and maps
+// reach nodes late, or stale after a restart.
 #pragma once
 
 #include <deque>
@@ -75,6 +75,7 @@ class sim_cluster {
   node_id add_machine(site_id site);
 
   fake_world world;
+  bool receipts_closed = false;  // for every match, as all edges see it
 
  private:
   void spread(node_id from, bool upward, const std::string& bytes);

@@ -16,7 +16,8 @@ constexpr millis first_lease_ms = 400;
 
 }  // namespace
 
-simulated_viewers::simulated_viewers(sim_cluster& cluster, std::size_t viewers) : cluster_(cluster), wanted_viewers_(viewers) {
+simulated_viewers::simulated_viewers(sim_cluster& cluster, std::size_t viewers)
+    : cluster_(cluster), wanted_viewers_(viewers) {
   step();
   publish_segment();
 }
@@ -49,11 +50,6 @@ void simulated_viewers::publish_segment() {
   fake_world& world = cluster_.world;
   world.at(now_ms() + segment_period_ms + world.between(-30, 30), [this] { publish_segment(); });
   ++segment_;
-  for (const node_id machine : cluster_.edges()) {
-    if (cluster_.running(machine)) {
-      cluster_[machine].edge->burst_started();
-    }
-  }
   for (const attachment& held : attachments_) {
     if (cluster_[held.machine].life == held.life && cluster_.running(held.machine)) {
       serve(held);
@@ -131,32 +127,62 @@ void simulated_viewers::act(viewer& acting, node_id machine) {
   }
 }
 
+/// Two of a viewer's devices number their attempts, and a third does not. Some requests run seconds late.
 void simulated_viewers::change(viewer& changing, node_id machine) {
-  const auto done = [this, &changing, started_ms = now_ms()](std::optional<sessions::preferences> chosen) {
-    if (chosen) {
-      checker.change_confirmed(changing.session, *chosen, started_ms, now_ms());
+  fake_world& world = cluster_.world;
+  sessions::change_request request{.choice = new_choice(), .arrived_ms = world[machine].now_ms()};
+  if (const auto device = static_cast<std::uint64_t>(world.between(0, 2)); device != 0) {
+    request.attempt = {device, ++changing.attempts};
+  }
+  checker.change_sent(changing.session, request.choice, request.attempt, now_ms());
+  if (!request.attempt) {
+    checker.change_over(changing.session, request.choice, now_ms() + sessions::unnumbered_write_deadline_ms);
+  }
+  if (!world.chance(0.25)) {
+    deliver_change(changing, machine, request, now_ms());
+    return;
+  }
+  world[machine].after(world.between(0, 8000),
+                       [this, &changing, machine, request, sent_ms = now_ms()]() mutable {
+                         if (request.attempt) {  // it waited in a proxy, where the edge cannot see
+                           request.arrived_ms = cluster_.world[machine].now_ms();
+                         }
+                         deliver_change(changing, machine, request, sent_ms);
+                       });
+}
+
+void simulated_viewers::deliver_change(const viewer& changing, node_id machine,
+                                       const sessions::change_request& request, millis sent_ms) {
+  const auto done = [this, &changing, choice = request.choice,
+                     sent_ms](const sessions::preferences_result& result) {
+    checker.change_over(changing.session, choice, now_ms());
+    if (result.status == sessions::outcome::confirmed) {
+      checker.change_confirmed(changing.session, result.chosen, sent_ms, now_ms());
     }
   };
-  cluster_[machine].edge->change(changing.session, new_choice(), done);
+  cluster_[machine].edge->change(changing.session, request, done);
 }
 
 void simulated_viewers::post_acks(viewer& acking, node_id machine) {
   const std::vector<sessions::impression> receipts = acking.unconfirmed;
-  cluster_[machine].edge->record(acking.session, receipts, [this, &acking, receipts](bool confirmed) {
-    for (const sessions::impression& receipt : confirmed ? receipts : std::vector<sessions::impression>{}) {
-      checker.ack_confirmed(acking.session, receipt.segment, receipt.version, now_ms());
-      std::erase_if(acking.unconfirmed, [&](const sessions::impression& each) {
-        return each.segment == receipt.segment && each.version == receipt.version;
+  cluster_[machine].edge->record(
+      acking.session, receipts, [this, &acking, receipts](sessions::outcome status) {
+        const bool confirmed = status == sessions::outcome::confirmed;
+        for (const sessions::impression& receipt :
+             confirmed ? receipts : std::vector<sessions::impression>{}) {
+          checker.ack_confirmed(acking.session, receipt.segment, receipt.version, now_ms());
+          std::erase_if(acking.unconfirmed, [&](const sessions::impression& each) {
+            return each.segment == receipt.segment && each.version == receipt.version;
+          });
+        }
       });
-    }
-  });
 }
 
 void simulated_viewers::read(const viewer& of, node_id machine, const std::function<void()>& on_success) {
   sessions::edge_sessions& edge = *cluster_[machine].edge;
   edge.read(of.session, [this, &of, on_success, since_ms = now_ms()](const auto& seen) {
-    if (seen) {
-      checker.preferences_seen(of.session, *seen, since_ms, "a read");
+    if (seen.status == sessions::outcome::confirmed) {
+      checker.preferences_seen(of.session, seen.chosen, since_ms, "a read");
       on_success();
     }
   });

@@ -5,8 +5,8 @@
 #include <list>
 
 #include "model/types.h"
-#include "sessions/sim_cluster.h"
 #include "sessions/history_checker.h"
+#include "sessions/sim_cluster.h"
 
 namespace touchline::testing {
 
@@ -34,6 +34,7 @@ class simulated_viewers {
   struct viewer {
     session_claims session;
     std::vector<sessions::impression> unconfirmed;
+    std::uint32_t attempts = 0;
   };
   /// A machine may still hold one after its viewer has moved on.
   struct attachment {
@@ -52,6 +53,8 @@ class simulated_viewers {
   void serve(const attachment& held);
   void act(viewer& acting, node_id machine);
   void change(viewer& changing, node_id machine);
+  void deliver_change(const viewer& changing, node_id machine, const sessions::change_request& request,
+                      millis sent_ms);
   void post_acks(viewer& acking, node_id machine);
   void read(const viewer& of, node_id machine, const std::function<void()>& on_success);
   void read_totals(node_id machine);

@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <utility>
 
-#include "sessions/model/record_codec.h"
+#include "sessions/client/batches.h"
 #include "util/log.h"
 #include "util/metrics.h"
 
@@ -11,29 +11,31 @@ namespace touchline::sessions {
 namespace {
 
 constexpr millis lease_ms = 3000;
-/// Rounds fall into step with the bursts, one a segment, unless that would put a lease at risk.
-constexpr millis renew_when_settled_ms = 1500;
-constexpr millis renew_regardless_ms = 2200;
+/// Long enough for a burst to end and its acknowledgements to come back.
+constexpr millis gather_acks_ms = 550;
+/// Leases of this age are renewed by a round that is leaving anyway, and older ones by a round of their own.
+constexpr millis renew_with_acks_ms = 1500;
+constexpr millis renew_alone_ms = 2200;
 constexpr millis renew_again_ms = 400;
-/// Stragglers' acknowledgements go in smaller rounds between those.
-constexpr millis acks_when_settled_ms = 500;
-constexpr millis acks_regardless_ms = 1500;
+/// Only a frozen machine holds acknowledgements this long. The match's receipts may have closed meanwhile.
+constexpr millis max_ack_age_ms = 5000;
 
 constexpr millis tick_ms = 50;
 constexpr millis gather_urgent_ms = 2;
 constexpr millis refresh_retry_ms = 150;
 constexpr millis refresh_timeout_ms = 400;
 
-/// Beyond these, acknowledgements and confirmations are dropped, and the player repeats its receipt.
-constexpr std::size_t max_queued_acks = 1 << 17;
+/// For each session. Beyond these, acknowledgements and confirmations are dropped, and the player repeats its
+/// receipt.
+constexpr std::size_t max_queued_runs = 256;
 constexpr std::size_t max_confirmed = 512;
 
 }  // namespace
 
-lease_table::lease_table(util::scheduler& clock, quorum_client& quorum, const cadence& bursts)
+lease_table::lease_table(util::scheduler& clock, quorum_client& quorum)
     : clock_(clock),
       quorum_(quorum),
-      bursts_(bursts),
+
       tick_timer_(clock),
       urgent_timer_(clock),
       wake_timer_(clock) {}
@@ -55,6 +57,7 @@ lease_id lease_table::attach(const session_claims& session, bool just_joined) {
   taken.key = session_key::of(session.session);
   taken.known = {0, session.first_choice};
   taken.valid_until_ms = just_joined ? now_ms + lease_ms : 0;
+  taken.ended = false;
   taken.in = joined;
   taken.place = static_cast<std::uint32_t>(joined->members.size());
   joined->members.push_back(lease);
@@ -86,15 +89,20 @@ void lease_table::refresh(lease_id lease, std::function<void(bool)> done) {
     renew_soon(lease);
   }
   waiters_.push_back({{lease, slots_[lease].generation}, now_ms + refresh_timeout_ms, std::move(done)});
-  if (valid && !wake_timer_.pending()) {
+  if ((valid || ended(lease)) && !wake_timer_.pending()) {
     wake_timer_.once(0, [this] { wake_waiters(); });
   }
 }
 
 void lease_table::acknowledge(lease_id lease, impression seen) {
   const slot& held = slots_[lease];
-  if (held.in->acks.size() < max_queued_acks) {
-    held.in->acks.push_back({{lease, held.generation}, held.key, seen});
+  if (held.in->acks.empty()) {
+    held.in->first_ack_ms = clock_.now_ms();
+  }
+  queued_acks& queued = held.in->acks[held.key];
+  queued.of = {lease, held.generation};
+  if (queued.runs.size() < max_queued_runs) {
+    insert(queued.runs, seen);
   }
 }
 
@@ -110,21 +118,27 @@ lease_table::slot* lease_table::resolve(lease_ref ref) {
 
 void lease_table::tick() {
   const millis now_ms = clock_.now_ms();
-  const bool settled = bursts_.settled(now_ms);
   for (const auto& [name, each] : groups_) {
-    if (!each->members.empty() && now_ms - each->tried_ms >= renew_again_ms &&
-        now_ms - each->renewed_ms >= (settled ? renew_when_settled_ms : renew_regardless_ms)) {
-      renew_all(each, now_ms);
-    } else if (!each->acks.empty() &&
-               now_ms - each->acks_sent_ms >= (settled ? acks_when_settled_ms : acks_regardless_ms)) {
-      send(*each, take_acks(*each, now_ms));
-    }
+    send_due_round(each, now_ms);
   }
   std::erase_if(groups_,
                 [](const auto& each) { return each.second->members.empty() && each.second->acks.empty(); });
   wake_waiters();
   if (groups_.empty() && waiters_.empty()) {
     tick_timer_.stop();
+  }
+}
+
+void lease_table::send_due_round(const std::shared_ptr<group>& of, millis now_ms) {
+  if (now_ms - of->first_ack_ms > max_ack_age_ms) {
+    of->acks.clear();
+  }
+  const bool acks_due = !of->acks.empty() && now_ms - of->first_ack_ms >= gather_acks_ms;
+  if (!of->members.empty() && now_ms - of->tried_ms >= renew_again_ms &&
+      now_ms - of->renewed_ms >= (acks_due ? renew_with_acks_ms : renew_alone_ms)) {
+    renew_all(of, now_ms);
+  } else if (acks_due) {
+    send(*of, take_acks(*of, now_ms));
   }
 }
 
@@ -160,13 +174,12 @@ void lease_table::add_record(round& batch, lease_ref ref, const session_key& key
 
 lease_table::round lease_table::take_acks(group& from, millis now_ms) {
   round batch{.sent_ms = now_ms};
-  for (const queued_ack& ack : from.acks) {
-    const run seen = run::of(ack.seen);
-    add_record(batch, ack.of, ack.key, {&seen, 1});
-    batch.segments.push_back(ack.seen.segment);
+  for (auto& [key, queued] : from.acks) {
+    add_record(batch, queued.of, key, queued.runs);
+    batch.acks.push_back(std::move(queued.runs));
   }
-  from.acks.clear();  // it keeps its room, since the next ones come during the burst
-  from.acks_sent_ms = now_ms;
+  from.acks.erase(from.acks.begin(),
+                  from.acks.end());  // clear() would free the room that the next burst needs
   return batch;
 }
 
@@ -198,8 +211,8 @@ void lease_table::send(const group& from, round batch, std::function<void()> on_
   wire::batch request;
   request.set_match(from.match);
   request.set_records(std::move(batch.records));
-  request.set_query(wire::newer_preferences);
-  const auto sent = std::make_shared<const round>(std::move(batch));
+  request.set_query(wire::record_updates);
+  const auto sent = std::make_shared<round>(std::move(batch));
   call_handlers handlers{.on_answer = [this, sent](const wire::answer& answer) { learn(*sent, answer); }};
   handlers.on_read = [this, sent, on_renewed = std::move(on_renewed)](bool answered) {
     if (answered && on_renewed) {
@@ -209,7 +222,8 @@ void lease_table::send(const group& from, round batch, std::function<void()> on_
       extend(*sent);
     }
   };
-  if (!sent->segments.empty()) {
+  if (!sent->acks.empty()) {
+    request.set_from_viewers(true);
     request.set_flush(wire::flush_soon);
     handlers.on_stored = [this, sent](bool stored) {
       if (stored) {
@@ -220,20 +234,33 @@ void lease_table::send(const group& from, round batch, std::function<void()> on_
   quorum_.call(from.shard, std::move(request), std::move(handlers));
 }
 
-void lease_table::learn(const round& batch, const wire::answer& answer) {
-  for (const wire::preference_update& update : answer.updates()) {
-    slot* held = update.index() < batch.leases.size() ? resolve(batch.leases[update.index()]) : nullptr;
-    const preferences reported{update.version(), combination::unpack(update.choice())};
-    if (held && outranks(reported, held->known)) {
-      held->known = reported;
-      on_change_(batch.leases[update.index()].lease);
+void lease_table::learn(round& batch, const wire::answer& answer) {
+  for (const wire::record_update& update : answer.updates()) {
+    const std::size_t index = update.index();
+    if (update.has_refused_from() && index < batch.acks.size()) {
+      batch.acks[index] = runs_before(batch.acks[index], update.refused_from());
+    }
+    slot* held = index < batch.leases.size() ? resolve(batch.leases[index]) : nullptr;
+    if (!held || held->ended) {
+      continue;
+    }
+    const bool newer = outranks(preferences_in(update), held->known);
+    if (newer) {
+      held->known = preferences_in(update);
+    }
+    if (update.session_ended()) {
+      held->ended = true;
+      held->valid_until_ms = 0;
+    }
+    if (newer || held->ended) {
+      on_change_(batch.leases[index].lease);
     }
   }
 }
 
 void lease_table::extend(const round& batch) {
   for (const lease_ref ref : batch.leases) {
-    if (slot* held = resolve(ref)) {
+    if (slot* held = resolve(ref); held && !held->ended) {
       held->valid_until_ms = std::max(held->valid_until_ms, batch.sent_ms + lease_ms);
     }
   }
@@ -243,10 +270,20 @@ void lease_table::extend(const round& batch) {
 }
 
 void lease_table::confirm(const round& batch) {
-  for (std::size_t index = 0; index < batch.segments.size(); ++index) {
-    slot* held = resolve(batch.leases[index]);
-    if (held && held->confirmed.size() < max_confirmed && !holds(held->confirmed, batch.segments[index])) {
-      held->confirmed.push_back(batch.segments[index]);
+  for (std::size_t index = 0; index < batch.acks.size(); ++index) {
+    if (slot* held = resolve(batch.leases[index])) {
+      for (const run& stored : batch.acks[index]) {
+        confirm_run(*held, stored);
+      }
+    }
+  }
+}
+
+void lease_table::confirm_run(slot& held, const run& stored) {
+  for (std::uint64_t each = stored.first; each <= stored.last && held.confirmed.size() < max_confirmed;
+       ++each) {
+    if (const auto segment = static_cast<segment_number>(each); !holds(held.confirmed, segment)) {
+      held.confirmed.push_back(segment);
     }
   }
 }
@@ -255,7 +292,7 @@ void lease_table::wake_waiters() {
   for (waiter& each : std::exchange(waiters_, {})) {
     const millis now_ms = clock_.now_ms();
     const bool valid = resolve(each.of) != nullptr && leased(each.of.lease, now_ms).has_value();
-    if (valid || now_ms >= each.until_ms || !resolve(each.of)) {
+    if (valid || now_ms >= each.until_ms || !resolve(each.of) || ended(each.of.lease)) {
       each.done(valid);
     } else {
       waiters_.push_back(std::move(each));

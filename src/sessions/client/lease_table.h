@@ -3,8 +3,12 @@
 // A session's preferences may be used for 3 s from the *sending* of a round that a read quorum answered. Any
 // change confirmed before that meets the quorum, so the 4 s promise needs no clocks in step, and a machine
 // that was frozen or cut off knows by itself that it is stale.
+//
+// A match's acknowledgements arrive together, just after each of its segments. A round leaves a fixed time
+// after the first of them and renews the leases too, so each match's rounds fall between its own bursts.
 #pragma once
 
+#include <absl/container/flat_hash_map.h>
 #include <absl/container/inlined_vector.h>
 
 #include <map>
@@ -12,17 +16,15 @@
 #include <vector>
 
 #include "model/types.h"
-#include "sessions/cadence.h"
 #include "sessions/client/quorum_client.h"
 #include "sessions/model/record.h"
-#include "util/prefetch.h"
 
 namespace touchline::sessions {
 
 /// The methods are those of `session_store`.
 class lease_table {
  public:
-  lease_table(util::scheduler& clock, quorum_client& quorum, const cadence& bursts);
+  lease_table(util::scheduler& clock, quorum_client& quorum);
 
   lease_id attach(const session_claims& session, bool just_joined);
   void detach(lease_id lease);
@@ -31,7 +33,7 @@ class lease_table {
     return now_ms < held.valid_until_ms ? std::optional(held.known) : std::nullopt;
   }
   [[nodiscard]] preferences last_known(lease_id lease) const { return slots_[lease].known; }
-  void prefetch(lease_id lease) const { util::prefetch(slots_[lease]); }
+  [[nodiscard]] bool ended(lease_id lease) const { return slots_[lease].ended; }
   void refresh(lease_id lease, std::function<void(bool)> done);
   void on_change(std::function<void(lease_id)> handler) { on_change_ = std::move(handler); }
   void acknowledge(lease_id lease, impression seen);
@@ -43,21 +45,20 @@ class lease_table {
     lease_id lease = 0;
     std::uint32_t generation = 0;
   };
-  struct queued_ack {
+  struct queued_acks {
     lease_ref of;
-    session_key key;
-    impression seen;
+    run_list runs;
   };
   /// The sessions that share their replicas and their match, and so a batch.
   struct group {
     shard_id shard = 0;
     match_id match = 0;
     std::vector<lease_id> members;
-    std::vector<queued_ack> acks;
+    absl::flat_hash_map<session_key, queued_acks> acks;
     std::vector<lease_ref> urgent;
-    millis renewed_ms = 0;  // the sending of the last full round that succeeded
-    millis tried_ms = 0;    // the sending of the last full round
-    millis acks_sent_ms = 0;
+    millis renewed_ms = 0;    // the sending of the last full round that succeeded
+    millis tried_ms = 0;      // the sending of the last full round
+    millis first_ack_ms = 0;  // when the oldest of `acks` was queued
   };
   struct slot {
     session_key key;
@@ -67,6 +68,7 @@ class lease_table {
     std::shared_ptr<group> in;
     std::uint32_t place = 0;  // among the group's members
     std::uint32_t generation = 0;
+    bool ended = false;
     absl::InlinedVector<segment_number, 4> confirmed;
   };
   /// One batch on its way. The records that carry acknowledgements come first.
@@ -74,7 +76,7 @@ class lease_table {
     millis sent_ms = 0;
     std::string records;
     std::vector<lease_ref> leases;
-    std::vector<segment_number> segments;
+    std::vector<run_list> acks;  // less those that a replica has refused
   };
   struct waiter {
     lease_ref of;
@@ -84,20 +86,21 @@ class lease_table {
 
   slot* resolve(lease_ref ref);
   void tick();
+  void send_due_round(const std::shared_ptr<group>& of, millis now_ms);
   void renew_soon(lease_id lease);
   void renew_urgent();
   void add_record(round& batch, lease_ref ref, const session_key& key, std::span<const run> runs = {});
   round take_acks(group& from, millis now_ms);
   void renew_all(const std::shared_ptr<group>& due, millis now_ms);
   void send(const group& from, round batch, std::function<void()> on_renewed = nullptr);
-  void learn(const round& batch, const wire::answer& answer);
+  void learn(round& batch, const wire::answer& answer);
   void extend(const round& batch);
   void confirm(const round& batch);
+  static void confirm_run(slot& held, const run& stored);
   void wake_waiters();
 
   util::scheduler& clock_;
   quorum_client& quorum_;
-  const cadence& bursts_;
   std::vector<slot> slots_;
   std::vector<lease_id> free_;
   std::map<std::pair<shard_id, match_id>, std::shared_ptr<group>> groups_;

@@ -66,7 +66,14 @@ void quorum_client::attempt(call_ref call) {
 
 void quorum_client::take(call_ref call, node_id from, const wire::reply& reply) {
   if (reply.has_newer_entry()) {
-    attempt(call);
+    // A machine that has just woken must not send an expired write again.
+    if (clock_.now_ms() - call->started_ms < lifetime_ms) {
+      attempt(call);
+    }
+    return;
+  }
+  if (reply.has_conflicted()) {
+    take_conflict(call, from, reply.conflicted());
     return;
   }
   if (reply.has_answered()) {
@@ -77,6 +84,9 @@ void quorum_client::take(call_ref call, node_id from, const wire::reply& reply) 
     if (is_read_quorum(call->request.entry(), call->answered)) {
       finish(call->handlers.on_read, true);
     }
+    if (call->handlers.on_all_answered && call->answered.size() == members_of(call->request.entry()).size()) {
+      finish(call->handlers.on_all_answered, true);
+    }
   }
   if (reply.stored() && clock_.now_ms() - call->attempted_ms < flush_window_ms) {
     include(call->stored, from);
@@ -84,8 +94,17 @@ void quorum_client::take(call_ref call, node_id from, const wire::reply& reply) 
       finish(call->handlers.on_stored, true);
     }
   }
-  if (!call->handlers.on_read && !call->handlers.on_stored) {
+  if (call->finished()) {
     calls_.erase(call);
+  }
+}
+
+void quorum_client::take_conflict(call_ref call, node_id from, const wire::conflict& conflict) {
+  // A replica that has granted the reservation refuses a second copy of the request.
+  if (!holds(call->answered, from) && !is_write_quorum(call->request.entry(), call->answered)) {
+    const auto on_conflict = std::move(call->handlers.on_conflict);
+    calls_.erase(call);
+    on_conflict(conflict);
   }
 }
 
@@ -99,6 +118,7 @@ void quorum_client::resend(open_call& call) {
     }
   }
   ++call.resends;
+  finish(call.handlers.on_all_answered, false);
 }
 
 void quorum_client::sweep() {
@@ -108,6 +128,7 @@ void quorum_client::sweep() {
       count_failure();
       finish(call->handlers.on_read, false);
       finish(call->handlers.on_stored, false);
+      finish(call->handlers.on_all_answered, false);
       call = calls_.erase(call);
       continue;
     }
@@ -117,7 +138,7 @@ void quorum_client::sweep() {
                now_ms - call->attempted_ms >= resend_after_ms[call->resends]) {
       resend(*call);
     }
-    ++call;
+    call = call->finished() ? calls_.erase(call) : std::next(call);
   }
   if (calls_.empty()) {
     sweep_timer_.stop();

@@ -20,6 +20,10 @@ struct call_handlers {
   std::function<void(bool)> on_read;
   /// Once. True means that the records are confirmed.
   std::function<void(bool)> on_stored;
+  /// Once. False means that a member had not answered by the time of the first resend.
+  std::function<void(bool)> on_all_answered;
+  /// For a reservation: a replica has refused it before a majority granted it. That ends the call.
+  std::function<void(const wire::conflict&)> on_conflict;
 };
 
 class quorum_client {
@@ -40,11 +44,16 @@ class quorum_client {
     std::size_t resends = 0;
     node_set answered;
     node_set stored;
+
+    [[nodiscard]] bool finished() const {
+      return !handlers.on_read && !handlers.on_stored && !handlers.on_all_answered;
+    }
   };
   using call_ref = std::list<open_call>::iterator;
 
   void attempt(call_ref call);
   void take(call_ref call, node_id from, const wire::reply& reply);
+  void take_conflict(call_ref call, node_id from, const wire::conflict& conflict);
   void resend(open_call& call);
   void sweep();
 

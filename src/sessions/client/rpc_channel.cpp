@@ -7,7 +7,8 @@ constexpr std::size_t bulk_bytes = 32 << 10;
 
 }  // namespace
 
-rpc_channel::address::address(rpc_channel& channel, reply_handler handler) : channel_(channel), id_(channel.next_id_++) {
+rpc_channel::address::address(rpc_channel& channel, reply_handler handler)
+    : channel_(channel), id_(channel.next_id_++) {
   channel_.waiting_[id_] = std::move(handler);
 }
 

@@ -1,5 +1,5 @@
-// The session store's use of the transport: all that one turn of the loop has for a peer goes in one message, and
-// each reply finds whoever waits for it.
+// The session store's use of the transport: all that one turn of the loop has for a peer goes in one message,
+// and each reply finds whoever waits for it.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>

@@ -38,7 +38,8 @@ bool is_write_quorum(const cluster::shard_entry& entry, const node_set& votes) {
 }
 
 bool is_read_quorum(const cluster::shard_entry& entry, const node_set& votes) {
-  return in_each_voter_set(entry, [&](const node_list& voters) { return meets_every_majority(voters, votes); });
+  return in_each_voter_set(entry,
+                           [&](const node_list& voters) { return meets_every_majority(voters, votes); });
 }
 
 }  // namespace touchline::sessions

@@ -54,4 +54,36 @@ run_list united(std::span<const run> a, std::span<const run> b) {
   }
 }
 
+void insert(run_list& runs, const impression& seen) {
+  const run one = run::of(seen);
+  if (runs.empty() || seen.segment > runs.back().last) {
+    append(runs, one);
+  } else {
+    runs = united(runs, {&one, 1});
+  }
+}
+
+run_list runs_before(std::span<const run> runs, segment_number end) {
+  run_list before;
+  for (run each : runs) {
+    if (each.first < end) {
+      each.last = std::min(each.last, end - 1);
+      before.push_back(each);
+    }
+  }
+  return before;
+}
+
+std::vector<impression_run> runs_by_sponsor(std::span<const run> runs) {
+  std::vector<impression_run> joined;
+  for (const run& each : runs) {
+    if (!joined.empty() && joined.back().last + 1 == each.first && joined.back().sponsor == each.sponsor) {
+      joined.back().last = each.last;
+    } else {
+      joined.push_back({each.first, each.last, each.sponsor});
+    }
+  }
+  return joined;
+}
+
 }  // namespace touchline::sessions

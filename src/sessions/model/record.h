@@ -1,13 +1,16 @@
 // All that is kept of one session, and how two copies of it become one.
-// Merging is commutative, associative and idempotent, so no retry, failover or repair can count twice.
+// A record is a CRDT: merging is commutative, associative and idempotent, so no retry, failover or repair can
+// count twice.
 #pragma once
 
 #include <absl/container/inlined_vector.h>
 
+#include <algorithm>
 #include <cstdint>
 #include <span>
 
 #include "model/types.h"
+#include "sessions/model/session_control.h"
 #include "sessions/session_store.h"
 
 namespace touchline::sessions {
@@ -43,10 +46,17 @@ using run_list = absl::InlinedVector<run, 1>;
 struct record {
   preferences chosen;  // all zero until the first change: version 0 is in the session's claims
   run_list runs;
+  session_control control;
+
+  [[nodiscard]] bool empty() const { return chosen.version == 0 && runs.empty() && control.empty(); }
+  [[nodiscard]] std::uint64_t highest_version() const {
+    return std::max(chosen.version, control.reserved_version);
+  }
   bool operator==(const record&) const = default;
 };
 
-/// By version. The choice breaks ties, so that all copies agree whatever they are given.
+/// By version. Two choices never get the same one, but data from format 1 may hold such a pair, so the choice
+/// breaks ties.
 inline bool outranks(const preferences& a, const preferences& b) {
   return a.version != b.version ? a.version > b.version : a.version != 0 && a.choice > b.choice;
 }
@@ -56,5 +66,10 @@ void append(run_list& runs, const run& next);
 
 /// A segment that both hold counts under the lower version.
 run_list united(std::span<const run> a, std::span<const run> b);
+void insert(run_list& runs, const impression& seen);
+/// The part of the list before segment `end`.
+run_list runs_before(std::span<const run> runs, segment_number end);
+/// Joins the runs that differ only in version.
+std::vector<impression_run> runs_by_sponsor(std::span<const run> runs);
 
 }  // namespace touchline::sessions

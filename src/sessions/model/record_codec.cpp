@@ -9,17 +9,29 @@ namespace {
 using output = google::protobuf::io::CodedOutputStream;
 using scratch = std::array<std::uint8_t, 48>;
 
+constexpr std::uint64_t control_marker = std::uint64_t{1} << 53;
+
 void append_used(std::string& out, const scratch& bytes, const std::uint8_t* end) {
   out.append(reinterpret_cast<const char*>(bytes.data()), static_cast<std::size_t>(end - bytes.data()));
 }
 
-}  // namespace
-
-void pack(std::string& out, const session_key& key, const preferences& chosen, std::span<const run> runs) {
+void pack_key(std::string& out, const session_key& key) {
   scratch bytes;
   std::uint8_t* end = output::WriteLittleEndian64ToArray(key.low, bytes.data());
-  end = output::WriteLittleEndian32ToArray(key.high, end);
-  end = output::WriteVarint64ToArray(chosen.version, end);
+  append_used(out, bytes, output::WriteLittleEndian32ToArray(key.high, end));
+}
+
+void pack_control(std::string& out, const session_control& control) {
+  const std::string encoded = encode(control);
+  scratch bytes;
+  std::uint8_t* end = output::WriteVarint64ToArray(control_marker, bytes.data());
+  append_used(out, bytes, output::WriteVarint64ToArray(encoded.size(), end));
+  out += encoded;
+}
+
+void pack_body(std::string& out, const preferences& chosen, std::span<const run> runs) {
+  scratch bytes;
+  std::uint8_t* end = output::WriteVarint64ToArray(chosen.version, bytes.data());
   if (chosen.version != 0) {
     end = output::WriteVarint64ToArray(chosen.choice.packed(), end);
   }
@@ -35,12 +47,27 @@ void pack(std::string& out, const session_key& key, const preferences& chosen, s
   }
 }
 
+}  // namespace
+
+void pack(std::string& out, const session_key& key, const preferences& chosen, std::span<const run> runs) {
+  pack_key(out, key);
+  pack_body(out, chosen, runs);
+}
+
+void pack(std::string& out, const session_key& key, const record& whole) {
+  pack_key(out, key);
+  if (!whole.control.empty()) {
+    pack_control(out, whole.control);
+  }
+  pack_body(out, whole.chosen, whole.runs);
+}
+
 record_reader::record_reader(std::string_view packed)
     : input_(reinterpret_cast<const std::uint8_t*>(packed.data()), static_cast<int>(packed.size())) {}
 
 bool record_reader::next() {
   std::uint32_t runs = 0;
-  if (!input_.ReadLittleEndian64(&key_.low) || !input_.ReadLittleEndian32(&key_.high) ||
+  if (!input_.ReadLittleEndian64(&key_.low) || !input_.ReadLittleEndian32(&key_.high) || !read_control() ||
       !read_preferences() || !input_.ReadVarint32(&runs)) {
     return false;
   }
@@ -53,10 +80,26 @@ bool record_reader::next() {
   return true;
 }
 
+/// Also reads the version, which is how a record without control shows.
+bool record_reader::read_control() {
+  value_.control = {};
+  std::uint64_t& version = value_.chosen.version;
+  if (!input_.ReadVarint64(&version)) {
+    return false;
+  }
+  if (version != control_marker) {
+    return true;
+  }
+  int length = 0;
+  std::string encoded;
+  return input_.ReadVarintSizeAsInt(&length) && input_.ReadString(&encoded, length) &&
+         decode(encoded, value_.control) && input_.ReadVarint64(&version);
+}
+
 bool record_reader::read_preferences() {
   std::uint64_t choice = 0;
-  if (!input_.ReadVarint64(&value_.chosen.version) ||
-      (value_.chosen.version != 0 && !input_.ReadVarint64(&choice))) {
+  const std::uint64_t version = value_.chosen.version;
+  if (version >= control_marker || (version != 0 && !input_.ReadVarint64(&choice))) {
     return false;
   }
   value_.chosen.choice = combination::unpack(choice);

@@ -1,8 +1,11 @@
 // Records packed end to end: the one form that they have in rounds, in repairs, in the log and in snapshots.
-// A viewer's part of a round takes 19 bytes, or 31 once the preferences have changed.
+// A viewer's part of a round takes 19 bytes, or about 24 once the preferences have changed.
 //
-//   record = key:12 bytes, version, [choice, unless version is 0], number of runs, run...
-//   run    = gap since the last run, length - 1, version XOR the record's, sponsor        (all varints)
+//   record  = key:12 bytes, [control], version, [choice, unless version is 0], number of runs, run...
+//   control = 2^53 (which no version reaches), length, a wire::session_control
+//   run     = gap since the last run, length - 1, version XOR the record's, sponsor
+//
+// Numbers are varints. Format 1 is the same without `control`.
 #pragma once
 
 #include <google/protobuf/io/coded_stream.h>
@@ -12,11 +15,18 @@
 #include <string_view>
 
 #include "sessions/model/record.h"
+#include "sessions/sessions.pb.h"
 
 namespace touchline::sessions {
 
 void pack(std::string& out, const session_key& key, const preferences& chosen,
           std::span<const run> runs = {});
+void pack(std::string& out, const session_key& key, const record& whole);
+
+/// The replica did not take some of the batch's runs.
+inline bool has_refusal(const wire::answer& answer) {
+  return std::ranges::any_of(answer.updates(), &wire::record_update::has_refused_from);
+}
 
 class record_reader {
  public:
@@ -28,6 +38,7 @@ class record_reader {
   [[nodiscard]] const record& value() const { return value_; }
 
  private:
+  bool read_control();
   bool read_preferences();
   bool read_run(std::uint64_t& from);
 

@@ -41,7 +41,8 @@ std::size_t replica_count(const cluster::cluster_map& map) {
   if (running.machines < min_machines || (min_sites == 3 && running.sites.size() < 3)) {
     return 0;
   }
-  // With four sites running, a dead fifth replica survives as much as three replicas would, and is back sooner.
+  // With four sites running, a dead fifth replica survives as much as three replicas would, and is back
+  // sooner.
   return meant.sites.size() >= 5 && running.sites.size() >= 4 ? 5 : min_machines;
 }
 
@@ -78,7 +79,8 @@ shard_layout::shard_layout(const cluster::cluster_map& map)
       machines_.at(map.nodes(id).site()).push_back(id);
     }
   }
-  std::vector<std::size_t> assigned(machines_.size());  // by site: each neighbour starts where the last left off
+  std::vector<std::size_t> assigned(
+      machines_.size());  // by site: each neighbour starts where the last left off
   for (std::vector<site_id>& sites : neighbours(map)) {
     const std::size_t site = others_.size();
     const std::size_t nearby = std::min(sites.size(), nearby_sites);

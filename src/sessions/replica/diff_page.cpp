@@ -7,7 +7,7 @@ namespace {
 
 /// False if the page is full.
 bool add_partition(wire::page& page, std::size_t& page_bytes, match_id match, const partition& mine,
-              const wire::comparison& theirs) {
+                   const wire::comparison& theirs) {
   const auto listed = theirs.partitions().find(match);
   const auto their_digests =
       listed == theirs.partitions().end() ? bucket_digests{} : digests_in(listed->second.buckets());

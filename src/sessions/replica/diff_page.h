@@ -1,4 +1,5 @@
-// The answering side of a comparison: the records of the buckets in which this replica differs from the requester.
+// The answering side of a comparison: the records of the buckets in which this replica differs from the
+// requester.
 #pragma once
 
 #include "model/types.h"

@@ -1,8 +1,8 @@
 // Moves each shard toward the replicas that the layout wants for it.
 //
 // A handover takes three terms: the successors are named, then they vote jointly with the replicas, and then
-// they replace them. Until the last, the replicas alone hold everything, so a handover can be abandoned at any
-// point. What the planner remembers only decides when to move on; the map holds all that matters.
+// they replace them. Until the last, the replicas alone hold everything, so a handover can be abandoned at
+// any point. What the planner remembers only decides when to move on; the map holds all that matters.
 #pragma once
 
 #include <map>

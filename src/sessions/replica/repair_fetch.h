@@ -1,5 +1,5 @@
-// Merges into this replica whatever a shard's members hold and it lacks. Repair rounds, recovery and handovers are
-// all built on it.
+// Merges into this replica whatever a shard's members hold and it lacks. Repair rounds, recovery and
+// handovers are all built on it.
 //
 // Once a member's last page is in, this replica holds all that the member held when the fetch began. Members
 // are asked together for small pages, and one at a time for large ones: they hold much the same records, so

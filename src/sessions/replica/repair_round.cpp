@@ -21,7 +21,7 @@ repair_round::repair_round(const replica_context& context, shard_id shard, const
       started_ms_(context.clock.now_ms()),
       target_(context.partitions.describe(shard)),
       fetch_(context, shard, entry, {.reporting = reporting},
-            [this](node_id from, const wire::page& page) { take_page(from, page); }) {
+             [this](node_id from, const wire::page& page) { take_page(from, page); }) {
   for (const node_id member : members_of(entry)) {
     members_[member].holds = target_;  // until it says where it differs
   }

@@ -1,8 +1,8 @@
 // One pass of repair over a shard, which also yields its row of the totals.
 //
-// It fetches from the members and pushes back what each lacks. Once a read quorum has been fetched, this replica
-// holds every impression confirmed before the repair round began. Its counts are reported only when a majority has
-// flushed all that they count, so every later row counts at least as much, whoever makes it.
+// It fetches from the members and pushes back what each lacks. Once a read quorum has been fetched, this
+// replica holds every impression confirmed before the repair round began. Its counts are reported only when a
+// majority has flushed all that they count, so every later row counts at least as much, whoever makes it.
 // When the members agree, as they do between rounds, it costs one small message each way.
 #pragma once
 
@@ -26,7 +26,7 @@ class repair_round {
     std::size_t pushed_bytes = 0;
     std::size_t unflushed_pushes = 0;
     bool flush_assured = false;  // once those pushes are flushed, so is all of `holds`
-    bool in_sync = false;          // `holds` covers the target
+    bool in_sync = false;        // `holds` covers the target
   };
 
   void take_page(node_id from, const wire::page& page);

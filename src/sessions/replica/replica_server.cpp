@@ -20,24 +20,16 @@ wire::reply reply_to(const wire::request& request) {
   return reply;
 }
 
-void copy_records(const partition& from, std::string_view wanted, wire::answer& out) {
-  for (record_reader reader(wanted); reader.next();) {
-    if (const record* held = from.find(reader.key())) {
-      pack(*out.mutable_records(), reader.key(), held->chosen, held->runs);
-    }
-  }
-}
-
 }  // namespace
 
-replica_server::replica_server(util::scheduler& clock, const cluster::map_view& view, shard_table& shards,
-                               rpc_channel& channel, quorum_client& quorum, store::disk& disk,
-                               storage_limits limits)
+replica_server::replica_server(const session_context& node, shard_table& shards, rpc_channel& channel,
+                               quorum_client& quorum, store::disk& disk, storage_limits limits)
     : shards_(shards),
       partitions_(
-          clock, disk, limits, [this] { start(); }, [this] { restart(); }),
-      context_{clock, view, channel, quorum, partitions_},
-      recover_after_ms_(clock.now_ms() + recovery_wait_ms) {
+          node.clock, disk, limits, [this] { start(); }, [this] { restart(); }),
+      context_{node.clock, node.view, channel, quorum, partitions_},
+      receipts_closed_(node.receipts_closed),
+      recover_after_ms_(node.clock.now_ms() + recovery_wait_ms) {
   shards_.watch([this](shard_id shard) { reconcile(shard); });
   channel.on_request([this](node_id from, const wire::request& request) { handle(from, request); });
 }
@@ -48,7 +40,13 @@ bool replica_server::recovered() const {
          });
 }
 
-void replica_server::tick(bool busy) {
+std::uint64_t replica_server::highest_version(const session_claims& session) {
+  const partition* contents = partitions_.open({session.session.shard, session.match});
+  const record* held = contents ? contents->find(session_key::of(session.session)) : nullptr;
+  return held ? held->highest_version() : 0;
+}
+
+void replica_server::tick() {
   static auto& kept =
       util::gauge("touchline_ledger_shards", "Shards that this machine keeps or is taking on.");
   static auto& recovering =
@@ -60,9 +58,7 @@ void replica_server::tick(bool busy) {
   }
   kept.Set(static_cast<double>(replicas_.size()));
   recovering.Set(behind);
-  if (!busy) {
-    partitions_.compact();
-  }
+  partitions_.compact();
 }
 
 void replica_server::start() {
@@ -105,7 +101,8 @@ void replica_server::reconcile(shard_id shard) {
     partitions_.discard(shard);
     return;
   }
-  shard_replica& mine = replicas_.try_emplace(shard, context_, shard, *entry, recover_after_ms_).first->second;
+  shard_replica& mine =
+      replicas_.try_emplace(shard, context_, shard, *entry, recover_after_ms_).first->second;
   if (mine.entry().term() < entry->term()) {
     mine.follow(*entry);
   }
@@ -133,30 +130,54 @@ void replica_server::handle(node_id from, const wire::request& request) {
 void replica_server::merge(node_id from, const wire::request& request, bool counts) {
   const wire::batch& batch = request.merge();
   const partition_id name{request.shard(), batch.match()};
-  wire::reply reply = reply_to(request);
-  wire::answer& answer = *reply.mutable_answered();
-  if (!partitions_.merge(name, batch.records(), batch.query() == wire::newer_preferences ? &answer : nullptr)) {
+  if (batch.query() == wire::reservation && !admit_reservation(from, request, counts)) {
+    return;
+  }
+  const bool wants_updates = batch.query() == wire::record_updates || batch.from_viewers();
+  wire::answer answer;
+  if (!partitions_.merge(name, batch.records(),
+                         {.answer = wants_updates ? &answer : nullptr,
+                          .from_viewers = batch.from_viewers(),
+                          .receipts_closed = batch.from_viewers() && receipts_closed_(batch.match())})) {
     return;  // the sender will ask again, and by then the partition will be open
   }
-  if (batch.query() == wire::newer_preferences) {
+  if (batch.query() == wire::record_updates || batch.query() == wire::reservation) {
     partitions_.keep_open(name);
   }
   if (!counts) {
     return;
   }
+  wire::reply flushed = reply_to(request);
+  flushed.set_stored(true);
+  if (has_refusal(answer) || batch.query() == wire::reservation) {
+    *flushed.mutable_answered() = answer;  // it changes what the flush means, and the first reply may be lost
+  }
   if (batch.query() == wire::whole_records) {
-    copy_records(*partitions_.open(name), batch.records(), answer);
+    answer.set_records(partitions_.open(name)->pack_named(batch.records()));
   } else if (batch.query() == wire::stretch_counts) {
     partitions_.open(name)->count_stretches(answer);
   }
-  if (batch.query() != wire::no_query && batch.flush() != wire::flush_now) {
-    context_.channel.send(from, std::exchange(reply, reply_to(request)));
+  if (batch.query() != wire::no_query) {
+    wire::reply reply = reply_to(request);
+    *reply.mutable_answered() = std::move(answer);
+    context_.channel.send(from, std::move(reply));
   }
   if (batch.flush() != wire::no_flush) {
-    reply.set_stored(true);
-    partitions_.wal().when_flushed(batch.flush() == wire::flush_now,
-                                 [this, from, reply = std::move(reply)] { context_.channel.send(from, reply); });
+    partitions_.wal().when_flushed(
+        batch.flush() == wire::flush_now,
+        [this, from, flushed = std::move(flushed)] { context_.channel.send(from, flushed); });
   }
+}
+
+bool replica_server::admit_reservation(node_id from, const wire::request& request, bool counts) {
+  const partition* contents = partitions_.open({request.shard(), request.merge().match()});
+  const auto conflict = contents ? contents->conflict_with(request.merge().records()) : std::nullopt;
+  if (conflict && counts) {
+    wire::reply reply = reply_to(request);
+    *reply.mutable_conflicted() = *conflict;
+    context_.channel.send(from, std::move(reply));
+  }
+  return contents != nullptr && !conflict;
 }
 
 void replica_server::compare(node_id from, const wire::request& request, bool counts) {

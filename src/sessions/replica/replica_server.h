@@ -11,7 +11,7 @@ namespace touchline::sessions {
 
 class replica_server {
  public:
-  replica_server(util::scheduler& clock, const cluster::map_view& view, shard_table& shards, rpc_channel& channel,
+  replica_server(const session_context& node, shard_table& shards, rpc_channel& channel,
                  quorum_client& quorum, store::disk& disk, storage_limits limits);
 
   [[nodiscard]] const replica_context& context() const { return context_; }
@@ -24,8 +24,11 @@ class replica_server {
   /// Runs when a member's repair round says that it reports the shard's totals.
   void on_reporter(std::function<void(shard_id, node_id)> handler) { on_reporter_ = std::move(handler); }
 
-  /// Call it several times a second. Work that can wait does, while the machine is busy.
-  void tick(bool busy);
+  /// The highest version of the session that is reserved here; 0 if none is known.
+  [[nodiscard]] std::uint64_t highest_version(const session_claims& session);
+
+  /// Call it several times a second.
+  void tick();
 
  private:
   void start();
@@ -33,11 +36,13 @@ class replica_server {
   void reconcile(shard_id shard);
   void handle(node_id from, const wire::request& request);
   void merge(node_id from, const wire::request& request, bool counts);
+  [[nodiscard]] bool admit_reservation(node_id from, const wire::request& request, bool counts);
   void compare(node_id from, const wire::request& request, bool counts);
 
   shard_table& shards_;
   partition_store partitions_;
   replica_context context_;
+  std::function<bool(match_id)> receipts_closed_;
   millis recover_after_ms_;
   std::map<shard_id, shard_replica> replicas_;
   std::function<void(shard_id)> on_loss_;

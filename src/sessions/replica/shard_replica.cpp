@@ -41,7 +41,7 @@ void shard_replica::tick() {
 void shard_replica::keep_fetching(void (shard_replica::*check)()) {
   if (!fetch_) {
     fetch_.emplace(context_, shard_, entry_, repair_fetch::options{.even_if_recovering = !counts_},
-                  [this, check](node_id, const wire::page&) { std::invoke(check, this); });
+                   [this, check](node_id, const wire::page&) { std::invoke(check, this); });
   }
   std::invoke(check, this);  // the map may have excused a replica
 }
@@ -98,9 +98,9 @@ void shard_replica::fence() {
   wire::batch nothing;
   nothing.set_flush(wire::flush_soon);
   context_.quorum.call(shard_, std::move(nothing), {.on_stored = [stage = stage_](bool stored) {
-                        stage->fencing = false;
-                        stage->fenced = stored;
-                      }});
+                         stage->fencing = false;
+                         stage->fenced = stored;
+                       }});
 }
 
 void shard_replica::check_copied() {

@@ -4,6 +4,7 @@
 //   summary  shard, match           of the snapshot with the same numbers
 //   snapshot shard, match           a whole partition
 //   log      serial, shard, match   records that may be in no snapshot yet
+//   opened                          empty, and written again each time that the disk is read
 #pragma once
 
 #include <boost/endian/conversion.hpp>
@@ -23,11 +24,12 @@ constexpr char entry = 'E';
 constexpr char summary = 'S';
 constexpr char snapshot = 'B';
 constexpr char log = 'L';
+constexpr char opened = 'O';
 
 template <class... Numbers>
 std::string make(char kind, Numbers... numbers) {
   std::string key(1, kind);
-  const auto append = [&key](auto number) {
+  [[maybe_unused]] const auto append = [&key](auto number) {
     boost::endian::native_to_big_inplace(number);
     key.append(reinterpret_cast<const char*>(&number), sizeof number);
   };

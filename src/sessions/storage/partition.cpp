@@ -29,11 +29,30 @@ std::uint64_t digest_of(const session_key& key, const run& counted) {
                      std::uint64_t{counted.first} << 32 | counted.last});
 }
 
-void add_update(wire::answer& answer, std::uint32_t index, const preferences& newer) {
-  wire::preference_update& update = *answer.add_updates();
+std::uint64_t digest_of(const session_key& key, const session_control& control) {
+  return control.empty() ? 0 : util::stable_hash(encode(control), key.low ^ key.high);
+}
+
+void add_update(wire::answer& answer, std::uint32_t index, const record& held,
+                std::optional<segment_number> refused_from) {
+  wire::record_update& update = *answer.add_updates();
   update.set_index(index);
-  update.set_version(newer.version);
-  update.set_choice(newer.choice.packed());
+  update.set_version(held.chosen.version);
+  update.set_choice(held.chosen.choice.packed());
+  update.set_session_ended(held.control.ended());
+  if (refused_from) {
+    update.set_refused_from(*refused_from);
+  }
+}
+
+/// The segment from which the runs are refused, if that leaves out any that are not held already.
+std::optional<segment_number> refusal_of(const run_list& given, const record& held, bool receipts_closed) {
+  const segment_number from = receipts_closed ? 0 : held.control.ended_from;
+  if (given.empty() || given.back().last < from ||
+      united(held.runs, given) == united(held.runs, runs_before(given, from))) {
+    return std::nullopt;
+  }
+  return from;
 }
 
 void add_to_stretches(const run& counted, wire::answer& out) {
@@ -49,25 +68,56 @@ void add_to_stretches(const run& counted, wire::answer& out) {
 
 }  // namespace
 
-bool partition::merge(std::string_view records, wire::answer* answer) {
+bool partition::merge(std::string_view records, const merge_options& options) {
   bool learned = false;
   record_reader reader(records);
   for (std::uint32_t index = 0; reader.next(); ++index) {
     const record& given = reader.value();
     auto& bucket = buckets_[bucket_of(reader.key())];
-    const bool is_query = given.chosen.version == 0 && given.runs.empty();
-    const auto found = is_query ? bucket.find(reader.key()) : bucket.try_emplace(reader.key()).first;
+    const auto found = given.empty() ? bucket.find(reader.key()) : bucket.try_emplace(reader.key()).first;
     if (found == bucket.end()) {
       continue;
     }
     record& held = found->second;
+    learned |= merge_control(reader.key(), held.control, given.control);
     learned |= merge_preferences(reader.key(), held.chosen, given.chosen);
-    learned |= merge_runs(reader.key(), held.runs, given.runs);
-    if (answer && outranks(held.chosen, given.chosen)) {
-      add_update(*answer, index, held.chosen);
+    const auto refused_from =
+        options.from_viewers ? refusal_of(given.runs, held, options.receipts_closed) : std::nullopt;
+    learned |= refused_from ? merge_runs(reader.key(), held.runs, runs_before(given.runs, *refused_from))
+                            : merge_runs(reader.key(), held.runs, given.runs);
+    if (options.answer && (outranks(held.chosen, given.chosen) || held.control.ended() || refused_from)) {
+      add_update(*options.answer, index, held, refused_from);
     }
   }
   return learned;
+}
+
+std::optional<wire::conflict> partition::conflict_with(std::string_view records) const {
+  record_reader reader(records);
+  const record* held = reader.next() ? find(reader.key()) : nullptr;
+  if (!held) {
+    return std::nullopt;
+  }
+  const session_control& wanted = reader.value().control;
+  wire::conflict conflict;
+  conflict.set_highest_version(held->highest_version());
+  conflict.set_superseded(!wanted.attempts.empty() && held->control.supersedes(wanted.attempts.front()));
+  conflict.set_session_ended(held->control.ended());
+  const bool taken = wanted.reserved_version <= held->highest_version();
+  return taken || conflict.superseded() || conflict.session_ended() ? std::optional(conflict) : std::nullopt;
+}
+
+bool partition::merge_control(const session_key& key, session_control& held, const session_control& given) {
+  if (given.empty()) {
+    return false;
+  }
+  session_control both = merged(held, given);
+  if (both == held) {
+    return false;
+  }
+  digests_[bucket_of(key)] += digest_of(key, both) - digest_of(key, held);
+  held = std::move(both);
+  return true;
 }
 
 bool partition::merge_preferences(const session_key& key, preferences& held, const preferences& given) {
@@ -135,9 +185,19 @@ std::size_t partition::size() const {
                                [](const auto& bucket) { return bucket.size(); });
 }
 
+std::string partition::pack_named(std::string_view records) const {
+  std::string packed;
+  for (record_reader reader(records); reader.next();) {
+    if (const record* held = find(reader.key())) {
+      pack(packed, reader.key(), *held);
+    }
+  }
+  return packed;
+}
+
 void partition::pack_bucket(std::size_t bucket, std::string& out) const {
   for (const auto& [key, held] : buckets_[bucket]) {
-    pack(out, key, held.chosen, held.runs);
+    pack(out, key, held);
   }
 }
 

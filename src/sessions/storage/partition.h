@@ -6,6 +6,7 @@
 #include <absl/container/flat_hash_map.h>
 
 #include <array>
+#include <optional>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -20,21 +21,35 @@ constexpr std::size_t bucket_count = 64;
 /// Equal contents have equal digests, and an empty bucket's is 0.
 using bucket_digests = std::array<std::uint64_t, bucket_count>;
 
+struct merge_options {
+  /// Gets an update for each record whose preferences are newer here, or whose session has ended.
+  wire::answer* answer = nullptr;
+  /// The runs are fresh acknowledgements, which are refused past a session's end. Needs `answer`.
+  bool from_viewers = false;
+  /// Fresh acknowledgements are refused for every session.
+  bool receipts_closed = false;
+};
+
 class partition {
  public:
-  /// True if it learned anything. `answer` gets the preferences that are newer here than in the records.
-  bool merge(std::string_view records, wire::answer* answer = nullptr);
+  /// True if it learned anything.
+  bool merge(std::string_view records, const merge_options& options = {});
+  /// What stands in the way of the reservation in the first of the records.
+  [[nodiscard]] std::optional<wire::conflict> conflict_with(std::string_view records) const;
 
   [[nodiscard]] const record* find(const session_key& key) const;
   [[nodiscard]] const bucket_digests& digests() const { return digests_; }
   [[nodiscard]] wire::summary summary() const;
   [[nodiscard]] std::size_t size() const;
 
+  /// What is held for the sessions that `records` name.
+  [[nodiscard]] std::string pack_named(std::string_view records) const;
   void pack_bucket(std::size_t bucket, std::string& out) const;
   [[nodiscard]] std::string pack_all() const;
   void count_stretches(wire::answer& out) const;
 
  private:
+  bool merge_control(const session_key& key, session_control& held, const session_control& given);
   bool merge_preferences(const session_key& key, preferences& held, const preferences& given);
   bool merge_runs(const session_key& key, run_list& held, const run_list& given);
   /// `sign` is 1 for a run that enters the partition, and -1 for one that leaves it.

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <ranges>
 
+#include "sessions/model/record_codec.h"
 #include "util/metrics.h"
 
 namespace touchline::sessions {
@@ -48,7 +49,8 @@ const partition* partition_store::open(const partition_id& name) {
   return wanted.contents.get();
 }
 
-bool partition_store::merge(const partition_id& name, std::string_view records, wire::answer* answer) {
+bool partition_store::merge(const partition_id& name, std::string_view records,
+                            const merge_options& options) {
   if (!open(name)) {
     return false;
   }
@@ -58,11 +60,13 @@ bool partition_store::merge(const partition_id& name, std::string_view records, 
     target.contents = std::make_unique<partition>();
     target.needed_until_ms = clock_.now_ms() + repair_hold_ms;
   }
-  if (target.contents->merge(records, answer)) {
+  if (target.contents->merge(records, options)) {
+    // Refused runs stay out of the log, or a restart would take them.
+    const bool refused = options.from_viewers && has_refusal(*options.answer);
     target.unsaved = true;
     log_bytes_ += records.size();
     wal_.log(disk_keys::make(disk_keys::log, log_serial_++, name.first, name.second),
-                 std::string(records));
+             refused ? target.contents->pack_named(records) : std::string(records));
   } else if (is_new) {
     cache_.erase(found);
   }
@@ -127,15 +131,20 @@ void partition_store::restore(disk_image image) {
   }
   log_serial_ = std::max(log_serial_, image.next_log_serial);
   log_bytes_ = image.log_bytes;
+  // What a killed process wrote and never flushed can be read back. A commit flushes it, and every
+  // confirmation waits for this one, even that of a repeat which changes nothing.
+  wal_.edit({action::put, disk_keys::make(disk_keys::opened), ""});
   loaded_ = true;
   on_loaded_();
 }
 
 void partition_store::read_back(const partition_id& name) {
-  const auto take = [this, name, life = generation_](const store::outcome& result, std::vector<store::item> items) {
+  const auto take = [this, name, life = generation_](const store::outcome& result,
+                                                     std::vector<store::item> items) {
     const bool good = wal_.check(result);
     const auto found = cache_.find(name);
-    if (life != generation_ || found == cache_.end() || !std::exchange(found->second.reading, false) || !good) {
+    if (life != generation_ || found == cache_.end() || !std::exchange(found->second.reading, false) ||
+        !good) {
       return;
     }
     auto contents = std::make_unique<partition>();
@@ -222,10 +231,9 @@ void partition_store::save(const partition_id& name, cached_partition& changed) 
   changed.saved_bytes = records.size();
   changed.closed_summary = changed.contents->summary();
   changed.closed_summary.clear_buckets();
-  wal_.edit(
-      {action::put, disk_keys::make(disk_keys::snapshot, name.first, name.second), std::move(records)});
+  wal_.edit({action::put, disk_keys::make(disk_keys::snapshot, name.first, name.second), std::move(records)});
   wal_.edit({action::put, disk_keys::make(disk_keys::summary, name.first, name.second),
-                 changed.closed_summary.SerializeAsString()});
+             changed.closed_summary.SerializeAsString()});
 }
 
 void partition_store::close_unused() {

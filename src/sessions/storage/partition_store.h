@@ -1,8 +1,8 @@
 // A replica's partitions, in memory and on disk.
 //
-// What a partition learns is logged at once. From time to time the changed partitions are saved whole, one after
-// another between bursts, and the log before them is erased. Merges are idempotent, so it does not matter how
-// far a snapshot overlaps the log. A partition that nobody has used lately is *closed*: only its summary stays in
+// What a partition learns is logged at once. From time to time the changed partitions are saved whole, one
+// after another, and the log before them is erased. Merges are idempotent, so it does not matter how far a
+// snapshot overlaps the log. A partition that nobody has used lately is *closed*: only its summary stays in
 // memory, and whoever needs more asks again once it has been read back.
 #pragma once
 
@@ -34,7 +34,7 @@ class partition_store {
   /// Null while the partition is being read back. An unknown partition is empty.
   const partition* open(const partition_id& name);
   /// As partition::merge. False, with nothing done, while the partition is being read back.
-  bool merge(const partition_id& name, std::string_view records, wire::answer* answer = nullptr);
+  bool merge(const partition_id& name, std::string_view records, const merge_options& options = {});
   /// Viewers are using the partition.
   void keep_open(const partition_id& name);
   [[nodiscard]] summaries describe(shard_id shard) const;

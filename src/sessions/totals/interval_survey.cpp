@@ -35,8 +35,8 @@ struct survey : std::enable_shared_from_this<survey> {
       }
     };
     quorum.call(next_shard++, std::move(batch),
-                 {.on_answer = keep_fullest,
-                  .on_read = [self = shared_from_this(), best](bool read) { self->take(read, *best); }});
+                {.on_answer = keep_fullest,
+                 .on_read = [self = shared_from_this(), best](bool read) { self->take(read, *best); }});
   }
 
   void take(bool read, const wire::answer& answer) {

@@ -7,10 +7,11 @@ namespace touchline::sessions {
 namespace {
 
 constexpr millis repair_period_ms = 1000;
-constexpr millis min_repair_gap_ms = 600;
+constexpr millis min_repair_gap_ms = 300;
 constexpr millis takeover_ms = 1400;
 constexpr millis takeover_stagger_ms = 150;
-/// Repair rounds fail when machines are swamped, which is also when they find most to repair and so cost most.
+/// Repair rounds fail when machines are swamped, which is also when they find most to repair and so cost
+/// most.
 constexpr millis max_back_off_ms = 3000;
 constexpr millis progress_period_ms = 300;
 /// Broadcasts may overtake each other by this much.
@@ -54,20 +55,10 @@ std::optional<totals> totals_reporter::totals_of(match_id match) const {
   return now_ms ? totals_.totals_of(match, *now_ms) : std::nullopt;
 }
 
-void totals_reporter::burst_started() {
-  const millis after_burst_ms = clock_.now_ms() + cadence::burst_length_ms;
-  // They move earlier freely, and later only a little, so that many matches cannot starve them.
-  if (after_burst_ms >= last_repairs_ms_ + min_repair_gap_ms &&
-      after_burst_ms <= last_repairs_ms_ + repair_period_ms + cadence::burst_length_ms) {
-    repairs_due_ms_ = after_burst_ms;
-  }
-}
-
 void totals_reporter::tick() {
   const millis now_ms = clock_.now_ms();
   const bool due = now_ms >= repairs_due_ms_;
   if (due) {
-    last_repairs_ms_ = now_ms;
     repairs_due_ms_ = now_ms + repair_period_ms;
   }
   bool handing_over = false;
@@ -79,10 +70,10 @@ void totals_reporter::tick() {
     shard_state& state = state_of(shard);
     const millis rank = rank_of(each.entry(), server_.context().view.self());
     const bool responsible = rank == 0 || overdue_.contains(shard) ||
-                         now_ms - state.heard_ms >= takeover_ms + rank * takeover_stagger_ms;
+                             now_ms - state.heard_ms >= takeover_ms + rank * takeover_stagger_ms;
     const millis since_ms = now_ms - state.repaired_ms;
     const millis back_off_ms = std::min(state.failures * repair_period_ms, max_back_off_ms);
-    if (responsible && since_ms >= back_off_ms + (due ? min_repair_gap_ms / 2 : takeover_ms)) {
+    if (responsible && since_ms >= back_off_ms + (due ? min_repair_gap_ms : takeover_ms)) {
       start_repair(shard, each.entry());
     } else if (since_ms >= takeover_ms) {
       state.current.reset();
@@ -127,14 +118,14 @@ void totals_reporter::start_repair(shard_id shard, const cluster::shard_entry& e
   state.failures += failed ? 1 : 0;
   state.repaired_ms = clock_.now_ms();
   state.current.emplace(server_.context(), shard, entry, reporting,
-                          [this, &state, as_of_ms](const summaries& partitions) {
-                            state.outcome_due = false;
-                            state.failures = 0;
-                            if (as_of_ms) {
-                              state.row = statement_of(partitions, *as_of_ms, state.statements_made++);
-                              report_due_ = true;
-                            }
-                          });
+                        [this, &state, as_of_ms](const summaries& partitions) {
+                          state.outcome_due = false;
+                          state.failures = 0;
+                          if (as_of_ms) {
+                            state.row = statement_of(partitions, *as_of_ms, state.statements_made++);
+                            report_due_ = true;
+                          }
+                        });
 }
 
 /// A note replaces the last, so each has all the rows.

@@ -1,15 +1,15 @@
 // An edge's traffic with the origins: rows and handover progress go up, and totals come down.
 //
-// A shard's first replica repair rounds it once a second and reports the row. Each other replica steps in when it has
-// heard of no repair round by one before it, or when the origins say that the row is overdue. Rows are dated by the
-// origins' clock, as the last broadcast gave it, so an edge's wrong clock cannot make them claim too much.
+// A shard's first replica repair rounds it once a second and reports the row. Each other replica steps in
+// when it has heard of no repair round by one before it, or when the origins say that the row is overdue.
+// Rows are dated by the origins' clock, as the last broadcast gave it, so an edge's wrong clock cannot make
+// them claim too much.
 #pragma once
 
 #include <set>
 
 #include "cluster/gossip.h"
 #include "model/types.h"
-#include "sessions/cadence.h"
 #include "sessions/replica/repair_round.h"
 #include "sessions/replica/replica_server.h"
 #include "sessions/totals/cluster_clock.h"
@@ -23,8 +23,6 @@ class totals_reporter {
 
   [[nodiscard]] std::optional<totals> totals_of(match_id match) const;
 
-  /// Moves repair rounds to just after the burst, and so to the moments when no round is in flight.
-  void burst_started();
   /// Call it several times a second.
   void tick();
 
@@ -49,7 +47,6 @@ class totals_reporter {
   util::scheduler& clock_;
   cluster::gossip& gossip_;
   std::map<shard_id, shard_state> shards_;
-  millis last_repairs_ms_ = 0;
   millis repairs_due_ms_ = 0;
   millis reported_ms_ = 0;
   bool report_due_ = false;

@@ -1,0 +1,93 @@
+#include "sessions/client/preference_change.h"
+
+#include <memory>
+#include <utility>
+
+#include "sessions/client/batches.h"
+
+namespace touchline::sessions {
+namespace {
+
+/// The project's players give up on an attempt after this long, and make the next.
+constexpr millis numbered_attempt_deadline_ms = 1500;
+/// Changes that collide skip a random number of versions, so that one of them wins the next round.
+constexpr std::uint64_t max_version_step = 16;
+
+class preference_change : public std::enable_shared_from_this<preference_change> {
+ public:
+  preference_change(const change_context& context, const session_claims& session, change_request request,
+                    preferences_callback done)
+      : context_(context),
+        session_(session),
+        request_(std::move(request)),
+        request_id_(context.random() | 1U),
+        done_(std::move(done)) {}
+
+  void reserve(std::uint64_t version) {
+    version_ = version;
+    granted_in_time_ = false;
+    record update{.control = {.reserved_version = version}};
+    if (request_.attempt) {
+      update.control.attempts = {{request_.attempt->sender, request_.attempt->number, request_id_, version}};
+    }
+    wire::batch batch = batch_of(session_.match, session_.session, update);
+    batch.set_query(wire::reservation);
+    batch.set_flush(wire::flush_now);
+    const auto self = shared_from_this();
+    context_.quorum.call(
+        session_.session.shard, std::move(batch),
+        {.on_read = [self](bool granted) { self->granted_in_time_ = granted && self->still_wanted(); },
+         .on_stored = [self](bool stored) { self->on_reserved(stored); },
+         .on_conflict = [self](const wire::conflict& conflict) { self->on_conflict(conflict); }});
+  }
+
+ private:
+  [[nodiscard]] bool still_wanted() const {
+    const millis deadline_ms = request_.attempt ? numbered_attempt_deadline_ms : unnumbered_write_deadline_ms;
+    return context_.clock.now_ms() - request_.arrived_ms <= deadline_ms && !request_.client_gone();
+  }
+
+  void on_conflict(const wire::conflict& conflict) {
+    if (conflict.session_ended()) {
+      done_({outcome::session_ended});
+    } else if (conflict.superseded()) {
+      done_({outcome::superseded});
+    } else if (!still_wanted()) {
+      done_({outcome::too_late});
+    } else {
+      reserve(conflict.highest_version() + 1 + context_.random() % max_version_step);
+    }
+  }
+
+  void on_reserved(bool stored) {
+    if (!stored || !granted_in_time_) {
+      done_({stored ? outcome::too_late : outcome::no_quorum});
+      return;
+    }
+    const preferences chosen{version_, request_.choice};
+    wire::batch batch = batch_of(session_.match, session_.session, {.chosen = chosen});
+    batch.set_flush(wire::flush_now);
+    context_.quorum.call(session_.session.shard, std::move(batch),
+                         {.on_stored = [chosen, done = std::move(done_)](bool written) {
+                           done({written ? outcome::confirmed : outcome::no_quorum, chosen});
+                         }});
+  }
+
+  change_context context_;
+  session_claims session_;
+  change_request request_;
+  std::uint64_t request_id_;  // never 0
+  preferences_callback done_;
+  std::uint64_t version_ = 0;
+  bool granted_in_time_ = false;
+};
+
+}  // namespace
+
+void change_preferences(const change_context& context, const session_claims& session, change_request request,
+                        std::uint64_t known_version, preferences_callback done) {
+  std::make_shared<preference_change>(context, session, std::move(request), std::move(done))
+      ->reserve(known_version + 1);
+}
+
+}  // namespace touchline::sessions

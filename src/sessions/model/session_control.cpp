@@ -1,0 +1,75 @@
+#include "sessions/model/session_control.h"
+
+#include <algorithm>
+
+#include "sessions/sessions.pb.h"
+
+namespace touchline::sessions {
+namespace {
+
+void merge_attempt(std::vector<last_attempt>& attempts, const last_attempt& given) {
+  const auto held = std::ranges::lower_bound(attempts, given.sender, {}, &last_attempt::sender);
+  if (held == attempts.end() || held->sender != given.sender) {
+    attempts.insert(held, given);
+    if (attempts.size() > max_senders) {
+      attempts.erase(std::ranges::min_element(attempts, {}, &last_attempt::version));
+    }
+    return;
+  }
+  if (given.number > held->number) {
+    held->number = given.number;
+    held->request_id = given.request_id;
+  } else if (given.number == held->number && given.request_id != held->request_id) {
+    held->request_id = 0;
+  }
+  held->version = std::max(held->version, given.version);
+}
+
+}  // namespace
+
+bool session_control::supersedes(const last_attempt& attempt) const {
+  const auto held = std::ranges::find(attempts, attempt.sender, &last_attempt::sender);
+  return held != attempts.end() &&
+         (held->number > attempt.number ||
+          (held->number == attempt.number && held->request_id != attempt.request_id));
+}
+
+session_control merged(session_control a, const session_control& b) {
+  a.ended_from = std::min(a.ended_from, b.ended_from);
+  a.reserved_version = std::max(a.reserved_version, b.reserved_version);
+  for (const last_attempt& attempt : b.attempts) {
+    merge_attempt(a.attempts, attempt);
+  }
+  return a;
+}
+
+std::string encode(const session_control& control) {
+  wire::session_control message;
+  if (control.ended()) {
+    message.set_ended_from(control.ended_from);
+  }
+  message.set_reserved_version(control.reserved_version);
+  for (const last_attempt& attempt : control.attempts) {
+    wire::last_attempt& added = *message.add_attempts();
+    added.set_sender(attempt.sender);
+    added.set_number(attempt.number);
+    added.set_request_id(attempt.request_id);
+    added.set_version(attempt.version);
+  }
+  return message.SerializeAsString();
+}
+
+bool decode(std::string_view bytes, session_control& out) {
+  wire::session_control message;
+  if (!message.ParseFromArray(bytes.data(), static_cast<int>(bytes.size()))) {
+    return false;
+  }
+  out = {.ended_from = message.has_ended_from() ? message.ended_from() : never_ended,
+         .reserved_version = message.reserved_version()};
+  for (const wire::last_attempt& each : message.attempts()) {
+    merge_attempt(out.attempts, {each.sender(), each.number(), each.request_id(), each.version()});
+  }
+  return true;
+}
+
+}  // namespace touchline::sessions

@@ -1,0 +1,108 @@
+// When a receipt is confirmed, and when it is refused.
+#include "sessions/simulated_shard.h"
+
+namespace touchline::testing {
+namespace {
+
+using Acknowledgement = simulated_shard;
+using segments = std::vector<segment_number>;
+
+TEST_F(Acknowledgement, ARestartedReplicaFlushesBeforeItConfirmsARepeat) {
+  ASSERT_TRUE(record(home, {5, 0, 0}));
+  world.run_for(500);
+  for (const node_id node : keepers) {
+    cluster[node].media.full = true;  // it can be read, and nothing can be flushed
+  }
+  restart_edges();
+  EXPECT_FALSE(record(home, {5, 0, 0}));
+  for (const node_id node : keepers) {
+    cluster[node].media.full = false;
+  }
+  world.run_for(1500);
+  EXPECT_TRUE(record(home, {5, 0, 0}));
+}
+
+TEST_F(Acknowledgement, OneSessionsRepeatsLeaveRoomForOthers) {
+  const sessions::lease_id noisy = at(home).attach(viewer, true);
+  const sessions::lease_id quiet = at(home).attach({.session = {0, 3, 4}, .match = match}, true);
+  for (int repeat = 0; repeat < 200'000; ++repeat) {
+    at(home).acknowledge(noisy, {5, 0, 0});
+  }
+  at(home).acknowledge(quiet, {6, 0, 0});
+  world.run_for(1000);
+  EXPECT_EQ(take_confirmed(home, noisy), segments{5});
+  EXPECT_EQ(take_confirmed(home, quiet), segments{6});
+}
+
+TEST_F(Acknowledgement, WithEightStaggeredMatchesAReplicaRecoversFromAFailedWrite) {
+  std::vector<sessions::lease_id> leases;
+  for (match_id each = 1; each <= 8; ++each) {
+    leases.push_back(at(home).attach({.session = viewer.session, .match = each}, true));
+  }
+  const auto play = [&](segment_number segment) {
+    for (const sessions::lease_id lease : leases) {
+      at(home).acknowledge(lease, {segment, 0, 0});
+      world.run_for(segment_period_ms / 8);
+    }
+  };
+  cut_off_last_two();
+  cluster[home].media.full = true;
+  play(0);
+  cluster[home].media.full = false;
+  play(1);
+  play(2);
+  play(3);
+  for (const sessions::lease_id lease : leases) {
+    EXPECT_TRUE(sessions::holds(take_confirmed(home, lease), 2));
+  }
+}
+
+TEST_F(Acknowledgement, OneThatWaitedInAFrozenMachineIsNotWritten) {
+  const sessions::lease_id lease = at(home).attach(viewer, true);
+  at(home).acknowledge(lease, {5, 0, 0});
+  world[home].pause();
+  world.run_for(10'000);
+  world[home].resume();
+  EXPECT_EQ(totals(keepers[1]), counts{});
+  EXPECT_EQ(take_confirmed(home, lease), segments{});
+}
+
+TEST_F(Acknowledgement, OnceReceiptsHaveClosedOnlyRepeatsAreConfirmed) {
+  ASSERT_TRUE(record(home, {5, 0, 0}));
+  cluster.receipts_closed = true;
+  EXPECT_EQ(post(home, {6, 0, 0}), outcome::session_ended);
+  EXPECT_EQ(post(home, {5, 0, 0}), outcome::confirmed);
+  EXPECT_EQ(totals(home), counts{1});
+}
+
+TEST_F(Acknowledgement, AnEndedSessionKeepsWhatItEarnedAndEarnsNothingPastItsEnd) {
+  const sessions::lease_id lease = at(home).attach(viewer, true);
+  ASSERT_TRUE(record(home, {9, 0, 0}));
+  const auto ended = await<std::optional<sessions::end_result>>(
+      [&](const auto& done) { at(outsider()).end(match, viewer.session, 7, done); });
+  EXPECT_EQ(ended.value().next_unearned, 10);
+  EXPECT_TRUE(ended->all_answered);
+
+  at(home).acknowledge(lease, {6, 0, 0});
+  at(home).acknowledge(lease, {7, 0, 0});
+  world.run_for(1000);
+  EXPECT_EQ(take_confirmed(home, lease), segments{6});
+  EXPECT_TRUE(at(home).ended(lease));
+  EXPECT_EQ(leased(home, lease), std::nullopt);
+  EXPECT_EQ(post(home, {9, 0, 0}), outcome::confirmed);
+  EXPECT_EQ(send(home, request_at(home, other_choice)).status, outcome::session_ended);
+
+  restart_edges();
+  EXPECT_EQ(post(home, {8, 0, 0}), outcome::session_ended);
+  EXPECT_EQ(totals(home), counts{2});
+}
+
+TEST_F(Acknowledgement, AnEndSaysWhenAReplicaDidNotAnswer) {
+  cluster.kill(keepers[4]);
+  const auto ended = await<std::optional<sessions::end_result>>(
+      [&](const auto& done) { at(home).end(match, viewer.session, 7, done); });
+  EXPECT_FALSE(ended.value().all_answered);
+}
+
+}  // namespace
+}  // namespace touchline::testing
