@@ -4,7 +4,9 @@
 #include <cmath>
 #include <csignal>
 
+#include "cluster/data_folder.h"
 #include "cluster/node_context.h"
+#include "cluster/store_follower.h"
 #include "main/command.h"
 #include "origin/etcd/etcd_member.h"
 #include "origin/node.h"
@@ -38,6 +40,7 @@ millis one_way_ms(const cluster::map_view& view, node_id peer) {
 rpc::mesh_options mesh_options(const cluster::node_settings& settings, const cluster::map_view& view) {
   rpc::mesh_options options{
       .self = settings.self, .listen = settings.peer_listen, .key = settings.secrets.mesh_key};
+  options.store = settings.owner.store;
   options.address_of = [&view](node_id peer) {
     return view.knows(peer) ? std::optional(view.node(peer).peer_address()) : std::nullopt;
   };
@@ -47,7 +50,37 @@ rpc::mesh_options mesh_options(const cluster::node_settings& settings, const clu
   return options;
 }
 
-int run_node(const cluster::node_settings& settings) {
+/// Runs an edge or an origin until a signal stops it, or it learns of another store, which it then returns.
+std::optional<cluster::store_id> run_in_store(cluster::node_settings settings) {
+  settings.secrets.session_key = cluster::key_for_store(settings.secrets.session_key, settings.owner.store);
+  io::loop loop;
+  bool signalled = false;
+  for (const int signal : {SIGINT, SIGTERM}) {
+    loop.on_signal(signal, [&] {
+      signalled = true;
+      loop.stop();
+    });
+  }
+  std::optional<cluster::store_id> next;
+  const cluster::store_change change_store = [&](cluster::store_id store) {
+    next = store;
+    loop.stop();
+  };
+  const bool is_origin = settings.role == cluster::process_role::origin;
+  cluster::map_view view(settings.self, settings.roster);
+  cluster::store_follower follower(view, settings.owner.store, change_store);
+  rpc::mesh_options options = mesh_options(settings, view);
+  if (!is_origin) {  // an origin believes only etcd
+    options.on_hello = std::bind_front(&cluster::store_follower::heard, &follower);
+  }
+  const auto peers = rpc::make_mesh(loop, options);
+  cluster::cluster_clock time(loop);
+  const cluster::node_context context{settings, loop, *peers, view, time};
+  is_origin ? origin::run(context, change_store) : edge::run(context);
+  return signalled ? std::nullopt : next;
+}
+
+int run_node(cluster::node_settings settings) {
   log::set_node(settings.name);
   if (settings.role == cluster::process_role::etcd) {
     return origin::run_etcd_member(settings);
@@ -55,15 +88,13 @@ int run_node(const cluster::node_settings& settings) {
   if (!settings.pinned_to.empty()) {
     util::keep_to_cores(settings.pinned_to);
   }
-  io::loop loop;
-  for (const int signal : {SIGINT, SIGTERM}) {
-    loop.on_signal(signal, [&loop] { loop.stop(); });
+  settings.owner = cluster::open_data_folder(settings.data_dir, settings.owner.cluster_id);
+  while (const std::optional<cluster::store_id> next = run_in_store(settings)) {
+    log::info("the node starts again, in the cluster's store", {{"store", cluster::store_text(*next)}});
+    settings.owner.store = *next;
+    cluster::reassign_data_folder(settings.data_dir, settings.owner);
   }
-  cluster::map_view view(settings.self, settings.roster);
-  const auto peers = rpc::make_mesh(loop, mesh_options(settings, view));
-  cluster::cluster_clock time(loop);
-  const cluster::node_context context{settings, loop, *peers, view, time};
-  return settings.role == cluster::process_role::origin ? origin::run(context) : edge::run(context);
+  return 0;
 }
 
 action declare(CLI::App& app) {

@@ -3,9 +3,8 @@
 #include "admin/routes.h"
 #include "admin/status.h"
 #include "feed/feed_publisher.h"
-#include "io/socket.h"
 #include "origin/controller/map_authority.h"
-#include "origin/etcd/etcd_gateway.h"
+#include "origin/etcd/etcd_store.h"
 #include "origin/ingest/publishing.h"
 #include "origin/ingest/requests.h"
 #include "origin/ingest/routes.h"
@@ -23,15 +22,9 @@ offload onto(io::workers& thread) {
   };
 }
 
-/// The cluster's own etcd is on the network of its nodes. One that the operator names may be on any.
-std::string source_towards_etcd(const cluster::node_settings& settings) {
-  const std::string host = io::split_endpoint(settings.peer_listen).host;
-  return settings.etcd_members.empty() || host == "0.0.0.0" || host == "::" ? "" : host;
-}
-
 class node {
  public:
-  explicit node(const cluster::node_context& context)
+  node(const cluster::node_context& context, const cluster::store_change& change_store)
       : view_(context.view),
         time_(context.time),
         disk_writer_(context.loop, 1, "disk-writer"),
@@ -39,7 +32,7 @@ class node {
         video_worker_(context.loop, 1, "sealer"),
         event_worker_(context.loop, 1, "event-parser"),
         scout_worker_(context.loop, 1, "event-scout"),
-        etcd_(context.loop, context.settings.etcd, source_towards_etcd(context.settings)),
+        etcd_(context, change_store),
         publishing_(context.loop, context.peers, context.view, etcd_, context.settings.data_dir,
                     {onto(disk_writer_), onto(disk_reader_), onto(video_worker_), onto(event_worker_),
                      onto(scout_worker_)}),
@@ -71,6 +64,9 @@ class node {
   [[nodiscard]] std::string problem() const {
     if (std::string wrong_clock = shipper_.clock_problem(); !wrong_clock.empty()) {
       return wrong_clock;
+    }
+    if (std::string unusable = etcd_.problem(); !unusable.empty()) {
+      return unusable;
     }
     return publishing_.healthy() && view_.map().epoch() > 0
                ? ""
@@ -113,7 +109,7 @@ class node {
   io::workers video_worker_;
   io::workers event_worker_;
   io::workers scout_worker_;
-  etcd_gateway etcd_;
+  etcd_store etcd_;
   publishing publishing_;
   feed::feed_publisher shipper_;
   std::unique_ptr<sessions::origin_sessions> ledger_;
@@ -127,8 +123,8 @@ class node {
 
 }  // namespace
 
-int run(const cluster::node_context& context) {
-  node origin(context);
+int run(const cluster::node_context& context, const cluster::store_change& change_store) {
+  node origin(context, change_store);
   context.loop.run();
   return 0;
 }

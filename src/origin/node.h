@@ -2,10 +2,11 @@
 #pragma once
 
 #include "cluster/node_context.h"
+#include "cluster/store_follower.h"
 
 namespace touchline::origin {
 
 /// Builds the parts, serves HTTP and runs the loop until it is stopped. Returns the exit status.
-int run(const cluster::node_context& context);
+int run(const cluster::node_context& context, const cluster::store_change& change_store);
 
 }  // namespace touchline::origin

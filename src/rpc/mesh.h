@@ -19,6 +19,9 @@ struct mesh_options {
   std::function<std::optional<std::string>(node_id)> address_of;
   /// Optional: holds each message this long before sending it, to rehearse distance on one host.
   std::function<millis(node_id)> delay_ms_to;
+  /// Only nodes of one store exchange messages. `on_hello` hears every peer's, whichever it is.
+  std::uint64_t store = 0;
+  std::function<void(node_id, std::uint64_t store)> on_hello = [](node_id, std::uint64_t) {};
   /// Long, since giving up on a busy peer and starting again only makes it busier.
   millis handshake_timeout_ms = 30'000;
 };

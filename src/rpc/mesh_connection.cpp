@@ -3,6 +3,8 @@
 #include <netinet/in.h>
 #include <netinet/tcp.h>
 
+#include <cstddef>
+
 #include "util/log.h"
 
 namespace touchline::rpc {
@@ -32,7 +34,7 @@ std::size_t frame_bytes(std::string_view start) {
 
 std::optional<hello> hello::parse(std::uint8_t kind, std::string_view bytes, node_id self) {
   const auto said = read_layout<hello>(bytes);
-  if (kind != hello_kind || bytes.size() < sizeof said || said.version != wire_version ||
+  if (kind != hello_kind || bytes.size() < offsetof(hello, store) || said.version != wire_version ||
       said.on > lane::bulk) {
     log::warn("peer speaks another wire version", {{"theirs", +said.version}, {"ours", wire_version}});
     return std::nullopt;

@@ -143,11 +143,21 @@ void mesh_link::say_hello(mesh_connection& to) {
                    .from = mesh_.options.self,
                    .to = peer_,
                    .incarnation = mesh_.incarnation,
-                   .serial = ++mesh_.hellos_sent};
+                   .serial = ++mesh_.hellos_sent,
+                   .store = mesh_.options.store};
   to.send(hello_kind, {ours.bytes()});
 }
 
+bool mesh_link::in_same_store(const hello& said) const {
+  mesh_.options.on_hello(peer_, said.store);
+  return said.store == mesh_.options.store;
+}
+
 bool mesh_link::adopt(const std::shared_ptr<mesh_connection>& connection, const hello& said) {
+  if (!in_same_store(said)) {
+    say_hello(*connection);  // so that the peer learns ours
+    return false;
+  }
   const bool abandoned = said.incarnation == peer_hello_.incarnation && said.serial < peer_hello_.serial;
   const bool ours_wins = attempt_ && attempt_->connected() && mesh_.options.self < peer_;
   if (abandoned || ours_wins) {
@@ -177,10 +187,11 @@ void mesh_link::establish(std::shared_ptr<mesh_connection> connection, const hel
 
 void mesh_link::on_frame(mesh_connection& from, std::uint8_t kind, std::string_view bytes) {
   if (&from == attempt_.get()) {
-    if (const auto said = hello::parse(kind, bytes, mesh_.options.self)) {
+    if (const auto said = hello::parse(kind, bytes, mesh_.options.self); said && in_same_store(*said)) {
       establish(std::exchange(attempt_, nullptr), *said);
     } else {
-      fail("it answered with the wrong hello", backoff_ms());
+      fail(said ? "it is in another store, or in none yet" : "it answered with the wrong hello",
+           backoff_ms());
     }
   } else if (kind != goodbye_kind) {
     last_used_ms_ = mesh_.owner.now_ms();

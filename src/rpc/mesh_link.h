@@ -61,6 +61,7 @@ class mesh_link final : public mesh_connection::observer {
   void wait_for_slow_peer();
   void mark_unreachable(const std::string& cause);
   void say_hello(mesh_connection& to);
+  [[nodiscard]] bool in_same_store(const hello& said) const;
   void establish(std::shared_ptr<mesh_connection> connection, const hello& said);
   void fail(const std::string& cause, millis retry_ms);
   [[nodiscard]] millis backoff_ms() const;

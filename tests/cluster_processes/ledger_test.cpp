@@ -98,9 +98,12 @@ TEST(ledger, each_disk_in_turn_is_corrupted_or_emptied_and_nothing_is_lost) {
   ASSERT_EQ(match.ask("s0-m0", "PUT", "/preferences", other_choice).status, 200);
   for (const std::string edge : {"s0-m0", "s1-m0", "s2-m0"}) {
     match.cluster.kill(edge);
-    std::filesystem::remove_all(match.data_of(edge));
-    if (edge != "s1-m0") {
-      std::filesystem::create_directories(match.data_of(edge));
+    if (edge == "s1-m0") {
+      std::filesystem::remove_all(match.data_of(edge));
+    } else {
+      for (const char* file : {"feed.state", "ledger.db-wal", "ledger.db-shm"}) {
+        std::filesystem::remove(match.data_of(edge) / file);
+      }
       util::write_file(match.data_of(edge) / "ledger.db", util::random_bytes(50'000));
     }
     match.cluster.restart(edge);

@@ -150,7 +150,6 @@ TEST(Retention, BoundsWhatIsKeptAndStillTellsARepeatFromAConflict) {
   const millis kickoff_ms = play(rig, 600);
   EXPECT_LT(rig.stored.keys.size(), 260U);
   EXPECT_LT(files_at(rig, 2), 160);
-  EXPECT_GT(rig.stored.compacted, 1000);
   const feed::match_head head = rig.feed(2).heads().front();
   EXPECT_GE(head.next - head.first, 151U);
 

@@ -14,7 +14,6 @@ namespace touchline::testing {
 struct fake_etcd_data {
   std::map<std::string, origin::key_value> keys;
   origin::revision at = 1;
-  origin::revision compacted = 0;
   std::size_t writes = 0;  // transactions that tried to write
 
   origin::outcome apply(const origin::transaction& work) {
@@ -77,7 +76,6 @@ class fake_etcd : public origin::etcd {
       later([done, result] { done(result); });
     });
   }
-  void compact(origin::revision before) override { data_.compacted = before; }
 
   millis one_way_ms = 1;
   bool reachable = true;

@@ -66,7 +66,7 @@ void generate_keys(const std::filesystem::path& folder, const std::vector<std::s
     util::write_file(files.key_file, made.key);
   }
   // Last, so that a folder with this file is complete.
-  const util::json secrets{{"version", keys_version},         {"cluster_id", random_hex(8)},
+  const util::json secrets{{"version", keys_version},         {"cluster_id", random_hex(16)},
                            {"publisher_token", random_hex()}, {"operator_token", random_hex()},
                            {"member_secret", random_hex()},   {"mesh_key", random_hex()},
                            {"session_key", random_hex()}};

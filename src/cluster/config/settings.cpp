@@ -90,7 +90,7 @@ node_settings settings_for(const settings_file& file, const std::string& node_na
   settings.peer_listen = host_and_port(listen, node.peer_port);
   settings.data_dir = std::filesystem::path(file.resolve(file.data_dir)) / node.name;
   settings.secrets = secrets.secrets;
-  settings.cluster_id = secrets.cluster_id;
+  settings.owner.cluster_id = secrets.cluster_id;
   settings.etcd = access_for(file, node);
   settings.etcd_members = members_of(file);
   settings.certificate_file = file.resolve(or_else(node.certificate_file, file.certificate_file));

@@ -7,6 +7,7 @@
 #include <string_view>
 #include <vector>
 
+#include "cluster/data_owner.h"
 #include "cluster/map.pb.h"
 #include "util/types.h"
 
@@ -54,7 +55,7 @@ struct node_settings {
   etcd_access etcd;  // origins and etcd members; one certificate serves as server, peer and client
   /// Empty if an existing etcd is named. Member k runs on the machine of origin k.
   std::vector<etcd_member_address> etcd_members;
-  std::string cluster_id;        // random hex, made with the keys; not a secret
+  data_owner owner;              // its store is known once the data folder has been opened
   std::string certificate_file;  // HTTPS if set
   std::string key_file;
   std::uint32_t capacity = 0;      // viewers; 0 works one out

@@ -3,13 +3,13 @@
 #include <algorithm>
 
 #include "cluster/map_check.h"
+#include "origin/etcd/store_locator.h"
 #include "util/log.h"
 #include "util/metrics.h"
 
 namespace touchline::origin {
 namespace {
 
-constexpr const char* map_key = "map/v1";
 constexpr millis step_period_ms = 500;
 constexpr std::size_t max_orders = 256;
 /// Longer than an etcd election. After a gap like this, the origin itself may be why machines seem silent.

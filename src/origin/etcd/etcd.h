@@ -6,6 +6,7 @@
 
 #include <cstdint>
 #include <functional>
+#include <optional>
 #include <string>
 #include <utility>
 #include <vector>
@@ -26,6 +27,12 @@ struct key_value {
 struct unchanged {
   std::string key;
   revision modified = 0;
+};
+
+/// Holds if the key has this value.
+struct required_value {
+  std::string key;
+  std::string value;
 };
 
 /// The keys in [first, end), or `first` alone if `end` is empty.
@@ -51,6 +58,7 @@ struct transaction {
   std::vector<key_range> erases;
   std::vector<key_range> reads;
   std::vector<key_range> reads_on_conflict;  // these follow `reads`, and only if a condition fails
+  std::optional<required_value> guard;       // one more condition, which etcd_store sets
 };
 
 struct outcome {
@@ -71,8 +79,6 @@ class etcd {
 
   /// `done` runs once, never before this returns, and within about 3 s.
   virtual void run(const transaction& work, callback done) = 0;
-  /// Lets etcd forget values that were overwritten before this revision. It is only advice.
-  virtual void compact(revision before) = 0;
 };
 
 }  // namespace touchline::origin

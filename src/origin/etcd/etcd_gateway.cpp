@@ -1,7 +1,5 @@
 #include "origin/etcd/etcd_gateway.h"
 
-#include <fmt/format.h>
-
 #include "origin/etcd/etcd_wire.h"
 #include "util/log.h"
 #include "util/metrics.h"
@@ -9,21 +7,15 @@
 namespace touchline::origin {
 namespace {
 
-constexpr millis patience_ms = 2000;
+constexpr millis timeout_ms = 2000;
 /// Attempts come quickly for as long as an election takes, and then slowly, to spare an etcd that is busy.
 constexpr std::size_t quick_attempts = 9;
 constexpr millis quick_gap_ms = 80;
 constexpr millis slow_gap_ms = 300;
 /// Each attempt holds a connection until it is answered or times out.
-constexpr std::size_t max_in_flight_a_member = 128;
+constexpr std::size_t max_in_flight_per_member = 128;
 constexpr std::size_t max_error_bytes = 200;
 constexpr std::string_view json_header = "Content-Type: application/json\r\n";
-
-http::http_client_options client_options(const cluster::etcd_access& access,
-                                         const std::string& source_address) {
-  return {.tls = http::make_tls_client(access.ca_file, access.certificate_file, access.key_file),
-          .source_address = source_address};
-}
 
 }  // namespace
 
@@ -40,8 +32,8 @@ struct etcd_gateway::call {
 };
 
 etcd_gateway::etcd_gateway(io::loop& loop, const cluster::etcd_access& access,
-                           const std::string& source_address)
-    : loop_(loop), prefix_(access.prefix), http_(loop, client_options(access, source_address)) {
+                           http::http_client_options client)
+    : loop_(loop), prefix_(access.prefix), http_(loop, std::move(client)) {
   for (const std::string& url : access.endpoints) {
     members_.push_back({.url = url});
   }
@@ -54,11 +46,11 @@ etcd_gateway::~etcd_gateway() = default;
 
 void etcd_gateway::run(const transaction& work, callback done) {
   const std::uint64_t id = ++calls_made_;
-  call& fresh = *(calls_[id] = std::make_unique<call>(loop_));
-  fresh.body = encode_transaction(work, prefix_);
-  fresh.done = std::move(done);
-  fresh.first_member = favourite_;
-  fresh.deadline.once(patience_ms, [this, id] {
+  call& started = *(calls_[id] = std::make_unique<call>(loop_));
+  started.body = encode_transaction(work, prefix_);
+  started.done = std::move(done);
+  started.first_member = preferred_;
+  started.deadline.once(timeout_ms, [this, id] {
     static auto& failures =
         util::counter("touchline_etcd_failures_total", "Transactions that no etcd member answered");
     failures.Increment();
@@ -69,13 +61,6 @@ void etcd_gateway::run(const transaction& work, callback done) {
   attempt(id);
 }
 
-void etcd_gateway::compact(revision before) {
-  const std::string body = fmt::format(R"({{"revision":{}}})", before);
-  http_.send(members_[favourite_].url,
-             {.verb = "POST", .target = "/v3/kv/compaction", .headers = json_header, .body = body},
-             [](const http::client_response&) {});
-}
-
 void etcd_gateway::attempt(std::uint64_t id) {
   static auto& repeats =
       util::counter("touchline_etcd_repeats_total", "Transactions sent again to another etcd member");
@@ -84,7 +69,7 @@ void etcd_gateway::attempt(std::uint64_t id) {
   const std::size_t to = (pending.first_member + pending.attempts++) % members_.size();
   pending.next_attempt.once(pending.attempts < quick_attempts ? quick_gap_ms : slow_gap_ms,
                             [this, id] { attempt(id); });
-  if (members_[to].in_flight >= max_in_flight_a_member) {
+  if (members_[to].in_flight >= max_in_flight_per_member) {
     return;
   }
   ++members_[to].in_flight;
@@ -93,7 +78,7 @@ void etcd_gateway::attempt(std::uint64_t id) {
               .target = "/v3/kv/txn",
               .headers = json_header,
               .body = pending.body,
-              .timeout_ms = patience_ms},
+              .timeout_ms = timeout_ms},
              [this, id, to](const http::client_response& response) { on_response(id, to, response); });
 }
 
@@ -109,7 +94,7 @@ void etcd_gateway::on_response(std::uint64_t id, std::size_t from, const http::c
           : outcome{.error = std::string(response.status == 0 ? response.error
                                                               : response.body.substr(0, max_error_bytes))};
   if (response.status == 200 && result.answered()) {
-    favourite_ = from;
+    preferred_ = from;
     finish(id, std::move(result));
     return;
   }

@@ -16,11 +16,10 @@ namespace touchline::origin {
 
 class etcd_gateway final : public etcd {
  public:
-  etcd_gateway(io::loop& loop, const cluster::etcd_access& access, const std::string& source_address = {});
+  etcd_gateway(io::loop& loop, const cluster::etcd_access& access, http::http_client_options client);
   ~etcd_gateway() override;
 
   void run(const transaction& work, callback done) override;
-  void compact(revision before) override;
 
  private:
   struct call;
@@ -36,7 +35,7 @@ class etcd_gateway final : public etcd {
   io::loop& loop_;
   std::string prefix_;
   std::vector<member> members_;
-  std::size_t favourite_ = 0;  // the member that answered last
+  std::size_t preferred_ = 0;  // the member that answered last
   std::uint64_t calls_made_ = 0;
   std::map<std::uint64_t, std::unique_ptr<call>> calls_;
   http::http_client http_;

@@ -160,7 +160,7 @@ std::vector<std::string> command_line(const cluster::node_settings& settings,
       // etcd keeps this many entries in memory; its default is 100,000.
       "--snapshot-count=5000",
       "--max-request-bytes=10485760",
-      "--initial-cluster-token=" + settings.cluster_id,
+      "--initial-cluster-token=" + settings.owner.cluster_id,
       // The cluster's own authority vouches for a peer, whose source address may not be the one it is listed
       // by.
       "--experimental-peer-skip-client-san-verification=true",
@@ -190,6 +190,7 @@ int run_etcd_member(const cluster::node_settings& settings) {
   argv.push_back(nullptr);
   // etcd's load here is light, and with a thread a core Go spends more on waking them than on the work.
   ::setenv("GOMAXPROCS", "2", 0);  // NOLINT(concurrency-mt-unsafe): no other thread runs
+  ::setenv("ETCD_AUTO_COMPACTION_RETENTION", "30s", 0);  // NOLINT(concurrency-mt-unsafe)
   ::execvp(argv.front(), argv.data());
   log::error("cannot run etcd",
              {{"cause", std::generic_category().message(errno)}, {"mend", "install Debian's etcd-server"}});

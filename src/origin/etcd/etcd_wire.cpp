@@ -64,6 +64,11 @@ std::string encode_transaction(const transaction& work, const std::string& prefi
                        {"target", "MOD"},
                        {"mod_revision", condition.modified}});
   }
+  if (work.guard) {
+    compare.push_back({{"key", absl::Base64Escape(prefix + work.guard->key)},
+                       {"target", "VALUE"},
+                       {"value", absl::Base64Escape(work.guard->value)}});
+  }
   for (const key_range& range : work.erases) {
     success.push_back({{"request_delete_range", encode_span(range, prefix)}});
   }
@@ -72,7 +77,7 @@ std::string encode_transaction(const transaction& work, const std::string& prefi
         {{"request_put", {{"key", absl::Base64Escape(prefix + key)}, {"value", absl::Base64Escape(value)}}}});
   }
   append_reads(success, work.reads, prefix);
-  if (!work.conditions.empty()) {
+  if (!compare.empty()) {
     append_reads(failure, work.reads, prefix);
     append_reads(failure, work.reads_on_conflict, prefix);
   }

@@ -12,7 +12,6 @@ constexpr millis tidy_period_ms = 30'000;
 publishing::publishing(util::scheduler& clock, rpc::transport& peers, const cluster::map_view& view,
                        etcd& store, const std::filesystem::path& data_dir, const publishing_workers& workers)
     : clock_(clock),
-      store_(store),
       shelf_(clock, data_dir / "blobs-1", workers.disk_writer, workers.disk_reader),
       blobs_(clock, peers, view, shelf_),
       mirror_(clock, peers, view, store, blobs_),
@@ -25,10 +24,6 @@ publishing::publishing(util::scheduler& clock, rpc::transport& peers, const clus
 
 /// Every origin does this. It does no harm twice.
 void publishing::tidy() {
-  if (seen_at_last_tidy_ != 0) {
-    store_.compact(seen_at_last_tidy_);
-  }
-  seen_at_last_tidy_ = mirror_.newest_revision();
   for (const auto& [id, copy] : mirror_.matches()) {
     const model::match_info& info = copy.video().info();
     if (info.ended_ms() != 0 && !copy.video().retired() &&

@@ -34,14 +34,12 @@ class publishing {
   void tidy();
 
   util::scheduler& clock_;
-  etcd& store_;
   local_blob_store shelf_;
   replicated_blob_store blobs_;
   metadata_cache mirror_;
   blob_repair repair_;
   event_checkpointer scout_;
   publish_queue desk_;
-  revision seen_at_last_tidy_ = 0;
   util::timer tidier_;
 };
 

@@ -38,7 +38,6 @@ class metadata_cache final : public feed::source {
   [[nodiscard]] const std::map<match_id, match_metadata>& matches() const { return matches_; }
   /// The lowest id that is not known to be taken.
   [[nodiscard]] match_id free_id() const;
-  [[nodiscard]] revision newest_revision() const { return newest_; }
   /// Nothing unless it is current and knows every record.
   [[nodiscard]] std::optional<std::set<std::string>> needed_blobs() const;
 

@@ -1,0 +1,68 @@
+#include "origin/etcd/etcd_store.h"
+
+#include <algorithm>
+
+#include "io/socket.h"
+
+namespace touchline::origin {
+namespace {
+
+/// The cluster's own etcd is on the network of its nodes. One that the operator names may be on any.
+http::http_client_options client_options(const cluster::node_settings& settings) {
+  const std::string host = io::split_endpoint(settings.peer_listen).host;
+  return {.tls = http::make_tls_client(settings.etcd.ca_file, settings.etcd.certificate_file,
+                                       settings.etcd.key_file),
+          .source_address = settings.etcd_members.empty() || host == "0.0.0.0" || host == "::" ? "" : host};
+}
+
+transaction under(const std::string& prefix, transaction work) {
+  for (unchanged& condition : work.conditions) {
+    condition.key.insert(0, prefix);
+  }
+  for (auto& [key, value] : work.puts) {
+    key.insert(0, prefix);
+  }
+  for (std::vector<key_range>* ranges : {&work.erases, &work.reads, &work.reads_on_conflict}) {
+    for (key_range& range : *ranges) {
+      range.first.insert(0, prefix);
+      range.end.insert(0, range.end.empty() ? "" : prefix);
+    }
+  }
+  return work;
+}
+
+}  // namespace
+
+etcd_store::etcd_store(const cluster::node_context& node, cluster::store_change on_change)
+    : store_id_{store_id_key(node.settings.owner), cluster::store_text(node.settings.owner.store)},
+      prefix_(store_prefix(node.settings.owner)),
+      root_(node.loop, node.settings.etcd, client_options(node.settings)),
+      locator_(node.loop, root_, node.settings.owner, !node.settings.etcd_members.empty(),
+               std::move(on_change)),
+      space_(node.loop, node.settings, client_options(node.settings)) {}
+
+void etcd_store::run(const transaction& work, callback done) {
+  transaction guarded = under(prefix_, work);
+  guarded.guard = store_id_;
+  guarded.reads_on_conflict.push_back({.first = store_id_.key});
+  root_.run(guarded, [this, done = std::move(done)](outcome result) {
+    if (result.answered() && !result.held) {
+      const std::vector<key_value> found = std::move(result.reads.back());
+      result.reads.pop_back();
+      if (found.empty() || found.front().value != store_id_.value) {
+        locator_.locate();
+        result = {.error = "etcd does not hold this origin's store"};
+      }
+    }
+    for (std::vector<key_value>& range : result.reads) {
+      std::ranges::for_each(range, [this](key_value& entry) { entry.key.erase(0, prefix_.size()); });
+    }
+    done(std::move(result));
+  });
+}
+
+std::string etcd_store::problem() const {
+  return locator_.problem().empty() ? space_.problem() : locator_.problem();
+}
+
+}  // namespace touchline::origin

@@ -1,0 +1,31 @@
+// An origin's access to its own store in etcd, and to no other. A transaction that finds another store there
+// does nothing, and counts as unanswered.
+#pragma once
+
+#include <string>
+
+#include "cluster/node_context.h"
+#include "origin/etcd/etcd_gateway.h"
+#include "origin/etcd/space_monitor.h"
+#include "origin/etcd/store_locator.h"
+
+namespace touchline::origin {
+
+class etcd_store final : public etcd {
+ public:
+  /// `on_change` runs if etcd holds another store than the node's.
+  etcd_store(const cluster::node_context& node, cluster::store_change on_change);
+
+  void run(const transaction& work, callback done) override;
+  /// Why nothing can be stored although etcd answers, and the mend. Empty if all is well.
+  [[nodiscard]] std::string problem() const;
+
+ private:
+  required_value store_id_;
+  std::string prefix_;
+  etcd_gateway root_;
+  store_locator locator_;
+  space_monitor space_;
+};
+
+}  // namespace touchline::origin

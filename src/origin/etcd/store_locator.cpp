@@ -1,0 +1,77 @@
+#include "origin/etcd/store_locator.h"
+
+#include <absl/strings/numbers.h>
+
+#include <utility>
+
+#include "util/log.h"
+
+namespace touchline::origin {
+namespace {
+
+constexpr const char* unnamed_owner_key = "owner";
+constexpr revision never_written = 1;
+constexpr millis retry_ms = 100;
+constexpr millis refusal_retry_ms = 2000;
+
+}  // namespace
+
+std::string store_id_key(const cluster::data_owner& owner) {
+  return owner.cluster_id + "/store";
+}
+
+std::string store_prefix(const cluster::data_owner& owner) {
+  return owner.store == cluster::unnamed_store ? "" : owner.cluster_id + "/";
+}
+
+store_locator::store_locator(util::scheduler& clock, etcd& root, cluster::data_owner owner, bool own_etcd,
+                             cluster::store_change on_change)
+    : root_(root),
+      owner_(std::move(owner)),
+      own_etcd_(own_etcd),
+      on_change_(std::move(on_change)),
+      retry_(clock) {}
+
+void store_locator::locate() {
+  if (!std::exchange(looking_, true)) {
+    run({});
+  }
+}
+
+void store_locator::run(transaction work) {
+  work.reads = {{.first = store_id_key(owner_)}, {.first = unnamed_owner_key}, {.first = map_key}};
+  root_.run(work, [this](const outcome& result) { on_answer(result); });
+}
+
+void store_locator::on_answer(const outcome& result) {
+  if (!result.answered()) {
+    retry_.once(retry_ms, [this] { run({}); });
+    return;
+  }
+  const std::string key = store_id_key(owner_);
+  const std::vector<key_value>& stored = result.reads.at(0);
+  const bool unclaimed_store = result.reads.at(1).empty() && !result.reads.at(2).empty();
+  if (cluster::store_id found = 0; !stored.empty() && absl::SimpleHexAtoi(stored.front().value, &found)) {
+    looking_ = false;
+    problem_.clear();
+    if (found != owner_.store) {
+      on_change_(found);
+    }
+  } else if (stored.empty() && unclaimed_store && owner_.predates_store_ids()) {
+    run({.conditions = {{.key = key}, {.key = unnamed_owner_key}},
+         .puts = {{key, cluster::store_text(cluster::unnamed_store)},
+                  {unnamed_owner_key, owner_.cluster_id}}});
+  } else if (stored.empty() &&
+             (owner_.store == cluster::no_store || (own_etcd_ && result.at == never_written))) {
+    log::info("etcd holds no store of this cluster, so one is founded");
+    run({.conditions = {{.key = key}}, .puts = {{key, cluster::store_text(cluster::random_store_id())}}});
+  } else {
+    problem_ =
+        "etcd does not hold this cluster's store. Check [etcd] in the settings, or restore etcd. To found "
+        "a new store instead, start an origin with an empty data folder.";
+    log::error("this origin does not use etcd", {{"cause", problem_}});
+    retry_.once(refusal_retry_ms, [this] { run({}); });
+  }
+}
+
+}  // namespace touchline::origin

@@ -1,0 +1,102 @@
+// Data that outlives its cluster or its store, and clusters that share an etcd.
+#include <gmock/gmock.h>
+
+#include <regex>
+
+#include "faults/disks.h"
+#include "support/outside_etcd.h"
+
+namespace touchline::testing {
+namespace {
+
+namespace fs = std::filesystem;
+using ctl::process_role;
+using ::testing::HasSubstr;
+
+/// Plays one segment to one viewer, who acknowledges it. Returns the session's path.
+std::string earn_an_impression(const running_cluster& cluster) {
+  cluster.create_match("final");
+  cluster.publish_segment("final", 0, "old video");
+  const std::string url = cluster.join("s0-m0", "final").at("urls").at(0);
+  const std::string segment = http("GET", url + "/0.m4s").body;
+  std::smatch receipt;
+  std::regex_search(segment, receipt, std::regex(R"re("receipt":"([^"]+)")re"));
+  EXPECT_EQ(http("POST", url + "/acks", {}, util::dump({{"receipts", {receipt.str(1)}}})).status, 200);
+  return http::split_url(url).target;
+}
+
+void expect_no_trace_of(const std::string& old_session, const running_cluster& cluster) {
+  cluster.create_match("other");
+  cluster.publish_segment("other", 0, "new video");
+  const millis since_ms = wall_ms();
+  for (const std::string& edge : cluster.file().names(process_role::edge)) {
+    util::json totals;
+    ASSERT_TRUE(eventually([&] {
+      totals = cluster.operate(edge, "/v1/matches/other/impressions").json();
+      return totals.contains("complete_as_of") && totals["complete_as_of"] >= since_ms;
+    })) << totals;
+    EXPECT_EQ(totals["total"], 0);
+    EXPECT_EQ(http("GET", cluster.url(edge) + old_session + "/0.m4s").status, 401);
+    EXPECT_TRUE(fs::exists(fs::path(cluster.file().node(edge).data_dir) / "set-aside"));
+  }
+  const std::string url = cluster.join("s0-m0", "other").at("urls").at(0);
+  EXPECT_TRUE(http("GET", url + "/0.m4s").body.ends_with("new video"));
+}
+
+TEST(identity, a_new_cluster_sets_aside_the_data_that_an_old_one_left) {
+  running_cluster old(1, 1);
+  const std::string old_session = earn_an_impression(old);
+  running_cluster fresh(1, 1);
+  old.kill("s0-m0");
+  fresh.kill("s0-m0");
+  fs::remove_all(fresh.file().node("s0-m0").data_dir);
+  fs::rename(old.file().node("s0-m0").data_dir, fresh.file().node("s0-m0").data_dir);
+  fresh.restart("s0-m0");
+  expect_no_trace_of(old_session, fresh);
+}
+
+TEST(identity, running_nodes_follow_an_etcd_that_is_founded_again_and_forget_the_old_store) {
+  running_cluster cluster(2, 2);
+  const std::string old_session = earn_an_impression(cluster);
+  for (const std::string& member : cluster.file().names(process_role::etcd)) {
+    cluster.kill(member);
+    const std::string data_dir = cluster.file().node(member).data_dir;
+    ASSERT_EQ(faults::wipe_disk(data_dir), "");
+    fs::remove(data_dir + ".enrolled");
+  }
+  for (const std::string& member : cluster.file().names(process_role::etcd)) {
+    cluster.restart(member);
+  }
+  expect_no_trace_of(old_session, cluster);
+}
+
+TEST(identity, two_clusters_share_an_etcd_and_its_default_prefix) {
+  const outside_etcd shared;
+  const running_cluster first({.sites = 1, .machines = 1, .etcd = shared.settings()});
+  const running_cluster second({.sites = 1, .machines = 1, .etcd = shared.settings()});
+  for (const running_cluster* cluster : {&first, &second}) {
+    cluster->create_match("final");
+    cluster->publish_segment("final", 0, cluster->url("s0-m0"));
+  }
+  for (const running_cluster* cluster : {&first, &second}) {
+    EXPECT_EQ(cluster->operate("origin0", "/v1/cluster").json()["nodes"][0]["url"], cluster->url("s0-m0"));
+    const std::string url = cluster->join("s0-m0", "final").at("urls").at(0);
+    EXPECT_TRUE(http("GET", url + "/0.m4s").body.ends_with(cluster->url("s0-m0")));
+  }
+}
+
+TEST(identity, origins_found_no_second_store_in_an_etcd_that_has_lost_theirs) {
+  const outside_etcd outside;
+  const running_cluster cluster({.sites = 1, .machines = 1, .etcd = outside.settings()});
+  const util::json all_keys{{"key", absl::Base64Escape("/")}, {"range_end", absl::Base64Escape("0")}};
+  outside.call("/v3/kv/deleterange", all_keys);
+  EXPECT_EQ(http("PUT", cluster.url("origin0") + "/v1/matches/final", cluster.file().operator_token,
+                 small_catalogue)
+                .status,
+            503);
+  EXPECT_EQ(http("GET", cluster.url("origin0") + "/healthz").status, 503);
+  EXPECT_FALSE(outside.call("/v3/kv/range", all_keys).contains("kvs"));
+}
+
+}  // namespace
+}  // namespace touchline::testing

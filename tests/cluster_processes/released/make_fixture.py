@@ -1,0 +1,117 @@
+#!/usr/bin/env python3
+"""Plays a little on a cluster of an old release, and packs its folder with what it must still answer.
+
+Usage: make_fixture.py OLD_TOUCHLINE OUT.tar.xz
+It needs libfaketime: the cluster runs years ago, so that no clock finds its data or certificates too new.
+"""
+
+import json
+import os
+import re
+import subprocess
+import sys
+import tempfile
+import time
+import urllib.error
+import urllib.request
+from pathlib import Path
+
+CATALOGUE = {
+    "languages": ["en", "es"],
+    "stats": ["none", "score"],
+    "sponsors": ["aurora", "kestrel"],
+    "cost": 10,
+}
+FIRST_CHOICE = {"language": "en", "stats": "score", "sponsor": "aurora"}
+SECOND_CHOICE = {"language": "es", "stats": "none", "sponsor": "kestrel"}
+SEGMENTS = 4
+AGE_S = 3 * 365 * 86400
+IN_THE_PAST = {
+    "LD_PRELOAD": "/usr/$LIB/faketime/libfaketimeMT.so.1",
+    "FAKETIME": f"-{AGE_S}",
+    "FAKETIME_DONT_FAKE_MONOTONIC": "1",
+    "PATH": os.environ["PATH"],
+}
+
+
+def call(verb, url, token=None, body=None, headers=None):
+    data = body if isinstance(body, bytes) or body is None else json.dumps(body).encode()
+    headers = {**(headers or {}), **({"Authorization": f"Bearer {token}"} if token else {})}
+    for _ in range(100):
+        try:
+            return urllib.request.urlopen(urllib.request.Request(url, data, headers, method=verb)).read()
+        except urllib.error.HTTPError as error:
+            if error.code not in (404, 503):
+                raise
+            time.sleep(0.1)
+    raise TimeoutError(url)
+
+
+def receipt(session, number):
+    return re.search(rb'"receipt":"([^"]+)"', call("GET", f"{session}/{number}.m4s")).group(1).decode()
+
+
+def play(program, folder, match):
+    """Two viewers each acknowledge two segments, change sponsor, and acknowledge one more."""
+    cluster = json.loads((folder / "cluster.json").read_text())
+    urls = {node["name"]: f"{node['url']}/v1/matches/{match}" for node in cluster["nodes"]}
+    origin, publisher, operator = urls["origin0"], cluster["publisher_token"], cluster["operator_token"]
+    call("PUT", origin, operator, CATALOGUE)
+    kickoff = int((time.time() - AGE_S) * 1000) - 2000 * SEGMENTS
+    call("POST", f"{origin}/events", publisher, {"seq": 1, "time": kickoff, "type": "goal", "team": "home"})
+    member = subprocess.check_output(
+        [program, "token", "--cluster", folder], text=True, env=IN_THE_PAST
+    ).strip()
+    joins = [
+        json.loads(call("POST", f"{urls[edge]}/sessions", member, FIRST_CHOICE))
+        for edge in ("s0-m0", "s2-m0")
+    ]
+    for number in range(SEGMENTS):
+        own_time = {"Touchline-Time": str(kickoff + 2000 * number)}
+        call("PUT", f"{origin}/segments/{number}", publisher, f"{match} video {number}".encode(), own_time)
+    sessions = []
+    for joined in joins:
+        url = joined["urls"][0]
+        call("POST", f"{url}/acks", body={"receipts": [receipt(url, 0), receipt(url, 1)]})
+        preferences = json.loads(call("PUT", f"{url}/preferences", body=SECOND_CHOICE))
+        time.sleep(4)
+        call("POST", f"{url}/acks", body={"receipts": [receipt(url, 2)]})
+        runs = json.loads(call("GET", f"{origin}/impressions/{joined['session']}", operator))["runs"]
+        sessions.append(
+            {
+                "id": joined["session"],
+                "url": url,
+                "preferences": preferences,
+                "runs": runs,
+                "unsent": receipt(url, 3),
+            }
+        )
+    if match == "ended":
+        call("POST", f"{origin}/end", publisher)
+    return {
+        "kickoff": kickoff,
+        "segments": SEGMENTS,
+        "sponsors": {"aurora": 4, "kestrel": 2},
+        "sessions": sessions,
+    }
+
+
+def main(program, archive):
+    with tempfile.TemporaryDirectory() as scratch:
+        folder = Path(scratch)
+        options = "--sites 3 --machines 1 --capacity 100 --threads 1 --no-feed --own-addresses --port 14100"
+        with subprocess.Popen([program, "up", "--dir", folder, *options.split()], env=IN_THE_PAST) as up:
+            try:
+                while not (folder / "cluster.json").exists() and up.poll() is None:
+                    time.sleep(0.1)
+                expected = {match: play(program, folder, match) for match in ("ended", "live")}
+            finally:
+                up.terminate()
+        (folder / "expected.json").write_text(json.dumps(expected, indent=1))
+        names = ["touchline.toml", "keys", "data", "expected.json"]
+        subprocess.check_call(
+            ["tar", "-C", folder, "--sparse", "--owner=0", "--group=0", "-cJf", archive, *names]
+        )
+
+
+main(sys.argv[1], Path(sys.argv[2]).absolute())
