@@ -28,6 +28,7 @@ struct edge_figures {
   std::uint64_t joins = 0;
   std::uint64_t joins_refused = 0;
   bool current = false;
+  bool cut_off = false;  // feed::outage_monitor
   /// From the sealing of the newest segment to its arrival here.
   millis feed_lag_ms = 0;
 };

@@ -103,6 +103,7 @@ class node {
             .joins = sessions_.joins(),
             .joins_refused = sessions_.joins_refused(),
             .current = feed_->current(),
+            .cut_off = feed_->cut_off(),
             .feed_lag_ms = feed_lag_ms_};
   }
 

@@ -2,7 +2,6 @@
 
 #include <algorithm>
 
-#include "util/log.h"
 #include "util/metrics.h"
 
 namespace touchline::feed {
@@ -72,12 +71,20 @@ void feed_subscriber::receive(node_id from, wire::packet& packet) {
   } else if (packet.has_down() && beats_.hear(from, packet.down())) {
     replica_.trim(packet.down().held());
     catch_up_.named(from, packet.down());
+    if (replica_.covers(packet.down().held())) {
+      beats_.level_with(from, packet.down());
+    }
     report_changes();
   } else if (packet.has_news()) {
     take(from, packet);
   } else if (packet.has_wanted()) {
     supplier_.answer(from, packet.wanted());
+  } else if (packet.has_feed_query()) {
+    beats_.hear(from, packet.feed_query());
+  } else if (packet.has_feed_answer()) {
+    beats_.hear(from, packet.feed_answer());
   }
+  notifier_.review_soon();
 }
 
 void feed_subscriber::take(node_id from, wire::packet& packet) {
@@ -157,21 +164,9 @@ void feed_subscriber::do_chores() {
     fetcher_.fetch(hash, [](const shared_bytes&) {});
   }
   report_changes();
-
-  static auto& current_gauge = util::gauge("touchline_feed_current", "1 while this node has the live feed.");
-  static auto& cache_gauge = util::gauge("touchline_base_cache_bytes", "Base segments kept in memory.");
-  current_gauge.Set(current() ? 1 : 0);
-  cache_gauge.Set(static_cast<double>(blobs_.kept_bytes()));
-  if (current() == was_current_) {
-    return;
-  }
-  was_current_ = !was_current_;
-  if (was_current_) {
-    log::info("has the live feed");
-  } else {
-    log::warn("lost the live feed: viewers are sent on");
-    util::counter("touchline_feed_lost_total", "Times that this node stopped being current.").Increment();
-  }
+  cache_bytes_.Set(static_cast<double>(blobs_.kept_bytes()));
+  clock_error_.Set(static_cast<double>(time_.wall_clock_error_ms().value_or(0)) / 1000);
+  notifier_.review_soon();
 }
 
 }  // namespace touchline::feed

@@ -9,6 +9,8 @@
 #include "feed/blob_fetcher.h"
 #include "feed/catch_up.h"
 #include "feed/edge_feed.h"
+#include "feed/feed_state_notifier.h"
+#include "feed/origin_clock_sync.h"
 #include "model/types.h"
 
 namespace touchline::feed {
@@ -28,6 +30,9 @@ class feed_subscriber : public edge_feed {
   [[nodiscard]] shared_bytes held(std::string_view hash) const override { return blobs_.find(hash); }
   void fetch(std::string_view hash, std::function<void(shared_bytes)> done) override;
   void watch(std::function<void(const match&)> on_change) override;
+
+  [[nodiscard]] bool cut_off() const override { return beats_.cut_off(); }
+  void watch_feed(std::function<void()> on_change) override { notifier_.watch(std::move(on_change)); }
 
   void tell_site(cluster::topic about, std::string bytes) override;
   void on_site_note(cluster::topic about, cluster::note_handler handler) override;
@@ -53,12 +58,15 @@ class feed_subscriber : public edge_feed {
   blob_cache blobs_;
   match_replica replica_{clock_, time_, blobs_};
   heartbeats beats_;
+  feed_state_notifier notifier_{clock_, beats_};
   catch_up catch_up_{clock_, peers_, view_, replica_, beats_};
   blob_fetcher fetcher_{clock_, peers_, blobs_, beats_};
   update_builder supplier_{peers_, view_, replica_, std::bind_front(&blob_fetcher::fetch, &fetcher_)};
   std::vector<std::function<void(const match&)>> watchers_;
   std::array<prometheus::Counter*, 3> bases_received_;  // by kinship
-  bool was_current_ = false;
+  prometheus::Gauge& cache_bytes_ =
+      util::gauge("touchline_base_cache_bytes", "Base segments kept in memory.");
+  prometheus::Gauge& clock_error_ = clock_error_gauge();
   util::timer chores_{clock_};
 };
 

@@ -1,6 +1,7 @@
 #include "feed/heartbeats.h"
 
 #include <algorithm>
+#include <limits>
 
 #include "util/log.h"
 #include "util/metrics.h"
@@ -12,6 +13,7 @@ namespace {
 constexpr millis worthwhile_advance_ms = heartbeat_period_ms - 20;
 /// With no word from an origin a relay beats all the same, for the site's gossip.
 constexpr millis longest_beat_gap_ms = heartbeat_period_ms + 50;
+constexpr millis long_ago_ms = std::numeric_limits<millis>::min();
 
 }  // namespace
 
@@ -35,6 +37,18 @@ heartbeats::heartbeats(util::scheduler& clock, rpc::transport& peers, const clus
     pulses_.every(heartbeat_period_ms, [this] { pulse(); });
     pulse();
   });
+}
+
+millis heartbeats::current_until_ms() const {
+  return vouched_ms_.value_or(long_ago_ms) + currency_ms;
+}
+
+millis heartbeats::in_touch_until_ms() const {
+  millis latest_ms = survey_.in_touch_ms().value_or(long_ago_ms);
+  for (const auto& [relay, in_touch_ms] : relays_in_touch_ms_) {
+    latest_ms = std::max(latest_ms, in_touch_ms);
+  }
+  return latest_ms + currency_ms;
 }
 
 bool heartbeats::alive(node_id mate) const {
@@ -73,6 +87,7 @@ void heartbeats::pulse() {
   packet.mutable_up()->set_clock_ms(clock_.now_ms());
   if (duty_ != duty::none) {
     pulse_outside(packet);
+    survey_.next_round(duty_ == duty::standby);
   }
   pulse_relays(std::move(packet));
 }
@@ -191,9 +206,32 @@ bool heartbeats::hear(node_id from, const wire::beat& beat) {
   return true;
 }
 
+void heartbeats::hear(node_id from, const wire::feed_query& query) {
+  wire::packet packet;
+  packet.mutable_feed_answer()->set_queried_ms(query.sent_ms());
+  packet.mutable_feed_answer()->set_has_feed(current() &&
+                                             clock_.now_ms() - current_since_ms_ >= outage_spread_ms);
+  send(peers_, from, packet);
+}
+
+void heartbeats::hear(node_id from, const wire::feed_answer& answer) {
+  survey_.on_answer(from, answer, current_until_ms());
+}
+
+void heartbeats::level_with(node_id from, const wire::beat& beat) {
+  if (beat.has_in_touch_ms()) {
+    relays_in_touch_ms_[from] = beat.in_touch_ms();
+  } else {
+    relays_in_touch_ms_.erase(from);
+  }
+}
+
 void heartbeats::caught_up_to(millis vouched_ms) {
   if (vouched_ms <= vouched_ms_) {
     return;
+  }
+  if (!current()) {
+    current_since_ms_ = clock_.now_ms();
   }
   vouched_ms_ = vouched_ms;
   if (next_beat_.pending() && vouched_ms - worthwhile_advance_ms >= vouch_passed_on_ms_) {
@@ -214,12 +252,14 @@ void heartbeats::beat() {
   *for_mates.mutable_down()->mutable_roll() = heard_.roll();
   const note_list bulletins = bulletins_down_.take();
   const note_list none;
+  const std::optional<millis> in_touch_ms = survey_.in_touch_ms();
 
   const std::vector<node_id> listeners = audience_.regulars();
   for (const node_id listener : listeners) {
-    wire::packet& packet = kinship_of(view_, listener) == peer_roles::site ? for_mates : for_neighbours;
+    const bool in_site = kinship_of(view_, listener) == peer_roles::site;
+    wire::packet& packet = in_site ? for_mates : for_neighbours;
     *packet.mutable_down()->mutable_bulletins() = audience_.at(listener).wants_bulletins ? bulletins : none;
-    audience_.send_beat(listener, packet, vouched_ms_);
+    audience_.send_beat(listener, packet, vouched_ms_, in_site ? in_touch_ms : std::nullopt);
   }
   vouch_passed_on_ms_ = vouched_ms_;
   next_beat_.stop();

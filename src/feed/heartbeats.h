@@ -8,6 +8,7 @@
 #include <functional>
 
 #include "feed/gossip_messages.h"
+#include "feed/outage_survey.h"
 #include "feed/relay_selector.h"
 #include "feed/subscriber_table.h"
 #include "feed/upstream_selector.h"
@@ -29,10 +30,18 @@ class heartbeats {
   void hear(node_id from, const wire::pulse& pulse);
   /// False if the beat was meant for an earlier process.
   bool hear(node_id from, const wire::beat& beat);
+  void hear(node_id from, const wire::feed_query& query);
+  void hear(node_id from, const wire::feed_answer& answer);
+  /// This node holds all that the beat named, so it is as well off as the sender.
+  void level_with(node_id from, const wire::beat& beat);
   /// This node holds all that an origin vouched for at this time.
   void caught_up_to(millis vouched_ms);
 
-  [[nodiscard]] bool current() const { return vouched_ms_ && fresh(*vouched_ms_); }
+  /// These two are by the monotonic clock, and far in the past if they have never been true.
+  [[nodiscard]] millis current_until_ms() const;
+  [[nodiscard]] millis in_touch_until_ms() const;
+  [[nodiscard]] bool current() const { return clock_.now_ms() <= current_until_ms(); }
+  [[nodiscard]] bool cut_off() const { return !current() && clock_.now_ms() > in_touch_until_ms(); }
   [[nodiscard]] bool alive(node_id mate) const;
   /// Whom to ask for a base, best first.
   [[nodiscard]] std::vector<node_id> suppliers() const;
@@ -65,8 +74,11 @@ class heartbeats {
   subscriber_table audience_{clock_, peers_, time_};
   relay_selector choice_{clock_, view_, peers_, mates_};
   upstream_selector outside_{clock_, view_};
+  outage_survey survey_{clock_, peers_, view_};
+  absl::btree_map<node_id, millis> relays_in_touch_ms_;
   duty duty_ = duty::none;
   std::optional<millis> vouched_ms_;
+  millis current_since_ms_ = 0;
   std::optional<millis> vouch_passed_on_ms_;
 
   gossip_writer writer_{clock_, view_.self()};

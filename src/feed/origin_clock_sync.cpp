@@ -24,6 +24,11 @@ millis median(std::vector<millis> values) {
 
 }  // namespace
 
+prometheus::Gauge& clock_error_gauge() {
+  return util::gauge("touchline_clock_error_seconds",
+                     "How far this machine's clock is ahead of cluster time.");
+}
+
 origin_clock_sync::origin_clock_sync(util::scheduler& clock, rpc::transport& peers,
                                      const cluster::map_view& view, cluster::cluster_clock& time)
     : clock_(clock), peers_(peers), view_(view), time_(time) {
@@ -36,6 +41,7 @@ void origin_clock_sync::probe() {
   packet.mutable_clock_probe()->set_sent_ms(clock_.now_ms());
   send(peers_, other_origins(view_), packet);
   vote();
+  error_.Set(static_cast<double>(time_.wall_clock_error_ms().value_or(0)) / 1000);
   const std::string wrong = time_.now_ms() ? problem() : "";
   if (std::exchange(was_wrong_, !wrong.empty()) == was_wrong_) {
     return;

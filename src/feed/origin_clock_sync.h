@@ -13,11 +13,15 @@
 
 #include "cluster/cluster_clock.h"
 #include "feed/packets.h"
+#include "util/metrics.h"
 
 namespace touchline::feed {
 
 /// Clocks that differ by no more than this agree.
 constexpr millis clock_tolerance_ms = 2000;
+
+/// Edges export it too.
+prometheus::Gauge& clock_error_gauge();
 
 class origin_clock_sync {
  public:
@@ -51,6 +55,7 @@ class origin_clock_sync {
   absl::btree_map<node_id, peer_clock> peer_clocks_;
   std::optional<millis> step_seen_ms_;  // since when a majority has agreed on another time
   bool was_wrong_ = false;
+  prometheus::Gauge& error_ = clock_error_gauge();
   util::timer probes_{clock_};
 };
 

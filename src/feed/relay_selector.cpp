@@ -13,6 +13,8 @@ constexpr std::uint64_t rounds_a_probe = 5;
 /// Machines that start together take this long to reach each other.
 constexpr std::uint64_t rounds_to_start = 10;
 constexpr millis longest_punctual_round_ms = heartbeat_period_ms * 3 / 2;
+/// Enough that two are left when two are lost, and few enough to keep connections to.
+constexpr std::size_t nearby_sites = 4;
 
 }  // namespace
 
@@ -20,6 +22,20 @@ std::vector<node_id> relay_order(const cluster::map_view& view, site_id site) {
   std::vector<node_id> order = view.machines_of(site);
   std::ranges::stable_sort(order, {}, [&](node_id id) { return view.node(id).state(); });
   return order;
+}
+
+std::vector<std::vector<node_id>> nearby_relay_orders(const cluster::map_view& view) {
+  std::vector<std::vector<node_id>> sites;
+  for (const site_id site : cluster::sites_near(view.map(), view.own_site())) {
+    std::vector<node_id> order = relay_order(view, site);
+    if (!order.empty() && view.node(order.front()).state() != cluster::dead) {
+      sites.push_back(std::move(order));
+    }
+    if (sites.size() == nearby_sites) {
+      break;
+    }
+  }
+  return sites;
 }
 
 void relay_selector::next_round() {

@@ -22,6 +22,9 @@ constexpr millis alive_ms = 1000;
 /// The site's machines in the order that they take on relaying: active, then draining, then dead.
 std::vector<node_id> relay_order(const cluster::map_view& view, site_id site);
 
+/// The relay order of each of the few nearest sites that are not dead, nearest first.
+std::vector<std::vector<node_id>> nearby_relay_orders(const cluster::map_view& view);
+
 class relay_selector {
  public:
   relay_selector(const util::scheduler& clock, const cluster::map_view& view, const rpc::transport& peers,

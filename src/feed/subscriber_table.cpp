@@ -48,12 +48,16 @@ std::vector<node_id> subscriber_table::wanting_updates() const {
   return nodes;
 }
 
-void subscriber_table::send_beat(node_id to, wire::packet& packet, std::optional<millis> vouched_ms) {
+void subscriber_table::send_beat(node_id to, wire::packet& packet, std::optional<millis> vouched_ms,
+                                 std::optional<millis> in_touch_ms) {
   const listener& known = at(to);
   wire::beat& beat = *packet.mutable_down();
   beat.set_incarnation(known.incarnation);
   if (vouched_ms) {
     beat.set_vouched_ms(*vouched_ms + known.ahead_ms);
+  }
+  if (in_touch_ms) {
+    beat.set_in_touch_ms(*in_touch_ms + known.ahead_ms);
   }
   if (const std::optional<cluster::offset_bounds> offset = time_.offset()) {
     beat.mutable_time()->set_earliest_ms(clock_.now_ms() + offset->min_ms);

@@ -43,8 +43,9 @@ class subscriber_table {
   /// The node must have been admitted.
   [[nodiscard]] const listener& at(node_id node) const { return listeners_.at(node); }
 
-  /// Addresses the packet's beat to one listener and sends it. `vouched_ms` is by this node's clock.
-  void send_beat(node_id to, wire::packet& packet, std::optional<millis> vouched_ms);
+  /// Addresses the packet's beat to one listener and sends it. The times are by this node's clock.
+  void send_beat(node_id to, wire::packet& packet, std::optional<millis> vouched_ms,
+                 std::optional<millis> in_touch_ms = {});
 
  private:
   const util::scheduler& clock_;

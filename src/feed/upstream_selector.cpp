@@ -10,8 +10,6 @@ namespace {
 constexpr millis vouching_ms = 450;
 constexpr std::uint64_t rounds_to_connect = 3;
 constexpr int neighbour_patience_rounds = 4;
-/// Enough to outlast two lost sites, and few enough that losing every origin opens few connections.
-constexpr std::size_t sites_to_try = 4;
 
 }  // namespace
 
@@ -40,16 +38,7 @@ void upstream_selector::choose_neighbour(bool standby) {
   if (neighbour_ && ++neighbour_silence_ < neighbour_patience_rounds) {
     return;
   }
-  std::vector<std::vector<node_id>> sites;
-  for (const site_id site : cluster::sites_near(view_.map(), view_.own_site())) {
-    std::vector<node_id> order = relay_order(view_, site);
-    if (!order.empty() && view_.node(order.front()).state() != cluster::dead) {
-      sites.push_back(std::move(order));
-    }
-    if (sites.size() == sites_to_try) {
-      break;
-    }
-  }
+  const std::vector<std::vector<node_id>> sites = nearby_relay_orders(view_);
   neighbour_silence_ = 0;
   neighbour_.reset();
   if (!sites.empty()) {
