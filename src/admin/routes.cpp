@@ -6,7 +6,6 @@
 
 #include "admin/assets.h"
 #include "admin/totals_json.h"
-#include "auth/member_token.h"
 #include "overlay/catalogue.h"
 #include "util/bytes.h"
 #include "util/json.h"
@@ -70,9 +69,9 @@ path_parts split_path(std::string_view path) {
   return parts;
 }
 
-bool authorise(const http::request& request, const http::response_handle& reply, std::string_view token,
-               std::string_view whose) {
-  if (!token.empty() && util::same_secret(request.bearer(), token)) {
+bool authorise(const http::request& request, const http::response_handle& reply,
+               const cluster::accepted_tokens& token, std::string_view whose) {
+  if (token.accepts(request.bearer())) {
     return true;
   }
   reply.problem(
@@ -81,12 +80,17 @@ bool authorise(const http::request& request, const http::response_handle& reply,
   return false;
 }
 
+bool authorise_read(const http::request& request, const http::response_handle& reply,
+                    const cluster::keys& secrets) {
+  return secrets.monitor_token.accepts(request.bearer()) ||
+         authorise(request, reply, secrets.operator_token, "operator or monitor");
+}
+
 void routes::handle(const http::request& request, http::response_handle reply) {
   const path_parts path = split_path(request.path);
   const bool of_match = path.size() >= 3 && path[0] == "v1" && path[1] == "matches";
   const bool impressions = of_match && (path.size() == 4 || path.size() == 5) && path[3] == "impressions";
   const auto page = path.size() == 2 && path[0] == "ui" ? find_asset(path[1]) : std::nullopt;
-  const auto by_operator = [&] { return authorise(request, reply, secrets_.operator_token, "operator"); };
   if (request.verb != http::method::get) {
     reply.problem(
         404,
@@ -101,7 +105,7 @@ void routes::handle(const http::request& request, http::response_handle reply) {
     catalogue(request, path[2], reply);
   } else if (!impressions && request.path != "/metrics" && request.path != "/v1/status") {
     reply.problem(404, "This node has no such route. Check the path against the API reference.");
-  } else if (!by_operator()) {
+  } else if (!authorise_read(request, reply, secrets_)) {
     return;
   } else if (request.path == "/metrics") {
     reply.respond({.content_type = "text/plain; version=0.0.4; charset=utf-8", .body = util::metrics_text()});
@@ -115,14 +119,16 @@ void routes::handle(const http::request& request, http::response_handle reply) {
 }
 
 void routes::catalogue(const http::request& request, std::string_view name, http::response_handle reply) {
-  const auto fault = auth::member_token_fault(request.bearer(), secrets_.member_secret);
-  if (fault && !util::same_secret(request.bearer(), secrets_.operator_token)) {
-    reply.problem(401, *fault, "WWW-Authenticate: Bearer\r\n");
-    return;
+  const auto serve = [this, name = std::string(name), reply] {
+    node_.with_match(name, reply, [reply](const model::match_info& match) {
+      reply.json(200, overlay::catalogue_json(match.choices()));
+    });
+  };
+  if (secrets_.operator_token.accepts(request.bearer()) || secrets_.monitor_token.accepts(request.bearer())) {
+    serve();
+  } else {
+    members_.authorise(request.bearer(), name, reply, [serve](const auth::member& /*member*/) { serve(); });
   }
-  node_.with_match(name, reply, [reply](const model::match_info& match) {
-    reply.json(200, overlay::catalogue_json(match.choices()));
-  });
 }
 
 void routes::totals(const http::request& request, std::string_view name, http::response_handle reply) {

@@ -6,6 +6,7 @@
 #include <functional>
 #include <string_view>
 
+#include "auth/sign_in.h"
 #include "cluster/cluster_clock.h"
 #include "cluster/config/settings.h"
 #include "http/http_server.h"
@@ -20,8 +21,11 @@ using path_parts = absl::InlinedVector<std::string_view, 6>;
 path_parts split_path(std::string_view path);
 
 /// Answers 401 and returns false unless the request carries `token`. `whose` is "operator" or "publisher".
-bool authorise(const http::request& request, const http::response_handle& reply, std::string_view token,
-               std::string_view whose);
+bool authorise(const http::request& request, const http::response_handle& reply,
+               const cluster::accepted_tokens& token, std::string_view whose);
+/// The same for a request that changes nothing, which the monitor's token may make as well as the operator's.
+bool authorise_read(const http::request& request, const http::response_handle& reply,
+                    const cluster::keys& secrets);
 
 /// What the routes need to know of the node that serves them.
 struct node_facts {
@@ -40,8 +44,8 @@ struct node_facts {
 
 class routes {
  public:
-  routes(const cluster::keys& secrets, sessions::accounts& accounts, node_facts node)
-      : secrets_(secrets), accounts_(accounts), node_(std::move(node)) {}
+  routes(const cluster::keys& secrets, auth::sign_in& members, sessions::accounts& accounts, node_facts node)
+      : secrets_(secrets), members_(members), accounts_(accounts), node_(std::move(node)) {}
 
   /// The last resort of a node's handler: whatever is not one of these routes gets 404.
   void handle(const http::request& request, http::response_handle reply);
@@ -52,6 +56,7 @@ class routes {
   void runs(std::string_view name, std::string_view session_text, http::response_handle reply);
 
   const cluster::keys& secrets_;
+  auth::sign_in& members_;
   sessions::accounts& accounts_;
   node_facts node_;
 };

@@ -2,10 +2,9 @@
 
 #include <sodium.h>
 
+#include <algorithm>
 #include <array>
 #include <boost/endian/arithmetic.hpp>
-#include <cstring>
-#include <stdexcept>
 
 #include "util/bytes.h"
 
@@ -19,15 +18,17 @@ using boost::endian::big_uint56_t;
 using boost::endian::big_uint64_t;
 using mac = std::array<unsigned char, crypto_shorthash_siphashx24_BYTES>;
 
-constexpr std::uint8_t format = 1;
-constexpr std::size_t key_bytes = crypto_shorthash_siphashx24_KEYBYTES;
-// Each kind of credential has its own half of the key, so one can never pass for the other.
-constexpr std::size_t token_key_at = 0;
-constexpr std::size_t receipt_key_at = key_bytes;
+constexpr std::uint8_t receipt_format = 1;
+/// A token is `token_fields`, then from format 2 `member_fields` and any `sponsor_field`s, then the MAC.
+constexpr std::uint8_t token_format = 2;
+
+/// Each kind of credential has its own half of a key, so one can never pass for the other.
+enum class key_half : std::uint8_t { token = 0, receipt = crypto_shorthash_siphashx24_KEYBYTES };
 
 // These are unaligned and unpadded: their bytes are the format.
 struct session_fields {
-  explicit session_fields(const session_id& id = {})
+  session_fields() = default;
+  explicit session_fields(const session_id& id)
       : shard(id.shard), random_high(id.random_high), random_low(id.random_low) {}
   big_uint32_t shard;
   big_uint32_t random_high;
@@ -35,15 +36,22 @@ struct session_fields {
 };
 
 struct token_fields {
-  std::uint8_t version = format;
+  std::uint8_t format = token_format;
   session_fields session;
   big_uint32_t match = 0;
   big_uint16_t nearest_site = 0;
   big_uint48_t first_choice = 0;
 };
 
+struct member_fields {
+  big_uint32_t first_receipt = 0;
+  big_uint64_t member = 0;
+};
+
+using sponsor_field = big_uint48_t;
+
 struct receipt_fields {
-  std::uint8_t version = format;
+  std::uint8_t format = receipt_format;
   big_uint32_t segment = 0;
   big_uint16_t sponsor = 0;
   big_uint56_t preference_version = 0;
@@ -55,82 +63,114 @@ struct bound_receipt {
   receipt_fields receipt;
 };
 
-template <class Fields>
-struct sealed {
-  Fields fields;
+struct signed_receipt {
+  receipt_fields fields;
   mac signature{};
 };
 
+static_assert(8 * sizeof(sponsor_field) == sponsor_filter::hash_bits);
+static_assert((sizeof(token_fields) + sizeof(mac)) % 3 == 0 && sizeof(member_fields) % 3 == 0 &&
+                  sizeof(sponsor_field) % 3 == 0 && sizeof(signed_receipt) % 3 == 0,
+              "whole base64 groups, so that there is one spelling");
+
 template <class Fields>
-mac sign(const Fields& fields, const std::string& key, std::size_t key_at) {
+std::string_view bytes_of(const Fields& fields) {
+  return {reinterpret_cast<const char*>(&fields), sizeof fields};
+}
+
+/// Removes them from the front of `bytes`. They are all zero past its end.
+template <class Fields>
+Fields take(std::string_view& bytes) {
+  Fields fields{};
+  bytes.remove_prefix(bytes.copy(reinterpret_cast<char*>(&fields), sizeof fields));
+  return fields;
+}
+
+mac sign(std::string_view bytes, const std::string& key, key_half half) {
   mac signature{};
-  crypto_shorthash_siphashx24(signature.data(), reinterpret_cast<const unsigned char*>(&fields),
-                              sizeof fields, reinterpret_cast<const unsigned char*>(&key[key_at]));
+  crypto_shorthash_siphashx24(signature.data(), reinterpret_cast<const unsigned char*>(bytes.data()),
+                              bytes.size(),
+                              reinterpret_cast<const unsigned char*>(&key[static_cast<std::size_t>(half)]));
   return signature;
 }
 
-bool same(const mac& a, const mac& b) {
-  return crypto_verify_16(a.data(), b.data()) == 0;
+bool is_signed(std::string_view bytes, const mac& signature, const std::vector<std::string>& keys,
+               key_half half) {
+  return std::ranges::any_of(keys, [&](const std::string& key) {
+    return crypto_verify_16(sign(bytes, key, half).data(), signature.data()) == 0;
+  });
 }
 
-template <class Fields>
-std::string encode(const sealed<Fields>& value) {
-  return util::to_base64url({reinterpret_cast<const char*>(&value), sizeof value});
-}
-
-template <class Fields>
-std::optional<sealed<Fields>> decode(std::string_view text) {
-  static_assert(sizeof(sealed<Fields>) % 3 == 0, "whole base64 groups, so that there is one spelling");
-  sealed<Fields> value;
-  const auto bytes = text.size() == sizeof value / 3 * 4 ? util::from_base64url(text) : std::nullopt;
-  if (!bytes || bytes->size() != sizeof value) {
-    return std::nullopt;
-  }
-  std::memcpy(static_cast<void*>(&value), bytes->data(), sizeof value);
-  return value.fields.version == format ? std::optional(value) : std::nullopt;
+/// Empty unless the text is whole groups of base64url, and nothing else.
+std::string decode(std::string_view text) {
+  std::string bytes = util::from_base64url(text).value_or("");
+  bytes.resize(4 * bytes.size() == 3 * text.size() ? bytes.size() : 0);
+  return bytes;
 }
 
 }  // namespace
 
-credentials::credentials(std::string key) : key_(std::move(key)) {
-  if (key_.size() != 2 * key_bytes) {
-    throw std::invalid_argument("the session key must be 32 bytes");
-  }
-}
-
 std::string credentials::token_for(const session_claims& session) const {
-  const token_fields fields{format, session_fields(session.session), session.match,
-                            static_cast<std::uint16_t>(session.nearest_site), session.first_choice.packed()};
-  return encode(sealed<token_fields>{fields, sign(fields, key_, token_key_at)});
+  std::string bytes(bytes_of(token_fields{token_format, session_fields(session.session), session.match,
+                                          static_cast<std::uint16_t>(session.nearest_site),
+                                          session.first_choice.packed()}));
+  bytes += bytes_of(member_fields{session.first_receipt, session.member});
+  for (const std::uint64_t hash : session.sponsors.name_hashes) {
+    bytes += bytes_of(sponsor_field(hash));
+  }
+  bytes += bytes_of(sign(bytes, keys_.front(), key_half::token));
+  return util::to_base64url(bytes);
 }
 
 std::optional<session_claims> credentials::read_token(std::string_view token) const {
-  const auto read = decode<token_fields>(token);
-  if (!read || !same(read->signature, sign(read->fields, key_, token_key_at))) {
+  const std::string bytes = decode(token);
+  if (bytes.size() < sizeof(token_fields) + sizeof(mac)) {
     return std::nullopt;
   }
-  const token_fields& fields = read->fields;
-  return session_claims{{fields.session.shard, fields.session.random_high, fields.session.random_low},
-                        fields.match,
-                        fields.nearest_site,
-                        combination::unpack(fields.first_choice)};
+  std::string_view body = std::string_view(bytes).substr(0, bytes.size() - sizeof(mac));
+  std::string_view signature = std::string_view(bytes).substr(body.size());
+  if (!is_signed(body, take<mac>(signature), keys_, key_half::token)) {
+    return std::nullopt;
+  }
+  const auto fields = take<token_fields>(body);
+  if (fields.format > token_format) {
+    return std::nullopt;
+  }
+  const auto of_member = take<member_fields>(body);
+  session_claims claims{
+      .session = {fields.session.shard, fields.session.random_high, fields.session.random_low},
+      .match = fields.match,
+      .nearest_site = fields.nearest_site,
+      .first_choice = combination::unpack(fields.first_choice),
+      .first_receipt = of_member.first_receipt,
+      .member = of_member.member};
+  while (!body.empty()) {
+    claims.sponsors.name_hashes.push_back(take<sponsor_field>(body));
+  }
+  return claims;
 }
 
 void credentials::append_receipt(std::string& out, const session_id& session,
                                  const sessions::impression& seen) const {
-  const receipt_fields fields{format, seen.segment, seen.sponsor, seen.version};
-  out += encode(sealed<receipt_fields>{
-      fields, sign(bound_receipt{session_fields(session), fields}, key_, receipt_key_at)});
+  const receipt_fields fields{receipt_format, seen.segment, seen.sponsor, seen.version};
+  const mac signature =
+      sign(bytes_of(bound_receipt{session_fields(session), fields}), keys_.front(), key_half::receipt);
+  out += util::to_base64url(bytes_of(signed_receipt{fields, signature}));
 }
 
 std::optional<sessions::impression> credentials::read_receipt(const session_id& session,
                                                               std::string_view receipt) const {
-  const auto read = decode<receipt_fields>(receipt);
-  if (!read || !same(read->signature,
-                     sign(bound_receipt{session_fields(session), read->fields}, key_, receipt_key_at))) {
+  const std::string bytes = decode(receipt);
+  if (bytes.size() != sizeof(signed_receipt)) {
     return std::nullopt;
   }
-  return sessions::impression{read->fields.segment, read->fields.sponsor, read->fields.preference_version};
+  std::string_view rest = bytes;
+  const auto [fields, signature] = take<signed_receipt>(rest);
+  if (fields.format != receipt_format || !is_signed(bytes_of(bound_receipt{session_fields(session), fields}),
+                                                    signature, keys_, key_half::receipt)) {
+    return std::nullopt;
+  }
+  return sessions::impression{fields.segment, fields.sponsor, fields.preference_version};
 }
 
 }  // namespace touchline::auth

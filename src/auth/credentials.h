@@ -1,10 +1,11 @@
 // The two things that a viewer holds and cannot forge: the token in its session's URL, and receipts.
-// Both are a few fields and a 128-bit MAC under the cluster's key, so any edge can check them with no lookup.
+// Both are a few fields and a 128-bit MAC under the session key, so any edge can check them with no lookup.
 #pragma once
 
 #include <optional>
 #include <string>
 #include <string_view>
+#include <vector>
 
 #include "model/types.h"
 #include "sessions/session_store.h"
@@ -13,8 +14,9 @@ namespace touchline::auth {
 
 class credentials {
  public:
-  /// `key` is 32 bytes.
-  explicit credentials(std::string key);
+  /// The keys are 32 bytes each. The first signs, and any is accepted. The list may change between calls.
+  explicit credentials(const std::vector<std::string>& keys) : keys_(keys) {}
+  explicit credentials(std::vector<std::string>&&) = delete;
 
   [[nodiscard]] std::string token_for(const session_claims& session) const;
   [[nodiscard]] std::optional<session_claims> read_token(std::string_view token) const;
@@ -25,7 +27,7 @@ class credentials {
                                                                  std::string_view receipt) const;
 
  private:
-  std::string key_;
+  const std::vector<std::string>& keys_;
 };
 
 }  // namespace touchline::auth

@@ -1,46 +1,212 @@
 #include "auth/member_token.h"
 
+#include <fmt/format.h>
+
 #include <algorithm>
-#include <cctype>
-#include <jwt/jwt.hpp>
+#include <boost/endian/conversion.hpp>
+
+#include "util/bytes.h"
+#include "util/json.h"
 
 namespace touchline::auth {
+namespace {
 
-std::optional<std::string_view> member_token_fault(std::string_view token, const std::string& secret) {
-  constexpr std::size_t longest = 4096;
-  constexpr std::string_view not_valid =
-      "The member token is not a JWT signed with HS256 under this cluster's member secret. Sign in again.";
-  if (token.empty()) {
-    return "There is no member token. Send it as 'Authorization: Bearer TOKEN'.";
-  }
-  // The library trusts its input to be base64url, and to have a signature.
-  const auto allowed = [](unsigned char c) {
-    return std::isalnum(c) != 0 || c == '-' || c == '_' || c == '.';
-  };
-  if (token.size() > longest || !std::ranges::all_of(token, allowed) || std::ranges::count(token, '.') != 2 ||
-      token.ends_with('.')) {
-    return not_valid;
-  }
-  try {
-    std::error_code error;
-    const auto decoded = jwt::decode(std::string(token), jwt::params::algorithms({"HS256"}), error,
-                                     jwt::params::secret(secret), jwt::params::verify(true));
-    if (error == jwt::VerificationErrc::TokenExpired) {
-      return "The member token has expired. Sign in again.";
-    }
-    if (error || decoded.header().algo() != jwt::algorithm::HS256) {
-      return not_valid;
-    }
-    if (!decoded.payload().has_claim("sub") || !decoded.payload().has_claim("exp")) {
-      return "The member token lacks a claim. It needs both 'sub' and 'exp'.";
-    }
-    if (decoded.payload().get_claim_value<double>("exp") < 0) {  // the library reads it as unsigned
-      return not_valid;
-    }
+using util::json;
+using check = std::optional<token_fault>;
+
+constexpr std::size_t max_token_bytes = 8192;
+constexpr std::size_t max_shown_bytes = 120;
+/// As seconds this is the year 5138, and as milliseconds 1973.
+constexpr double max_numeric_date = 1e11;
+/// A token is used the moment it is issued, and the provider's clock may be a little ahead.
+constexpr double not_before_leeway_s = 60;
+
+struct parsed_token {
+  json header;
+  json claims;
+  std::string_view signed_text;
+  std::string signature;
+};
+
+template <class... Values>
+token_fault fault(fmt::format_string<Values...> cause, Values&&... values) {
+  return {fmt::format(cause, std::forward<Values>(values)...)};
+}
+
+std::string shown(const json& value) {
+  return util::dump(value).substr(0, max_shown_bytes);
+}
+
+json field(const json& object, const char* name) {
+  return object.value(name, json());
+}
+
+std::optional<parsed_token> parse(std::string_view token) {
+  if (std::ranges::count(token, '.') != 2) {
     return std::nullopt;
-  } catch (const std::exception&) {  // a claim of the wrong type
-    return not_valid;
   }
+  const auto object_in = [](std::string_view part) {
+    return util::parse_json(util::from_base64url(part).value_or("")).value_or(nullptr);
+  };
+  const std::string_view signed_text = token.substr(0, token.rfind('.'));
+  parsed_token parsed{object_in(signed_text.substr(0, signed_text.find('.'))),
+                      object_in(signed_text.substr(signed_text.find('.') + 1)), signed_text,
+                      util::from_base64url(token.substr(signed_text.size() + 1)).value_or("")};
+  return parsed.header.is_object() && parsed.claims.is_object() ? std::optional(parsed) : std::nullopt;
+}
+
+check check_secret_signature(const parsed_token& token, const token_rules& rules) {
+  for (const std::string& secret : rules.secrets) {
+    if (util::same_secret(util::hmac_sha256(secret, token.signed_text), token.signature)) {
+      return std::nullopt;
+    }
+  }
+  return fault("The member token is not signed with this cluster's member secret. Sign in again.");
+}
+
+check check_public_signature(const parsed_token& token, const token_rules& rules) {
+  const json algorithm = field(token.header, "alg");
+  const json key_id = field(token.header, "kid");
+  if (rules.settings.jwks_url.empty()) {
+    return fault("The member token is signed with {}, which needs jwks_url under [sign_in] in the settings.",
+                 shown(algorithm));
+  }
+  bool named = false;
+  for (const public_key& key : rules.public_keys) {
+    if (algorithm == key.algorithm && (key_id.is_null() || key_id == key.id)) {
+      if (key.verifies(token.signed_text, token.signature)) {
+        return std::nullopt;
+      }
+      named = !key_id.is_null();
+    }
+  }
+  if (named) {
+    return fault("The member token's signature does not match the key {}. Sign in again.", shown(key_id));
+  }
+  return token_fault{fmt::format("The identity provider has no {} key with the member token's 'kid', {}, "
+                                 "that matches its signature. Sign in again.",
+                                 shown(algorithm), shown(key_id)),
+                     true};
+}
+
+check check_signature(const parsed_token& token, const token_rules& rules) {
+  const json algorithm = field(token.header, "alg");
+  if (token.header.contains("crit")) {
+    return fault("The member token's 'crit' header asks for an extension that is not supported.");
+  }
+  if (algorithm == "HS256") {
+    return check_secret_signature(token, rules);
+  }
+  if (algorithm == "RS256" || algorithm == "ES256") {
+    return check_public_signature(token, rules);
+  }
+  return fault("The member token's algorithm is {}. Sign it with HS256, RS256 or ES256.", shown(algorithm));
+}
+
+/// A provider signs tokens for other services too, so its tokens must name both. The member secret is this
+/// cluster's own, so a token under it may leave them out.
+check check_parties(const parsed_token& token, const token_rules& rules) {
+  const bool required = field(token.header, "alg") != "HS256";
+  const cluster::sign_in_settings& wanted = rules.settings;
+  const json issuer = field(token.claims, "iss");
+  if (!wanted.issuer.empty() && (required || !issuer.is_null()) && issuer != wanted.issuer) {
+    return fault("The member token's issuer ('iss') is {}, and this service accepts {}.", shown(issuer),
+                 shown(wanted.issuer));
+  }
+  const json audience = field(token.claims, "aud");
+  // A value that is not a list iterates as itself.
+  if ((required || !audience.is_null()) &&
+      std::find(audience.begin(), audience.end(), wanted.audience) == audience.end()) {
+    return fault(
+        "The member token's audience ('aud') is {}, and this service is {}. Use a token made for "
+        "it, or set audience under [sign_in].",
+        shown(audience), shown(wanted.audience));
+  }
+  return std::nullopt;
+}
+
+check check_times(const parsed_token& token, const token_rules& rules) {
+  const json expiry = field(token.claims, "exp");
+  const json not_before = token.claims.value("nbf", json(0));
+  for (const auto& [name, time] : {std::pair("exp", expiry), std::pair("nbf", not_before)}) {
+    if (!time.is_number()) {
+      return fault("The member token's '{}' is {}. It must be a number: Unix time in seconds.", name,
+                   time.is_null() ? "missing" : shown(time));
+    }
+    if (time.get<double>() >= max_numeric_date) {
+      return fault("The member token's '{}' is {}, which looks like milliseconds. Give Unix time in seconds.",
+                   name, shown(time));
+    }
+  }
+  const double now_s = static_cast<double>(rules.now_ms) / 1000;
+  if (expiry.get<double>() <= now_s) {
+    return fault("The member token has expired. Sign in again.");
+  }
+  if (not_before.get<double>() > now_s + not_before_leeway_s) {
+    return fault("The member token is not valid yet: its 'nbf' is in the future.");
+  }
+  return std::nullopt;
+}
+
+check read_list(const json& claims, const char* name, allow_list& into) {
+  const json list = field(claims, name);
+  if (list.is_null()) {
+    return std::nullopt;
+  }
+  if (list.is_object() || !std::ranges::all_of(list, &json::is_string)) {
+    return fault("The member token's '{}' must be a list of names.", name);
+  }
+  into.emplace(list.begin(), list.end());
+  return std::nullopt;
+}
+
+std::variant<member, token_fault> read_member(const json& claims, const token_rules& rules) {
+  const json subject = field(claims, "sub");
+  if (!(subject.is_string() || subject.is_number_integer()) || subject == "") {
+    return fault("The member token has no 'sub'. It must be the member's id, as text.");
+  }
+  member found{.id = member_id_of(rules.cluster_id,
+                                  subject.is_string() ? subject.get<std::string>() : util::dump(subject))};
+  for (const auto& [name, list] : {std::pair("matches", &found.matches), {"sponsors", &found.sponsors}}) {
+    if (const check failed = read_list(claims, name, *list)) {
+      return *failed;
+    }
+  }
+  if (found.sponsors && found.sponsors->size() > sponsor_filter::max_names) {
+    return fault("The member token lists over {} sponsors. List fewer.", sponsor_filter::max_names);
+  }
+  return found;
+}
+
+}  // namespace
+
+bool allows(const allow_list& list, std::string_view name) {
+  return !list || std::ranges::find(*list, name) != list->end();
+}
+
+std::variant<member, token_fault> read_member_token(std::string_view token, const token_rules& rules) {
+  if (token.empty()) {
+    return fault("There is no member token. Send it as 'Authorization: Bearer TOKEN'.");
+  }
+  if (token.size() > max_token_bytes) {
+    return fault("The member token is over {} bytes. Leave out the claims that are not needed.",
+                 max_token_bytes);
+  }
+  const std::optional<parsed_token> parsed = parse(token);
+  if (!parsed) {
+    return fault("The member token is not a JWT: three parts in base64url, joined by dots. Sign in again.");
+  }
+  for (const auto step : {check_signature, check_parties, check_times}) {
+    if (const check failed = step(*parsed, rules)) {
+      return *failed;
+    }
+  }
+  return read_member(parsed->claims, rules);
+}
+
+member_id member_id_of(std::string_view cluster_id, std::string_view subject) {
+  const std::string digest = util::hmac_sha256(cluster_id, subject);
+  return boost::endian::load_big_u64(reinterpret_cast<const unsigned char*>(digest.data())) | 1U;
 }
 
 }  // namespace touchline::auth

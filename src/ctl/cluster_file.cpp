@@ -42,7 +42,8 @@ node_record parse_node(const json& entry) {
 }
 
 cluster_file parse_cluster(const json& stored) {
-  cluster_file file{stored.at("publisher_token"), stored.at("operator_token"), stored.at("member_secret"),
+  cluster_file file{stored.at("publisher_token"),      stored.at("operator_token"),
+                    stored.value("monitor_token", ""), stored.at("member_secret"),
                     stored.value("settings_file", ""), stored.value("ca_file", "")};
   for (const json& site : stored.value("sites", json::array())) {
     file.sites.push_back({site.at("name"), site.at("x"), site.at("y")});
@@ -91,18 +92,20 @@ cluster_file read_cluster_file(const std::filesystem::path& path) {
   }
   const std::string text = util::read_file(file);
   try {
-    return parse_cluster(json::parse(text));
+    cluster_file cluster = parse_cluster(json::parse(text));
+    if (!cluster.ca_file.empty()) {
+      cluster.ca_file = std::filesystem::absolute(file).parent_path() / cluster.ca_file;
+    }
+    return cluster;
   } catch (const std::exception& error) {
     throw std::runtime_error(fmt::format("{} is not a cluster.json: {}", file, error.what()));
   }
 }
 
 void write_cluster_file(const std::filesystem::path& path, const cluster_file& contents) {
-  json stored{{"publisher_token", contents.publisher_token},
-              {"operator_token", contents.operator_token},
-              {"member_secret", contents.member_secret},
-              {"settings_file", contents.settings_file},
-              {"ca_file", contents.ca_file}};
+  json stored{{"publisher_token", contents.publisher_token}, {"operator_token", contents.operator_token},
+              {"monitor_token", contents.monitor_token},     {"member_secret", contents.member_secret},
+              {"settings_file", contents.settings_file},     {"ca_file", contents.ca_file}};
   for (const site_record& site : contents.sites) {
     stored["sites"].push_back({{"name", site.name}, {"x", site.x}, {"y", site.y}});
   }

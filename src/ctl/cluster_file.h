@@ -36,6 +36,7 @@ struct site_record {
 struct cluster_file {
   std::string publisher_token;
   std::string operator_token;
+  std::string monitor_token;  // can only read
   std::string member_secret;
   std::string settings_file;
   std::string ca_file;             // to trust for HTTPS; empty for the system's authorities

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <limits>
 
+#include "cluster/config/host_certificates.h"
 #include "cluster/config/keys.h"
 #include "util/files.h"
 
@@ -64,14 +65,19 @@ void create_cluster(const cluster::settings_file& file) {
     }
   }
   cluster::generate_keys(file.resolve(file.keys_dir), etcd_hosts);
+  cluster::issue_host_certificates(file);
   util::write_file(file.path, to_toml(file));
 }
 
 cluster_file describe(const cluster::settings_file& file, const std::filesystem::path& program,
                       const std::filesystem::path& data_root) {
-  const cluster::keys secrets = cluster::read_keys(file.resolve(file.keys_dir)).secrets;
-  cluster_file described{secrets.publisher_token, secrets.operator_token, secrets.member_secret, file.path,
-                         file.resolve(file.ca_file)};
+  const cluster::client_secrets secrets = cluster::read_keys(file.resolve(file.keys_dir)).for_clients;
+  cluster_file described{.publisher_token = secrets.publisher_token,
+                         .operator_token = secrets.operator_token,
+                         .monitor_token = secrets.monitor_token,
+                         .member_secret = secrets.member_secret,
+                         .settings_file = file.path,
+                         .ca_file = cluster::trusted_authority(file)};
   for (const cluster::site_section& site : file.sites) {
     described.sites.push_back({site.name, site.x, site.y});
   }

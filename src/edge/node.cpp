@@ -42,7 +42,7 @@ class node {
                 }),
         feed_(feed::make_edge_feed(context)),
         ledger_(sessions::make_edge_sessions(context, *feed_)),
-        signer_(context.settings.secrets.session_key),
+        signer_(context.settings.secrets.session_keys),
         addresses_(context.view, signer_),
         seats_(context.loop, *ledger_),
         venue_(context.loop, *feed_, seats_, meter_.last(), segments_),
@@ -59,9 +59,11 @@ class node {
                    context.settings.threads, context.settings.cores},
                   meter_, server_),
         playlists_(services_),
+        joins_(services_),
         sessions_(services_),
-        operations_(context.settings.secrets, *ledger_, facts(context.time)),
-        router_(services_, context.settings.secrets, {segments_, playlists_, sessions_, operations_}) {
+        sign_in_(context),
+        operations_(context.settings.secrets, sign_in_, *ledger_, facts(context.time)),
+        router_(services_, sign_in_, {segments_, playlists_, joins_, sessions_, operations_}) {
     feed_->watch([this](const feed::match& match) {
       segments_.match_changed(match);
       playlists_.match_changed(match);
@@ -100,8 +102,8 @@ class node {
             .guests = std::move(guests),
             .segments_sent = meter_.segments_sent(),
             .plain_sent = meter_.plain_sent(),
-            .joins = sessions_.joins(),
-            .joins_refused = sessions_.joins_refused(),
+            .joins = joins_.joins(),
+            .joins_refused = joins_.joins_refused(),
             .current = feed_->current(),
             .cut_off = feed_->cut_off(),
             .feed_lag_ms = feed_lag_ms_};
@@ -122,7 +124,9 @@ class node {
   io::workers compositors_;
   segment_handler segments_;
   playlist_handler playlists_;
+  join_handler joins_;
   session_routes sessions_;
+  auth::sign_in sign_in_;
   admin::routes operations_;
   router router_;
 };

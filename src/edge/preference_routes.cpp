@@ -2,6 +2,7 @@
 
 #include <limits>
 
+#include "edge/join_handler.h"
 #include "edge/response_builder.h"
 #include "overlay/catalogue.h"
 #include "util/bytes.h"
@@ -50,6 +51,9 @@ void put_preferences(const edge_context& edge, const session_request& request) {
       overlay::parse_choice(request.match.info.choices(), request.http.body);
   if (!parsed.error.empty()) {
     request.reply.problem(parsed.status, parsed.error);
+    return;
+  }
+  if (!authorise_sponsor(request.session.sponsors, request.match, parsed.choice, request.reply)) {
     return;
   }
   sessions::change_request change{.choice = parsed.choice,

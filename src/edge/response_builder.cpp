@@ -47,7 +47,7 @@ http::response response_builder::segment(const viewer_slot& viewer, const feed::
   } else {
     json_ += "null";
   }
-  if (chosen && !plain) {
+  if (chosen && !plain && held.sealed.number() >= viewer.place.session.first_receipt) {
     json_ += R"(,"receipt":")";
     signer_.append_receipt(json_, session, {held.sealed.number(), chosen->choice.sponsor, chosen->version});
     json_ += '"';

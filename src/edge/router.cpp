@@ -2,7 +2,6 @@
 
 #include "admin/numbers.h"
 #include "admin/totals_json.h"
-#include "auth/member_token.h"
 #include "edge/availability.h"
 
 namespace touchline::edge {
@@ -95,13 +94,13 @@ void router::join(const http::request& request, std::string_view match, http::re
   if (reply.drop_if_abandoned()) {
     return;
   }
-  if (const auto fault = auth::member_token_fault(request.bearer(), secrets_.member_secret)) {
-    reply.problem(401, *fault, challenge);
-    return;
-  }
-  with_match(match, reply, [this, body = std::string(request.body), reply](const feed::match& found) {
-    to_.sessions.join(found, body, reply);
-  });
+  members_.authorise(
+      request.bearer(), match, reply,
+      [this, name = std::string(match), body = std::string(request.body), reply](const auth::member& member) {
+        with_match(name, reply, [this, member, body, reply](const feed::match& found) {
+          to_.joins.join(found, member, body, reply);
+        });
+      });
 }
 
 void router::of_session(const http::request& request, std::string_view rest, http::response_handle reply) {

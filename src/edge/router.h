@@ -2,7 +2,8 @@
 #pragma once
 
 #include "admin/routes.h"
-#include "cluster/config/settings.h"
+#include "auth/sign_in.h"
+#include "edge/join_handler.h"
 #include "edge/playlist_handler.h"
 #include "edge/segment_handler.h"
 #include "edge/session_routes.h"
@@ -14,12 +15,13 @@ class router {
   struct desks {
     segment_handler& segments;
     playlist_handler& playlists;
+    join_handler& joins;
     session_routes& sessions;
     admin::routes& operations;
   };
 
-  router(const edge_context& edge, const cluster::keys& secrets, desks to)
-      : edge_(edge), secrets_(secrets), to_(to) {}
+  router(const edge_context& edge, auth::sign_in& members, desks to)
+      : edge_(edge), members_(members), to_(to) {}
 
   void handle(const http::request& request, http::response_handle reply);
 
@@ -34,7 +36,7 @@ class router {
   void dispatch(const session_request& asked, std::string_view resource);
 
   edge_context edge_;
-  const cluster::keys& secrets_;
+  auth::sign_in& members_;
   desks to_;
 };
 

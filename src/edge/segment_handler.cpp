@@ -144,6 +144,9 @@ viewer_slot* segment_handler::admit(const session_request& asked, bool at_live_e
     viewer = &edge_.seated.take(asked.session, false);
     viewer->place.displaced = true;
   }
+  if (!viewer->has_come) {  // a reservation lacks the claims that are fixed after placement
+    viewer->place.session = asked.session;
+  }
   viewer->heard_ms = edge_.clock.now_ms();
   viewer->has_come = true;
   viewer->place.movable = !viewer->uses_playlist && (viewer->place.movable || asked.http.parameter("wait"));

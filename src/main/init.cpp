@@ -2,6 +2,7 @@
 
 #include <set>
 
+#include "cluster/config/host_certificates.h"
 #include "ctl/child_process.h"
 #include "ctl/cluster_layout.h"
 #include "ctl/host_plan.h"
@@ -20,6 +21,7 @@ struct init_options {
   std::vector<std::string> hosts;
   std::pair<double, double> rtt_ms{10, 80};
   bool add = false;
+  bool plain_http = false;
 };
 
 ctl::host_plan complete_plan(const init_options& options) {
@@ -52,6 +54,8 @@ cluster::settings_file create(const init_options& options, const ctl::host_plan&
       !std::ranges::all_of(file.nodes, cluster::is_loopback, &cluster::node_section::host)) {
     file.listen = "0.0.0.0";
   }
+  file.https = !options.plain_http && !file.listen.empty() && !cluster::is_loopback(file.listen) &&
+               file.certificate_file.empty();
   ctl::create_cluster(file);
   return file;
 }
@@ -69,6 +73,7 @@ cluster::settings_file extend(const ctl::host_plan& plan, const std::filesystem:
     text += to_toml(file.nodes[i]);
   }
   file = cluster::parse_settings_file(text, path);
+  cluster::issue_host_certificates(file);
   util::write_file(path, text);
   return file;
 }
@@ -76,6 +81,9 @@ cluster::settings_file extend(const ctl::host_plan& plan, const std::filesystem:
 /// The nodes of a cluster that runs on this host keep their pids.
 void record(const cluster::settings_file& file, const std::filesystem::path& path) {
   ctl::cluster_file described = ctl::describe(file, ctl::server_program());
+  if (file.ca_file.empty() && !described.ca_file.empty()) {  // so that the folder can be moved or copied
+    described.ca_file = std::filesystem::relative(described.ca_file, file.path.parent_path());
+  }
   if (std::filesystem::exists(path)) {
     for (const ctl::node_record& before : ctl::read_cluster_file(path).nodes) {
       std::ranges::replace_if(
@@ -128,6 +136,8 @@ void declare_new_cluster_options(CLI::App& app, init_options& options, CLI::Opti
                           "The hosts' path of a PEM chain, for HTTPS"),
            app.add_option("--key", file.key_file, "The hosts' path of its private key"),
            app.add_option("--ca", file.ca_file, "Its authority, if the system does not know it"),
+           app.add_flag("--plain-http", options.plain_http,
+                        "No HTTPS, for nodes behind a proxy that ends TLS (HTTPS unless on loopback)"),
            app.add_flag("--emulate-distance", file.emulate_distance,
                         "Delay messages between sites, to rehearse"),
        }) {

@@ -52,7 +52,9 @@ rpc::mesh_options mesh_options(const cluster::node_settings& settings, const clu
 
 /// Runs an edge or an origin until a signal stops it, or it learns of another store, which it then returns.
 std::optional<cluster::store_id> run_in_store(cluster::node_settings settings) {
-  settings.secrets.session_key = cluster::key_for_store(settings.secrets.session_key, settings.owner.store);
+  for (std::string& key : settings.secrets.session_keys) {
+    key = cluster::key_for_store(key, settings.owner.store);
+  }
   io::loop loop;
   bool signalled = false;
   for (const int signal : {SIGINT, SIGTERM}) {

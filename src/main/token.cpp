@@ -19,6 +19,9 @@ std::string token_for(const token_options& options) {
   if (options.kind == "member") {
     return ctl::mint_member_token(cluster.member_secret, options.subject, options.minutes * 60000);
   }
+  if (options.kind == "monitor") {
+    return cluster.monitor_token;
+  }
   return options.kind == "operator" ? cluster.operator_token : cluster.publisher_token;
 }
 
@@ -26,7 +29,7 @@ action declare(CLI::App& app) {
   auto options = std::make_shared<token_options>();
   add_cluster_option(app, options->cluster);
   app.add_option("kind", options->kind, "Whose token (member)")
-      ->check(CLI::IsMember({"member", "operator", "publisher"}));
+      ->check(CLI::IsMember({"member", "monitor", "operator", "publisher"}));
   app.add_option("--subject", options->subject, "The member's id (guest)");
   app.add_option("--minutes", options->minutes, "How long a member's token lasts (360)")
       ->check(CLI::Range(1, 525600));
@@ -39,7 +42,9 @@ action declare(CLI::App& app) {
   };
 }
 
-const command token("token", "Print a token: a new member's, the operator's or the publisher's", declare);
+const command token("token",
+                    "Print a token: a new member's, the monitor's, the operator's or the publisher's",
+                    declare);
 
 }  // namespace
 }  // namespace touchline::cli

@@ -5,6 +5,7 @@
 #include <cstdint>
 #include <utility>
 
+#include "model/sponsor_filter.h"
 #include "util/types.h"
 
 namespace touchline {
@@ -48,12 +49,19 @@ struct session_id {
   }
 };
 
+/// A hash of a member's `sub`. It is 0 in a session whose token does not say who joined.
+using member_id = std::uint64_t;
+
 /// All that a join fixes about a session. It travels, signed, in the session's URL.
 struct session_claims {
   session_id session;
   match_id match = 0;
   site_id nearest_site = 0;  // the site that got the join
   combination first_choice;  // the preferences at version 0
+  // Placement reserves a slot before these are known, so only the token has them.
+  segment_number first_receipt = 0;  // earlier segments have no receipt
+  member_id member = 0;
+  sponsor_filter sponsors;
 };
 
 }  // namespace touchline

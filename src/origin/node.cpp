@@ -42,7 +42,8 @@ class node {
         status_(context.loop, context.view, shipper_, [this] { return match_figures(); }),
         map_(context, etcd_, shipper_, [this](cluster::cluster_map& next) { return ledger_->revise(next); }),
         publishing_routes_(context.settings.secrets, publishing_.requests()),
-        operator_routes_(context.settings.secrets, *ledger_, facts()),
+        sign_in_(context),
+        operator_routes_(context.settings.secrets, sign_in_, *ledger_, facts()),
         server_(
             context.loop,
             {.listen = context.settings.listen,
@@ -117,6 +118,7 @@ class node {
   admin::origin_status status_;
   map_authority map_;
   publishing_routes publishing_routes_;
+  auth::sign_in sign_in_;
   admin::routes operator_routes_;
   http::http_server server_;
 };

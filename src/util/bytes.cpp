@@ -1,6 +1,7 @@
 #include "util/bytes.h"
 
 #include <absl/strings/escaping.h>
+#include <openssl/hmac.h>
 #include <openssl/sha.h>
 #include <sodium.h>
 #define XXH_INLINE_ALL
@@ -62,6 +63,13 @@ std::uint64_t random_u64() {
 std::string sha256(std::string_view bytes) {
   std::string digest(SHA256_DIGEST_LENGTH, '\0');
   SHA256(unsigned_data(bytes), bytes.size(), unsigned_buffer(digest));
+  return digest;
+}
+
+std::string hmac_sha256(std::string_view key, std::string_view bytes) {
+  std::string digest(SHA256_DIGEST_LENGTH, '\0');
+  HMAC(EVP_sha256(), key.data(), static_cast<int>(key.size()), unsigned_data(bytes), bytes.size(),
+       unsigned_buffer(digest), nullptr);
   return digest;
 }
 

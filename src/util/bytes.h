@@ -20,8 +20,9 @@ std::optional<std::string> from_base64url(std::string_view text);
 std::string random_bytes(std::size_t count);
 std::uint64_t random_u64();
 
-/// 32 bytes.
+/// Both give 32 bytes.
 std::string sha256(std::string_view bytes);
+std::string hmac_sha256(std::string_view key, std::string_view bytes);
 /// Takes the same time wherever the two differ.
 bool same_secret(std::string_view a, std::string_view b);
 

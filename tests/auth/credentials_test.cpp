@@ -5,8 +5,15 @@
 namespace touchline::auth {
 namespace {
 
-const credentials signer("0123456789abcdefghijklmnopqrstuv");
-const session_claims session{{4001, 0xdeadbeef, 0x0123456789abcdef}, 77, 39, {999, 27, 3}};
+const std::vector<std::string> keys{"0123456789abcdefghijklmnopqrstuv"};
+const credentials signer(keys);
+const session_claims session{{4001, 0xdeadbeef, 0x0123456789abcdef},
+                             77,
+                             39,
+                             {999, 27, 3},
+                             12,
+                             0xfedcba9876543211,
+                             {{1, 0xffffffffffff}}};
 
 std::string receipt_for(const session_id& id, const sessions::impression& seen) {
   std::string text;
@@ -14,13 +21,33 @@ std::string receipt_for(const session_id& id, const sessions::impression& seen) 
   return text;
 }
 
-TEST(credentials, a_token_carries_its_ticket) {
+TEST(credentials, a_token_carries_its_claims) {
   const auto read = signer.read_token(signer.token_for(session));
   ASSERT_TRUE(read);
   EXPECT_EQ(read->session, session.session);
   EXPECT_EQ(read->match, 77);
   EXPECT_EQ(read->nearest_site, 39);
   EXPECT_EQ(read->first_choice, session.first_choice);
+  EXPECT_EQ(read->first_receipt, 12);
+  EXPECT_EQ(read->member, session.member);
+  EXPECT_EQ(read->sponsors, session.sponsors);
+}
+
+TEST(credentials, a_token_of_format_1_has_no_limits) {
+  const auto read = signer.read_token("AQAAD6Herb7vASNFZ4mrze8AAABNACcD5wAbAAPx-j18SGE5X9BORoGRlA_3");
+  ASSERT_TRUE(read);
+  EXPECT_EQ(read->session, session.session);
+  EXPECT_EQ(read->first_choice, session.first_choice);
+  EXPECT_EQ(read->first_receipt, 0);
+  EXPECT_TRUE(read->sponsors.allows("aurora"));
+}
+
+TEST(credentials, both_keys_of_a_rotation_are_accepted) {
+  const std::vector<std::string> both{std::string(32, 'k'), keys.front()};
+  const credentials rotating(both);
+  EXPECT_TRUE(rotating.read_token(signer.token_for(session)));
+  EXPECT_TRUE(rotating.read_receipt(session.session, receipt_for(session.session, {1, 2, 3})));
+  EXPECT_FALSE(signer.read_token(rotating.token_for(session)));
 }
 
 TEST(credentials, a_receipt_carries_its_impression_for_one_session_only) {
@@ -52,7 +79,8 @@ TEST(credentials, any_changed_character_is_refused) {
 }
 
 TEST(credentials, another_clusters_are_refused) {
-  const credentials other(std::string(32, 'k'));
+  const std::vector<std::string> other_keys{std::string(32, 'k')};
+  const credentials other(other_keys);
   EXPECT_FALSE(other.read_token(signer.token_for(session)));
   EXPECT_FALSE(other.read_receipt(session.session, receipt_for(session.session, {1, 2, 3})));
 }

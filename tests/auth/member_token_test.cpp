@@ -1,61 +1,144 @@
 #include "auth/member_token.h"
 
-#include <gtest/gtest.h>
-#include <openssl/hmac.h>
+#include <gmock/gmock.h>
 
-#include "util/bytes.h"
+#include "support/jwt.h"
 
 namespace touchline::auth {
 namespace {
 
-const std::string secret = "the member secret";
-constexpr std::string_view hs256 = R"({"alg":"HS256","typ":"JWT"})";
-constexpr std::string_view claims = R"({"sub":"ana","exp":9999999999})";
+using ::testing::HasSubstr;
+using testing::hs256_token;
+using testing::provider_key;
+using util::json;
 
-std::string token(std::string_view header, std::string_view payload, const EVP_MD* digest = EVP_sha256(),
-                  const std::string& key = secret) {
-  const std::string text = util::to_base64url(header) + "." + util::to_base64url(payload);
-  std::string mac(EVP_MD_get_size(digest), '\0');
-  HMAC(digest, key.data(), static_cast<int>(key.size()), reinterpret_cast<const unsigned char*>(text.data()),
-       text.size(), reinterpret_cast<unsigned char*>(mac.data()), nullptr);
-  return text + "." + util::to_base64url(mac);
+constexpr std::int64_t now_s = 1'800'000'000;
+const std::string secret = "the member secret, of 32 bytes or more";
+
+json claims_with(const json& changes = json::object()) {
+  json claims{{"sub", "ana"}, {"exp", now_s + 60}};
+  claims.merge_patch(changes);
+  return claims;
 }
 
-TEST(member_token, a_good_one_is_taken) {
-  EXPECT_EQ(member_token_fault(token(hs256, claims), secret), std::nullopt);
-  EXPECT_EQ(member_token_fault(token(R"({"alg":"HS256"})", R"({"sub":"é","exp":9999999999.5})"), secret),
-            std::nullopt);
-}
-
-TEST(member_token, every_other_is_refused) {
-  const std::string good = token(hs256, claims);
-  const std::string unsigned_part = good.substr(0, good.rfind('.') + 1);
-  for (const std::string& bad : {
-           std::string(),
-           std::string(".."),
-           std::string("a.b.c"),
-           std::string("\xff.\xff.\xff"),
-           unsigned_part,
-           good.substr(0, good.size() - 4),
-           good + "AAAA",
-           token(hs256, claims, EVP_sha256(), "another secret"),
-           token(R"({"alg":"HS512"})", claims, EVP_sha512()),
-           token(R"({"alg":"RS256"})", claims),
-           token(R"({"alg":"made up"})", claims),
-           token(R"({"alg":7})", claims),
-           token(R"({"alg":"none"})", claims),
-           util::to_base64url(R"({"alg":"none"})") + "." + util::to_base64url(claims) + ".",
-           token("[]", claims),
-           token(hs256, "[]"),
-           token(hs256, R"({"sub":"ana"})"),
-           token(hs256, R"({"exp":9999999999})"),
-           token(hs256, R"({"sub":"ana","exp":1000})"),
-           token(hs256, R"({"sub":"ana","exp":-1})"),
-           token(hs256, R"({"sub":"ana","exp":"never"})"),
-           token(hs256, R"({"sub":"ana","exp":9999999999,"nbf":9999999998})"),
-       }) {
-    EXPECT_TRUE(member_token_fault(bad, secret)) << bad;
+class MemberToken : public ::testing::Test {
+ protected:
+  [[nodiscard]] std::variant<member, token_fault> read(const std::string& token) const {
+    return read_member_token(token, {settings, "cluster", secrets, keys, now_s * 1000});
   }
+  [[nodiscard]] std::string cause(const std::string& token) const {
+    const auto result = read(token);
+    return std::holds_alternative<member>(result) ? "accepted" : std::get<token_fault>(result).cause;
+  }
+  [[nodiscard]] std::string cause_with(const json& changes) const {
+    return cause(hs256_token(claims_with(changes), secret));
+  }
+  void trust(const std::vector<provider_key>& provider) {
+    settings = {.jwks_url = "https://id.example/keys", .issuer = "https://id.example", .audience = "tv"};
+    keys = parse_key_set(testing::key_set(provider));
+  }
+
+  const json from_provider = claims_with({{"iss", "https://id.example"}, {"aud", "tv"}});
+  cluster::sign_in_settings settings;
+  std::vector<std::string> secrets{"the next secret, in a rotation", secret};
+  std::vector<public_key> keys;
+};
+
+TEST_F(MemberToken, OrdinaryOnesAreAccepted) {
+  for (const json& changes : std::vector<json>{json::object(),
+                                               {{"sub", "é"}, {"exp", 9999999999.5}},
+                                               {{"sub", 4711}},
+                                               {{"aud", "touchline"}, {"iss", "anyone"}},
+                                               {{"aud", {"shop", "touchline"}}},
+                                               {{"nbf", now_s + 5}, {"iat", now_s + 5}}}) {
+    EXPECT_EQ(cause_with(changes), "accepted") << changes;
+  }
+}
+
+TEST_F(MemberToken, AWrongClaimIsRefusedWithItsCause) {
+  for (const auto& [changes, wanted] : std::vector<std::pair<json, std::string>>{
+           {{{"aud", "shop"}}, R"(audience ('aud') is "shop")"},
+           {{{"aud", json::array({"shop", "touchline2"})}}, "audience"},
+           {{{"aud", json::array()}}, "audience"},
+           {{{"exp", (now_s + 60) * 1000}}, "milliseconds"},
+           {{{"exp", (now_s - 60) * 1000}}, "milliseconds"},
+           {{{"nbf", now_s * 1000}}, "milliseconds"},
+           {{{"exp", now_s}}, "expired"},
+           {{{"exp", -1}}, "expired"},
+           {{{"exp", "never"}}, "must be a number"},
+           {{{"exp", nullptr}}, "'exp' is missing"},
+           {{{"nbf", now_s + 3600}}, "not valid yet"},
+           {{{"sub", nullptr}}, "'sub'"},
+           {{{"sub", ""}}, "'sub'"},
+           {{{"matches", {1, 2}}}, "'matches' must be a list"},
+           {{{"sponsors", {{"aurora", "yes"}}}}, "'sponsors' must be a list"},
+           {{{"sponsors", std::vector<std::string>(257, "a")}}, "over 256 sponsors"}}) {
+    EXPECT_THAT(cause_with(changes), HasSubstr(wanted)) << changes;
+  }
+}
+
+TEST_F(MemberToken, AWrongSignatureOrShapeIsRefusedWithItsCause) {
+  const std::string good = hs256_token(claims_with(), secret);
+  const auto with_header = [](const json& header) { return hs256_token(claims_with(), secret, header); };
+  for (const auto& [token, wanted] : std::vector<std::pair<std::string, std::string>>{
+           {"", "no member token"},
+           {"..", "not a JWT"},
+           {"a.b.c", "not a JWT"},
+           {"\xff.\xff.\xff", "not a JWT"},
+           {with_header(json::array()), "not a JWT"},
+           {hs256_token(json::array(), secret), "not a JWT"},
+           {std::string(9000, 'a'), "over 8192 bytes"},
+           {good.substr(0, good.rfind('.') + 1), "member secret"},
+           {good.substr(0, good.size() - 4), "member secret"},
+           {good + "AAAA", "member secret"},
+           {hs256_token(claims_with(), "another secret"), "member secret"},
+           {with_header({{"alg", "HS512"}}), R"(algorithm is "HS512")"},
+           {with_header({{"alg", 7}}), "algorithm is 7"},
+           {with_header({{"alg", "none"}}), R"(algorithm is "none")"},
+           {testing::signed_text({{"alg", "none"}}, claims_with()) + ".", R"(algorithm is "none")"},
+           {with_header({{"alg", "HS256"}, {"crit", {"b64"}}}), "'crit'"},
+           {with_header({{"alg", "RS256"}}), "jwks_url"}}) {
+    EXPECT_THAT(cause(token), HasSubstr(wanted)) << token;
+  }
+}
+
+TEST_F(MemberToken, ItNamesTheMemberAndWhatTheyMayWatch) {
+  const auto limited = std::get<member>(
+      read(hs256_token(claims_with({{"matches", "final"}, {"sponsors", json::array()}}), secret)));
+  EXPECT_EQ(limited.id, member_id_of("cluster", "ana"));
+  EXPECT_NE(limited.id, member_id_of("cluster", "bo"));
+  EXPECT_TRUE(allows(limited.matches, "final"));
+  EXPECT_FALSE(allows(limited.matches, "semi"));
+  EXPECT_FALSE(allows(limited.sponsors, "aurora"));
+  EXPECT_TRUE(allows(std::get<member>(read(hs256_token(claims_with(), secret))).sponsors, "aurora"));
+}
+
+TEST_F(MemberToken, AProvidersTokenNeedsItsKeyIssuerAndAudience) {
+  for (const char* algorithm : {"RS256", "ES256"}) {
+    const provider_key key("k1", algorithm);
+    trust({provider_key("k0", "ES256"), key});
+    EXPECT_EQ(cause(key.token(from_provider)), "accepted");
+    EXPECT_THAT(cause(provider_key("k1", algorithm).token(from_provider)), HasSubstr("does not match"));
+    EXPECT_TRUE(std::get<token_fault>(read(provider_key("k2", "ES256").token(from_provider))).unknown_key);
+    EXPECT_THAT(cause(key.token(claims_with({{"aud", "tv"}}))), HasSubstr("issuer"));
+    EXPECT_THAT(cause(key.token(claims_with({{"iss", "https://evil"}, {"aud", "tv"}}))), HasSubstr("issuer"));
+    EXPECT_THAT(cause(key.token(claims_with({{"iss", "https://id.example"}}))), HasSubstr("audience"));
+    EXPECT_NE(cause(hs256_token(from_provider, util::dump(key.jwk()), {{"alg", "HS256"}, {"kid", "k1"}})),
+              "accepted");
+  }
+  EXPECT_EQ(cause_with(json::object()), "accepted");
+}
+
+TEST(KeySet, LeavesOutWhatCannotCheckAToken) {
+  const json good = provider_key("good", "ES256").jwk();
+  json listed{good, provider_key("weak", "RS256", 1024).jwk(), 7, {{"kty", "oct"}, {"k", "c2VjcmV0"}}};
+  for (const json& change : std::vector<json>{{{"use", "enc"}}, {{"alg", "ES384"}}, {{"y", "AAAA"}}}) {
+    listed.emplace_back(good).merge_patch(change);
+  }
+  const auto keys = parse_key_set(util::dump({{"keys", listed}}));
+  ASSERT_EQ(keys.size(), 1U);
+  EXPECT_EQ(keys.front().id, "good");
+  EXPECT_TRUE(parse_key_set("<html>").empty());
 }
 
 }  // namespace

@@ -188,7 +188,7 @@ TEST(Keys, AreEachClustersOwnPrivateAndNeverReplaced) {
   generate_keys(folder.path() / "b", {});
   const keys first = read_keys(folder.path() / "a").secrets;
   EXPECT_NE(first.mesh_key, read_keys(folder.path() / "b").secrets.mesh_key);
-  EXPECT_NE(first.operator_token, first.publisher_token);
+  EXPECT_NE(first.operator_token.digests, first.publisher_token.digests);
   for (const auto& entry : std::filesystem::recursive_directory_iterator(folder.path())) {
     EXPECT_EQ(entry.status().permissions() & (perms::group_all | perms::others_all), perms::none) << entry;
   }
@@ -196,12 +196,24 @@ TEST(Keys, AreEachClustersOwnPrivateAndNeverReplaced) {
   EXPECT_EQ(read_keys(folder.path() / "a").secrets.mesh_key, first.mesh_key);
 }
 
+TEST(Keys, AMemberSecretShortEnoughToGuessIsRefused) {
+  const scratch_folder folder;
+  generate_keys(folder.path(), {});
+  const auto file = folder.path() / "secrets.json";
+  util::write_file(
+      file, absl::StrReplaceAll(util::read_file(file),
+                                {{read_keys(folder.path()).for_clients.member_secret, "sixteen bytes..."}}));
+  EXPECT_THAT(
+      [&] { read_keys(folder.path()); },
+      ThrowsMessage<std::runtime_error>(HasSubstr("'member_secret' must be text of at least 32 bytes")));
+}
+
 TEST(Keys, AnEmptyTokenIsRefused) {
   const scratch_folder folder;
   generate_keys(folder.path(), {});
   const auto file = folder.path() / "secrets.json";
   util::write_file(file, absl::StrReplaceAll(util::read_file(file),
-                                             {{read_keys(folder.path()).secrets.operator_token, ""}}));
+                                             {{read_keys(folder.path()).for_clients.operator_token, ""}}));
   EXPECT_THAT([&] { read_keys(folder.path()); },
               ThrowsMessage<std::runtime_error>(HasSubstr("operator_token")));
 }

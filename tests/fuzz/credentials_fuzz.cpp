@@ -16,7 +16,8 @@ std::string damaged(std::string genuine, std::string_view input) {
 }  // namespace
 
 void fuzz_one(std::string_view input) {
-  static const touchline::auth::credentials signer("0123456789abcdefghijklmnopqrstuv");
+  static const std::vector<std::string> keys{"0123456789abcdefghijklmnopqrstuv"};
+  static const touchline::auth::credentials signer(keys);
   const touchline::session_claims viewer{.session = {1, 2, 3}, .match = 4};
   const std::string token = signer.token_for(viewer);
   std::string receipt;
@@ -27,5 +28,6 @@ void fuzz_one(std::string_view input) {
     require(signer.read_receipt(viewer.session, text).has_value() == (text == receipt));
     require(!signer.read_receipt({1, 2, 4}, text));
   }
-  require(touchline::auth::member_token_fault(input, "a secret that the fuzzer does not have").has_value());
+  require(std::holds_alternative<touchline::auth::token_fault>(
+      touchline::auth::read_member_token(input, {.settings = {}, .secrets = keys})));
 }

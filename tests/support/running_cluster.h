@@ -95,8 +95,9 @@ class running_cluster : private scratch_folder, public local::local_cluster {
     }
     throw std::runtime_error("the URL is not one of this cluster's");
   }
+  /// Of a new member each time, since one member may hold only a few sessions.
   [[nodiscard]] std::string member_token() const {
-    return ctl::mint_member_token(file().member_secret, "member");
+    return ctl::mint_member_token(file().member_secret, fmt::format("member {}", util::random_u64()));
   }
 
   /// As a publisher does: on 503 or silence, tries the next origin.

@@ -32,9 +32,11 @@ struct local_cluster_options {
   bool steppable_clocks = false;  // see stepped_clocks.h
   std::vector<int> cores;         // every node is confined to these, if there are any
   /// As in the settings file, for a new cluster.
+  bool https = false;
   std::string certificate_file;
   std::string key_file;
   std::string ca_file;
+  cluster::sign_in_settings sign_in;
   cluster::etcd_section etcd;
 };
 

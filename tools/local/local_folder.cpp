@@ -37,10 +37,12 @@ cluster::settings_file plan(const local_cluster_options& options, const std::fil
   constexpr std::uint32_t default_machines = 2;
   cluster::settings_file file{.capacity = options.capacity,
                               .threads = options.threads,
+                              .https = options.https,
                               .certificate_file = options.certificate_file,
                               .key_file = options.key_file,
                               .ca_file = options.ca_file,
                               .emulate_distance = options.emulate_distance,
+                              .sign_in = options.sign_in,
                               .etcd = options.etcd,
                               .path = path};
   ctl::cluster_layout nodes(file, options.first_port, false);

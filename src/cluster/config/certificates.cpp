@@ -14,6 +14,8 @@ namespace {
 
 constexpr long day_s = 86400;
 constexpr long lifetime_s = 20 * 365 * day_s;
+/// So that a host whose clock is far behind still accepts a new certificate.
+constexpr long backdate_s = 10 * 365 * day_s;
 
 template <class T>
 using owned = std::unique_ptr<T, void (*)(T*)>;
@@ -38,7 +40,7 @@ owned<X509> unsigned_certificate(std::string_view name, EVP_PKEY* key) {
   auto made = own(X509_new(), X509_free);
   require(X509_set_version(made.get(), X509_VERSION_3) == 1);
   require(ASN1_INTEGER_set_uint64(X509_get_serialNumber(made.get()), util::random_u64()) == 1);
-  require(X509_gmtime_adj(X509_getm_notBefore(made.get()), -day_s) != nullptr);  // for hosts with slow clocks
+  require(X509_gmtime_adj(X509_getm_notBefore(made.get()), -backdate_s) != nullptr);
   require(X509_gmtime_adj(X509_getm_notAfter(made.get()), lifetime_s) != nullptr);
   require(X509_set_pubkey(made.get(), key) == 1);
   require(X509_NAME_add_entry_by_NID(X509_get_subject_name(made.get()), NID_commonName, MBSTRING_ASC,
@@ -69,33 +71,46 @@ std::string pem(Writer write) {
   return {text->data, text->length};
 }
 
+certified_key to_pem(X509* certificate, EVP_PKEY* key) {
+  return {pem([&](BIO* out) { return PEM_write_bio_X509(out, certificate); }), pem([&](BIO* out) {
+            return PEM_write_bio_PrivateKey(out, key, nullptr, nullptr, 0, nullptr, nullptr);
+          })};
+}
+
+owned<BIO> reader_of(const std::string& text) {
+  return own(BIO_new_mem_buf(text.data(), static_cast<int>(text.size())), BIO_free_all);
+}
+
 }  // namespace
 
-certificate_files issue_certificate(const std::vector<std::string>& hosts) {
-  const auto authority_key = new_key();
-  const auto authority = unsigned_certificate("Touchline cluster authority", authority_key.get());
-  sign(authority.get(), authority.get(), authority_key.get(),
+certified_key make_authority() {
+  const auto key = new_key();
+  const auto authority = unsigned_certificate("Touchline cluster authority", key.get());
+  sign(authority.get(), authority.get(), key.get(),
        {{NID_basic_constraints, "critical,CA:TRUE"},
         {NID_key_usage, "critical,keyCertSign"},
         {NID_subject_key_identifier, "hash"}});
+  return to_pem(authority.get(), key.get());
+}
 
+certified_key issue_certificate(const certified_key& authority, const std::vector<std::string>& hosts) {
+  const auto issuer =
+      own(PEM_read_bio_X509(reader_of(authority.certificate).get(), nullptr, nullptr, nullptr), X509_free);
+  const auto issuer_key =
+      own(PEM_read_bio_PrivateKey(reader_of(authority.key).get(), nullptr, nullptr, nullptr), EVP_PKEY_free);
   std::string names = "DNS:localhost,IP:127.0.0.1";
   for (const std::string& host : hosts) {
     names += (is_ip_address(host) ? ",IP:" : ",DNS:") + host;
   }
   const auto key = new_key();
   const auto certificate = unsigned_certificate("touchline", key.get());
-  sign(certificate.get(), authority.get(), authority_key.get(),
+  sign(certificate.get(), issuer.get(), issuer_key.get(),
        {{NID_basic_constraints, "critical,CA:FALSE"},
         {NID_key_usage, "critical,digitalSignature"},
         {NID_ext_key_usage, "serverAuth,clientAuth"},
         {NID_authority_key_identifier, "keyid"},
         {NID_subject_alt_name, names}});
-
-  return {pem([&](BIO* out) { return PEM_write_bio_X509(out, authority.get()); }),
-          pem([&](BIO* out) { return PEM_write_bio_X509(out, certificate.get()); }), pem([&](BIO* out) {
-            return PEM_write_bio_PrivateKey(out, key.get(), nullptr, nullptr, 0, nullptr, nullptr);
-          })};
+  return to_pem(certificate.get(), key.get());
 }
 
 }  // namespace touchline::cluster

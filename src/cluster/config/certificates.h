@@ -1,4 +1,4 @@
-// A private authority with one certificate under it, for etcd's mutual TLS.
+// Private certificate authorities: one for etcd's mutual TLS, and one for HTTPS.
 #pragma once
 
 #include <string>
@@ -6,15 +6,16 @@
 
 namespace touchline::cluster {
 
-/// All PEM.
-struct certificate_files {
-  std::string authority;
+/// Both PEM.
+struct certified_key {
   std::string certificate;
   std::string key;
 };
 
+certified_key make_authority();
+
 /// Good for `hosts` and loopback, as a server and as a client: etcd's HTTP gateway connects to etcd with the
-/// server's own certificate. The authority's key is thrown away, so nothing else can ever be signed by it.
-certificate_files issue_certificate(const std::vector<std::string>& hosts);
+/// server's own certificate.
+certified_key issue_certificate(const certified_key& authority, const std::vector<std::string>& hosts);
 
 }  // namespace touchline::cluster

@@ -1,4 +1,4 @@
-// A cluster's secrets: made once, kept in a folder that only its owner can enter, and never replaced.
+// A cluster's secrets: kept in a folder that only its owner can enter.
 #pragma once
 
 #include <filesystem>
@@ -9,8 +9,17 @@
 
 namespace touchline::cluster {
 
+/// What clients present. A host's own keys folder has none of the three tokens, so there they are empty.
+struct client_secrets {
+  std::string publisher_token;
+  std::string operator_token;
+  std::string monitor_token;
+  std::string member_secret;
+};
+
 struct key_file {
   std::string cluster_id;
+  client_secrets for_clients;
   keys secrets;
 };
 

@@ -8,6 +8,7 @@
 #include <array>
 #include <span>
 
+#include "cluster/config/host_certificates.h"
 #include "cluster/config/keys.h"
 #include "cluster/config/settings_file.h"
 #include "util/cores.h"
@@ -89,12 +90,16 @@ node_settings settings_for(const settings_file& file, const std::string& node_na
   settings.listen = host_and_port(listen, node.port);
   settings.peer_listen = host_and_port(listen, node.peer_port);
   settings.data_dir = std::filesystem::path(file.resolve(file.data_dir)) / node.name;
+  settings.keys_dir = file.resolve(file.keys_dir);
   settings.secrets = secrets.secrets;
   settings.owner.cluster_id = secrets.cluster_id;
+  settings.sign_in = file.sign_in;
+  settings.sign_in.jwks_ca_file = file.resolve(file.sign_in.jwks_ca_file);
   settings.etcd = access_for(file, node);
   settings.etcd_members = members_of(file);
-  settings.certificate_file = file.resolve(or_else(node.certificate_file, file.certificate_file));
-  settings.key_file = file.resolve(or_else(node.key_file, file.key_file));
+  const certificate_paths certificate = certificate_of(file, node);
+  settings.certificate_file = certificate.certificate_file;
+  settings.key_file = certificate.key_file;
   settings.capacity = or_else(node.capacity, file.capacity);
   settings.threads = or_else(threads, std::max(1U, static_cast<std::uint32_t>(cores)));
   settings.cores = threads == 0 ? cores : std::min<double>(cores, threads);
@@ -162,7 +167,7 @@ std::string settings_file::url_of(const node_section& node) const {
     return node.public_url;
   }
   const bool secure =
-      node.role == process_role::etcd || !or_else(node.certificate_file, certificate_file).empty();
+      node.role == process_role::etcd || !certificate_of(*this, node).certificate_file.empty();
   return (secure ? "https://" : "http://") + host_and_port(node.host, node.port);
 }
 

@@ -7,18 +7,20 @@
 #include <string_view>
 #include <vector>
 
+#include "cluster/config/secrets.h"
 #include "cluster/data_owner.h"
 #include "cluster/map.pb.h"
 #include "util/types.h"
 
 namespace touchline::cluster {
 
-struct keys {
-  std::string publisher_token;
-  std::string operator_token;
-  std::string member_secret;
-  std::string mesh_key;     // 32 bytes
-  std::string session_key;  // 32 bytes: signs session URLs and receipts
+/// Which members' tokens are accepted, and what one member may do.
+struct sign_in_settings {
+  std::string jwks_url;
+  std::string jwks_ca_file;
+  std::string issuer;
+  std::string audience = "touchline";
+  std::uint32_t max_sessions = 5;
 };
 
 struct etcd_access {
@@ -51,7 +53,9 @@ struct node_settings {
   std::string listen;       // host:port for HTTP, or for an etcd member's clients
   std::string peer_listen;  // host:port for other nodes
   std::filesystem::path data_dir;
-  keys secrets;
+  std::filesystem::path keys_dir;
+  keys secrets;  // replaced in place when they are rotated
+  sign_in_settings sign_in;
   etcd_access etcd;  // origins and etcd members; one certificate serves as server, peer and client
   /// Empty if an existing etcd is named. Member k runs on the machine of origin k.
   std::vector<etcd_member_address> etcd_members;

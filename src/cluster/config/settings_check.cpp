@@ -37,6 +37,7 @@ class checker {
       check_addresses(node);
       check_ports(node);
     }
+    check_sign_in();
     check_whole();
   }
 
@@ -95,6 +96,19 @@ class checker {
       require(added, node.line, "port {} on {} already belongs to '{}'; choose another", port, node.host,
               holder->second);
     }
+  }
+
+  void check_sign_in() const {
+    constexpr std::uint32_t highest_session_limit = 100;
+    const sign_in_settings& sign_in = file_.sign_in;
+    require(sign_in.max_sessions >= 1 && sign_in.max_sessions <= highest_session_limit, 0,
+            "max_sessions under [sign_in] must be from 1 to {}", highest_session_limit);
+    require(sign_in.jwks_url.empty() || sign_in.jwks_url.starts_with("https://") ||
+                sign_in.jwks_url.starts_with("file://"),
+            0, "jwks_url '{}' must begin with https:// or file://, or anyone on the path could add a key",
+            sign_in.jwks_url);
+    require(sign_in.jwks_url.empty() || !sign_in.issuer.empty(), 0,
+            "with jwks_url, give issuer under [sign_in]: the 'iss' of the provider's tokens");
   }
 
   void check_whole() const {

@@ -58,10 +58,12 @@ struct settings_file {
   std::uint32_t threads = 0;
   bool pin_edges = false;
   std::uint32_t burst_mbit_s = 0;
+  bool https = false;
   std::string certificate_file;
   std::string key_file;
   std::string ca_file;
   bool emulate_distance = false;
+  sign_in_settings sign_in;
   etcd_section etcd;
   std::vector<site_section> sites;
   std::vector<node_section> nodes;

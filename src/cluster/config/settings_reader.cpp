@@ -139,11 +139,16 @@ settings_file parse_settings_file(std::string_view text, const std::filesystem::
                              [members = 0U, others = 0U](const node_section& node) mutable {
                                return node.role == process_role::etcd ? members++ : others++;
                              });
+  if (const toml::table* sign_in = top["sign_in"].as_table()) {
+    read_section(*sign_in, sign_in_table, "in [sign_in]", file.sign_in);
+    top.erase("sign_in");
+  }
   if (const toml::table* etcd = top["etcd"].as_table()) {
     read_section(*etcd, etcd_settings, "in [etcd]", file.etcd);
     top.erase("etcd");
   }
-  read_section(top, top_settings, "at the top of the file, beside [etcd], [[site]] and [[node]]", file);
+  read_section(top, top_settings, "at the top of the file, beside [sign_in], [etcd], [[site]] and [[node]]",
+               file);
   check_settings_file(file);
   return file;
 }

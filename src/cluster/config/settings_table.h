@@ -34,13 +34,26 @@ constexpr auto top_settings = std::to_array<setting<settings_file>>({
      "Keeps each edge to its own share of the host's cores. Quicker if each has a whole core to itself."},
     {"burst_mbit_s", &settings_file::burst_mbit_s, "Mbit/s",
      "Paces an edge's burst of segments: about 80% of its share of the link. 0 does not pace."},
+    {"https", &settings_file::https, "",
+     "Nodes with no certificate_file serve HTTPS under the cluster's own authority, keys/ca.pem."},
     {"certificate_file", &settings_file::certificate_file, "path",
      "A PEM certificate chain, which turns on HTTPS. It is read again when it changes."},
     {"key_file", &settings_file::key_file, "path", "The PEM private key of that certificate."},
     {"ca_file", &settings_file::ca_file, "path",
-     "The authority that commands trust for HTTPS. If empty, they trust the system's."},
+     "The authority that commands trust for HTTPS. If empty, the cluster's own, or else the system's."},
     {"emulate_distance", &settings_file::emulate_distance, "",
      "Delays messages between sites by half their round trip. For rehearsals only."},
+});
+
+constexpr auto sign_in_table = std::to_array<setting<sign_in_settings>>({
+    {"jwks_url", &sign_in_settings::jwks_url, "URL",
+     "The identity provider's public keys, for RS256 and ES256 tokens. If empty, only HS256 is accepted."},
+    {"jwks_ca_file", &sign_in_settings::jwks_ca_file, "path",
+     "The authority of that URL's certificate. If empty, the system's."},
+    {"issuer", &sign_in_settings::issuer, "", "The 'iss' of members' tokens. Required with jwks_url."},
+    {"audience", &sign_in_settings::audience, "", "A token that has an 'aud' must name this in it."},
+    {"max_sessions", &sign_in_settings::max_sessions, "sessions",
+     "What one member may hold at a time in one match, from 1 to 100. A further join ends one."},
 });
 
 constexpr auto etcd_settings = std::to_array<setting<etcd_section>>({

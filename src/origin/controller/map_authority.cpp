@@ -36,7 +36,10 @@ class map_authority::state {
         keeper_(node.loop, store, node.view, std::bind_front(&state::silence_ms, this), std::move(revise)) {}
 
   void handle(const http::request& request, std::string_view path, const http::response_handle& reply) {
-    if (!admin::authorise(request, reply, node_.settings.secrets.operator_token, "operator")) {
+    const cluster::keys& secrets = node_.settings.secrets;
+    if (request.verb == http::method::get
+            ? !admin::authorise_read(request, reply, secrets)
+            : !admin::authorise(request, reply, secrets.operator_token, "operator")) {
       return;
     }
     if (request.verb == http::method::get && path.empty()) {

@@ -1,0 +1,55 @@
+#include "auth/sign_in.h"
+
+#include <fmt/format.h>
+
+namespace touchline::auth {
+namespace {
+
+void refuse_for_now(const http::response_handle& reply, std::string_view cause) {
+  reply.problem(503, fmt::format("This node cannot check the member token just now: {}. Try again.", cause),
+                "Retry-After: 1\r\n");
+}
+
+}  // namespace
+
+sign_in::sign_in(const cluster::node_context& node) : node_(node) {
+  if (!node.settings.sign_in.jwks_url.empty()) {
+    provider_.emplace(node.loop, node.settings.sign_in, node.settings.data_dir);
+  }
+}
+
+void sign_in::check(std::string_view token, std::string_view match, const http::response_handle& reply,
+                    const on_member& allowed, bool may_refresh) {
+  const std::optional<millis> now_ms = node_.time.now_ms();
+  if (!now_ms) {
+    refuse_for_now(reply, "it has not learned the cluster's time yet");
+    return;
+  }
+  const cluster::node_settings& settings = node_.settings;
+  const auto result =
+      read_member_token(token, {settings.sign_in, settings.owner.cluster_id, settings.secrets.member_secrets,
+                                provider_ ? provider_->keys() : std::span<const public_key>(), *now_ms});
+  if (const auto* found = std::get_if<member>(&result)) {
+    if (allows(found->matches, match)) {
+      allowed(*found);
+    } else {
+      reply.problem(403, "The member token does not allow this match. Choose one that its 'matches' lists.");
+    }
+    return;
+  }
+  const auto& fault = std::get<token_fault>(result);
+  if (fault.unknown_key && may_refresh) {
+    if (!provider_->refresh([this, token = std::string(token), match = std::string(match), reply, allowed] {
+          check(token, match, reply, allowed, false);
+        })) {
+      refuse_for_now(reply, "too many are waiting for the identity provider's keys");
+    }
+  } else if (fault.unknown_key && !provider_->failure().empty()) {
+    refuse_for_now(reply,
+                   fmt::format("it cannot fetch the identity provider's keys ({})", provider_->failure()));
+  } else {
+    reply.problem(401, fault.cause, "WWW-Authenticate: Bearer\r\n");
+  }
+}
+
+}  // namespace touchline::auth

@@ -1,0 +1,35 @@
+// Decides whether a request comes from a member who may watch a match, and refuses it with the cause if not.
+#pragma once
+
+#include <functional>
+#include <optional>
+
+#include "auth/jwks_cache.h"
+#include "auth/member_token.h"
+#include "cluster/node_context.h"
+#include "http/http_server.h"
+
+namespace touchline::auth {
+
+class sign_in {
+ public:
+  using on_member = std::function<void(const member&)>;
+
+  explicit sign_in(const cluster::node_context& node);
+
+  /// Either calls back or answers 401, 403 or 503. It does so at once, unless the token is signed by a key
+  /// that the identity provider may have added since it was last asked.
+  void authorise(std::string_view token, std::string_view match, const http::response_handle& reply,
+                 const on_member& allowed) {
+    check(token, match, reply, allowed, true);
+  }
+
+ private:
+  void check(std::string_view token, std::string_view match, const http::response_handle& reply,
+             const on_member& allowed, bool may_refresh);
+
+  cluster::node_context node_;
+  std::optional<jwks_cache> provider_;
+};
+
+}  // namespace touchline::auth

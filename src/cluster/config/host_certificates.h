@@ -1,0 +1,24 @@
+// HTTPS under the cluster's own authority: one certificate for each host, in the keys folder.
+// The authority's private key lies beside the settings and outside that folder, so no host ever gets it.
+#pragma once
+
+#include "cluster/config/settings_file.h"
+
+namespace touchline::cluster {
+
+/// Absolute paths. Both are empty for a node that serves plain HTTP.
+struct certificate_paths {
+  std::string certificate_file;
+  std::string key_file;
+};
+
+/// The node's own pair, else the pair at the top of the file, else with `https` that of its host.
+certificate_paths certificate_of(const settings_file& file, const node_section& node);
+
+/// What commands trust: `ca_file`, else the cluster's own authority if a node uses it, else empty.
+std::string trusted_authority(const settings_file& file);
+
+/// Issues whatever `https` calls for and does not exist yet, the authority included.
+void issue_host_certificates(const settings_file& file);
+
+}  // namespace touchline::cluster

@@ -1,0 +1,29 @@
+// The secrets that a running node holds. While one is being rotated it has two values, and both are accepted.
+#pragma once
+
+#include <cstdint>
+#include <string>
+#include <string_view>
+#include <vector>
+
+namespace touchline::cluster {
+
+/// A bearer token as its SHA-256 digests, which are enough to check it and not enough to present it.
+struct accepted_tokens {
+  std::vector<std::string> digests;
+
+  [[nodiscard]] bool accepts(std::string_view token) const;
+};
+
+/// In each list, the value to sign with comes first.
+struct keys {
+  std::uint32_t generation = 0;  // rises with each step of a rotation
+  accepted_tokens publisher_token;
+  accepted_tokens operator_token;
+  accepted_tokens monitor_token;  // can only read
+  std::vector<std::string> member_secrets;
+  std::vector<std::string> session_keys;  // 32 bytes each: they sign session URLs and receipts
+  std::string mesh_key;                   // 32 bytes
+};
+
+}  // namespace touchline::cluster

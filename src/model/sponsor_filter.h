@@ -1,0 +1,23 @@
+// Which sponsors a session may be shown. It goes by name, so it also covers a sponsor that is added later.
+#pragma once
+
+#include <cstdint>
+#include <string_view>
+#include <vector>
+
+namespace touchline {
+
+struct sponsor_filter {
+  static constexpr int hash_bits = 48;
+  /// Each name adds eight characters to the session's URL.
+  static constexpr std::size_t max_names = 256;
+
+  std::vector<std::uint64_t> name_hashes;  // empty allows every sponsor
+
+  void add(std::string_view name);
+  [[nodiscard]] bool allows(std::string_view name) const { return name_hashes.empty() || lists(name); }
+  [[nodiscard]] bool lists(std::string_view name) const;
+  bool operator==(const sponsor_filter&) const = default;
+};
+
+}  // namespace touchline

@@ -1,0 +1,122 @@
+// Who may join, with which token, and what the other tokens open.
+#include <absl/strings/str_replace.h>
+#include <gmock/gmock.h>
+
+#include "support/jwt.h"
+#include "support/program.h"
+#include "support/running_cluster.h"
+
+namespace touchline::testing {
+namespace {
+
+using ::testing::HasSubstr;
+using util::json;
+
+json claims_with(const json& changes) {
+  json claims{{"sub", "ana"}, {"exp", wall_ms() / 1000 + 600}};
+  claims.merge_patch(changes);
+  return claims;
+}
+
+answer join_with(const running_cluster& cluster, const std::string& token,
+                 std::string_view choice = usual_choice) {
+  return http("POST", cluster.url("s0-m0") + "/v1/matches/final/sessions", token, choice);
+}
+
+TEST(SignIn, ATokenLimitsMatchesAndSponsorsAndAMonitorOnlyReads) {
+  const running_cluster cluster(1, 1);
+  cluster.create_match("final");
+  const auto token = [&](const json& changes) {
+    return hs256_token(claims_with(changes), cluster.file().member_secret);
+  };
+  ASSERT_TRUE(eventually([&] { return join_with(cluster, token({{"matches", {"final"}}})).status == 201; }));
+  EXPECT_EQ(join_with(cluster, token({{"aud", "shop"}})).status, 401);
+  EXPECT_EQ(join_with(cluster, token({{"exp", wall_ms() + 600'000}})).status, 401);
+  EXPECT_EQ(join_with(cluster, token({{"matches", {"semi"}}})).status, 403);
+  EXPECT_EQ(join_with(cluster, token({{"sponsors", {"kestrel"}}})).status, 403);
+  EXPECT_EQ(join_with(cluster, token({{"sponsors", json::array()}})).status, 403);
+
+  const std::string session = join_with(cluster, token({{"sponsors", {"aurora"}}})).json().at("urls").at(0);
+  const auto change = [&](std::string_view choice) {
+    return http("PUT", session + "/preferences", "", choice).status;
+  };
+  EXPECT_EQ(change(R"({"language":"es","stats":"none","sponsor":"kestrel"})"), 403);
+  EXPECT_EQ(change(R"({"language":"es","stats":"none","sponsor":"aurora"})"), 200);
+
+  const std::string& monitor = cluster.file().monitor_token;
+  const std::string& origin = cluster.url("origin0");
+  for (const char* path : {"/metrics", "/v1/status", "/v1/cluster", "/v1/matches/final"}) {
+    EXPECT_EQ(http("GET", origin + path, monitor).status, 200) << path;
+  }
+  EXPECT_EQ(http("PUT", origin + "/v1/matches/other", monitor, small_catalogue).status, 401);
+  EXPECT_EQ(http("POST", origin + "/v1/matches/final/end", monitor).status, 401);
+  EXPECT_EQ(http("POST", origin + "/v1/cluster/machines/s0-m0/undrain", monitor).status, 401);
+  EXPECT_EQ(join_with(cluster, monitor).status, 401);
+}
+
+TEST(SignIn, AProvidersKeysRotateAndOutliveAnOutageAndARestart) {
+  const scratch_folder provider;
+  const auto keys_file = provider.path() / "jwks.json";
+  const provider_key first("first", "RS256");
+  const provider_key second("second", "ES256");
+  util::write_file(keys_file, key_set({first}));
+  running_cluster cluster(
+      {.sites = 1, .machines = 1, .sign_in = {.jwks_url = "file://" + keys_file.string(), .issuer = "idp"}});
+  cluster.create_match("final");
+  const json claims = claims_with({{"iss", "idp"}, {"aud", "touchline"}});
+  ASSERT_TRUE(eventually([&] { return join_with(cluster, first.token(claims)).status == 201; }));
+  EXPECT_THAT(join_with(cluster, second.token(claims)).body, HasSubstr("has no"));
+
+  util::write_file(keys_file, key_set({second}));
+  EXPECT_EQ(join_with(cluster, second.token(claims)).status, 201);
+  EXPECT_EQ(join_with(cluster, first.token(claims)).status, 401);
+
+  std::filesystem::remove(keys_file);
+  cluster.restart("s0-m0");
+  cluster.wait_until_healthy();
+  EXPECT_EQ(join_with(cluster, second.token(claims)).status, 201);
+  const answer unknown = join_with(cluster, first.token(claims));
+  EXPECT_EQ(unknown.status, 503);
+  EXPECT_THAT(unknown.body, HasSubstr("cannot fetch"));
+}
+
+TEST(SignIn, InitGivesRealHostsHttpsThatEveryCommandTrusts) {
+  const scratch_folder folder;
+  const std::string host = fmt::format("127.{}.{}.1", 1 + util::random_u64() % 199, util::random_u64() % 250);
+  const auto init = [&](const std::string& name, std::vector<std::string> words) {
+    words.insert(words.begin(), {"init", "--dir", folder.path() / name, "--port", "17300"});
+    EXPECT_EQ(run_program(words).status, 0);
+    return ctl::read_cluster_file(folder.path() / name).nodes;
+  };
+  const std::vector<std::string> named{"--origins", "o1,o2,o3", "--site", "london=a1"};
+  EXPECT_EQ(init("named", named).front().url, "https://a1:17300");
+  EXPECT_EQ(init("named", {"--add", "--site", "paris=b1"}).back().url, "https://b1:17300");
+  EXPECT_TRUE(std::filesystem::exists(folder.path() / "named/keys/https-b1.pem"));
+  EXPECT_EQ(init("proxied", {"--plain-http", "--origins", "o1,o2,o3", "--site", "london=a1"}).front().url,
+            "http://a1:17300");
+
+  init("made", {"--listen", "0.0.0.0", "--origins", fmt::format("{0},{0},{0}", host), "--site",
+                fmt::format("london={0},{0}", host)});
+  const std::string live = folder.path() / "moved";
+  std::filesystem::rename(folder.path() / "made", live);
+  const std::string settings = live + "/touchline.toml";
+  util::write_file(settings, absl::StrReplaceAll(util::read_file(settings), {{"\"0.0.0.0\"", "\"\""}}));
+  const ctl::child_process nodes(
+      {program_with({"start", "--settings", settings, "--host", host}), folder.path() / "log"});
+  ASSERT_TRUE(eventually([&] { return run_program({"status", "--cluster", live}).status == 0; }, 120000));
+  const std::string edge = ctl::read_cluster_file(live).node("london-m0").url;
+  EXPECT_THAT(edge, ::testing::StartsWith("https://"));
+  EXPECT_NE(http("GET", absl::StrReplaceAll(edge, {{"https", "http"}}) + "/healthz").status, 200);
+
+  const ctl::child_process feed(
+      {program_with({"feed", "--cluster", live, "--match", "cup"}), folder.path() / "feed.log"});
+  EXPECT_TRUE(eventually([&] {
+    return run_program({"watch", "--cluster", live, "--match", "cup", "--segments", "1"}).status == 0;
+  }));
+  EXPECT_TRUE(eventually(
+      [&] { return run_program({"impressions", "--cluster", live, "--match", "cup"}).status == 0; }));
+  EXPECT_EQ(run_program({"drain", "--cluster", live, "london-m1"}).status, 0);
+}
+
+}  // namespace
+}  // namespace touchline::testing
