@@ -24,7 +24,7 @@ touchline_library(src/util fmt::fmt spdlog::spdlog nlohmann_json::nlohmann_json 
                   absl::flat_hash_map absl::flat_hash_set absl::node_hash_map absl::btree absl::inlined_vector
                   OpenSSL::Crypto PkgConfig::sodium PkgConfig::xxhash ${prometheus_core})
 touchline_library(src/io util Threads::Threads Boost::headers OpenSSL::SSL)
-touchline_library(src/http io)
+touchline_library(src/http io ZLIB::ZLIB)
 touchline_library(src/rpc io)
 touchline_library(src/store io PkgConfig::sqlite)
 touchline_library(src/model util)

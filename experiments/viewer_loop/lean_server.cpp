@@ -20,7 +20,7 @@ class lean_server final : io::watcher {
         folder_(folder),
         server_(loop, options, std::bind_front(&lean_server::handle, this)),
         defer_(defer) {
-    loop.foreground().add(folder_.fd(), EPOLLIN, *this);
+    loop.peer_poller().add(folder_.fd(), EPOLLIN, *this);
   }
 
  private:

@@ -19,7 +19,11 @@ constexpr millis sweep_period_ms = 1000;
 class http_client::pool {
  public:
   pool(io::loop& owner, http_client_options options)
-      : loop_(owner), options_(std::move(options)), sweeper_(owner) {}
+      : loop_(owner), options_(std::move(options)), sweeper_(owner) {
+    if (!options_.tls_sessions) {
+      options_.tls_sessions = make_tls_session_cache();
+    }
+  }
 
   void send(std::string_view origin, const client_request& request, http_connection::callback done) {
     const auto connection = take(origin);
@@ -94,6 +98,10 @@ std::shared_ptr<io::tls_client> make_tls_client(const std::string& ca_file,
                                                 const std::string& certificate_file,
                                                 const std::string& key_file) {
   return std::make_shared<io::tls_client>(ca_file, certificate_file, key_file);
+}
+
+std::shared_ptr<io::tls_session_cache> make_tls_session_cache() {
+  return std::make_shared<io::tls_session_cache>();
 }
 
 fetched fetch(std::string_view origin, const client_request& request, const http_client_options& options) {

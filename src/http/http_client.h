@@ -11,7 +11,8 @@
 
 namespace touchline::io {
 class tls_client;
-}
+class tls_session_cache;
+}  // namespace touchline::io
 
 namespace touchline::http {
 
@@ -20,6 +21,8 @@ namespace touchline::http {
 std::shared_ptr<io::tls_client> make_tls_client(const std::string& ca_file,
                                                 const std::string& certificate_file = {},
                                                 const std::string& key_file = {});
+
+std::shared_ptr<io::tls_session_cache> make_tls_session_cache();
 
 struct url_parts {
   std::string origin;  // http://host:port
@@ -51,6 +54,9 @@ struct client_response {
 struct http_client_options {
   std::shared_ptr<io::tls_client> tls;  // for https; the system's authorities if null
   std::string source_address;           // optional: the local IP address to connect from
+  /// Connections that share one resume each other's TLS sessions, as one browser's do. If null, each
+  /// http_connection or http_client has its own.
+  std::shared_ptr<io::tls_session_cache> tls_sessions;
 };
 
 /// One request at a time. It connects when it needs to. The callback never runs before send() returns, and
@@ -69,6 +75,11 @@ class http_connection {
   void pause_reading(bool paused);
   /// Whether a callback is pending.
   [[nodiscard]] bool busy() const;
+  /// Whether it has a socket, so that a request would need no new handshake.
+  [[nodiscard]] bool is_open() const;
+  /// When the first and the latest bytes of the response were read, on now_ms(). 0 if none since send().
+  [[nodiscard]] millis first_input_ms() const;
+  [[nodiscard]] millis last_input_ms() const;
 
  private:
   class state;

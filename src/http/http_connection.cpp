@@ -34,7 +34,7 @@ class http_connection::state final : public io::watcher {
       : loop_(owner),
         origin_(split_url(origin).origin),
         options_(std::move(options)),
-        stream_(owner.foreground(), *this) {}
+        stream_(owner.peer_poller(), *this) {}
   ~state() override {
     loop_.cancel(deadline_);
     loop_.cancel(redial_);
@@ -45,11 +45,13 @@ class http_connection::state final : public io::watcher {
       close();
     }
     done_ = std::move(done);
+    first_input_ms_ = 0;
+    last_input_ms_ = 0;
     no_body_ = request.verb == "HEAD";
     deadline_ = loop_.after(request.timeout_ms, [this] { fail("timed out"); });
     const std::string head = head_of(request);
     if (stream_.is_open()) {
-      stream_.write({head, request.body});
+      stream_.write({std::string_view(head), request.body});
     } else {
       connect(share(head + std::string(request.body)), first_redial_ms);
     }
@@ -73,6 +75,9 @@ class http_connection::state final : public io::watcher {
   }
 
   [[nodiscard]] bool busy() const { return done_ != nullptr; }
+  [[nodiscard]] bool is_open() const { return stream_.is_open(); }
+  [[nodiscard]] millis first_input_ms() const { return first_input_ms_; }
+  [[nodiscard]] millis last_input_ms() const { return last_input_ms_; }
 
  private:
   [[nodiscard]] std::string head_of(const client_request& request) const {
@@ -97,8 +102,8 @@ class http_connection::state final : public io::watcher {
             return;
           }
           redial_if_unanswered(socket.get(), request, redial_ms);
-          stream_.open(std::move(socket), secure ? trust().connect(host) : nullptr);
-          stream_.write({}, request);
+          stream_.open(std::move(socket), secure ? start_tls(host) : nullptr);
+          stream_.write({request});
           dialer_.cancel();
         });
   }
@@ -117,7 +122,12 @@ class http_connection::state final : public io::watcher {
     });
   }
 
-  [[nodiscard]] const io::tls_client& trust() const { return options_.tls ? *options_.tls : system_trust(); }
+  io::tls_session start_tls(const std::string& host) {
+    if (!options_.tls_sessions) {
+      options_.tls_sessions = make_tls_session_cache();
+    }
+    return (options_.tls ? *options_.tls : system_trust()).connect(host, *options_.tls_sessions);
+  }
 
   void on_ready(std::uint32_t events) override {
     stream_.notice(events);
@@ -133,6 +143,10 @@ class http_connection::state final : public io::watcher {
         close();
       }
       return;
+    }
+    if (!input.empty()) {
+      last_input_ms_ = loop_.now_ms();
+      first_input_ms_ = first_input_ms_ == 0 ? last_input_ms_ : first_input_ms_;
     }
     std::string joined = std::exchange(input_, {});
     if (!joined.empty()) {
@@ -198,6 +212,8 @@ class http_connection::state final : public io::watcher {
   callback done_;
   io::loop::timer_id deadline_ = 0;
   io::loop::timer_id redial_ = 0;
+  millis first_input_ms_ = 0;
+  millis last_input_ms_ = 0;
   bool no_body_ = false;
   bool paused_ = false;
 };
@@ -239,6 +255,18 @@ void http_connection::pause_reading(bool paused) {
 
 bool http_connection::busy() const {
   return state_->busy();
+}
+
+bool http_connection::is_open() const {
+  return state_->is_open();
+}
+
+millis http_connection::first_input_ms() const {
+  return state_->first_input_ms();
+}
+
+millis http_connection::last_input_ms() const {
+  return state_->last_input_ms();
 }
 
 }  // namespace touchline::http

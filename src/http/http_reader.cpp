@@ -6,6 +6,7 @@
 #include <boost/beast/http/basic_parser.hpp>
 #include <functional>
 #include <string>
+#include <utility>
 
 namespace touchline::http {
 namespace {
@@ -35,6 +36,8 @@ class message_parser final : public http::basic_parser<IsRequest> {
   }
 
   [[nodiscard]] const std::string& body() const { return body_; }
+  std::string take_body() { return std::exchange(body_, {}); }
+  [[nodiscard]] std::size_t received_body_bytes() const { return received_body_bytes_; }
 
  private:
   void on_request_impl(http::verb /*verb*/, beast_text method, beast_text target, int version,
@@ -58,16 +61,17 @@ class message_parser final : public http::basic_parser<IsRequest> {
     if (!value.empty() && (before(value.data(), input_.data()) || before(&input_.back(), value.data()))) {
       error = http::error::bad_obs_fold;
     }
-    has_transfer_encoding_ |= known == http::field::transfer_encoding;
+    // Beast accepts "gzip, chunked", and would pass on the compressed bytes as the body.
+    if (known == http::field::transfer_encoding && !same_ignoring_case(value, "chunked")) {
+      error = http::error::bad_transfer_encoding;
+    }
     message_.fields.push_back({name, value});
   }
 
-  void on_header_impl(error_code& error) override {
+  void on_header_impl(error_code& /*error*/) override {
     in_body_ = true;
-    message_.keep_alive = version_ >= http_1_1 && this->keep_alive();
-    if (has_transfer_encoding_ && !this->chunked()) {
-      error = http::error::bad_transfer_encoding;
-    }
+    message_.is_http_1_1 = version_ >= http_1_1;
+    message_.keep_alive = message_.is_http_1_1 && this->keep_alive();
   }
 
   void on_body_init_impl(const boost::optional<std::uint64_t>& length, error_code& /*error*/) override {
@@ -78,6 +82,7 @@ class message_parser final : public http::basic_parser<IsRequest> {
 
   std::size_t on_body_impl(beast_text bytes, error_code& /*error*/) override {
     body_ += std::string_view(bytes);
+    received_body_bytes_ += bytes.size();
     return bytes.size();
   }
 
@@ -92,9 +97,9 @@ class message_parser final : public http::basic_parser<IsRequest> {
   http_message& message_;
   std::string_view input_;
   std::string body_;
+  std::size_t received_body_bytes_ = 0;
   int version_ = 0;
   bool in_body_ = false;
-  bool has_transfer_encoding_ = false;
 };
 
 read_outcome outcome_of(const error_code& error) {
@@ -197,6 +202,16 @@ const http_message* http_reader<IsRequest>::unfinished() const {
 template <bool IsRequest>
 std::size_t http_reader<IsRequest>::buffered_bytes() const {
   return partial_ ? partial_->head.size() + partial_->parser.body().size() : 0;
+}
+
+template <bool IsRequest>
+std::string http_reader<IsRequest>::take_body() {
+  return partial_ ? partial_->parser.take_body() : "";
+}
+
+template <bool IsRequest>
+std::size_t http_reader<IsRequest>::received_body_bytes() const {
+  return partial_ ? partial_->parser.received_body_bytes() : 0;
 }
 
 template class http_reader<true>;

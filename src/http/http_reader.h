@@ -7,6 +7,7 @@
 
 #include <cstdint>
 #include <memory>
+#include <string>
 #include <string_view>
 
 #include "http/http_fields.h"
@@ -20,6 +21,7 @@ struct http_message {
   std::string_view method;
   std::string_view target;
   int status = 0;
+  bool is_http_1_1 = false;
   bool keep_alive = false;
   absl::InlinedVector<http_field, 20> fields;
   std::string_view body;
@@ -43,7 +45,11 @@ class http_reader {
 
   /// The head of the message whose body is being read, or null.
   [[nodiscard]] const http_message* unfinished() const;
+  /// Removes what has come of that message's body. The message will have only the rest.
+  std::string take_body();
   [[nodiscard]] std::size_t buffered_bytes() const;
+  /// Of that message, whether taken or not.
+  [[nodiscard]] std::size_t received_body_bytes() const;
 
  private:
   struct partial;

@@ -1,121 +1,100 @@
 // An HTTP/1.1 server made for holding many requests and answering them all at once.
-// It deals with OPTIONS, HEAD, Expect, chunked bodies, CORS under /v1, and every limit. A Range gets the
-// whole answer, since a viewer's segment can differ from one request to the next and parts would not fit
-// together.
+// It deals with OPTIONS, HEAD, Expect, chunked and compressed bodies, CORS under /v1, `no-store` on errors,
+// and every limit. A Range gets the whole response, since a viewer's segment can differ from one request to
+// the next and parts would not fit together.
 #pragma once
 
 #include <cstdint>
 #include <functional>
 #include <memory>
-#include <optional>
 #include <string>
 #include <string_view>
 
-#include "http/http_fields.h"
+#include "http/response_handle.h"
 #include "io/loop.h"
 
 namespace touchline::http {
 
-/// HEAD arrives as `get`, with `head_only` set.
-enum class method : std::uint8_t { get, put, post, del, other };
-
-/// Its views are valid during the handler's call only.
-struct request {
-  method verb = method::get;
-  bool head_only = false;
-  std::string_view path;   // not decoded
-  std::string_view query;  // after the '?', not decoded
-  std::string_view body;
-  http_fields fields;
-
-  /// Empty if absent. Names compare without case.
-  [[nodiscard]] std::string_view header(std::string_view name) const;
-  /// Percent-decoded.
-  [[nodiscard]] std::optional<std::string> parameter(std::string_view name) const;
-  /// The token of `Authorization: Bearer`, or empty.
-  [[nodiscard]] std::string_view bearer() const;
-};
-
-constexpr std::string_view no_store = "Cache-Control: no-store\r\n";
-
-/// The views are copied only if the socket cannot take them at once.
-struct response {
-  int status = 200;
-  std::string_view content_type;
-  std::string_view headers;  // whole lines, each ending in CRLF
-  std::string_view body;
-  shared_bytes tail;  // follows `body`, and is never copied
-};
-
-class server_connection;
-
-/// A cheap, copyable handle on one request that has not been answered. It must not outlive its server.
-/// Answering twice, or after the client has gone, does nothing.
-class response_handle {
+/// Takes a request's body as it arrives. It hears no more once the request has been responded to.
+class body_sink {
  public:
-  /// One that is not open.
-  response_handle() = default;
+  virtual ~body_sink() = default;
 
-  /// Whether an answer would still be sent.
-  [[nodiscard]] bool open() const;
-  /// A hint that it is about to be answered.
-  void prefetch() const;
-  /// At least this long ago the request reached this machine, read or not. Costs a system call.
-  [[nodiscard]] millis age_ms() const;
-  /// Closes the connection if its client closed it too while the request lay unread, and says whether it did.
-  /// Working on such requests is what keeps a swamped server from catching up.
-  [[nodiscard]] bool drop_if_abandoned() const;
-  void respond(const response& answer) const;
-  void json(int status, std::string_view body, std::string_view headers = {}) const;
-  /// RFC 9457. `detail` names the cause and the mend. `expected`, if given, becomes a member of that name.
-  void problem(int status, std::string_view detail, std::string_view headers = {},
-               std::optional<std::uint64_t> expected = std::nullopt) const;
+  /// Pieces have nothing to do with the sender's chunks. A compressed body comes whole, at its end.
+  virtual void on_data(std::string_view bytes) = 0;
+  /// The body is complete. Respond now or later.
+  virtual void on_end() = 0;
+  /// The client has gone, or has been refused for breaking a limit, before the end.
+  virtual void on_abort() = 0;
+};
 
-  bool operator==(const response_handle&) const = default;
-
- private:
-  friend class server_connection;
-  response_handle(server_connection& connection, std::uint64_t serial)
-      : connection_(&connection), serial_(serial) {}
-
-  server_connection* connection_ = nullptr;
-  std::uint64_t serial_ = 0;
+/// How well clients keep up with responses that have shared buffers, from a sample of them.
+struct drain_stats {
+  /// From a response's hand-off until the client's host has acknowledged all of it, over the last 2 s. One
+  /// that is still under way counts with its time so far. An idle link gives a round trip and up to 60 ms.
+  millis median_ms = 0;
+  millis p90_ms = 0;
+  std::size_t samples = 0;
+  /// Handed off and not acknowledged: exact for what this process holds, estimated for what the kernel does.
+  std::size_t unsent_bytes = 0;
+  /// Connections whose socket is full.
+  std::size_t blocked_connections = 0;
+  /// All responses with a body that were handed off since the server started.
+  std::uint64_t total_bytes = 0;
 };
 
 struct http_server_options {
   std::string listen;  // host:port
   std::size_t max_connections = 19000;
-  std::size_t max_body_bytes = std::size_t{16} << 10;
-  /// Unfinished requests and unsent answers of all connections together. Shared tails do not count.
+  std::size_t max_body_bytes = std::size_t{16} << 10;  // as sent, and also once decompressed
+  /// Unfinished requests and unsent responses of all connections together. Shared buffers do not count.
   std::size_t max_buffered_bytes = std::size_t{256} << 20;
+  /// These four leave out the time in which the process is stalled.
   millis idle_timeout_ms = 60'000;     // between requests
-  millis request_timeout_ms = 10'000;  // to send a request; a body gets a second more for each 64 KiB sent
-  millis hold_timeout_ms = 120'000;    // for the handler to answer
-  millis write_timeout_ms = 30'000;    // for a client to take any more of an answer
-  /// Above 1, answers that have a `tail` are written by this many threads.
+  millis request_timeout_ms = 10'000;  // to send a request; a body gets a second more for each 64 KB sent
+  millis hold_timeout_ms = 120'000;    // for the handler to respond, or to append more
+  millis write_timeout_ms = 30'000;    // how far a client may fall behind reading 64 KB a second
+  /// Above 1, whole responses that have shared buffers are written by this many threads.
   std::size_t write_threads = 1;
   /// Above 0, saturated() holds a burst to this many megabits a second.
   std::uint32_t burst_mbit_s = 0;
   /// HTTPS if both are set. The files are read again when they change.
   std::string certificate_file;
   std::string key_file;
+  /// Servers that share this secret resume each other's TLS sessions.
+  std::string ticket_secret;
 };
 
 class http_server {
  public:
   using handler = std::function<void(const request&, response_handle)>;
+  using head_handler = std::function<std::shared_ptr<body_sink>(const request&, response_handle)>;
+
+  using refusal_handler = std::function<void(const request&, int status, std::string_view detail)>;
 
   /// Throws if it cannot listen.
   http_server(io::loop& owner, http_server_options options, handler on_request);
   ~http_server();
 
-  /// Leaves new requests unread for up to this long, so that a burst of answers goes out first.
+  /// Shows the handler each request that has a body, before any of the body is kept. It may respond, and the
+  /// body is discarded. It may return a sink, which gets the body, and then `on_request` is not called. Or it
+  /// may return null, and `on_request` gets the request once it is whole. A client whose body it accepts
+  /// has `idle_timeout_ms` in place of `request_timeout_ms`: an encoder opens an upload before it has the
+  /// bytes.
+  void on_head(head_handler screen);
+
+  /// Tells the handler of each request that the server rejects by itself, if its target is known.
+  void on_refusal(refusal_handler observer);
+
+  /// Leaves new requests unread for up to this long, so that a burst of responses goes out first.
   /// 0 reads again at once.
   void defer_reading(millis for_ms);
 
-  /// Whether a burst of answers should pause for a millisecond, for the write threads or the link to catch
+  /// Whether a burst of responses should pause for a millisecond, for the write threads or the link to catch
   /// up.
   [[nodiscard]] bool saturated() const;
+  /// Costs a few microseconds and no system call.
+  [[nodiscard]] drain_stats drain() const;
 
   [[nodiscard]] std::uint16_t port() const;
 

@@ -3,58 +3,38 @@
 #include <algorithm>
 
 #include "util/log.h"
-#include "util/metrics.h"
 
 namespace touchline::http {
 namespace {
 
-constexpr int requests_per_turn = 8;
-/// Closing with input unread resets the connection, which can destroy the answer: so read on for this long.
+using util::priority;
+
+/// Closing with input unread resets the connection, which can destroy the response: so read on for this long.
 constexpr millis hang_up_timeout_ms = 2000;
-constexpr std::size_t slowest_body_bytes_per_ms = 64;
+/// A client that sends or reads a body more slowly than this runs out of time in the end.
+constexpr std::size_t min_body_bytes_per_ms = 64;
 
-method method_named(std::string_view name) {
-  if (name == "GET" || name == "HEAD") {
-    return method::get;
-  }
-  if (name == "PUT") {
-    return method::put;
-  }
-  if (name == "POST") {
-    return method::post;
-  }
-  return name == "DELETE" ? method::del : method::other;
-}
-
-request request_from(const http_message& message) {
-  const std::string_view path = message.target.substr(0, message.target.find('?'));
-  return {.verb = method_named(message.method),
-          .head_only = message.method == "HEAD",
-          .path = path,
-          .query = message.target.substr(std::min(path.size() + 1, message.target.size())),
-          .body = message.body,
-          .fields = {message.fields.data(), message.fields.size()}};
-}
-
-refusal refusal_for(read_outcome outcome) {
-  if (outcome == read_outcome::head_too_large) {
-    return refusal::head_too_large;
-  }
-  return outcome == read_outcome::body_too_large ? refusal::body_too_large : refusal::malformed;
+millis time_earned_ms(std::size_t bytes) {
+  return static_cast<millis>(bytes / min_body_bytes_per_ms);
 }
 
 }  // namespace
 
 server_connection::server_connection(server_context& server)
-    : server_(server), stream_(server.owner.background(), *this) {}
+    : server_(server), stream_(server.owner.client_poller(), *this) {}
 
-void server_connection::open(io::unique_fd socket, io::tls_session session) {
+void server_connection::open(io::unique_fd socket, io::tls_session session, millis connected_after_ms) {
+  server_.owner.client_poller().set_level(*this, session ? priority::handshakes : priority::reads);
   stream_.open(std::move(socket), std::move(session));
-  phase_ = phase::reading;
+  ++server_.open_connections;
+  phase_ = phase::idle;
   waiting_for_ = wait::first_request;
-  waiting_since_ms_ = server_.owner.now_ms();
-  asked_for_body_ = false;
-  sent_away_ = false;
+  waiting_since_ms_ = server_.owner.running_ms();
+  arrival_ = {};
+  input_after_ms_ = connected_after_ms;
+  is_new_ = true;
+  is_uploader_ = false;
+  last_was_503_ = false;
 }
 
 void server_connection::on_ready(std::uint32_t events) {
@@ -62,170 +42,84 @@ void server_connection::on_ready(std::uint32_t events) {
     missed_events_ |= events;
     return;
   }
+  if (events != 0 && !std::exchange(is_new_, false)) {
+    input_after_ms_ = ready_after_ms();
+  }
   const std::size_t queued_before = stream_.queued_bytes();
   stream_.notice(events);
-  if (waiting_for_ == wait::reader && stream_.queued_bytes() < queued_before) {
-    waiting_since_ms_ = server_.owner.now_ms();
-  }
-  if (server_.reading_deferred) {
-    if (!std::exchange(deferred_, true)) {
-      server_.deferred.push_back(this);
+  in_on_ready_ = true;
+  if (level() == priority::writes) {
+    const std::size_t taken = queued_before - std::min(queued_before, stream_.queued_bytes());
+    waiting_since_ms_ = std::min(waiting_since_ms_ + time_earned_ms(taken), server_.owner.running_ms());
+    if (stream_.queued_bytes() == 0 && on_drained_) {
+      guarded(std::exchange(on_drained_, nullptr));
     }
-    return;
-  }
-  if (phase_ == phase::closing) {
+  } else if (phase_ == phase::closing) {
     stream_.read(server_.owner.read_buffer());
+  } else if (stream_.awaits_client_hello() && stream_.hung_up()) {
+    abort();  // it gave up while it waited, so spare the handshake
   } else {
     read_requests();
   }
+  in_on_ready_ = false;
   settle();
 }
 
-void server_connection::resume_reading() {
-  deferred_ = false;
-  if (phase_ != phase::unused) {
-    stream_.revisit();
-  }
+bool server_connection::client_gone() const {
+  return stream_.hung_up() || stream_.ended() || io::peer_has_closed(stream_.fd());
 }
 
-void server_connection::read_requests() {
-  const std::span<char> buffer = server_.owner.read_buffer();
-  std::string_view input;
-  if (can_read()) {
-    input = stream_.read(buffer.first(std::min(buffer.size(), max_input_bytes())));
-  }
-  input_is_partial_ &= input.empty();
-  std::string joined = std::exchange(input_, {});
-  if (!joined.empty()) {
-    input = joined.append(input);
-  }
-  in_read_ = true;
-  for (int served = 0; served < requests_per_turn && serve_next(input); ++served) {
-  }
-  in_read_ = false;
-  if (phase_ != phase::closing && !input.empty()) {
-    input_ = input.size() == joined.size() ? std::move(joined) : std::string(input);
-  }
-}
-
-bool server_connection::serve_next(std::string_view& input) {
-  if (input.empty() || phase_ != phase::reading || stream_.queued_bytes() > 0) {
-    return false;
-  }
-  http_message message;
-  const read_outcome outcome = reader_.read(input, {server_.options.max_body_bytes}, message);
-  input_is_partial_ = outcome == read_outcome::incomplete;
-  if (outcome == read_outcome::complete) {
-    dispatch(message);
-  } else if (outcome == read_outcome::incomplete) {
-    ask_for_body();
-  } else {
-    refuse(refusal_for(outcome));
-  }
-  return outcome == read_outcome::complete;
-}
-
-void server_connection::ask_for_body() {
-  const http_message* head = reader_.unfinished();
-  if (head != nullptr && !std::exchange(asked_for_body_, true) &&
-      same_ignoring_case(request_from(*head).header("Expect"), "100-continue")) {
-    stream_.write({"HTTP/1.1 100 Continue\r\n\r\n"});
-  }
-}
-
-void server_connection::dispatch(const http_message& message) {
-  const request asked = request_from(message);
-  phase_ = phase::held;
-  wait_for(wait::handler);
-  ++serial_;
-  asked_for_body_ = false;
-  held_is_get_ = asked.verb == method::get;
-  style_ = {
-      .cors = asked.path.starts_with("/v1"), .head_only = asked.head_only, .keep_alive = message.keep_alive};
-  if (message.method == "OPTIONS") {
-    respond(preflight_answer());
-    return;
-  }
+void server_connection::guarded(absl::FunctionRef<void()> user_code) {
   try {
-    server_.on_request(asked, response_handle(*this, serial_));
+    user_code();
   } catch (const std::exception& failure) {
     log::error("request handler failed", {{"cause", failure.what()}});
-    if (phase_ == phase::held) {
+    if (has_request()) {
       refuse(refusal::handler_failed);
     }
   }
 }
 
-void server_connection::respond(const response& answer) {
-  sent_away_ = answer.status == 503 && !stream_.hung_up();
-  head_buffer head;
-  format_head(answer, style_, head);
-  const std::string_view head_bytes(head.data(), head.size());
-  if (style_.head_only || !status_has_body(answer.status)) {
-    stream_.write({head_bytes});
-    answered();
-    return;
-  }
-  if (server_.link.limited()) {
-    server_.link.sent(head.size() + answer.body.size() + (answer.tail ? answer.tail->size() : 0),
-                      server_.owner.now_ms());
-  }
-  if (answer.tail && server_.writers != nullptr && !in_read_) {
-    phase_ = phase::submitted;
-    server_.writers->submit(*this, head_bytes, answer.body, answer.tail);
-  } else {
-    stream_.write({head_bytes, answer.body}, answer.tail);
-    answered();
-  }
-}
-
-void server_connection::drop() {
-  static auto& dropped = util::counter("touchline_http_abandoned_total",
-                                       "Requests whose clients had given up before they were read.");
-  dropped.Increment();
-  log::warn("dropping requests whose clients have given up");
-  style_.keep_alive = false;
-  answered();
-}
-
-void server_connection::written(bool sent) {
-  const std::uint32_t missed = std::exchange(missed_events_, 0);
-  if (!sent) {
-    count_refusal(refusal::unanswered);
-    close();
-    return;
-  }
-  stream_.notice(missed);
-  answered();
-}
-
-void server_connection::answered() {
-  phase_ = style_.keep_alive ? phase::reading : phase::closing;
-  // The next request's time starts now, even if this one was answered in the same turn.
-  wait_for(wait::next_request);
-  if (!in_read_) {
-    settle();
-  }
-}
-
-void server_connection::refuse(refusal reason) {
+void server_connection::refuse(refusal reason, const http_message* head) {
   count_refusal(reason);
-  stream_.write({refusal_answer(reason, server_.options, phase_ == phase::held && style_.head_only)});
+  if (const http_message* known = reader_.unfinished() != nullptr ? reader_.unfinished() : head) {
+    report_refusal(reason, *known);
+  }
+  if (phase_ == phase::streaming) {
+    stream_.abort();
+  } else {
+    const std::string whole = refusal_response(reason, server_.options, has_request() && style_.head_only);
+    stream_.write({std::string_view(whole)});
+  }
   phase_ = phase::closing;
+  discard_input();
+}
+
+void server_connection::discard_input() {
   reader_ = {};
   std::string().swap(input_);
+  on_drained_ = nullptr;
+  if (const auto sink = std::exchange(sink_, nullptr)) {
+    guarded([&] { sink->on_abort(); });
+  }
 }
 
 void server_connection::close() {
   stream_.close();
-  reader_ = {};
-  std::string().swap(input_);
-  account_for_buffers();
   phase_ = phase::unused;
+  discard_input();
+  account_for_buffers();
+  --server_.open_connections;
   server_.unused.push_back(this);
 }
 
 void server_connection::settle() {
+  if (in_on_ready_) {
+    return;
+  }
+  if (phase_ == phase::closing) {
+    discard_input();
+  }
   if (!account_for_buffers()) {
     if (stream_.queued_bytes() > 0) {
       count_refusal(refusal::out_of_buffers);
@@ -235,23 +129,34 @@ void server_connection::settle() {
     refuse(refusal::out_of_buffers);
     account_for_buffers();
   }
-  if (phase_ == phase::reading) {
+  io::poller& events = server_.owner.client_poller();
+  if (stream_.queued_bytes() > 0) {
+    events.set_level(*this, priority::writes);
+    server_.owner.mute_clients(false);
+    wait_for(wait::reader);
+    return;
+  }
+  events.set_level(*this, stream_.awaits_client_hello() ? priority::handshakes : priority::reads);
+  if (phase_ == phase::idle || phase_ == phase::receiving) {
     settle_reading();
   } else if (phase_ == phase::closing) {
     settle_closing();
-  } else if (stream_.ended() && held_is_get_ && input_.empty()) {
+  } else if ((stream_.write_closed() && phase_ == phase::streaming) ||
+             (stream_.ended() && is_get_ && input_.empty())) {
     close();
-  } else if (can_read()) {
-    stream_.revisit();
+  } else {
+    wait_for(wait::handler);
+    if (on_drained_) {
+      events.set_level(*this, priority::writes);
+    }
+    if (on_drained_ || can_read()) {
+      stream_.revisit();
+    }
   }
 }
 
 void server_connection::settle_reading() {
-  if (stream_.queued_bytes() > 0) {
-    wait_for(wait::reader);
-    return;
-  }
-  if (!input_.empty() || reader_.unfinished() != nullptr) {
+  if (!input_.empty() || phase_ == phase::receiving) {
     wait_for(wait::rest_of_request);
   } else if (waiting_for_ != wait::first_request) {
     wait_for(wait::next_request);
@@ -261,18 +166,14 @@ void server_connection::settle_reading() {
   } else if (stream_.ended()) {
     // In an outage every player dials again after each 503. A firewall remembers an orderly close for two
     // minutes, and once its table is full it also drops the calls that would end the outage.
-    if (sent_away_) {
-      io::reset_at_close(stream_.fd());
+    if (last_was_503_ && io::unacknowledged_bytes(stream_.fd()) == 0) {
+      stream_.abort();
     }
     close();
   }
 }
 
 void server_connection::settle_closing() {
-  if (stream_.queued_bytes() > 0) {
-    wait_for(wait::reader);
-    return;
-  }
   stream_.finish_writing();
   wait_for(wait::hang_up);
   if (stream_.ended()) {
@@ -283,6 +184,11 @@ void server_connection::settle_closing() {
 }
 
 bool server_connection::account_for_buffers() {
+  const std::size_t queued = stream_.queued_bytes();
+  const std::size_t queued_before = std::exchange(accounted_queued_bytes_, queued);
+  server_.queued_bytes += queued - queued_before;
+  server_.blocked_connections += (queued > 0 ? 1 : 0) - (queued_before > 0 ? 1 : 0);
+
   const std::size_t held = input_.size() + reader_.buffered_bytes() + stream_.copied_bytes();
   const std::size_t held_before = std::exchange(accounted_bytes_, held);
   server_.buffered_bytes += held - held_before;
@@ -290,13 +196,8 @@ bool server_connection::account_for_buffers() {
 }
 
 void server_connection::wait_for(wait what) {
-  if (std::exchange(waiting_for_, what) == what) {
-    return;
-  }
-  waiting_since_ms_ = server_.owner.now_ms();
-  if (what == wait::reader) {
-    server_.last_blocked_ms = waiting_since_ms_;
-    server_.owner.mute_background(false);
+  if (std::exchange(waiting_for_, what) != what) {
+    waiting_since_ms_ = server_.owner.running_ms();
   }
 }
 
@@ -305,8 +206,8 @@ millis server_connection::time_limit_ms() const {
   switch (waiting_for_) {
     case wait::first_request:
     case wait::rest_of_request:
-      return limits.request_timeout_ms +
-             static_cast<millis>(reader_.buffered_bytes() / slowest_body_bytes_per_ms);
+      return (is_uploader_ && server_.on_head ? limits.idle_timeout_ms : limits.request_timeout_ms) +
+             time_earned_ms(reader_.received_body_bytes());
     case wait::next_request:
       return limits.idle_timeout_ms;
     case wait::handler:
@@ -319,8 +220,9 @@ millis server_connection::time_limit_ms() const {
   return hang_up_timeout_ms;
 }
 
-void server_connection::enforce_deadline(millis now_ms) {
-  if (phase_ == phase::unused || phase_ == phase::submitted || now_ms - waiting_since_ms_ < time_limit_ms()) {
+void server_connection::enforce_deadline(millis running_ms) {
+  if (phase_ == phase::unused || phase_ == phase::submitted ||
+      running_ms - waiting_since_ms_ < time_limit_ms()) {
     return;
   }
   if (waiting_for_ == wait::rest_of_request || waiting_for_ == wait::handler) {
@@ -330,19 +232,9 @@ void server_connection::enforce_deadline(millis now_ms) {
   }
   if (waiting_for_ == wait::reader) {
     count_refusal(refusal::slow_reader);
+    stream_.abort();
   }
   close();
-}
-
-std::size_t server_connection::max_input_bytes() const {
-  return max_head_bytes + server_.options.max_body_bytes;
-}
-
-bool server_connection::can_read() const {
-  // Reading goes on while a request is held. It notices a client that has gone, and it saves the requests of
-  // an encoder that sends several and closes: its kernel discards what is unsent once our first answer
-  // arrives.
-  return stream_.has_input() && input_.size() < max_input_bytes();
 }
 
 }  // namespace touchline::http

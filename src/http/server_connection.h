@@ -1,15 +1,24 @@
-// One client's connection to the HTTP server.
+// One client's connection to the HTTP server. server_connection.cpp has its life and its time limits,
+// server_input.cpp how it reads requests, and server_output.cpp how it writes responses.
 //
-// - Requests reach the handler one at a time and in order: the next waits until the last has been answered
-//   and its answer has left, so a client that does not read can queue only one.
+// - Requests reach the handler one at a time and in order: the next waits until the last has been responded
+// to
+//   and its response has left, so a client that does not read can queue only one.
 // - The object is reused but never freed while its server lives, and each request has a new serial number,
-//   so a stale exchange is harmless.
+//   so a stale response_handle is harmless.
 // - A client that hangs up abandons a held GET. Every other whole request that it sent is still handled.
+// - It runs in the class `handshakes` until the client's hello is answered, in `writes` while it has output
+//   queued, and otherwise in `reads`.
 #pragma once
+
+#include <absl/functional/function_ref.h>
 
 #include <string>
 #include <vector>
 
+#include "http/arrival_tracker.h"
+#include "http/content_coding.h"
+#include "http/drain_meter.h"
 #include "http/http_reader.h"
 #include "http/http_server.h"
 #include "http/response_head.h"
@@ -24,49 +33,71 @@ struct server_context {
   io::loop& owner;
   http_server_options options;
   http_server::handler on_request;
+  http_server::head_handler on_head;
+  http_server::refusal_handler on_refusal;
   io::pacer link{options.burst_mbit_s};
+  drain_meter drain{owner};
   write_threads* writers = nullptr;
-  std::size_t buffered_bytes = 0;
   std::vector<server_connection*> unused;
-  millis last_blocked_ms = 0;  // when an answer last had to wait for its client
-  bool reading_deferred = false;
-  std::vector<server_connection*> deferred;
+  std::size_t open_connections = 0;
+  std::size_t blocked_connections = 0;
+  std::size_t buffered_bytes = 0;
+  std::size_t queued_bytes = 0;
+  std::uint64_t total_bytes = 0;
 };
 
-class server_connection final : public io::watcher {
+class server_connection final : public io::watcher, public responder {
  public:
   explicit server_connection(server_context& server);
 
-  void open(io::unique_fd socket, io::tls_session session);
-  [[nodiscard]] bool holds(std::uint64_t serial) const { return phase_ == phase::held && serial == serial_; }
-  /// Only while it holds a request.
-  void respond(const response& answer);
-  [[nodiscard]] millis ms_since_input() const { return io::ms_since_input(stream_.fd()); }
-  [[nodiscard]] bool hung_up() const { return stream_.hung_up(); }
-  /// Leaves the request that it holds unanswered, and closes.
-  void drop();
-  void resume_reading();
-  void enforce_deadline(millis now_ms);
+  /// The client connected no earlier than `connected_after_ms`.
+  void open(io::unique_fd socket, io::tls_session session, millis connected_after_ms);
+  void enforce_deadline(millis running_ms);
+
+  [[nodiscard]] bool serves(std::uint64_t serial) const override {
+    return serial == serial_ && has_request();
+  }
+  [[nodiscard]] millis now_ms() const override { return server_.owner.now_ms(); }
+  [[nodiscard]] millis arrived_ms() override { return arrival_.first_bytes_ms(stream_.fd(), now_ms()); }
+  [[nodiscard]] millis completed_ms() override { return arrival_.last_bytes_ms(stream_.fd(), now_ms()); }
+  [[nodiscard]] bool client_gone() const override;
+  void respond(const response& whole) override;
+  void begin(const response& start) override;
+  void append(buffer_chain more, bool last) override;
+  void when_drained(std::function<void()> next) override;
+  void abort() override;
 
   /// For write_threads. The first runs on one of them, and the second on the loop.
-  void write_submitted(std::string_view bytes, const shared_bytes& tail) { stream_.write({bytes}, tail); }
+  void write_submitted(std::string_view bytes, buffer_chain shared);
   void written(bool sent);
 
+  /// For drain_meter: what the kernel holds of that request's response. Nothing once all of it has arrived.
+  [[nodiscard]] std::optional<std::size_t> bytes_in_flight(std::uint64_t serial) const;
+
  private:
-  enum class phase : std::uint8_t { unused, reading, held, submitted, closing };
+  enum class phase : std::uint8_t {
+    unused,
+    idle,       // until a request's head is whole
+    receiving,  // its body
+    held,       // by the handler
+    streaming,  // the response has begun
+    submitted,  // to a write thread
+    closing,
+  };
   /// Whom or what the connection is waiting for. Each has its own time limit.
   enum class wait : std::uint8_t { first_request, next_request, rest_of_request, handler, reader, hang_up };
 
-  void on_ready(std::uint32_t events) override;
-  void read_requests();
-  bool serve_next(std::string_view& input);
-  void dispatch(const http_message& message);
-  void ask_for_body();
-  void answered();
-  void refuse(refusal reason);
-  void close();
+  [[nodiscard]] bool has_request() const { return phase_ >= phase::receiving && phase_ <= phase::streaming; }
 
-  /// Decides what happens next, after anything has changed.
+  // server_connection.cpp
+  void on_ready(std::uint32_t events) override;
+  /// Runs code of the server's user, and turns an exception into a 500.
+  void guarded(absl::FunctionRef<void()> user_code);
+  /// `head` is that of the request at fault, in case the reader does not have it.
+  void refuse(refusal reason, const http_message* head = nullptr);
+  void discard_input();
+  void close();
+  /// Decides what happens next, after anything has changed. It waits for the end of on_ready().
   void settle();
   void settle_reading();
   void settle_closing();
@@ -74,26 +105,46 @@ class server_connection final : public io::watcher {
   bool account_for_buffers();
   void wait_for(wait what);
   [[nodiscard]] millis time_limit_ms() const;
+
+  // server_input.cpp
+  void read_requests();
+  bool read_next(std::string_view& input);
+  void begin_request(const http_message& head, bool whole, bool more_follows);
+  void screen_body(const http_message& head);
+  void report_refusal(refusal reason, const http_message& head) const;
+  void complete_request(const http_message& message);
   [[nodiscard]] std::size_t max_input_bytes() const;
   [[nodiscard]] bool can_read() const;
+
+  // server_output.cpp
+  void prepare_response(const response& head);
+  void write_chunk(std::string_view head, const response& content, bool last);
+  void count_sent(std::size_t bytes);
+  void response_ended();
 
   server_context& server_;
   io::stream stream_;
   http_reader<true> reader_;
   std::string input_;  // received, and not yet parsed
+  arrival_tracker arrival_;
+  std::shared_ptr<body_sink> sink_;
+  std::function<void()> on_drained_;
   std::uint64_t serial_ = 0;
-  millis waiting_since_ms_ = 0;
+  millis input_after_ms_ = 0;    // what is read now came no earlier than this
+  millis waiting_since_ms_ = 0;  // on the running clock
   std::size_t accounted_bytes_ = 0;
+  std::size_t accounted_queued_bytes_ = 0;
   std::uint32_t missed_events_ = 0;  // while a write thread has the stream
   phase phase_ = phase::unused;
   wait waiting_for_ = wait::first_request;
-  answer_style style_;
-  bool held_is_get_ = false;
-  bool sent_away_ = false;         // its last answer was 503
+  response_style style_;
+  content_coding coding_ = content_coding::identity;
+  bool is_get_ = false;
+  bool is_new_ = false;       // it has had no event yet
+  bool is_uploader_ = false;  // the handler has accepted a body from it
+  bool last_was_503_ = false;
   bool input_is_partial_ = false;  // input_ holds no whole request
-  bool asked_for_body_ = false;
-  bool in_read_ = false;
-  bool deferred_ = false;
+  bool in_on_ready_ = false;
 };
 
 }  // namespace touchline::http

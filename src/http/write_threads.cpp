@@ -7,56 +7,61 @@
 namespace touchline::http {
 namespace {
 
-constexpr std::size_t batch_answers = 64;
-constexpr std::size_t batches_a_thread = 16;
-constexpr millis freshness_ms = 400;
+constexpr std::size_t responses_per_batch = 64;
+constexpr std::size_t max_batches_per_thread = 16;
+constexpr millis max_queued_ms = 400;
 
 }  // namespace
 
 struct write_threads::batch {
-  struct answer {
+  struct entry {
     server_connection* to;
     std::size_t own_bytes;
-    shared_bytes tail;
+    std::size_t shared_buffers;
   };
 
   void write(const io::loop& clock) {
-    std::string_view rest = bytes;
-    for (; sent < answers.size() && clock.now_ms() - begun_ms < freshness_ms; ++sent) {
-      const answer& next = answers[sent];
-      next.to->write_submitted(rest.substr(0, next.own_bytes), next.tail);
-      rest.remove_prefix(next.own_bytes);
+    std::string_view own = bytes;
+    buffer_chain shared = buffers;
+    for (; sent < entries.size() && clock.now_ms() - begun_ms < max_queued_ms; ++sent) {
+      const entry& next = entries[sent];
+      next.to->write_submitted(own.substr(0, next.own_bytes), shared.first(next.shared_buffers));
+      own.remove_prefix(next.own_bytes);
+      shared = shared.subspan(next.shared_buffers);
     }
   }
 
   void report() const {
-    for (std::size_t i = 0; i < answers.size(); ++i) {
-      answers[i].to->written(i < sent);
+    for (std::size_t i = 0; i < entries.size(); ++i) {
+      entries[i].to->written(i < sent);
     }
   }
 
   millis begun_ms = 0;
-  std::vector<answer> answers;
-  std::string bytes;  // every answer's head and body, end to end
+  std::vector<entry> entries;
+  std::string bytes;                  // every response's head and `body`, end to end
+  std::vector<shared_bytes> buffers;  // likewise its `tail` and `chain`
   std::size_t sent = 0;
 };
 
-void write_threads::submit(server_connection& to, std::string_view head, std::string_view body,
-                           shared_bytes tail) {
+void write_threads::submit(server_connection& to, std::string_view head, const response& whole) {
   if (!filling_) {
     filling_ = std::make_shared<batch>(batch{.begun_ms = loop_.now_ms()});
-    filling_->answers.reserve(batch_answers);
-    loop_.foreground().revisit(*this);
+    filling_->entries.reserve(responses_per_batch);
+    filling_->buffers.reserve(responses_per_batch);
+    loop_.peer_poller().revisit(*this);
   }
-  filling_->bytes.append(head).append(body);
-  filling_->answers.push_back({&to, head.size() + body.size(), std::move(tail)});
-  if (filling_->answers.size() == batch_answers) {
+  filling_->bytes.append(head).append(whole.body);
+  filling_->buffers.push_back(whole.tail);
+  filling_->buffers.insert(filling_->buffers.end(), whole.chain.begin(), whole.chain.end());
+  filling_->entries.push_back({&to, head.size() + whole.body.size(), 1 + whole.chain.size()});
+  if (filling_->entries.size() == responses_per_batch) {
     hand_off();
   }
 }
 
 bool write_threads::saturated() const {
-  return batches_out_ >= threads_ * batches_a_thread;
+  return batches_out_ >= threads_ * max_batches_per_thread;
 }
 
 void write_threads::on_ready(std::uint32_t /*events*/) {

@@ -10,6 +10,7 @@
 #include <optional>
 #include <string_view>
 
+#include "http/http_server.h"
 #include "io/loop.h"
 #include "io/poller.h"
 
@@ -21,7 +22,7 @@ class write_threads final : public io::watcher {
  public:
   write_threads(io::loop& owner, std::size_t threads) : loop_(owner), threads_(threads) {}
 
-  void submit(server_connection& to, std::string_view head, std::string_view body, shared_bytes tail);
+  void submit(server_connection& to, std::string_view head, const response& whole);
   /// Whether every thread has enough queued to keep it busy.
   [[nodiscard]] bool saturated() const;
 

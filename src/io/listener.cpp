@@ -23,8 +23,9 @@ unique_fd copy_of(const unique_fd& fd) {
 
 }  // namespace
 
-listener::listener(loop& owner, poller& events, const std::string& host_and_port, acceptor on_accept)
-    : events_(events),
+listener::listener(loop& owner, util::priority level, const std::string& host_and_port, acceptor on_accept)
+    : watcher(level),
+      events_(level == util::priority::peers ? owner.peer_poller() : owner.client_poller()),
       socket_(listen_on(host_and_port)),
       reserve_(copy_of(socket_)),
       on_accept_(std::move(on_accept)),
@@ -56,7 +57,7 @@ bool listener::accept_one() {
   if (error == EAGAIN) {
     return false;
   }
-  if (error == ECONNABORTED || ((error == EMFILE || error == ENFILE) && turn_one_away())) {
+  if (error == ECONNABORTED || ((error == EMFILE || error == ENFILE) && reject_one())) {
     return true;
   }
   log::warn("cannot accept connections", {{"cause", std::generic_category().message(error)}});
@@ -64,7 +65,7 @@ bool listener::accept_one() {
   return false;
 }
 
-bool listener::turn_one_away() {
+bool listener::reject_one() {
   reserve_.reset();
   unique_fd socket = accept_from(socket_);
   const bool accepted = static_cast<bool>(socket);

@@ -15,8 +15,8 @@ class listener final : public watcher {
   /// If `out_of_files` is set, the socket must be closed before the call returns.
   using acceptor = std::function<void(unique_fd socket, bool out_of_files)>;
 
-  /// Throws if it cannot listen.
-  listener(loop& owner, poller& events, const std::string& host_and_port, acceptor on_accept);
+  /// Accepts in that priority class. Throws if it cannot listen.
+  listener(loop& owner, util::priority level, const std::string& host_and_port, acceptor on_accept);
   ~listener() override;
 
   [[nodiscard]] int fd() const { return socket_.get(); }
@@ -25,7 +25,7 @@ class listener final : public watcher {
   void on_ready(std::uint32_t events) override;
   /// False once there is nobody left to accept.
   bool accept_one();
-  bool turn_one_away();
+  bool reject_one();
 
   poller& events_;
   unique_fd socket_;

@@ -8,7 +8,6 @@
 #include <atomic>
 #include <csignal>
 #include <ctime>
-#include <limits>
 #include <map>
 #include <mutex>
 #include <thread>
@@ -16,23 +15,27 @@
 
 #include "io/poller.h"
 #include "io/timer_queue.h"
+#include "util/lag_meter.h"
+#include "util/running_clock.h"
 
 namespace touchline::io {
 namespace {
 
-constexpr int foreground_batch = poller::max_batch;
+using util::priority;
+
 constexpr int timer_batch = 256;
-constexpr int background_batch = 64;
-// A count is not enough, since one TLS handshake costs as much as hundreds of requests. The foreground has no
-// such limit: a process that was kept off its core must still read its input before its timers fire.
-constexpr std::chrono::milliseconds background_budget(2);
+/// A slice of any class but `peers` ends after this many calls, or when its time is up. Peers have no time
+/// limit: a process that was kept off its core must still read its input before its timers fire.
+constexpr int max_calls_per_slice = 64;
+/// An idle loop wakes this often. It bounds how much of a freeze can pass for idleness.
+constexpr millis max_wait_ms = 100;
 constexpr std::size_t read_buffer_bytes = std::size_t{256} << 10;
 constexpr std::chrono::microseconds gathering_time(500);
 constexpr std::size_t name_lookup_threads = 2;
 
 /// All that a signal handler may touch.
 struct signal_route {
-  std::atomic<int> doorbell = -1;
+  std::atomic<int> wakeup = -1;
   std::atomic<bool> raised = false;
 };
 std::array<signal_route, NSIG> signal_routes;
@@ -40,7 +43,7 @@ std::array<signal_route, NSIG> signal_routes;
 void route_signal(int signal) {
   const int saved_errno = errno;
   signal_routes[signal].raised = true;
-  eventfd_write(signal_routes[signal].doorbell, 1);
+  eventfd_write(signal_routes[signal].wakeup, 1);
   errno = saved_errno;
 }
 
@@ -59,10 +62,18 @@ void raise_file_limit() {
   }
 }
 
-millis read_clock_ms(clockid_t clock) {
+std::int64_t read_clock_us(clockid_t clock) {
   timespec time{};
   static_cast<void>(clock_gettime(clock, &time));
-  return (time.tv_sec * 1000) + (time.tv_nsec / 1'000'000);
+  return (time.tv_sec * 1'000'000) + (time.tv_nsec / 1000);
+}
+
+std::int64_t monotonic_us() {
+  return read_clock_us(CLOCK_BOOTTIME);
+}
+
+millis monotonic_ms() {
+  return monotonic_us() / 1000;
 }
 
 struct ready_flag final : watcher {
@@ -73,18 +84,38 @@ struct ready_flag final : watcher {
 }  // namespace
 
 struct loop::state {
+  /// Returns how many of the peers' sockets were served.
+  int run_turn();
+  void wait_for_input();
+  int serve_peers(timer_id newest_allowed);
+  void collect_clients();
+  void run_slice(priority level);
   void run_posted();
   void run_signal_handlers();
-  void run_timers(millis now_ms, timer_id newest_allowed);
+  /// Charges the time since the last charge to a class.
+  void charge(priority level);
+
+  [[nodiscard]] bool is_paused(priority level) const;
+  /// When the class's oldest work became due, or when its first timer will.
+  [[nodiscard]] millis first_due_ms(priority level) const;
+  /// The classes, other than `peers`, that have work.
+  [[nodiscard]] util::priority_set ready_classes() const;
   [[nodiscard]] millis time_to_wait_ms(millis now_ms) const;
 
-  poller foreground;
-  poller background;
-  ready_flag background_ready;
-  bool background_muted = false;
+  poller peers;
+  poller clients;
+  ready_flag clients_ready;
+  bool clients_muted = false;
+  bool reads_paused = false;
+  millis clients_polled_ms = monotonic_ms();
+  millis woke_ms = monotonic_ms();
+  std::int64_t charged_until_us = monotonic_us();
+  util::priority_arbiter arbiter;
+  util::running_clock running{monotonic_ms()};
+  std::array<util::lag_meter, util::priority_count> lags;
   bool gathers_input = false;
-  unique_fd doorbell = checked_fd(eventfd(0, EFD_NONBLOCK | EFD_CLOEXEC), "an eventfd");
-  ready_flag doorbell_rung;
+  unique_fd wakeup = checked_fd(eventfd(0, EFD_NONBLOCK | EFD_CLOEXEC), "an eventfd");
+  ready_flag wakeup_ready;
   timer_queue timers;
   std::map<int, std::function<void()>> signal_handlers;
   // Left uninitialised, so that an idle process never touches its pages.
@@ -117,68 +148,144 @@ void loop::state::run_signal_handlers() {
   }
 }
 
-void loop::state::run_timers(millis now_ms, timer_id newest_allowed) {
-  for (int ran = 0; ran < timer_batch; ++ran) {
-    const auto task = timers.take_due(now_ms, newest_allowed);
-    if (!task) {
-      return;
-    }
-    task();
+bool loop::state::is_paused(priority level) const {
+  return reads_paused && (level == priority::reads || level == priority::handshakes);
+}
+
+millis loop::state::first_due_ms(priority level) const {
+  return std::min(timers.first_deadline_ms(level),
+                  clients.first_queued_ms(level).value_or(timer_queue::never));
+}
+
+util::priority_set loop::state::ready_classes() const {
+  util::priority_set ready;
+  for (std::size_t index = index_of(priority::peers) + 1; index < util::priority_count; ++index) {
+    const auto level = static_cast<priority>(index);
+    ready[index] = !is_paused(level) && first_due_ms(level) <= charged_until_us / 1000;
   }
+  return ready;
 }
 
 millis loop::state::time_to_wait_ms(millis now_ms) const {
-  if (background.has_queue()) {
-    return 0;
+  millis until_ms = peers.first_queued_ms(priority::peers) ? now_ms : now_ms + max_wait_ms;
+  for (std::size_t index = 0; index < util::priority_count; ++index) {
+    if (const auto level = static_cast<priority>(index); !is_paused(level)) {
+      until_ms = std::min(until_ms, first_due_ms(level));
+    }
   }
-  const auto deadline_ms = timers.first_deadline_ms();
-  return deadline_ms ? std::max<millis>(*deadline_ms - now_ms, 0) : -1;
+  return std::max<millis>(until_ms - now_ms, 0);
+}
+
+void loop::state::charge(priority level) {
+  const std::int64_t since_us = std::exchange(charged_until_us, monotonic_us());
+  arbiter.charge(level, charged_until_us - since_us, ready_classes());
+}
+
+void loop::state::wait_for_input() {
+  const millis began_ms = monotonic_ms();
+  const millis wait_ms = time_to_wait_ms(began_ms);
+  const millis last_turn_ms = began_ms - woke_ms;
+  running.check_in(began_ms, wait_ms);
+  peers.collect(wait_ms, woke_ms);
+  charged_until_us = monotonic_us();
+  woke_ms = charged_until_us / 1000;
+  running.check_in(woke_ms);
+  lags[index_of(priority::peers)].record(woke_ms, std::max(last_turn_ms, woke_ms - began_ms - wait_ms));
+  clients.set_time(woke_ms);
+}
+
+int loop::state::serve_peers(timer_id newest_allowed) {
+  const int served = peers.run_batch(priority::peers);
+  if (std::exchange(wakeup_ready.raised, false)) {
+    run_signal_handlers();
+    run_posted();
+  }
+  const millis now_ms = monotonic_ms();
+  lags[index_of(priority::peers)].record(now_ms, now_ms - timers.first_deadline_ms(priority::peers));
+  for (int ran = 0; ran < timer_batch; ++ran) {
+    const auto task = timers.take_due(priority::peers, now_ms, newest_allowed);
+    if (!task) {
+      break;
+    }
+    task();
+  }
+  return served;
+}
+
+void loop::state::collect_clients() {
+  if (std::exchange(clients_ready.raised, false)) {
+    while (clients.collect(0, clients_polled_ms) == poller::max_batch) {
+    }
+  }
+}
+
+void loop::state::run_slice(priority level) {
+  const millis now_ms = charged_until_us / 1000;
+  const timer_id newest_allowed = timers.newest();
+  const std::int64_t end_us = charged_until_us + util::priority_arbiter::slice_us;
+  lags[index_of(level)].record(now_ms, now_ms - first_due_ms(level));
+  for (int calls = 0; calls < max_calls_per_slice && !is_paused(level); ++calls) {
+    const auto task = timers.take_due(level, now_ms, newest_allowed);
+    if (task) {
+      task();
+    }
+    if ((!clients.run_next(level) && !task) || monotonic_us() >= end_us) {
+      break;
+    }
+  }
+  charge(level);
+}
+
+int loop::state::run_turn() {
+  const timer_id newest_before_input = timers.newest();
+  const bool polls_clients = !clients_muted;
+  wait_for_input();
+  const int served = serve_peers(newest_before_input);
+  collect_clients();
+  if (polls_clients) {
+    clients_polled_ms = woke_ms;
+  }
+  charge(priority::peers);
+  // One slice, and then whatever minimum shares the peers have held up.
+  for (auto level = arbiter.next(ready_classes()); level; level = arbiter.overdue(ready_classes())) {
+    run_slice(*level);
+  }
+  return served;
 }
 
 loop::loop() : state_(std::make_unique<state>()) {
   raise_file_limit();
-  state_->foreground.add(state_->doorbell.get(), EPOLLIN | EPOLLET, state_->doorbell_rung);
-  state_->foreground.add(state_->background.fd(), EPOLLIN, state_->background_ready);
+  state_->peers.add(state_->wakeup.get(), EPOLLIN | EPOLLET, state_->wakeup_ready);
+  state_->peers.add(state_->clients.fd(), EPOLLIN, state_->clients_ready);
 }
 
 loop::~loop() {
   state_->name_lookups.reset();
   for (const auto& [signal, handler] : state_->signal_handlers) {
     set_signal_handler(signal, SIG_DFL);
-    signal_routes[signal].doorbell = -1;
+    signal_routes[signal].wakeup = -1;
   }
   // What the tasks hold may cancel timers as it goes.
   state_->signal_handlers.clear();
   state_->posted.clear();
-  while (state_->timers.take_due(std::numeric_limits<millis>::max(), state_->timers.newest())) {
-  }
+  state_->timers.clear();
 }
 
 void loop::run() {
   state& self = *state_;
   bool had_input = false;
   while (!self.stopping.exchange(false)) {
-    if (had_input && self.gathers_input && !self.foreground.has_queue() &&
-        self.time_to_wait_ms(now_ms()) != 0) {
+    if (had_input && self.gathers_input && self.time_to_wait_ms(now_ms()) != 0) {
       std::this_thread::sleep_for(gathering_time);
     }
-    const timer_id newest_before_input = self.timers.newest();
-    const int served = self.foreground.dispatch(self.time_to_wait_ms(now_ms()), foreground_batch);
-    had_input = served > 0 && served < foreground_batch;
-    if (std::exchange(self.doorbell_rung.raised, false)) {
-      self.run_signal_handlers();
-      self.run_posted();
-    }
-    self.run_timers(now_ms(), newest_before_input);
-    if (std::exchange(self.background_ready.raised, false) || self.background.has_queue()) {
-      self.background.dispatch(0, background_batch, background_budget);
-    }
+    const int served = self.run_turn();
+    had_input = served > 0 && served < poller::max_batch;
   }
 }
 
 void loop::stop() {
   state_->stopping = true;
-  eventfd_write(state_->doorbell.get(), 1);
+  eventfd_write(state_->wakeup.get(), 1);
 }
 
 void loop::post(std::function<void()> task) {
@@ -186,7 +293,7 @@ void loop::post(std::function<void()> task) {
   state_->posted.push_back(std::move(task));
   if (state_->posted.size() == 1) {
     lock.unlock();
-    eventfd_write(state_->doorbell.get(), 1);
+    eventfd_write(state_->wakeup.get(), 1);
   }
 }
 
@@ -196,37 +303,50 @@ void loop::gather_input() {
 
 void loop::on_signal(int signal, std::function<void()> handler) {
   state_->signal_handlers[signal] = std::move(handler);
-  signal_routes.at(signal).doorbell = state_->doorbell.get();
+  signal_routes.at(signal).wakeup = state_->wakeup.get();
   set_signal_handler(signal, route_signal);
 }
 
 millis loop::now_ms() const {
-  return read_clock_ms(CLOCK_BOOTTIME);
+  return monotonic_ms();
 }
 
 millis loop::wall_ms() const {
-  return read_clock_ms(CLOCK_REALTIME);
+  return read_clock_us(CLOCK_REALTIME) / 1000;
 }
 
-loop::timer_id loop::after(millis delay_ms, std::function<void()> task) {
-  return state_->timers.add(now_ms() + std::max<millis>(delay_ms, 0), std::move(task));
+millis loop::running_ms() const {
+  return state_->running.read(now_ms());
+}
+
+millis loop::lag_ms(priority level) const {
+  const millis now = now_ms();
+  return std::max(state_->lags[index_of(level)].peak_ms(now), now - state_->first_due_ms(level));
+}
+
+loop::timer_id loop::after(millis delay_ms, priority level, std::function<void()> task) {
+  return state_->timers.add(now_ms() + std::max<millis>(delay_ms, 0), level, std::move(task));
 }
 
 void loop::cancel(timer_id id) {
   state_->timers.take(id);
 }
 
-poller& loop::foreground() {
-  return state_->foreground;
+poller& loop::peer_poller() {
+  return state_->peers;
 }
 
-poller& loop::background() {
-  return state_->background;
+poller& loop::client_poller() {
+  return state_->clients;
 }
 
-void loop::mute_background(bool muted) {
-  if (std::exchange(state_->background_muted, muted) != muted) {
-    state_->foreground.change(state_->background.fd(), muted ? 0U : EPOLLIN, state_->background_ready);
+void loop::pause_reads(bool paused) {
+  state_->reads_paused = paused;
+}
+
+void loop::mute_clients(bool muted) {
+  if (std::exchange(state_->clients_muted, muted) != muted) {
+    state_->peers.change(state_->clients.fd(), muted ? 0U : EPOLLIN, state_->clients_ready);
   }
 }
 

@@ -1,5 +1,6 @@
 // The one thread that owns a process's state: timers, sockets, and results from other threads.
-// Each turn serves other nodes first, then timers, then one small batch of viewers, so no flood starves them.
+// Each turn serves other nodes and their class of timers, and then one slice of whichever other priority
+// class is next (util/priority.h), so no flood of clients starves them.
 #pragma once
 
 #include <functional>
@@ -26,7 +27,7 @@ class loop final : public util::scheduler {
   void stop();
   void post(std::function<void()> task);
 
-  /// After handling input, naps for half a millisecond before it waits for more. For a load generator: on
+  /// After handling input, sleeps for half a millisecond before it waits for more. For a load generator: on
   /// loopback it is the sender that pays to wake a sleeping reader, which no real viewer would cost a server.
   void gather_input();
 
@@ -35,14 +36,21 @@ class loop final : public util::scheduler {
 
   [[nodiscard]] millis now_ms() const override;
   [[nodiscard]] millis wall_ms() const override;
-  timer_id after(millis delay_ms, std::function<void()> task) override;
+  [[nodiscard]] millis running_ms() const override;
+  [[nodiscard]] millis lag_ms(util::priority level) const override;
+  using scheduler::after;
+  timer_id after(millis delay_ms, util::priority level, std::function<void()> task) override;
   void cancel(timer_id id) override;
 
-  /// For this layer's sockets. The background gets what time the foreground and the timers leave.
-  poller& foreground();
-  poller& background();
-  /// While it is muted, the background's sockets do not wake the loop.
-  void mute_background(bool muted);
+  /// For watchers of the class `peers`.
+  poller& peer_poller();
+  /// For watchers of every other class. It is separate, so that a peer's event is never behind thousands of
+  /// theirs.
+  poller& client_poller();
+  /// While paused, the classes `reads` and `handshakes` do not run.
+  void pause_reads(bool paused);
+  /// While muted, the client poller's sockets do not wake the loop.
+  void mute_clients(bool muted);
   /// Where every socket reads to. What a watcher needs beyond its call, it must copy.
   std::span<char> read_buffer();
   /// Threads that look up host names, started at the first use.

@@ -2,9 +2,7 @@
 
 #include <sys/epoll.h>
 
-#include <algorithm>
 #include <array>
-#include <limits>
 
 namespace touchline::io {
 
@@ -29,42 +27,65 @@ void poller::remove(int fd, watcher& target) {
 
 void poller::revisit(watcher& target) {
   if (!target.is_linked()) {
-    queue_.push_back(target);
+    target.queued_ms_ = now_ms_;
+    queues_[index_of(target.level_)].push_back(target);
   }
 }
 
-void poller::collect(millis timeout_ms, int limit) {
-  std::array<epoll_event, max_batch> events;  // NOLINT(*-member-init): the kernel fills it
-  const auto timeout = static_cast<int>(std::min<millis>(timeout_ms, std::numeric_limits<int>::max()));
-  int count = epoll_wait(epoll_.get(), events.data(), limit, timeout);
-  if (count < 0) {
-    // A process that was frozen wakes with EINTR, and must see its input before its timers.
-    count = epoll_wait(epoll_.get(), events.data(), limit, 0);
-  }
-  for (int i = 0; i < count; ++i) {
-    auto& target = *static_cast<watcher*>(events[i].data.ptr);
-    target.events_ |= events[i].events;
+void poller::set_level(watcher& target, util::priority level) {
+  if (std::exchange(target.level_, level) != level && target.is_linked()) {
+    target.unlink();
     revisit(target);
   }
 }
 
-int poller::dispatch(millis timeout_ms, int limit, std::chrono::microseconds budget) {
-  collect(has_queue() ? 0 : timeout_ms, limit);
+int poller::collect(millis timeout_ms, millis last_polled_ms) {
+  std::array<epoll_event, max_batch> events;  // NOLINT(*-member-init): the kernel fills it
+  int count = epoll_wait(epoll_.get(), events.data(), max_batch, static_cast<int>(timeout_ms));
+  if (count < 0) {
+    // A process that was frozen wakes with EINTR, and must see its input before its timers.
+    count = epoll_wait(epoll_.get(), events.data(), max_batch, 0);
+  }
+  for (int i = 0; i < count; ++i) {
+    auto& target = *static_cast<watcher*>(events[i].data.ptr);
+    if (target.events_ == 0) {
+      target.ready_after_ms_ = last_polled_ms;
+    }
+    target.events_ |= events[i].events;
+    revisit(target);
+  }
+  return count;
+}
+
+bool poller::run_first(watcher_list& queue) {
+  if (queue.empty()) {
+    return false;
+  }
+  watcher& target = queue.front();
+  queue.pop_front();
+  target.on_ready(std::exchange(target.events_, 0));
+  return true;
+}
+
+bool poller::run_next(util::priority level) {
+  return run_first(queues_[index_of(level)]);
+}
+
+int poller::run_batch(util::priority level) {
+  watcher_list& queue = queues_[index_of(level)];
   watcher_list batch;
   int taken = 0;
-  for (; taken < limit && has_queue(); ++taken) {
-    batch.splice(batch.end(), queue_, queue_.begin());
+  for (; taken < max_batch && !queue.empty(); ++taken) {
+    batch.splice(batch.end(), queue, queue.begin());
   }
-  const auto deadline = std::chrono::steady_clock::now() + budget;
-  while (!batch.empty()) {
-    watcher& target = batch.front();
-    batch.pop_front();
-    target.on_ready(std::exchange(target.events_, 0));
-    if (std::chrono::steady_clock::now() > deadline) {
-      queue_.splice(queue_.begin(), batch);
-    }
+  while (run_first(batch)) {
   }
   return taken;
+}
+
+std::optional<millis> poller::first_queued_ms(util::priority level) const {
+  const watcher_list& queue = queues_[index_of(level)];
+  return queue.empty() ? std::nullopt : std::optional(queue.front().queued_ms_);
 }
 
 }  // namespace touchline::io

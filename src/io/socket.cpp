@@ -7,6 +7,7 @@
 #include <sys/ioctl.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <array>
 #include <cstring>
 #include <system_error>
@@ -129,6 +130,7 @@ unique_fd listen_on(const std::string& host_and_port) {
   unique_fd fd = tcp_socket(found.front());
   if (fd) {
     set_option(fd.get(), SOL_SOCKET, SO_REUSEADDR, 1);
+    set_option(fd.get(), IPPROTO_IPV6, IPV6_V6ONLY, 0);  // an IPv4 socket ignores it
   }
   if (!fd || bind(fd.get(), found.front().get(), found.front().size) != 0 ||
       listen(fd.get(), listen_backlog) != 0) {
@@ -156,18 +158,27 @@ void set_option(int fd, int level, int name, int value) {
 }
 
 void reset_at_close(int fd) {
-  if (int undelivered = 0; ioctl(fd, SIOCOUTQ, &undelivered) == 0 && undelivered == 0) {
-    const linger at_once{.l_onoff = 1, .l_linger = 0};
-    setsockopt(fd, SOL_SOCKET, SO_LINGER, &at_once, sizeof at_once);
-  }
+  const linger at_once{.l_onoff = 1, .l_linger = 0};
+  setsockopt(fd, SOL_SOCKET, SO_LINGER, &at_once, sizeof at_once);
 }
 
 bool is_connecting(int fd) {
   return tcp_state_of(fd).tcpi_state == TCP_SYN_SENT;
 }
 
-std::uint32_t ms_since_input(int fd) {
-  return tcp_state_of(fd).tcpi_last_data_recv;
+bool peer_has_closed(int fd) {
+  return tcp_state_of(fd).tcpi_state != TCP_ESTABLISHED;
+}
+
+millis ms_since_input(int fd) {
+  constexpr millis longest_kernel_tick_ms = 10;
+  return std::max<millis>(tcp_state_of(fd).tcpi_last_data_recv - longest_kernel_tick_ms, 0);
+}
+
+std::size_t unacknowledged_bytes(int fd) {
+  int bytes = 0;
+  ioctl(fd, SIOCOUTQ, &bytes);
+  return static_cast<std::size_t>(bytes);
 }
 
 }  // namespace touchline::io

@@ -11,6 +11,8 @@
 #include <utility>
 #include <vector>
 
+#include "util/types.h"
+
 namespace touchline::io {
 
 class unique_fd {
@@ -57,18 +59,23 @@ std::optional<socket_address> numeric_address(const endpoint& where);
 std::vector<socket_address> look_up(const endpoint& where);
 socket_address local_address(int fd);
 
-/// Throws if it cannot listen. Accepted sockets inherit TCP_NODELAY.
+/// `[::]` takes IPv4 too. Throws if it cannot listen. Accepted sockets inherit TCP_NODELAY.
 unique_fd listen_on(const std::string& host_and_port);
 /// Starts to connect, from `source_host` unless that is empty. On failure, errno says why.
 unique_fd start_connect(const socket_address& to, const std::string& source_host);
 
 void set_option(int fd, int level, int name, int value);
-/// If the peer has all that was sent, closing will reset the connection, which leaves no TIME_WAIT behind.
+/// Closing will drop what is unsent and reset the connection, which leaves no TIME_WAIT behind.
 void reset_at_close(int fd);
 
 /// Its SYN has had no answer yet.
 bool is_connecting(int fd);
-/// Since the kernel last got data from the peer, whether or not it has been read.
-std::uint32_t ms_since_input(int fd);
+/// The kernel has had the peer's FIN or reset, whether or not what came before it has been read.
+bool peer_has_closed(int fd);
+/// At least this long ago the kernel last got data from the peer, whether or not it has been read, or the
+/// connection accepted. The kernel counts it in ticks, so the wall clock plays no part.
+millis ms_since_input(int fd);
+/// What the kernel has taken for sending, and the peer has not acknowledged.
+std::size_t unacknowledged_bytes(int fd);
 
 }  // namespace touchline::io

@@ -111,27 +111,28 @@ void stream::note_error() {
   }
 }
 
-void stream::write(std::initializer_list<std::string_view> parts, const shared_bytes& tail) {
+void stream::write(std::span<const write_piece> pieces) {
   std::size_t sent = 0;
   if (!tls_ && status_.writable && wire_.empty()) {
-    absl::InlinedVector<iovec, 8> pieces;
-    for (const std::string_view part : parts) {
-      pieces.push_back(to_iovec(part));
+    absl::InlinedVector<iovec, max_gathered_pieces> gathered;
+    for (const write_piece& piece : pieces.first(std::min(pieces.size(), max_gathered_pieces))) {
+      gathered.push_back(to_iovec(piece.bytes));
     }
-    if (tail) {
-      pieces.push_back(to_iovec(*tail));
-    }
-    sent = transmit({pieces.data(), pieces.size()});
+    sent = transmit({gathered.data(), gathered.size()});
   }
-  for (const std::string_view part : parts) {
-    const std::size_t done = std::min(sent, part.size());
-    queue(part.substr(done));
+  for (const write_piece& piece : pieces) {
+    const std::size_t done = std::min(sent, piece.bytes.size());
     sent -= done;
-  }
-  if (tail && tls_) {
-    tls_->queue(tail);
-  } else if (tail) {
-    wire_.append(tail, sent);
+    if (done == piece.bytes.size() || status_.write_closed) {
+      continue;
+    }
+    if (piece.shared == nullptr) {
+      queue(piece.bytes.substr(done));
+    } else if (tls_) {
+      tls_->queue(*piece.shared);
+    } else {
+      wire_.append(*piece.shared, done);
+    }
   }
   flush();
 }
@@ -169,11 +170,38 @@ void stream::finish_writing() {
     return;
   }
   if (tls_) {
-    tls_->say_goodbye();
+    tls_->send_close_notify();
     flush_wire();
   }
   shutdown(socket_.get(), SHUT_WR);
   status_.write_closed = true;
+}
+
+void stream::abort() {
+  reset_at_close(socket_.get());
+  tls_.reset();
+  wire_ = {};
+  status_.ended = true;
+  status_.write_closed = true;
+}
+
+void stream::queue_session_ticket() {
+  if (tls_) {
+    tls_->queue_session_ticket();
+  }
+}
+
+bool stream::awaits_client_hello() const {
+  return tls_ && tls_->awaits_client_hello();
+}
+
+bool stream::fall_back_to_plain_text() {
+  if (!tls_ || !tls_->peer_is_plain_text()) {
+    return false;
+  }
+  tls_.reset();
+  status_.ended = false;
+  return true;
 }
 
 std::string stream::failure() const {
@@ -188,7 +216,12 @@ std::size_t stream::queued_bytes() const {
 }
 
 std::size_t stream::copied_bytes() const {
-  return wire_.copied_bytes() + (tls_ ? tls_->unencrypted().copied_bytes() : 0);
+  const std::size_t on_wire = wire_.copied_bytes();
+  if (!tls_) {
+    return on_wire;
+  }
+  return on_wire - std::min(on_wire, tls_layer::max_batch_ciphertext_bytes) +
+         tls_->unencrypted().copied_bytes();
 }
 
 }  // namespace touchline::io

@@ -18,6 +18,16 @@
 
 namespace touchline::io {
 
+/// Bytes to write. What the socket cannot take at once is copied, unless it is shared.
+struct write_piece {
+  write_piece(std::string_view view) : bytes(view) {}
+  /// Null is empty. The pointer itself must last until write() returns.
+  write_piece(const shared_bytes& buffer) : bytes(buffer ? *buffer : std::string_view()), shared(&buffer) {}
+
+  std::string_view bytes;
+  const shared_bytes* shared = nullptr;
+};
+
 class stream {
  public:
   /// `owner` is told of the socket's events, and must pass them to notice().
@@ -37,13 +47,23 @@ class stream {
   /// Empty if nothing has arrived, or the input has ended.
   std::string_view read(std::span<char> buffer);
 
-  /// Sends the parts and then `tail` with one system call.
-  void write(std::initializer_list<std::string_view> parts, const shared_bytes& tail = {});
+  /// Sends the pieces with one system call.
+  void write(std::span<const write_piece> pieces);
+  void write(std::initializer_list<write_piece> pieces) { write(std::span(pieces.begin(), pieces.end())); }
   /// Queues, for a later flush(). A large amount may start to leave at once.
   void queue(std::string_view bytes);
   void flush();
   /// Tells the peer that nothing more follows. Call it once the queue is empty.
   void finish_writing();
+  /// Ends both directions and drops what is queued. The peer gets a reset at close().
+  void abort();
+
+  /// For a TLS server: queues the connection's one session ticket, if it has not been sent.
+  void queue_session_ticket();
+  /// For a TLS server: the client's first message has not been read yet.
+  [[nodiscard]] bool awaits_client_hello() const;
+  /// For a TLS server: if the input ended because the client does not speak TLS, carries on in plain text.
+  bool fall_back_to_plain_text();
 
   [[nodiscard]] int fd() const { return socket_.get(); }
   [[nodiscard]] bool is_open() const { return static_cast<bool>(socket_); }
@@ -54,10 +74,12 @@ class stream {
   [[nodiscard]] bool ended() const { return status_.ended; }
   /// The peer has closed its end, though what it sent before may still be unread.
   [[nodiscard]] bool hung_up() const { return status_.hung_up; }
+  /// Nothing more can be sent.
+  [[nodiscard]] bool write_closed() const { return status_.write_closed; }
   /// Why it ended, or empty if the peer simply closed.
   [[nodiscard]] std::string failure() const;
   [[nodiscard]] std::size_t queued_bytes() const;
-  /// The memory that the queue holds, shared tails apart.
+  /// The memory that the queue holds, apart from shared buffers and one batch of their ciphertext.
   [[nodiscard]] std::size_t copied_bytes() const;
 
  private:

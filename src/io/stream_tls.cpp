@@ -6,7 +6,8 @@
 namespace touchline::io {
 namespace {
 
-constexpr std::size_t batch_bytes = std::size_t{128} << 10;
+/// Queued bytes start to leave once there are this many, without waiting for flush().
+constexpr std::size_t eager_flush_bytes = std::size_t{128} << 10;
 
 }  // namespace
 
@@ -58,6 +59,9 @@ std::size_t stream::tls_layer::read(std::span<char> buffer) {
 }
 
 void stream::tls_layer::fail() {
+  const int code = ERR_GET_REASON(ERR_peek_last_error());
+  peer_is_plain_text_ =
+      awaits_client_hello() && (code == SSL_R_HTTP_REQUEST || code == SSL_R_WRONG_VERSION_NUMBER);
   if (const long verdict = SSL_get_verify_result(session_.get()); verdict != X509_V_OK) {
     failure_ = X509_verify_cert_error_string(verdict);
   } else if (const char* reason = ERR_reason_error_string(ERR_peek_last_error())) {
@@ -79,17 +83,18 @@ void stream::tls_layer::encrypt(std::string_view bytes) {
 }
 
 void stream::tls_layer::queue(std::string_view bytes) {
-  if (bytes.size() < write_queue::join_bytes || unencrypted_.size() > batch_bytes || !can_encrypt()) {
+  if (bytes.size() < write_queue::join_bytes || unencrypted_.size() > eager_flush_bytes || !can_encrypt()) {
     unencrypted_.append(bytes);
-    if (unencrypted_.size() >= batch_bytes) {
+    if (unencrypted_.size() >= eager_flush_bytes) {
       owner_.flush();  // while the bytes are still in the cache, and so that the peer can start on them
     }
     return;
   }
   // It has to be copied anyway, so let the cipher do the copying.
-  encrypt_batch();
-  for (std::size_t from = 0; from < bytes.size(); from += batch_bytes) {
-    encrypt(bytes.substr(from, batch_bytes));
+  while (encrypt_batch()) {
+  }
+  for (std::size_t from = 0; from < bytes.size(); from += eager_flush_bytes) {
+    encrypt(bytes.substr(from, eager_flush_bytes));
     owner_.flush_wire();
   }
 }
@@ -105,7 +110,7 @@ void stream::tls_layer::queue(const shared_bytes& bytes) {
 bool stream::tls_layer::encrypt_batch() {
   std::size_t moved = 0;
   while (moved < batch_bytes && !unencrypted_.empty() && can_encrypt()) {
-    const std::string_view piece = unencrypted_.front().substr(0, batch_bytes);
+    const std::string_view piece = unencrypted_.front().substr(0, batch_bytes - moved);
     encrypt(piece);
     moved += piece.size();
     unencrypted_.consume(piece.size());
@@ -113,7 +118,19 @@ bool stream::tls_layer::encrypt_batch() {
   return moved > 0;
 }
 
-void stream::tls_layer::say_goodbye() {
+void stream::tls_layer::queue_session_ticket() {
+  // Before TLS 1.3 the ticket is part of the handshake, and OpenSSL declines this call.
+  if (!std::exchange(ticket_sent_, true) && can_encrypt() && SSL_new_session_ticket(session_.get()) == 1 &&
+      SSL_do_handshake(session_.get()) != 1) {
+    fail();
+  }
+}
+
+bool stream::tls_layer::awaits_client_hello() const {
+  return SSL_get_state(session_.get()) == TLS_ST_BEFORE;
+}
+
+void stream::tls_layer::send_close_notify() {
   if (can_encrypt() && SSL_shutdown(session_.get()) < 0) {
     ERR_clear_error();
   }

@@ -93,9 +93,10 @@ void openssl_free::operator()(SSL_CTX* context) const {
   SSL_CTX_free(context);
 }
 
-tls_server::tls_server(std::string certificate_file, std::string key_file)
+tls_server::tls_server(std::string certificate_file, std::string key_file, std::string ticket_secret)
     : certificate_file_(std::move(certificate_file)),
       key_file_(std::move(key_file)),
+      ticket_keys_(std::move(ticket_secret)),
       loaded_(fingerprint()),
       context_(load()) {}
 
@@ -107,10 +108,13 @@ std::string tls_server::fingerprint() const {
   }
 }
 
-tls_context tls_server::load() const {
+tls_context tls_server::load() {
   tls_context context = make_context(TLS1_2_VERSION);
   require(SSL_CTX_set_cipher_list(context.get(), "ECDHE+AESGCM:ECDHE+CHACHA20") == 1, "choose TLS ciphers");
-  SSL_CTX_set_num_tickets(context.get(), 1);
+  // No ticket follows the handshake. A client that only uploads, as ffmpeg does, would close with it unread,
+  // and its kernel would then reset the connection and discard the end of the upload.
+  SSL_CTX_set_num_tickets(context.get(), 0);
+  ticket_keys_.install(context.get());
   use_identity(context.get(), certificate_file_, key_file_);
   return context;
 }
@@ -137,6 +141,9 @@ tls_client::tls_client(const std::string& ca_file, const std::string& certificat
                        const std::string& key_file)
     : context_(make_context(TLS1_2_VERSION)) {
   SSL_CTX_set_verify(context_.get(), SSL_VERIFY_PEER, nullptr);
+  // The first is offered. P-384, which some hosts prefer, costs the server 15 times as much.
+  require(SSL_CTX_set1_groups_list(context_.get(), "X25519:P-256:P-384:P-521") == 1, "choose a key exchange");
+  tls_session_cache::install(context_.get());
   if (ca_file.empty()) {
     SSL_CTX_set_default_verify_paths(context_.get());
   } else {
@@ -148,12 +155,13 @@ tls_client::tls_client(const std::string& ca_file, const std::string& certificat
   }
 }
 
-tls_session tls_client::connect(const std::string& host) const {
+tls_session tls_client::connect(const std::string& host, tls_session_cache& cache) const {
   tls_session session = make_session(context_, SSL_set_connect_state);
   SSL_set1_host(session.get(), host.c_str());
   if (!numeric_address({host, "0"})) {
     SSL_set_tlsext_host_name(session.get(), host.c_str());
   }
+  cache.attach(session.get(), host);
   return session;
 }
 

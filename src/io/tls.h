@@ -7,6 +7,8 @@
 #include <memory>
 #include <string>
 
+#include "io/tls_resumption.h"
+
 namespace touchline::io {
 
 struct openssl_free {
@@ -18,7 +20,11 @@ using tls_context = std::unique_ptr<SSL_CTX, openssl_free>;
 
 class tls_server {
  public:
-  tls_server(std::string certificate_file, std::string key_file);
+  /// Servers that share a `ticket_secret` resume each other's sessions. Without one, only this server does.
+  tls_server(std::string certificate_file, std::string key_file, std::string ticket_secret);
+  tls_server(const tls_server&) = delete;
+  tls_server& operator=(const tls_server&) = delete;
+  ~tls_server() = default;
 
   [[nodiscard]] tls_session accept() const;
   /// Sessions that are open keep their certificate. So do new ones, if the new files do not load.
@@ -27,10 +33,11 @@ class tls_server {
  private:
   /// Of the files' contents, since their times can stay the same through a change. Empty if one is missing.
   [[nodiscard]] std::string fingerprint() const;
-  [[nodiscard]] tls_context load() const;
+  [[nodiscard]] tls_context load();
 
   std::string certificate_file_;
   std::string key_file_;
+  session_ticket_keys ticket_keys_;
   std::string loaded_;
   tls_context context_;
 };
@@ -39,8 +46,8 @@ class tls_client {
  public:
   tls_client(const std::string& ca_file, const std::string& certificate_file, const std::string& key_file);
 
-  /// The server's certificate must name `host`.
-  [[nodiscard]] tls_session connect(const std::string& host) const;
+  /// The server's certificate must name `host`. The cache must outlive the session.
+  [[nodiscard]] tls_session connect(const std::string& host, tls_session_cache& cache) const;
 
  private:
   tls_context context_;

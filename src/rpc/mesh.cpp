@@ -32,7 +32,7 @@ lane lane_of(channel on) {
 class mesh final : public transport, public mesh_connection::observer {
  public:
   mesh(io::loop& owner, const mesh_options& options)
-      : door_(owner, owner.foreground(), options.listen,
+      : door_(owner, util::priority::peers, options.listen,
               [this](io::unique_fd socket, bool out_of_files) {
                 answer_call(std::move(socket), out_of_files);
               }),

@@ -56,7 +56,7 @@ std::size_t total_size(std::initializer_list<std::string_view> parts) {
 
 mesh_connection::mesh_connection(io::loop& owner, io::unique_fd socket, io::tls_session session,
                                  observer& told)
-    : loop_(owner), observer_(&told), stream_(owner.foreground(), *this) {
+    : loop_(owner), observer_(&told), stream_(owner.peer_poller(), *this) {
   io::set_option(socket.get(), IPPROTO_TCP, TCP_USER_TIMEOUT, max_unacknowledged_ms);
   io::set_option(socket.get(), IPPROTO_TCP, TCP_KEEPIDLE, 1);
   io::set_option(socket.get(), IPPROTO_TCP, TCP_KEEPINTVL, 1);

@@ -4,7 +4,7 @@ namespace touchline::util {
 
 void timer::once(millis delay_ms, std::function<void()> task) {
   stop();
-  id_ = clock_.after(delay_ms, [this, task = std::move(task)] {
+  id_ = clock_.after(delay_ms, level_, [this, task = std::move(task)] {
     id_ = 0;
     task();
   });

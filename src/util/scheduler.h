@@ -1,9 +1,10 @@
-// Time, for logic that must also run under a simulated clock.
+// Time and turns, for logic that must also run under a simulated clock.
 #pragma once
 
 #include <cstdint>
 #include <functional>
 
+#include "util/priority.h"
 #include "util/types.h"
 
 namespace touchline::util {
@@ -15,12 +16,23 @@ class scheduler {
 
   virtual ~scheduler() = default;
 
-  /// Monotonic, read afresh at every call, and running while the process is frozen.
+  /// Monotonic, read afresh at every call, and running while the process is frozen. Leases use this one.
   [[nodiscard]] virtual millis now_ms() const = 0;
   /// Unix time. It can be skewed and can step.
   [[nodiscard]] virtual millis wall_ms() const = 0;
-  /// A delay of 0 runs after the input that is already waiting has had its turn.
-  virtual timer_id after(millis delay_ms, std::function<void()> task) = 0;
+  /// Monotonic, but it stands still while this thread is frozen, starved or stuck in one task. Measure a
+  /// peer's silence with it, so that a stall here is not blamed on the peer. Compare it only with itself.
+  [[nodiscard]] virtual millis running_ms() const = 0;
+  /// The longest that work of this class has waited for its turn in the last quarter to half second,
+  /// counting what still waits. The lag of `peers` is the lag of the loop itself.
+  [[nodiscard]] virtual millis lag_ms(priority level) const = 0;
+
+  /// Once it is due, the task waits for its class's turn. Long work is cut into tasks of a slice or less
+  /// (priority.h). In the class `peers`, a delay of 0 runs after the input that is already waiting.
+  virtual timer_id after(millis delay_ms, priority level, std::function<void()> task) = 0;
+  timer_id after(millis delay_ms, std::function<void()> task) {
+    return after(delay_ms, priority::peers, std::move(task));
+  }
   /// Does nothing if the timer has run.
   virtual void cancel(timer_id id) = 0;
 };
@@ -28,7 +40,7 @@ class scheduler {
 /// At most one pending task, cancelled when the owner goes. The task may restart or destroy its timer.
 class timer {
  public:
-  explicit timer(scheduler& clock) : clock_(clock) {}
+  explicit timer(scheduler& clock, priority level = priority::peers) : clock_(clock), level_(level) {}
   timer(const timer&) = delete;
   timer& operator=(const timer&) = delete;
   ~timer() { stop(); }
@@ -42,6 +54,7 @@ class timer {
  private:
   scheduler& clock_;
   scheduler::timer_id id_ = 0;
+  priority level_;
 };
 
 }  // namespace touchline::util

@@ -1,9 +1,6 @@
-#include <openssl/pem.h>
-#include <openssl/x509v3.h>
+#include <deque>
 
-#include <filesystem>
-
-#include "http/server_fixture.h"
+#include "http/https_fixture.h"
 #include "util/files.h"
 #include "util/metrics.h"
 
@@ -11,44 +8,14 @@ namespace touchline::http {
 namespace {
 
 using harness::run_until;
+using ::testing::AllOf;
 using ::testing::HasSubstr;
-
-void write_self_signed(const std::string& certificate_file, const std::string& key_file) {
-  const std::unique_ptr<EVP_PKEY, decltype(&EVP_PKEY_free)> key(EVP_EC_gen("P-256"), EVP_PKEY_free);
-  const std::unique_ptr<X509, decltype(&X509_free)> certificate(X509_new(), X509_free);
-  X509_NAME* name = X509_get_subject_name(certificate.get());
-  X509_NAME_add_entry_by_txt(name, "CN", MBSTRING_ASC, reinterpret_cast<const unsigned char*>("localhost"),
-                             -1, -1, 0);
-  X509_set_issuer_name(certificate.get(), name);
-  X509_gmtime_adj(X509_getm_notBefore(certificate.get()), -60);
-  X509_gmtime_adj(X509_getm_notAfter(certificate.get()), 3600);
-  X509_set_pubkey(certificate.get(), key.get());
-  X509_sign(certificate.get(), key.get(), EVP_sha256());
-  using file = std::unique_ptr<BIO, decltype(&BIO_free)>;
-  PEM_write_bio_X509(file(BIO_new_file(certificate_file.c_str(), "w"), BIO_free).get(), certificate.get());
-  PEM_write_bio_PrivateKey(file(BIO_new_file(key_file.c_str(), "w"), BIO_free).get(), key.get(), nullptr,
-                           nullptr, 0, nullptr, nullptr);
-}
 
 double reloads(const std::string& result) {
   return util::counter("touchline_certificate_reloads_total", "", {{"result", result}}).Value();
 }
 
-struct Https : server_fixture {
-  void SetUp() override {
-    write_self_signed(certificate_file, key_file);
-    start({.max_body_bytes = large->size(), .certificate_file = certificate_file, .key_file = key_file});
-    origin = fmt::format("https://localhost:{}", server->port());
-  }
-  void TearDown() override {
-    std::filesystem::remove(certificate_file);
-    std::filesystem::remove(key_file);
-  }
-
-  std::string certificate_file = ::testing::TempDir() + util::to_hex(util::random_bytes(8)) + ".pem";
-  std::string key_file = certificate_file + ".key";
-  std::string origin;
-};
+using Https = https_fixture;
 
 TEST_F(Https, CarriesSmallAndLargeBodiesBothWays) {
   http_connection connection(events, origin, {.tls = make_tls_client(certificate_file)});
@@ -65,7 +32,7 @@ TEST_F(Https, TheClientChecksTheAuthorityAndTheName) {
   http_connection by_number(events, "https://" + address, {.tls = make_tls_client(certificate_file)});
   EXPECT_THAT(ask(by_number, {.target = "/a"}).body, HasSubstr("mismatch"));
   http_connection plain(events, "http://" + address);
-  EXPECT_EQ(ask(plain, {.target = "/a"}).status, 0);
+  EXPECT_EQ(ask(plain, {.target = "/a"}).status, 400);
   EXPECT_TRUE(bodies.empty());
 }
 
@@ -97,6 +64,79 @@ TEST_F(Https, ABrokenCertificateIsRefusedAtStartAndIgnoredLater) {
       .listen = "127.0.0.1:0", .certificate_file = certificate_file, .key_file = key_file};
   EXPECT_THAT([&] { http_server(events, broken, {}); },
               ::testing::ThrowsMessage<std::exception>(HasSubstr(key_file)));
+}
+
+TEST_F(Https, PlainHttpIsToldToUseHttps) {
+  for (const std::string_view verb : {"GET", "PUT", "DELETE", "OPTIONS"}) {
+    EXPECT_THAT(client_that_sent(fmt::format("{} /v1/a HTTP/1.1\r\n\r\n", verb)).receive_all(),
+                AllOf(HasSubstr("HTTP/1.1 400"), HasSubstr("https://")));
+  }
+}
+
+TEST_F(Https, AnEncoderThatClosesWithoutReadingLosesNoUploadToASlowServer) {
+  const std::string segment = large->substr(0, 600'000);
+  tls_client encoder(events, address);
+  io::set_option(encoder.fd(), SOL_SOCKET, SO_SNDBUF, 1 << 20);
+  encoder.finish_handshake();
+  harness::run_for(events, 20);
+  encoder.send(fmt::format("PUT /v1/hold HTTP/1.1\r\nContent-Length: {}\r\n\r\n{}", segment.size(), segment));
+  encoder.close();
+  ASSERT_TRUE(run_until(events, [&] { return held.size() == 1; }, 5000));
+  EXPECT_TRUE(bodies.at(0) == segment);
+}
+
+TEST_F(Https, ASessionResumesAtAnyServerThatHasTheSameSecret) {
+  const auto start_with = [&](const std::string& secret) {
+    start({.certificate_file = certificate_file, .key_file = key_file, .ticket_secret = secret});
+  };
+  start_with("ours");
+  tls_client first(events, address);
+  ASSERT_TRUE(first.get());
+  for (const std::string secret : {"theirs", "ours"}) {
+    start_with(secret);
+    tls_client next(events, address);
+    next.resume(first);
+    ASSERT_TRUE(next.get());
+    EXPECT_EQ(next.resumed(), secret == "ours");
+  }
+}
+
+TEST_F(Https, TheClientResumesAfterABrokenConnectionButOnlyWhereItsCertificateIsValid) {
+  const http_client_options viewer{.tls = make_tls_client(certificate_file),
+                                   .tls_sessions = make_tls_session_cache()};
+  const auto status_at_new_server = [&](const std::string& host) {
+    start({.certificate_file = certificate_file, .key_file = key_file, .ticket_secret = "ours"});
+    http_connection connection(events, fmt::format("https://{}:{}", host, server->port()), viewer);
+    return ask(connection, {.target = "/a"}).status;
+  };
+  ASSERT_EQ(status_at_new_server("localhost"), 200);
+  write_self_signed(certificate_file, key_file);  // from now on a full handshake is not trusted
+  EXPECT_EQ(status_at_new_server("localhost"), 200);
+  EXPECT_EQ(status_at_new_server("localhost"), 200);
+  EXPECT_EQ(status_at_new_server("127.0.0.1"), 0);
+}
+
+TEST_F(Https, AViewerWhoIsWatchingGoesBeforeHandshakesThatCameFirst) {
+  http_connection watching(events, origin, {.tls = make_tls_client(certificate_file)});
+  ASSERT_EQ(ask(watching, {.target = "/a"}).status, 200);
+  std::deque<tls_client> newcomers;
+  for (int i = 0; i < 100; ++i) {
+    newcomers.emplace_back(events, address).send_hello();
+  }
+  watching.send({.target = "/v1/hold"}, [](const client_response&) {});
+  while (held.empty()) {
+    harness::run_for(events, 0);
+  }
+  pollfd last{.fd = newcomers.back().fd(), .events = POLLIN};
+  EXPECT_EQ(poll(&last, 1, 0), 0);
+  EXPECT_TRUE(newcomers.back().get());
+}
+
+TEST_F(Https, SlowReadersOfSharedBuffersDoNotUseUpTheServersBudget) {
+  start({.max_buffered_bytes = 10'000, .certificate_file = certificate_file, .key_file = key_file});
+  http_connection slow(events, fmt::format("https://localhost:{}", server->port()),
+                       {.tls = make_tls_client(certificate_file)});
+  EXPECT_TRUE(ask(slow, {.target = "/v1/large", .timeout_ms = 20'000}).body == "head" + *large);
 }
 
 }  // namespace

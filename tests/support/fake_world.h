@@ -1,10 +1,12 @@
 // Many nodes on one simulated clock and network, so that a seed replays any run.
 //
 // Each node is its own scheduler and transport. Messages on one connection keep their order unless `reorder`
-// is set. A paused node's timers and messages wait for it, as they would in its sockets.
+// is set. A paused node's timers and messages wait for it, as they would in its sockets. Tasks take no time
+// unless they call spend_cpu(); work that then has to wait is ordered by priority class, as in the real loop.
 #pragma once
 
 #include <algorithm>
+#include <array>
 #include <deque>
 #include <functional>
 #include <map>
@@ -16,6 +18,8 @@
 #include <vector>
 
 #include "rpc/transport.h"
+#include "util/lag_meter.h"
+#include "util/running_clock.h"
 #include "util/scheduler.h"
 
 namespace touchline::testing {
@@ -35,13 +39,22 @@ class fake_world {
    public:
     node(fake_world& world, node_id id) : world_(world), id_(id) {}
 
-    [[nodiscard]] millis now_ms() const override { return world_.now_ms_ + monotonic_offset_ms; }
-    [[nodiscard]] millis wall_ms() const override { return world_.now_ms_ + wall_offset_ms; }
-    timer_id after(millis delay_ms, std::function<void()> task) override {
+    [[nodiscard]] millis now_ms() const override { return local_ms() + monotonic_offset_ms; }
+    [[nodiscard]] millis wall_ms() const override { return local_ms() + wall_offset_ms; }
+    [[nodiscard]] millis running_ms() const override {
+      return (paused_ ? paused_ms_ : local_ms()) - stalled_ms_;
+    }
+    [[nodiscard]] millis lag_ms(util::priority level) const override {
+      const auto& waiting = backlog_[index_of(level)];
+      return std::max(lags_[index_of(level)].peak_ms(local_ms()),
+                      waiting.empty() ? 0 : local_ms() - waiting.front().since_ms);
+    }
+    using scheduler::after;
+    timer_id after(millis delay_ms, util::priority level, std::function<void()> task) override {
       const timer_id id = ++last_timer_;
       timers_.emplace(id, std::move(task));
-      world_.at(world_.now_ms_ + std::max<millis>(delay_ms, 0),
-                [this, id] { run([this, id] { fire(id); }); });
+      world_.at(local_ms() + std::max<millis>(delay_ms, 0),
+                [this, id, level] { run(level, [this, id] { fire(id); }); });
       return id;
     }
     void cancel(timer_id id) override { timers_.erase(id); }
@@ -60,12 +73,19 @@ class fake_world {
     }
     [[nodiscard]] std::size_t queued_bytes(node_id /*peer*/, rpc::channel /*on*/) const override { return 0; }
 
-    void pause() { paused_ = true; }
-    void resume() {
-      paused_ = false;
-      for (auto& task : std::exchange(backlog_, {})) {
-        run(std::move(task));
+    /// The running task takes this much longer. The node's clocks move on, and its other work waits.
+    void spend_cpu(std::int64_t microseconds) { busy_until_us_ = local_us() + microseconds; }
+
+    void pause() {
+      if (!std::exchange(paused_, true)) {
+        paused_ms_ = local_ms();
       }
+    }
+    void resume() {
+      if (std::exchange(paused_, false)) {
+        stalled_ms_ += local_ms() - paused_ms_;
+      }
+      run_backlog();
     }
     /// Drops its timers, receivers and the messages on their way to it. Then destroy what ran on it.
     void kill() {
@@ -74,7 +94,8 @@ class fake_world {
       ++life_;
       timers_.clear();
       receivers_.clear();
-      backlog_.clear();
+      backlog_ = {};
+      busy_until_us_ = 0;
     }
     /// Call before building its parts again.
     void revive() { killed_ = false; }
@@ -90,12 +111,61 @@ class fake_world {
    private:
     friend class fake_world;
 
-    void run(std::function<void()> task) {
-      if (paused_) {
-        backlog_.push_back(std::move(task));
-      } else {
-        task();
+    struct waiting_task {
+      millis since_ms;
+      std::function<void()> task;
+    };
+
+    [[nodiscard]] std::int64_t local_us() const { return std::max(world_.now_ms_ * 1000, busy_until_us_); }
+    [[nodiscard]] millis local_ms() const { return local_us() / 1000; }
+    [[nodiscard]] util::priority_set ready_classes() const {
+      util::priority_set ready;
+      for (std::size_t level = 0; level < util::priority_count; ++level) {
+        ready[level] = !backlog_[level].empty();
       }
+      return ready;
+    }
+
+    void run(util::priority level, std::function<void()> task) {
+      backlog_[index_of(level)].push_back({world_.now_ms_, std::move(task)});
+      if (level == util::priority::peers && !wakeup_pending_) {
+        run_backlog();
+      } else {
+        wake_when_free();  // behind whatever else is due at this moment, which may come first
+      }
+    }
+    void wake_when_free() {
+      if (!std::exchange(wakeup_pending_, true)) {
+        world_.at(local_ms(), [this] {
+          wakeup_pending_ = false;
+          run_backlog();
+        });
+      }
+    }
+    void run_backlog() {
+      for (auto level = arbiter_.next(ready_classes()); level && !paused_;
+           level = arbiter_.next(ready_classes())) {
+        if (local_ms() > world_.now_ms_) {
+          wake_when_free();
+          return;
+        }
+        const std::int64_t began_us = local_us();
+        run_first_of(*level);
+        const std::int64_t took_us = std::max<std::int64_t>(local_us() - began_us, 0);
+        stalled_ms_ += std::max<millis>(took_us / 1000 - util::running_clock::max_turn_ms, 0);
+        arbiter_.charge(*level, took_us, ready_classes());
+        if (took_us > 0) {
+          wake_when_free();  // so that what this task scheduled can compete for the next turn
+          return;
+        }
+      }
+    }
+    void run_first_of(util::priority level) {
+      auto& waiting = backlog_[index_of(level)];
+      const waiting_task first = std::move(waiting.front());
+      waiting.pop_front();
+      lags_[index_of(level)].record(local_ms(), local_ms() - first.since_ms);
+      first.task();
     }
     void fire(timer_id id) {
       if (auto due = timers_.extract(id)) {
@@ -116,7 +186,13 @@ class fake_world {
     timer_id last_timer_ = 0;
     std::unordered_map<timer_id, std::function<void()>> timers_;
     std::map<rpc::channel, receiver> receivers_;
-    std::deque<std::function<void()>> backlog_;
+    std::array<std::deque<waiting_task>, util::priority_count> backlog_;
+    std::array<util::lag_meter, util::priority_count> lags_;
+    util::priority_arbiter arbiter_;
+    std::int64_t busy_until_us_ = 0;
+    millis paused_ms_ = 0;
+    millis stalled_ms_ = 0;
+    bool wakeup_pending_ = false;
   };
 
   explicit fake_world(std::uint64_t seed) : random(seed) {}
@@ -190,7 +266,8 @@ class fake_world {
     }
     node& target = (*this)[to];
     const auto deliver = [&target, life = target.life_, from, on, copy = share(std::string(bytes))] {
-      target.run([&target, life, from, on, copy] { target.receive(life, from, on, *copy); });
+      target.run(util::priority::peers,
+                 [&target, life, from, on, copy] { target.receive(life, from, on, *copy); });
     };
     for (int copies = chance(network.duplication) ? 2 : 1; copies > 0; --copies) {
       at(arrival_ms(from, to), deliver);

@@ -1,7 +1,7 @@
+#include "http/messages.h"
+
 #include <algorithm>
 #include <charconv>
-
-#include "http/http_server.h"
 
 namespace touchline::http {
 namespace {
@@ -50,6 +50,14 @@ std::string_view request::bearer() const {
     return {};
   }
   return value.substr(std::min(value.find_first_not_of(' ', scheme.size()), value.size()));
+}
+
+std::size_t response::body_bytes() const {
+  std::size_t total = body.size() + (tail ? tail->size() : 0);
+  for (const shared_bytes& buffer : chain) {
+    total += buffer->size();
+  }
+  return total;
 }
 
 }  // namespace touchline::http

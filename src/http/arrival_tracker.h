@@ -1,0 +1,62 @@
+// When a connection's current request reached this host, which can be long before the process reads it.
+//
+// The kernel says how long ago the socket's newest bytes came. That dates a request that was read whole and
+// alone, and is only asked if the handler wants to know. For a request that was not:
+// - one that is read in pieces is dated when its first piece is read;
+// - one that has others behind it, or had one in front, is dated by when the socket was last seen empty;
+// - the first on a TLS connection also waited for as long as the client's hello lay unread.
+#pragma once
+
+#include <algorithm>
+#include <optional>
+#include <utility>
+
+#include "io/socket.h"
+
+namespace touchline::http {
+
+class arrival_tracker {
+ public:
+  void client_hello_read(int fd) { handshake_delay_ms_ = io::ms_since_input(fd); }
+
+  /// Bytes of a request that has not begun are being kept. They came no earlier than this.
+  void input_left_over(millis since_ms) { next_ms_ = next_ms_.value_or(since_ms); }
+
+  /// `earliest_ms` is given if more than this request was read.
+  void request_began(std::optional<millis> earliest_ms, millis now_ms) {
+    first_bytes_ms_ = next_ms_ ? next_ms_ : earliest_ms;
+    next_ms_ = earliest_ms ? first_bytes_ms_ : std::nullopt;
+    extra_wait_ms_ = std::exchange(handshake_delay_ms_, 0);
+    bytes_read(now_ms);
+  }
+
+  /// More of the current request has been read.
+  void bytes_read(millis now_ms) {
+    last_bytes_ms_ = now_ms;
+    asked_kernel_ = false;
+  }
+
+  [[nodiscard]] millis first_bytes_ms(int fd, millis now_ms) {
+    if (!first_bytes_ms_) {
+      first_bytes_ms_ = last_bytes_ms(fd, now_ms);
+    }
+    return *first_bytes_ms_ - extra_wait_ms_;
+  }
+
+  [[nodiscard]] millis last_bytes_ms(int fd, millis now_ms) {
+    if (!std::exchange(asked_kernel_, true)) {
+      last_bytes_ms_ = std::min(last_bytes_ms_, now_ms - io::ms_since_input(fd));
+    }
+    return last_bytes_ms_;
+  }
+
+ private:
+  std::optional<millis> first_bytes_ms_;
+  std::optional<millis> next_ms_;
+  millis last_bytes_ms_ = 0;
+  millis handshake_delay_ms_ = 0;
+  millis extra_wait_ms_ = 0;
+  bool asked_kernel_ = false;
+};
+
+}  // namespace touchline::http

@@ -1,0 +1,52 @@
+// A request and a response, as a server's handlers see them.
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <span>
+#include <string>
+#include <string_view>
+
+#include "http/http_fields.h"
+#include "util/types.h"
+
+namespace touchline::http {
+
+/// HEAD arrives as `get`, with `head_only` set.
+enum class method : std::uint8_t { get, put, post, del, other };
+
+/// Its views are valid during the handler's call only.
+struct request {
+  method verb = method::get;
+  bool head_only = false;
+  std::string_view path;   // not decoded
+  std::string_view query;  // after the '?', not decoded
+  std::string_view body;   // with any Content-Encoding undone
+  http_fields fields;
+
+  /// Empty if absent. Names compare without case.
+  [[nodiscard]] std::string_view header(std::string_view name) const;
+  /// Percent-decoded.
+  [[nodiscard]] std::optional<std::string> parameter(std::string_view name) const;
+  /// The token of `Authorization: Bearer`, or empty.
+  [[nodiscard]] std::string_view bearer() const;
+};
+
+constexpr std::string_view no_store = "Cache-Control: no-store\r\n";
+
+/// Buffers that many responses hold at once. Their bytes are never copied, except to encrypt them.
+using buffer_chain = std::span<const shared_bytes>;
+
+/// The body is `body`, then `tail`, then `chain`. The views need last only for the call that sends them.
+struct response {
+  int status = 200;
+  std::string_view content_type;
+  std::string_view headers;  // whole lines, each ending in CRLF
+  std::string_view body;     // copied if the socket cannot take it at once
+  shared_bytes tail;
+  buffer_chain chain;
+
+  [[nodiscard]] std::size_t body_bytes() const;
+};
+
+}  // namespace touchline::http

@@ -1,0 +1,100 @@
+#include "http/response_handle.h"
+
+#include "http/response_head.h"
+#include "util/json.h"
+#include "util/log.h"
+#include "util/metrics.h"
+
+namespace touchline::http {
+
+bool response_handle::open() const {
+  return responder_ != nullptr && responder_->serves(serial_);
+}
+
+millis response_handle::arrived_ms() const {
+  return open() ? responder_->arrived_ms() : 0;
+}
+
+millis response_handle::completed_ms() const {
+  return open() ? responder_->completed_ms() : 0;
+}
+
+millis response_handle::age_ms() const {
+  const millis since_ms = arrived_ms();
+  return open() ? responder_->now_ms() - since_ms : 0;
+}
+
+bool response_handle::client_gone() const {
+  return !open() || responder_->client_gone();
+}
+
+bool response_handle::drop_if_abandoned() const {
+  // Some clients close their sending side straight after a request, and still read the response. This is
+  // longer than reading is ever deferred, and shorter than a player's timeout.
+  constexpr millis half_close_grace_ms = 450;
+  if (!open() || age_ms() < half_close_grace_ms || !client_gone()) {
+    return false;
+  }
+  static auto& dropped = util::counter("touchline_http_abandoned_total",
+                                       "Requests whose clients had given up before they were read.");
+  dropped.Increment();
+  log::warn("dropping requests whose clients have given up");
+  abort();
+  return true;
+}
+
+void response_handle::respond(const response& whole) const {
+  if (open()) {
+    responder_->respond(whole);
+  }
+}
+
+void response_handle::json(int status, std::string_view body, std::string_view headers) const {
+  respond({.status = status, .content_type = "application/json", .headers = headers, .body = body});
+}
+
+void response_handle::problem(int status, std::string_view detail, std::string_view headers,
+                              std::optional<std::uint64_t> expected) const {
+  problem_with(status, detail, expected ? util::json{{"expected", *expected}} : util::json::object(),
+               headers);
+}
+
+void response_handle::problem_with(int status, std::string_view detail, const util::json& members,
+                                   std::string_view headers) const {
+  respond({.status = status,
+           .content_type = problem_type,
+           .headers = headers,
+           .body = problem_body(status, detail, members)});
+}
+
+void response_handle::begin(const response& start) const {
+  if (open()) {
+    responder_->begin(start);
+  }
+}
+
+void response_handle::append(buffer_chain more) const {
+  if (open()) {
+    responder_->append(more, false);
+  }
+}
+
+void response_handle::finish(buffer_chain last) const {
+  if (open()) {
+    responder_->append(last, true);
+  }
+}
+
+void response_handle::abort() const {
+  if (open()) {
+    responder_->abort();
+  }
+}
+
+void response_handle::when_drained(std::function<void()> next) const {
+  if (open()) {
+    responder_->when_drained(std::move(next));
+  }
+}
+
+}  // namespace touchline::http

@@ -1,0 +1,85 @@
+// How a handler responds to a request, at once or later, whole or in parts.
+#pragma once
+
+#include <functional>
+#include <nlohmann/json_fwd.hpp>
+
+#include "http/messages.h"
+
+namespace touchline::http {
+
+/// What stands behind a response_handle: a connection of the server, or a simulated client. Each function is
+/// that of the handle, and is called only while serves() is true of the handle's serial number.
+class responder {
+ public:
+  virtual ~responder() = default;
+
+  [[nodiscard]] virtual bool serves(std::uint64_t serial) const = 0;
+  [[nodiscard]] virtual millis now_ms() const = 0;
+  [[nodiscard]] virtual millis arrived_ms() = 0;
+  [[nodiscard]] virtual millis completed_ms() = 0;
+  [[nodiscard]] virtual bool client_gone() const = 0;
+  virtual void respond(const response& whole) = 0;
+  virtual void begin(const response& start) = 0;
+  virtual void append(buffer_chain more, bool last) = 0;
+  virtual void when_drained(std::function<void()> next) = 0;
+  virtual void abort() = 0;
+};
+
+/// A cheap, copyable handle on one request and its response. It must not outlive its server.
+/// Once the response is complete, or the client has gone, calls that would send do nothing.
+class response_handle {
+ public:
+  /// One that is not open.
+  response_handle() = default;
+  response_handle(responder& target, std::uint64_t serial) : responder_(&target), serial_(serial) {}
+
+  /// Whether a response, or more of a streamed one, would still be sent.
+  [[nodiscard]] bool open() const;
+
+  void prefetch() const {}
+
+  /// When the request began to reach this host, on the scheduler's now_ms(). Time in the accept queue, in a
+  /// frozen or starved process's socket and in a delayed TLS handshake all counts, and the wall clock plays
+  /// no part. The first call may cost a system call: make it in the handler. It is 0 if not open.
+  [[nodiscard]] millis arrived_ms() const;
+  /// Likewise, when the request's last bytes so far reached this host.
+  [[nodiscard]] millis completed_ms() const;
+  /// The time since arrived_ms(), or 0 if not open.
+  [[nodiscard]] millis age_ms() const;
+  /// The client has closed or reset the connection, whether or not this process has read that far. An encoder
+  /// that does not wait for responses has gone too, and its upload is still good. Costs a system call.
+  [[nodiscard]] bool client_gone() const;
+  /// Closes the connection if its client closed it too while the request lay unread, and says whether it did.
+  /// Working on such requests is what keeps an overloaded server from catching up.
+  [[nodiscard]] bool drop_if_abandoned() const;
+
+  /// A whole response. A status of 400 or more gets `no-store`, unless the headers have a Cache-Control.
+  void respond(const response& whole) const;
+  void json(int status, std::string_view body, std::string_view headers = {}) const;
+  /// RFC 9457. `detail` names the cause and the mend. `expected`, if given, becomes a member of that name.
+  void problem(int status, std::string_view detail, std::string_view headers = {},
+               std::optional<std::uint64_t> expected = std::nullopt) const;
+  /// The same, with the members of a JSON object added.
+  void problem_with(int status, std::string_view detail, const nlohmann::ordered_json& members,
+                    std::string_view headers = {}) const;
+
+  /// A streamed response: the head and the start of the body, then any number of append(), then finish().
+  /// Each call is one chunk and one write.
+  void begin(const response& start) const;
+  void append(buffer_chain more) const;
+  void finish(buffer_chain last = {}) const;
+  /// Resets the connection, so that the client cannot take what it has for the whole body.
+  void abort() const;
+  /// For a producer that can wait: runs `next` once the socket has taken all that was appended, and never
+  /// before this returns. If the response ends first, `next` is destroyed without running.
+  void when_drained(std::function<void()> next) const;
+
+  bool operator==(const response_handle&) const = default;
+
+ private:
+  responder* responder_ = nullptr;
+  std::uint64_t serial_ = 0;
+};
+
+}  // namespace touchline::http

@@ -1,0 +1,205 @@
+// How a server_connection turns its input into calls of the handlers.
+#include <algorithm>
+
+#include "http/server_connection.h"
+
+namespace touchline::http {
+namespace {
+
+constexpr int requests_per_turn = 8;
+
+method method_named(std::string_view name) {
+  if (name == "GET" || name == "HEAD") {
+    return method::get;
+  }
+  if (name == "PUT") {
+    return method::put;
+  }
+  if (name == "POST") {
+    return method::post;
+  }
+  return name == "DELETE" ? method::del : method::other;
+}
+
+request request_from(const http_message& message, std::string_view body) {
+  const std::string_view path = message.target.substr(0, message.target.find('?'));
+  return {.verb = method_named(message.method),
+          .head_only = message.method == "HEAD",
+          .path = path,
+          .query = message.target.substr(std::min(path.size() + 1, message.target.size())),
+          .body = body,
+          .fields = {message.fields.data(), message.fields.size()}};
+}
+
+refusal refusal_for(read_outcome outcome) {
+  if (outcome == read_outcome::head_too_large) {
+    return refusal::head_too_large;
+  }
+  return outcome == read_outcome::body_too_large ? refusal::body_too_large : refusal::malformed;
+}
+
+/// A body that was encoded twice is not supported.
+content_coding coding_of(const http_message& head) {
+  content_coding found = content_coding::identity;
+  for (const http_field& field : head.fields) {
+    if (same_ignoring_case(field.name, "Content-Encoding")) {
+      found = found == content_coding::identity ? coding_named(field.value) : content_coding::unsupported;
+    }
+  }
+  return found;
+}
+
+}  // namespace
+
+void server_connection::read_requests() {
+  const std::span<char> buffer = server_.owner.read_buffer();
+  std::string_view input;
+  if (can_read()) {
+    if (stream_.awaits_client_hello()) {
+      arrival_.client_hello_read(stream_.fd());
+    }
+    input = stream_.read(buffer.first(std::min(buffer.size(), max_input_bytes() - input_.size())));
+  }
+  if (stream_.ended() && stream_.fall_back_to_plain_text()) {
+    refuse(refusal::not_tls);
+    return;
+  }
+  input_is_partial_ &= input.empty();
+  std::string joined = std::exchange(input_, {});
+  if (!joined.empty()) {
+    input = joined.append(input);
+  }
+  for (int served = 0; served < requests_per_turn && read_next(input); ++served) {
+  }
+  if (phase_ == phase::closing || input.empty()) {
+    return;
+  }
+  if (phase_ != phase::receiving) {
+    arrival_.input_left_over(input_after_ms_);
+  }
+  input_ = input.size() == joined.size() ? std::move(joined) : std::string(input);
+}
+
+/// True if it reached the end of a request.
+bool server_connection::read_next(std::string_view& input) {
+  if (input.empty() || (phase_ != phase::idle && phase_ != phase::receiving) || stream_.queued_bytes() > 0) {
+    return false;
+  }
+  http_message message;
+  const read_outcome outcome = reader_.read(input, {server_.options.max_body_bytes}, message);
+  const bool whole = outcome == read_outcome::complete;
+  input_is_partial_ = outcome == read_outcome::incomplete;
+  if (!whole && !input_is_partial_) {
+    refuse(refusal_for(outcome), &message);
+    return false;
+  }
+  if (phase_ == phase::receiving) {
+    arrival_.bytes_read(now_ms());
+  } else if (whole) {
+    begin_request(message, true, !input.empty());
+  } else if (const http_message* head = reader_.unfinished()) {
+    begin_request(*head, false, false);
+  }
+  if (whole && (phase_ == phase::receiving || phase_ == phase::held)) {
+    complete_request(message);
+  } else if (const auto sink = sink_; sink && coding_ == content_coding::identity) {
+    if (const std::string piece = reader_.take_body(); !piece.empty()) {
+      guarded([&] { sink->on_data(piece); });
+    }
+  }
+  return whole;
+}
+
+void server_connection::begin_request(const http_message& head, bool whole, bool more_follows) {
+  ++serial_;
+  phase_ = whole ? phase::held : phase::receiving;
+  arrival_.request_began(more_follows ? std::optional(input_after_ms_) : std::nullopt, now_ms());
+  is_get_ = method_named(head.method) == method::get;
+  coding_ = content_coding::identity;
+  style_ = {.cors = head.target.starts_with("/v1"),
+            .head_only = head.method == "HEAD",
+            .keep_alive = head.keep_alive,
+            .takes_chunks = head.is_http_1_1};
+  if (head.method == "OPTIONS") {
+    respond(preflight_response());
+  } else if (!whole || !head.body.empty()) {
+    screen_body(head);
+  }
+}
+
+void server_connection::screen_body(const http_message& head) {
+  const request bodiless = request_from(head, {});
+  const bool wants_continue = same_ignoring_case(bodiless.header("Expect"), "100-continue");
+  const phase before = phase_;
+  coding_ = coding_of(head);
+  if (coding_ == content_coding::unsupported) {
+    refuse(refusal::unsupported_encoding, &head);
+    return;
+  }
+  if (phase_ == phase::receiving) {
+    static_cast<void>(arrived_ms());  // now, while the kernel's newest bytes are the request's first
+  }
+  std::shared_ptr<body_sink> sink;
+  if (server_.on_head) {
+    guarded([&] { sink = server_.on_head(bodiless, response_handle(*this, serial_)); });
+  }
+  if (phase_ != before) {
+    return;
+  }
+  sink_ = std::move(sink);
+  is_uploader_ = true;
+  if (phase_ == phase::receiving && wants_continue) {
+    stream_.write({std::string_view("HTTP/1.1 100 Continue\r\n\r\n")});
+  }
+}
+
+void server_connection::report_refusal(refusal reason, const http_message& head) const {
+  if (server_.on_refusal && !head.target.empty()) {
+    server_.on_refusal(request_from(head, {}), status_of(reason), detail_of(reason, server_.options));
+  }
+}
+
+void server_connection::complete_request(const http_message& message) {
+  phase_ = phase::held;
+  std::string_view body = message.body;
+  std::string decoded;
+  if (coding_ != content_coding::identity && !body.empty()) {
+    if (const auto reason = decompress(body, server_.options.max_body_bytes, decoded)) {
+      refuse(*reason, &message);
+      return;
+    }
+    body = decoded;
+  }
+  guarded([&] {
+    const auto sink = std::exchange(sink_, nullptr);
+    if (!sink) {
+      server_.on_request(request_from(message, body), response_handle(*this, serial_));
+      return;
+    }
+    if (!body.empty()) {
+      sink->on_data(body);
+    }
+    if (phase_ == phase::held) {
+      sink->on_end();
+    }
+  });
+  if (is_get_ && phase_ == phase::held) {
+    stream_.queue_session_ticket();  // now, so that the burst need not pay for it
+    stream_.flush();
+  }
+}
+
+std::size_t server_connection::max_input_bytes() const {
+  // Only a client whose body was accepted may have another body's worth read ahead.
+  const std::size_t max_body_bytes = server_.options.max_body_bytes;
+  return max_head_bytes + (is_uploader_ ? max_body_bytes : std::min(max_body_bytes, max_head_bytes));
+}
+
+bool server_connection::can_read() const {
+  // Reading goes on while a request is held. It notices a client that has gone, and it saves the requests of
+  // an encoder that sends several and closes: its kernel discards what is unsent once our first response
+  // arrives.
+  return stream_.has_input() && input_.size() < max_input_bytes();
+}
+
+}  // namespace touchline::http

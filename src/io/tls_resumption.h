@@ -1,0 +1,46 @@
+// TLS session resumption across a cluster, which saves a certificate check and a signature at each failover.
+#pragma once
+
+#include <openssl/types.h>
+
+#include <memory>
+#include <string>
+#include <vector>
+
+struct ssl_session_st;
+
+namespace touchline::io {
+
+/// The keys that seal a server's session tickets. They are derived from a secret and the hour, so servers
+/// that share the secret agree on them, and rotate them, without talking. A wrong clock costs a full
+/// handshake.
+class session_ticket_keys {
+ public:
+  /// An empty secret is replaced by a random one.
+  explicit session_ticket_keys(std::string secret);
+
+  /// This object must outlive the context's sessions. They may be used on any thread.
+  void install(SSL_CTX* context);
+
+ private:
+  std::string secret_;
+};
+
+/// One client's newest session with each of a few certificates. A session is offered to any host that its
+/// certificate names, and to no other, since a server that resumes shows none (RFC 8446, 4.6.1).
+class tls_session_cache {
+ public:
+  /// Makes a client context put its sessions in the cache that each connection is attached to.
+  static void install(SSL_CTX* context);
+  /// Call before the handshake.
+  void attach(SSL* connection, const std::string& host);
+
+ private:
+  using saved_session = std::unique_ptr<ssl_session_st, void (*)(ssl_session_st*)>;
+
+  void save(const ssl_session_st* session);
+
+  std::vector<saved_session> sessions_;  // newest first
+};
+
+}  // namespace touchline::io

@@ -1,0 +1,113 @@
+// The loop does not run while a test sleeps, which is how a frozen process looks to its sockets.
+#include "http/https_fixture.h"
+
+namespace touchline::http {
+namespace {
+
+using ::testing::AllOf;
+using ::testing::Ge;
+using ::testing::Le;
+
+constexpr millis frozen_ms = 300;
+constexpr millis tick_error_ms = 25;
+constexpr std::string_view put = "PUT /v1/hold HTTP/1.1\r\nContent-Length: 1\r\n\r\nx";
+
+struct Arrival : https_fixture {
+  static void freeze() { std::this_thread::sleep_for(std::chrono::milliseconds(frozen_ms)); }
+  /// Of a request that was sent at `began_ms` or just after, and then lay through one freeze.
+  [[nodiscard]] auto covers_the_freeze() const {
+    return AllOf(Ge(frozen_ms - tick_error_ms), Le(events.now_ms() - began_ms + tick_error_ms));
+  }
+
+  millis began_ms = events.now_ms();
+};
+
+TEST_F(Arrival, CountsTheTimeInTheAcceptQueue) {
+  start();
+  auto client = client_that_sent(put);
+  freeze();
+  ASSERT_TRUE(holds(1));
+  EXPECT_THAT(held[0].age_ms(), covers_the_freeze());
+}
+
+TEST_F(Arrival, IsNotMadeYoungerByARequestBehindIt) {
+  start();
+  harness::run_for(events, 0);
+  auto client = client_that_sent(put);
+  freeze();
+  client.send(put);
+  ASSERT_TRUE(holds(1));
+  EXPECT_THAT(held[0].age_ms(), covers_the_freeze());
+}
+
+TEST_F(Arrival, CountsTheWaitBehindAnEarlierRequest) {
+  start();
+  auto client = client_that_sent(put);
+  ASSERT_TRUE(holds(1));
+  client.send(put);
+  harness::run_for(events, frozen_ms);
+  client.send("P");
+  harness::run_for(events, 5);
+  held[0].json(200, "{}");
+  ASSERT_TRUE(holds(2));
+  EXPECT_THAT(held[1].age_ms(), covers_the_freeze());
+}
+
+TEST_F(Arrival, TellsTheFirstBytesOfAnUploadFromTheLast) {
+  start();
+  auto client = client_that_sent(put.substr(0, put.size() - 1));
+  freeze();
+  harness::run_for(events, 20);
+  const millis last_sent_ms = events.now_ms();
+  client.send("x");
+  ASSERT_TRUE(holds(1));
+  EXPECT_THAT(held[0].age_ms(), covers_the_freeze());
+  EXPECT_GE(held[0].completed_ms(), last_sent_ms - tick_error_ms);
+}
+
+TEST_F(Arrival, OfALaterRequestOwesNothingToAnEarlierOne) {
+  start();
+  auto client = client_that_sent(std::string(put) + std::string(put));
+  freeze();
+  for (std::size_t count = 1; count <= 2; ++count) {
+    ASSERT_TRUE(holds(count));
+    held.back().json(200, "{}");
+  }
+  const millis sent_ms = events.now_ms();
+  client.send(put);
+  ASSERT_TRUE(holds(3));
+  EXPECT_GE(held[2].arrived_ms(), sent_ms - tick_error_ms);
+}
+
+TEST_F(Arrival, CountsTheTimeThatATlsHelloLayUnread) {
+  tls_client client(events, address);
+  client.send_hello();
+  freeze();
+  client.finish_handshake();
+  client.send(put);
+  ASSERT_TRUE(holds(1));
+  EXPECT_THAT(held[0].age_ms(), covers_the_freeze());
+}
+
+TEST_F(Arrival, AClientHasGoneBeforeTheLoopHasNoticed) {
+  start();
+  auto client = client_that_sent(put);
+  ASSERT_TRUE(holds(1));
+  EXPECT_FALSE(held[0].client_gone());
+  client.close();
+  freeze();
+  EXPECT_TRUE(held[0].open());
+  EXPECT_TRUE(held[0].client_gone());
+}
+
+TEST_F(Arrival, AFreezeDoesNotTimeOutAnUploadThatWentOnArriving) {
+  start({.request_timeout_ms = 1000});
+  auto client = client_that_sent(put.substr(0, put.size() - 1));
+  harness::run_for(events, 20);
+  client.send("x");
+  std::this_thread::sleep_for(std::chrono::milliseconds(1100));
+  EXPECT_TRUE(holds(1));
+}
+
+}  // namespace
+}  // namespace touchline::http
