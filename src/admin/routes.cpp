@@ -7,6 +7,7 @@
 #include "admin/assets.h"
 #include "admin/totals_json.h"
 #include "overlay/catalogue.h"
+#include "overlay/sponsors.h"
 #include "util/bytes.h"
 #include "util/json.h"
 #include "util/metrics.h"
@@ -101,8 +102,10 @@ void routes::handle(const http::request& request, http::response_handle reply) {
     serve_page(reply, *page);
   } else if (path.empty()) {
     reply.respond({.status = 307, .headers = "Location: /ui/control.html\r\n"});
-  } else if (of_match && path.size() == 3) {
-    catalogue(request, path[2], reply);
+  } else if (of_match && (path.size() == 3 || (path.size() == 4 && path[3] == "sponsors"))) {
+    catalogue(request, path, reply);
+  } else if (of_match && path.size() == 6 && path[3] == "sponsors" && path[5] == "logo" && node_.read_blob) {
+    logo(request, path, reply);
   } else if (!impressions && request.path != "/metrics" && request.path != "/v1/status") {
     reply.problem(404, "This node has no such route. Check the path against the API reference.");
   } else if (!authorise_read(request, reply, secrets_)) {
@@ -118,16 +121,25 @@ void routes::handle(const http::request& request, http::response_handle reply) {
   }
 }
 
-void routes::catalogue(const http::request& request, std::string_view name, http::response_handle reply) {
-  const auto serve = [this, name = std::string(name), reply] {
-    node_.with_match(name, reply, [reply](const model::match_info& match) {
-      reply.json(200, overlay::catalogue_json(match.choices()));
+void routes::logo(const http::request& request, const path_parts& path, const http::response_handle& reply) {
+  node_.with_match(
+      path[2], reply,
+      [this, reply, sponsor = http::percent_decoded(path[4]), version = request.parameter("v").value_or("")](
+          const model::match_info& match) { serve_logo(reply, match, sponsor, version, node_.read_blob); });
+}
+
+void routes::catalogue(const http::request& request, const path_parts& path, http::response_handle reply) {
+  const auto serve = [this, name = std::string(path[2]), sponsors = path.size() == 4, reply] {
+    node_.with_match(name, reply, [reply, sponsors](const model::match_info& match) {
+      reply.json(
+          200, sponsors ? overlay::sponsors_json(match) : overlay::catalogue_json(match.choices()),
+          fmt::format("{}Touchline-State: {}\r\n", http::no_store, match.ended_ms() == 0 ? "open" : "ended"));
     });
   };
   if (secrets_.operator_token.accepts(request.bearer()) || secrets_.monitor_token.accepts(request.bearer())) {
     serve();
   } else {
-    members_.authorise(request.bearer(), name, reply, [serve](const auth::member& /*member*/) { serve(); });
+    members_.authorise(request.bearer(), path[2], reply, [serve](const auth::member& /*member*/) { serve(); });
   }
 }
 
@@ -139,7 +151,7 @@ void routes::totals(const http::request& request, std::string_view name, http::r
   }
   node_.with_match(name, reply, [this, reply, by](const model::match_info& match) {
     const auto counted = accounts_.totals_of(match.id());
-    if (!counted) {
+    if (!counted || std::ssize(counted->by_sponsor) > match.choices().sponsors_size()) {
       refuse_cannot_tell(reply);
     } else if (by == "sponsor") {
       reply.json(200, util::dump(totals_json(match, *counted)), http::no_store);
@@ -160,7 +172,8 @@ void routes::runs(std::string_view name, std::string_view session_text, http::re
           return;
         }
         accounts_.runs_of(match.id(), *session, [reply, choices = match.choices()](const auto& found) {
-          if (!found) {
+          const auto named = [&](const auto& run) { return run.sponsor < choices.sponsors_size(); };
+          if (!found || !std::ranges::all_of(*found, named)) {
             refuse_cannot_tell(reply);
             return;
           }

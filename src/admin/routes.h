@@ -6,6 +6,7 @@
 #include <functional>
 #include <string_view>
 
+#include "admin/sponsor_logo.h"
 #include "auth/sign_in.h"
 #include "cluster/cluster_clock.h"
 #include "cluster/config/settings.h"
@@ -40,6 +41,8 @@ struct node_facts {
   std::function<void(http::response_handle)> status;
   /// Origins only.
   std::function<void(match_id, std::function<void(std::optional<sessions::stretch_table>)>)> stretches;
+  /// Edges only.
+  blob_reader read_blob;
 };
 
 class routes {
@@ -51,7 +54,8 @@ class routes {
   void handle(const http::request& request, http::response_handle reply);
 
  private:
-  void catalogue(const http::request& request, std::string_view name, http::response_handle reply);
+  void logo(const http::request& request, const path_parts& path, const http::response_handle& reply);
+  void catalogue(const http::request& request, const path_parts& path, http::response_handle reply);
   void totals(const http::request& request, std::string_view name, http::response_handle reply);
   void runs(std::string_view name, std::string_view session_text, http::response_handle reply);
 

@@ -2,22 +2,35 @@
 
 #include <fmt/format.h>
 
+#include <algorithm>
+#include <ranges>
+
 #include "edge/edge_context.h"
 
 namespace touchline::edge {
+namespace {
+
+/// The media from the start of a held segment to the start of the newest.
+millis media_behind_ms(const feed::match& match, std::uint64_t number) {
+  millis behind_ms = 0;
+  for (const auto& held :
+       match.seals | std::views::reverse | std::views::take(match.next() - number) | std::views::drop(1)) {
+    behind_ms += held->sealed.duration_ms();
+  }
+  return behind_ms;
+}
+
+}  // namespace
 
 availability availability_of(const feed::match& match, std::uint64_t number, bool current) {
-  constexpr segment_number most_ahead = 3;
+  constexpr segment_number max_ahead = 3;
   const bool ended = match.info.ended_ms() != 0;
   if (ended && number >= match.info.segment_count()) {
     return availability::after_the_end;
   }
   if (number < match.next()) {
-    // A backlog that was sealed all at once ages by its own times.
     const auto held = match.find(number);
-    const bool fresh =
-        held && match.seals.back()->sealed.time_ms() - held->sealed.time_ms() <= feed::retention_ms;
-    if (fresh) {
+    if (held && media_behind_ms(match, number) <= feed::retention_ms) {
       return availability::present;
     }
     return held || current ? availability::too_old : availability::unknown;
@@ -28,12 +41,17 @@ availability availability_of(const feed::match& match, std::uint64_t number, boo
   if (ended && match.seals.empty()) {
     return availability::too_old;
   }
-  return number > newest(match) + most_ahead ? availability::too_far_ahead : availability::coming;
+  return number > newest(match) + max_ahead ? availability::too_far_ahead : availability::coming;
 }
 
-bool aged_out(const feed::match& match, std::uint64_t number, millis network_ms) {
-  const auto held = number < match.next() ? match.find(number) : nullptr;
-  return held && network_ms - held->sealed.sealed_ms() > feed::retention_ms;
+millis default_hold_ms(const feed::match& match) {
+  constexpr int recent_segments = 8;
+  constexpr millis max_hold_ms = 25'000;  // less than the silence that frees a viewer's place
+  millis longest_ms = std::max(segment_period_ms, millis{match.info.choices().max_segment_s()} * 1000);
+  for (const auto& held : match.seals | std::views::reverse | std::views::take(recent_segments)) {
+    longest_ms = std::max<millis>(longest_ms, held->sealed.duration_ms());
+  }
+  return std::min(3 * longest_ms, max_hold_ms);
 }
 
 void refuse(const http::response_handle& reply, availability why, const feed::match& match) {
@@ -44,7 +62,8 @@ void refuse(const http::response_handle& reply, availability why, const feed::ma
       break;
     case availability::too_old:
       reply.problem(
-          410, fmt::format("That segment is more than five minutes old. The newest is {}.", newest(match)));
+          410, fmt::format("That segment is more than five minutes behind the newest, {}. Ask for that one.",
+                           newest(match)));
       break;
     case availability::after_the_end:
       reply.problem(410, fmt::format("The match has ended, after {} segments. Stop asking.",

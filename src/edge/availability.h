@@ -16,10 +16,12 @@ inline segment_number newest(const feed::match& match) {
   return match.next() == 0 ? 0 : match.next() - 1;
 }
 
+/// No clock is consulted, so a stall ages nothing. `current` is whether the node is in sync with the feed.
 availability availability_of(const feed::match& match, std::uint64_t number, bool current);
 
-/// It is held here, but was sealed over five minutes before `network_ms`.
-bool aged_out(const feed::match& match, std::uint64_t number, millis network_ms);
+/// How long a request with no `wait`, or a blocking playlist reload, is held: three of the match's segments,
+/// from 6 s to 25 s.
+millis default_hold_ms(const feed::match& match);
 
 /// Answers a request for a segment that is neither present nor coming.
 void refuse(const http::response_handle& reply, availability why, const feed::match& match);

@@ -89,7 +89,8 @@ class node {
                     found(match.info);
                   });
                 },
-            .status = [this](http::response_handle reply) { status_.serve(reply); }};
+            .status = [this](http::response_handle reply) { status_.serve(reply); },
+            .read_blob = [this](std::string_view hash, auto done) { feed_->fetch(hash, std::move(done)); }};
   }
 
   [[nodiscard]] admin::edge_figures figures() const {

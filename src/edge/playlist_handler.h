@@ -14,9 +14,9 @@ class playlist_handler {
  public:
   explicit playlist_handler(const edge_context& edge) : edge_(edge), timer_(edge.clock) {}
 
-  void master(const session_request& asked);
-  void live(const session_request& asked);
-  void init(const session_request& asked);
+  void master(const session_request& request);
+  void live(const session_request& request);
+  void init(const session_request& request);
   void match_changed(const feed::match& match);
 
  private:
@@ -24,12 +24,12 @@ class playlist_handler {
     http::response_handle reply;
     const feed::match* match = nullptr;
     std::uint64_t until_segment = 0;
-    millis give_up_ms = 0;
+    millis deadline_ms = 0;
   };
 
-  void note_stock_player(const session_request& asked) const;
+  void mark_stock_player(const session_request& request) const;
   void send(const http::response_handle& reply, const feed::match& match);
-  void review();
+  void poll_blocked();
 
   edge_context edge_;
   /// Every viewer of a match gets the same text.

@@ -32,10 +32,12 @@ bool read_attempt(const util::json& body, std::optional<sessions::attempt_id>& o
 
 sessions::preferences_callback answer_with_preferences(const session_request& request) {
   return [reply = request.reply, match = &request.match](const sessions::preferences_result& result) {
-    if (result.status == sessions::outcome::confirmed) {
-      reply.json(200, preferences_json(*match, result.chosen), http::no_store);
-    } else {
+    if (result.status != sessions::outcome::confirmed) {
       refuse_unconfirmed(reply, result.status);
+    } else if (!overlay::in_catalogue(match->info.choices(), result.chosen.choice)) {
+      refuse_not_current(reply);
+    } else {
+      reply.json(200, preferences_json(*match, result.chosen), http::no_store);
     }
   };
 }

@@ -31,7 +31,8 @@ std::string preferences_json(const feed::match& match, const sessions::preferenc
 
 http::response response_builder::segment(const viewer_slot& viewer, const feed::match& match,
                                          const feed::held_seal& held,
-                                         const std::optional<sessions::preferences>& chosen, bool plain) {
+                                         const std::optional<sessions::preferences>& chosen,
+                                         std::optional<std::uint16_t> sponsor_shown) {
   const session_id& session = viewer.place.session.session;
   json_ = R"({"session":")";
   json_.append(viewer.session_text.data(), viewer.session_text.size());
@@ -47,9 +48,9 @@ http::response response_builder::segment(const viewer_slot& viewer, const feed::
   } else {
     json_ += "null";
   }
-  if (chosen && !plain && held.sealed.number() >= viewer.place.session.first_receipt) {
+  if (chosen && sponsor_shown && held.sealed.number() >= viewer.place.session.first_receipt) {
     json_ += R"(,"receipt":")";
-    signer_.append_receipt(json_, session, {held.sealed.number(), chosen->choice.sponsor, chosen->version});
+    signer_.append_receipt(json_, session, {held.sealed.number(), *sponsor_shown, chosen->version});
     json_ += '"';
   }
   json_ += '}';

@@ -40,13 +40,6 @@ bool answered_if_closed(const session_request& asked, const edge_context& edge) 
              });
 }
 
-bool answered_if_too_old(const session_request& asked, const edge_context& edge, std::uint64_t number) {
-  return number < asked.match.next() &&
-         answered_if_expired(
-             asked, edge, [&](millis now_ms) { return aged_out(asked.match, number, now_ms); },
-             [&asked] { refuse(asked.reply, availability::too_old, asked.match); });
-}
-
 void refuse_unknown_match(const feed::follower& feed, const http::response_handle& reply) {
   if (feed.current()) {
     reply.problem(404, "There is no such match. Check its name, or have the operator create it.");
@@ -126,7 +119,7 @@ void router::segment(const session_request& asked, std::string_view name) {
   const auto number = admin::parse_number(name);
   if (!number) {
     asked.reply.problem(400, "A segment's name is its number, such as 17.m4s.");
-  } else if (!answered_if_too_old(asked, edge_, *number)) {
+  } else {
     to_.segments.get(asked, *number);
   }
 }

@@ -5,12 +5,13 @@
 
 #include "admin/numbers.h"
 #include "edge/availability.h"
+#include "overlay/catalogue.h"
+#include "overlay/sponsors.h"
 #include "util/log.h"
 
 namespace touchline::edge {
 namespace {
 
-constexpr millis default_hold_ms = 6000;
 constexpr millis longest_hold_ms = 25'000;  // less than the silence that frees a seat
 // A segment that exists is worth this long however short the wait: it is far less than a player's patience.
 constexpr millis least_hold_for_present_ms = 250;
@@ -42,6 +43,14 @@ render::composite_key key_of(const held_request& held) {
   return {{held.match->info.id(), held.number}, held.asked_for};
 }
 
+/// For a segment that is not sealed yet, the newest seal is the best guess.
+std::optional<combination> shown_for(const held_request& held, combination chosen) {
+  const auto seal = held.match->find(std::min(held.number, newest(*held.match)));
+  const model::catalogue& choices = held.match->info.choices();
+  const auto allowed = [&](std::uint16_t sponsor) { return held.viewer->place.session.sponsors.allows(choices.sponsors(sponsor)); };
+  return overlay::shown_combination(choices, seal ? seal->sealed : model::seal::default_instance(), chosen, allowed);
+}
+
 void count_sent_on(const char* why) {
   util::counter("touchline_viewers_sent_on_total",
                 "Segment requests redirected or refused for another machine to take.", {{"why", why}})
@@ -70,7 +79,7 @@ segment_handler::segment_handler(const edge_context& edge, const render::render_
     }
     viewer->place.choice = edge_.sessions.last_known(lease).choice;
     const held_request* request = held_.find(viewer->newest_request);
-    if (request != nullptr && request->asked_for != viewer->place.choice &&
+    if (request != nullptr && request->asked_for != shown_for(*request, viewer->place.choice) &&
         request->number >= request->match->next()) {
       ask(viewer->newest_request);
     }
@@ -79,7 +88,7 @@ segment_handler::segment_handler(const edge_context& edge, const render::render_
 
 void segment_handler::get(const session_request& asked, std::uint64_t number) {
   const auto wait_text = asked.http.parameter("wait");
-  const auto wait_ms = wait_text ? admin::parse_number(*wait_text) : default_hold_ms;
+  const auto wait_ms = wait_text ? admin::parse_number(*wait_text) : default_hold_ms(asked.match);
   if (!wait_ms) {
     asked.reply.problem(400, "'wait' is not a number. Give whole milliseconds, such as wait=2100.");
     return;
@@ -170,9 +179,14 @@ void segment_handler::ask(name request) {
   held_request& held = *held_.find(request);
   viewer_slot& viewer = *held.viewer;
   const millis now_ms = edge_.clock.now_ms();
-  held.asked_for = edge_.sessions.last_known(viewer.lease).choice;
+  const auto shown = shown_for(held, edge_.sessions.last_known(viewer.lease).choice);
+  held.asked_for = shown.value_or(combination{});
   if (held.number < held.match->next() && !edge_.sessions.leased(viewer.lease, now_ms)) {
     renew_lease(request);
+    return;
+  }
+  if (!shown && held.number < held.match->next()) {
+    assembler_.want_plain(key_of(held), request);
     return;
   }
   const bool greedy = viewer.work_paid_until_ms > now_ms + greedy_beyond_ms;
@@ -286,7 +300,12 @@ void segment_handler::write(name request, const render::delivery& ready) {
     renew_lease(request);
     return;
   }
-  if (!ready.plain && chosen->choice != ready.choice) {
+  if (chosen && !overlay::in_catalogue(held->match->info.choices(), chosen->choice)) {
+    refuse_not_current(held->reply);
+    finish(request);
+    return;
+  }
+  if (!ready.plain && shown_for(*held, chosen->choice) != ready.choice) {
     if (out_of_time(wait_ms) && edge_.clock.now_ms() >= waking_until_ms_) {
       assembler_.want_plain(key_of(*held), request);
     } else {
@@ -296,7 +315,8 @@ void segment_handler::write(name request, const render::delivery& ready) {
   }
   viewer.unsure = !chosen;
   viewer.unleased_since_ms = 0;
-  http::response answer = writer_.segment(viewer, *held->match, *seal, chosen, ready.plain);
+  http::response answer = writer_.segment(viewer, *held->match, *seal, chosen,
+                                          ready.plain ? std::nullopt : std::optional(ready.choice.sponsor));
   answer.tail = ready.bytes;
   held->reply.respond(answer);
   meter_.sent(ready.plain, wait_ms);
@@ -308,8 +328,7 @@ void segment_handler::expire(name request) {
   if (held.has_wait) {
     held.reply.respond(writer_.nothing_yet(*held.viewer));
   } else {
-    held.reply.problem(503,
-                       "That segment has not come in 6 s. Ask again, or add 'wait' to be told 204 instead.",
+    held.reply.problem(503, "That segment has not come yet. Ask again, or add 'wait' to be told 204 instead.",
                        "Retry-After: 1\r\n");
   }
   finish(request);

@@ -22,6 +22,7 @@ wire::head head_of(const match_head& head) {
   at.set_first(head.first);
   at.set_next(head.next);
   at.set_init_revision(head.init_revision);
+  at.set_catalogue_revision(head.info.choices().revision());
   return at;
 }
 
@@ -136,6 +137,7 @@ class feed_publisher::state final : public update_source {
       const match_head before = std::exchange(place->second, std::move(head));
       const match_head& now = place->second;
       if (added || now.init_revision != before.init_revision ||
+          now.info.choices().revision() != before.info.choices().revision() ||
           now.info.ended_ms() != before.info.ended_ms()) {
         supplier_.send_match(audience_.wanting_updates(), id, now.next);
         beat_soon();

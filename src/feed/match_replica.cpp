@@ -16,6 +16,7 @@ wire::head match_replica::track::head() const {
   at.set_first(next - static_cast<segment_number>(shown.seals.size()));
   at.set_next(next);
   at.set_init_revision(init_revision);
+  at.set_catalogue_revision(shown.info.choices().revision());
   return at;
 }
 
@@ -48,15 +49,19 @@ bool match_replica::apply(const wire::match_entry& entry) {
     copy.init_hash = entry.init_hash();
     copy.shown.newest_init = blobs_.find(copy.init_hash);
   }
+  const bool new_sponsors = entry.info().choices().revision() > copy.shown.info.choices().revision();
+  if (new_sponsors) {
+    *copy.shown.info.mutable_choices() = entry.info().choices();
+  }
   const bool new_end = entry.info().ended_ms() != 0 && !copy.ended() && !copy.ending;
   if (new_end) {
     copy.ending = entry.info();
   }
-  if (added || new_init) {
+  if (added || new_init || new_sponsors) {
     changed_.insert(id);
   }
   skip_to(copy, entry.at().first());
-  return added || new_init || new_end;
+  return added || new_init || new_sponsors || new_end;
 }
 
 bool match_replica::apply(const wire::shipped_seal& shipped) {
@@ -171,7 +176,8 @@ wire::position match_replica::position() const {
 bool match_replica::covers(const wire::head& named) const {
   const auto found = tracks_.find(named.match());
   return found != tracks_.end() && found->second.next >= named.next() &&
-         found->second.init_revision >= named.init_revision();
+         found->second.init_revision >= named.init_revision() &&
+         found->second.shown.info.choices().revision() >= named.catalogue_revision();
 }
 
 bool match_replica::covers(const wire::position& named) const {

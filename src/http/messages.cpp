@@ -4,9 +4,7 @@
 #include <charconv>
 
 namespace touchline::http {
-namespace {
 
-/// A '%' that starts no escape stands for itself, as in browsers.
 std::string percent_decoded(std::string_view text) {
   std::string decoded;
   decoded.reserve(text.size());
@@ -25,8 +23,6 @@ std::string percent_decoded(std::string_view text) {
   decoded += text;
   return decoded;
 }
-
-}  // namespace
 
 std::string_view request::header(std::string_view name) const {
   return find_field(fields, name);

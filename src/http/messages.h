@@ -32,6 +32,9 @@ struct request {
   [[nodiscard]] std::string_view bearer() const;
 };
 
+/// A '%' that starts no escape stands for itself, as in browsers.
+std::string percent_decoded(std::string_view text);
+
 constexpr std::string_view no_store = "Cache-Control: no-store\r\n";
 
 /// Buffers that many responses hold at once. Their bytes are never copied, except to encrypt them.

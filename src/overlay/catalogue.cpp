@@ -8,8 +8,9 @@
 
 #include <algorithm>
 
-#include "overlay/events.h"
+#include "overlay/labels.h"
 #include "overlay/layers.h"
+#include "overlay/sponsors.h"
 #include "util/json.h"
 
 namespace touchline::overlay {
@@ -18,17 +19,16 @@ namespace {
 using util::json;
 using name_list = google::protobuf::RepeatedPtrField<std::string>;
 
-bool is_name(const std::string& text) {
-  return !text.empty() && text.size() <= max_name_bytes && std::ranges::none_of(text, absl::ascii_iscntrl);
-}
+constexpr std::size_t max_named_players = 128;
+constexpr std::uint32_t max_declared_segment_s = 60;
 
-/// The shape of a BCP 47 tag. Whether the language exists is not our business.
+/// The shape of a BCP 47 tag. The language need not exist.
 bool is_language(const std::string& text) {
   const std::vector<std::string> subtags = absl::StrSplit(text, '-');
-  const auto sound = [](const std::string& subtag) {
+  const auto valid = [](const std::string& subtag) {
     return !subtag.empty() && subtag.size() <= 8 && std::ranges::all_of(subtag, absl::ascii_isalnum);
   };
-  return is_name(text) && std::ranges::all_of(subtags, sound) && absl::ascii_isalpha(text.front());
+  return is_name(text) && std::ranges::all_of(subtags, valid) && absl::ascii_isalpha(text.front());
 }
 
 bool is_stats(const std::string& text) {
@@ -47,14 +47,7 @@ constexpr list_rule language_rule{"languages", "language", is_language, R"(a BCP
                                   true};
 constexpr list_rule stats_rule{"stats", "stats", is_stats,
                                "none, score, possession, distance, speed, radar or player:ID", false};
-constexpr list_rule sponsor_rule{"sponsors", "sponsor", is_name,
-                                 "a name of 1 to 128 bytes with no control characters", false};
-
-/// Enough of a user's value to recognise it by.
-std::string excerpt(const json& value) {
-  return util::dump(value.is_string() ? json(value.get<std::string>().substr(0, max_name_bytes)) : value)
-      .substr(0, 2 * max_name_bytes);
-}
+constexpr list_rule sponsor_rule{"sponsors", "sponsor", is_name, name_rule.allowed, false};
 
 std::string read_list(const json& object, const list_rule& rule, name_list& out) {
   const auto list = object.find(rule.list_key);
@@ -75,13 +68,71 @@ std::string read_list(const json& object, const list_rule& rule, name_list& out)
   return {};
 }
 
-std::string read_cost(const json& object, model::catalogue& out) {
-  const json cost = object.value("cost", json(default_cost));
-  if (!cost.is_number_unsigned() || cost < 1 || cost > max_cost) {
-    return fmt::format(R"("cost" must be a whole number of rounds, from 1 to {})", max_cost);
+/// Leaves `out` alone if the member is absent.
+std::string read_count(const json& object, const char* key, const char* unit, std::uint32_t max,
+                       std::uint32_t& out) {
+  const auto count = object.find(key);
+  if (count == object.end()) {
+    return {};
   }
-  out.set_cost(cost.get<std::uint32_t>());
+  if (!count->is_number_unsigned() || *count < 1 || *count > max) {
+    return fmt::format(R"("{}" must be a whole number of {}, from 1 to {})", key, unit, max);
+  }
+  out = count->get<std::uint32_t>();
   return {};
+}
+
+std::string read_team(const json& teams, const char* side, model::team& out) {
+  const json team = teams.is_object() ? teams.value(side, json::object()) : json::object();
+  return first_error({check_keys(team, fmt::format("the {} team", side), {"name", "short", "colour"}),
+                      read_text(team, "name", name_rule, *out.mutable_name()),
+                      read_text(team, "short", name_rule, *out.mutable_short_name()),
+                      read_text(team, "colour", colour_rule, *out.mutable_colour())});
+}
+
+std::string read_teams(const json& object, model::catalogue& out) {
+  const json teams = object.value("teams", json::object());
+  return first_error({check_keys(teams, R"("teams")", {"home", "away"}),
+                      read_team(teams, "home", *out.mutable_home()),
+                      read_team(teams, "away", *out.mutable_away())});
+}
+
+std::string read_players(const json& object, model::catalogue& out) {
+  const json players = object.value("players", json::object());
+  if (!players.is_object() || players.size() > max_named_players) {
+    return fmt::format(R"("players" must give up to {} names by id, as in {{"h9": "Ana Silva"}})",
+                       max_named_players);
+  }
+  for (const auto& [id, name] : players.items()) {
+    if (!is_name(id) || !name.is_string() || !is_name(name.get<std::string>())) {
+      return fmt::format(R"("players" has {}: {}, but each must be {})", excerpt(id), excerpt(name),
+                         name_rule.allowed);
+    }
+    model::player& added = *out.add_players();
+    added.set_id(id);
+    added.set_name(name.get<std::string>());
+  }
+  std::sort(out.mutable_players()->begin(), out.mutable_players()->end(),
+            [](const auto& a, const auto& b) { return a.id() < b.id(); });
+  return {};
+}
+
+/// Once every sponsor is withdrawn they can all be chosen, since a viewer must name one to get plain video.
+name_list open_sponsors(const model::catalogue& choices) {
+  name_list names;
+  for (int index = 0; index < choices.sponsors_size(); ++index) {
+    if (!is_withdrawn(choices, index)) {
+      *names.Add() = choices.sponsors(index);
+    }
+  }
+  return names.empty() ? choices.sponsors() : names;
+}
+
+model::catalogue as_created(model::catalogue choices) {
+  const auto added = static_cast<int>(choices.added_sponsors());
+  choices.mutable_sponsors()->DeleteSubrange(choices.sponsors_size() - added, added);
+  choices.clear_sponsor_records();
+  return choices;
 }
 
 /// Malformed outranks outside the catalogue, whichever member each is in.
@@ -99,12 +150,12 @@ std::uint16_t read_choice(const json& object, const list_rule& rule, const name_
     return rule.ignores_case ? absl::EqualsIgnoreCase(name, wanted) : name == wanted;
   });
   if (found == names.end() && result.status == 200) {
-    constexpr int most_suggested = 12;
+    constexpr int max_suggested = 12;
     result.status = 422;
     result.error = fmt::format(
         "{} {} is not in this match's catalogue; choose from: {}{}", rule.choice_key, excerpt(*value),
-        fmt::join(names.begin(), names.begin() + std::min(names.size(), most_suggested), ", "),
-        names.size() > most_suggested ? " and more" : "");
+        fmt::join(names.begin(), names.begin() + std::min(names.size(), max_suggested), ", "),
+        names.size() > max_suggested ? " and more" : "");
   }
   return found == names.end() ? 0 : static_cast<std::uint16_t>(found - names.begin());
 }
@@ -117,26 +168,44 @@ parsed_catalogue parse_catalogue(std::string_view body) {
     return {.error = R"(the catalogue must be a JSON object with "languages", "stats" and "sponsors")"};
   }
   model::catalogue choices;
-  for (const std::string& error :
-       {read_list(*object, language_rule, *choices.mutable_languages()),
-        read_list(*object, stats_rule, *choices.mutable_stats()),
-        read_list(*object, sponsor_rule, *choices.mutable_sponsors()), read_cost(*object, choices)}) {
-    if (!error.empty()) {
-      return {.error = error};
-    }
+  std::uint32_t cost = default_cost;
+  std::uint32_t max_segment_s = 0;
+  std::string error = first_error(
+      {check_keys(*object, "the catalogue",
+                  {"languages", "stats", "sponsors", "cost", "teams", "players", "max_segment_s"}),
+       read_list(*object, language_rule, *choices.mutable_languages()),
+       read_list(*object, stats_rule, *choices.mutable_stats()),
+       read_list(*object, sponsor_rule, *choices.mutable_sponsors()),
+       read_count(*object, "cost", "rounds", max_cost, cost),
+       read_count(*object, "max_segment_s", "seconds", max_declared_segment_s, max_segment_s),
+       read_teams(*object, choices), read_players(*object, choices)});
+  if (!error.empty()) {
+    return {.error = std::move(error)};
   }
+  choices.set_cost(cost);
+  choices.set_max_segment_s(max_segment_s);
   return {.choices = std::move(choices)};
 }
 
 std::string catalogue_json(const model::catalogue& choices) {
-  return util::dump({{"languages", choices.languages()},
-                     {"stats", choices.stats()},
-                     {"sponsors", choices.sponsors()},
-                     {"cost", choices.cost()}});
+  json object = {{"languages", choices.languages()},
+                 {"stats", choices.stats()},
+                 {"sponsors", open_sponsors(choices)},
+                 {"cost", choices.cost()}};
+  if (json teams = teams_json(choices); !teams.empty()) {
+    object["teams"] = std::move(teams);
+  }
+  for (const model::player& player : choices.players()) {
+    object["players"][player.id()] = player.name();
+  }
+  if (choices.max_segment_s() != 0) {
+    object["max_segment_s"] = choices.max_segment_s();
+  }
+  return util::dump(object);
 }
 
 bool same_catalogue(const model::catalogue& a, const model::catalogue& b) {
-  return catalogue_json(a) == catalogue_json(b);
+  return catalogue_json(as_created(a)) == catalogue_json(as_created(b));
 }
 
 parsed_choice parse_choice(const model::catalogue& choices, std::string_view body) {
@@ -149,13 +218,41 @@ parsed_choice parse_choice(const model::catalogue& choices, std::string_view bod
   result.choice.language = read_choice(*object, language_rule, choices.languages(), result);
   result.choice.stats = read_choice(*object, stats_rule, choices.stats(), result);
   result.choice.sponsor = read_choice(*object, sponsor_rule, choices.sponsors(), result);
+  if (result.status == 200 && is_withdrawn(choices, result.choice.sponsor)) {
+    read_choice(*object, sponsor_rule, open_sponsors(choices), result);
+  }
   return result;
+}
+
+bool in_catalogue(const model::catalogue& choices, combination choice) {
+  return choice.language < choices.languages_size() && choice.stats < choices.stats_size() &&
+         choice.sponsor < choices.sponsors_size();
 }
 
 std::string choice_members(const model::catalogue& choices, combination choice) {
   return fmt::format(R"("language":{},"stats":{},"sponsor":{})",
                      util::dump(choices.languages(choice.language)), util::dump(choices.stats(choice.stats)),
                      util::dump(choices.sponsors(choice.sponsor)));
+}
+
+json teams_json(const model::catalogue& choices) {
+  json teams = json::object();
+  for (const auto& [side, team] : {std::pair{"home", &choices.home()}, {"away", &choices.away()}}) {
+    json members =
+        texts_json({{"name", team->name()}, {"short", team->short_name()}, {"colour", team->colour()}});
+    if (!members.empty()) {
+      teams[side] = std::move(members);
+    }
+  }
+  return teams;
+}
+
+std::string player_name_member(const model::catalogue& choices, std::string_view key, std::string_view id) {
+  const auto found = std::partition_point(choices.players().begin(), choices.players().end(),
+                                          [id](const model::player& each) { return each.id() < id; });
+  return found == choices.players().end() || found->id() != id
+             ? ""
+             : fmt::format(R"(,"{}":{})", key, util::dump(found->name()));
 }
 
 }  // namespace touchline::overlay

@@ -7,6 +7,7 @@
 
 #include "model/match.pb.h"
 #include "model/types.h"
+#include "util/json.h"
 
 namespace touchline::overlay {
 
@@ -21,9 +22,9 @@ struct parsed_catalogue {
 };
 
 parsed_catalogue parse_catalogue(std::string_view body);
-/// What parse_catalogue reads.
+/// What parse_catalogue reads, with the sponsors that a viewer can choose now.
 std::string catalogue_json(const model::catalogue& choices);
-/// The same entries in the same order, at the same cost.
+/// Whether they were created alike. Later changes to the sponsors do not count.
 bool same_catalogue(const model::catalogue& a, const model::catalogue& b);
 
 struct parsed_choice {
@@ -35,7 +36,15 @@ struct parsed_choice {
 /// Reads {"language", "stats", "sponsor"}. Other members are ignored; language tags compare without case.
 parsed_choice parse_choice(const model::catalogue& choices, std::string_view body);
 
+/// False for a sponsor that was added so lately that this node has not heard of it.
+bool in_catalogue(const model::catalogue& choices, combination choice);
+
 /// `"language":"es","stats":"radar","sponsor":"aurora"`, with no braces. `choice` must be in the catalogue.
 std::string choice_members(const model::catalogue& choices, combination choice);
+
+/// Empty if the catalogue describes neither team.
+util::json teams_json(const model::catalogue& choices);
+/// `,"KEY":"Name"`, or nothing if the catalogue does not name the player.
+std::string player_name_member(const model::catalogue& choices, std::string_view key, std::string_view id);
 
 }  // namespace touchline::overlay

@@ -5,79 +5,158 @@
 
 #include "overlay/catalogue.h"
 #include "overlay/layers.h"
+#include "overlay/match_clock.h"
+#include "overlay/sponsors.h"
 #include "util/json.h"
 #include "util/log.h"
 
 namespace touchline::overlay {
 namespace {
 
-std::string published_members(const incident& happening) {
-  std::string members = fmt::format(R"("seq":{},"time":{},"type":"{}")", happening.seq(), happening.time_ms(),
-                                    incident::kind_Name(happening.type()));
-  if (happening.type() == incident::retract) {
-    return absl::StrCat(members, R"(,"ref":)", happening.ref());
+using incident_list = google::protobuf::RepeatedPtrField<incident>;
+using texts_by_book = std::map<const phrasebook*, std::string>;
+
+std::string player_members(const model::catalogue& choices, const std::string& key, const std::string& id) {
+  return fmt::format(R"(,"{}":{}{})", key, util::dump(id), player_name_member(choices, key + "_name", id));
+}
+
+std::string incident_members(const model::catalogue& choices, const incident& action) {
+  std::string members = fmt::format(R"("seq":{},"time":{},"type":"{}")", action.seq(), action.time_ms(),
+                                    incident::kind_Name(action.type()));
+  if (action.type() == incident::retract) {
+    return absl::StrCat(members, R"(,"ref":)", action.ref());
   }
-  members += fmt::format(R"(,"team":"{}")", side_name(happening.team()));
-  if (happening.has_player()) {
-    members += R"(,"player":)" + util::dump(happening.player());
+  members += fmt::format(R"(,"team":"{}")", side_name(action.team()));
+  if (action.type() == incident::substitution) {
+    return members + player_members(choices, "off", action.off()) +
+           player_members(choices, "on", action.on());
   }
-  if (happening.has_colour()) {
-    members += R"(,"colour":)" + util::dump(happening.colour());
+  if (action.has_player()) {
+    members += player_members(choices, "player", action.player());
+  }
+  if (action.has_colour()) {
+    members += R"(,"colour":)" + util::dump(action.colour());
+  }
+  return action.second_yellow() ? members + R"(,"second_yellow":true)" : members;
+}
+
+const char* card_phrase_key(const incident& card) {
+  if (card.second_yellow()) {
+    return "second_yellow";
+  }
+  if (card.colour() == "yellow") {
+    return "yellow_card";
+  }
+  return card.colour() == "red" ? "red_card" : "card";
+}
+
+const char* phrase_key(const incident& action) {
+  switch (action.type()) {
+    case incident::goal:
+      return "goal";
+    case incident::card:
+      return card_phrase_key(action);
+    case incident::substitution:
+      return "substitution";
+    default:
+      if (action.has_cancels() && action.cancels() == incident::goal) {
+        return "goal_retracted";
+      }
+      return action.cancels() == incident::card ? "card_retracted" : "correction";
+  }
+}
+
+void append_list(texts_by_book& texts, const char* key, const model::catalogue& choices,
+                 const incident_list& list) {
+  std::vector<std::string> members;
+  for (const incident& action : list) {
+    members.push_back(incident_members(choices, action));
+  }
+  for (auto& [book, text] : texts) {
+    absl::StrAppend(&text, ",\"", key, "\":[");
+    for (int index = 0; index < list.size(); ++index) {
+      absl::StrAppend(&text, index == 0 ? "{" : ",{", members[index], R"(,"text":)",
+                      book->at(phrase_key(list.Get(index))), "}");
+    }
+    text += ']';
+  }
+}
+
+std::string standing_members(const model::catalogue& choices, const model::seal& sealed,
+                             const match_state& state) {
+  std::string members = fmt::format(R"("feed_seq":{},"score":{{"home":{},"away":{}}})", sealed.feed_seq(),
+                                    state.home().goals(), state.away().goals());
+  if (const util::json teams = teams_json(choices); !teams.empty()) {
+    members += R"(,"teams":)" + util::dump(teams);
+  }
+  if (state.has_period()) {
+    members += fmt::format(R"(,"period":"{}","clock_s":{})", period_state::kind_Name(state.period().name()),
+                           clock_s(state.period(), sealed.time_ms()));
+  }
+  if (state.has_shootout()) {
+    members += fmt::format(R"(,"shootout":{{"home":{},"away":{}}})", state.shootout().home(),
+                           state.shootout().away());
   }
   return members;
 }
 
-const char* phrase_key(const incident& happening) {
-  if (happening.type() == incident::goal) {
-    return "goal";
+std::vector<std::string> sponsor_members(const model::match_info& match, const model::seal& sealed) {
+  std::vector<std::string> members;
+  for (const std::string& name : match.choices().sponsors()) {
+    members.push_back(R"("sponsor":)" + util::dump(name));
   }
-  if (happening.type() == incident::card) {
-    if (happening.colour() == "yellow") {
-      return "yellow_card";
+  for (const model::sponsor& record : sealed.sponsors()) {
+    members.resize(std::max<std::size_t>(members.size(), record.index() + 1));
+    if (!record.withdrawn()) {
+      const util::json details = details_json(match.name(), record);
+      members[record.index()] = R"("sponsor":)" + util::dump(record.name()) +
+                                (details.empty() ? "" : R"(,"sponsor_details":)" + util::dump(details));
     }
-    return happening.colour() == "red" ? "red_card" : "card";
   }
-  if (!happening.has_cancels()) {
-    return "correction";
-  }
-  return happening.cancels() == incident::goal ? "goal_retracted" : "card_retracted";
+  return members;
 }
 
 }  // namespace
 
 descriptors::descriptors(const model::match_info& match, const model::seal& sealed)
-    : choices_(match.choices()),
-      head_(fmt::format(R"({{"match":{},"segment":{},"time":{})", util::dump(match.name()), sealed.number(),
-                        sealed.time_ms())) {
+    : head_(fmt::format(R"({{"match":{},"segment":{},"time":{})", util::dump(match.name()), sealed.number(),
+                        sealed.time_ms())),
+      sponsors_(sponsor_members(match, sealed)) {
+  const model::catalogue& choices = match.choices();
   match_state state;
   if (!state.ParseFromString(sealed.figures())) {
     log::error("a seal's figures cannot be read", {{"match", match.name()}, {"segment", sealed.number()}});
   }
-  standing_ = fmt::format(R"("feed_seq":{},"score":{{"home":{},"away":{}}})", sealed.feed_seq(),
-                          state.home().goals(), state.away().goals());
-  for (const std::string& stats : choices_.stats()) {
-    layers_.push_back(layer_json(state, stats));
+  standing_ = standing_members(choices, sealed, state);
+  for (const std::string& stats : choices.stats()) {
+    stats_.push_back(stats);
+    layers_.push_back(layer_json(state, choices, stats));
   }
-  events_.try_emplace(&phrasebook_for("en"));
-  for (const std::string& language : choices_.languages()) {
+  phrased_.try_emplace(&phrasebook_for("en"));
+  for (const std::string& language : choices.languages()) {
+    languages_.push_back(util::dump(language));
     books_.push_back(&phrasebook_for(language));
-    events_.try_emplace(books_.back());
+    phrased_.try_emplace(books_.back());
   }
-  for (const incident& happening : state.incidents()) {
-    const std::string members = published_members(happening);
-    for (auto& [book, list] : events_) {
-      absl::StrAppend(&list, list.empty() ? "{" : ",{", members, R"(,"text":)",
-                      book->at(phrase_key(happening)), "}");
+  if (state.has_period()) {
+    for (auto& [book, text] : phrased_) {
+      text = R"(,"period_text":)" + book->at(period_state::kind_Name(state.period().name()));
     }
+  }
+  append_list(phrased_, "events", choices, state.incidents());
+  if (!state.substitutions().empty()) {
+    append_list(phrased_, "substitutions", choices, state.substitutions());
   }
 }
 
 std::string descriptors::of(combination choice) const {
-  const phrasebook* book = books_[choice.language];
+  const phrasebook* book = books_.at(choice.language);
+  const std::string& stats = stats_.at(choice.stats);
   std::string descriptor =
-      absl::StrCat(head_, R"(,"plain":false,)", choice_members(choices_, choice), ",", standing_,
-                   R"(,"events":[)", events_.at(book), R"(],"layer":)", layers_[choice.stats]);
-  if (const auto title = book->find(layer_kind(choices_.stats(choice.stats))); title != book->end()) {
+      absl::StrCat(head_, R"(,"plain":false,"language":)", languages_[choice.language], R"(,"stats":)",
+                   util::dump(stats), ",", sponsors_.at(choice.sponsor), ",", standing_, phrased_.at(book),
+                   R"(,"layer":)", layers_[choice.stats]);
+  if (const auto title = book->find(layer_kind(stats)); title != book->end()) {
     absl::StrAppend(&descriptor, R"(,"title":)", title->second);
   }
   descriptor += '}';
@@ -85,8 +164,7 @@ std::string descriptors::of(combination choice) const {
 }
 
 std::string descriptors::plain() const {
-  return absl::StrCat(head_, R"(,"plain":true,)", standing_, R"(,"events":[)",
-                      events_.at(&phrasebook_for("en")), "]}");
+  return absl::StrCat(head_, R"(,"plain":true,)", standing_, phrased_.at(&phrasebook_for("en")), "}");
 }
 
 }  // namespace touchline::overlay

@@ -16,18 +16,21 @@ class descriptors {
  public:
   descriptors(const model::match_info& match, const model::seal& sealed);
 
-  /// `choice` must be in the catalogue.
+  /// `choice` must be in the catalogue, or have a sponsor that the seal has a record of.
   [[nodiscard]] std::string of(combination choice) const;
   /// Its events' text is in English.
   [[nodiscard]] std::string plain() const;
 
  private:
-  model::catalogue choices_;
-  std::string head_;                                 // match, segment and time
-  std::string standing_;                             // feed_seq and score
-  std::vector<const phrasebook*> books_;             // by language
-  std::map<const phrasebook*, std::string> events_;  // languages can share a book
-  std::vector<std::string> layers_;                  // by stats layer
+  std::string head_;      // match, segment and time
+  std::string standing_;  // feed_seq, score, teams, period and shoot-out
+  std::vector<std::string> languages_;
+  std::vector<const phrasebook*> books_;  // by language
+  std::map<const phrasebook*, std::string>
+      phrased_;  // the members that hold phrases; languages can share a book
+  std::vector<std::string> stats_;
+  std::vector<std::string> layers_;    // by stats layer
+  std::vector<std::string> sponsors_;  // `sponsor` and its details
 };
 
 }  // namespace touchline::overlay

@@ -5,13 +5,14 @@
 #include <cmath>
 
 #include "overlay/events.h"
+#include "overlay/labels.h"
 
 namespace touchline::overlay {
 namespace {
 
 using util::json;
 
-constexpr double farthest_m = 1000;
+constexpr double max_coordinate_m = 1000;
 
 /// A missing member and a null one mean the same.
 const json& member(const json& object, const char* key) {
@@ -28,24 +29,26 @@ side side_named(const json& name) {
   return named;
 }
 
-/// Keeps the first complaint, so that each reading function can carry on as if all were well.
+/// Keeps the first error, so that each reading function can carry on as if all were well.
 class content_reader {
  public:
   event_content read(const json& object) && {
     const json& type = member(object, "type");
     incident::kind kind{};
     if (!type.is_string()) {
-      complain(R"("type" must be text, such as "tracking", "goal", "card" or "retract")");
+      fail(R"("type" must be text, such as "tracking", "goal", "card" or "retract")");
     } else if (type == "tracking") {
       content_.frame = read_frame(object);
+    } else if (type == "period") {
+      content_.period = read_period(member(object, "period"));
     } else if (incident::kind_Parse(type.get<std::string>(), &kind)) {
-      content_.happening = read_incident(object, kind);
+      content_.action = read_incident(object, kind);
     }
     return std::move(content_);
   }
 
  private:
-  void complain(std::string error) {
+  void fail(std::string error) {
     if (content_.error.empty()) {
       content_.error = std::move(error);
     }
@@ -54,7 +57,7 @@ class content_reader {
   std::string read_name(const json& value, std::string_view key) {
     std::string name = value.is_string() ? value.get<std::string>() : "";
     if (name.empty() || name.size() > max_name_bytes) {
-      complain(fmt::format(R"("{}" must be text in quotes, of 1 to {} bytes)", key, max_name_bytes));
+      fail(fmt::format(R"("{}" must be text of 1 to {} bytes)", key, max_name_bytes));
     }
     return name;
   }
@@ -65,12 +68,12 @@ class content_reader {
     if (x.is_null() && y.is_null() && (object.is_null() || object.is_object())) {
       return std::nullopt;
     }
-    const auto sound = [](const json& value) {
-      return value.is_number() && std::abs(value.get<double>()) <= farthest_m;
+    const auto valid = [](const json& value) {
+      return value.is_number() && std::abs(value.get<double>()) <= max_coordinate_m;
     };
-    if (!sound(x) || !sound(y)) {
-      complain(fmt::format(
-          R"(a position needs "x" and "y": numbers of metres from the centre spot, up to {})", farthest_m));
+    if (!valid(x) || !valid(y)) {
+      fail(fmt::format(R"(a position needs "x" and "y": numbers of metres from the centre spot, up to {})",
+                       max_coordinate_m));
       return std::nullopt;
     }
     spot at;
@@ -83,7 +86,7 @@ class content_reader {
     tracking_frame frame{.ball = read_spot(member(object, "ball"))};
     const json& players = member(object, "players");
     if ((!players.is_null() && !players.is_array()) || players.size() > max_players_a_frame) {
-      complain(fmt::format(R"("players" must be a list of at most {})", max_players_a_frame));
+      fail(fmt::format(R"("players" must be a list of at most {})", max_players_a_frame));
       return frame;
     }
     for (const json& player : players) {
@@ -95,28 +98,49 @@ class content_reader {
     return frame;
   }
 
+  period_state::kind read_period(const json& name) {
+    period_state::kind period{};
+    if (!name.is_string() || !period_state::kind_Parse(name.get<std::string>(), &period)) {
+      fail(R"("period" must be first_half, half_time, second_half, extra_first, extra_second, )"
+           "shootout or full_time");
+    }
+    return period;
+  }
+
   incident read_incident(const json& object, incident::kind kind) {
-    incident happening;
-    happening.set_type(kind);
+    incident action;
+    action.set_type(kind);
     if (kind == incident::retract) {
       const json& ref = member(object, "ref");
-      happening.set_ref(ref.is_number_unsigned() ? ref.get<std::uint64_t>() : 0);
-      if (happening.ref() == 0) {
-        complain(R"("ref" must be the seq of the goal or card to cancel)");
+      action.set_ref(ref.is_number_unsigned() ? ref.get<std::uint64_t>() : 0);
+      if (action.ref() == 0) {
+        fail(R"("ref" must be the seq of the goal or card to cancel)");
       }
-      return happening;
+      return action;
     }
-    happening.set_team(side_named(member(object, "team")));
-    if (happening.team() == no_side) {
-      complain(R"("team" must be "home" or "away")");
+    action.set_team(side_named(member(object, "team")));
+    if (action.team() == no_side) {
+      fail(R"("team" must be "home" or "away")");
+    }
+    if (kind == incident::substitution) {
+      action.set_off(read_name(member(object, "off"), "off"));
+      action.set_on(read_name(member(object, "on"), "on"));
+      return action;
+    }
+    if (kind == incident::shootout_kick) {
+      const json& scored = member(object, "scored");
+      action.set_scored(scored == true);
+      if (!scored.is_boolean()) {
+        fail(R"("scored" must be true or false)");
+      }
     }
     if (const json& player = member(object, "player"); !player.is_null()) {
-      happening.set_player(read_name(player, "player"));
+      action.set_player(read_name(player, "player"));
     }
     if (const json& colour = member(object, "colour"); kind == incident::card && !colour.is_null()) {
-      happening.set_colour(read_name(colour, "colour"));
+      action.set_colour(read_name(colour, "colour"));
     }
-    return happening;
+    return action;
   }
 
   event_content content_;

@@ -10,7 +10,7 @@
 
 namespace touchline::overlay {
 
-struct sighting {
+struct player_position {
   std::string id;
   side team = no_side;
   spot at;
@@ -18,14 +18,15 @@ struct sighting {
 
 struct tracking_frame {
   std::optional<spot> ball;
-  std::vector<sighting> players;
+  std::vector<player_position> players;
 };
 
-/// An event of an unknown type has neither a frame nor an incident.
+/// An event of an unknown type has none of these.
 struct event_content {
   std::optional<tracking_frame> frame;
-  std::optional<incident> happening;  // without its seq and time
-  std::string error;                  // if not empty, the other two mean nothing
+  std::optional<incident> action;  // without its seq and time
+  std::optional<period_state::kind> period;
+  std::string error;  // if not empty, the others mean nothing
 };
 
 event_content read_content(const util::json& object);

@@ -6,6 +6,8 @@
 #include <cmath>
 
 #include "overlay/event_content.h"
+#include "overlay/event_spelling.h"
+#include "overlay/event_time.h"
 #include "util/json.h"
 
 namespace touchline::overlay {
@@ -15,7 +17,7 @@ using util::json;
 
 constexpr std::string_view byte_order_mark = "\xEF\xBB\xBF";
 /// Up to here every JSON reader holds a whole number exactly.
-constexpr std::uint64_t largest_whole = std::uint64_t{1} << 53;
+constexpr std::uint64_t max_exact_integer = std::uint64_t{1} << 53;
 
 /// Whole numbers lose their fraction, so that 4.0 and 4 are one value.
 void normalise_numbers(json& value) {
@@ -25,7 +27,7 @@ void normalise_numbers(json& value) {
     }
   } else if (value.is_number_float()) {
     const auto number = value.get<double>();
-    if (number == std::trunc(number) && std::abs(number) <= static_cast<double>(largest_whole)) {
+    if (number == std::trunc(number) && std::abs(number) <= static_cast<double>(max_exact_integer)) {
       value = number < 0 ? json(static_cast<std::int64_t>(number)) : json(static_cast<std::uint64_t>(number));
     }
   }
@@ -33,7 +35,8 @@ void normalise_numbers(json& value) {
 
 std::optional<std::uint64_t> whole_member(const json& object, const char* key) {
   const auto found = object.find(key);
-  if (found == object.end() || !found->is_number_unsigned() || found->get<std::uint64_t>() > largest_whole) {
+  if (found == object.end() || !found->is_number_unsigned() ||
+      found->get<std::uint64_t>() > max_exact_integer) {
     return std::nullopt;
   }
   return found->get<std::uint64_t>();
@@ -68,8 +71,11 @@ class batch_reader {
       return fmt::format("expected one JSON object on the line, but {}", why_not_an_object(line));
     }
     normalise_numbers(*object);
+    if (std::string error = normalise_spelling(*object); !error.empty()) {
+      return error;
+    }
     if (seqs_ == numbering::if_absent) {
-      if (std::string error = give_number(*object); !error.empty()) {
+      if (std::string error = assign_seq(*object); !error.empty()) {
         return error;
       }
     }
@@ -77,21 +83,24 @@ class batch_reader {
     if (seq == 0) {
       return R"("seq" must be a whole number from 1: the event's place in the feed)";
     }
-    const auto time_ms = whole_member(*object, "time");
-    if (!time_ms) {
-      return R"("time" must be a whole number of Unix milliseconds)";
+    const parsed_stamp stamp = parse_stamp((*object)["time"]);
+    if (!stamp.error.empty()) {
+      error_status_ = stamp.status;
+      return stamp.error;
     }
+    (*object)["time"] = stamp.time_ms;
     if (std::string error = read_content(*object).error; !error.empty()) {
       return error;
     }
-    events_.push_back({seq, static_cast<millis>(*time_ms), nlohmann::json(*object).dump()});
+    events_.push_back({seq, stamp.time_ms, nlohmann::json(*object).dump()});
     return {};
   }
 
+  [[nodiscard]] int error_status() const { return error_status_; }
   std::vector<event> events() && { return std::move(events_); }
 
  private:
-  std::string give_number(json& object) {
+  std::string assign_seq(json& object) {
     const std::uint64_t place = events_.size() + 1;
     if (events_.empty()) {
       numbered_ = object.contains("seq");
@@ -109,6 +118,7 @@ class batch_reader {
 
   numbering seqs_;
   bool numbered_ = false;
+  int error_status_ = 400;
   std::vector<event> events_;
 };
 
@@ -129,7 +139,7 @@ event_batch parse_events(std::string_view json_lines, numbering seqs) {
       continue;
     }
     if (const std::string error = reader.add(line); !error.empty()) {
-      return {.error = fmt::format("line {}: {}", line_number, error)};
+      return {.error = fmt::format("line {}: {}", line_number, error), .status = reader.error_status()};
     }
     lines.push_back(line_number);
   }

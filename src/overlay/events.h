@@ -1,5 +1,6 @@
-// The publisher's events, read from JSON Lines. Whatever is accepted here can be folded by the tracker, and
-// two spellings of one event (key order, spacing, 4 or 4.0) have the same canonical text.
+// The publisher's events, read from JSON Lines, whether they come over HTTP or from a file. Whatever is
+// accepted here can be folded by the tracker, and two spellings of one event (key order, case, 4 or 4.0) have
+// the same canonical text.
 #pragma once
 
 #include <cstdint>
@@ -13,8 +14,6 @@
 namespace touchline::overlay {
 
 constexpr std::size_t max_event_bytes = std::size_t{64} << 10;
-/// Of a player's id or a card's colour.
-constexpr std::size_t max_name_bytes = 128;
 constexpr std::size_t max_players_a_frame = 64;
 
 struct event {
@@ -29,17 +28,18 @@ struct event {
 struct event_batch {
   std::vector<event> events;       // in the order of the lines; empty if there is an error
   std::string error;               // "line 3: ...", with the cause and the mend; empty if all is well
+  int status = 200;                // with an error: 422 for a stamp in another unit, and otherwise 400
   std::vector<std::size_t> lines;  // each event's line, counted from 1
 };
 
 enum class numbering : std::uint8_t {
-  required,   // every line has a `seq`. Whether they are consecutive is for the caller to judge.
+  required,   // every line has a `seq`. Whether they are consecutive is for the caller to check.
   if_absent,  // either every line has one, from 1 with no gaps, or none has and they are numbered from 1
 };
 
 event_batch parse_events(std::string_view json_lines, numbering seqs = numbering::required);
 
-/// Reads an event's canonical text back from storage. Nothing if it is damaged.
+/// Nothing unless the line is one valid event.
 std::optional<event> parse_event(std::string_view line);
 
 }  // namespace touchline::overlay

@@ -6,6 +6,7 @@
 #include <array>
 #include <vector>
 
+#include "overlay/catalogue.h"
 #include "util/json.h"
 
 namespace touchline::overlay {
@@ -28,6 +29,10 @@ std::uint64_t metres(std::uint64_t cm) {
   return (cm + 50) / 100;
 }
 
+std::string id_members(const model::catalogue& choices, const std::string& id) {
+  return R"("id":)" + util::dump(id) + player_name_member(choices, "name", id);
+}
+
 std::string position(const spot& at) {
   return fmt::format("[{},{}]", from_hundredths(at.x_cm()), from_hundredths(at.y_cm()));
 }
@@ -38,7 +43,8 @@ bool in_frame(const player_state& player) {
 
 /// The players of either side with the most of something. Ties keep their order.
 template <class Measure, class Show>
-std::string leaders(const match_state& state, const Measure& measure, const Show& show) {
+std::string leaders(const match_state& state, const model::catalogue& choices, const Measure& measure,
+                    const Show& show) {
   std::vector<const player_state*> ranked;
   for (const player_state& player : state.players()) {
     if (player.team() != no_side && measure(player) > 0) {
@@ -50,7 +56,7 @@ std::string leaders(const match_state& state, const Measure& measure, const Show
   std::vector<std::string> rows;
   rows.reserve(ranked.size());
   for (const player_state* player : ranked) {
-    rows.push_back(fmt::format(R"({{"id":{},"team":"{}",{}}})", util::dump(player->id()),
+    rows.push_back(fmt::format(R"({{{},"team":"{}",{}}})", id_members(choices, player->id()),
                                side_name(player->team()), show(*player)));
   }
   return fmt::format("[{}]", fmt::join(rows, ","));
@@ -65,16 +71,16 @@ std::string speed_members(const player_state& player) {
                      kmh(player.top_speed_cm_s()));
 }
 
-std::string no_layer(const match_state& /*state*/) {
+std::string no_layer(const match_state& /*state*/, const model::catalogue& /*choices*/) {
   return "{}";
 }
 
-std::string score_layer(const match_state& state) {
+std::string score_layer(const match_state& state, const model::catalogue& /*choices*/) {
   return fmt::format(R"({{"home":{},"away":{},"cards":{{"home":{},"away":{}}}}})", state.home().goals(),
                      state.away().goals(), state.home().cards(), state.away().cards());
 }
 
-std::string possession_layer(const match_state& state) {
+std::string possession_layer(const match_state& state, const model::catalogue& /*choices*/) {
   const std::uint64_t total_ms = state.home().possession_ms() + state.away().possession_ms();
   if (total_ms == 0) {
     return R"({"home":null,"away":null})";
@@ -83,17 +89,17 @@ std::string possession_layer(const match_state& state) {
   return fmt::format(R"({{"home":{},"away":{}}})", home_percent, 100 - home_percent);
 }
 
-std::string distance_layer(const match_state& state) {
+std::string distance_layer(const match_state& state, const model::catalogue& choices) {
   return fmt::format(R"({{"home":{},"away":{},"leaders":{}}})", metres(state.home().distance_cm()),
                      metres(state.away().distance_cm()),
-                     leaders(state, std::mem_fn(&player_state::distance_cm), distance_members));
+                     leaders(state, choices, std::mem_fn(&player_state::distance_cm), distance_members));
 }
 
-std::string speed_layer(const match_state& state) {
+std::string speed_layer(const match_state& state, const model::catalogue& choices) {
   const auto speed_now = [](const player_state& player) {
     return in_frame(player) ? player.speed_cm_s() : 0;
   };
-  return fmt::format(R"({{"leaders":{}}})", leaders(state, speed_now, speed_members));
+  return fmt::format(R"({{"leaders":{}}})", leaders(state, choices, speed_now, speed_members));
 }
 
 std::string team_positions(const match_state& state, side team) {
@@ -106,17 +112,17 @@ std::string team_positions(const match_state& state, side team) {
   return fmt::format("{{{}}}", fmt::join(members, ","));
 }
 
-std::string radar_layer(const match_state& state) {
+std::string radar_layer(const match_state& state, const model::catalogue& /*choices*/) {
   return fmt::format(R"({{"ball":{},"home":{},"away":{}}})",
                      state.has_ball() ? position(state.ball()) : "null", team_positions(state, home_side),
                      team_positions(state, away_side));
 }
 
-std::string player_layer(const match_state& state, std::string_view id) {
+std::string player_layer(const match_state& state, const model::catalogue& choices, const std::string& id) {
   const auto found = std::find_if(state.players().begin(), state.players().end(),
-                                  [id](const player_state& each) { return each.id() == id; });
+                                  [&id](const player_state& each) { return each.id() == id; });
   const player_state& player = found == state.players().end() ? player_state::default_instance() : *found;
-  return fmt::format(R"({{"id":{},"team":{},"at":{},{},{},"goals":{},"cards":{}}})", util::dump(id),
+  return fmt::format(R"({{{},"team":{},"at":{},{},{},"goals":{},"cards":{}}})", id_members(choices, id),
                      player.team() == no_side ? "null" : util::dump(side_name(player.team())),
                      in_frame(player) ? position(player.at()) : "null", distance_members(player),
                      speed_members(player), player.goals(), player.cards());
@@ -124,7 +130,7 @@ std::string player_layer(const match_state& state, std::string_view id) {
 
 struct match_layer {
   std::string_view name;
-  std::string (*render)(const match_state&);
+  std::string (*render)(const match_state&, const model::catalogue&);
 };
 
 constexpr std::array match_layers{match_layer{"none", no_layer},
@@ -148,12 +154,12 @@ std::string_view layer_kind(std::string_view stats) {
   return stats.substr(0, stats.find(':'));
 }
 
-std::string layer_json(const match_state& state, std::string_view stats) {
+std::string layer_json(const match_state& state, const model::catalogue& choices, std::string_view stats) {
   if (is_player_layer(stats)) {
-    return player_layer(state, stats.substr(player_prefix.size()));
+    return player_layer(state, choices, std::string(stats.substr(player_prefix.size())));
   }
   const auto* const layer = std::ranges::find(match_layers, stats, &match_layer::name);
-  return layer == match_layers.end() ? no_layer(state) : layer->render(state);
+  return layer == match_layers.end() ? no_layer(state, choices) : layer->render(state, choices);
 }
 
 std::string_view side_name(side team) {

@@ -4,6 +4,7 @@
 #include <string>
 #include <string_view>
 
+#include "model/match.pb.h"
 #include "overlay/state.pb.h"
 
 namespace touchline::overlay {
@@ -14,7 +15,7 @@ bool is_layer(std::string_view stats);
 std::string_view layer_kind(std::string_view stats);
 
 /// `{}` for a name that is not a layer.
-std::string layer_json(const match_state& state, std::string_view stats);
+std::string layer_json(const match_state& state, const model::catalogue& choices, std::string_view stats);
 
 /// "home" or "away".
 std::string_view side_name(side team);

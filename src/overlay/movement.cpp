@@ -7,12 +7,12 @@ namespace touchline::overlay {
 namespace {
 
 constexpr int max_players = 128;
-constexpr millis longest_gap_ms = 5000;
+constexpr millis max_gap_ms = 5000;
 /// More than a stamp may run ahead of the origin's clock: only a clock that was reset steps back so far.
 constexpr millis clock_reset_ms = 15'000;
 constexpr millis speed_smoothing_ms = 400;
 /// Nobody runs faster: a longer step is the tracking system correcting itself.
-constexpr std::int64_t fastest_cm_s = 1250;
+constexpr std::int64_t max_speed_cm_s = 1250;
 constexpr std::int64_t ball_control_cm = 200;
 
 std::int64_t distance_cm(const spot& from, const spot& to) {
@@ -22,16 +22,16 @@ std::int64_t distance_cm(const spot& from, const spot& to) {
   return std::llround(std::sqrt(static_cast<double>(x * x + y * y)));
 }
 
-void pass_time(match_state& state, millis elapsed_ms) {
-  const bool continuous = elapsed_ms > 0 && elapsed_ms <= longest_gap_ms;
+void advance_time(match_state& state, millis elapsed_ms) {
+  const bool continuous = elapsed_ms > 0 && elapsed_ms <= max_gap_ms;
   if (team_state* holder = team_of(state, state.holder());
       holder != nullptr && continuous && state.has_ball()) {
     holder->set_possession_ms(holder->possession_ms() + static_cast<std::uint64_t>(elapsed_ms));
   }
   state.clear_ball();
   for (player_state& player : *state.mutable_players()) {
-    player.set_unseen_ms(player.unseen_ms() + (continuous ? elapsed_ms : longest_gap_ms + 1));
-    if (player.unseen_ms() > longest_gap_ms) {
+    player.set_unseen_ms(player.unseen_ms() + (continuous ? elapsed_ms : max_gap_ms + 1));
+    if (player.unseen_ms() > max_gap_ms) {
       player.clear_at();
       player.clear_speed_cm_s();
     }
@@ -40,7 +40,7 @@ void pass_time(match_state& state, millis elapsed_ms) {
 
 void run_to(match_state& state, player_state& player, const spot& to) {
   const millis taken_ms = player.unseen_ms();
-  const std::int64_t step_cm = std::min(distance_cm(player.at(), to), fastest_cm_s * taken_ms / 1000);
+  const std::int64_t step_cm = std::min(distance_cm(player.at(), to), max_speed_cm_s * taken_ms / 1000);
   player.set_distance_cm(player.distance_cm() + static_cast<std::uint64_t>(step_cm));
   if (team_state* team = team_of(state, player.team())) {
     team->set_distance_cm(team->distance_cm() + static_cast<std::uint64_t>(step_cm));
@@ -52,7 +52,7 @@ void run_to(match_state& state, player_state& player, const spot& to) {
   player.set_top_speed_cm_s(std::max(player.top_speed_cm_s(), player.speed_cm_s()));
 }
 
-void place(match_state& state, const sighting& seen) {
+void place(match_state& state, const player_position& seen) {
   player_state& player = player_named(state, seen.id);
   if (seen.team != no_side) {
     player.set_team(seen.team);
@@ -65,7 +65,7 @@ void place(match_state& state, const sighting& seen) {
 }
 
 /// The ball stays with a side, through its passes, until an opponent is the nearest within reach of it.
-void judge_holder(match_state& state) {
+void update_possession(match_state& state) {
   std::int64_t nearest_cm = ball_control_cm + 1;
   for (const player_state& player : state.players()) {
     if (player.has_at() && player.unseen_ms() == 0 && player.team() != no_side) {
@@ -85,17 +85,17 @@ void apply_frame(match_state& state, millis time_ms, const tracking_frame& frame
     return;
   }
   if (elapsed_ms != 0) {
-    pass_time(state, elapsed_ms);
+    advance_time(state, elapsed_ms);
   }
   state.set_frame_ms(time_ms);
-  for (const sighting& seen : frame.players) {
+  for (const player_position& seen : frame.players) {
     place(state, seen);
   }
   if (frame.ball) {
     *state.mutable_ball() = *frame.ball;
   }
   if (state.has_ball()) {
-    judge_holder(state);
+    update_possession(state);
   }
 }
 

@@ -12,19 +12,37 @@
 namespace touchline::overlay {
 namespace {
 
-/// A minute: a stock player skips ahead once it falls off the list, and every viewer reloads all of it.
-constexpr std::size_t listed_segments = 30;
-/// The variants are alike, so no player chooses by this, but HLS demands one.
-constexpr int nominal_bits_per_s = 1'000'000;
+/// A stock player skips ahead once it falls off the list, and every viewer reloads all of it.
+constexpr std::size_t max_listed_segments = 30;
+/// A segment can still be fetched for as long again after it has left the list, as HLS requires.
+constexpr millis max_listed_ms = feed::retention_ms / 2;
+/// Room for an encoder that misses two key frames.
+constexpr millis late_cut_allowance_ms = 2 * segment_period_ms;
+/// Both emsg boxes, with the largest stats layer.
+constexpr std::size_t metadata_bytes = std::size_t{3} << 10;
+/// HLS demands a figure even before there is a segment to measure.
+constexpr std::uint64_t unmeasured_bits_per_s = 1'000'000;
 
-/// It rises only while a long segment is listed.
-template <class Seals>
-millis target_duration_s(const Seals& listed) {
-  millis longest_ms = segment_period_ms;
-  for (const auto& held : listed) {
-    longest_ms = std::max<millis>(longest_ms, held->sealed.duration_ms());
+std::size_t listed_count(const feed::match& match) {
+  std::size_t count = 0;
+  millis listed_ms = 0;
+  for (const auto& held : match.seals | std::views::reverse | std::views::take(max_listed_segments)) {
+    count += listed_ms <= max_listed_ms ? 1 : 0;
+    listed_ms += held->sealed.duration_ms();
   }
-  return (longest_ms + 500) / 1000;
+  return count;
+}
+
+const model::seal& newest_seal(const feed::match& match) {
+  return match.seals.empty() ? model::seal::default_instance() : match.seals.back()->sealed;
+}
+
+std::uint32_t target_duration_s(const feed::match& match) {
+  const model::seal& newest = newest_seal(match);
+  return newest.target_duration_s() != 0
+             ? newest.target_duration_s()
+             : choose_target_duration_s(match.info.choices(), newest.duration_ms(),
+                                        !newest.init_hash().empty());
 }
 
 void append_segment(std::string& text, const model::seal& sealed, const model::seal* previous) {
@@ -43,14 +61,25 @@ void append_segment(std::string& text, const model::seal& sealed, const model::s
 
 }  // namespace
 
+std::uint32_t choose_target_duration_s(const model::catalogue& choices, millis first_duration_ms,
+                                       bool variable) {
+  const millis allowance_ms = variable && choices.max_segment_s() == 0 ? late_cut_allowance_ms : 0;
+  const millis longest_ms = std::max(first_duration_ms, segment_period_ms) + allowance_ms;
+  return std::max(choices.max_segment_s(), static_cast<std::uint32_t>((longest_ms + 500) / 1000));
+}
+
+std::uint64_t bits_per_s(std::size_t bytes, millis duration_ms) {
+  const auto over_ms = static_cast<std::uint64_t>(std::max<millis>(duration_ms, 1000));
+  return (bytes * 8000 + over_ms - 1) / over_ms;
+}
+
 std::string live_playlist(const feed::match& match) {
-  const std::size_t count = std::min(match.seals.size(), listed_segments);
-  const auto listed = match.seals | std::views::drop(match.seals.size() - count);
+  const auto listed = match.seals | std::views::drop(match.seals.size() - listed_count(match));
   const model::seal& first = listed.empty() ? model::seal::default_instance() : listed.front()->sealed;
   std::string text = fmt::format(
       "#EXTM3U\n#EXT-X-VERSION:6\n#EXT-X-TARGETDURATION:{}\n#EXT-X-SERVER-CONTROL:CAN-BLOCK-RELOAD=YES\n"
       "#EXT-X-MEDIA-SEQUENCE:{}\n#EXT-X-DISCONTINUITY-SEQUENCE:{}\n",
-      target_duration_s(listed), first.number(), first.discontinuities());
+      target_duration_s(match), first.number(), first.discontinuities());
   if (first.init_hash().empty() && match.newest_init) {
     text += "#EXT-X-MAP:URI=\"init.mp4\"\n";  // it was published after these segments
   }
@@ -67,7 +96,12 @@ std::string live_playlist(const feed::match& match) {
 }
 
 std::string master_playlist(const feed::match& match, const std::vector<std::string>& session_urls) {
-  std::string attributes = fmt::format("BANDWIDTH={}", nominal_bits_per_s);
+  const model::seal& newest = newest_seal(match);
+  const millis period_ms = std::max<millis>(newest.duration_ms(), segment_period_ms);
+  std::string attributes =
+      fmt::format("BANDWIDTH={}", newest.peak_bits_per_s() == 0
+                                      ? unmeasured_bits_per_s
+                                      : newest.peak_bits_per_s() + bits_per_s(metadata_bytes, period_ms));
   if (const auto init = match.newest_init ? media::read_init(*match.newest_init) : std::nullopt) {
     if (!init->codecs.empty()) {
       attributes += fmt::format(",CODECS=\"{}\"", init->codecs);
@@ -77,6 +111,10 @@ std::string master_playlist(const feed::match& match, const std::vector<std::str
     }
   }
   std::string text = "#EXTM3U\n#EXT-X-VERSION:6\n";
+  // Left to itself a player starts three target durations behind, which is more than it needs.
+  if (match.info.ended_ms() == 0 && target_duration_s(match) > (period_ms + 500) / 1000) {
+    text += fmt::format("#EXT-X-START:TIME-OFFSET=-{}\n", (3 * period_ms + 500) / 1000);
+  }
   for (const std::string& url : session_urls) {
     text += fmt::format("#EXT-X-STREAM-INF:{}\n{}/live.m3u8\n", attributes, url);
   }

@@ -9,6 +9,14 @@
 
 namespace touchline::overlay {
 
+/// The target duration for a match's first seal to fix, since HLS lets it neither change nor be exceeded.
+/// `variable` is true for real video, whose encoder may cut a later segment late.
+std::uint32_t choose_target_duration_s(const model::catalogue& choices, millis first_duration_ms,
+                                       bool variable);
+
+/// A segment's bit rate. A very short one is mostly its key frame, so it is spread over a second.
+std::uint64_t bits_per_s(std::size_t bytes, millis duration_ms);
+
 /// Names segments `N.m4s`, and each initialisation segment `init.mp4?v=HASH` (the seal's init_hash in hex).
 std::string live_playlist(const feed::match& match);
 

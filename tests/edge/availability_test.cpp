@@ -8,14 +8,16 @@ namespace {
 using enum availability;
 constexpr millis now_ms = 1'800'000'000'000;
 
-/// Segments `first` to `last`, 2 s apart by their own times and all sealed just now.
-feed::match holding(segment_number first, segment_number last) {
+/// Segments `first` to `last`, all sealed just now.
+feed::match holding(segment_number first, segment_number last, std::uint32_t duration_ms = 2000,
+                    millis spacing_ms = 2000) {
   feed::match match;
   for (segment_number number = first; number <= last; ++number) {
     auto held = std::make_shared<feed::held_seal>();
     held->sealed.set_number(number);
-    held->sealed.set_time_ms(number * segment_period_ms);
+    held->sealed.set_time_ms(number * spacing_ms);
     held->sealed.set_sealed_ms(now_ms);
+    held->sealed.set_duration_ms(duration_ms);
     match.seals.push_back(held);
   }
   return match;
@@ -39,18 +41,24 @@ TEST(availability, a_node_that_is_not_current_vouches_only_for_what_it_holds) {
   }
 }
 
-TEST(availability, a_backlog_ages_by_its_own_times) {
+TEST(availability, a_backlog_ages_by_its_media) {
   const feed::match match = holding(0, 151);
   EXPECT_EQ(availability_of(match, 0, true), too_old);
   EXPECT_EQ(availability_of(match, 1, true), present);
   EXPECT_EQ(availability_of(match, 151, true), present);
 }
 
-TEST(availability, even_the_newest_ages_out_by_the_networks_clock) {
-  const feed::match match = holding(0, 3);
-  EXPECT_FALSE(aged_out(match, 3, now_ms + feed::retention_ms));
-  EXPECT_TRUE(aged_out(match, 3, now_ms + feed::retention_ms + 1));
-  EXPECT_FALSE(aged_out(match, 4, now_ms + feed::retention_ms + 1));
+TEST(availability, a_stall_ages_nothing) {
+  EXPECT_EQ(availability_of(holding(0, 3, 2000, 600'000), 0, true), present);
+}
+
+TEST(availability, long_segments_age_sooner_and_are_held_for_longer) {
+  const feed::match match = holding(0, 51, 6000);
+  EXPECT_EQ(availability_of(match, 0, true), too_old);
+  EXPECT_EQ(availability_of(match, 1, true), present);
+  EXPECT_EQ(default_hold_ms(match), 18'000);
+  EXPECT_EQ(default_hold_ms(holding(0, 3, 500)), 6000);
+  EXPECT_EQ(default_hold_ms({}), 6000);
 }
 
 TEST(availability, nothing_follows_the_end) {

@@ -22,7 +22,7 @@ std::string usual_but(const char* key, const json& value) {
 TEST(catalogue, survives_its_json_form) {
   const parsed_catalogue parsed = parse_catalogue(usual);
   EXPECT_EQ(catalogue_json(parsed.choices), usual);
-  EXPECT_TRUE(same_catalogue(parsed.choices, parse_catalogue(usual_but("note", 1)).choices));
+  EXPECT_TRUE(same_catalogue(parsed.choices, parse_catalogue(usual_but("teams", json::object())).choices));
   EXPECT_FALSE(same_catalogue(parsed.choices, parse_catalogue(usual_but("cost", 8)).choices));
   EXPECT_EQ(parse_catalogue(R"({"languages":["en"],"stats":["none"],"sponsors":["a"]})").choices.cost(),
             1000U);
@@ -39,6 +39,14 @@ TEST(catalogue, a_refusal_names_what_is_wrong) {
       {usual_but("stats", {"player:"}), "player:ID"},
       {usual_but("sponsors", {"a\nb"}), "control"},
       {usual_but("sponsors", {3}), "has 3"},
+      {usual_but("costs", 5), R"(unknown key "costs")"},
+      {usual_but("teams", json::parse(R"({"Home":{}})")), R"(unknown key "Home")"},
+      {usual_but("teams", json::parse(R"({"home":{"color":"red"}})")), R"(unknown key "color")"},
+      {usual_but("teams", json::parse(R"({"home":"Lions"})")), "the home team must be a JSON object"},
+      {usual_but("teams", json::parse(R"({"away":{"colour":"red;x"}})")), "not a colour"},
+      {usual_but("players", {"h9"}), "names by id"},
+      {usual_but("players", json::parse(R"({"h9":7})")), "must be a name"},
+      {usual_but("max_segment_s", 0), "max_segment_s"},
       {usual_but("cost", 0), "cost"},
       {usual_but("cost", -1), "cost"},
       {usual_but("cost", "7"), "cost"},

@@ -46,13 +46,13 @@ TEST(descriptors, match_the_golden_file) {
 }
 
 // Both proofs were worked out from the golden descriptors by Python's hashlib.pbkdf2_hmac.
-TEST(composer, a_composite_is_one_box_with_the_proof_and_then_the_base) {
-  const compositor maker(final_match(), short_match(), share(base_bytes));
+TEST(compositor, a_composite_is_one_box_with_the_proof_and_then_the_base) {
+  const compositor renderer(final_match(), short_match(), share(base_bytes));
   const descriptors texts(final_match(), short_match());
   for (const auto& [bytes, descriptor, proof] :
-       {std::tuple{maker.composite({}), texts.of({}),
+       {std::tuple{renderer.composite({}), texts.of({}),
                    "4c8e06962b901e8ecefb6bb78c54bbd7c0dc48ad2453cef079aee501feb6475d"},
-        std::tuple{maker.plain(), texts.plain(),
+        std::tuple{renderer.plain(), texts.plain(),
                    "f9988d4c150e9c29acdf0883669beb0774efddd1cb284934328b2cdb861f39b5"}}) {
     std::string_view rest = bytes;
     const auto box = media::take_box(rest);
@@ -65,7 +65,7 @@ TEST(composer, a_composite_is_one_box_with_the_proof_and_then_the_base) {
   }
 }
 
-TEST(composer, both_boxes_span_the_segment_on_the_media_timeline_under_ids_of_their_own) {
+TEST(compositor, both_boxes_span_the_segment_on_the_media_timeline_under_ids_of_their_own) {
   std::string viewer;
   append_viewer_box(viewer, short_match(), "{}");
   const std::string overlay = compositor(final_match(), short_match(), share(base_bytes)).plain();

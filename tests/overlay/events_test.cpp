@@ -1,6 +1,9 @@
 #include "overlay/events.h"
 
+#include <fmt/format.h>
 #include <gmock/gmock.h>
+
+#include <nlohmann/json.hpp>
 
 namespace touchline::overlay {
 namespace {
@@ -59,7 +62,7 @@ TEST(events, an_error_names_its_line_and_cause_and_nothing_is_kept) {
       {R"({"seq":2,"time":18446744073709551615,"type":"x"})", "\"time\""},
       {R"({"seq":2,"time":1})", "\"type\""},
       {R"({"seq":2,"time":1,"type":"goal","team":"no"})", "\"team\""},
-      {R"({"seq":2,"time":1,"type":"goal","team":"home","player":9})", "\"player\""},
+      {R"({"seq":2,"time":1,"type":"goal","team":"home","player":9.5})", "\"player\""},
       {R"({"seq":2,"time":1,"type":"retract"})", "\"ref\""},
       {R"({"seq":2,"time":1,"type":"tracking","ball":{"x":1}})", "position"},
       {R"({"seq":2,"time":1,"type":"tracking","ball":{"x":1e300,"y":0}})", "position"},
@@ -70,6 +73,76 @@ TEST(events, an_error_names_its_line_and_cause_and_nothing_is_kept) {
     const event_batch batch = parse_events(before + line);
     EXPECT_THAT(batch.error, AllOf(StartsWith("line 3: "), HasSubstr(cause))) << line.substr(0, 80);
     EXPECT_TRUE(batch.events.empty());
+  }
+}
+
+std::string line_with(std::string_view members, std::string_view time = "1799100000150") {
+  return fmt::format(R"({{"seq":1,"time":{},{}}})", time, members);
+}
+
+TEST(events, other_spellings_of_known_words_are_stored_as_the_usual_one) {
+  const std::vector<std::pair<std::string, std::string>> cases = {
+      {R"("Type":"GOAL ","Team":"Home","playerId":9)", R"("type":"goal","team":"home","player":"9")"},
+      {R"("type":"Card","side":"A","color":"Yellow")", R"("type":"card","team":"away","colour":"yellow")"},
+      {R"("type":"retraction","Ref":3)", R"("type":"retract","ref":3)"},
+      {R"("type":"period","period":"Second Half")", R"("type":"period","period":"second_half")"},
+      {R"("type":"sub","team":"home","out":7,"in":14)",
+       R"("type":"substitution","team":"home","off":"7","on":"14")"},
+      {R"("type":"tracking","Ball":{"X":1,"Y":2},"Players":[{"ID":4.0,"team":"AWAY","X":3,"y":4}])",
+       R"("type":"tracking","ball":{"x":1,"y":2},"players":[{"id":"4","team":"away","x":3,"y":4}])"}};
+  for (const auto& [written, usual] : cases) {
+    EXPECT_EQ(parse_event(line_with(written)), parse_event(line_with(usual)).value()) << written;
+  }
+}
+
+TEST(events, a_likely_typo_is_refused_with_the_known_word) {
+  const std::vector<std::pair<std::string, std::string>> cases = {
+      {R"("type":"gaol")", "goal"},
+      {R"("type":"goals")", "goal"},
+      {R"("type":"own_goal")", "goal"},
+      {R"("type":"yellow-card")", "card"},
+      {R"("type":"traking")", "tracking"},
+      {R"("type":"goal","team":"home","palyer":"h9")", "player"},
+      {R"("type":"card","team":"home","colour":"yelow")", "yellow"},
+      {R"("type":"card","team":"home","coluor":"red")", "colour"},
+      {R"("type":"tracking","player":[])", "players"},
+      {R"("type":"tracking","players":[{"id":"h9","team":"hom"}])", "home"}};
+  for (const auto& [written, meant] : cases) {
+    const event_batch batch = parse_events(line_with(written));
+    EXPECT_EQ(batch.status, 400) << written;
+    EXPECT_THAT(batch.error, HasSubstr(fmt::format(R"(did you mean "{}")", meant)));
+  }
+  EXPECT_THAT(parse_events(line_with(R"("type":"goal","team":"home","Team":"away")")).error,
+              HasSubstr("both"));
+}
+
+TEST(events, words_that_only_share_something_with_a_known_one_stay_unknown) {
+  for (const char* members :
+       {R"("type":"goal_kick")", R"("type":"foul","Team":1)",
+        R"("type":"card","team":"home","colour":"blue")",
+        R"("type":"goal","team":"home","player":"h9","players":2,"player_id":77)",
+        R"("type":"tracking","ball":{"z":1},"players":[{"id":"r","team":"referee"}])"}) {
+    const std::string line = line_with(members);
+    EXPECT_EQ(parse_event(line).value().canonical, nlohmann::json::parse(line).dump());
+  }
+}
+
+TEST(events, a_stamp_may_be_iso_8601_or_have_a_fraction) {
+  for (const char* time : {R"("2027-01-04T22:00:00.150Z")", R"("2027-01-04T23:00:00.15+01:00")",
+                           R"("2027-01-04 17:00:00.149001-0500")", "1799100000149.2"}) {
+    EXPECT_EQ(parse_event(line_with(R"("type":"x")", time)), parse_event(line_with(R"("type":"x")")).value())
+        << time;
+  }
+  for (const char* time :
+       {R"("2027-01-04T22:00:00")", R"("infinite-past")", R"("04/01/2027")", "-1", "null"}) {
+    EXPECT_EQ(parse_events(line_with(R"("type":"x")", time)).status, 400) << time;
+  }
+}
+
+TEST(events, a_stamp_in_another_unit_is_422) {
+  for (const char* time :
+       {"1799100000", "1799100000.15", "61.5", "1799100000150000", "1799100000150000000"}) {
+    EXPECT_EQ(parse_events(line_with(R"("type":"x")", time)).status, 422) << time;
   }
 }
 

@@ -36,7 +36,7 @@ struct folded_match {
   [[nodiscard]] std::string layer(std::string_view stats) const {
     match_state state;
     state.ParseFromString(folded.figures(0));
-    return layer_json(state, stats);
+    return layer_json(state, {}, stats);
   }
 };
 

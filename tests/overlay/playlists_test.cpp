@@ -19,6 +19,7 @@ model::seal& add_segment(feed::match& match) {
   held->sealed.set_number(match.next());
   held->sealed.set_time_ms(1799100000005 + millis{match.next()} * 2000);
   held->sealed.set_duration_ms(2000);
+  held->sealed.set_target_duration_s(4);
   match.seals.push_back(held);
   return held->sealed;
 }
@@ -77,6 +78,24 @@ TEST(playlists, nodes_that_hold_more_or_less_of_the_past_give_the_same_text) {
   const std::string whole = live_playlist(match);
   match.seals.erase(match.seals.begin(), match.seals.end() - 30);
   EXPECT_EQ(live_playlist(match), whole);
+}
+
+TEST(playlists, only_real_video_with_no_stated_limit_gets_room_for_a_late_cut) {
+  model::catalogue choices;
+  EXPECT_EQ(choose_target_duration_s(choices, 2000, false), 2U);
+  EXPECT_EQ(choose_target_duration_s(choices, 480, true), 6U);
+  EXPECT_EQ(choose_target_duration_s(choices, 10'010, true), 14U);
+  choices.set_max_segment_s(2);
+  EXPECT_EQ(choose_target_duration_s(choices, 2002, true), 2U);
+  EXPECT_EQ(choose_target_duration_s(choices, 4000, true), 4U);
+}
+
+TEST(playlists, long_segments_leave_the_list_well_before_they_expire) {
+  feed::match match;
+  while (match.next() < 30) {
+    add_segment(match).set_duration_ms(15'000);
+  }
+  EXPECT_THAT(live_playlist(match), HasSubstr("MEDIA-SEQUENCE:19\n"));
 }
 
 TEST(playlists, the_end_waits_for_the_last_segment) {

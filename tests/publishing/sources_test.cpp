@@ -35,8 +35,8 @@ TEST(recorded_events, carry_on_after_what_the_match_holds) {
 TEST(recorded_events, an_ambiguous_file_is_refused_by_line) {
   for (const auto& [text, cause] : std::vector<std::pair<std::string, std::string>>{
            {"\n", "no events"},
-           {R"({"time":1,"type":"Goal ","team":"home"})",
-            R"(line 1: the type "Goal " would change no overlay)"},
+           {R"({"time":1,"type":"gaol","team":"home"})",
+            R"(line 1: the type "gaol" would change no overlay)"},
            {"\n{\"time\":1799100000,\"type\":\"x\"}", "line 2: \"time\" 1799100000 looks like seconds"},
            {std::string(three_events) + "\n\n{\"time\":1799100000000,\"type\":\"x\"}", "line 5: "}}) {
     EXPECT_THAT([&] { return recorded_events(text); }, ThrowsMessage<std::runtime_error>(HasSubstr(cause)));

@@ -1,41 +1,25 @@
 #include "publishing/recorded_events.h"
 
-#include <absl/strings/ascii.h>
 #include <fmt/format.h>
 
 #include <algorithm>
-#include <array>
 #include <nlohmann/json.hpp>
 #include <set>
 #include <stdexcept>
 
+#include "overlay/event_spelling.h"
 #include "util/log.h"
 
 namespace touchline::publishing {
 namespace {
 
-constexpr std::array known_types{"tracking", "goal", "card", "retract"};
 constexpr millis longest_match_ms = millis{24} * 3600 * 1000;
 
-/// As Unix seconds these are the years 2001 to 2286. As milliseconds they are too late for a match's clock
-/// and too early for a date.
-bool looks_like_seconds(millis stamp) {
-  return stamp >= 1'000'000'000 && stamp < 10'000'000'000;
-}
-
-/// An unknown type is allowed and shows nothing, so a misspelt one would be lost in silence.
-void check_type(const overlay::event& event, std::size_t line, std::set<std::string>& seen) {
+void warn_of_unknown_type(const overlay::event& event, std::size_t line, std::set<std::string>& seen) {
   const std::string type = nlohmann::json::parse(event.canonical)["type"];
-  if (!seen.insert(type).second || std::ranges::count(known_types, type) != 0) {
-    return;
+  if (seen.insert(type).second && !overlay::is_known_type(type)) {
+    log::warn("events of this type will change no overlay", {{"type", type}, {"first_line", line}});
   }
-  std::string letters = absl::AsciiStrToLower(type);
-  std::erase_if(letters, [](char each) { return absl::ascii_isspace(each) || absl::ascii_ispunct(each); });
-  if (std::ranges::count(known_types, letters) != 0) {
-    throw std::runtime_error(
-        fmt::format(R"(line {}: the type "{}" would change no overlay; write "{}")", line, type, letters));
-  }
-  log::warn("events of this type will change no overlay", {{"type", type}, {"first_line", line}});
 }
 
 }  // namespace
@@ -48,12 +32,8 @@ recorded_events::recorded_events(std::string_view json_lines) {
   }
   std::set<std::string> types;
   for (std::size_t index = 0; index < batch.events.size(); ++index) {
-    check_type(batch.events[index], batch.lines[index], types);
+    warn_of_unknown_type(batch.events[index], batch.lines[index], types);
     const millis stamp = batch.events[index].time_ms;
-    if (looks_like_seconds(stamp)) {
-      throw std::runtime_error(fmt::format(
-          R"(line {}: "time" {} looks like seconds; give it in milliseconds)", batch.lines[index], stamp));
-    }
     if (std::abs(stamp - batch.events.front().time_ms) > longest_match_ms) {
       throw std::runtime_error(fmt::format(
           R"(line {}: "time" {} is over a day from the first event's; use one clock and one unit)",

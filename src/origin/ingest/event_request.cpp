@@ -22,8 +22,8 @@ verdict stored(std::uint64_t through) {
 
 class event_post final : public operation {
  public:
-  event_post(const publishing_context& parts, std::string name, std::string body)
-      : operation(parts, std::move(name)), body_(share(std::move(body))) {}
+  event_post(const publishing_context& parts, std::string name, std::string body, millis min_time_ms)
+      : operation(parts, std::move(name)), body_(share(std::move(body))), min_time_ms_(min_time_ms) {}
 
  private:
   void step(const match_metadata& match) override {
@@ -31,7 +31,7 @@ class event_post final : public operation {
       return;
     }
     if (!parsed_.error.empty()) {
-      answer({400, parsed_.error});
+      answer({parsed_.status, parsed_.error});
     } else if (match.video().retired()) {
       answer({409, "The match ended over an hour ago and takes no more events.", match.stored_through() + 1});
     } else if (check_repeats(match)) {
@@ -110,6 +110,12 @@ class event_post final : public operation {
                                    "{}. Nothing was stored: use Unix milliseconds, and check both clocks.",
                                    line.seq, line.time_ms - now_ms, max_lead_ms)};
       }
+      if (line.seq == next && line.time_ms < min_time_ms_) {
+        return verdict{
+            422, fmt::format(
+                     "Event {} is stamped {}, which is not a time in Unix milliseconds. Nothing was stored.",
+                     line.seq, line.time_ms)};
+      }
       if (line.seq == next) {
         stored_event& added = *fresh.add_events();
         added.set_time_ms(line.time_ms);
@@ -157,6 +163,7 @@ class event_post final : public operation {
   }
 
   shared_bytes body_;  // until it is parsed
+  millis min_time_ms_;
   overlay::event_batch parsed_;
   std::uint64_t checked_through_ = 0;
   std::size_t checked_lines_ = 0;
@@ -164,10 +171,11 @@ class event_post final : public operation {
 
 }  // namespace
 
-submission post_events(const publish_queue& at, std::string name, std::string json_lines) {
+submission post_events(const publish_queue& at, std::string name, std::string json_lines,
+                       millis min_time_ms) {
   const std::size_t size = json_lines.size();
-  return {std::make_shared<event_post>(at.parts(), std::move(name), std::move(json_lines)), lane::events,
-          size};
+  return {std::make_shared<event_post>(at.parts(), std::move(name), std::move(json_lines), min_time_ms),
+          lane::events, size};
 }
 
 }  // namespace touchline::origin

@@ -17,7 +17,9 @@ submission end_match(const publish_queue& at, std::string name);
 /// Erases all but the newest seal and the prints of the segments. The match must have ended.
 submission retire_match(const publish_queue& at, std::string name);
 
-submission post_events(const publish_queue& at, std::string name, std::string json_lines);
+/// A new event stamped before `min_time_ms` gets 422.
+submission post_events(const publish_queue& at, std::string name, std::string json_lines,
+                       millis min_time_ms = 0);
 
 submission put_init(const publish_queue& at, std::string name, std::string bytes);
 submission put_segment(const publish_queue& at, std::string name, std::uint64_t number, millis time_ms,

@@ -8,7 +8,9 @@
 
 #include "admin/numbers.h"
 #include "origin/ingest/requests.h"
+#include "origin/ingest/sponsor_requests.h"
 #include "overlay/catalogue.h"
+#include "overlay/event_time.h"
 #include "util/log.h"
 #include "util/metrics.h"
 
@@ -20,8 +22,8 @@ constexpr std::size_t max_logged_path_bytes = 160;
 constexpr millis max_encoder_delay_ms = 600'000;
 constexpr std::string_view digits = "0123456789";
 /// In the order of `route`.
-constexpr std::array<const char*, 7> route_names{"none",   "match", "segment", "init",
-                                                 "events", "end",   "encoder"};
+constexpr std::array<const char*, 8> route_names{"none",   "match", "segment", "init",
+                                                 "events", "end",   "encoder", "sponsor"};
 
 std::optional<millis> parse_millis(std::string_view text) {
   const auto number = admin::parse_number(text);
@@ -93,6 +95,10 @@ publishing_routes::route publishing_routes::route_of(const http::request& reques
   if (is(http::method::post, 4, "end")) {
     return route::end;
   }
+  if ((request.verb == http::method::put || request.verb == http::method::del) && path[3] == "sponsors" &&
+      (path.size() == 5 || (path.size() == 6 && path[5] == "logo"))) {
+    return route::sponsor;
+  }
   return is(request.verb, 5, "hls") ? route::encoder : route::none;
 }
 
@@ -104,7 +110,7 @@ bool publishing_routes::handle(const http::request& request, const http::respons
   }
   const responder respond{reply, route_names.at(static_cast<std::size_t>(wanted)),
                           std::string(request.path.substr(0, max_logged_path_bytes)), desk_.parts().clock};
-  const bool allowed = wanted == route::match
+  const bool allowed = wanted == route::match || wanted == route::sponsor
                            ? admin::authorise(request, reply, secrets_.operator_token, "operator")
                            : admin::authorise(request, reply, secrets_.publisher_token, "publisher");
   if (!allowed) {
@@ -139,12 +145,22 @@ publishing_routes::reading publishing_routes::read(route wanted, const http::req
                  ? verdict{400, "The body is empty. Send the initialisation segment's bytes."}
                  : reading(put_init(desk_, match, std::string(request.body)));
     case route::events:
-      return post_events(desk_, match, std::string(request.body));
+      return post_events(desk_, match, std::string(request.body), overlay::min_unix_ms);
+    case route::sponsor:
+      return read_sponsor(request, match);
     case route::end:
       return end_match(desk_, match);
     default:
       return read_encoder_file(request, match, last);
   }
+}
+
+publishing_routes::reading publishing_routes::read_sponsor(const http::request& request,
+                                                           const std::string& match) {
+  const auto path = admin::split_path(request.path);
+  const auto change = path.size() == 5 ? change_sponsor : change_logo;
+  return change(desk_, match, http::percent_decoded(path[4]),
+                request.verb == http::method::put ? std::optional<std::string>(request.body) : std::nullopt);
 }
 
 publishing_routes::reading publishing_routes::read_segment(const http::request& request,

@@ -25,12 +25,13 @@ class publishing_routes {
   bool handle(const http::request& request, const http::response_handle& reply);
 
  private:
-  enum class route : std::uint8_t { none, match, segment, init, events, end, encoder };
+  enum class route : std::uint8_t { none, match, segment, init, events, end, encoder, sponsor };
   /// Work for the desk, or the answer itself.
   using reading = std::variant<submission, verdict>;
 
   static route route_of(const http::request& request, const admin::path_parts& path);
   reading read(route wanted, const http::request& request, const std::string& match, std::string_view last);
+  reading read_sponsor(const http::request& request, const std::string& match);
   reading read_segment(const http::request& request, const std::string& match, std::string_view number);
   reading read_encoder_file(const http::request& request, const std::string& match, std::string_view file);
 

@@ -4,6 +4,7 @@
 
 #include "feed/follower.h"
 #include "origin/metadata/fingerprints.h"
+#include "overlay/playlists.h"
 
 namespace touchline::origin {
 namespace {
@@ -29,6 +30,14 @@ model::seal make_seal(const video_head& head, const seal_facts& facts, const eve
   sealed.set_timescale(place.timing ? head.init().timescale() : 1000);
   sealed.set_media_time(place.timing ? place.timing->presentation_time
                                      : static_cast<std::uint64_t>(place.time_ms));
+  sealed.set_peak_bits_per_s(std::max(head.previous().peak_bits_per_s(),
+                                      overlay::bits_per_s(facts.base_bytes, sealed.duration_ms())));
+  sealed.set_target_duration_s(head.previous().target_duration_s() != 0
+                                   ? head.previous().target_duration_s()
+                                   : overlay::choose_target_duration_s(head.info().choices(),
+                                                                       sealed.duration_ms(),
+                                                                       place.timing.has_value()));
+  *sealed.mutable_sponsors() = head.info().choices().sponsor_records();
   return sealed;
 }
 
@@ -41,6 +50,8 @@ previous_segment as_previous(const model::seal& sealed, const placing& place,
   previous.set_init_hash(sealed.init_hash());
   previous.set_duration_ms(sealed.duration_ms());
   previous.set_discontinuities(sealed.discontinuities());
+  previous.set_peak_bits_per_s(sealed.peak_bits_per_s());
+  previous.set_target_duration_s(sealed.target_duration_s());
   if (place.encoder_number) {
     previous.set_encoder_number(*place.encoder_number);
   }
@@ -54,15 +65,14 @@ previous_segment as_previous(const model::seal& sealed, const placing& place,
   return previous;
 }
 
-/// Age is measured from the newest seal, so a match that stalls or ends keeps its last five minutes.
+/// Age is the media that has followed, so neither a stall nor a wrong clock erases anything.
 segment_number first_kept(const match_metadata& match, const model::seal& newest) {
-  const millis own_horizon_ms = std::min(newest.time_ms(), newest.sealed_ms()) - kept_ms;
-  segment_number first = match.video().first();
-  for (; first < newest.number(); ++first) {
-    const auto stored = match.seal(first);
-    const bool old = stored && (stored->sealed().time_ms() < own_horizon_ms ||
-                                stored->sealed().sealed_ms() < newest.sealed_ms() - kept_ms);
-    if (!old && newest.number() - first < max_kept_seals) {
+  segment_number first = newest.number();
+  for (millis behind_ms = 0; first > match.video().first() && newest.number() - first + 1 < max_kept_seals;
+       --first) {
+    const auto stored = match.seal(first - 1);
+    behind_ms += stored ? stored->sealed().duration_ms() : 0;
+    if (behind_ms > kept_ms) {
       break;
     }
   }

@@ -15,6 +15,7 @@ struct seal_facts {
   placing place;
   millis now_ms = 0;  // Unix time
   std::uint64_t signature = 0;
+  std::size_t base_bytes = 0;
 };
 
 /// Seals the match's next segment. `folded` must have been made from its present video head.

@@ -63,7 +63,8 @@ class sealing : public operation {
       answer({500, "This release cannot read the match's stored state. Run the release that wrote it."});
       return;
     }
-    transaction work = seal_next(match, {base_.hash, place, parts().clock.wall_ms(), signature()}, folded);
+    transaction work = seal_next(
+        match, {base_.hash, place, parts().clock.wall_ms(), signature(), base_.bytes->size()}, folded);
     if (no_new_events) {
       work.conditions.push_back(*no_new_events);
     }

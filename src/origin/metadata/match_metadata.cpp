@@ -130,6 +130,9 @@ void match_metadata::list_blobs(std::set<std::string>& hashes) const {
   for (const auto& [first, hash] : list_hashes_) {
     hashes.insert(hash);
   }
+  for (const model::sponsor& record : video_.info().choices().sponsor_records()) {
+    hashes.insert(record.logo_hash());
+  }
   hashes.insert(video_.init().hash());
   hashes.erase("");
 }

@@ -1,0 +1,84 @@
+#include "origin/ingest/sponsor_requests.h"
+
+#include <fmt/format.h>
+
+#include "origin/ingest/seal_draft.h"
+#include "overlay/sponsors.h"
+
+namespace touchline::origin {
+namespace {
+
+using catalogue_edit = std::function<overlay::sponsor_edit(model::catalogue&)>;
+
+class sponsor_change final : public operation {
+ public:
+  sponsor_change(const publishing_context& context, std::string match, std::string sponsor, catalogue_edit edit,
+                 std::optional<blob> logo = std::nullopt)
+      : operation(context, std::move(match)),
+        sponsor_(std::move(sponsor)),
+        edit_(std::move(edit)),
+        logo_(std::move(logo)) {}
+
+ private:
+  void step(const match_metadata& match) override {
+    video_head head = match.video();
+    model::catalogue& choices = *head.mutable_info()->mutable_choices();
+    const overlay::sponsor_edit result = edit_(choices);
+    if (!result.error.empty()) {
+      answer_if_fresh({result.status, result.error});
+    } else if (choices.SerializeAsString() == match.video().info().choices().SerializeAsString()) {
+      answer_if_fresh(done(attempted_status_.value_or(result.status)));
+    } else if (head.info().ended_ms() != 0) {
+      answer({409, "The match has ended, so its sponsors can no longer change."});
+    } else if (!logo_ || secure(*logo_)) {
+      attempted_status_ = result.status;
+      choices.set_revision(choices.revision() + 1);
+      commit(match.id(), replace_head(match, head), done(result.status));
+    }
+  }
+
+  [[nodiscard]] verdict done(int status) const {
+    return {status, status == 204 ? "" : util::dump({{"match", match_name()}, {"sponsor", sponsor_}})};
+  }
+
+  std::string sponsor_;
+  catalogue_edit edit_;
+  std::optional<blob> logo_;
+  std::optional<int> attempted_status_;  // of a write whose answer may have been lost
+};
+
+overlay::sponsor_edit check_logo(const std::string& image) {
+  if (image.size() > overlay::max_logo_bytes) {
+    return {413, fmt::format("A logo is at most {} KiB. Send a smaller one.", overlay::max_logo_bytes >> 10)};
+  }
+  if (overlay::logo_type(image).empty()) {
+    return {422, "The body is not a PNG, JPEG, GIF, WebP or SVG image. Send the file's bytes as they are."};
+  }
+  return {};
+}
+
+}  // namespace
+
+submission change_sponsor(const publish_queue& at, std::string match, std::string sponsor,
+                          std::optional<std::string> details) {
+  catalogue_edit edit = [sponsor, details = std::move(details)](model::catalogue& choices) {
+    return details ? overlay::put_sponsor(choices, sponsor, *details) : overlay::withdraw_sponsor(choices, sponsor);
+  };
+  return {std::make_shared<sponsor_change>(at.parts(), std::move(match), std::move(sponsor), std::move(edit))};
+}
+
+submission change_logo(const publish_queue& at, std::string match, std::string sponsor,
+                       std::optional<std::string> image) {
+  const overlay::sponsor_edit checked = image ? check_logo(*image) : overlay::sponsor_edit{};
+  std::optional<blob> logo;
+  if (image && checked.error.empty()) {
+    logo = blob::of(std::move(*image));
+  }
+  catalogue_edit edit = [sponsor, checked, hash = logo ? logo->hash : ""](model::catalogue& choices) {
+    return checked.error.empty() ? overlay::set_logo(choices, sponsor, hash) : checked;
+  };
+  return {std::make_shared<sponsor_change>(at.parts(), std::move(match), std::move(sponsor), std::move(edit),
+                                           std::move(logo))};
+}
+
+}  // namespace touchline::origin
