@@ -4,12 +4,21 @@
  * @typedef {object} MatchEvent
  * @property {number} seq
  * @property {number} time
- * @property {'goal' | 'card' | 'retract'} type
+ * @property {'goal' | 'card' | 'retract' | 'substitution'} type
  * @property {string} text In the viewer's language.
  * @property {'home' | 'away'} [team]
  * @property {string} [player]
+ * @property {string} [player_name]
  * @property {string} [colour]
+ * @property {boolean} [second_yellow]
  * @property {number} [ref]
+ * @property {string} [off]
+ * @property {string} [off_name]
+ * @property {string} [on]
+ * @property {string} [on_name]
+ *
+ * @typedef {Partial<Record<'home' | 'away', {name?: string, short?: string, colour?: string}>>} Teams
+ * @typedef {{text?: string, colour?: string, click?: string, logo?: string}} SponsorDetails `logo` is a path on any edge.
  *
  * @typedef {object} Overlay
  * @property {string} match
@@ -19,9 +28,16 @@
  * @property {number} feed_seq
  * @property {{home: number, away: number}} score
  * @property {MatchEvent[]} events
+ * @property {MatchEvent[]} [substitutions]
+ * @property {Teams} [teams]
+ * @property {string} [period]
+ * @property {string} [period_text]
+ * @property {number} [clock_s]
+ * @property {{home: number, away: number}} [shootout]
  * @property {string} [language]
  * @property {string} [stats]
  * @property {string} [sponsor]
+ * @property {SponsorDetails} [sponsor_details]
  * @property {string} [title] The stats layer's name, in the viewer's language.
  * @property {unknown} [layer] Its shape depends on `stats`.
  *

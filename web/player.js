@@ -22,12 +22,13 @@ export { Session, join } from "./session.js";
 const BASE = "https://touchline.invalid/";
 /** More than hls.js keeps buffered, ahead and behind. */
 const SEGMENTS_REMEMBERED = 200;
+/** Leaves at least one segment in the buffer, which outlasts a failover. */
+const SEGMENTS_BEHIND = 2;
 
 /** @satisfies {Partial<import('hls.js').HlsConfig>} */
 const SETTINGS = {
   lowLatencyMode: true, // reloads the playlist at once
-  liveSyncDurationCount: 2, // leaves at least 2 s in the buffer, which outlasts a failover
-  initialLiveManifestSize: 2, // and so does a join at kickoff
+  initialLiveManifestSize: SEGMENTS_BEHIND, // a join at kickoff starts as far behind as any other
   maxBufferLength: 300, // keeps fetching through a pause, before the segments leave the playlist
   maxMaxBufferLength: 300,
   backBufferLength: 60,
@@ -126,6 +127,13 @@ export function play({ Hls, video, session, onSegment, onError, config }) {
   /** @type {Map<number, Metadata>} */
   const parsed = new Map();
 
+  // hls.js counts in target durations, which leave room for a long segment.
+  hls.on(Hls.Events.MANIFEST_LOADED, (_, { levels }) => {
+    const segmentS = levels[0].details?.averagetargetduration;
+    if (segmentS && !config?.liveSyncDuration && !config?.liveSyncDurationCount) {
+      hls.targetLatency = SEGMENTS_BEHIND * segmentS;
+    }
+  });
   hls.on(Hls.Events.FRAG_PARSING_METADATA, (_, { samples }) => {
     const metadata = readMetadata(samples.map((sample) => sample.data));
     if (metadata) parsed.set(metadata.viewer.segment, metadata);
@@ -136,6 +144,7 @@ export function play({ Hls, video, session, onSegment, onError, config }) {
     if (!metadata) return;
     const { segment, receipt } = metadata.viewer;
     if (receipt) session.acknowledge(segment, receipt);
+    if (hls.latestLevelDetails?.live === false) session.flush(); // no segment request is left to carry it
     parsed.set(segment, { ...metadata, viewer: { ...metadata.viewer, receipt: undefined } });
     onSegment?.(metadata);
   });

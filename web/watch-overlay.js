@@ -1,164 +1,125 @@
-// Draws a segment's overlay descriptor. Every name in it is someone else's text, so it is only ever set as text.
+// Draws a segment's overlay descriptor: the score, the sponsor, banners, the stats layer and the list of events.
+
+import { byId, element, homeOnLeft, isolated, update } from "./watch-dom.js";
+import { drawLayer } from "./watch-layers.js";
+import { directionOf, formatFor } from "./watch-locale.js";
 
 /**
  * @typedef {import('./metadata.js').Overlay} Overlay
- * @typedef {'home' | 'away'} Team
- * @typedef {[number, number]} Position
- * @typedef {{id: string, team: Team, metres: number, kmh: number | null, top_kmh: number}} Runner
- * @typedef {(value: number | null, unit?: string) => string} Format
+ * @typedef {import('./metadata.js').MatchEvent} MatchEvent
+ * @typedef {import('./watch-locale.js').Format} Format
  */
 
-/** From its stamp, which for a late incident is several seconds before it is first listed. */
-const BANNER_MS = 12000;
-const SVG = "http://www.w3.org/2000/svg";
+const BANNER_MS = 8000;
+const MAX_BANNERS = 3;
+/** @type {Record<string, number | undefined>} The minute at which each period's added time begins. */
+const LAST_MINUTE = { first_half: 45, second_half: 90, extra_first: 105, extra_second: 120 };
 
 /**
- * @param {string} tag
- * @param {string} className
- * @param {(Node | string)[]} children
+ * @param {{home: number, away: number}} score
+ * @param {Format} format
  */
-export function element(tag, className, ...children) {
-  const made = document.createElement(tag);
-  made.className = className;
-  made.append(...children);
-  return made;
+const drawPair = ({ home, away }, format) =>
+  homeOnLeft(element("b", "", isolated(format(home)), " – ", isolated(format(away))));
+
+/**
+ * @param {Overlay} overlay
+ * @param {Format} format
+ */
+function drawClock({ period = "", clock_s = 0 }, format) {
+  const last = LAST_MINUTE[period];
+  if (!last) return [];
+  const minute = Math.floor(clock_s / 60) + 1;
+  const added = minute > last ? ["+", isolated(format(minute - last))] : [];
+  return [element("b", "", isolated(format(Math.min(minute, last))), ...added, "′")];
 }
 
 /**
- * @param {string} tag
- * @param {Record<string, string | number>} attributes
+ * @param {Overlay} overlay
+ * @param {Format} format
  */
-function shape(tag, attributes) {
-  const made = document.createElementNS(SVG, tag);
-  for (const [name, value] of Object.entries(attributes)) made.setAttribute(name, String(value));
-  return made;
-}
-
-/**
- * @param {string | undefined} language
- * @returns {Format}
- */
-function formatFor(language) {
-  return (value, unit) => {
-    /** @type {Intl.NumberFormatOptions} */
-    const options = { style: unit ? "unit" : "decimal", unit, maximumFractionDigits: 1 };
-    try {
-      return value?.toLocaleString(language, options) ?? "–";
-    } catch {
-      return value?.toLocaleString("en", options) ?? "–"; // the browser does not accept the tag
-    }
-  };
-}
-
-/**
- * @param {string} label
- * @param {Node | string} value
- * @param {Team | null} [team]
- */
-const row = (label, value, team) =>
-  element("div", `row ${team ?? ""}`, element("span", "label", label), element("b", "", value));
-
-/** @param {['goal' | 'card', string][]} counts */
-const tallies = (...counts) =>
-  element("span", "event", ...counts.flatMap(([kind, count]) => [element("i", kind), count]));
-
-/**
- * @param {{home: number | null, away: number | null}} shares
- * @param {(value: number | null) => string} show
- */
-function contest({ home, away }, show) {
-  const bar = element("div", "bar");
-  bar.style.setProperty(
-    "--share",
-    `${home || away ? (100 * (home ?? 0)) / ((home ?? 0) + (away ?? 0)) : 50}%`,
+function drawScore(overlay, format) {
+  const team = (/** @type {'home' | 'away'} */ side) =>
+    element("span", `team ${side}`, overlay.teams?.[side]?.short ?? overlay.teams?.[side]?.name ?? "");
+  const score = homeOnLeft(
+    element("div", "scorebug", team("home"), drawPair(overlay.score, format), team("away")),
   );
-  return element("div", "contest", element("b", "", show(home)), element("b", "", show(away)), bar);
+  const details = [
+    ...(overlay.period_text ? [isolated(overlay.period_text)] : []),
+    ...drawClock(overlay, format),
+    ...(overlay.shootout ? [element("span", "shootout", drawPair(overlay.shootout, format))] : []),
+  ];
+  return details.length > 0 ? [score, element("div", "period", ...details)] : [score];
 }
 
-/** @param {{position: Position | null | undefined, kind: string}[]} marks */
-function radar(marks) {
-  const pitch = shape("svg", { viewBox: "-55 -36 110 72", class: "radar", "aria-hidden": "true" });
-  const lines = "M-52.5-34h105v68h-105zM0-34v68M-52.5-20H-36v40h-16.5M52.5-20H36v40h16.5";
-  pitch.append(shape("path", { d: lines, class: "line" }), shape("circle", { r: 9.15, class: "line" }));
-  for (const { position, kind } of marks) {
-    if (position) pitch.append(shape("circle", { cx: position[0], cy: position[1], r: 1.9, class: kind }));
-  }
-  return pitch;
+/** @param {Overlay} overlay */
+function drawSponsor({ sponsor, sponsor_details: { text, colour, click, logo } = {} }) {
+  if (!sponsor) return [];
+  const badge = element(click ? "a" : "div", "sponsor", isolated(text ?? sponsor));
+  if (click) Object.assign(badge, { href: click, target: "_blank", rel: "noopener noreferrer sponsored" });
+  if (logo) badge.prepend(Object.assign(new Image(), { src: logo, alt: "" }));
+  if (colour) badge.style.setProperty("--sponsor", colour);
+  return [badge];
 }
-
-/** @type {Record<string, (layer: never, format: Format) => Node[]>} */
-const LAYERS = {
-  /** @param {{home: number, away: number, cards: {home: number, away: number}}} layer */
-  score: (layer, format) => [
-    contest(layer, format),
-    element(
-      "div",
-      "row",
-      ...[layer.cards.home, layer.cards.away].map((count) => tallies(["card", format(count)])),
-    ),
-  ],
-  /** @param {{home: number | null, away: number | null}} layer */
-  possession: (layer, format) => [contest(layer, (share) => format(share, "percent"))],
-  /** @param {{home: number, away: number, leaders: Runner[]}} layer */
-  distance: (layer, format) => [
-    contest(layer, (metres) => format((metres ?? 0) / 1000, "kilometer")),
-    ...layer.leaders.map(({ id, metres, team }) => row(id, format(metres, "meter"), team)),
-  ],
-  /** @param {{leaders: Runner[]}} layer */
-  speed: (layer, format) =>
-    layer.leaders.map(({ id, kmh, team }) => row(id, format(kmh, "kilometer-per-hour"), team)),
-  /** @param {{ball: Position | null} & Record<Team, Record<string, Position>>} layer */
-  radar: (layer) => [
-    radar([
-      ...Object.values(layer.home).map((position) => ({ position, kind: "home" })),
-      ...Object.values(layer.away).map((position) => ({ position, kind: "away" })),
-      { position: layer.ball, kind: "ball" },
-    ]),
-  ],
-  /** @param {Runner & {at: Position | null, goals: number, cards: number}} layer */
-  player: (layer, format) => [
-    row(layer.id, tallies(["goal", format(layer.goals)], ["card", format(layer.cards)]), layer.team),
-    radar([{ position: layer.at, kind: layer.team }]),
-    row(format(layer.metres, "meter"), format(layer.kmh, "kilometer-per-hour")),
-  ],
-};
 
 /**
- * @param {import('./metadata.js').MatchEvent} event
+ * @param {MatchEvent} event
  * @param {Overlay} overlay
  * @param {string} tag
  */
-function eventLine(event, overlay, tag) {
+function drawEvent(event, overlay, tag) {
   const cancelled = overlay.events.some((other) => other.type === "retract" && other.ref === event.seq);
-  const mark = element("i", event.type === "card" && event.colour === "red" ? "red card" : event.type);
+  const mark = element("i", event.colour === "red" || event.second_yellow ? "red card" : event.type);
+  const players =
+    event.type === "substitution"
+      ? ["▲ ", isolated(event.on_name ?? event.on ?? ""), " ▼ ", isolated(event.off_name ?? event.off ?? "")]
+      : [isolated(event.player_name ?? event.player ?? "")];
   const classes = `event ${event.team ?? ""} ${cancelled ? "cancelled" : ""}`;
-  return element(tag, classes, mark, element("b", "", event.text), element("span", "", event.player ?? ""));
+  return element(tag, classes, mark, element("b", "", isolated(event.text)), element("span", "", ...players));
 }
 
-/**
- * What goes over the picture.
- * @param {Overlay} overlay
- */
-export function drawOverlay(overlay) {
-  const format = formatFor(overlay.language);
-  const score = element("b", "", `${format(overlay.score.home)} – ${format(overlay.score.away)}`);
-  const parts = [element("div", "scorebug", element("i", "home"), score, element("i", "away"))];
-  if (overlay.sponsor) parts.push(element("div", "sponsor", overlay.sponsor));
-  const kind = overlay.stats?.split(":")[0] ?? "";
-  if (Object.hasOwn(LAYERS, kind)) {
-    const figures = LAYERS[kind](/** @type {never} */ (overlay.layer), format);
-    parts.push(element("div", "layer", element("h3", "", overlay.title ?? kind), ...figures));
-  }
-  const latest = overlay.events.at(-1);
-  if (latest && overlay.time - latest.time < BANNER_MS) {
-    parts.push(element("div", "banner", eventLine(latest, overlay, "div")));
-  }
-  return parts;
-}
+export class OverlayView {
+  /** @type {Map<number, number>} By `seq`: when each listed event's banner began, in the match's time. */
+  #bannerFrom = new Map();
+  /** @type {number | null} */
+  #previousSegment = null;
 
-/**
- * Newest first.
- * @param {Overlay} overlay
- */
-export const drawEvents = (overlay) =>
-  overlay.events.map((event) => eventLine(event, overlay, "li")).reverse();
+  /** @param {Overlay} overlay */
+  show(overlay) {
+    const language = overlay.language ?? "en";
+    const format = formatFor(language);
+    const events = [...overlay.events, ...(overlay.substitutions ?? [])].sort((a, b) => a.seq - b.seq);
+    for (const id of ["overlay", "events"])
+      Object.assign(byId(id), { lang: language, dir: directionOf(language) });
+    for (const side of /** @type {const} */ (["home", "away"])) {
+      document.body.style.setProperty(`--${side}`, overlay.teams?.[side]?.colour ?? null);
+    }
+    const banners = this.#bannerEvents(overlay, events);
+    update("score-slot", drawScore(overlay, format));
+    update("sponsor-slot", drawSponsor(overlay));
+    update(
+      "banner-slot",
+      banners.map((event) => element("div", "banner", drawEvent(event, overlay, "div"))),
+    );
+    update("layer-slot", drawLayer(overlay, format));
+    update("events", events.map((event) => drawEvent(event, overlay, "li")).reverse());
+  }
+
+  /**
+   * An event that was reported late still gets its banner, unless the viewer has only just joined or jumped.
+   * @param {Overlay} overlay
+   * @param {MatchEvent[]} events
+   */
+  #bannerEvents({ segment, time }, events) {
+    const continuous = this.#previousSegment === segment - 1;
+    this.#previousSegment = segment;
+    this.#bannerFrom = new Map(
+      events.map((event) => [event.seq, this.#bannerFrom.get(event.seq) ?? (continuous ? time : event.time)]),
+    );
+    return events
+      .filter(({ seq }) => time - (this.#bannerFrom.get(seq) ?? 0) < BANNER_MS)
+      .sort((a, b) => Number(a.type === "goal") - Number(b.type === "goal"))
+      .slice(-MAX_BANNERS)
+      .sort((a, b) => a.seq - b.seq);
+  }
+}

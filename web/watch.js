@@ -1,129 +1,190 @@
 // The watch page. Its link is watch.html#match=NAME&token=JWT: a fragment, so that no server's log sees it.
 
-import { join, play } from "./player.js";
-import { Refusal, attempt, jsonOf, sleep } from "./routes.js";
-import { drawEvents, drawOverlay } from "./watch-overlay.js";
+import { Session, join, play } from "./player.js";
+import { Refusal } from "./routes.js";
+import { chosen, fillPickers, sameChoices } from "./watch-choices.js";
+import { Controls } from "./watch-controls.js";
+import { byId, notify } from "./watch-dom.js";
+import { ENDED, explain, readMatch, waitForMatch } from "./watch-match.js";
+import { OverlayView } from "./watch-overlay.js";
 
 /**
- * @typedef {import('./session.js').Choices} Choices
- * @typedef {{languages: string[], stats: string[], sponsors: string[]}} Catalogue
+ * @typedef {import('./watch-match.js').Link} Link
+ * @typedef {import('./watch-match.js').Match} Match
+ *
+ * @typedef {object} Saved What a reload carries over.
+ * @property {ConstructorParameters<typeof Session>[0]} session
+ * @property {import('./session.js').Choices} choices The last picked, confirmed or not.
+ * @property {Match} match
+ * @property {number[]} confirmed Segment numbers.
  */
 
 const { Hls } = /** @type {{Hls: typeof import('hls.js').default}} */ (/** @type {unknown} */ (window));
 
-/** @param {string} id */
-const byId = (id) => /** @type {HTMLElement} */ (document.getElementById(id));
-/** @param {string} id */
-const picker = (id) => /** @type {HTMLSelectElement} */ (byId(id));
-/** @param {string} message Over the picture; empty for none. */
-const notify = (message) => byId("notice").replaceChildren(message);
+/** Another link is another viewing. */
+const STORAGE_KEY = `touchline${location.hash}`;
 
-/** @returns {Choices} */
-const chosen = () => ({
-  language: picker("language").value,
-  stats: picker("stats").value,
-  sponsor: picker("sponsor").value,
-});
-
-/** @param {string} tag */
-function languageName(tag) {
+/**
+ * A browser that blocks storage joins afresh on each load.
+ * @template T
+ * @param {(storage: Storage) => T} use
+ */
+function withStorage(use) {
   try {
-    return new Intl.DisplayNames([tag], { type: "language" }).of(tag) ?? tag;
+    return use(sessionStorage);
   } catch {
-    return tag; // the browser does not accept the tag
+    return null;
   }
 }
 
-/**
- * @param {Catalogue} catalogue
- * @param {URLSearchParams} link It may name a first choice for each picker.
- */
-function fillPickers({ languages, stats, sponsors }, link) {
-  for (const [id, values] of Object.entries({ language: languages, stats, sponsor: sponsors })) {
-    const option = (/** @type {string} */ value) =>
-      new Option(id === "language" ? languageName(value) : value, value, false, value === link.get(id));
-    picker(id).replaceChildren(...values.map(option));
-  }
-}
+class Viewing {
+  #link;
+  #match;
+  #session;
+  #confirmed;
+  #view = new OverlayView();
+  #shownSponsor = "";
+  /** False once the service has refused the session. */
+  #resumable = true;
 
-/**
- * Waits for a match that has not been created yet.
- * @param {string} match
- * @param {string} token
- * @returns {Promise<Catalogue>}
- */
-async function readCatalogue(match, token) {
-  const init = { headers: { Authorization: `Bearer ${token}` } };
-  for (;;) {
-    const answer = await attempt(`/v1/matches/${encodeURIComponent(match)}`, init, 0, 10000);
-    if (answer.status === 200) return jsonOf(answer);
-    if (answer.status !== 404 && answer.status !== 503) throw new Refusal(answer);
-    notify(`Waiting for the match “${match}” to begin…`);
-    await sleep(1000);
-  }
-}
+  /**
+   * @param {Link} link
+   * @param {Match} match
+   * @param {Session} session
+   * @param {Saved | null} saved
+   */
+  constructor(link, match, session, saved) {
+    this.#link = link;
+    this.#match = match;
+    this.#session = session;
+    this.#confirmed = new Set(saved?.confirmed);
+    this.#showDelivery();
 
-/** @param {import('./metadata.js').Metadata} metadata */
-function showSegment({ overlay, viewer }) {
-  notify("");
-  byId("overlay").replaceChildren(...drawOverlay(overlay));
-  byId("events").replaceChildren(...drawEvents(overlay));
-  byId("overlay").lang = byId("events").lang = overlay.language ?? "en";
-  byId("segment").textContent = `${overlay.segment}${overlay.plain ? " (plain)" : ""}`;
-  const shown = viewer.preferences;
-  if (
-    shown &&
-    Object.entries(chosen()).every(([key, value]) => shown[/** @type {keyof Choices} */ (key)] === value)
-  ) {
-    byId("change").textContent = "";
-  }
-}
+    const video = /** @type {HTMLVideoElement} */ (byId("video"));
+    const player = play({
+      Hls,
+      video,
+      session,
+      onSegment: (metadata) => this.#showSegment(metadata),
+      onError: (error) => {
+        controls.stop();
+        this.#fail(error, saved !== null);
+      },
+    });
+    const controls = new Controls(video, player.hls);
+    session.onConnection = (connected) => (controls.connected = connected);
 
-/** @param {import('./session.js').Session} session */
-function showSession(session) {
-  let confirmed = 0;
-  session.onConfirmed = () => byId("impressions").replaceChildren(String(++confirmed));
-  session.onServer = ({ url, site, node }) => {
-    byId("site").textContent = site ?? "–";
-    byId("node").textContent = node ?? new URL(url).host;
-  };
-  byId("choices").removeAttribute("disabled");
-  byId("choices").addEventListener("change", () => {
-    byId("change").textContent = "Saving…";
-    session.setPreferences(chosen()).then(
-      () => byId("change").replaceChildren("Saved. It shows once the buffered video has played."),
-      (error) => byId("change").replaceChildren(`Not saved: ${error.message}`),
+    byId("choices").removeAttribute("disabled");
+    byId("choices").addEventListener("change", () => this.#sendChoices());
+    byId("sponsor").addEventListener("focus", () => this.#refreshMatch());
+    if (!sameChoices(chosen(), session.preferences)) this.#sendChoices();
+
+    // A phone may discard a hidden page without another event.
+    document.addEventListener("visibilitychange", () => {
+      this.#save();
+      if (document.hidden) session.flush();
+    });
+    addEventListener("pagehide", () => {
+      this.#save();
+      player.stop();
+    });
+    this.#save();
+  }
+
+  #save() {
+    const saved = {
+      session: this.#session,
+      choices: chosen(),
+      match: this.#match,
+      confirmed: [...this.#confirmed],
+    };
+    withStorage((storage) =>
+      this.#resumable ? storage.setItem(STORAGE_KEY, JSON.stringify(saved)) : storage.removeItem(STORAGE_KEY),
     );
-  });
+  }
+
+  #showDelivery() {
+    const showCount = () => (byId("impressions").textContent = String(this.#confirmed.size));
+    showCount();
+    this.#session.onConfirmed = (segment) => {
+      this.#confirmed.add(segment);
+      showCount();
+    };
+    this.#session.onServer = ({ url, site, node }) => {
+      byId("site").textContent = site ?? "–";
+      byId("node").textContent = node ?? new URL(url).host;
+    };
+  }
+
+  /** @param {import('./metadata.js').Metadata} metadata */
+  #showSegment({ overlay, viewer: { preferences } }) {
+    this.#view.show(overlay);
+    byId("segment").textContent = `${overlay.segment}${overlay.plain ? " (plain)" : ""}`;
+    if (preferences && sameChoices(preferences, chosen())) byId("change").textContent = "";
+    const sponsor = overlay.sponsor ?? this.#shownSponsor;
+    if (sponsor !== this.#shownSponsor && sponsor !== preferences?.sponsor) this.#refreshMatch(); // withdrawn
+    this.#shownSponsor = sponsor;
+  }
+
+  /** Sponsors come and go during a match. */
+  async #refreshMatch() {
+    this.#match = await readMatch(this.#link).catch(() => this.#match);
+    fillPickers(this.#match, chosen());
+  }
+
+  async #sendChoices() {
+    byId("change").textContent = "Saving…";
+    try {
+      await this.#session.setPreferences(chosen());
+      byId("change").textContent = "Saved. It shows once the buffered video has played.";
+    } catch (error) {
+      byId("change").textContent = `Not saved. ${explain(/** @type {Error} */ (error))}`;
+      await this.#refreshMatch();
+      fillPickers(this.#match, this.#session.preferences);
+    }
+  }
+
+  /**
+   * @param {Error} error
+   * @param {boolean} resumed
+   */
+  async #fail(error, resumed) {
+    this.#resumable = !(error instanceof Refusal);
+    if (resumed && !this.#resumable) return location.reload(); // to join afresh
+    await this.#refreshMatch();
+    if (this.#match.ended) notify(ENDED);
+    else if (error instanceof Refusal) notify(explain(error));
+    else notify(`This match has no picture that this browser can play. (${error.message})`);
+  }
 }
 
 async function watch() {
-  const link = new URLSearchParams(location.hash.slice(1));
-  const match = link.get("match") ?? "final";
-  const token = link.get("token");
-  byId("match").textContent = match;
-  if (!token)
-    throw new Error("Add #match=NAME&token=TOKEN to this address. `touchline token` makes a token.");
-  if (!Hls.isSupported()) throw new Error("This browser has no Media Source Extensions.");
+  const parameters = Object.fromEntries(new URLSearchParams(location.hash.slice(1)));
+  const link = { match: parameters.match ?? "final", token: parameters.token?.trim() };
+  byId("match").textContent = link.match;
+  if (!link.token) throw new Error("This link has no token. Sign in, and open the link that you are given.");
+  if (!Hls.isSupported()) throw new Error("This browser cannot play live video. Try a newer one.");
 
-  fillPickers(await readCatalogue(match, token), link);
+  /** @type {Saved | null} */
+  const saved = withStorage((storage) => JSON.parse(storage.getItem(STORAGE_KEY) ?? "null"));
+  // A session outlives the token that began it.
+  const match = await waitForMatch(link).catch((error) => saved?.match ?? Promise.reject(error));
+  const { home, away } = match.teams ?? {};
+  if (home?.name && away?.name) byId("match").textContent = `${home.name} – ${away.name}`;
+  if (match.ended) {
+    if (saved) new Session(saved.session).leave(); // sends any receipts that were left
+    throw new Error(ENDED);
+  }
+
+  fillPickers(match, saved?.choices ?? parameters);
   const onWait = (/** @type {number} */ seconds) =>
-    notify(`No room yet. Trying again in ${Math.ceil(seconds)} s.`);
-  const session = await join({ edge: location.origin, match, token, choices: chosen(), onWait });
-  notify("Waiting for the picture…");
-  showSession(session);
-
-  const video = /** @type {HTMLVideoElement} */ (byId("video"));
-  const onError = (/** @type {Error} */ error) =>
-    notify(
-      `This match cannot be played. Is its video fMP4, with an initialisation segment? (${error.message})`,
-    );
-  const player = play({ Hls, video, session, onSegment: showSegment, onError });
-  video.addEventListener("ended", () => notify("The match has ended."));
-  addEventListener("pagehide", () => player.stop());
+    notify(`Cannot join just now. Trying again in ${Math.ceil(seconds)} s.`);
+  const session = saved
+    ? new Session(saved.session)
+    : await join({ edge: location.origin, ...link, choices: chosen(), onWait });
+  return new Viewing(link, match, session, saved);
 }
 
 addEventListener("hashchange", () => location.reload());
 addEventListener("pageshow", ({ persisted }) => persisted && location.reload());
-byId("full-screen").addEventListener("click", () => byId("stage").requestFullscreen());
-watch().catch((error) => notify(error.message));
+watch().catch((error) => notify(explain(error)));

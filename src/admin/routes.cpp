@@ -139,7 +139,8 @@ void routes::catalogue(const http::request& request, const path_parts& path, htt
   if (secrets_.operator_token.accepts(request.bearer()) || secrets_.monitor_token.accepts(request.bearer())) {
     serve();
   } else {
-    members_.authorise(request.bearer(), path[2], reply, [serve](const auth::member& /*member*/) { serve(); });
+    members_.authorise(request.bearer(), path[2], reply,
+                       [serve](const auth::member& /*member*/) { serve(); });
   }
 }
 

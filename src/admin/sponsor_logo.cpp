@@ -7,8 +7,8 @@
 
 namespace touchline::admin {
 
-void serve_logo(const http::response_handle& reply, const model::match_info& match, const std::string& sponsor,
-                const std::string& version, const blob_reader& read_blob) {
+void serve_logo(const http::response_handle& reply, const model::match_info& match,
+                const std::string& sponsor, const std::string& version, const blob_reader& read_blob) {
   const model::sponsor* record = overlay::find_record(match.choices(), sponsor);
   if (record == nullptr || record->logo_hash().empty()) {
     reply.problem(404, "This match has no such sponsor with a logo. Use the path in a segment's descriptor.");

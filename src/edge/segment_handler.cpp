@@ -47,8 +47,11 @@ render::composite_key key_of(const held_request& held) {
 std::optional<combination> shown_for(const held_request& held, combination chosen) {
   const auto seal = held.match->find(std::min(held.number, newest(*held.match)));
   const model::catalogue& choices = held.match->info.choices();
-  const auto allowed = [&](std::uint16_t sponsor) { return held.viewer->place.session.sponsors.allows(choices.sponsors(sponsor)); };
-  return overlay::shown_combination(choices, seal ? seal->sealed : model::seal::default_instance(), chosen, allowed);
+  const auto allowed = [&](std::uint16_t sponsor) {
+    return held.viewer->place.session.sponsors.allows(choices.sponsors(sponsor));
+  };
+  return overlay::shown_combination(choices, seal ? seal->sealed : model::seal::default_instance(), chosen,
+                                    allowed);
 }
 
 void count_sent_on(const char* why) {

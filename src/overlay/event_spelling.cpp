@@ -33,8 +33,13 @@ struct vocabularies {
   vocabulary colours{{"yellow", {"y", "yellowcard"}},
                      {"red", {"r", "redcard"}},
                      {"second_yellow", {"2ndyellow", "yellowred", "secondyellowcard"}}};
-  vocabulary periods{{"first_half", {"1sthalf"}}, {"half_time"},    {"second_half", {"2ndhalf"}}, {"extra_first"},
-                     {"extra_second"},            {"shootout"},     {"full_time"}};
+  vocabulary periods{{"first_half", {"1sthalf"}},
+                     {"half_time"},
+                     {"second_half", {"2ndhalf"}},
+                     {"extra_first"},
+                     {"extra_second"},
+                     {"shootout"},
+                     {"full_time"}};
 
   known_word team{"team", {"side"}, {"teamid"}};
   known_word player{"player", {"playerid"}, {"scorer"}};
@@ -47,7 +52,8 @@ struct vocabularies {
       {"card", {team, player, {"colour", {"color", "cardcolour", "cardcolor"}, {"card", "cardtype"}}}},
       {"retract", {{"ref"}}},
       {"period", {{"period"}}},
-      {"substitution", {team, {"off", {"out", "playeroff", "playerout"}}, {"on", {"in", "playeron", "playerin"}}}},
+      {"substitution",
+       {team, {"off", {"out", "playeroff", "playerout"}}, {"on", {"in", "playeron", "playerin"}}}},
       {"shootout_kick", {team, player, {"scored"}}}};
 };
 

@@ -2,8 +2,8 @@
 // so a stored event never changes its meaning when a later release understands more.
 //
 // Case, spacing and a few synonyms are understood, and a numeric id becomes text. A likely typo of a known
-// type, field, team or colour is refused, since guessing could put a goal on the wrong side. Any other word is
-// unknown, and is kept as it is.
+// type, field, team or colour is refused, since guessing could put a goal on the wrong side. Any other word
+// is unknown, and is kept as it is.
 #pragma once
 
 #include <string>

@@ -30,7 +30,8 @@ parsed_stamp parse_iso(const std::string& text) {
   absl::Time time;
   for (const char* format : {"%Y-%m-%d%ET%H:%M:%E*S%Ez", "%Y-%m-%d %H:%M:%E*S%Ez"}) {
     if (absl::ParseTime(format, text, &time, nullptr)) {
-      const millis time_ms = absl::ToInt64Milliseconds(absl::Ceil(time - absl::UnixEpoch(), absl::Milliseconds(1)));
+      const millis time_ms =
+          absl::ToInt64Milliseconds(absl::Ceil(time - absl::UnixEpoch(), absl::Milliseconds(1)));
       return time_ms >= min_unix_ms && time_ms < max_unix_ms ? parsed_stamp{time_ms} : malformed();
     }
   }
@@ -50,7 +51,8 @@ parsed_stamp parse_stamp(const util::json& stamp) {
   if (number >= max_unix_ms) {
     return wrong_unit(stamp, "microseconds or nanoseconds");
   }
-  if ((number >= min_unix_s && number < max_unix_s) || (number < min_unix_ms && number != std::ceil(number))) {
+  if ((number >= min_unix_s && number < max_unix_s) ||
+      (number < min_unix_ms && number != std::ceil(number))) {
     return wrong_unit(stamp, "seconds");
   }
   return {static_cast<millis>(std::ceil(number))};

@@ -21,9 +21,10 @@ bool is_colour(const std::string& text) {
     return (text.size() == 4 || text.size() == 7) &&
            std::all_of(text.begin() + 1, text.end(), absl::ascii_isxdigit);
   }
-  constexpr std::array css_names{"aqua", "black", "blue",   "brown", "crimson", "cyan",   "fuchsia", "gold",
-                                 "gray", "green", "grey",   "lime",  "magenta", "maroon", "navy",    "olive",
-                                 "orange", "pink", "purple", "red",  "silver",  "skyblue", "teal", "white", "yellow"};
+  constexpr std::array css_names{"aqua",    "black", "blue",   "brown", "crimson", "cyan",    "fuchsia",
+                                 "gold",    "gray",  "green",  "grey",  "lime",    "magenta", "maroon",
+                                 "navy",    "olive", "orange", "pink",  "purple",  "red",     "silver",
+                                 "skyblue", "teal",  "white",  "yellow"};
   return std::ranges::count(css_names, absl::AsciiStrToLower(text)) != 0;
 }
 

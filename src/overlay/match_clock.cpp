@@ -33,8 +33,8 @@ period_rule rule_of(period_state::kind period) {
 
 void begin_period(match_state& state, period_state::kind period, millis time_ms) {
   const period_rule rule = rule_of(period);
-  const std::int64_t start_s =
-      rule.running || !state.has_period() ? std::int64_t{rule.first_minute} * 60 : clock_s(state.period(), time_ms);
+  const std::int64_t start_s = rule.running || !state.has_period() ? std::int64_t{rule.first_minute} * 60
+                                                                   : clock_s(state.period(), time_ms);
   state.mutable_period()->set_name(period);
   state.mutable_period()->set_began_ms(time_ms);
   state.mutable_period()->set_start_s(start_s);

@@ -20,8 +20,8 @@ bool is_near_miss(std::string_view written, std::string_view known) {
   }
   // What is left between their common prefix and their common suffix.
   const auto [a_begin, b_begin] = std::ranges::mismatch(a, b);
-  const auto [a_end, b_end] = std::mismatch(a.rbegin(), std::reverse_iterator(a_begin), b.rbegin(),
-                                            std::reverse_iterator(b_begin));
+  const auto [a_end, b_end] =
+      std::mismatch(a.rbegin(), std::reverse_iterator(a_begin), b.rbegin(), std::reverse_iterator(b_begin));
   const std::string_view a_rest(a_begin, a_end.base());
   const std::string_view b_rest(b_begin, b_end.base());
   return std::max(a_rest.size(), b_rest.size()) <= 1 ||

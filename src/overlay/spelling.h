@@ -1,4 +1,5 @@
-// Compares what a user wrote with a word that we know, so that a near miss is never taken for an unknown word.
+// Compares what a user wrote with a word that we know, so that a near miss is never taken for an unknown
+// word.
 #pragma once
 
 #include <string>

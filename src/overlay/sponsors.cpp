@@ -184,7 +184,8 @@ std::string_view logo_type(std::string_view bytes) {
   if (bytes.starts_with("RIFF") && bytes.find("WEBP") == 8) {
     return "image/webp";
   }
-  const bool svg = bytes.find("<svg") != std::string_view::npos && bytes.find("<html") == std::string_view::npos;
+  const bool svg =
+      bytes.find("<svg") != std::string_view::npos && bytes.find("<html") == std::string_view::npos;
   return svg ? "image/svg+xml" : "";
 }
 

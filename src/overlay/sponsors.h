@@ -1,8 +1,8 @@
 // Sponsors that are added, changed and withdrawn while a match runs.
 //
 // A catalogue's list of sponsors only grows, so an index in a session or a receipt keeps its meaning. Each
-// sponsor that an operator has touched also has a record in `sponsor_records`, and every seal carries a copy of
-// those. What a segment shows therefore depends on its seal alone, however old a node's catalogue is.
+// sponsor that an operator has touched also has a record in `sponsor_records`, and every seal carries a copy
+// of those. What a segment shows therefore depends on its seal alone, however old a node's catalogue is.
 #pragma once
 
 #include <absl/functional/function_ref.h>
@@ -13,8 +13,8 @@
 #include <string_view>
 
 #include "model/match.pb.h"
-#include "util/json.h"
 #include "model/types.h"
+#include "util/json.h"
 
 namespace touchline::overlay {
 

@@ -56,7 +56,8 @@ TEST(match_day, the_clock_runs_in_play_and_stands_in_a_break) {
 TEST(match_day, kicks_count_apart_from_the_score_and_can_be_retracted) {
   folded_match match;
   const auto kick = [&](std::string_view team, bool scored) {
-    return match.add(1, fmt::format(R"("type":"shootout_kick","team":"{}","player":"h9","scored":{})", team, scored));
+    return match.add(
+        1, fmt::format(R"("type":"shootout_kick","team":"{}","player":"h9","scored":{})", team, scored));
   };
   kick("away", false);
   EXPECT_EQ(shown(match)["shootout"].dump(), R"({"home":0,"away":0})");
@@ -97,9 +98,10 @@ TEST(match_day, a_second_yellow_card_stands_only_while_the_first_does) {
 // a79dc75 stored these as they are, and showed what is expected here.
 TEST(match_day, events_stored_by_a79dc75_keep_their_meaning) {
   folded_match match;
-  for (const char* stored : {R"({"team":"home","type":"Goal"})", R"({"color":"red","team":"away","type":"card"})",
-                             R"({"colour":"Yellow","team":"away","type":"card"})",
-                             R"({"in":"h14","out":"h9","team":"home","type":"substitution"})"}) {
+  for (const char* stored :
+       {R"({"team":"home","type":"Goal"})", R"({"color":"red","team":"away","type":"card"})",
+        R"({"colour":"Yellow","team":"away","type":"card"})",
+        R"({"in":"h14","out":"h9","team":"home","type":"substitution"})"}) {
     match.folded.apply({match.folded.feed_seq() + 1, 7, stored});
   }
   const json descriptor = shown(match);

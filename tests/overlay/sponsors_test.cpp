@@ -19,16 +19,19 @@ class sponsors : public ::testing::Test {
 
   /// -1 for plain.
   [[nodiscard]] int shown(const model::seal& sealed, std::uint16_t chosen, int forbidden = -1) const {
-    const auto choice = shown_combination(choices, sealed, {.sponsor = chosen},
-                                          [forbidden](std::uint16_t sponsor) { return sponsor != forbidden; });
+    const auto choice =
+        shown_combination(choices, sealed, {.sponsor = chosen},
+                          [forbidden](std::uint16_t sponsor) { return sponsor != forbidden; });
     return choice ? choice->sponsor : -1;
   }
 
   [[nodiscard]] int status_of_choosing(std::string_view name) const {
-    return parse_choice(choices, fmt::format(R"({{"language":"en","stats":"none","sponsor":"{}"}})", name)).status;
+    return parse_choice(choices, fmt::format(R"({{"language":"en","stats":"none","sponsor":"{}"}})", name))
+        .status;
   }
 
-  const model::match_info created = match_with(R"({"languages":["en"],"stats":["none"],"sponsors":["a","b","c"]})");
+  const model::match_info created =
+      match_with(R"({"languages":["en"],"stats":["none"],"sponsors":["a","b","c"]})");
   model::catalogue choices = created.choices();
 };
 
@@ -81,12 +84,12 @@ TEST_F(sponsors, a_change_leaves_earlier_segments_as_they_were) {
 }
 
 TEST_F(sponsors, a_refusal_names_what_is_wrong) {
-  for (const auto& [body, cause] : std::vector<std::pair<std::string, std::string>>{
-           {"{", "JSON object"},
-           {R"({"color":"red"})", R"(unknown key "color")"},
-           {R"({"colour":"#12"})", "not a colour"},
-           {R"({"click":"javascript:alert"})", "https URL"},
-           {R"({"text":7})", "not a name"}}) {
+  for (const auto& [body, cause] :
+       std::vector<std::pair<std::string, std::string>>{{"{", "JSON object"},
+                                                        {R"({"color":"red"})", R"(unknown key "color")"},
+                                                        {R"({"colour":"#12"})", "not a colour"},
+                                                        {R"({"click":"javascript:alert"})", "https URL"},
+                                                        {R"({"text":7})", "not a name"}}) {
     const sponsor_edit result = put_sponsor(choices, "a", body);
     EXPECT_EQ(result.status, 400);
     EXPECT_THAT(result.error, HasSubstr(cause));

@@ -89,7 +89,7 @@ export async function startCluster(t, sites, ...options) {
 export async function openPage(t, url) {
   const onPath = process.env.PATH.split(delimiter).map((folder) => join(folder, "chromium"));
   const browser = await chromium.launch({ executablePath: process.env.CHROMIUM ?? onPath.find(existsSync) });
-  const page = await browser.newPage({ viewport: { width: 1400, height: 680 } });
+  const page = await browser.newPage({ viewport: { width: 1400, height: 680 }, ignoreHTTPSErrors: true });
   const errors = [];
   page.on("pageerror", (error) => errors.push(error.message));
   t.after(async () => {

@@ -11,7 +11,10 @@ const MARKUP = "<img src=x onerror=window.ran=1><script>window.ran=1</script>";
 /** Where the picture has the ball and where the radar has it, in metres, as the next segment starts. */
 async function ballInPictureAndRadar() {
   await new Promise((resolve) => {
-    new window.MutationObserver(resolve).observe(document.getElementById("overlay"), { childList: true });
+    new window.MutationObserver(resolve).observe(document.getElementById("overlay"), {
+      childList: true,
+      subtree: true,
+    });
   });
   const context = new window.OffscreenCanvas(640, 360).getContext("2d");
   context.drawImage(document.getElementById("video"), 0, 0);

@@ -12,8 +12,8 @@ using catalogue_edit = std::function<overlay::sponsor_edit(model::catalogue&)>;
 
 class sponsor_change final : public operation {
  public:
-  sponsor_change(const publishing_context& context, std::string match, std::string sponsor, catalogue_edit edit,
-                 std::optional<blob> logo = std::nullopt)
+  sponsor_change(const publishing_context& context, std::string match, std::string sponsor,
+                 catalogue_edit edit, std::optional<blob> logo = std::nullopt)
       : operation(context, std::move(match)),
         sponsor_(std::move(sponsor)),
         edit_(std::move(edit)),
@@ -62,9 +62,11 @@ overlay::sponsor_edit check_logo(const std::string& image) {
 submission change_sponsor(const publish_queue& at, std::string match, std::string sponsor,
                           std::optional<std::string> details) {
   catalogue_edit edit = [sponsor, details = std::move(details)](model::catalogue& choices) {
-    return details ? overlay::put_sponsor(choices, sponsor, *details) : overlay::withdraw_sponsor(choices, sponsor);
+    return details ? overlay::put_sponsor(choices, sponsor, *details)
+                   : overlay::withdraw_sponsor(choices, sponsor);
   };
-  return {std::make_shared<sponsor_change>(at.parts(), std::move(match), std::move(sponsor), std::move(edit))};
+  return {
+      std::make_shared<sponsor_change>(at.parts(), std::move(match), std::move(sponsor), std::move(edit))};
 }
 
 submission change_logo(const publish_queue& at, std::string match, std::string sponsor,

@@ -1,0 +1,186 @@
+// The watch page through a match's ups and downs, on HTTPS, with each segment published by the test.
+
+import assert from "node:assert/strict";
+import { mkdtempSync, rmSync } from "node:fs";
+import { tmpdir } from "node:os";
+import { join } from "node:path";
+import { test } from "node:test";
+import { LOGO, createMatch, encode } from "./publisher.js";
+import { eventually, openPage, run, startCluster } from "./support.js";
+
+const MATCH_DAY = {
+  languages: ["en", "ar-EG"],
+  stats: ["player:h9", "score", "distance"],
+  teams: {
+    home: { name: "Harbour Town", short: "HAR", colour: "#e11d48" },
+    away: { name: "Upland Rovers", short: "UPL", colour: "#f8fafc" },
+  },
+  players: { h9: "Ana Silva", h14: "Bea Okoro", a4: "Kim Min-seo" },
+};
+
+async function startHttpsCluster(t) {
+  const folder = mkdtempSync(join(tmpdir(), "touchline-tls-"));
+  t.after(() => rmSync(folder, { recursive: true }));
+  const [certificate, key] = ["certificate.pem", "key.pem"].map((name) => join(folder, name));
+  const options = "req -x509 -newkey rsa:2048 -nodes -subj /CN=test -addext subjectAltName=IP:127.0.0.1";
+  await run("openssl", ...options.split(" "), "-out", certificate, "-keyout", key);
+  process.env.NODE_TLS_REJECT_UNAUTHORIZED = "0"; // this process made that certificate
+  return startCluster(t, 3, "--no-feed", "--certificate", certificate, "--key", key, "--ca", certificate);
+}
+
+const notice = (page, text) => page.waitForSelector(`#notice:has-text("${text}")`);
+const reaches = (page, segment) =>
+  page.waitForFunction((least) => parseInt(document.getElementById("segment").textContent) >= least, segment);
+const setSpeed = (page, speed) => page.$eval("video", (video, rate) => (video.playbackRate = rate), speed);
+const box = (page, selector) => page.locator(selector).first().boundingBox();
+const overlaps = (a, b) =>
+  a.x < b.x + b.width && b.x < a.x + a.width && a.y < b.y + b.height && b.y < a.y + a.height;
+
+test("the watch page through a match", async (t) => {
+  const cluster = await (process.env.PLAIN ? startCluster(t, 3, "--no-feed") : startHttpsCluster(t));
+  const video = await encode(cluster, "video", Array(24).fill(2));
+  const total = async (name) => (await cluster.impressions(cluster.edges[1], `${name}/impressions`))?.total;
+
+  await t.test("counts each segment seen once, through a pause, a reload, the end and closing", async (t) => {
+    const match = await createMatch(cluster, "counted", video, { languages: ["en", "es"] });
+    await match.publish(2);
+    const page = await openPage(t, match.link);
+    let joins = 0;
+    page.on("request", (request) => (joins += request.url().endsWith("/sessions")));
+    await reaches(page, 1);
+    await page.selectOption("#language", "es");
+    await page.waitForSelector('#change:has-text("Saved")');
+
+    joins = 0;
+    await page.reload();
+    await reaches(page, 0);
+    assert.equal(await page.inputValue("#language"), "es");
+    assert.equal(joins, 0);
+
+    await page.$eval("video", (video) => video.pause());
+    await match.publish(14);
+    await match.end();
+    await page.waitForFunction(() => document.querySelector("video").buffered.end(0) > 31);
+    await setSpeed(page, 4);
+    await page.$eval("video", (video) => video.play());
+    await notice(page, "The match has ended");
+    await page.close({ runBeforeUnload: true });
+    await eventually("16 impressions", async () => (await total("counted")) >= 16, 40_000);
+    assert.equal(await total("counted"), 16);
+  });
+
+  await t.test("says that a match is unknown, and then that it has ended", async (t) => {
+    const page = await openPage(t, `${cluster.edges[0].url}/ui/watch.html#match=late&token=${cluster.token}`);
+    await notice(page, "There is no match called “late”");
+    await page.context().setOffline(true);
+    await notice(page, "Connection lost");
+    const match = await createMatch(cluster, "late", video);
+    await match.publish(3);
+    await match.end();
+    await page.context().setOffline(false);
+    await notice(page, "The match has ended");
+    assert.equal(await page.textContent("#segment"), "–");
+  });
+
+  await t.test("says why the picture has stopped, and offers a way back to live", async (t) => {
+    const match = await createMatch(cluster, "stopped", video);
+    const page = await openPage(t, match.link);
+    await notice(page, "Waiting for the picture");
+    await match.publish(2);
+    await notice(page, "The broadcast is interrupted");
+    await page.context().setOffline(true);
+    await notice(page, "Connection lost");
+    await page.context().setOffline(false);
+    await page.click("#pause");
+    await match.publish(20);
+    await page.waitForFunction(() => document.querySelector("video").buffered.end(0) > 43);
+    await page.click('#live:has-text("Go live")');
+    await page.waitForFunction(() => document.querySelector("video").currentTime > 39, null, {
+      timeout: 20_000,
+    });
+    await page.waitForSelector('#live:has-text("● Live")');
+  });
+
+  await t.test("shows the match and its sponsor on any screen, in either direction", async (t) => {
+    const match = await createMatch(cluster, "shown", video, MATCH_DAY);
+    const details = { text: "Aurora Airways", colour: "#14b8a6", click: "https://aurora.example/" };
+    await match.sponsor("PUT", "aurora", JSON.stringify(details));
+    await match.sponsor("PUT", "aurora/logo", LOGO);
+    await match.report(
+      { type: "period", period: "second_half", time: match.timeMs - 47 * 60_000 },
+      { type: "tracking", players: [{ id: "h9", team: "home", x: 30, y: 8 }] },
+      { type: "substitution", team: "home", off: "h14", on: "h9" },
+      { type: "goal", team: "home", player: "h9" },
+      { type: "card", team: "away", player: "a4", colour: "yellow" },
+    );
+    await match.publish(2);
+
+    for (const language of MATCH_DAY.languages) {
+      const page = await openPage(t, `${match.link}&language=${language}`);
+      await page.waitForSelector(".layer");
+      await page.$eval("video", (video) => video.pause());
+      assert.equal(await page.getAttribute("#overlay", "dir"), language === "en" ? "ltr" : "rtl");
+      assert.equal(await page.locator(".banner").count(), 3);
+      assert.equal(await page.getAttribute(".sponsor", "href"), details.click);
+      await page.waitForFunction(() => document.querySelector(".sponsor img").naturalWidth > 0);
+      assert.equal(await page.textContent("#stats option"), "Player: Ana Silva");
+      assert.equal(await page.textContent("#sponsor option"), details.text);
+      assert.equal(await page.textContent(".period b"), language === "en" ? "90+3′" : "٩٠+٣′");
+
+      for (const [width, height] of [
+        [360, 640],
+        [640, 320],
+        [1400, 800],
+      ]) {
+        await page.setViewportSize({ width, height });
+        if (process.env.SCREENSHOTS)
+          await page.screenshot({ path: `${process.env.SCREENSHOTS}/${language}-${width}.png` });
+        const goals = language === "en" ? ["1", "0"] : ["١", "٠"];
+        const order = [
+          ".scorebug .home",
+          ...goals.map((count) => `.scorebug bdi:text-is("${count}")`),
+          ".scorebug .away",
+        ];
+        const lefts = await Promise.all(order.map(async (selector) => (await box(page, selector)).x));
+        assert.deepEqual(
+          lefts,
+          lefts.toSorted((a, b) => a - b),
+          "each score is beside its team",
+        );
+        for (const selector of ["video", ".sponsor", ".layer", "#controls"]) {
+          const { x, y, ...size } = await box(page, selector);
+          assert.ok(
+            x >= 0 && y >= 0 && x + size.width <= width && y + size.height <= height,
+            `${selector} at ${width}`,
+          );
+        }
+        for (const selector of [".layer", ".banner", ".scorebug"]) {
+          assert.ok(
+            !overlaps(await box(page, ".sponsor"), await box(page, selector)),
+            `${selector} at ${width}`,
+          );
+        }
+        assert.ok(
+          (await page.$eval(".layer h3", (title) => parseFloat(getComputedStyle(title).fontSize))) >= 12,
+        );
+      }
+    }
+  });
+
+  await t.test("follows a withdrawn sponsor and a shoot-out", async (t) => {
+    const match = await createMatch(cluster, "withdrawn", video);
+    await match.publish(2);
+    const page = await openPage(t, match.link);
+    await page.waitForSelector('.sponsor:has-text("aurora")');
+    await match.sponsor("DELETE", "aurora");
+    await match.report(
+      { type: "period", period: "shootout" },
+      { type: "shootout_kick", team: "away", scored: true },
+    );
+    await match.publish(2);
+    await page.waitForSelector('.sponsor:has-text("kestrel")');
+    assert.equal(await page.textContent(".period"), "Penalties0 – 1");
+    assert.equal(await page.textContent(".scorebug"), "0 – 0");
+    await eventually("the picker", async () => (await page.textContent("#sponsor")) === "Kestrel");
+  });
+});

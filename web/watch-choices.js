@@ -1,0 +1,61 @@
+// The pickers for a viewer's language, stats layer and sponsor.
+
+import { byId, update } from "./watch-dom.js";
+import { languageName } from "./watch-locale.js";
+
+/**
+ * @typedef {import('./session.js').Choices} Choices
+ * @typedef {import('./watch-match.js').Match} Match
+ */
+
+const KEYS = /** @type {const} */ (["language", "stats", "sponsor"]);
+/** @type {Record<string, string | undefined>} */
+const LAYER_NAMES = { none: "No stats", distance: "Distance covered", radar: "Pitch radar" };
+
+/** @param {string} id */
+const picker = (id) => /** @type {HTMLSelectElement} */ (byId(id));
+/** @param {string} text */
+const capitalised = (text) => text.replace(/^./u, (first) => first.toUpperCase());
+
+/**
+ * @param {string} stats
+ * @param {Match} match
+ */
+function layerName(stats, { players = {} }) {
+  const id = stats.match(/^player:(.*)/)?.[1];
+  if (id) return `Player: ${Object.hasOwn(players, id) ? players[id] : id}`;
+  return LAYER_NAMES[stats] ?? capitalised(stats);
+}
+
+/** @returns {Choices} */
+export const chosen = () => ({
+  language: picker("language").value,
+  stats: picker("stats").value,
+  sponsor: picker("sponsor").value,
+});
+
+/**
+ * @param {Choices} a
+ * @param {Choices} b
+ */
+export const sameChoices = (a, b) => KEYS.every((key) => a[key] === b[key]);
+
+/**
+ * A choice that the match does not offer, such as a withdrawn sponsor, falls to the first that it does.
+ * @param {Match} match
+ * @param {Partial<Choices>} choices
+ */
+export function fillPickers(match, choices) {
+  const options = {
+    language: match.languages.map((tag) => new Option(languageName(tag), tag)),
+    stats: match.stats.map((stats) => new Option(layerName(stats, match), stats)),
+    sponsor: match.sponsors.map((id) => new Option(match.sponsorDetails[id]?.text ?? capitalised(id), id)),
+  };
+  for (const key of KEYS) {
+    update(key, options[key]);
+    picker(key).selectedIndex = Math.max(
+      options[key].findIndex(({ value }) => value === choices[key]),
+      0,
+    );
+  }
+}

@@ -1,0 +1,96 @@
+// The playback buttons, and the notices that say why the picture has stopped or how far it is behind live.
+
+import { byId, notify } from "./watch-dom.js";
+import { ENDED, OFFLINE } from "./watch-match.js";
+
+const CHECK_EVERY_MS = 250;
+const STALLED_AFTER_MS = 1000;
+/** Past the player's usual distance from the newest segment, in segments. */
+const BEHIND_SEGMENTS = 2;
+
+/** @param {number} seconds */
+const duration = (seconds) =>
+  seconds < 100 ? `${Math.round(seconds)} s` : `${Math.round(seconds / 60)} min`;
+
+/** @param {HTMLVideoElement} video */
+function connectButtons(video) {
+  const togglePause = () => (video.paused ? video.play().catch(() => {}) : video.pause());
+  byId("pause").addEventListener("click", togglePause);
+  byId("sound").addEventListener("click", () => (video.muted = !video.muted));
+  byId("full-screen").hidden = !document.fullscreenEnabled;
+  byId("full-screen").addEventListener("click", () =>
+    document.fullscreenElement ? document.exitFullscreen() : byId("stage").requestFullscreen(),
+  );
+  video.addEventListener("contextmenu", (event) => event.preventDefault()); // it offers the browser's own controls
+  byId("controls").removeAttribute("disabled");
+}
+
+export class Controls {
+  /** Whether any of the session's machines answers. */
+  connected = true;
+
+  #video;
+  #hls;
+  #timer;
+  #position = 0;
+  #advancedAt = performance.now();
+
+  /**
+   * @param {HTMLVideoElement} video
+   * @param {import('hls.js').default} hls
+   */
+  constructor(video, hls) {
+    this.#video = video;
+    this.#hls = hls;
+    connectButtons(video);
+    byId("live").addEventListener("click", () => {
+      video.currentTime = hls.liveSyncPosition ?? video.currentTime;
+      video.play().catch(() => {});
+    });
+    this.#timer = setInterval(() => this.#refresh(), CHECK_EVERY_MS);
+  }
+
+  /** Leaves the notice to the caller. */
+  stop() {
+    clearInterval(this.#timer);
+    byId("controls").setAttribute("disabled", "");
+    byId("live").hidden = true;
+  }
+
+  #refresh() {
+    const video = this.#video;
+    if (video.currentTime !== this.#position || video.paused) this.#advancedAt = performance.now();
+    this.#position = video.currentTime;
+    const notice = this.#notice();
+    notify(notice);
+    byId("pause").textContent = video.paused ? "Play" : "Pause";
+    byId("sound").textContent = video.muted ? "Sound on" : "Mute";
+    this.#showLive(notice !== "");
+    if (video.ended) this.stop();
+  }
+
+  #notice() {
+    const { ended, buffered, readyState, HAVE_CURRENT_DATA } = this.#video;
+    const playlist = this.#hls.latestLevelDetails;
+    if (ended) return ENDED;
+    const started = buffered.length > 0 || readyState >= HAVE_CURRENT_DATA;
+    if (started && performance.now() - this.#advancedAt < STALLED_AFTER_MS) return "";
+    if (!this.connected || !navigator.onLine) return OFFLINE;
+    if (!started) return "Waiting for the picture…";
+    const atNewest = playlist?.live && playlist.edge - this.#position < (playlist.averagetargetduration ?? 0);
+    return atNewest
+      ? "The broadcast is interrupted. It will carry on here as soon as it is back."
+      : "Loading…";
+  }
+
+  /** @param {boolean} stalled */
+  #showLive(stalled) {
+    const button = /** @type {HTMLButtonElement} */ (byId("live"));
+    const playlist = this.#hls.latestLevelDetails;
+    const behindS = (this.#hls.liveSyncPosition ?? 0) - this.#position;
+    const behind = behindS > BEHIND_SEGMENTS * (playlist?.averagetargetduration ?? 0);
+    button.hidden = !playlist?.live || stalled || (this.#video.paused && !behind);
+    button.disabled = !behind;
+    button.textContent = behind ? `Go live (−${duration(behindS)})` : "● Live";
+  }
+}

@@ -1,0 +1,85 @@
+// Reads what a match offers from the edge that served the page, and puts the service's refusals in a viewer's words.
+
+import { Refusal, attempt, jsonOf, sleep } from "./routes.js";
+import { notify } from "./watch-dom.js";
+
+/**
+ * @typedef {object} Match
+ * @property {boolean} ended
+ * @property {string[]} languages
+ * @property {string[]} stats
+ * @property {Record<string, import('./metadata.js').SponsorDetails>} sponsorDetails
+ * @property {string[]} sponsors Those that the member may be shown.
+ * @property {import('./metadata.js').Teams} [teams]
+ * @property {Record<string, string>} [players] Names, by id.
+ *
+ * @typedef {{match: string, token: string}} Link
+ */
+
+const TIMEOUT_MS = 10000;
+const RETRY_MS = 1500;
+
+export const ENDED = "The match has ended.";
+export const OFFLINE = "Connection lost. Reconnecting…";
+
+/** @type {Record<number, string | undefined>} */
+const REFUSALS = {
+  401: "You are not signed in: this link's token is wrong or has expired. Sign in again to get a new link.",
+  403: "Your membership does not include this stream.",
+  410: ENDED,
+};
+
+/** @param {Error} error */
+export const explain = (error) => (error instanceof Refusal && REFUSALS[error.status]) || error.message;
+
+/**
+ * The token's `sponsors` claim, if it has one. The service enforces it; this only keeps the picker honest.
+ * @param {string} token
+ * @returns {string[] | undefined}
+ */
+function allowedSponsors(token) {
+  const payload = atob(token.split(".")[1]?.replaceAll("-", "+").replaceAll("_", "/") ?? btoa("{}"));
+  return JSON.parse(new TextDecoder().decode(Uint8Array.from(payload, (byte) => byte.charCodeAt(0))))
+    .sponsors;
+}
+
+/**
+ * One try. It throws a Refusal for any answer but 200.
+ * @param {Link} link
+ * @returns {Promise<Match>}
+ */
+export async function readMatch({ match, token }) {
+  const read = async (/** @type {string} */ suffix) => {
+    const init = { headers: { Authorization: `Bearer ${encodeURI(token)}` } };
+    const answer = await attempt(`/v1/matches/${encodeURIComponent(match)}${suffix}`, init, 0, TIMEOUT_MS);
+    if (answer.status !== 200) throw new Refusal(answer);
+    return answer;
+  };
+  const [catalogue, details] = await Promise.all([read(""), read("/sponsors")]);
+  const allowed = allowedSponsors(token);
+  /** @type {Match} */
+  const found = jsonOf(catalogue);
+  return {
+    ...found,
+    sponsors: found.sponsors.filter((sponsor) => allowed?.includes(sponsor) ?? true),
+    sponsorDetails: jsonOf(details).sponsors,
+    ended: catalogue.headers.get("Touchline-State") === "ended",
+  };
+}
+
+/**
+ * Keeps trying through a lost connection, and for a match that has not been created yet.
+ * @param {Link} link
+ */
+export async function waitForMatch(link) {
+  for (; ; await sleep(RETRY_MS * (0.5 + Math.random()))) {
+    try {
+      return await readMatch(link);
+    } catch (error) {
+      const status = error instanceof Refusal ? error.status : 0;
+      if (status === 404) notify(`There is no match called “${link.match}”. Check the link.`);
+      else if (status === 0 || status >= 500) notify(OFFLINE);
+      else throw error;
+    }
+  }
+}
