@@ -1,6 +1,6 @@
 // Reads something under a session's URL without abandoning a machine that may only be slow. The request to
 // the viewer's own machine stays open while fallbacks are asked too, and the first whole answer is the only
-// one used. tools/player/hedged_fetcher.h is the same in C++, and docs/players.md gives the rules.
+// one used. tools/player/hedger.h is the same in C++, and docs/players.md gives the rules.
 
 import { attempt, backOff, isFailure } from "./routes.js";
 import { CONNECT_MS, PLAIN_DEADLINE_MS } from "./timeouts.js";

@@ -109,9 +109,8 @@ export class Timeouts {
       // Only a segment that was waited for shows when segments appear.
       this.#phaseKnown = polled && !failedOver;
       this.#dueAt = at;
-    } else if (!failedOver) {
-      const sampleMs = Math.max(at - Math.max(this.#dueAt, firstSentAt), 0);
-      this.#lateness.sample(polled ? Math.min(sampleMs, 2 * this.#marginMs) : sampleMs);
+    } else if (!failedOver && firstSentAt < this.#dueAt) {
+      this.#lateness.sample(Math.max(polled ? Math.min(lateMs, 2 * this.#marginMs) : lateMs, 0));
       this.#dueAt += lateMs < 0 ? lateMs : Math.min(lateMs / 4, MAX_DRIFT_MS);
     }
     this.#dueAt += SEGMENT_MS;

@@ -93,6 +93,26 @@ TEST(Rehearsal, FailsWhenVideoIsLate) {
   EXPECT_GT(run.report()["violations"]["delay"], 0);
   EXPECT_EQ(run.report()["violations"]["impressions"], 0);
   EXPECT_THAT(run.page(), HasSubstr("Rehearsal of &lt;b&gt;"));
+  EXPECT_THAT(run.page(), HasSubstr("Promise 4"));
+  EXPECT_THAT(run.page(), ::testing::Not(HasSubstr("Promise 3")));
+}
+
+TEST(Rehearsal, PlaysSeveralMatchesToDistantViewersOverLimitedLinks) {
+  const scratch_folder folder;
+  const std::filesystem::path file = folder.path() / "scenario.toml";
+  util::write_file(file, R"(name = "far"
+seed = 1
+duration_s = 10
+network = { sites = 1, machines_per_site = 1, capacity = 100, viewer_rtt_ms = 60, link_mbit_s = 40 }
+match = { cost = 10, segment_bytes = 100000, other_matches = 2 }
+audience = { viewers = [[0, 0], [2, 20]], leaves_per_hour = 0 })");
+  program_run run({"rehearse", file});
+  expect_every_promise_kept(run);
+  const util::json report = run.report();
+  EXPECT_EQ(report["peak_viewers"], 20 + 1 + 1);
+  EXPECT_EQ(report["impressions"]["sessions_checked"], 20 + 1 + 1);
+  EXPECT_GE(report["join_ms"]["p50"], 2 * 60);
+  EXPECT_GE(report["wait_ms"]["max"], 20 * 100'000 * 8 / 40'000) << "a burst takes this long on the link";
 }
 
 TEST(Rehearsal, MergesWorkersThatItDidNotStartAndJudgesAFaultFromOutside) {

@@ -8,6 +8,7 @@
 namespace touchline::player {
 namespace {
 
+using ::testing::AllOf;
 using ::testing::Contains;
 using ::testing::ElementsAre;
 using ::testing::HasSubstr;
@@ -36,6 +37,10 @@ scripted_edge::script serving(segment_number end, std::string headers = {}) {
   };
 }
 
+void say_stay(http::response_handle response) {
+  response.respond({.status = 204, .headers = "Touchline-Stay: 1\r\n"});
+}
+
 struct Viewer : ::testing::Test, viewer_observer {
   std::string door(unsigned /*attempt*/) override { return home.url(); }
   void joined(std::string_view /*session*/, std::string_view /*origin*/, segment_number /*next*/) override {}
@@ -46,6 +51,9 @@ struct Viewer : ::testing::Test, viewer_observer {
   }
   void acknowledged(segment_number number, std::string_view /*sponsor*/) override { acks.push_back(number); }
   void confirmed(segment_number number) override { confirmations.push_back(number); }
+
+  millis round_trip_ms(std::string_view /*origin*/) override { return distance_ms; }
+  void false_alarm() override { ++false_alarms; }
 
   void attach(viewer& who, segment_number next) const {
     who.attach({home.url() + "/v1/s/T", second.url() + "/v1/s/T"}, next);
@@ -60,6 +68,8 @@ struct Viewer : ::testing::Test, viewer_observer {
   std::vector<segment_number> acks;
   std::vector<segment_number> confirmations;
   std::vector<int> refusals;
+  millis distance_ms = 0;
+  int false_alarms = 0;
 };
 
 TEST_F(Viewer, JoinsAgainAfterARefusalAndStartsAtTheNumberGiven) {
@@ -95,6 +105,120 @@ TEST_F(Viewer, AsksTheNextUrlForTheSameNumberAfterSilence) {
   EXPECT_THAT(home.asked.at(0), StartsWith("/v1/s/T/5.m4s?wait="));
   EXPECT_THAT(numbers, ElementsAre(5));
   EXPECT_EQ(refusals.at(0), 0);
+}
+
+TEST_F(Viewer, ToldToStayIsServedByItsSlowMachineOnTheFirstRequest) {
+  std::vector<http::response_handle> held;
+  home.answer = [&](const http::request&, http::response_handle response) { held.push_back(response); };
+  second.answer = [&](const http::request&, http::response_handle response) {
+    say_stay(response);
+    held.front().respond({.body = segment_bytes(5)});
+  };
+  attach(live, 5);
+  ASSERT_TRUE(run_until(loop, [&] { return home.asked.size() == 2; }));
+  EXPECT_THAT(numbers, ElementsAre(5));
+  EXPECT_THAT(second.asked, ElementsAre(HasSubstr("&hedge=1&from=" + home.url().substr(7))));
+  EXPECT_THAT(home.asked[1], StartsWith("/v1/s/T/6.m4s"));
+  EXPECT_EQ(false_alarms, 1);
+}
+
+TEST_F(Viewer, OverrulesAStayWhenItCannotHearItsOwnMachine) {
+  second.answer = [&](const http::request& request, http::response_handle response) {
+    request.parameter("hedge") == "1" ? say_stay(response) : serving(7)(request, response);
+  };
+  attach(live, 5);
+  ASSERT_TRUE(run_until(loop, [&] { return numbers.size() == 2; }));
+  EXPECT_THAT(second.asked, Contains(AllOf(StartsWith("/v1/s/T/5.m4s"), HasSubstr("hedge=2"))));
+  EXPECT_THAT(second.asked, Contains(AllOf(StartsWith("/v1/s/T/6.m4s"), Not(HasSubstr("hedge")))));
+  EXPECT_EQ(home.asked.size(), 1);
+}
+
+TEST_F(Viewer, PlaysAndAcknowledgesOneOfTwoAnswersForANumber) {
+  scripted_edge third(loop);
+  std::vector<http::response_handle> held;
+  home.answer = second.answer = third.answer = [&](const http::request&, http::response_handle response) {
+    held.push_back(response);
+    if (held.size() == 3) {
+      EXPECT_TRUE(std::ranges::all_of(held, &http::response_handle::open)) << "it abandoned a request";
+      for (http::response_handle each : held) {
+        each.respond({.body = segment_bytes(5)});
+      }
+    }
+  };
+  live.attach({home.url() + "/v1/s/T", second.url() + "/v1/s/T", third.url() + "/v1/s/T"}, 5);
+  ASSERT_TRUE(run_until(loop, [&] { return held.size() >= 4; }));
+  EXPECT_THAT(numbers, ElementsAre(5));
+  EXPECT_THAT(acks, ElementsAre(5));
+}
+
+TEST_F(Viewer, ByTheReleasedRulesAbandonsASilentRequest) {
+  std::vector<http::response_handle> held;
+  home.answer = [&](const http::request&, http::response_handle response) { held.push_back(response); };
+  viewer released(group, *this, player_kind::released);
+  attach(released, 5);
+  ASSERT_TRUE(run_until(loop, [&] { return !second.asked.empty() && !held.front().open(); }));
+  EXPECT_EQ(second.asked.front(), "/v1/s/T/5.m4s?wait=400");
+}
+
+TEST_F(Viewer, AsksOnceASegmentThoughTheEdgesClockStepsByAnHour) {
+  // Segment n appears 2n s after this, so that 0 is there already.
+  const millis start_ms = loop.now_ms() - 1000;
+  home.answer = [&](const http::request& request, http::response_handle response) {
+    const auto number = static_cast<segment_number>(std::stoul(std::string(request.path.substr(8))));
+    const millis until_ms = start_ms + number * segment_period_ms - loop.now_ms();
+    const millis wait_ms = std::stol(std::string(request.parameter("wait").value_or("0")));
+    loop.after(std::clamp<millis>(until_ms, 0, wait_ms), [&, response, number, ready = until_ms <= wait_ms] {
+      const std::string arrived =
+          fmt::format("Touchline-Arrived: {}\r\n", loop.wall_ms() + (number % 2 == 0 ? 3'600'000 : -3'600'000));
+      response.respond({.status = ready ? 200 : 204, .headers = arrived, .body = ready ? segment_bytes(number) : ""});
+    });
+  };
+  attach(live, 0);
+  ASSERT_TRUE(run_until(loop, [&] { return numbers.size() == 3; }));
+  EXPECT_THAT(home.asked, Contains(StartsWith("/v1/s/T/2.m4s")).Times(1));
+}
+
+TEST_F(Viewer, StopsWhenItsSessionHasBeenEnded) {
+  home.answer = [](const http::request&, http::response_handle response) { response.problem(403, "ended"); };
+  attach(live, 0);
+  ASSERT_TRUE(run_until(loop, [&] { return !live.watching(); }));
+  EXPECT_THAT(refusals, ElementsAre(403));
+  EXPECT_TRUE(second.asked.empty());
+}
+
+TEST_F(Viewer, JoinsAtOnceAtAnEdgeThatARefusalNames) {
+  home.answer = [&](const http::request&, http::response_handle response) {
+    response.respond({.status = 503,
+                      .headers = "Retry-After: 3600\r\n",
+                      .body = util::dump({{"edges", {"not a URL", second.url()}}})});
+  };
+  second.answer = [&](const http::request&, http::response_handle response) { admit(response, {home.url()}, 0); };
+  live.join("JWT", {"en", "none", "a"});
+  ASSERT_TRUE(run_until(loop, [&] { return live.watching(); }));
+}
+
+TEST_F(Viewer, NumbersEveryAttemptAtAChange) {
+  home.answer = [](const http::request& request, http::response_handle response) {
+    if (request.verb == http::method::put) {
+      response.problem(503, "no majority");
+    }
+  };
+  second.answer = [](const http::request&, http::response_handle response) { response.json(200, R"({"version":1})"); };
+  bool confirmed = false;
+  live.session().open({home.url() + "/v1/s/T", second.url() + "/v1/s/T"});
+  live.session().change_preferences({"de", "none", "a"}, false, [&](std::uint64_t, bool) { confirmed = true; });
+  ASSERT_TRUE(run_until(loop, [&] { return confirmed; }));
+  EXPECT_THAT(home.asked, ElementsAre(HasSubstr(R"("attempt":1)")));
+  EXPECT_THAT(second.asked, ElementsAre(HasSubstr(R"("attempt":2)")));
+}
+
+TEST_F(Viewer, PaysAnEmulatedRoundTripForTheHandshakeAndForEachRequest) {
+  distance_ms = 100;
+  home.answer = serving(2);
+  const millis began_ms = loop.now_ms();
+  attach(live, 0);
+  ASSERT_TRUE(run_until(loop, [&] { return numbers.size() == 2; }));
+  EXPECT_GE(loop.now_ms() - began_ms, 3 * distance_ms);
 }
 
 TEST_F(Viewer, StaysOnA204AndWhereARedirectSendsIt) {

@@ -59,6 +59,16 @@ TEST(Scenario, ABomAndCrlfChangeNothing) {
   EXPECT_EQ(parse_scenario(windows, "").name, "día");
 }
 
+TEST(Scenario, EachOtherMatchHasAFiftiethOfTheAudienceAndItsOwnSeed) {
+  const scenario whole = parse_scenario(with("do = \"pause\"\ntarget = \"site:all\"\n[match]\nother_matches = 2"), "");
+  EXPECT_EQ(scenario_json(match_of(whole, 0)), scenario_json(whole));
+  const scenario other = match_of(whole, 1);
+  EXPECT_EQ(audience(other).seats(), 20'000);
+  EXPECT_TRUE(other.happenings.empty());
+  EXPECT_NE(other.seed, whole.seed);
+  EXPECT_NE(other.seed, match_of(whole, 2).seed);
+}
+
 TEST(Scenario, ErrorsNameTheLineAndTheCause) {
   EXPECT_THAT(refusal(least + "slow_shar = 0.1"),
               AllOf(HasSubstr("a.toml, line 10"), HasSubstr("slow_shar")));
@@ -70,6 +80,8 @@ TEST(Scenario, ErrorsNameTheLineAndTheCause) {
   EXPECT_THAT(refusal(least + "[match]\nsegment_bytes = [9, 3]"), HasSubstr("segment_bytes"));
   EXPECT_THAT(refusal(absl::StrReplaceAll(least, {{"capacity = 1500", ""}})), HasSubstr("needs `capacity`"));
   EXPECT_THAT(refusal(with("do = \"explode\"")), AllOf(HasSubstr("line 12"), HasSubstr("stall_video")));
+  EXPECT_THAT(refusal(absl::StrReplaceAll(least, {{"[network]", "[network]\nhttps = \"yes\""}})),
+              HasSubstr("true or false"));
   EXPECT_THAT(refusal(with("do = \"kill\"")), HasSubstr("needs `target`"));
   EXPECT_THAT(refusal(with("do = \"kill\"\ntarget = \"site:-1\"")), HasSubstr("not a target"));
   EXPECT_THAT(refusal(with("do = \"kill\"\ntarget = \"machines:26\"")), HasSubstr("1 to 25"));

@@ -4,7 +4,7 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
-#include "rehearsal/coordinator/worker_registry.h"
+#include "rehearsal/coordinator/worker_server.h"
 #include "rehearsal/scenario/scenario.h"
 #include "rehearsal/small_venue.h"
 #include "support/scripted_edge.h"
@@ -44,9 +44,10 @@ struct Worker : ::testing::Test {
         misbehave(request, asker);
       }
     };
-    centre.emplace(loop, "127.0.0.1:0", 1, plan_for(1, fmt::format("viewers = [[0, 1]], {}", habits)), names,
+    centre.emplace(loop, 1, plan_for(1, fmt::format("viewers = [[0, 1]], {}", habits)), names,
                    results);
-    wire::news news;
+    server.add(*centre);
+wire::news news;
     news.set_start_ms(loop.wall_ms() - 5000);
     centre->tell(news);
     news.mutable_segment()->set_published_ms(loop.wall_ms() + 60'000);  // so that it cannot be late
@@ -54,7 +55,7 @@ struct Worker : ::testing::Test {
     centre->tell(news);
     ctl::cluster_file file = names.file();
     file.operator_token = token;
-    hand.emplace(loop, worker_options{fmt::format("http://127.0.0.1:{}", centre->port()), file},
+    hand.emplace(loop, worker_options{fmt::format("http://127.0.0.1:{}", server.port()), file},
                  [this](const std::string& error) { failure = error; });
   }
 
@@ -75,7 +76,8 @@ struct Worker : ::testing::Test {
   util::json choice;
   std::string failure;
   std::optional<worker_registry> centre;
-  std::optional<worker> hand;
+  worker_server server{loop, "127.0.0.1:0", "operator"};
+std::optional<worker> hand;
 };
 
 TEST(Workers, ThatOfferDifferentMachinesOfOneSiteBringEachViewerOnce) {
@@ -96,12 +98,14 @@ TEST(Workers, ThatOfferDifferentMachinesOfOneSiteBringEachViewerOnce) {
                                     {.role = ctl::process_role::origin}}},
                          publishing::generate_catalogue({}));
   counters results;
-  worker_registry centre(loop, "127.0.0.1:0", 2, plan_for(2, fmt::format("viewers = [[0, {}]]", viewers)),
+  worker_server server(loop, "127.0.0.1:0", "operator");
+worker_registry centre(loop, 2, plan_for(2, fmt::format("viewers = [[0, {}]]", viewers)),
                          names, results);
   wire::news news;
   news.set_start_ms(loop.wall_ms() - 5000);
-  centre.tell(news);
-  const std::string url = fmt::format("http://127.0.0.1:{}", centre.port());
+  server.add(centre);
+centre.tell(news);
+  const std::string url = fmt::format("http://127.0.0.1:{}", server.port());
   const worker one(loop, {url, names.file(), {"s0-m0"}}, [](const std::string&) {});
   const worker other(loop, {url, names.file(), {"s0-m1"}}, [](const std::string&) {});
 

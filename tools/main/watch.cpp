@@ -7,6 +7,7 @@
 #include "main/command.h"
 #include "main/tool_summaries.h"
 #include "player/viewer.h"
+#include "util/bytes.h"
 #include "util/json.h"
 
 namespace touchline::cli {
@@ -71,8 +72,8 @@ class console final : public player::viewer_observer {
   }
 
   void join_failed(int status, std::string_view detail) override {
-    if (status / 100 == 4) {
-      failure_ = fmt::format("the join got {}: {}", status, detail);
+    if (player::is_final_refusal(status) || status == 404) {
+ failure_ = fmt::format("the join got {}: {}", status, detail);
       loop_.stop();
     } else {
       fmt::print(stderr, "the join failed and will be tried again: {}\n", detail);
@@ -101,6 +102,9 @@ class console final : public player::viewer_observer {
     if (status == 410) {
       fmt::print(stderr, "segment {} is past the end of the match, or too old\n", number);
       leave();
+    } else if (player::is_final_refusal(status)) {
+      failure_ = fmt::format("segment {} got {}: the session has been ended or revoked", number, status);
+      loop_.stop();
     } else if (status != 204) {
       fmt::print(stderr, "segment {}: {} gave {}\n", number, origin,
                  status == 0 ? "no answer" : std::to_string(status));
@@ -127,7 +131,7 @@ void find_edges(watch_options& options) {
          options.site.empty() ? file.names(ctl::process_role::edge) : file.machines_of(options.site)) {
       options.edges.push_back(file.node(name).url);
     }
-    options.token = ctl::mint_member_token(file.member_secret, "watcher");
+    options.token = ctl::mint_member_token(file.member_secret, "watcher-" + util::to_hex(util::random_bytes(8)));
     options.ca_file = options.ca_file.empty() ? file.ca_file : options.ca_file;
   }
   for (std::string& edge : options.edges) {

@@ -11,11 +11,7 @@
 namespace touchline::player {
 namespace {
 
-constexpr millis past_due_ms = 300;  // how far `wait` reaches past the time that the segment is due
-constexpr millis least_wait_ms = 400;
-constexpr millis silence_ms = 500;  // past `wait`, before the node is given up
 constexpr millis stock_timeout_ms = 800;
-constexpr millis due_drift_ms = 100;  // how much later than the last each segment may come to be expected
 constexpr std::size_t stock_receipts_a_post = 5;
 
 std::optional<millis> to_millis(std::string_view text) {
@@ -42,165 +38,248 @@ std::optional<playlist_span> read_playlist(std::string_view text) {
 }
 
 viewer::viewer(viewer_group& group, viewer_observer& observer, player_kind kind)
-    : group_(group), observer_(observer), session_(group, observer), timer_(group.loop()), kind_(kind) {}
+    : group_(group),
+      observer_(observer),
+      http_(group.http()),
+      session_(group, observer),
+      hedger_(group.loop(), session_.urls(), timeouts_, *this, observer),
+      timer_(group.loop()),
+      kind_(kind) {
+  if (kind != player_kind::released) {
+    session_.number_attempts();
+    http_.tls_sessions = http::make_tls_session_cache();
+  }
+}
 
 void viewer::lose_connection() {
   if (watching()) {
-    connection_.reset();
-    session_.fail_over();
-    if (std::exchange(in_flight_, false)) {
+    const bool in_flight = connection_ && connection_->busy();
+    disconnect();
+    fail_over();
+    if (in_flight) {
       timer_.stop();
-      ask_soon();
+      request_soon();
     }
   }
 }
 
 void viewer::stall(millis for_ms, bool stop_reading) {
   stall_ms_ = for_ms;
-  stall_reading_ = stop_reading && kind_ == player_kind::live;
+  stall_reading_ = stop_reading && kind_ != player_kind::stock;
 }
 
-void viewer::ask_soon() {
-  group_.when_idle([this] { ask(); });
+void viewer::request_soon() {
+  group_.when_idle([this] { request_next(); });
 }
 
-void viewer::ask_after(millis delay_ms) {
-  timer_.once(delay_ms, [this] { ask_soon(); });
+void viewer::request_after(millis delay_ms) {
+  timer_.once(delay_ms, [this] { request_soon(); });
 }
 
-void viewer::ask() {
+void viewer::request_next() {
   if (!watching()) {
     return;
   }
-  const millis now_ms = group_.loop().wall_ms();
+  const millis now_ms = group_.loop().now_ms();
   const millis stall_ms = std::exchange(stall_ms_, 0);
-  const bool wants_segment = kind_ == player_kind::live || next_ < playable_end_;
-  if (stall_ms > 0 || (asked_ms_ == 0 && wants_segment)) {
-    asked_ms_ = now_ms + stall_ms;
+  const bool wants_segment = kind_ != player_kind::stock || next_ < playable_end_;
+  if (stall_ms > 0 || (wanted_wall_ms_ == 0 && wants_segment)) {
+    wanted_wall_ms_ = group_.loop().wall_ms() + stall_ms;
+    history_ = {.first_sent_ms = now_ms + stall_ms};
   }
   if (stall_ms > 0 && !stall_reading_) {
-    ask_after(stall_ms);
+    request_after(stall_ms);
+  } else if (kind_ != player_kind::stock) {
+    request_live_segment(stall_ms);
   } else if (wants_segment) {
-    ask_segment(stall_ms);
-  } else if (now_ms < due_ms_) {
-    ask_after(due_ms_ - now_ms);
+    request_stock_segment();
+  } else if (now_ms < next_poll_ms_) {
+    request_after(next_poll_ms_ - now_ms);
   } else {
-    ask_playlist();
+    request_playlist();
   }
 }
 
-void viewer::ask_segment(millis unread_ms) {
+std::string& viewer::segment_target(millis wait_ms) {
   static thread_local std::string target;
   target.assign(session_.path());
-  fmt::format_to(std::back_inserter(target), FMT_COMPILE("/{}.m4s"), next_);
-  millis timeout_ms = stock_timeout_ms;
-  if (kind_ == player_kind::live) {
-    const millis wait_ms = std::clamp(due_ms_ + past_due_ms - group_.loop().wall_ms(), least_wait_ms,
-                                      segment_period_ms + past_due_ms);
-    fmt::format_to(std::back_inserter(target), FMT_COMPILE("?wait={}"), wait_ms);
-    session_.append_acks(target);
-    timeout_ms = wait_ms + silence_ms;
-  } else if (session_.unconfirmed() >= stock_receipts_a_post) {
-    session_.post_acks();
+  fmt::format_to(std::back_inserter(target), FMT_COMPILE("/{}.m4s?wait={}"), next_, wait_ms);
+  session_.append_acks(target);
+  return target;
+}
+
+void viewer::request_live_segment(millis unread_ms) {
+  const bool new_connection = connect(session_.origin());
+  if (kind_ == player_kind::released) {
+    const millis wait_ms = released_timeouts_.wait_ms(group_.loop().wall_ms());
+    send<&viewer::segment_answered>({.target = segment_target(wait_ms),
+                                     .timeout_ms = std::max(wait_ms, unread_ms) + released_timeouts::silence_ms});
+  } else {
+    const millis now_ms = group_.loop().now_ms();
+    request_plan plan = timeouts_.plan(now_ms);
+    plan.expected_ms = std::max(plan.expected_ms, now_ms + unread_ms);
+    wait_ends_ms_ = new_connection || unread_ms > 0 ? std::nullopt : std::optional(now_ms + plan.wait_ms);
+    send<&viewer::live_request_answered>(
+        {.target = segment_target(plan.wait_ms), .timeout_ms = hedger::request_timeout_ms});
+    hedger_.watch(*connection_, plan, new_connection);
   }
-  connect(detour_.empty() ? session_.origin() : std::exchange(detour_, {}));
-  send<&viewer::segment_answered>(
-      {.target = target, .timeout_ms = std::max(timeout_ms, unread_ms + silence_ms)});
   if (unread_ms > 0) {
     connection_->pause_reading(true);
     timer_.once(unread_ms, [this] { connection_->pause_reading(false); });
   }
 }
 
-void viewer::ask_playlist() {
-  const std::string target = session_.path() + "/live.m3u8";
-  connect(detour_.empty() ? session_.origin() : std::exchange(detour_, {}));
-  send<&viewer::playlist_answered>({.target = target, .timeout_ms = stock_timeout_ms});
-}
-
-void viewer::connect(const std::string& origin) {
-  if (!connection_ || connected_to_ != origin) {
-    connected_to_ = origin;
-    connection_ = std::make_unique<http::http_connection>(group_.loop(), origin, group_.http());
+void viewer::request_stock_segment() {
+  if (session_.unconfirmed() >= stock_receipts_a_post) {
+    session_.post_acks();
   }
+  connect_stock();
+  send<&viewer::segment_answered>(
+      {.target = fmt::format("{}/{}.m4s", session_.path(), next_), .timeout_ms = stock_timeout_ms});
 }
 
-void viewer::segment_answered(const http::client_response& answer) {
-  if (answer.status != 200 && answer.status != 204) {
-    take_refusal(answer);
+void viewer::request_playlist() {
+  connect_stock();
+  next_poll_ms_ = group_.loop().now_ms();
+  send<&viewer::playlist_answered>({.target = session_.path() + "/live.m3u8", .timeout_ms = stock_timeout_ms});
+}
+
+std::unique_ptr<edge_connection> viewer::open_connection(std::string origin) {
+  observer_.connecting();
+  const millis round_trip_ms = observer_.round_trip_ms(origin);
+  return std::make_unique<edge_connection>(group_.loop(), std::move(origin), http_, round_trip_ms);
+}
+
+bool viewer::connect(const std::string& origin) {
+  if (connection_ && connection_->is_open() && connection_->origin() == origin) {
+    return false;
+  }
+  connection_ = open_connection(origin);
+  return true;
+}
+
+void viewer::connect_stock() {
+  connect(detour_.empty() ? session_.origin() : std::exchange(detour_, {}));
+}
+
+void viewer::disconnect() {
+  hedger_.stop();
+  connection_.reset();
+}
+
+void viewer::live_request_answered(const http::client_response& response) {
+  if (response.status == 200 || response.status == 204) {
+    hedger_.own_answered();
+    if (wait_ends_ms_) {
+      timeouts_.answered(connection_->first_input_ms() - *wait_ends_ms_, response.status == 204);
+    }
+  }
+  segment_answered(response);
+}
+
+void viewer::hedge_won(std::unique_ptr<edge_connection> connection, const http::client_response& response) {
+  observer_.undelivered(next_, 0, connection_->origin());
+  connection_ = std::move(connection);
+  history_.failed_over = true;
+  segment_answered(response);
+}
+
+void viewer::request_died() {
+  take_failure({});
+}
+
+void viewer::segment_answered(const http::client_response& response) {
+  if (response.status != 200 && response.status != 204) {
+    take_failure(response);
     return;
   }
   failures_ = 0;
-  session_.confirm(answer.header("Touchline-Acked"));
-  if (answer.status == 200) {
-    take_segment(answer);
+  session_.urls().served(response.header("Touchline-Site"));
+  session_.confirm(response.header("Touchline-Acked"));
+  if (response.status == 200) {
+    take_segment(response);
   } else {
-    observer_.undelivered(next_, answer.status, connected_to_);
+    history_.polled = true;
+    observer_.undelivered(next_, response.status, connection_->origin());
   }
-  ask_soon();
+  request_soon();
 }
 
-void viewer::take_segment(const http::client_response& answer) {
+void viewer::take_segment(const http::client_response& response) {
+  const std::string origin = connection_->origin();  // the observer may leave, which drops the connection
   delivery got{.number = next_++,
-               .origin = connected_to_,
-               .asked_ms = std::exchange(asked_ms_, 0),
-               .sent_ms = sent_ms_,
+               .origin = origin,
+               .asked_ms = std::exchange(wanted_wall_ms_, 0),
+               .sent_ms = connection_->sent_wall_ms(),
                .received_ms = group_.loop().wall_ms(),
-               .arrived_ms = to_millis(answer.header("Touchline-Arrived")),
-               .parts = split_segment(answer.body)};
+               .arrived_ms = to_millis(response.header("Touchline-Arrived")),
+               .parts = split_segment(response.body)};
   got.box = got.parts ? read_viewer_box(got.parts->viewer_json) : std::nullopt;
   if (got.box && got.box->preferences && !got.box->receipt.empty()) {
     session_.keep_receipt(got.number, got.box->receipt, got.box->preferences->names.sponsor);
   }
   if (kind_ == player_kind::live) {
-    // One late segment must not make the viewer slow to notice silence at the next.
-    const millis existed_ms = std::min(got.received_ms, got.arrived_ms.value_or(got.received_ms));
-    due_ms_ = std::min(existed_ms, due_ms_ == 0 ? existed_ms : due_ms_ + due_drift_ms) + segment_period_ms;
+    timeouts_.delivered(connection_->first_input_ms(), history_);
+    hedger_.segment_delivered();
+  } else if (kind_ == player_kind::released) {
+    released_timeouts_.delivered(got.received_ms, got.arrived_ms);
   }
   observer_.delivered(got);
 }
 
-void viewer::playlist_answered(const http::client_response& answer) {
-  const auto span = answer.status == 200 ? read_playlist(answer.body) : std::nullopt;
+void viewer::playlist_answered(const http::client_response& response) {
+  const auto span = response.status == 200 ? read_playlist(response.body) : std::nullopt;
   if (!span) {
-    take_refusal(answer);
+    take_failure(response);
     return;
   }
   failures_ = 0;
-  observer_.listed(*span, sent_ms_, connected_to_);
+  observer_.listed(*span, connection_->sent_wall_ms(), connection_->origin());
   const segment_number end =
       span->ended ? span->end + 1 : span->end - std::min(span->end, stock_lag_segments);
   // RFC 8216, 6.3.4: an unchanged playlist is asked for again after half the usual time.
-  due_ms_ = sent_ms_ + (end > playable_end_ ? segment_period_ms : segment_period_ms / 2);
+  next_poll_ms_ += end > playable_end_ ? segment_period_ms : segment_period_ms / 2;
   playable_end_ = std::max(playable_end_, end);
-  ask_soon();
+  request_soon();
 }
 
-void viewer::take_refusal(const http::client_response& answer) {
-  observer_.undelivered(next_, answer.status, connected_to_);
-  std::string location = answer.status == 307 ? http::split_url(answer.header("Location")).origin : "";
-  if (answer.status == 410) {
+void viewer::take_failure(const http::client_response& response) {
+  const std::string origin = connection_->origin();
+  const std::string location = response.status == 307 ? http::split_url(response.header("Location")).origin : "";
+  const int status = response.status;
+  disconnect();
+  observer_.undelivered(next_, status, origin);
+  if (is_final_refusal(status)) {
     stage_ = stage::ended;
     return;
   }
   if (location.empty()) {
-    session_.fail_over();
+    fail_over();
   } else if (kind_ == player_kind::stock) {
-    detour_ = std::move(location);
+    detour_ = location;
   } else {
-    session_.move_to(std::move(location));
+    session_.urls().move_to(location);
+    history_.failed_over = true;
   }
-  connection_.reset();
   retry();
+}
+
+void viewer::fail_over() {
+  history_.failed_over = true;
+  if (kind_ == player_kind::live) {
+    session_.urls().fail_over(group_.loop().now_ms());
+  } else {
+    session_.urls().rotate();
+  }
 }
 
 void viewer::retry() {
   // A redirect counts as a failure too, so that a loop of them cannot spin.
-  const auto round = static_cast<unsigned>(std::max<std::size_t>(session_.url_count(), 2));
+  const auto round = static_cast<unsigned>(std::max<std::size_t>(session_.urls().count(), 2));
   if (++failures_ % round == 0) {
-    ask_after(group_.backoff_ms(failures_ / round));
+    request_after(group_.backoff_ms(failures_ / round));
   } else {
-    ask_soon();
+    request_soon();
   }
 }
 

@@ -1,5 +1,5 @@
-// A player on one connection. It joins, asks for each segment as soon as it has the one before, and on an
-// error or on silence asks the next URL for the same number.
+// A player. It joins, and asks for each segment as soon as it has the one before. On an error it asks the next
+// URL for the same number; what it does on silence depends on its kind.
 // Invariant: numbers are asked for in order, each until it is delivered.
 // A viewer must outlive the running of its group's loop; leave() frees its connection.
 #pragma once
@@ -10,6 +10,7 @@
 #include <vector>
 
 #include "model/types.h"
+#include "player/hedger.h"
 #include "player/viewer_session.h"
 
 namespace touchline::player {
@@ -18,14 +19,15 @@ namespace touchline::player {
 std::optional<playlist_span> read_playlist(std::string_view text);
 
 enum class player_kind : std::uint8_t {
-  live,   // holds a request at the live edge, with the receipts riding on it
+  live,  // holds a request at the live edge, with the receipts riding on it, and hedges on silence
+  released,  // the same by the first release's rules: it abandons a silent request
   stock,  // polls the playlist, stays behind it, forgets redirects and posts its receipts
 };
 
 /// How far a stock player stays behind the newest listed segment.
 constexpr segment_number stock_lag_segments = 3;
 
-class viewer {
+class viewer : private hedger::owner {
  public:
   viewer(viewer_group& group, viewer_observer& observer, player_kind kind);
 
@@ -49,45 +51,64 @@ class viewer {
   struct join_request {
     std::string headers;
     std::string body;
+    std::vector<std::string> named_edges;  // by the last refusal and not yet tried, the next one last
+    std::optional<millis> retry_after_ms;  // of that refusal
   };
+  using response_handler = void (viewer::*)(const http::client_response&);
 
-  void try_join();
-  void join_answered(const http::client_response& answer);
+  void begin_join();
+  void send_join(const std::string& origin);
+  void join_answered(const http::client_response& response);
+  void note_join_refusal(const http::client_response& response);
+  void retry_join();
   bool accept_join(std::string_view body);
 
-  void ask_soon();
-  void ask_after(millis delay_ms);
-  void ask();
-  void ask_segment(millis unread_ms);
-  void ask_playlist();
-  template <void (viewer::*Answered)(const http::client_response&)>
+  void request_soon();
+  void request_after(millis delay_ms);
+  void request_next();
+  void request_live_segment(millis unread_ms);
+  void request_stock_segment();
+  void request_playlist();
+  /// Says whether the next request needs a handshake.
+  bool connect(const std::string& origin);
+  void connect_stock();
+  template <response_handler Handler>
   void send(const http::client_request& request) {
-    sent_ms_ = group_.loop().wall_ms();
-    in_flight_ = true;
-    connection_->send(request, [this](const http::client_response& answer) {
-      in_flight_ = false;
+    connection_->send(request, [this](const http::client_response& response) {
       timer_.stop();
-      (this->*Answered)(answer);
+      (this->*Handler)(response);
     });
   }
-  void connect(const std::string& origin);
-  void segment_answered(const http::client_response& answer);
-  void playlist_answered(const http::client_response& answer);
-  void take_segment(const http::client_response& answer);
-  void take_refusal(const http::client_response& answer);
+  void disconnect();
+
+  void live_request_answered(const http::client_response& response);
+  void segment_answered(const http::client_response& response);
+  void playlist_answered(const http::client_response& response);
+  void take_segment(const http::client_response& response);
+  void take_failure(const http::client_response& response);
+  void fail_over();
   void retry();
+
+  std::unique_ptr<edge_connection> open_connection(std::string origin) override;
+  std::string& segment_target(millis wait_ms) override;
+  void hedge_won(std::unique_ptr<edge_connection> connection, const http::client_response& response) override;
+  void request_died() override;
 
   viewer_group& group_;
   viewer_observer& observer_;
+  http::http_client_options http_;  // with this viewer's own TLS sessions
   viewer_session session_;
-  std::unique_ptr<http::http_connection> connection_;
-  std::string connected_to_;
+  timeouts timeouts_;
+  released_timeouts released_timeouts_;
+  hedger hedger_;
+  std::unique_ptr<edge_connection> connection_;
   std::string detour_;  // where a stock player has been sent, for one request
   std::unique_ptr<join_request> join_;
   util::timer timer_;
-  millis asked_ms_ = 0;
-  millis sent_ms_ = 0;
-  millis due_ms_ = 0;  // when the next segment, or a stock player's next poll, is expected
+  request_history history_;             // of the next segment
+  std::optional<millis> wait_ends_ms_;  // of the open request, if its answer says how prompt the machine is
+  millis wanted_wall_ms_ = 0;           // when the player first wanted the next segment
+  millis next_poll_ms_ = 0;             // stock players only
   millis stall_ms_ = 0;
   segment_number next_ = 0;
   segment_number playable_end_ = 0;  // stock players only
@@ -95,7 +116,6 @@ class viewer {
   player_kind kind_;
   stage stage_ = stage::joining;
   bool stall_reading_ = false;
-  bool in_flight_ = false;
 };
 
 }  // namespace touchline::player

@@ -11,7 +11,8 @@ namespace touchline::player {
 namespace {
 
 constexpr millis join_timeout_ms = 1000;
-constexpr unsigned doors_a_round = 4;
+constexpr unsigned attempts_per_round = 4;
+constexpr std::size_t max_named_edges = 4;
 
 }  // namespace
 
@@ -19,33 +20,70 @@ void viewer::join(std::string_view member_token, const choice_names& names) {
   join_ = std::make_unique<join_request>();
   join_->headers =
       fmt::format("Authorization: Bearer {}\r\nContent-Type: application/json\r\n", member_token);
-  join_->body = choice_body(names);
-  try_join();
+  join_->body = util::dump(choice_body(names));
+  begin_join();
 }
 
-void viewer::try_join() {
-  const std::string target = fmt::format("/v1/matches/{}/sessions", group_.match());
-  connect(observer_.door(failures_));
+void viewer::begin_join() {
+  observer_.join_began();
+  send_join(observer_.door(failures_));
+}
+
+void viewer::send_join(const std::string& origin) {
+  // If every edge seems silent, they are more likely to be slow, and each abandoned join is work wasted.
+  const unsigned doublings = kind_ == player_kind::released ? 0 : std::min(failures_ / attempts_per_round, 3U);
+  connect(origin);
   send<&viewer::join_answered>({.verb = "POST",
-                                .target = target,
+                                .target = fmt::format("/v1/matches/{}/sessions", group_.match()),
                                 .headers = join_->headers,
                                 .body = join_->body,
-                                .timeout_ms = join_timeout_ms});
+                                .timeout_ms = join_timeout_ms << doublings});
 }
 
-void viewer::join_answered(const http::client_response& answer) {
-  if (answer.status == 201 && accept_join(answer.body)) {
+void viewer::join_answered(const http::client_response& response) {
+  if (response.status == 201 && accept_join(response.body)) {
     return;
   }
-  observer_.join_failed(answer.status, answer.status == 0 ? answer.error : answer.body);
-  millis delay_ms = ++failures_ % doors_a_round == 0 ? group_.backoff_ms(failures_ / doors_a_round) : 0;
-  if (std::uint32_t seconds = 0; absl::SimpleAtoi(std::string(answer.header("Retry-After")), &seconds)) {
-    delay_ms = millis{seconds} * 1000 + static_cast<millis>(group_.below(1000));
+  const int status = response.status;
+  note_join_refusal(response);
+  observer_.join_failed(status, status == 0 ? response.error : response.body);
+  disconnect();
+  if (!is_final_refusal(status) && status != 404 && stage_ == stage::joining) {
+    retry_join();
   }
-  if (answer.status / 100 != 4 && stage_ == stage::joining) {
-    timer_.once(delay_ms, [this] { try_join(); });
+}
+
+void viewer::note_join_refusal(const http::client_response& response) {
+  std::uint32_t seconds = 0;
+  if (join_->retry_after_ms || !absl::SimpleAtoi(std::string(response.header("Retry-After")), &seconds)) {
+    return;
   }
-  connection_.reset();
+  join_->retry_after_ms = millis{seconds} * 1000 + static_cast<millis>(group_.below(1000));
+  const util::json problem = util::parse_json(response.body).value_or(nullptr);
+  if (kind_ == player_kind::released || !problem.contains("edges")) {
+    return;
+  }
+  for (const util::json& edge : problem["edges"]) {
+    if (edge.is_string() && join_->named_edges.size() < max_named_edges) {
+      join_->named_edges.insert(join_->named_edges.begin(), http::split_url(edge.get<std::string>()).origin);
+    }
+  }
+}
+
+void viewer::retry_join() {
+  if (!join_->named_edges.empty()) {
+    const std::string origin = std::move(join_->named_edges.back());
+    join_->named_edges.pop_back();
+    send_join(origin);
+    return;
+  }
+  const bool round_over = ++failures_ % attempts_per_round == 0;
+  if (const std::optional<millis> delay_ms = std::exchange(join_->retry_after_ms, std::nullopt)) {
+    timer_.once(*delay_ms, [this] { begin_join(); });
+  } else {
+    timer_.once(round_over ? group_.backoff_ms(failures_ / attempts_per_round) : 0,
+                [this] { send_join(observer_.door(failures_)); });
+  }
 }
 
 bool viewer::accept_join(std::string_view body) {
@@ -54,7 +92,7 @@ bool viewer::accept_join(std::string_view body) {
   try {
     session = answer.at("session").get<std::string>();
     next_ = answer.at("next_segment").get<segment_number>();
-    if (!session_.open(answer.at("urls").get<std::vector<std::string>>())) {
+    if (!session_.open(answer.at("urls").get<std::vector<std::string>>(), answer.value("sites", std::vector<std::string>()))) {
       return false;
     }
   } catch (const util::json::exception&) {
@@ -67,7 +105,7 @@ bool viewer::accept_join(std::string_view body) {
     next_ -= std::min(next_, stock_lag_segments);
   }
   observer_.joined(session, session_.origin(), next_);
-  ask_soon();
+  request_soon();
   return true;
 }
 
@@ -76,14 +114,14 @@ void viewer::attach(const std::vector<std::string>& urls, segment_number next) {
     next_ = next;
     stage_ = stage::watching;
     observer_.joined({}, session_.origin(), next);
-    ask_soon();
+    request_soon();
   }
 }
 
 void viewer::leave(bool goodbye) {
   const bool had_joined = std::exchange(stage_, stage::ended) != stage::joining;
   timer_.stop();
-  connection_.reset();
+  disconnect();
   if (!goodbye) {
     session_.forget_unsent();
   }

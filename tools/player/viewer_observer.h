@@ -30,17 +30,26 @@ struct playlist_span {
   bool ended = false;
 };
 
+/// Whether asking again, here or elsewhere, would get the same answer.
+constexpr bool is_final_refusal(int status) {
+  return status / 100 == 4 && status != 404 && status != 408 && status != 409 && status != 429;
+}
+
 class viewer_observer {
  public:
   virtual ~viewer_observer() = default;
 
   /// The origin (http://host:port) at which to make this attempt to join, counted from 0.
   virtual std::string door(unsigned attempt) = 0;
+  /// The round trip to emulate between this viewer and that origin.
+  virtual millis round_trip_ms(std::string_view /*origin*/) { return 0; }
+  /// The viewer starts to join: at first, and again each time that it has waited out a refusal.
+  virtual void join_began() {}
   virtual void joined(std::string_view session, std::string_view origin, segment_number next) = 0;
-  /// `status` is 0 if there was no answer. The viewer tries again, unless it is a 4xx.
+  /// `status` is 0 if there was no answer. The viewer tries again, unless the refusal is final or a 404.
   virtual void join_failed(int status, std::string_view detail) = 0;
   virtual void delivered(const delivery& answer) = 0;
-  /// Any other outcome of a request for a segment or a playlist. After a 410 the viewer asks no more.
+  /// Any other outcome of a request for a segment or a playlist. After a final refusal it asks no more.
   virtual void undelivered(segment_number number, int status, std::string_view origin) = 0;
 
   virtual void listed(const playlist_span& /*span*/, millis /*sent_ms*/, std::string_view /*origin*/) {}
@@ -50,6 +59,14 @@ class viewer_observer {
   virtual void confirmed(segment_number /*number*/) {}
   /// A node confirmed a number that this viewer never acknowledged.
   virtual void confirmed_unasked(segment_number /*number*/) {}
+  /// A preference change or an acknowledgement got a final refusal, and is not repeated.
+  virtual void write_refused(int /*status*/, std::string_view /*detail*/) {}
+
+  /// It opens a connection for a join, a segment or a playlist.
+  virtual void connecting() {}
+  virtual void hedged() {}
+  /// Its own machine answered a request that had been hedged.
+  virtual void false_alarm() {}
 };
 
 }  // namespace touchline::player

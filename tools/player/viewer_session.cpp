@@ -6,7 +6,7 @@
 #include <algorithm>
 #include <span>
 
-#include "util/json.h"
+#include "util/bytes.h"
 
 namespace touchline::player {
 namespace {
@@ -17,36 +17,25 @@ constexpr std::string_view json_header = "Content-Type: application/json\r\n";
 
 }  // namespace
 
-std::string choice_body(const choice_names& names) {
-  return util::dump({{"language", names.language}, {"stats", names.stats}, {"sponsor", names.sponsor}});
+util::json choice_body(const choice_names& names) {
+  return {{"language", names.language}, {"stats", names.stats}, {"sponsor", names.sponsor}};
 }
 
-bool viewer_session::open(const std::vector<std::string>& urls) {
-  origins_.clear();
-  for (const std::string& url : urls) {
-    http::url_parts parts = http::split_url(url);
+bool viewer_session::open(const std::vector<std::string>& urls, const std::vector<std::string>& sites) {
+  routes_ = {};
+  for (std::size_t index = 0; index < urls.size(); ++index) {
+    http::url_parts parts = http::split_url(urls[index]);
     if (parts.origin.empty()) {
       return false;
     }
-    origins_.push_back(std::move(parts.origin));
+    routes_.add(std::move(parts.origin), index < sites.size() ? sites[index] : "");
     path_ = std::move(parts.target);
   }
-  origin_ = origins_.empty() ? "" : origins_.front();
-  return !origins_.empty();
+  return !urls.empty();
 }
 
-void viewer_session::fail_over() {
-  const auto advance = [this] {
-    url_index_ = static_cast<std::uint32_t>((url_index_ + 1) % origins_.size());
-  };
-  if (origin_ == origins_.front()) {
-    url_index_ = 0;  // it has been sent home since it last failed over
-  }
-  advance();
-  if (origins_[url_index_] == origin_) {
-    advance();
-  }
-  origin_ = origins_[url_index_];
+void viewer_session::number_attempts() {
+  sender_ = util::random_u64() | 1U;
 }
 
 void viewer_session::keep_receipt(segment_number number, std::string_view text, std::string_view sponsor) {
@@ -116,9 +105,9 @@ void viewer_session::post_acks() {
   };
   persist({.verb = "POST",
            .route = "/acks",
-           .body = util::dump({{"receipts", receipts_to_send()}}),
+           .body = {{"receipts", receipts_to_send()}},
            .accept = accept,
-           .origin = origin_});
+           .origin = origin()});
 }
 
 void viewer_session::repeat_ack(segment_number number) {
@@ -159,38 +148,50 @@ void viewer_session::change_preferences(const choice_names& names, bool through_
            .route = "/preferences",
            .body = choice_body(names),
            .accept = accept,
-           .origin = through_another_site ? another_site() : origin_});
+           .origin = through_another_site ? another_site() : origin()});
 }
 
 void viewer_session::persist(const write& request) {
-  const std::string target = path_ + std::string(request.route);
+  // An emulated round trip comes before the request, so no change is confirmed earlier than its viewer hears.
+  if (const millis round_trip_ms = observer_.round_trip_ms(request.origin); round_trip_ms > 0) {
+    group_.loop().after(round_trip_ms, [this, request] { send(request); });
+  } else {
+    send(request);
+  }
+}
+
+void viewer_session::send(const write& request) {
   const auto answered = [this, again = request](const http::client_response& answer) mutable {
     if (answer.status == 200 && again.accept(answer.body, again.failures > 0)) {
       return;
     }
+    if (is_final_refusal(answer.status)) {
+      observer_.write_refused(answer.status, answer.body);
+      return;
+    }
     const std::string location = http::split_url(answer.header("Location")).origin;
-    again.origin = location.empty() ? after(again.origin) : location;
-    const auto urls = static_cast<unsigned>(origins_.size());
+    again.origin = location.empty() ? routes_.after(again.origin) : location;
+    const auto urls = static_cast<unsigned>(routes_.count());
     const millis delay_ms = ++again.failures % urls == 0 ? group_.backoff_ms(again.failures / urls) : 0;
     group_.loop().after(delay_ms, [this, again] { persist(again); });
   };
+  util::json body = request.body;
+  if (sender_ != 0 && request.verb == "PUT") {
+    body["sender"] = std::to_string(sender_);
+    body["attempt"] = ++attempts_;
+  }
   group_.side().send(request.origin,
                      {.verb = request.verb,
-                      .target = target,
+                      .target = path_ + std::string(request.route),
                       .headers = json_header,
-                      .body = request.body,
+                      .body = util::dump(body),
                       .timeout_ms = write_timeout_ms},
                      answered);
 }
 
-const std::string& viewer_session::after(const std::string& origin) const {
-  const auto found = std::ranges::find(origins_, origin);
-  return found == origins_.end() || found + 1 == origins_.end() ? origins_.front() : *(found + 1);
-}
-
 const std::string& viewer_session::another_site() {
-  const std::string& drawn = origins_[group_.below(origins_.size())];
-  return drawn == origin_ ? after(drawn) : drawn;
+  const std::string& drawn = routes_.origin(group_.below(routes_.count()));
+  return drawn == origin() ? routes_.after(drawn) : drawn;
 }
 
 }  // namespace touchline::player

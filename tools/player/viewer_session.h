@@ -8,28 +8,29 @@
 #include <vector>
 
 #include "model/types.h"
+#include "player/routes.h"
 #include "player/viewer_group.h"
 #include "player/viewer_observer.h"
+#include "util/json.h"
 
 namespace touchline::player {
 
 /// The body of a join or of a preference change.
-std::string choice_body(const choice_names& names);
+util::json choice_body(const choice_names& names);
 
 class viewer_session {
  public:
   viewer_session(viewer_group& group, viewer_observer& observer) : group_(group), observer_(observer) {}
 
-  /// The session's URLs, in the order to try. False if there is none, or one is not a URL.
-  bool open(const std::vector<std::string>& urls);
+  /// The session's URLs, in the order to try, and their sites if known. False if there is no URL, or a bad one.
+  bool open(const std::vector<std::string>& urls, const std::vector<std::string>& sites = {});
   void set_path(std::string path) { path_ = std::move(path); }
   [[nodiscard]] const std::string& path() const { return path_; }
   /// The node that the viewer is at.
-  [[nodiscard]] const std::string& origin() const { return origin_; }
-  [[nodiscard]] std::size_t url_count() const { return origins_.size(); }
-  void move_to(std::string origin) { origin_ = std::move(origin); }
-  /// Goes to the next URL.
-  void fail_over();
+  [[nodiscard]] const std::string& origin() const { return routes_.current(); }
+  routes& urls() { return routes_; }
+  /// Numbers each attempt at a preference change, so that one that was held up cannot replace a later one.
+  void number_attempts();
 
   void keep_receipt(segment_number number, std::string_view text, std::string_view sponsor);
   /// Appends `&ack=R1,R2`, if there is anything to acknowledge.
@@ -57,7 +58,7 @@ class viewer_session {
   struct write {
     std::string_view verb;
     std::string_view route;
-    std::string body;
+    util::json body;
     /// Says whether the body of a 200 was understood.
     std::function<bool(std::string_view body, bool retried)> accept;
     std::string origin;
@@ -68,16 +69,16 @@ class viewer_session {
   void confirm(segment_number number);
   bool confirm_posted(std::string_view body);
   void persist(const write& request);
-  [[nodiscard]] const std::string& after(const std::string& origin) const;
+  void send(const write& request);
   const std::string& another_site();
 
   viewer_group& group_;
   viewer_observer& observer_;
-  std::vector<std::string> origins_;
+  routes routes_;
   std::string path_;
-  std::string origin_;
   std::vector<receipt> receipts_;
-  std::uint32_t url_index_ = 0;
+  std::uint64_t sender_ = 0;  // 0 if attempts are not numbered
+  std::uint32_t attempts_ = 0;
   segment_number acknowledged_end_ = 0;
   bool posting_ = false;
 };

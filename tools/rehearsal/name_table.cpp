@@ -24,11 +24,15 @@ std::optional<std::uint32_t> place_in(const auto& places, std::string_view name)
   return found == places.end() ? std::nullopt : std::optional(found->second);
 }
 
+double distance(const ctl::site_record& from, const ctl::site_record& to) {
+  return std::hypot(to.x - from.x, to.y - from.y);
+}
+
 std::vector<site_id> nearest_first(const std::vector<ctl::site_record>& sites, site_id from) {
   std::vector<site_id> order(sites.size());
   std::iota(order.begin(), order.end(), 0);
   std::ranges::sort(order, {}, [&](site_id to) {
-    return std::pair(to == from ? -1 : std::hypot(sites[to].x - sites[from].x, sites[to].y - sites[from].y),
+    return std::pair(to == from ? -1 : distance(sites[from], sites[to]),
                      to);
   });
   return order;
@@ -70,6 +74,10 @@ void name_table::list_nodes() {
       edges_.push_back(node);
     }
   }
+}
+
+double name_table::distance_ms(site_id from, site_id to) const {
+  return distance(file_.sites.at(from), file_.sites.at(to));
 }
 
 node_index name_table::node_at(std::string_view origin) const {

@@ -34,6 +34,9 @@ class name_table {
   /// Every site, nearest first, starting with this one.
   [[nodiscard]] const std::vector<site_id>& by_nearness(site_id site) const { return nearness_.at(site); }
 
+  /// The round trip between two sites.
+  [[nodiscard]] double distance_ms(site_id from, site_id to) const;
+
   /// unknown_node if no node of the file has this URL.
   [[nodiscard]] node_index node_at(std::string_view origin) const;
   [[nodiscard]] const std::string& url(node_index node) const { return file_.nodes.at(node).url; }

@@ -12,6 +12,7 @@
 #include <deque>
 
 #include "ctl/child_process.h"
+#include "local/link_limits.h"
 #include "local/private_network.h"
 #include "rehearsal/coordinator/coordinator.h"
 #include "rehearsal/scenario/audience.h"
@@ -30,7 +31,7 @@ void say(const std::string& line) {
 }
 
 std::size_t peak_audience(const scenario& play) {
-  std::size_t viewers = audience(play).seats();
+  std::size_t viewers = audience(play).seats() + play.other_matches * audience(match_of(play, 1)).seats();
   for (const happening& each : play.happenings) {
     viewers += static_cast<std::size_t>(each.viewers);
   }
@@ -87,6 +88,7 @@ class own_cluster {
         .emulate_distance = !options.no_distance,
         .steppable_clocks = std::ranges::count(play.happenings, action::clock, &happening::what) > 0,
         .cores = options.server_cores});
+limit_links(play.network.link_mbit_s);
     nodes_->wait_until_healthy(start_timeout_ms);
   }
 
@@ -104,32 +106,64 @@ class own_cluster {
   }
 
  private:
+  void limit_links(double mbit_s) {
+    std::vector<std::string> addresses;
+    for (const std::string& name : nodes().file().names(ctl::process_role::edge)) {
+      addresses.push_back(nodes().file().node(name).host);
+    }
+    if (const std::string problem = mbit_s > 0 ? local::limit_links(addresses, mbit_s) : ""; !problem.empty()) {
+      throw std::runtime_error("link_mbit_s cannot be applied here: " + problem);
+    }
+  }
+
   std::filesystem::path dir_;
   bool temporary_;
   std::optional<local::local_cluster> nodes_;
 };
 
-void prepare_for_partitions(const scenario& play) {
+void prepare_network(const scenario& play) {
   const auto partitions = [](const happening& each) {
     return each.what == action::isolate || each.what == action::cut;
   };
-  const std::string problem =
-      std::ranges::any_of(play.happenings, partitions) ? local::enter_private_network() : "";
+  const bool needed = play.network.link_mbit_s > 0 || std::ranges::any_of(play.happenings, partitions);
+  const std::string problem = needed ? local::enter_private_network() : "";
   if (!problem.empty()) {
-    throw std::runtime_error("isolate and cut cannot be applied here: " + problem);
+    throw std::runtime_error("isolate, cut and link_mbit_s cannot be applied here: " + problem);
   }
 }
 
-std::vector<std::string> conditions_of(const scenario& play, const run_options& options) {
+std::vector<std::string> conditions_of_running_cluster(const network_settings& network,
+                                                       const ctl::cluster_file& file) {
+  std::vector<std::string> conditions = {
+      "the cluster was already up: its capacity and the round trips between its nodes are its own, and etcd's "
+      "CPU and memory are not counted"};
+  if (network.link_mbit_s > 0) {
+    conditions.emplace_back("link_mbit_s was not applied: the cluster's links are its own");
+  }
+  if (const std::vector<std::string> urls = file.urls(ctl::process_role::edge);
+      !urls.empty() && urls.front().starts_with("https:") != network.https) {
+    conditions.emplace_back(network.https ? "https was not applied: the cluster serves plain HTTP"
+                                          : "the cluster serves HTTPS, so viewers used that");
+  }
+  return conditions;
+}
+
+std::vector<std::string> conditions_of(const scenario& play, const run_options& options,
+                                       const coordinator_options& plan) {
   std::vector<std::string> conditions;
   if (!options.cluster_file.empty()) {
-    conditions.emplace_back(
-        "the cluster was already up: its capacity and round trips are its own, and etcd's CPU and memory are "
-        "not counted");
+    conditions = conditions_of_running_cluster(play.network, plan.cluster);
   } else if (play.network.sites > 1) {
+    conditions.emplace_back(options.no_distance ? "there was no delay between sites"
+                                                : "no round trip was applied to the publisher");
+  }
+  if (play.network.viewer_rtt_ms > 0) {
     conditions.emplace_back(
-        options.no_distance ? "there was no delay between sites"
-                            : "round trips were applied between nodes, not to viewers or to the publisher");
+        "the load generator applied the viewers' round trips, to handshakes, requests and answers; TCP itself "
+        "did not see them");
+  }
+  if (options.released_player) {
+    conditions.emplace_back("live viewers followed the first release's rules, and did not hedge");
   }
   if (options.peer) {
     conditions.emplace_back(
@@ -141,6 +175,7 @@ std::vector<std::string> conditions_of(const scenario& play, const run_options& 
 util::json play_out(coordinator_options plan, const run_options& options,
                     const std::filesystem::path& cluster_file) {
   io::loop loop;
+  plan.tls = plan.cluster.ca_file.empty() ? nullptr : http::make_tls_client(plan.cluster.ca_file);
   const std::size_t to_start = plan.many_hosts ? 0 : plan.workers;
   coordinator conductor(loop, std::move(plan));
   std::deque<ctl::child_process> workers;
@@ -196,6 +231,7 @@ util::json run_rehearsal(run_options options) {
   coordinator_options plan{.scenario_text = util::read_file(options.scenario_file),
                            .many_hosts = !options.listen.empty(),
                            .peer = options.peer,
+.released_player = options.released_player,
                            .start_at_ms = options.start_at_ms,
                            .say = say};
   if (!options.cluster_file.empty()) {
@@ -204,16 +240,17 @@ util::json run_rehearsal(run_options options) {
   }
   const scenario play = resized(parse_scenario(plan.scenario_text, options.scenario_file), options.changes);
   plan.changes = options.changes;
-  plan.conditions = conditions_of(play, options);
+  plan.conditions = conditions_of(play, options, plan);
+  // Viewers of a cluster that is already up are across a real network, unless the scenario gives them a delay.
+  plan.site_distances = !options.no_distance && (options.cluster_file.empty() || play.network.viewer_rtt_ms > 0);
   plan.workers = plan.many_hosts ? options.workers : workers_here(play, options);
   plan.listen = plan.many_hosts ? options.listen : plan.listen;
-  plan.tls = plan.cluster.ca_file.empty() ? nullptr : http::make_tls_client(plan.cluster.ca_file);
   say(fmt::format("{}: up to {} viewers for {} s, from {} workers", util::dump(play.name),
                   peak_audience(play), play.duration_s, plan.workers));
   if (!options.cluster_file.empty()) {
     return play_out(std::move(plan), options, options.cluster_file);
   }
-  prepare_for_partitions(play);
+  prepare_network(play);
   own_cluster cluster(play, options);
   plan.cluster = cluster.nodes().file();
   plan.own_cluster = &cluster.nodes();

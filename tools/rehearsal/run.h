@@ -25,6 +25,7 @@ struct run_options {
   millis start_at_ms = 0;
   bool no_distance = false;
   bool peer = false;
+  bool released_player = false;
 };
 
 /// "0-3,8" is 0, 1, 2, 3 and 8. Nothing if it is not such a list.

@@ -5,7 +5,7 @@
 #include <stdexcept>
 
 #include "rehearsal/checker/latency_checker.h"
-#include "rehearsal/coordinator/totals_poller.h"
+#include "rehearsal/coordinator/match_run.h"
 #include "rehearsal/report/report.h"
 
 namespace touchline::rehearsal {
@@ -14,23 +14,6 @@ namespace {
 constexpr millis step_period_ms = 100;
 constexpr millis progress_period_ms = 4000;
 constexpr millis publisher_patience_ms = 30'000;
-/// Servers stamp `complete_as_of` by clocks that the coordinator does not measure.
-constexpr millis many_hosts_slack_ms = 250;
-
-wire::plan make_plan(const coordinator_options& options, const scenario& play) {
-  wire::plan plan;
-  plan.set_scenario_text(options.scenario_text);
-  plan.set_sites(play.network.sites);
-  plan.set_machines(play.network.machines_per_site);
-  plan.set_density(options.changes.density.value_or(1));
-  plan.set_duration_s(play.duration_s);
-  plan.set_cost(play.match.cost);
-  plan.set_seed(play.seed);
-  plan.set_match("rehearsal-" + util::to_hex(util::random_bytes(4)));
-  plan.set_peer(options.peer);
-  plan.set_measure_clocks(options.many_hosts);
-  return plan;
-}
 
 }  // namespace
 
@@ -41,27 +24,18 @@ class coordinator::state {
         options_(std::move(options)),
         play_(resized(parse_scenario(options_.scenario_text, "the scenario"), options_.changes)),
         names_(options_.cluster, publishing::generate_catalogue(play_.match)),
-        plan_(make_plan(options_, play_)),
-        hub_(owner, options_.listen, options_.workers, plan_, names_, results_),
+        server_(owner, options_.listen, names_.file().operator_token),
         http_(owner, {.tls = options_.tls}),
-        show_{owner,
-              play_,
-              names_,
-              plan_.match(),
-              hub_,
-              results_,
-              {.tls = options_.tls},
-              http_,
-              options_.own_cluster,
-              options_.say,
-              options_.conditions},
+        matches_(make_matches()),
+        hub_(matches_.front().workers),
+        results_(matches_.front().results),
+        show_(matches_.front().context),
         stage_(show_),
         meters_(show_),
-        auditor_(show_, options_.many_hosts ? many_hosts_slack_ms : 0),
         step_timer_(owner),
         progress_timer_(owner) {}
 
-  [[nodiscard]] std::uint16_t port() const { return hub_.port(); }
+  [[nodiscard]] std::uint16_t port() const { return server_.port(); }
 
   util::json run() {
     meters_.scrape();
@@ -71,9 +45,14 @@ class coordinator::state {
     if (hub_.facts().start_ms() == 0) {
       throw std::runtime_error(failure_);
     }
+    for (std::size_t index = 1; index < matches_.size(); ++index) {
+      wire::tally counted;
+      matches_[index].results.drain(counted);
+      results_.allow_more_notes();
+      results_.merge(counted);
+    }
     show_notes();
-    return make_report(
-        {show_, meters_, auditor_.audit(), stage_.history(), options_.workers, failure_.empty()});
+    return make_report({show_, meters_, matches_, stage_.history(), options_.workers, failure_.empty()});
   }
 
   void cut_short(const std::string& why) {
@@ -97,6 +76,14 @@ class coordinator::state {
     auditing
   };
 
+  std::deque<match_run> make_matches() {
+    std::deque<match_run> matches;
+    for (std::uint32_t index = 0; index <= play_.other_matches; ++index) {
+      matches.emplace_back(loop_, options_, play_, index, names_, server_, http_);
+    }
+    return matches;
+  }
+
   void fail(const std::string& why) {
     failure_ = why;
     if (hub_.facts().start_ms() != 0) {
@@ -119,36 +106,57 @@ class coordinator::state {
     } else if (phase_ == phase::playing && show_.seconds(loop_.wall_ms()) >= play_.duration_s) {
       wind_down();
     } else if (phase_ == phase::going_off_air && waited_ms > publisher_patience_ms) {
-      off_air("the origins did not take the last segments in 30 s");
+      cut_short("publishing failed: the origins did not take the last segments in 30 s");
+      await_last_answers();
     } else if (phase_ == phase::last_answers && waited_ms > promised_video_ms + step_period_ms) {
       send_everyone_home();
     } else if (phase_ == phase::emptying &&
-               hub_.workers_at(wire::done) + hub_.workers_lost() == options_.workers) {
+               std::ranges::all_of(matches_, &match_run::workers_finished)) {
       audit();
     }
   }
 
   void gather() {
+    const auto ready = [&](const match_run& match) {
+      return match.workers.workers_at(wire::ready) == options_.workers;
+    };
     if (!hub_.problem().empty() || hub_.workers_lost() > 0) {
       cut_short(hub_.problem().empty() ? "a worker went silent before the start" : hub_.problem());
-    } else if (hub_.workers_at(wire::ready) == options_.workers &&
-               loop_.wall_ms() >= options_.start_at_ms - lead_in_ms) {
+    } else if (std::ranges::all_of(matches_, ready) &&
+               loop_.wall_ms() >= options_.start_at_ms - lead_in_ms - publishing_delay_ms(0)) {
       enter(phase::lining_up);
-      feed_.emplace(show_, [this] { kick_off(); }, std::bind_front(&state::off_air, this));
+      for (std::size_t index = 0; index < matches_.size(); ++index) {
+        loop_.after(publishing_delay_ms(index), [this, &match = matches_[index]] {
+          match.feed.emplace(match.context, [this] { kick_off(); },
+                             [this, &match](const std::string& error) { off_air(match, error); });
+        });
+      }
     }
   }
 
+  /// The matches' phases are spread evenly over a period. The first starts last, since it sets second 0.
+  [[nodiscard]] millis publishing_delay_ms(std::size_t index) const {
+    const auto count = static_cast<millis>(matches_.size());
+    return (count - 1 - static_cast<millis>(index)) * segment_period_ms / count;
+  }
+
   void kick_off() {
+    const auto on_air = [](const match_run& match) { return match.workers.facts().segment_count() > 0; };
+    if (!std::ranges::all_of(matches_, on_air)) {
+      return;
+    }
     enter(phase::playing);
     wire::news news;
     news.set_start_ms(hub_.facts().segment(0)->published_ms() + lead_in_ms);
     show_.say(fmt::format("match {}: second 0 is at Unix ms {}", show_.match, news.start_ms()));
-    hub_.tell(std::move(news));
-    stage_.begin(*feed_);
+    server_.tell(news);
+    stage_.begin(matches_.front().feed.value());
     loop_.after(std::max<millis>(hub_.facts().start_ms() - loop_.wall_ms(), 0), [this] {
       meters_.begin();
-      if (!options_.peer) {
-        auditor_.begin();
+      for (match_run& match : matches_) {
+        if (!options_.peer) {
+          match.totals.begin();
+        }
       }
     });
   }
@@ -157,20 +165,29 @@ class coordinator::state {
     enter(phase::going_off_air);
     stage_.end();
     meters_.end();
-    feed_->publisher().finish();
+    for (match_run& match : matches_) {
+      match.feed.value().publisher().finish();
+    }
   }
 
-  void off_air(const std::string& error) {
+  void off_air(match_run& match, const std::string& error) {
     if (phase_ > phase::going_off_air) {
       return;
     }
+    match.off_air = true;
     if (!error.empty()) {
       cut_short("publishing failed: " + error);
     }
+    if (std::ranges::all_of(matches_, &match_run::off_air)) {
+      await_last_answers();
+    }
+  }
+
+  void await_last_answers() {
     enter(phase::last_answers);
     wire::news news;
     news.set_off_air(true);
-    hub_.tell(std::move(news));
+    server_.tell(news);
   }
 
   void send_everyone_home() {
@@ -178,22 +195,24 @@ class coordinator::state {
     meters_.scrape();
     wire::news news;
     news.set_finish(true);
-    hub_.tell(std::move(news));
+    server_.tell(news);
   }
 
   void audit() {
     enter(phase::auditing);
-    results_.allow_more_notes();
     if (hub_.workers_lost() > 0) {
       fail(fmt::format("{} workers went silent, so their last records are missing", hub_.workers_lost()));
     } else if (results_.total(count::answers) == 0 && audience(play_).seats() > 0) {
       fail("no viewer got a segment");
     }
     note_generator_lag();
-    if (options_.peer) {
-      end_match();
-    } else {
-      auditor_.conclude([this] { end_match(); });
+    for (match_run& match : matches_) {
+      match.results.allow_more_notes();
+      if (options_.peer) {
+        end_match(match);
+      } else {
+        match.totals.conclude([this, &match] { end_match(match); });
+      }
     }
   }
 
@@ -208,14 +227,12 @@ class coordinator::state {
     }
   }
 
-  void end_match() {
-    const std::vector<node_index>& origins = names_.origins();
-    const auto healthy = std::ranges::find_if(origins, [&](node_index node) { return show_.healthy(node); });
-    const std::string target = fmt::format("/v1/matches/{}/end", show_.match);
-    const std::string header = fmt::format("Authorization: Bearer {}\r\n", names_.file().publisher_token);
-    http_.send(names_.url(healthy == origins.end() ? origins.front() : *healthy),
-               {.verb = "POST", .target = target, .headers = header},
-               [this](const http::client_response&) { loop_.stop(); });
+  void end_match(match_run& match) {
+    match.end([this] {
+      if (++matches_ended_ == matches_.size()) {
+        loop_.stop();
+      }
+    });
   }
 
   void show_progress() {
@@ -238,11 +255,11 @@ class coordinator::state {
       const std::optional<millis> wait_ms = waits.quantile(share);
       return wait_ms ? std::to_string(*wait_ms) : "-";
     };
-    const totals_reading* totals = auditor_.audit().latest();
+    const totals_reading* totals = matches_.front().totals.audit().latest();
     return fmt::format(
         "{:6.1f} s {:8} viewers  wait p50 {:>4} p99 {:>4} max {:>4} ms  plain {}  refused {}  moved {}  "
         "counted {}  violations {}",
-        show_.seconds(loop_.wall_ms()), hub_.audience().viewers, shown(0.5), shown(0.99), shown(1),
+        show_.seconds(loop_.wall_ms()), server_.audience().viewers, shown(0.5), shown(0.99), shown(1),
         results_.total(count::plain), results_.total(count::joins_refused), results_.total(count::moves),
         totals == nullptr ? 0 : totals->total, results_.violations());
   }
@@ -266,21 +283,22 @@ class coordinator::state {
   coordinator_options options_;
   scenario play_;
   name_table names_;
-  wire::plan plan_;
-  counters results_;
-  worker_registry hub_;
+  worker_server server_;
   http::http_client http_;
-  coordinator_context show_;
+  std::deque<match_run> matches_;
+  // Of the first match, which has the happenings and sets the clock.
+  worker_registry& hub_;
+  counters& results_;
+  coordinator_context& show_;
   fault_scheduler stage_;
   resource_sampler meters_;
-  totals_poller auditor_;
-  std::optional<match_publisher> feed_;
   util::timer step_timer_;
   util::timer progress_timer_;
   phase phase_ = phase::gathering;
   millis entered_ms_ = 0;
   millis notes_allowed_ms_ = 0;
   std::size_t notes_shown_ = 0;
+  std::size_t matches_ended_ = 0;
   std::string failure_;
 };
 

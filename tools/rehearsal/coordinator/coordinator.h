@@ -23,6 +23,8 @@ struct coordinator_options {
   std::size_t workers = 1;
   bool many_hosts = false;  // so clocks must be measured
   bool peer = false;
+  bool site_distances = false;  // are added to the round trips of viewers
+  bool released_player = false;
   millis start_at_ms = 0;  // Unix time of second 0; 0 for as soon as it can
   std::shared_ptr<io::tls_client> tls;
   std::vector<std::string> conditions;

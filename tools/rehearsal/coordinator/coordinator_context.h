@@ -1,4 +1,4 @@
-// What the parts of a rehearsal's coordinator share. All of it outlives them.
+// What the parts of a rehearsal's coordinator share, for one match. All of it outlives them.
 #pragma once
 
 #include <functional>
@@ -6,7 +6,7 @@
 #include <vector>
 
 #include "http/http_client.h"
-#include "rehearsal/coordinator/worker_registry.h"
+#include "rehearsal/coordinator/worker_server.h"
 #include "rehearsal/scenario/scenario.h"
 
 namespace touchline::local {
@@ -20,7 +20,8 @@ struct coordinator_context {
   const scenario& play;
   const name_table& names;
   std::string match;
-  worker_registry& workers;
+  worker_registry& workers;  // of this match
+  worker_server& all_workers;
   counters& results;
   http::http_client_options connections;
   http::http_client& http;

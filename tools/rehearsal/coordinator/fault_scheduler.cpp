@@ -87,7 +87,7 @@ victims& fault_scheduler::aim_at(std::uint32_t index, std::optional<std::size_t>
   std::optional<victims>& hit = progress_[index].hit;
   if (!hit) {
     hit = targets_.choose(show_.play.happenings[index], rng(show_.play.seed).fork(target_stream).fork(index),
-                          show_.workers.audience().by_node, leader);
+                          show_.all_workers.audience().by_node, leader);
   }
   return *hit;
 }
@@ -159,7 +159,7 @@ void fault_scheduler::tell_fault(std::uint32_t index) {
                               2 * origins_left <= std::ssize(origins));
   wire::news news;
   *news.mutable_fault() = state.told;
-  show_.workers.tell(std::move(news));
+  show_.all_workers.tell(news);
 }
 
 void fault_scheduler::start(std::uint32_t index) {
@@ -232,7 +232,7 @@ void fault_scheduler::undo(std::uint32_t index) {
     state.told.set_until_ms(show_.loop.wall_ms() + (from_outside(each) ? to_ms(notice_s) : 0));
     wire::news news;
     *news.mutable_fault() = state.told;
-    show_.workers.tell(std::move(news));
+    show_.all_workers.tell(news);
   }
 }
 

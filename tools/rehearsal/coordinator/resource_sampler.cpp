@@ -43,10 +43,18 @@ void resource_sampler::scrape() {
 
 void resource_sampler::take_metrics(node_index node, std::string_view text) {
   composites_.take(node, read_metric(text, "touchline_composites_total"));
+  if (const auto admitted = read_metric(text, "touchline_capacity")) {
+    capacities_[node] = static_cast<std::uint32_t>(*admitted);
+  }
   if (show_.own_cluster == nullptr && timer_.pending()) {
     cpu_s_.take(node, read_metric(text, "process_cpu_seconds_total"));
     rss_mib_[node] = read_metric(text, "process_resident_memory_bytes").value_or(0) / (1 << 20);
   }
+}
+
+std::uint32_t resource_sampler::capacity(node_index node) const {
+  const auto found = capacities_.find(node);
+  return found == capacities_.end() ? show_.play.network.capacity : found->second;
 }
 
 void resource_sampler::read_own_cluster() {
@@ -82,22 +90,23 @@ void resource_sampler::take_moment() {
     peak_rss_mib_ = rss_mib;
   }
 
-  audience_now now = show_.workers.audience();
+  audience_now now = show_.all_workers.audience();
   moment& taken = moments_.emplace_back(
       moment{.viewers = now.viewers,
              .by_site = std::move(now.by_site),
              .fullest_machine = std::ranges::max(now.by_node),
              .server_cpu_s = cpu_s_.sum,
              .generator_cpu_s = now.cpu_s + static_cast<double>(std::clock()) / CLOCKS_PER_SEC});
-  const std::uint32_t capacity = show_.play.network.capacity;
   for (site_id site = 0; site < show_.names.site_count(); ++site) {
-    double free_seats = 0;
+    double places = 0;
+    double free_places = 0;
     for (const node_index node : show_.names.machines(site)) {
-      taken.machines_over_capacity += now.by_node[node] > capacity ? 1 : 0;
-      free_seats += show_.healthy(node) ? capacity - std::min(capacity, now.by_node[node]) : 0;
+      const std::uint32_t admitted = capacity(node);
+      taken.machines_over_capacity += now.by_node[node] > admitted ? 1 : 0;
+      places += admitted;
+      free_places += show_.healthy(node) ? admitted - std::min(admitted, now.by_node[node]) : 0;
     }
-    taken.most_room = std::max(
-        taken.most_room, free_seats / capacity / static_cast<double>(show_.names.machines(site).size()));
+    taken.most_room = std::max(taken.most_room, free_places / std::max(places, 1.0));
   }
 }
 

@@ -36,6 +36,8 @@ class resource_sampler {
   void end();
 
   [[nodiscard]] const std::vector<moment>& moments() const { return moments_; }
+  /// Viewers that this edge says it admits, or the scenario's figure if it has not said.
+  [[nodiscard]] std::uint32_t capacity(node_index node) const;
   [[nodiscard]] std::optional<double> composites() const { return composites_.sum; }
   [[nodiscard]] std::optional<double> server_cpu_s() const { return cpu_s_.sum; }
   [[nodiscard]] std::optional<double> server_rss_mib() const { return peak_rss_mib_; }
@@ -57,6 +59,7 @@ class resource_sampler {
   std::vector<moment> moments_;
   growth composites_;
   growth cpu_s_;
+  std::map<node_index, std::uint32_t> capacities_;
   std::map<node_index, double> rss_mib_;
   std::optional<double> peak_rss_mib_;
 };

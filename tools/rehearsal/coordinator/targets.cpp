@@ -58,6 +58,8 @@ victims targets::choose(const happening& what, rng own, const std::vector<std::u
       return machines(one_of(running_among(names_.edges()), own));
     case aim::busiest_machine:
       return machines(busiest(running_among(names_.edges()), 1));
+    case aim::all_sites:
+      return {.label = "every site", .nodes = running_among(names_.edges())};
     case aim::random_origin:
       return origin_machines(one_of(running_among(names_.origins()), own));
     case aim::leader_origin:

@@ -6,49 +6,26 @@
 
 namespace touchline::rehearsal {
 
-worker_registry::worker_registry(io::loop& owner, const std::string& listen, std::size_t workers,
+worker_registry::worker_registry(io::loop& owner, std::size_t workers,
                                  wire::plan plan, const name_table& names, counters& results)
     : loop_(owner),
       expected_(workers),
       plan_(std::move(plan)),
       names_(names),
       results_(results),
-      incoming_(names.file().operator_token, message_cipher::direction::to_coordinator),
-      outgoing_(names.file().operator_token, message_cipher::direction::to_worker),
-      overlays_(names, results),
-      server_(owner, {.listen = listen, .max_body_bytes = std::size_t{32} << 20},
-              [this](const http::request& request, http::response_handle asker) { serve(request, asker); }) {}
+      overlays_(names, results) {}
 
 void worker_registry::tell(wire::news news) {
   facts_.learn(news);
   news_.push_back(std::move(news));
 }
 
-void worker_registry::serve(const http::request& request, http::response_handle asker) {
-  const std::optional<std::string> opened = incoming_.open(request.body);
-  wire::report report;
-  if (request.path != exchange_path || !opened || !report.ParseFromString(*opened)) {
-    asker.problem(401,
-                  "This port is for a rehearsal's workers. Start them with the coordinator's cluster file.");
-    return;
-  }
-  wire::reply reply;
-  reply.set_worker(report.worker());
-  reply.set_serial(report.serial());
-  reply.set_now_ms(loop_.wall_ms());
-  if (report.version() != wire_version) {
-    reply.set_refusal("the coordinator is another release of touchline; use the same one everywhere");
-  } else if (!members_.contains(report.worker()) && (members_.size() == expected_ || report.serial() > 1)) {
+void worker_registry::answer(wire::report& report, wire::reply& reply) {
+  if (!members_.contains(report.worker()) && (members_.size() == expected_ || report.serial() > 1)) {
     reply.set_refusal(
         fmt::format("this worker is not one of the coordinator's {}; check --workers", expected_));
-  } else {
-    answer(report, reply);
+    return;
   }
-  asker.respond(
-      {.content_type = "application/octet-stream", .body = outgoing_.seal(reply.SerializeAsString())});
-}
-
-void worker_registry::answer(wire::report& report, wire::reply& reply) {
   const auto [entry, added] = members_.try_emplace(report.worker());
   member& from = entry->second;
   from.heard_ms = loop_.now_ms();

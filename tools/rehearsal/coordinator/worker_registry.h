@@ -1,15 +1,14 @@
-// The coordinator's end of the workers' line: splits the audience among them, passes on the news, and adds up
-// what they send. A report that is repeated counts once.
+// The workers of one match: splits its audience among them, passes on the news, and adds up what they send.
+// A report that is repeated counts once.
 #pragma once
 
 #include <map>
 #include <string>
 #include <vector>
 
-#include "http/http_server.h"
+#include "io/loop.h"
 #include "rehearsal/checker/match_facts.h"
 #include "rehearsal/checker/overlay_register.h"
-#include "rehearsal/coordinator/message_cipher.h"
 
 namespace touchline::rehearsal {
 
@@ -26,14 +25,15 @@ struct audience_now {
 class worker_registry {
  public:
   /// `plan` lacks what differs by worker.
-  worker_registry(io::loop& owner, const std::string& listen, std::size_t workers, wire::plan plan,
+  worker_registry(io::loop& owner, std::size_t workers, wire::plan plan,
                   const name_table& names, counters& results);
 
-  [[nodiscard]] std::uint16_t port() const { return server_.port(); }
+  void answer(wire::report& report, wire::reply& reply);
   void tell(wire::news news);
   /// All that has been told.
   [[nodiscard]] const match_facts& facts() const { return facts_; }
 
+  [[nodiscard]] std::size_t expected() const { return expected_; }
   [[nodiscard]] std::size_t workers_at(wire::stage stage) const;
   /// Those that have been silent for too long, and were not done.
   [[nodiscard]] std::size_t workers_lost() const;
@@ -50,8 +50,6 @@ class worker_registry {
     millis heard_ms = 0;
   };
 
-  void serve(const http::request& request, http::response_handle asker);
-  void answer(wire::report& report, wire::reply& reply);
   void add_up(wire::report& report, wire::reply& reply);
   void share_out();
 
@@ -60,15 +58,12 @@ class worker_registry {
   wire::plan plan_;
   const name_table& names_;
   counters& results_;
-  message_cipher incoming_;
-  message_cipher outgoing_;
   overlay_register overlays_;
   match_facts facts_;
   std::vector<wire::news> news_;
   std::map<std::uint64_t, member> members_;
   std::vector<wire::session_record> sessions_;
   std::string problem_;
-  http::http_server server_;
 };
 
 }  // namespace touchline::rehearsal

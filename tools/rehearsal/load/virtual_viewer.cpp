@@ -2,7 +2,22 @@
 
 #include <fmt/format.h>
 
+#include <cmath>
+
 namespace touchline::rehearsal {
+namespace {
+
+/// A join that has no 201 by then counts as refused, whatever the reason.
+constexpr millis join_deadline_ms = 1000;
+
+player::player_kind kind_of(manner habit, bool released) {
+  if (habit == manner::stock) {
+    return player::player_kind::stock;
+  }
+  return released ? player::player_kind::released : player::player_kind::live;
+}
+
+}  // namespace
 
 manner virtual_viewer::draw_manner(const viewer_context& shared, rng own) {
   const manner drawn = shared.people.draw_manner(own);
@@ -19,7 +34,8 @@ virtual_viewer::virtual_viewer(viewer_context& shared, site_id nearest, rng own)
       dice_(own),
       record_{.nearest_site = nearest, .habit = draw_manner(shared, own)},
       viewer_(shared.group, *this,
-              record_.habit == manner::stock ? player::player_kind::stock : player::player_kind::live),
+              kind_of(record_.habit, shared.released_player)),
+join_timer_(shared.group.loop()),
       change_timer_(shared.group.loop()),
       stall_timer_(shared.group.loop()) {}
 
@@ -47,6 +63,7 @@ void virtual_viewer::leave() {
 }
 
 void virtual_viewer::leave(bool goodbye) {
+  join_timer_.stop();
   change_timer_.stop();
   stall_timer_.stop();
   wanted_.reset();
@@ -142,9 +159,6 @@ std::string virtual_viewer::peer_path(combination choice) const {
 }
 
 std::string virtual_viewer::door(unsigned attempt) {
-  if (std::exchange(refused_, false)) {
-    record_.join_sent_ms = ground_.time.now_ms();
-  }
   // As with DNS failover: two tries at the nearest site, and then the next nearest ones.
   constexpr std::array<std::size_t, 5> nearness = {0, 0, 1, 2, 3};
   const std::vector<site_id>& sites = ground_.names.by_nearness(record_.nearest_site);
@@ -153,7 +167,24 @@ std::string virtual_viewer::door(unsigned attempt) {
   return ground_.names.url(machines[(dice_.fork(doors).below(machines.size()) + attempt) % machines.size()]);
 }
 
+millis virtual_viewer::round_trip_ms(std::string_view origin) {
+  const std::optional<site_id> site =
+      ground_.site_distances ? ground_.names.site_of(ground_.names.node_at(origin)) : std::nullopt;
+  return std::lround(ground_.play.network.viewer_rtt_ms +
+                     (site ? ground_.names.distance_ms(record_.nearest_site, *site) : 0));
+}
+
+void virtual_viewer::join_began() {
+  if (!join_timer_.pending()) {
+    record_.join_sent_ms = ground_.time.now_ms();
+    join_timer_.once(join_deadline_ms, [this] {
+      ground_.results.add(count::joins_refused, ground_.facts.second(record_.join_sent_ms));
+    });
+  }
+}
+
 void virtual_viewer::joined(std::string_view session, std::string_view origin, segment_number next) {
+  join_timer_.stop();
   present_ = true;
   ++ground_.watching;
   record_.session = session;
@@ -166,11 +197,8 @@ void virtual_viewer::joined(std::string_view session, std::string_view origin, s
 }
 
 void virtual_viewer::join_failed(int status, std::string_view detail) {
-  if (status == 503) {
-    ground_.results.add(count::joins_refused, ground_.facts.second(ground_.time.now_ms()));
-    refused_ = true;
-  } else if (status != 0) {
-    complain(topic::error, {}, fmt::format("a join got {}: {}", status, detail));
+  if (status != 0 && status != 503) {
+complain(topic::error, {}, fmt::format("a join got {}: {}", status, detail));
   }
 }
 
@@ -254,6 +282,10 @@ void virtual_viewer::confirmed(segment_number /*number*/) {
 void virtual_viewer::confirmed_unasked(segment_number number) {
   complain(topic::impressions, viewer_.session().origin(),
            fmt::format("segment {} was confirmed, but never acknowledged", number));
+}
+
+void virtual_viewer::write_refused(int status, std::string_view detail) {
+  complain(topic::error, viewer_.session().origin(), fmt::format("a write got {}: {}", status, detail));
 }
 
 void virtual_viewer::complain(topic about, std::string_view origin, std::string_view what) {

@@ -24,6 +24,8 @@ struct viewer_context {
   response_checker& referee;
   counters& results;
   bool peer = false;
+  bool site_distances = false;
+  bool released_player = false;
   std::uint32_t watching = 0;
   std::uint64_t unconfirmed = 0;  // acknowledgements
 };
@@ -56,6 +58,8 @@ class virtual_viewer final : private player::viewer_observer {
   enum stream : std::uint8_t { tastes, changes, stalls, doors, repeats, stay, farewell, devices, member_id };
 
   std::string door(unsigned attempt) override;
+  millis round_trip_ms(std::string_view origin) override;
+  void join_began() override;
   void joined(std::string_view session, std::string_view origin, segment_number next) override;
   void join_failed(int status, std::string_view detail) override;
   void delivered(const player::delivery& answer) override;
@@ -64,6 +68,10 @@ class virtual_viewer final : private player::viewer_observer {
   void acknowledged(segment_number number, std::string_view sponsor) override;
   void confirmed(segment_number number) override;
   void confirmed_unasked(segment_number number) override;
+  void write_refused(int status, std::string_view detail) override;
+  void connecting() override { ground_.results.add(count::connections); }
+  void hedged() override { ground_.results.add(count::hedges); }
+  void false_alarm() override { ground_.results.add(count::false_alarms); }
 
   static manner draw_manner(const viewer_context& shared, rng own);
   void plan_change(std::uint32_t nth);
@@ -77,12 +85,12 @@ class virtual_viewer final : private player::viewer_observer {
   rng dice_;
   viewer_record record_;
   player::viewer viewer_;
+  util::timer join_timer_;
   util::timer change_timer_;
   util::timer stall_timer_;
   absl::InlinedVector<run, 1> runs_;
   std::optional<combination> wanted_;  // a change that has not been sent yet
   segment_number listed_end_ = 0;
-  bool refused_ = false;  // the last attempt to join was, so the next starts the clock again
   bool changing_ = false;
   bool present_ = false;  // it has joined and not left
 };

@@ -14,17 +14,18 @@ constexpr millis patience_ms = 30'000;
 
 }  // namespace
 
-class worker::state {
+class worker::match_worker {
  public:
-  state(io::loop& owner, worker_options options, std::function<void(const std::string&)> done)
-      : loop_(owner),
-        options_(std::move(options)),
+  match_worker(worker& parent, std::uint32_t match_index, std::function<void(const std::string&)> done)
+      : parent_(parent),
+        loop_(parent.loop_),
+        options_(parent.options_),
         done_(std::move(done)),
         outgoing_(options_.cluster.operator_token, message_cipher::direction::to_coordinator),
         incoming_(options_.cluster.operator_token, message_cipher::direction::to_worker),
-        line_(owner, options_.coordinator),
-        timer_(owner),
-        give_up_ms_(owner.now_ms() + first_contact_patience_ms) {
+        line_(loop_, options_.coordinator),
+        timer_(loop_),
+        give_up_ms_(loop_.now_ms() + first_contact_patience_ms), match_index_(match_index) {
     timer_.once(0, [this] { report(); });
   }
 
@@ -33,6 +34,7 @@ class worker::state {
     wire::report next;
     next.set_version(wire_version);
     next.set_worker(id_);
+    next.set_match_index(match_index_);
     next.set_serial(++serial_);
     next.set_news_seen(news_seen_);
     if (!shift_) {
@@ -77,6 +79,9 @@ class worker::state {
     }
     if (!shift_ && reply.has_plan()) {
       shift_ = std::make_unique<worker_run>(loop_, options_, reply.plan(), coordinator_clock_);
+      while (parent_.matches_.size() <= reply.plan().other_matches()) {
+        parent_.start(static_cast<std::uint32_t>(parent_.matches_.size()));
+      }
     }
     if (shift_) {
       shift_->hear(reply);
@@ -85,8 +90,9 @@ class worker::state {
     timer_.once(report_period_ms, [this] { report(); });
   }
 
+  worker& parent_;
   io::loop& loop_;
-  worker_options options_;
+  const worker_options& options_;
   std::function<void(const std::string&)> done_;
   message_cipher outgoing_;
   message_cipher incoming_;
@@ -99,11 +105,22 @@ class worker::state {
   std::uint64_t serial_ = 0;
   std::uint32_t news_seen_ = 0;
   millis give_up_ms_;
+  std::uint32_t match_index_;
   bool last_report_ = false;
 };
 
 worker::worker(io::loop& owner, worker_options options, std::function<void(const std::string&)> done)
-    : state_(std::make_unique<state>(owner, std::move(options), std::move(done))) {}
+    : loop_(owner), options_(std::move(options)), done_(std::move(done)) {
+  start(0);
+}
+
+void worker::start(std::uint32_t match_index) {
+  matches_.push_back(std::make_unique<match_worker>(*this, match_index, [this](const std::string& error) {
+    if ((++finished_ == matches_.size() || !error.empty()) && done_) {
+      std::exchange(done_, nullptr)(error);
+    }
+  }));
+}
 
 worker::~worker() = default;
 

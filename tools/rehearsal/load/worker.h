@@ -1,4 +1,4 @@
-// One process's share of a rehearsal's audience. It asks the coordinator for news four times a second, and
+// One process's share of a rehearsal's audience. For each match it polls the coordinator four times a second, and
 // hands over what it has counted with each request. It connects only to the coordinator and to the cluster in
 // its own cluster file, and all that it can be told is in wire.proto.
 #pragma once
@@ -28,8 +28,15 @@ class worker {
   ~worker();
 
  private:
-  class state;
-  std::unique_ptr<state> state_;
+  class match_worker;
+
+  void start(std::uint32_t match_index);
+
+  io::loop& loop_;
+  worker_options options_;
+  std::function<void(const std::string& error)> done_;
+  std::vector<std::unique_ptr<match_worker>> matches_;
+  std::size_t finished_ = 0;
 };
 
 }  // namespace touchline::rehearsal

@@ -57,6 +57,9 @@ enum class count : std::uint8_t {
   acknowledged,     // by sponsor
   acknowledged_at,  // by tick
   confirmed_at,     // by tick
+  connections,      // that viewers opened for segments and joins
+  hedges,           // requests to a fallback while the first was still open
+  false_alarms,     // hedged requests that the viewer's own machine answered after all
   proofs_checked,
   kinds,
 };

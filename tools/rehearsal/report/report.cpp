@@ -58,6 +58,29 @@ json series(std::size_t length, Each value_at) {
   return values;
 }
 
+template <class Each>
+std::uint64_t sum_over_matches(const evidence& from, Each value_of) {
+  std::uint64_t sum = 0;
+  for (const match_run& match : from.matches) {
+    sum += value_of(match);
+  }
+  return sum;
+}
+
+json capacity(const evidence& from) {
+  std::uint32_t largest_machine = 0;
+  std::uint64_t largest_site = 0;
+  for (site_id site = 0; site < from.show.names.site_count(); ++site) {
+    std::uint64_t of_site = 0;
+    for (const node_index node : from.show.names.machines(site)) {
+      largest_machine = std::max(largest_machine, from.sampled.capacity(node));
+      of_site += from.sampled.capacity(node);
+    }
+    largest_site = std::max(largest_site, of_site);
+  }
+  return {{"machine", largest_machine}, {"site", largest_site}};
+}
+
 json by_second(const evidence& from) {
   const std::vector<moment>& moments = from.sampled.moments();
   const counters& results = from.show.results;
@@ -154,13 +177,14 @@ json generator(const evidence& from) {
   const std::vector<moment>& moments = from.sampled.moments();
   const audience_now last = from.show.workers.audience();
   const std::uint64_t checked = from.show.results.total(count::proofs_checked);
-  return {{"workers", from.workers},
+  const std::uint64_t overlays = sum_over_matches(from, [](const match_run& match) { return match.workers.overlays().overlays(); });
+return {{"workers", from.workers},
           {"cpu_s",
            rounded(moments.empty() ? 0 : moments.back().generator_cpu_s - moments.front().generator_cpu_s)},
           {"loop_lag_ms", percentiles(from.show.results.total(timing::loop_lag))},
-          {"distinct_overlays", from.show.workers.overlays().overlays()},
+          {"distinct_overlays", overlays},
           {"proofs_checked", checked},
-          {"proofs_checked_share", rounded(share(checked, from.show.workers.overlays().overlays()))},
+          {"proofs_checked_share", rounded(share(checked, overlays))},
           {"wait_clock_error_ms", last.server_clock_error_ms},
           {"from_publish_clock_error_ms", last.clock_error_ms}};
 }
@@ -191,12 +215,20 @@ json other_answers(const counters& results) {
 }
 
 json impressions(const evidence& from) {
-  const totals_reading* last = from.audit.latest();
+  std::optional<std::uint64_t> counted = 0;
+  millis lag_max_ms = 0;
+  std::size_t sessions_checked = 0;
+  for (const match_run& match : from.matches) {
+    const impression_audit& audit = match.totals.audit();
+    counted = counted && audit.latest() != nullptr ? std::optional(*counted + audit.latest()->total) : std::nullopt;
+    lag_max_ms = std::max(lag_max_ms, audit.lag_max_ms());
+    sessions_checked += audit.sessions_checked();
+  }
   return {{"acknowledged", from.show.results.total(count::acknowledged)},
           {"confirmed", from.show.results.total(count::confirmed_at)},
-          {"counted", last == nullptr ? json(nullptr) : json(last->total)},
-          {"lag_max_s", static_cast<double>(from.audit.lag_max_ms()) / 1000},
-          {"sessions_checked", from.audit.sessions_checked()}};
+          {"counted", or_null(counted)},
+          {"lag_max_s", static_cast<double>(lag_max_ms) / 1000},
+          {"sessions_checked", sessions_checked}};
 }
 
 }  // namespace
@@ -215,7 +247,7 @@ json make_report(const evidence& from) {
   const std::vector<moment>& moments = from.sampled.moments();
   const auto timed = [&](timing what) { return percentiles(results.total(what)); };
   const std::uint64_t due = results.total(count::due);
-  const auto servings = static_cast<double>(from.show.workers.overlays().servings());
+  const auto servings = static_cast<double>(sum_over_matches(from, [](const match_run& match) { return match.workers.overlays().servings(); }));
   const std::optional<double> composites = from.sampled.composites();
   return {
       {"format", 1},
@@ -238,7 +270,8 @@ json make_report(const evidence& from) {
       {"joins_refused", results.total(count::joins_refused)},
       {"joins_refused_with_room", joins_refused_with_room(from)},
       {"peak_viewers", moments.empty() ? 0 : std::ranges::max(moments, {}, &moment::viewers).viewers},
-      {"impressions", impressions(from)},
+      {"capacity", capacity(from)},
+{"impressions", impressions(from)},
       {"composites_per_combination",
        rounded(composites && servings > 0 ? std::optional(*composites / servings) : std::nullopt)},
       {"server_cpu_s", rounded(from.sampled.server_cpu_s())},
@@ -249,6 +282,9 @@ json make_report(const evidence& from) {
       {"answers_without_preferences", results.total(count::unsure)},
       {"other_answers", other_answers(results)},
       {"moves", results.total(count::moves)},
+{"connections", results.total(count::connections)},
+{"hedges", results.total(count::hedges)},
+{"false_alarms", results.total(count::false_alarms)},
       {"video_wait_ms", timed(timing::video)},
       {"stock_wait_ms", timed(timing::stock)},
       {"slow_wait_ms", timed(timing::slow)},

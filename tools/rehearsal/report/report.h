@@ -1,10 +1,11 @@
 // A rehearsal's results, as JSON.
 #pragma once
 
+#include <deque>
 #include <string>
 
 #include "model/types.h"
-#include "rehearsal/checker/impression_audit.h"
+#include "rehearsal/coordinator/match_run.h"
 #include "rehearsal/coordinator/fault_scheduler.h"
 #include "rehearsal/coordinator/resource_sampler.h"
 #include "util/json.h"
@@ -12,9 +13,9 @@
 namespace touchline::rehearsal {
 
 struct evidence {
-  const coordinator_context& show;
+  const coordinator_context& show;  // the first match's, with the others' counts merged into it
   const resource_sampler& sampled;
-  const impression_audit& audit;
+  const std::deque<match_run>& matches;
   std::vector<happened> history;
   std::size_t workers = 0;
   bool complete = true;  // false if it was cut short, or a worker's records are missing

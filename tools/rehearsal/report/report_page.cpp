@@ -52,11 +52,8 @@ plot_line per_second(std::string name, const json& counts) {
 std::vector<plot> plots(const json& report) {
   const json& seconds = report["by_second"];
   const json& segments = report["by_segment"];
-  const json& network = report["scenario"]["network"];
-  const auto capacity = network["capacity"].get<double>();
-  plot sites{.title = "Viewers by site",
-             .limit = capacity * network["machines_per_site"].get<double>(),
-             .limit_name = "capacity"};
+  const json& capacity = report["capacity"];
+  plot sites{.title = "Viewers by site", .limit = capacity["site"].get<double>(), .limit_name = "capacity"};
   for (const auto& [name, viewers] : seconds["viewers_by_site"].items()) {
     sites.lines.push_back(each_second(name, viewers));
   }
@@ -71,8 +68,7 @@ std::vector<plot> plots(const json& report) {
        {per_second("segments", seconds["answers"]), per_second("plain", seconds["plain"]),
         per_second("joins", seconds["joins"]), per_second("joins refused", seconds["joins_refused"])}},
       {"Viewers at the fullest machine",
-       {each_second("viewers", seconds["fullest_machine"])},
-       capacity,
+       {each_second("viewers", seconds["fullest_machine"])}, capacity["machine"].get<double>(),
        "capacity"},
       {"Moves and failed requests a second",
        {each_second("moves", seconds["moves"]),
@@ -106,7 +102,7 @@ std::string tiles(const json& report) {
   };
   const json& counts = report["impressions"];
   wait("Headline wait", "worst_window_p99_ms", 300);
-  wait("Displaced, at worst", "displaced_max_ms", 1200);
+  wait("Displaced, at worst", "displaced_max_ms", 1000);
   tile("Peak viewers", util::dump(report["peak_viewers"]), true);
   tile("On time", fmt::format("{:.2f}%", 100 * report["on_time_share"].get<double>()),
        report["on_time_share"] >= 0.99);
@@ -137,10 +133,30 @@ std::string finding_in_words(const json& each) {
   return fmt::format("{}: {}", each["kind"].get<std::string>(), each["detail"].get<std::string>());
 }
 
+/// The promise that each kind of violation breaks.
+constexpr std::array<std::pair<std::string_view, std::string_view>, 6> promises = {{
+    {"events", "Promise 1: a segment shows only events stamped at or before its own time, in feed order"},
+    {"preferences", "Promise 2: a confirmed preference change is in every segment after 4 s"},
+    {"impressions", "Promise 3: an acknowledged impression is never lost or counted twice"},
+    {"delay", "Promise 4: video is never more than 2 s late"},
+    {"sequence", "Promise 5: no viewer sees a skipped or repeated segment number"},
+    {"bytes", "A segment is the published video, with the viewer's own boxes before it"},
+}};
+
+std::string broken_promises(const json& violations) {
+  std::string items;
+  for (const auto& [kind, promise] : promises) {
+    if (const auto times = violations[kind].get<std::uint64_t>(); times > 0) {
+      items += fmt::format("<li>{}. Violations of the kind <code>{}</code>: {}.</li>", promise, kind, times);
+    }
+  }
+  return items.empty() ? "" : fmt::format(R"(<ul id="broken" class="bad">{}</ul>)", items);
+}
+
 }  // namespace
 
 std::string report_page(const json& report) {
-  constexpr std::array verdicts = {"every promise kept", "a promise was broken", "it did not run to its end"};
+  constexpr std::array verdicts = {"every promise kept", "not every promise was kept", "it did not run to its end"};
   const json& play = report["scenario"];
   const auto duration_s = play["duration_s"].get<double>();
   const int status = exit_status(report);
@@ -153,7 +169,7 @@ std::string report_page(const json& report) {
 <html lang="en"><meta charset="utf-8"><meta name="viewport" content="width=device-width">
 <title>Rehearsal: {name}</title><style>{style}</style>
 <header><h1>Rehearsal of {name}: <span class="{mood}">{verdict}</span></h1>
-<p>{sites} sites of {machines} machines, {duration_s:g} s, seed {seed}</p></header>
+<p>{sites} sites of {machines} machines, {duration_s:g} s, seed {seed}</p>{broken}</header>
 <div id="tiles">{tiles}</div>
 <div id="plots">{figures}</div>
 {happenings}{findings}
@@ -165,7 +181,7 @@ std::string report_page(const json& report) {
       fmt::arg("sites", util::dump(play["network"]["sites"])),
       fmt::arg("machines", util::dump(play["network"]["machines_per_site"])),
       fmt::arg("duration_s", duration_s), fmt::arg("seed", util::dump(play["seed"])),
-      fmt::arg("tiles", tiles(report)), fmt::arg("figures", figures),
+      fmt::arg("broken", broken_promises(report["violations"])), fmt::arg("tiles", tiles(report)), fmt::arg("figures", figures),
       fmt::arg("happenings", list("Happenings", report["happenings"], happening_in_words)),
       fmt::arg("findings", list("The first findings of each kind", report["findings"], finding_in_words)),
       fmt::arg("summary", escape_html(report_summary(report))));

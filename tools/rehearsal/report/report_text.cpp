@@ -50,7 +50,7 @@ util::json happening_json(const happening& each) {
 }  // namespace
 
 util::json scenario_json(const scenario& play) {
-  const auto& [name, seed, duration_s, network, match, people, happenings] = play;
+  const auto& [name, seed, duration_s, network, match, other_matches, people, happenings] = play;
   util::json curve = util::json::array();
   for (const audience_point& point : people.viewers) {
     curve.push_back({point.at_s, point.viewers});
@@ -64,10 +64,14 @@ util::json scenario_json(const scenario& play) {
            {{"sites", network.sites},
             {"machines_per_site", network.machines_per_site},
             {"capacity", network.capacity},
-            {"rtt_ms", {network.least_rtt_ms, network.most_rtt_ms}}}},
+            {"rtt_ms", {network.least_rtt_ms, network.most_rtt_ms}},
+{"viewer_rtt_ms", network.viewer_rtt_ms},
+{"link_mbit_s", network.link_mbit_s},
+{"https", network.https}}},
           {"match",
            {{"segment_bytes", {match.least_segment_bytes, match.most_segment_bytes}},
             {"cost", match.cost},
+{"other_matches", other_matches},
             {"languages", match.languages},
             {"stats", match.stats},
             {"sponsors", match.sponsors},

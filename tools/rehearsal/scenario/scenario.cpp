@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <cmath>
 
+#include "util/bytes.h"
+
 namespace touchline::rehearsal {
 
 scenario resized(scenario play, const resizing& to) {
@@ -35,6 +37,18 @@ scenario resized(scenario play, const resizing& to) {
     }
   }
   return play;
+}
+
+scenario match_of(scenario whole, std::uint32_t index) {
+  constexpr double audience_share = 1.0 / 50;
+  if (index > 0) {
+    whole.seed = whole.match.seed = util::stable_hash(index, whole.seed);
+    whole.happenings.clear();
+    for (audience_point& point : whole.audience.viewers) {
+      point.viewers = std::ceil(point.viewers * audience_share);
+    }
+  }
+  return whole;
 }
 
 }  // namespace touchline::rehearsal

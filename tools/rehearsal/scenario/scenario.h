@@ -17,6 +17,9 @@ struct network_settings {
   std::uint32_t capacity = 0;
   double least_rtt_ms = 10;
   double most_rtt_ms = 80;
+  double viewer_rtt_ms = 0;  // to the nearest site
+  double link_mbit_s = 0;    // what one edge can send; 0 for no limit
+  bool https = false;
 };
 
 struct audience_point {
@@ -67,6 +70,7 @@ enum class aim : std::uint8_t {
   random_site,
   numbered_site,
   neighbour_site,
+  all_sites,
   random_machine,
   busiest_machine,
   some_machines,
@@ -95,6 +99,7 @@ struct scenario {
   double duration_s = 0;
   network_settings network;
   publishing::match_settings match;
+  std::uint32_t other_matches = 0;
   audience_settings audience;
   std::vector<happening> happenings;  // in the file's order
 };
@@ -114,5 +119,9 @@ struct resizing {
 };
 
 scenario resized(scenario play, const resizing& to);
+
+/// Index 0 is the scenario itself. Each other match has a fiftieth of its audience, another seed, and no
+/// happenings of its own.
+scenario match_of(scenario whole, std::uint32_t index);
 
 }  // namespace touchline::rehearsal

@@ -21,10 +21,11 @@ constexpr std::array<std::string_view, 16> action_names = {
     "kill",  "wipe", "rollback", "pause", "isolate",   "cut",   "slow",        "clock",
     "drain", "goal", "scatter",  "herd",  "reconnect", "crowd", "stall_video", "stall_events"};
 
-constexpr std::array<std::pair<std::string_view, aim>, 8> named_targets = {{
+constexpr std::array<std::pair<std::string_view, aim>, 9> named_targets = {{
     {"site:busiest", aim::busiest_site},
     {"site:random", aim::random_site},
     {"site:neighbour", aim::neighbour_site},
+    {"site:all", aim::all_sites},
     {"machine:random", aim::random_machine},
     {"machine:busiest", aim::busiest_machine},
     {"origin:random", aim::random_origin},
@@ -85,6 +86,12 @@ class section {
     }
     return at(key).as_string()->get();
   }
+  void flag(std::string_view key, bool& value) const {
+    if (const toml::node* node = find(key); node != nullptr && !node->is_boolean()) {
+      refuse(node->source(), fmt::format("`{}` must be true or false, without quotes", key));
+    }
+    value = (*table_)[key].value_or(value);
+  }
   template <class Number>
   void required(std::string_view key, Number& value, double least, double most) const {
     value = number_in<Number>(at(key), key, least, most);
@@ -113,18 +120,21 @@ class section {
 };
 
 void read_network(const toml::node& node, network_settings& network) {
-  const section table(node, "[network]", {"sites", "machines_per_site", "capacity", "rtt_ms"});
+  const section table(node, "[network]", {"sites", "machines_per_site", "capacity", "rtt_ms", "viewer_rtt_ms", "link_mbit_s", "https"});
   table.required("sites", network.sites, 1, 1000);
   table.required("machines_per_site", network.machines_per_site, 1, 1000);
   table.required("capacity", network.capacity, 1, most_viewers);
   table.range("rtt_ms", network.least_rtt_ms, network.most_rtt_ms, 0, 10000);
+  table.optional("viewer_rtt_ms", network.viewer_rtt_ms, 0, 10000);
+  table.optional("link_mbit_s", network.link_mbit_s, 0, 1e6);
+  table.flag("https", network.https);
 }
 
-void read_match(const toml::node& node, publishing::match_settings& match) {
+void read_match(const toml::node& node, publishing::match_settings& match, std::uint32_t& other_matches) {
   const section table(
       node, "[match]",
       {"segment_bytes", "cost", "languages", "stats", "sponsors", "tracking_hz", "incidents_per_minute",
-       "late_incident_share", "retracted_goal_share", "feed_lead_ms"});
+       "late_incident_share", "retracted_goal_share", "feed_lead_ms", "other_matches"});
   table.range("segment_bytes", match.least_segment_bytes, match.most_segment_bytes, 1, 8 << 20);
   table.optional("cost", match.cost, 1, 1e8);
   table.optional("languages", match.languages, 1, 1000);
@@ -135,6 +145,7 @@ void read_match(const toml::node& node, publishing::match_settings& match) {
   table.optional("late_incident_share", match.late_incident_share, 0, 1);
   table.optional("retracted_goal_share", match.retracted_goal_share, 0, 1);
   table.optional("feed_lead_ms", match.feed_lead_ms, -60000, 60000);
+  table.optional("other_matches", other_matches, 0, 100);
 }
 
 std::vector<audience_point> read_curve(const toml::node& node) {
@@ -184,10 +195,13 @@ void read_target(const section& table, const network_settings& network, happenin
       refuse(where, fmt::format("machines:K needs K from 1 to {}", network.machines_per_site));
     }
   } else {
-    refuse(where, fmt::format("{:?} is not a target; use site:busiest, site:random, site:N, site:neighbour, "
+    refuse(where, fmt::format("{:?} is not a target; use site:busiest, site:random, site:N, site:neighbour, site:all, "
                               "machine:random, machine:busiest, machines:K, origin:random, origin:leader or "
                               "origin:all",
                               text));
+  }
+  if (each.target == aim::all_sites && each.what == action::crowd) {
+    refuse(where, "a crowd joins at one site; to grow the audience everywhere, change `viewers`");
   }
   if (each.target >= aim::random_origin && (each.what == action::crowd || each.what == action::drain)) {
     refuse(where,
@@ -252,7 +266,7 @@ scenario read_scenario(const toml::table& file) {
   read_network(top.at("network"), play.network);
   read_audience(top.at("audience"), play.audience);
   if (const toml::node* match = top.find("match")) {
-    read_match(*match, play.match);
+    read_match(*match, play.match, play.other_matches);
   }
   if (const toml::node* list = top.find("happening")) {
     if (!list->is_array()) {

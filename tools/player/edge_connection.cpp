@@ -1,0 +1,81 @@
+#include "player/edge_connection.h"
+
+#include <algorithm>
+#include <memory>
+#include <vector>
+
+namespace touchline::player {
+namespace {
+
+/// An answer that owns its bytes.
+struct stored_response {
+  explicit stored_response(const http::client_response& response)
+      : status(response.status), error(response.error), body(response.body) {
+    for (const http::http_field& field : response.fields) {
+      fields.emplace_back(field.name, field.value);
+    }
+  }
+
+  void pass_to(const http::http_connection::callback& done) const {
+    std::vector<http::http_field> views(fields.size());
+    std::ranges::transform(fields, views.begin(),
+                           [](const auto& field) { return http::http_field{field.first, field.second}; });
+    done({.status = status, .error = error, .body = body, .fields = views});
+  }
+
+  int status;
+  std::string error;
+  std::string body;
+  std::vector<std::pair<std::string, std::string>> fields;
+};
+
+}  // namespace
+
+edge_connection::edge_connection(io::loop& owner, std::string origin,
+                                 const http::http_client_options& options, millis round_trip_ms)
+    : loop_(owner),
+      origin_(std::move(origin)),
+      connection_(owner, origin_, options),
+      delay_(owner),
+      round_trip_ms_(round_trip_ms) {}
+
+void edge_connection::send(const http::client_request& request, http::http_connection::callback done) {
+  sent_wall_ms_ = loop_.wall_ms();
+  if (round_trip_ms_ == 0) {
+    connection_.send(request, std::move(done));
+    return;
+  }
+  const millis handshakes = origin_.starts_with("https:") ? 2 : 1;
+  const millis handshakes_ms = is_open() ? 0 : handshakes * round_trip_ms_;
+  // The caller's timeout covers the delays too.
+  const millis left_ms = std::max<millis>(request.timeout_ms - handshakes_ms - round_trip_ms_, 1);
+  outbound_ = true;
+  delay_.once(handshakes_ms + round_trip_ms_ - round_trip_ms_ / 2,
+              [this, verb = std::string(request.verb), target = std::string(request.target),
+               headers = std::string(request.headers), body = std::string(request.body),
+               left_ms, done = std::move(done)] {
+                outbound_ = false;
+                connection_.send({verb, target, headers, body, left_ms},
+                                 [this, done](const http::client_response& response) {
+                                   deliver_later(response, done);
+                                 });
+              });
+}
+
+void edge_connection::deliver_later(const http::client_response& response,
+                                    http::http_connection::callback done) {
+  delay_.once(round_trip_ms_ / 2, [stored = std::make_shared<stored_response>(response),
+                                   done = std::move(done)] { stored->pass_to(done); });
+}
+
+millis edge_connection::first_input_ms() const {
+  const millis at_ms = connection_.first_input_ms() + round_trip_ms_ / 2;
+  return outbound_ || connection_.first_input_ms() == 0 || at_ms > loop_.now_ms() ? 0 : at_ms;
+}
+
+millis edge_connection::last_input_ms() const {
+  return first_input_ms() == 0 ? 0
+                               : std::min(connection_.last_input_ms() + round_trip_ms_ / 2, loop_.now_ms());
+}
+
+}  // namespace touchline::player

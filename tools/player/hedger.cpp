@@ -1,0 +1,187 @@
+#include "player/hedger.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+namespace touchline::player {
+namespace {
+
+/// What a new connection may add to an answer, and what a lost packet may add to a body.
+constexpr millis connect_ms = 250;
+/// An edge that is only slow has sent plain video by this long after a segment was expected.
+constexpr millis plain_deadline_ms = 1400;
+constexpr millis hedge_wait_ms = 400;
+constexpr millis recheck_ms = 200;
+/// After this long without a byte, past `wait`, a request has failed.
+constexpr millis dead_ms = 10'000;
+constexpr std::size_t max_early_hedges = 2;
+constexpr unsigned max_redirects = 4;
+constexpr double budget_per_segment = 0.1;
+
+}  // namespace
+
+hedger::hedger(util::scheduler& clock, routes& urls, const timeouts& learnt, owner& viewer,
+               viewer_observer& observer)
+    : clock_(clock), routes_(urls), timeouts_(learnt), viewer_(viewer), observer_(observer), timer_(clock) {}
+
+void hedger::watch(const edge_connection& own, const request_plan& plan, bool new_connection) {
+  own_ = &own;
+  wait_ends_ms_ = std::max(clock_.now_ms() + plan.wait_ms, plan.expected_ms);
+  const millis silent_ms = wait_ends_ms_ + timeouts_.grace_ms() + (new_connection ? connect_ms : 0);
+  deadline_ms_ = std::max(silent_ms, plan.expected_ms + plain_deadline_ms);
+  wake_at(std::min(silent_ms, plan.expected_ms + plain_deadline_ms));
+}
+
+void hedger::own_answered() {
+  if (!hedges_.empty() || !failed_.empty()) {
+    observer_.false_alarm();
+  }
+  stop();
+}
+
+void hedger::stop() {
+  timer_.stop();
+  own_ = nullptr;
+  hedges_.clear();
+  failed_.clear();
+  stay_at_.clear();
+  late_hedges_ = 0;
+}
+
+void hedger::segment_delivered() {
+  budget_ = std::min(budget_ + budget_per_segment, max_budget);
+}
+
+void hedger::wake_at(millis at_ms) {
+  timer_.once(std::max<millis>(at_ms - clock_.now_ms(), 0), [this] { suspect(); });
+}
+
+millis hedger::stall_ms() const {
+  return timeouts_.grace_ms() + connect_ms;
+}
+
+millis hedger::last_progress_ms() const {
+  millis last_ms = own_->last_input_ms();
+  for (const auto& each : hedges_) {
+    last_ms = std::max(last_ms, each->busy() ? each->last_input_ms() : 0);
+  }
+  return last_ms;
+}
+
+std::size_t hedger::pending() const {
+  return static_cast<std::size_t>(std::ranges::count_if(hedges_, &edge_connection::busy));
+}
+
+bool hedger::has_failed(const std::string& origin) const {
+  return std::ranges::find(failed_, origin) != failed_.end();
+}
+
+void hedger::suspect() {
+  const millis now_ms = clock_.now_ms();
+  const millis progress_ms = last_progress_ms();
+  if (progress_ms != 0) {
+    // A body that is arriving needs no hedge, however slowly it comes.
+    deadline_ms_ = std::max(deadline_ms_, progress_ms + plain_deadline_ms);
+    if (now_ms < progress_ms + stall_ms()) {
+      wake_at(progress_ms + stall_ms());
+      return;
+    }
+  }
+  if (now_ms >= std::max(wait_ends_ms_, progress_ms) + dead_ms) {
+    stop();
+    viewer_.request_died();
+    return;
+  }
+  const std::string origin = next_fallback();
+  if (now_ms >= deadline_ms_) {
+    if (!origin.empty()) {
+      send(origin, stay_at_.empty() ? claim::silent : claim::unreachable);
+    }
+    wake_at(now_ms + (stall_ms() << std::min(late_hedges_++, 3U)));
+  } else if (!origin.empty() && stay_at_.empty() && budget_ >= 1 && pending() < max_early_hedges) {
+    --budget_;
+    send(origin, claim::silent);
+    wake_at(now_ms + stall_ms());
+  } else {
+    wake_at(deadline_ms_);
+  }
+}
+
+std::string hedger::next_fallback() const {
+  std::vector<std::string> origins = routes_.fallbacks(clock_.now_ms());
+  origins.insert(origins.begin(), stay_at_);
+  std::erase_if(origins, [&](const std::string& origin) {
+    return origin.empty() ||
+           std::ranges::any_of(hedges_, [&](const auto& each) { return each->busy() && each->origin() == origin; });
+  });
+  const auto untried = std::ranges::find_if_not(origins, std::bind_front(&hedger::has_failed, this));
+  if (untried != origins.end()) {
+    return *untried;
+  }
+  return origins.empty() ? "" : origins.front();
+}
+
+void hedger::send(const std::string& origin, claim reason, unsigned redirects) {
+  auto sent =
+      std::ranges::find_if(hedges_, [&](const auto& each) { return !each->busy() && each->origin() == origin; });
+  if (sent == hedges_.end()) {
+    sent = hedges_.insert(hedges_.end(), viewer_.open_connection(origin));
+  }
+  const std::string_view own = own_->origin();
+  std::string& target = viewer_.segment_target(hedge_wait_ms);
+  target += fmt::format("&hedge={}&from={}", static_cast<int>(reason), own.substr(own.rfind('/') + 1));
+  observer_.hedged();
+  (*sent)->send({.target = target, .timeout_ms = request_timeout_ms},
+                std::bind_front(&hedger::answered, this, sent, reason, redirects));
+}
+
+void hedger::answered(hedge sent, claim reason, unsigned redirects, const http::client_response& response) {
+  const std::string origin = (*sent)->origin();
+  if (!response.header("Touchline-Stay").empty()) {
+    stay(origin);
+    return;
+  }
+  std::unique_ptr<edge_connection> connection = std::move(*sent);
+  hedges_.erase(sent);
+  const std::string location = http::split_url(response.header("Location")).origin;
+  if (response.status == 200 || response.status == 204 || is_final_refusal(response.status)) {
+    stop();
+    budget_ = max_budget;
+    routes_.mark_failed(routes_.current(), clock_.now_ms());
+    routes_.move_to(origin);
+    viewer_.hedge_won(std::move(connection), response);
+  } else if (response.status == 307 && !location.empty() && redirects < max_redirects) {
+    send(location, reason, redirects + 1);
+  } else {
+    replace(origin, reason);
+  }
+}
+
+void hedger::stay(const std::string& origin) {
+  const millis now_ms = clock_.now_ms();
+  const bool first = std::exchange(stay_at_, origin).empty();
+  deadline_ms_ = std::max(deadline_ms_, now_ms + timeouts_.grace_ms());
+  if (!first || now_ms + recheck_ms >= deadline_ms_) {
+    wake_at(deadline_ms_);
+    return;
+  }
+  // A machine may have gone silent so lately that the fallback did not know yet.
+  timer_.once(recheck_ms, [this] {
+    if (last_progress_ms() == 0) {
+      send(stay_at_, claim::silent);
+    }
+    wake_at(deadline_ms_);
+  });
+}
+
+void hedger::replace(const std::string& origin, claim reason) {
+  failed_.push_back(origin);
+  routes_.mark_failed(origin, clock_.now_ms());
+  if (const std::string next = next_fallback(); !next.empty() && !has_failed(next)) {
+    send(next, reason);
+    wake_at(clock_.now_ms() + stall_ms());
+  }
+}
+
+}  // namespace touchline::player

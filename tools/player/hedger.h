@@ -1,0 +1,84 @@
+// Watches the request that a viewer has open at its own machine. If that stays silent, it asks fallbacks for the
+// same segment too, and the first whole answer is the only one used. It never abandons a machine that may only
+// be slow. web/hedging.js is the same for browsers, and docs/players.md gives the rules.
+#pragma once
+
+#include <list>
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "player/edge_connection.h"
+#include "player/routes.h"
+#include "player/timeouts.h"
+#include "player/viewer_observer.h"
+
+namespace touchline::player {
+
+class hedger {
+ public:
+  /// For the connection itself. The hedger ends a request long before, unless its bytes keep coming.
+  static constexpr millis request_timeout_ms = 300'000;
+
+  class owner {
+   public:
+    virtual ~owner() = default;
+    virtual std::unique_ptr<edge_connection> open_connection(std::string origin) = 0;
+    /// The path and query for the segment that is wanted.
+    virtual std::string& segment_target(millis wait_ms) = 0;
+    /// A fallback serves the viewer from now on, over this connection.
+    virtual void hedge_won(std::unique_ptr<edge_connection> connection,
+                           const http::client_response& response) = 0;
+    /// Nobody has sent a byte for so long that the request has failed.
+    virtual void request_died() = 0;
+  };
+
+  hedger(util::scheduler& clock, routes& urls, const timeouts& learnt, owner& viewer,
+         viewer_observer& observer);
+
+  /// `own` must last until stop(), or until the owner is told how the request ended.
+  void watch(const edge_connection& own, const request_plan& plan, bool new_connection);
+  /// The viewer's own machine has answered, which makes any hedge a false alarm.
+  void own_answered();
+  /// Drops every hedge.
+  void stop();
+  void segment_delivered();
+
+ private:
+  /// What a hedge says of the viewer's own machine.
+  enum class claim : std::uint8_t { silent = 1, unreachable = 2 };
+  using hedge = std::list<std::unique_ptr<edge_connection>>::iterator;
+  static constexpr double max_budget = 3;
+
+  void suspect();
+  [[nodiscard]] millis last_progress_ms() const;
+  [[nodiscard]] millis stall_ms() const;
+  [[nodiscard]] std::size_t pending() const;
+  [[nodiscard]] bool has_failed(const std::string& origin) const;
+  /// Empty if every fallback has a hedge pending.
+  [[nodiscard]] std::string next_fallback() const;
+  void send(const std::string& origin, claim reason, unsigned redirects = 0);
+  void answered(hedge sent, claim reason, unsigned redirects, const http::client_response& response);
+  void stay(const std::string& origin);
+  void replace(const std::string& origin, claim reason);
+  void wake_at(millis at_ms);
+
+  util::scheduler& clock_;
+  routes& routes_;
+  const timeouts& timeouts_;
+  owner& viewer_;
+  viewer_observer& observer_;
+  util::timer timer_;
+  double budget_ = max_budget;  // hedges that may be sent before the deadline; only false alarms use it up
+
+  // Of the request that is being watched.
+  const edge_connection* own_ = nullptr;
+  std::list<std::unique_ptr<edge_connection>> hedges_;  // one that was told to stay is kept open, and idle
+  std::vector<std::string> failed_;
+  std::string stay_at_;  // the fallback that last said "stay"
+  millis wait_ends_ms_ = 0;
+  millis deadline_ms_ = 0;  // from then on hedges need no budget, and a "stay" is overruled
+  unsigned late_hedges_ = 0;
+};
+
+}  // namespace touchline::player
