@@ -50,17 +50,20 @@ const faults = {
   "is killed": (_, edge) => process.kill(edge.pid, "SIGKILL"),
   "goes silent": (_, edge) => process.kill(edge.pid, "SIGSTOP"),
   "is drained": (cluster, edge) => cluster.command("drain", edge.site),
+  "goes silent with its first fallback": (_, ...edges) => edges.forEach(({ pid }) => process.kill(pid, "SIGSTOP")),
 };
 
 for (const [fault, apply] of Object.entries(faults)) {
   test(`no segment is skipped, repeated or 2 s late when the site ${fault}`, async (t) => {
-    const cluster = await startCluster(t, 4);
+    const cluster = await startCluster(t, fault.includes("fallback") ? 5 : 4);
     const { page, playMore } = await startPlaying(t, cluster, "final");
     const before = await playMore(3);
     const serving = cluster.edges.find(({ site }) => site === before.sites.at(-1));
     await page.evaluate((choices) => window.session.setPreferences(choices), { ...CHOICES, language: "de" });
+    const { urls } = await page.evaluate(() => window.session.toJSON());
+    const fallback = cluster.edges.find(({ url }) => urls[1].startsWith(`${url}/`));
     const faultAt = Date.now();
-    await apply(cluster, serving);
+    await apply(cluster, serving, fallback);
     await page.waitForFunction((site) => window.log.sites.at(-1) !== site, serving.site);
     const { id, played, loadedAt, confirmed, errors } = await playMore(6);
 
@@ -75,7 +78,7 @@ for (const [fault, apply] of Object.entries(faults)) {
     assert.ok(since.slice(2).every(({ language }) => language === "de"));
 
     assert.ok(confirmed.length >= played.length - 3);
-    const survivor = cluster.edges.find((edge) => edge !== serving);
+    const survivor = cluster.edges.find((edge) => edge !== serving && edge !== fallback);
     const { runs } = await eventually("the runs", () =>
       cluster.impressions(survivor, `final/impressions/${id}`),
     );
