@@ -168,9 +168,10 @@ TEST_F(Viewer, AsksOnceASegmentThoughTheEdgesClockStepsByAnHour) {
     const millis until_ms = start_ms + number * segment_period_ms - loop.now_ms();
     const millis wait_ms = std::stol(std::string(request.parameter("wait").value_or("0")));
     loop.after(std::clamp<millis>(until_ms, 0, wait_ms), [&, response, number, ready = until_ms <= wait_ms] {
-      const std::string arrived =
-          fmt::format("Touchline-Arrived: {}\r\n", loop.wall_ms() + (number % 2 == 0 ? 3'600'000 : -3'600'000));
-      response.respond({.status = ready ? 200 : 204, .headers = arrived, .body = ready ? segment_bytes(number) : ""});
+      const std::string arrived = fmt::format("Touchline-Arrived: {}\r\n",
+                                              loop.wall_ms() + (number % 2 == 0 ? 3'600'000 : -3'600'000));
+      response.respond(
+          {.status = ready ? 200 : 204, .headers = arrived, .body = ready ? segment_bytes(number) : ""});
     });
   };
   attach(live, 0);
@@ -192,7 +193,9 @@ TEST_F(Viewer, JoinsAtOnceAtAnEdgeThatARefusalNames) {
                       .headers = "Retry-After: 3600\r\n",
                       .body = util::dump({{"edges", {"not a URL", second.url()}}})});
   };
-  second.answer = [&](const http::request&, http::response_handle response) { admit(response, {home.url()}, 0); };
+  second.answer = [&](const http::request&, http::response_handle response) {
+    admit(response, {home.url()}, 0);
+  };
   live.join("JWT", {"en", "none", "a"});
   ASSERT_TRUE(run_until(loop, [&] { return live.watching(); }));
 }
@@ -203,10 +206,13 @@ TEST_F(Viewer, NumbersEveryAttemptAtAChange) {
       response.problem(503, "no majority");
     }
   };
-  second.answer = [](const http::request&, http::response_handle response) { response.json(200, R"({"version":1})"); };
+  second.answer = [](const http::request&, http::response_handle response) {
+    response.json(200, R"({"version":1})");
+  };
   bool confirmed = false;
   live.session().open({home.url() + "/v1/s/T", second.url() + "/v1/s/T"});
-  live.session().change_preferences({"de", "none", "a"}, false, [&](std::uint64_t, bool) { confirmed = true; });
+  live.session().change_preferences({"de", "none", "a"}, false,
+                                    [&](std::uint64_t, bool) { confirmed = true; });
   ASSERT_TRUE(run_until(loop, [&] { return confirmed; }));
   EXPECT_THAT(home.asked, ElementsAre(HasSubstr(R"("attempt":1)")));
   EXPECT_THAT(second.asked, ElementsAre(HasSubstr(R"("attempt":2)")));

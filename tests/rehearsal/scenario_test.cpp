@@ -60,7 +60,8 @@ TEST(Scenario, ABomAndCrlfChangeNothing) {
 }
 
 TEST(Scenario, EachOtherMatchHasAFiftiethOfTheAudienceAndItsOwnSeed) {
-  const scenario whole = parse_scenario(with("do = \"pause\"\ntarget = \"site:all\"\n[match]\nother_matches = 2"), "");
+  const scenario whole =
+      parse_scenario(with("do = \"pause\"\ntarget = \"site:all\"\n[match]\nother_matches = 2"), "");
   EXPECT_EQ(scenario_json(match_of(whole, 0)), scenario_json(whole));
   const scenario other = match_of(whole, 1);
   EXPECT_EQ(audience(other).seats(), 20'000);

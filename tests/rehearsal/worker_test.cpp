@@ -44,10 +44,9 @@ struct Worker : ::testing::Test {
         misbehave(request, asker);
       }
     };
-    centre.emplace(loop, 1, plan_for(1, fmt::format("viewers = [[0, 1]], {}", habits)), names,
-                   results);
+    centre.emplace(loop, 1, plan_for(1, fmt::format("viewers = [[0, 1]], {}", habits)), names, results);
     server.add(*centre);
-wire::news news;
+    wire::news news;
     news.set_start_ms(loop.wall_ms() - 5000);
     centre->tell(news);
     news.mutable_segment()->set_published_ms(loop.wall_ms() + 60'000);  // so that it cannot be late
@@ -77,7 +76,7 @@ wire::news news;
   std::string failure;
   std::optional<worker_registry> centre;
   worker_server server{loop, "127.0.0.1:0", "operator"};
-std::optional<worker> hand;
+  std::optional<worker> hand;
 };
 
 TEST(Workers, ThatOfferDifferentMachinesOfOneSiteBringEachViewerOnce) {
@@ -99,12 +98,11 @@ TEST(Workers, ThatOfferDifferentMachinesOfOneSiteBringEachViewerOnce) {
                          publishing::generate_catalogue({}));
   counters results;
   worker_server server(loop, "127.0.0.1:0", "operator");
-worker_registry centre(loop, 2, plan_for(2, fmt::format("viewers = [[0, {}]]", viewers)),
-                         names, results);
+  worker_registry centre(loop, 2, plan_for(2, fmt::format("viewers = [[0, {}]]", viewers)), names, results);
   wire::news news;
   news.set_start_ms(loop.wall_ms() - 5000);
   server.add(centre);
-centre.tell(news);
+  centre.tell(news);
   const std::string url = fmt::format("http://127.0.0.1:{}", server.port());
   const worker one(loop, {url, names.file(), {"s0-m0"}}, [](const std::string&) {});
   const worker other(loop, {url, names.file(), {"s0-m1"}}, [](const std::string&) {});

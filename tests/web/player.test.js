@@ -50,7 +50,8 @@ const faults = {
   "is killed": (_, edge) => process.kill(edge.pid, "SIGKILL"),
   "goes silent": (_, edge) => process.kill(edge.pid, "SIGSTOP"),
   "is drained": (cluster, edge) => cluster.command("drain", edge.site),
-  "goes silent with its first fallback": (_, ...edges) => edges.forEach(({ pid }) => process.kill(pid, "SIGSTOP")),
+  "goes silent with its first fallback": (_, ...edges) =>
+    edges.forEach(({ pid }) => process.kill(pid, "SIGSTOP")),
 };
 
 for (const [fault, apply] of Object.entries(faults)) {

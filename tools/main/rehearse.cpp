@@ -106,7 +106,7 @@ action declare(CLI::App& app) {
       ->needs(cluster, workers);
   app.add_option("--start-at", play.start_at_ms, "Hold second 0 until this Unix time in ms");
   app.add_flag("--released-player", play.released_player,
- "Viewers abandon a silent request, as the first release's players do, instead of hedging");
+               "Viewers abandon a silent request, as the first release's players do, instead of hedging");
   app.add_flag("--peer", play.peer, "The edges are another server, which has no sessions")->needs(cluster);
   app.footer(
       R"(Exit status: 0 if no promise was broken, 1 if one was, 2 if the rehearsal did not run to its end.

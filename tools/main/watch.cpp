@@ -73,7 +73,7 @@ class console final : public player::viewer_observer {
 
   void join_failed(int status, std::string_view detail) override {
     if (player::is_final_refusal(status) || status == 404) {
- failure_ = fmt::format("the join got {}: {}", status, detail);
+      failure_ = fmt::format("the join got {}: {}", status, detail);
       loop_.stop();
     } else {
       fmt::print(stderr, "the join failed and will be tried again: {}\n", detail);
@@ -131,7 +131,8 @@ void find_edges(watch_options& options) {
          options.site.empty() ? file.names(ctl::process_role::edge) : file.machines_of(options.site)) {
       options.edges.push_back(file.node(name).url);
     }
-    options.token = ctl::mint_member_token(file.member_secret, "watcher-" + util::to_hex(util::random_bytes(8)));
+    options.token =
+        ctl::mint_member_token(file.member_secret, "watcher-" + util::to_hex(util::random_bytes(8)));
     options.ca_file = options.ca_file.empty() ? file.ca_file : options.ca_file;
   }
   for (std::string& edge : options.edges) {

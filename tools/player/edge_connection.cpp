@@ -52,13 +52,12 @@ void edge_connection::send(const http::client_request& request, http::http_conne
   outbound_ = true;
   delay_.once(handshakes_ms + round_trip_ms_ - round_trip_ms_ / 2,
               [this, verb = std::string(request.verb), target = std::string(request.target),
-               headers = std::string(request.headers), body = std::string(request.body),
-               left_ms, done = std::move(done)] {
+               headers = std::string(request.headers), body = std::string(request.body), left_ms,
+               done = std::move(done)] {
                 outbound_ = false;
-                connection_.send({verb, target, headers, body, left_ms},
-                                 [this, done](const http::client_response& response) {
-                                   deliver_later(response, done);
-                                 });
+                connection_.send(
+                    {verb, target, headers, body, left_ms},
+                    [this, done](const http::client_response& response) { deliver_later(response, done); });
               });
 }
 

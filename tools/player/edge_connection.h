@@ -1,5 +1,6 @@
-// A viewer's connection to one edge, which can behave as if the edge were far away. A request then leaves half
-// a round trip late, after a whole one for each handshake, and its answer is seen half a round trip late.
+// A viewer's connection to one edge, which can behave as if the edge were far away. A request then leaves
+// half a round trip late, after a whole one for each handshake, and its answer is seen half a round trip
+// late.
 #pragma once
 
 #include <string>

@@ -112,8 +112,9 @@ std::string hedger::next_fallback() const {
   std::vector<std::string> origins = routes_.fallbacks(clock_.now_ms());
   origins.insert(origins.begin(), stay_at_);
   std::erase_if(origins, [&](const std::string& origin) {
-    return origin.empty() ||
-           std::ranges::any_of(hedges_, [&](const auto& each) { return each->busy() && each->origin() == origin; });
+    return origin.empty() || std::ranges::any_of(hedges_, [&](const auto& each) {
+             return each->busy() && each->origin() == origin;
+           });
   });
   const auto untried = std::ranges::find_if_not(origins, std::bind_front(&hedger::has_failed, this));
   if (untried != origins.end()) {
@@ -123,8 +124,8 @@ std::string hedger::next_fallback() const {
 }
 
 void hedger::send(const std::string& origin, claim reason, unsigned redirects) {
-  auto sent =
-      std::ranges::find_if(hedges_, [&](const auto& each) { return !each->busy() && each->origin() == origin; });
+  auto sent = std::ranges::find_if(
+      hedges_, [&](const auto& each) { return !each->busy() && each->origin() == origin; });
   if (sent == hedges_.end()) {
     sent = hedges_.insert(hedges_.end(), viewer_.open_connection(origin));
   }

@@ -1,6 +1,6 @@
-// Watches the request that a viewer has open at its own machine. If that stays silent, it asks fallbacks for the
-// same segment too, and the first whole answer is the only one used. It never abandons a machine that may only
-// be slow. web/hedging.js is the same for browsers, and docs/players.md gives the rules.
+// Watches the request that a viewer has open at its own machine. If that stays silent, it asks fallbacks for
+// the same segment too, and the first whole answer is the only one used. It never abandons a machine that may
+// only be slow. web/hedging.js is the same for browsers, and docs/players.md gives the rules.
 #pragma once
 
 #include <list>

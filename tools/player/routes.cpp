@@ -42,7 +42,8 @@ void routes::mark_failed(std::string_view origin, millis now_ms) {
 }
 
 std::vector<std::string> routes::fallbacks(millis now_ms) const {
-  // 0: nothing is known against it. 1: its site is suspect. From 2: it failed itself, and the higher, the later.
+  // 0: nothing is known against it. 1: its site is suspect. From 2: it failed itself, and the higher, the
+  // later.
   const auto rank = [&](const route& candidate) {
     std::size_t worst = candidate.shares_faults_with(current_) ? 1 : 0;
     for (std::size_t index = 0; index < failures_.size(); ++index) {

@@ -13,7 +13,8 @@ namespace touchline::player {
 class delay_estimator {
  public:
   /// `initial_ms` is the bound before the first sample.
-  delay_estimator(millis initial_ms, millis min_slack_ms) : bound_ms_(initial_ms), min_slack_ms_(min_slack_ms) {}
+  delay_estimator(millis initial_ms, millis min_slack_ms)
+      : bound_ms_(initial_ms), min_slack_ms_(min_slack_ms) {}
 
   void sample(millis delay_ms);
   [[nodiscard]] millis bound_ms() const { return bound_ms_; }

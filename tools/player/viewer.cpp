@@ -112,8 +112,9 @@ void viewer::request_live_segment(millis unread_ms) {
   const bool new_connection = connect(session_.origin());
   if (kind_ == player_kind::released) {
     const millis wait_ms = released_timeouts_.wait_ms(group_.loop().wall_ms());
-    send<&viewer::segment_answered>({.target = segment_target(wait_ms),
-                                     .timeout_ms = std::max(wait_ms, unread_ms) + released_timeouts::silence_ms});
+    send<&viewer::segment_answered>(
+        {.target = segment_target(wait_ms),
+         .timeout_ms = std::max(wait_ms, unread_ms) + released_timeouts::silence_ms});
   } else {
     const millis now_ms = group_.loop().now_ms();
     request_plan plan = timeouts_.plan(now_ms);
@@ -141,7 +142,8 @@ void viewer::request_stock_segment() {
 void viewer::request_playlist() {
   connect_stock();
   next_poll_ms_ = group_.loop().now_ms();
-  send<&viewer::playlist_answered>({.target = session_.path() + "/live.m3u8", .timeout_ms = stock_timeout_ms});
+  send<&viewer::playlist_answered>(
+      {.target = session_.path() + "/live.m3u8", .timeout_ms = stock_timeout_ms});
 }
 
 std::unique_ptr<edge_connection> viewer::open_connection(std::string origin) {
@@ -245,7 +247,8 @@ void viewer::playlist_answered(const http::client_response& response) {
 
 void viewer::take_failure(const http::client_response& response) {
   const std::string origin = connection_->origin();
-  const std::string location = response.status == 307 ? http::split_url(response.header("Location")).origin : "";
+  const std::string location =
+      response.status == 307 ? http::split_url(response.header("Location")).origin : "";
   const int status = response.status;
   disconnect();
   observer_.undelivered(next_, status, origin);

@@ -1,7 +1,7 @@
-// A player. It joins, and asks for each segment as soon as it has the one before. On an error it asks the next
-// URL for the same number; what it does on silence depends on its kind.
-// Invariant: numbers are asked for in order, each until it is delivered.
-// A viewer must outlive the running of its group's loop; leave() frees its connection.
+// A player. It joins, and asks for each segment as soon as it has the one before. On an error it asks the
+// next URL for the same number; what it does on silence depends on its kind. Invariant: numbers are asked for
+// in order, each until it is delivered. A viewer must outlive the running of its group's loop; leave() frees
+// its connection.
 #pragma once
 
 #include <cstdint>
@@ -19,9 +19,9 @@ namespace touchline::player {
 std::optional<playlist_span> read_playlist(std::string_view text);
 
 enum class player_kind : std::uint8_t {
-  live,  // holds a request at the live edge, with the receipts riding on it, and hedges on silence
+  live,      // holds a request at the live edge, with the receipts riding on it, and hedges on silence
   released,  // the same by the first release's rules: it abandons a silent request
-  stock,  // polls the playlist, stays behind it, forgets redirects and posts its receipts
+  stock,     // polls the playlist, stays behind it, forgets redirects and posts its receipts
 };
 
 /// How far a stock player stays behind the newest listed segment.

@@ -31,7 +31,8 @@ void viewer::begin_join() {
 
 void viewer::send_join(const std::string& origin) {
   // If every edge seems silent, they are more likely to be slow, and each abandoned join is work wasted.
-  const unsigned doublings = kind_ == player_kind::released ? 0 : std::min(failures_ / attempts_per_round, 3U);
+  const unsigned doublings =
+      kind_ == player_kind::released ? 0 : std::min(failures_ / attempts_per_round, 3U);
   connect(origin);
   send<&viewer::join_answered>({.verb = "POST",
                                 .target = fmt::format("/v1/matches/{}/sessions", group_.match()),
@@ -92,7 +93,8 @@ bool viewer::accept_join(std::string_view body) {
   try {
     session = answer.at("session").get<std::string>();
     next_ = answer.at("next_segment").get<segment_number>();
-    if (!session_.open(answer.at("urls").get<std::vector<std::string>>(), answer.value("sites", std::vector<std::string>()))) {
+    if (!session_.open(answer.at("urls").get<std::vector<std::string>>(),
+                       answer.value("sites", std::vector<std::string>()))) {
       return false;
     }
   } catch (const util::json::exception&) {

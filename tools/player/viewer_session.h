@@ -22,7 +22,8 @@ class viewer_session {
  public:
   viewer_session(viewer_group& group, viewer_observer& observer) : group_(group), observer_(observer) {}
 
-  /// The session's URLs, in the order to try, and their sites if known. False if there is no URL, or a bad one.
+  /// The session's URLs, in the order to try, and their sites if known. False if there is no URL, or a bad
+  /// one.
   bool open(const std::vector<std::string>& urls, const std::vector<std::string>& sites = {});
   void set_path(std::string path) { path_ = std::move(path); }
   [[nodiscard]] const std::string& path() const { return path_; }

@@ -32,8 +32,7 @@ std::vector<site_id> nearest_first(const std::vector<ctl::site_record>& sites, s
   std::vector<site_id> order(sites.size());
   std::iota(order.begin(), order.end(), 0);
   std::ranges::sort(order, {}, [&](site_id to) {
-    return std::pair(to == from ? -1 : distance(sites[from], sites[to]),
-                     to);
+    return std::pair(to == from ? -1 : distance(sites[from], sites[to]), to);
   });
   return order;
 }

@@ -87,8 +87,9 @@ class own_cluster {
         .most_rtt_ms = play.network.most_rtt_ms,
         .emulate_distance = !options.no_distance,
         .steppable_clocks = std::ranges::count(play.happenings, action::clock, &happening::what) > 0,
-        .cores = options.server_cores});
-limit_links(play.network.link_mbit_s);
+        .cores = options.server_cores,
+        .https = play.network.https});
+    limit_links(play.network.link_mbit_s);
     nodes_->wait_until_healthy(start_timeout_ms);
   }
 
@@ -111,7 +112,8 @@ limit_links(play.network.link_mbit_s);
     for (const std::string& name : nodes().file().names(ctl::process_role::edge)) {
       addresses.push_back(nodes().file().node(name).host);
     }
-    if (const std::string problem = mbit_s > 0 ? local::limit_links(addresses, mbit_s) : ""; !problem.empty()) {
+    if (const std::string problem = mbit_s > 0 ? local::limit_links(addresses, mbit_s) : "";
+        !problem.empty()) {
       throw std::runtime_error("link_mbit_s cannot be applied here: " + problem);
     }
   }
@@ -135,7 +137,8 @@ void prepare_network(const scenario& play) {
 std::vector<std::string> conditions_of_running_cluster(const network_settings& network,
                                                        const ctl::cluster_file& file) {
   std::vector<std::string> conditions = {
-      "the cluster was already up: its capacity and the round trips between its nodes are its own, and etcd's "
+      "the cluster was already up: its capacity and the round trips between its nodes are its own, and "
+      "etcd's "
       "CPU and memory are not counted"};
   if (network.link_mbit_s > 0) {
     conditions.emplace_back("link_mbit_s was not applied: the cluster's links are its own");
@@ -159,7 +162,8 @@ std::vector<std::string> conditions_of(const scenario& play, const run_options& 
   }
   if (play.network.viewer_rtt_ms > 0) {
     conditions.emplace_back(
-        "the load generator applied the viewers' round trips, to handshakes, requests and answers; TCP itself "
+        "the load generator applied the viewers' round trips, to handshakes, requests and answers; TCP "
+        "itself "
         "did not see them");
   }
   if (options.released_player) {
@@ -231,7 +235,7 @@ util::json run_rehearsal(run_options options) {
   coordinator_options plan{.scenario_text = util::read_file(options.scenario_file),
                            .many_hosts = !options.listen.empty(),
                            .peer = options.peer,
-.released_player = options.released_player,
+                           .released_player = options.released_player,
                            .start_at_ms = options.start_at_ms,
                            .say = say};
   if (!options.cluster_file.empty()) {
@@ -241,8 +245,10 @@ util::json run_rehearsal(run_options options) {
   const scenario play = resized(parse_scenario(plan.scenario_text, options.scenario_file), options.changes);
   plan.changes = options.changes;
   plan.conditions = conditions_of(play, options, plan);
-  // Viewers of a cluster that is already up are across a real network, unless the scenario gives them a delay.
-  plan.site_distances = !options.no_distance && (options.cluster_file.empty() || play.network.viewer_rtt_ms > 0);
+  // Viewers of a cluster that is already up are across a real network, unless the scenario gives them a
+  // delay.
+  plan.site_distances =
+      !options.no_distance && (options.cluster_file.empty() || play.network.viewer_rtt_ms > 0);
   plan.workers = plan.many_hosts ? options.workers : workers_here(play, options);
   plan.listen = plan.many_hosts ? options.listen : plan.listen;
   say(fmt::format("{}: up to {} viewers for {} s, from {} workers", util::dump(play.name),

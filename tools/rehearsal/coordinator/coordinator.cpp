@@ -110,8 +110,7 @@ class coordinator::state {
       await_last_answers();
     } else if (phase_ == phase::last_answers && waited_ms > promised_video_ms + step_period_ms) {
       send_everyone_home();
-    } else if (phase_ == phase::emptying &&
-               std::ranges::all_of(matches_, &match_run::workers_finished)) {
+    } else if (phase_ == phase::emptying && std::ranges::all_of(matches_, &match_run::workers_finished)) {
       audit();
     }
   }
@@ -127,8 +126,9 @@ class coordinator::state {
       enter(phase::lining_up);
       for (std::size_t index = 0; index < matches_.size(); ++index) {
         loop_.after(publishing_delay_ms(index), [this, &match = matches_[index]] {
-          match.feed.emplace(match.context, [this] { kick_off(); },
-                             [this, &match](const std::string& error) { off_air(match, error); });
+          match.feed.emplace(
+              match.context, [this] { kick_off(); },
+              [this, &match](const std::string& error) { off_air(match, error); });
         });
       }
     }

@@ -37,8 +37,12 @@ match_run::match_run(io::loop& owner, const coordinator_options& options, const 
     : settings(match_of(whole, index)),
       plan(make_plan(options, whole, index)),
       workers(owner, options.workers, plan, names, results),
-      context{owner, settings, names, plan.match(), workers, server, results, {.tls = options.tls},
-              http, options.own_cluster, options.say, options.conditions},
+      context{owner,       settings,
+              names,       plan.match(),
+              workers,     server,
+              results,     {.tls = options.tls},
+              http,        options.own_cluster,
+              options.say, options.conditions},
       totals(context, options.many_hosts ? many_hosts_slack_ms : 0) {
   server.add(workers);
 }
@@ -51,7 +55,8 @@ void match_run::end(std::function<void()> done) {
   const std::vector<node_index>& origins = context.names.origins();
   const auto healthy = std::ranges::find_if(origins, [&](node_index node) { return context.healthy(node); });
   const std::string target = fmt::format("/v1/matches/{}/end", context.match);
-  const std::string header = fmt::format("Authorization: Bearer {}\r\n", context.names.file().publisher_token);
+  const std::string header =
+      fmt::format("Authorization: Bearer {}\r\n", context.names.file().publisher_token);
   context.http.send(context.names.url(healthy == origins.end() ? origins.front() : *healthy),
                     {.verb = "POST", .target = target, .headers = header},
                     [done = std::move(done)](const http::client_response&) { done(); });

@@ -1,4 +1,5 @@
-// The coordinator's state for one match of a rehearsal: its publisher, its workers, and what they have counted.
+// The coordinator's state for one match of a rehearsal: its publisher, its workers, and what they have
+// counted.
 #pragma once
 
 #include <optional>

@@ -6,8 +6,8 @@
 
 namespace touchline::rehearsal {
 
-worker_registry::worker_registry(io::loop& owner, std::size_t workers,
-                                 wire::plan plan, const name_table& names, counters& results)
+worker_registry::worker_registry(io::loop& owner, std::size_t workers, wire::plan plan,
+                                 const name_table& names, counters& results)
     : loop_(owner),
       expected_(workers),
       plan_(std::move(plan)),

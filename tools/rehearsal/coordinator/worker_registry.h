@@ -25,8 +25,8 @@ struct audience_now {
 class worker_registry {
  public:
   /// `plan` lacks what differs by worker.
-  worker_registry(io::loop& owner, std::size_t workers, wire::plan plan,
-                  const name_table& names, counters& results);
+  worker_registry(io::loop& owner, std::size_t workers, wire::plan plan, const name_table& names,
+                  counters& results);
 
   void answer(wire::report& report, wire::reply& reply);
   void tell(wire::news news);

@@ -15,8 +15,8 @@ void worker_server::serve(const http::request& request, http::response_handle re
   const std::optional<std::string> opened = incoming_.open(request.body);
   wire::report report;
   if (request.path != exchange_path || !opened || !report.ParseFromString(*opened)) {
-    response.problem(401,
-                     "This port is for a rehearsal's workers. Start them with the coordinator's cluster file.");
+    response.problem(
+        401, "This port is for a rehearsal's workers. Start them with the coordinator's cluster file.");
     return;
   }
   wire::reply reply;

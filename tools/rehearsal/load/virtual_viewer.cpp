@@ -33,9 +33,8 @@ virtual_viewer::virtual_viewer(viewer_context& shared, site_id nearest, rng own)
     : ground_(shared),
       dice_(own),
       record_{.nearest_site = nearest, .habit = draw_manner(shared, own)},
-      viewer_(shared.group, *this,
-              kind_of(record_.habit, shared.released_player)),
-join_timer_(shared.group.loop()),
+      viewer_(shared.group, *this, kind_of(record_.habit, shared.released_player)),
+      join_timer_(shared.group.loop()),
       change_timer_(shared.group.loop()),
       stall_timer_(shared.group.loop()) {}
 
@@ -198,7 +197,7 @@ void virtual_viewer::joined(std::string_view session, std::string_view origin, s
 
 void virtual_viewer::join_failed(int status, std::string_view detail) {
   if (status != 0 && status != 503) {
-complain(topic::error, {}, fmt::format("a join got {}: {}", status, detail));
+    complain(topic::error, {}, fmt::format("a join got {}: {}", status, detail));
   }
 }
 

@@ -25,7 +25,8 @@ class worker::match_worker {
         incoming_(options_.cluster.operator_token, message_cipher::direction::to_worker),
         line_(loop_, options_.coordinator),
         timer_(loop_),
-        give_up_ms_(loop_.now_ms() + first_contact_patience_ms), match_index_(match_index) {
+        give_up_ms_(loop_.now_ms() + first_contact_patience_ms),
+        match_index_(match_index) {
     timer_.once(0, [this] { report(); });
   }
 

@@ -1,6 +1,6 @@
-// One process's share of a rehearsal's audience. For each match it polls the coordinator four times a second, and
-// hands over what it has counted with each request. It connects only to the coordinator and to the cluster in
-// its own cluster file, and all that it can be told is in wire.proto.
+// One process's share of a rehearsal's audience. For each match it polls the coordinator four times a second,
+// and hands over what it has counted with each request. It connects only to the coordinator and to the
+// cluster in its own cluster file, and all that it can be told is in wire.proto.
 #pragma once
 
 #include <functional>

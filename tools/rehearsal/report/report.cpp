@@ -177,8 +177,9 @@ json generator(const evidence& from) {
   const std::vector<moment>& moments = from.sampled.moments();
   const audience_now last = from.show.workers.audience();
   const std::uint64_t checked = from.show.results.total(count::proofs_checked);
-  const std::uint64_t overlays = sum_over_matches(from, [](const match_run& match) { return match.workers.overlays().overlays(); });
-return {{"workers", from.workers},
+  const std::uint64_t overlays =
+      sum_over_matches(from, [](const match_run& match) { return match.workers.overlays().overlays(); });
+  return {{"workers", from.workers},
           {"cpu_s",
            rounded(moments.empty() ? 0 : moments.back().generator_cpu_s - moments.front().generator_cpu_s)},
           {"loop_lag_ms", percentiles(from.show.results.total(timing::loop_lag))},
@@ -220,7 +221,8 @@ json impressions(const evidence& from) {
   std::size_t sessions_checked = 0;
   for (const match_run& match : from.matches) {
     const impression_audit& audit = match.totals.audit();
-    counted = counted && audit.latest() != nullptr ? std::optional(*counted + audit.latest()->total) : std::nullopt;
+    counted =
+        counted && audit.latest() != nullptr ? std::optional(*counted + audit.latest()->total) : std::nullopt;
     lag_max_ms = std::max(lag_max_ms, audit.lag_max_ms());
     sessions_checked += audit.sessions_checked();
   }
@@ -247,7 +249,8 @@ json make_report(const evidence& from) {
   const std::vector<moment>& moments = from.sampled.moments();
   const auto timed = [&](timing what) { return percentiles(results.total(what)); };
   const std::uint64_t due = results.total(count::due);
-  const auto servings = static_cast<double>(sum_over_matches(from, [](const match_run& match) { return match.workers.overlays().servings(); }));
+  const auto servings = static_cast<double>(
+      sum_over_matches(from, [](const match_run& match) { return match.workers.overlays().servings(); }));
   const std::optional<double> composites = from.sampled.composites();
   return {
       {"format", 1},
@@ -271,7 +274,7 @@ json make_report(const evidence& from) {
       {"joins_refused_with_room", joins_refused_with_room(from)},
       {"peak_viewers", moments.empty() ? 0 : std::ranges::max(moments, {}, &moment::viewers).viewers},
       {"capacity", capacity(from)},
-{"impressions", impressions(from)},
+      {"impressions", impressions(from)},
       {"composites_per_combination",
        rounded(composites && servings > 0 ? std::optional(*composites / servings) : std::nullopt)},
       {"server_cpu_s", rounded(from.sampled.server_cpu_s())},
@@ -282,9 +285,9 @@ json make_report(const evidence& from) {
       {"answers_without_preferences", results.total(count::unsure)},
       {"other_answers", other_answers(results)},
       {"moves", results.total(count::moves)},
-{"connections", results.total(count::connections)},
-{"hedges", results.total(count::hedges)},
-{"false_alarms", results.total(count::false_alarms)},
+      {"connections", results.total(count::connections)},
+      {"hedges", results.total(count::hedges)},
+      {"false_alarms", results.total(count::false_alarms)},
       {"video_wait_ms", timed(timing::video)},
       {"stock_wait_ms", timed(timing::stock)},
       {"slow_wait_ms", timed(timing::slow)},

@@ -5,8 +5,8 @@
 #include <string>
 
 #include "model/types.h"
-#include "rehearsal/coordinator/match_run.h"
 #include "rehearsal/coordinator/fault_scheduler.h"
+#include "rehearsal/coordinator/match_run.h"
 #include "rehearsal/coordinator/resource_sampler.h"
 #include "util/json.h"
 

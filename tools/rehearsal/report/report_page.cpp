@@ -68,7 +68,8 @@ std::vector<plot> plots(const json& report) {
        {per_second("segments", seconds["answers"]), per_second("plain", seconds["plain"]),
         per_second("joins", seconds["joins"]), per_second("joins refused", seconds["joins_refused"])}},
       {"Viewers at the fullest machine",
-       {each_second("viewers", seconds["fullest_machine"])}, capacity["machine"].get<double>(),
+       {each_second("viewers", seconds["fullest_machine"])},
+       capacity["machine"].get<double>(),
        "capacity"},
       {"Moves and failed requests a second",
        {each_second("moves", seconds["moves"]),
@@ -156,7 +157,8 @@ std::string broken_promises(const json& violations) {
 }  // namespace
 
 std::string report_page(const json& report) {
-  constexpr std::array verdicts = {"every promise kept", "not every promise was kept", "it did not run to its end"};
+  constexpr std::array verdicts = {"every promise kept", "not every promise was kept",
+                                   "it did not run to its end"};
   const json& play = report["scenario"];
   const auto duration_s = play["duration_s"].get<double>();
   const int status = exit_status(report);
@@ -181,7 +183,8 @@ std::string report_page(const json& report) {
       fmt::arg("sites", util::dump(play["network"]["sites"])),
       fmt::arg("machines", util::dump(play["network"]["machines_per_site"])),
       fmt::arg("duration_s", duration_s), fmt::arg("seed", util::dump(play["seed"])),
-      fmt::arg("broken", broken_promises(report["violations"])), fmt::arg("tiles", tiles(report)), fmt::arg("figures", figures),
+      fmt::arg("broken", broken_promises(report["violations"])), fmt::arg("tiles", tiles(report)),
+      fmt::arg("figures", figures),
       fmt::arg("happenings", list("Happenings", report["happenings"], happening_in_words)),
       fmt::arg("findings", list("The first findings of each kind", report["findings"], finding_in_words)),
       fmt::arg("summary", escape_html(report_summary(report))));

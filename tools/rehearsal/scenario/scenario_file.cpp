@@ -120,7 +120,9 @@ class section {
 };
 
 void read_network(const toml::node& node, network_settings& network) {
-  const section table(node, "[network]", {"sites", "machines_per_site", "capacity", "rtt_ms", "viewer_rtt_ms", "link_mbit_s", "https"});
+  const section table(
+      node, "[network]",
+      {"sites", "machines_per_site", "capacity", "rtt_ms", "viewer_rtt_ms", "link_mbit_s", "https"});
   table.required("sites", network.sites, 1, 1000);
   table.required("machines_per_site", network.machines_per_site, 1, 1000);
   table.required("capacity", network.capacity, 1, most_viewers);
@@ -195,10 +197,12 @@ void read_target(const section& table, const network_settings& network, happenin
       refuse(where, fmt::format("machines:K needs K from 1 to {}", network.machines_per_site));
     }
   } else {
-    refuse(where, fmt::format("{:?} is not a target; use site:busiest, site:random, site:N, site:neighbour, site:all, "
-                              "machine:random, machine:busiest, machines:K, origin:random, origin:leader or "
-                              "origin:all",
-                              text));
+    refuse(
+        where,
+        fmt::format("{:?} is not a target; use site:busiest, site:random, site:N, site:neighbour, site:all, "
+                    "machine:random, machine:busiest, machines:K, origin:random, origin:leader or "
+                    "origin:all",
+                    text));
   }
   if (each.target == aim::all_sites && each.what == action::crowd) {
     refuse(where, "a crowd joins at one site; to grow the audience everywhere, change `viewers`");
