@@ -13,37 +13,25 @@ namespace {
 /// Left alone, TCP backs off for many seconds under a partition. Dialling again heals sooner.
 constexpr int max_unacknowledged_ms = 1500;
 
-struct frame_head {
-  boost::endian::big_uint32_t size = 0;
-  std::uint8_t kind = 0;
-};
-
-template <class Layout>
-Layout read_layout(std::string_view bytes) {
-  Layout layout;
-  bytes.copy(reinterpret_cast<char*>(&layout), sizeof layout);
-  return layout;
-}
-
-/// As far as can be told from the start of the frame.
-std::size_t frame_bytes(std::string_view start) {
-  return sizeof(frame_head) + (start.size() < sizeof(frame_head) ? 0U : +read_layout<frame_head>(start).size);
-}
+/// About what an urgent message may find ahead of it, in this process and again in the kernel.
+constexpr std::size_t max_committed_bytes = std::size_t{192} << 10;
+constexpr int interactive_priority = 6;  // TC_PRIO_INTERACTIVE, the highest that needs no privilege
 
 }  // namespace
 
 std::optional<hello> hello::parse(std::uint8_t kind, std::string_view bytes, node_id self) {
-  const auto said = read_layout<hello>(bytes);
-  if (kind != hello_kind || bytes.size() < offsetof(hello, store) || said.version != wire_version ||
-      said.on > lane::bulk) {
-    log::warn("peer speaks another wire version", {{"theirs", +said.version}, {"ours", wire_version}});
+  hello parsed;
+  bytes.copy(reinterpret_cast<char*>(&parsed), sizeof parsed);
+  if (kind != hello_kind || bytes.size() < offsetof(hello, store) || parsed.version != wire_version ||
+      parsed.on > lane::bulk) {
+    log::warn("peer speaks another wire version", {{"theirs", +parsed.version}, {"ours", wire_version}});
     return std::nullopt;
   }
-  if (said.to != self) {
-    log::warn("peer has this address for another node", {{"peer", +said.from}, {"wanted", +said.to}});
+  if (parsed.to != self) {
+    log::warn("peer has this address for another node", {{"peer", +parsed.from}, {"wanted", +parsed.to}});
     return std::nullopt;
   }
-  return said;
+  return parsed;
 }
 
 std::size_t total_size(std::initializer_list<std::string_view> parts) {
@@ -55,8 +43,8 @@ std::size_t total_size(std::initializer_list<std::string_view> parts) {
 }
 
 mesh_connection::mesh_connection(io::loop& owner, io::unique_fd socket, io::tls_session session,
-                                 observer& told)
-    : loop_(owner), observer_(&told), stream_(owner.peer_poller(), *this) {
+                                 observer& listener)
+    : loop_(owner), observer_(&listener), stream_(owner.peer_poller(), *this) {
   io::set_option(socket.get(), IPPROTO_TCP, TCP_USER_TIMEOUT, max_unacknowledged_ms);
   io::set_option(socket.get(), IPPROTO_TCP, TCP_KEEPIDLE, 1);
   io::set_option(socket.get(), IPPROTO_TCP, TCP_KEEPINTVL, 1);
@@ -66,6 +54,15 @@ mesh_connection::mesh_connection(io::loop& owner, io::unique_fd socket, io::tls_
 
 void mesh_connection::stop_probing() {
   io::set_option(stream_.fd(), SOL_SOCKET, SO_KEEPALIVE, 0);
+}
+
+void mesh_connection::prefer_low_delay() {
+  io::set_option(stream_.fd(), SOL_SOCKET, SO_PRIORITY, interactive_priority);
+  io::set_option(stream_.fd(), IPPROTO_TCP, TCP_NOTSENT_LOWAT, max_committed_bytes);
+}
+
+bool mesh_connection::has_room() const {
+  return stream_.queued_bytes() < max_committed_bytes;
 }
 
 void mesh_connection::send(std::uint8_t kind, std::initializer_list<std::string_view> parts) {
@@ -81,42 +78,23 @@ void mesh_connection::on_ready(std::uint32_t events) {
   const auto keep_alive = shared_from_this();
   stream_.notice(events);
   std::string_view input = stream_.read(loop_.read_buffer());
-  while (!input.empty() && stream_.is_open()) {
-    if (partial_.empty()) {
-      deliver_whole_frames(input);
+  while (stream_.is_open()) {
+    const std::optional<frame> next = frames_.read(input);
+    if (!next) {
+      break;
     }
-    extend_partial_frame(input);
+    observer_->on_frame(*this, next->kind, next->bytes);
   }
-  if (stream_.ended()) {
+  if (frames_.failed()) {
+    end("a frame is too large");
+  } else if (stream_.ended()) {
     const std::string failure = stream_.failure();
     end(failure.empty() ? "closed by the peer" : failure);
   } else if (stream_.has_input()) {
     stream_.revisit();
   }
-}
-
-void mesh_connection::deliver_whole_frames(std::string_view& input) {
-  while (stream_.is_open() && input.size() >= frame_bytes(input)) {
-    const std::string_view frame = input.substr(0, frame_bytes(input));
-    input.remove_prefix(frame.size());
-    observer_->on_frame(*this, read_layout<frame_head>(frame).kind, frame.substr(sizeof(frame_head)));
-  }
-}
-
-void mesh_connection::extend_partial_frame(std::string_view& input) {
-  const std::string_view more = input.substr(0, frame_bytes(partial_) - partial_.size());
-  input.remove_prefix(more.size());
-  partial_ += more;
-  const std::size_t whole_bytes = frame_bytes(partial_);
-  if (whole_bytes > sizeof(frame_head) + max_frame_bytes) {
-    end("a frame is too large");
-  } else if (partial_.size() < whole_bytes) {
-    partial_.reserve(whole_bytes);
-  } else {
-    std::string whole;
-    whole.swap(partial_);
-    std::string_view frame = whole;
-    deliver_whole_frames(frame);
+  if (stream_.is_open() && has_room()) {
+    observer_->on_room(*this);
   }
 }
 

@@ -1,7 +1,6 @@
 // One TLS connection between two nodes, as a sequence of frames.
 //
-// A frame is a 4-byte big-endian length, a 1-byte kind, and that many bytes. The kind is a channel, or one of
-// the two below. The caller's first frame is a hello, and so is the first in answer.
+// A frame's kind is a channel, or one of the two below. The first frame in each direction is a hello.
 #pragma once
 
 #include <boost/endian/arithmetic.hpp>
@@ -12,15 +11,14 @@
 
 #include "io/loop.h"
 #include "io/stream.h"
+#include "rpc/channel.h"
+#include "rpc/frame_reader.h"
 
 namespace touchline::rpc {
 
 constexpr std::uint16_t wire_version = 1;
-constexpr std::size_t max_frame_bytes = std::size_t{16} << 20;
 constexpr std::uint8_t hello_kind = 0;
 constexpr std::uint8_t goodbye_kind = 255;
-
-enum class lane : std::uint8_t { control, bulk };
 
 struct hello {
   boost::endian::big_uint16_t version = wire_version;
@@ -38,38 +36,42 @@ struct hello {
 
 class mesh_connection final : public io::watcher, public std::enable_shared_from_this<mesh_connection> {
  public:
-  /// It may close the connection or let go of it during either call.
+  /// It may close the connection or let go of it during any call.
   class observer {
    public:
     virtual ~observer() = default;
     virtual void on_frame(mesh_connection& from, std::uint8_t kind, std::string_view bytes) = 0;
     virtual void on_end(mesh_connection& ended, const std::string& cause) = 0;
+    /// The connection has had a turn, and has_room() is true.
+    virtual void on_room(mesh_connection& /*connection*/) {}
   };
 
-  mesh_connection(io::loop& owner, io::unique_fd socket, io::tls_session session, observer& told);
+  mesh_connection(io::loop& owner, io::unique_fd socket, io::tls_session session, observer& listener);
 
-  void hand_to(observer& told) { observer_ = &told; }
+  void hand_to(observer& listener) { observer_ = &listener; }
   /// Frames go out together, when the loop next turns or at flush().
   void send(std::uint8_t kind, std::initializer_list<std::string_view> parts);
   /// Until this call, the kernel checks every second that a silent peer is still there.
   void stop_probing();
+  /// Puts its packets ahead of bulk traffic in this host's queues, and keeps few of its bytes in the
+  /// kernel's.
+  void prefer_low_delay();
   void flush() { stream_.flush(); }
   void close() { stream_.close(); }
 
   [[nodiscard]] bool connected() const { return stream_.connected(); }
+  /// Nothing can overtake a frame once it is sent here, so senders stop when this is false.
+  [[nodiscard]] bool has_room() const;
   [[nodiscard]] std::size_t queued_bytes() const { return stream_.queued_bytes(); }
 
  private:
   void on_ready(std::uint32_t events) override;
-  /// Both take what they use from the front of `input`.
-  void deliver_whole_frames(std::string_view& input);
-  void extend_partial_frame(std::string_view& input);
   void end(const std::string& cause);
 
   io::loop& loop_;
   observer* observer_;
   io::stream stream_;
-  std::string partial_;  // the start of a frame whose end has not arrived
+  frame_reader frames_;
 };
 
 std::size_t total_size(std::initializer_list<std::string_view> parts);

@@ -16,10 +16,6 @@ constexpr millis max_backoff_ms = 1000;
 constexpr millis max_waiting_ms = 2000;
 constexpr millis max_idle_ms = 60'000;
 
-constexpr std::size_t max_queued_bytes(lane on) {
-  return std::size_t{on == lane::bulk ? 64U : 16U} << 20;
-}
-
 void drop(std::shared_ptr<mesh_connection>& connection) {
   if (connection) {
     connection->close();
@@ -37,24 +33,26 @@ mesh_link::mesh_link(mesh_context& mesh, node_id peer, lane on)
       last_used_ms_(mesh.owner.now_ms()),
       release_timer_(mesh.owner) {}
 
-void mesh_link::send(channel on, std::initializer_list<std::string_view> parts) {
+bool mesh_link::send(channel on, std::initializer_list<std::string_view> parts) {
   last_used_ms_ = mesh_.owner.now_ms();
   const std::size_t size = total_size(parts);
-  if (size > max_frame_bytes || queued_bytes() >= max_queued_bytes(lane_)) {
+  if (size > max_frame_bytes || queued_bytes(on) >= max_queued_bytes(lane_)) {
     mesh_metrics::dropped(peer_, size > max_frame_bytes ? "too_large" : "queue_full");
-    return;
+    return false;
   }
   mesh_.metrics.sent(on, size);
   const bool to_self = peer_ == mesh_.options.self;
   const millis delay_ms = mesh_.options.delay_ms_to && !to_self ? mesh_.options.delay_ms_to(peer_) : 0;
-  if (open_ && waiting_.empty() && delay_ms <= 0) {
+  if (open_ && open_->has_room() && waiting_.size() == 0 && delay_ms <= 0) {
     open_->send(static_cast<std::uint8_t>(on), parts);
-    return;
+  } else {
+    hold(delay_ms, on, parts);
   }
-  hold(delay_ms, on, parts);
+  was_congested_ |= total_queued_bytes() >= congested_bytes(lane_);
   if (!open_ && !to_self && !dial_timer_.pending()) {
     dial();
   }
+  return true;
 }
 
 void mesh_link::hold(millis delay_ms, channel on, std::initializer_list<std::string_view> parts) {
@@ -63,32 +61,53 @@ void mesh_link::hold(millis delay_ms, channel on, std::initializer_list<std::str
   for (const std::string_view part : parts) {
     bytes += part;
   }
-  waiting_bytes_ += bytes.size();
-  waiting_.push_back({last_used_ms_ + delay_ms, on, std::move(bytes)});
+  waiting_.push({last_used_ms_ + delay_ms, on, std::move(bytes)});
   if (!release_timer_.pending()) {
     release_timer_.once(delay_ms, [this] { release_waiting(); });
   }
 }
 
 void mesh_link::release_waiting() {
+  release_timer_.stop();
   const millis now_ms = mesh_.owner.now_ms();
   const bool to_self = peer_ == mesh_.options.self;
-  const millis patience_ms = open_ || to_self ? 0 : max_waiting_ms;
+  const millis wait_ms = open_ || to_self ? 0 : max_waiting_ms;
+  const auto is_blocked = [this] { return open_ && !open_->has_room(); };
   // Counted first, since a receiver may add more.
-  for (auto left = waiting_.size(); left > 0 && waiting_.front().due_ms + patience_ms <= now_ms; --left) {
-    const waiting_message message = std::move(waiting_.front());
-    waiting_.pop_front();
-    waiting_bytes_ -= message.bytes.size();
+  for (auto left = waiting_.size(); left > 0 && !is_blocked(); --left) {
+    const std::optional<send_queue::message> next = waiting_.pop_due(now_ms - wait_ms);
+    if (!next) {
+      break;
+    }
     if (to_self) {
-      mesh_.deliver(peer_, message.on, message.bytes);
+      mesh_.deliver(peer_, next->on, next->bytes);
     } else if (open_) {
-      open_->send(static_cast<std::uint8_t>(message.on), {message.bytes});
+      open_->send(static_cast<std::uint8_t>(next->on), {next->bytes});
     } else {
       mesh_.metrics.expired();
     }
   }
-  if (!waiting_.empty()) {
-    release_timer_.once(waiting_.front().due_ms + patience_ms - now_ms, [this] { release_waiting(); });
+  if (const auto due_ms = waiting_.first_due_ms(); due_ms && !is_blocked()) {
+    release_timer_.once(*due_ms + wait_ms - now_ms, [this] { release_waiting(); });
+  }
+  report_if_drained();
+}
+
+void mesh_link::report_if_drained() {
+  if (!was_congested_ || total_queued_bytes() > congested_bytes(lane_) / 4) {
+    return;
+  }
+  was_congested_ = false;
+  for (std::size_t rank = 0; rank < channels.size(); ++rank) {
+    if (channels[rank].on == lane_ && mesh_.drain_handlers[rank]) {
+      mesh_.drain_handlers[rank](peer_);
+    }
+  }
+}
+
+void mesh_link::on_room(mesh_connection& connection) {
+  if (&connection == open_.get() && (waiting_.size() > 0 || was_congested_)) {
+    release_waiting();
   }
 }
 
@@ -98,8 +117,12 @@ void mesh_link::flush() {
   }
 }
 
-std::size_t mesh_link::queued_bytes() const {
-  return waiting_bytes_ + (open_ ? open_->queued_bytes() : 0);
+std::size_t mesh_link::queued_bytes(channel on) const {
+  return waiting_.bytes_ahead_of(on) + (open_ ? open_->queued_bytes() : 0);
+}
+
+std::size_t mesh_link::total_queued_bytes() const {
+  return queued_bytes(channels.back().id);
 }
 
 void mesh_link::dial() {
@@ -112,16 +135,16 @@ void mesh_link::dial() {
   dialer_.dial(mesh_.owner, io::split_endpoint(*address), mesh_.source_host,
                [this](io::unique_fd socket, const std::string& failure) {
                  if (socket) {
-                   greet(std::move(socket));
+                   start_handshake(std::move(socket));
                  } else {
                    fail(failure, backoff_ms());
                  }
                });
 }
 
-void mesh_link::greet(io::unique_fd socket) {
+void mesh_link::start_handshake(io::unique_fd socket) {
   attempt_ = std::make_shared<mesh_connection>(mesh_.owner, std::move(socket), mesh_.tls.connect(), *this);
-  say_hello(*attempt_);
+  send_hello(*attempt_);
   dial_timer_.once(connect_timeout_ms, [this] {
     if (attempt_->connected()) {
       dial_timer_.once(prompt_handshake_ms, [this] { wait_for_slow_peer(); });
@@ -138,7 +161,7 @@ void mesh_link::wait_for_slow_peer() {
                    [this] { fail("the handshake timed out", backoff_ms()); });
 }
 
-void mesh_link::say_hello(mesh_connection& to) {
+void mesh_link::send_hello(mesh_connection& to) {
   const hello ours{.on = lane_,
                    .from = mesh_.options.self,
                    .to = peer_,
@@ -148,35 +171,38 @@ void mesh_link::say_hello(mesh_connection& to) {
   to.send(hello_kind, {ours.bytes()});
 }
 
-bool mesh_link::in_same_store(const hello& said) const {
-  mesh_.options.on_hello(peer_, said.store);
-  return said.store == mesh_.options.store;
+bool mesh_link::in_same_store(const hello& theirs) const {
+  mesh_.options.on_hello(peer_, theirs.store);
+  return theirs.store == mesh_.options.store;
 }
 
-bool mesh_link::adopt(const std::shared_ptr<mesh_connection>& connection, const hello& said) {
-  if (!in_same_store(said)) {
-    say_hello(*connection);  // so that the peer learns ours
+bool mesh_link::adopt(const std::shared_ptr<mesh_connection>& connection, const hello& theirs) {
+  if (!in_same_store(theirs)) {
+    send_hello(*connection);  // so that the peer learns ours
     return false;
   }
-  const bool abandoned = said.incarnation == peer_hello_.incarnation && said.serial < peer_hello_.serial;
+  const bool abandoned = theirs.incarnation == peer_hello_.incarnation && theirs.serial < peer_hello_.serial;
   const bool ours_wins = attempt_ && attempt_->connected() && mesh_.options.self < peer_;
   if (abandoned || ours_wins) {
     return false;
   }
   connection->hand_to(*this);
-  say_hello(*connection);
-  establish(connection, said);
+  send_hello(*connection);
+  establish(connection, theirs);
   return true;
 }
 
-void mesh_link::establish(std::shared_ptr<mesh_connection> connection, const hello& said) {
+void mesh_link::establish(std::shared_ptr<mesh_connection> connection, const hello& theirs) {
   dial_timer_.stop();
   dialer_.cancel();
   drop(attempt_);
   drop(open_);
   open_ = std::move(connection);
   open_->stop_probing();
-  peer_hello_ = said;
+  if (lane_ == lane::control) {
+    open_->prefer_low_delay();
+  }
+  peer_hello_ = theirs;
   failures_ = 0;
   mesh_.metrics.opened();
   if (mesh_.unreachable.erase(peer_) > 0) {
@@ -187,10 +213,10 @@ void mesh_link::establish(std::shared_ptr<mesh_connection> connection, const hel
 
 void mesh_link::on_frame(mesh_connection& from, std::uint8_t kind, std::string_view bytes) {
   if (&from == attempt_.get()) {
-    if (const auto said = hello::parse(kind, bytes, mesh_.options.self); said && in_same_store(*said)) {
-      establish(std::exchange(attempt_, nullptr), *said);
+    if (const auto theirs = hello::parse(kind, bytes, mesh_.options.self); theirs && in_same_store(*theirs)) {
+      establish(std::exchange(attempt_, nullptr), *theirs);
     } else {
-      fail(said ? "it is in another store, or in none yet" : "it answered with the wrong hello",
+      fail(theirs ? "it is in another store, or in none yet" : "it answered with the wrong hello",
            backoff_ms());
     }
   } else if (kind != goodbye_kind) {
@@ -199,12 +225,15 @@ void mesh_link::on_frame(mesh_connection& from, std::uint8_t kind, std::string_v
   } else if (&from == open_.get()) {
     open_->flush();
     drop(open_);
+    if (waiting_.size() > 0) {
+      dial();
+    }
   }
 }
 
 void mesh_link::on_end(mesh_connection& ended, const std::string& cause) {
-  if (&ended == parting_.get()) {
-    drop(parting_);
+  if (&ended == closing_.get()) {
+    drop(closing_);
   } else {
     fail(cause, backoff_ms());
   }
@@ -219,6 +248,7 @@ void mesh_link::fail(const std::string& cause, millis retry_ms) {
   mesh_.metrics.failed();
   mark_unreachable(cause);
   dial_timer_.once(retry_ms, [this] { dial(); });
+  release_timer_.once(0, [this] { release_waiting(); });
 }
 
 void mesh_link::mark_unreachable(const std::string& cause) {
@@ -241,7 +271,7 @@ bool mesh_link::retire_if_idle() {
     return true;
   }
   open_->send(goodbye_kind, {});
-  parting_ = std::exchange(open_, nullptr);
+  closing_ = std::exchange(open_, nullptr);
   return false;
 }
 

@@ -4,11 +4,11 @@
 // - When both ends dial at once, the lower node id's connection wins.
 // - A newer call from the peer replaces the open connection: the peer has restarted, or has given up on it.
 // - A broken link is dialled again until it has been idle for long, so `unreachable` clears by itself.
+// - Messages wait here, by channel, while the connection is backlogged, so that urgent ones can overtake.
 #pragma once
 
 #include <absl/container/flat_hash_set.h>
 
-#include <list>
 #include <memory>
 #include <string>
 
@@ -16,6 +16,7 @@
 #include "rpc/mesh.h"
 #include "rpc/mesh_connection.h"
 #include "rpc/mesh_metrics.h"
+#include "rpc/send_queue.h"
 
 namespace touchline::rpc {
 
@@ -28,6 +29,7 @@ struct mesh_context {
   std::uint64_t incarnation = 0;
   std::uint64_t hellos_sent = 0;
   std::function<void(node_id from, channel on, std::string_view bytes)> deliver;
+  std::array<std::function<void(node_id)>, channels.size()> drain_handlers;  // by rank
   absl::flat_hash_set<node_id> unreachable;
   mesh_metrics metrics;
 };
@@ -36,39 +38,36 @@ class mesh_link final : public mesh_connection::observer {
  public:
   mesh_link(mesh_context& mesh, node_id peer, lane on);
 
-  void send(channel on, std::initializer_list<std::string_view> parts);
+  bool send(channel on, std::initializer_list<std::string_view> parts);
   void flush();
   /// The peer has dialled. False if this link would rather keep what it has.
-  bool adopt(const std::shared_ptr<mesh_connection>& connection, const hello& said);
+  bool adopt(const std::shared_ptr<mesh_connection>& connection, const hello& theirs);
   /// Says goodbye if the link has long been idle. True once it can be destroyed.
   bool retire_if_idle();
 
   [[nodiscard]] bool is_open() const { return open_ != nullptr; }
-  [[nodiscard]] std::size_t queued_bytes() const;
+  [[nodiscard]] std::size_t queued_bytes(channel on) const;
 
  private:
-  struct waiting_message {
-    millis due_ms;
-    channel on;
-    std::string bytes;
-  };
-
   void on_frame(mesh_connection& from, std::uint8_t kind, std::string_view bytes) override;
   void on_end(mesh_connection& ended, const std::string& cause) override;
+  void on_room(mesh_connection& connection) override;
 
   void dial();
-  void greet(io::unique_fd socket);
+  void start_handshake(io::unique_fd socket);
   void wait_for_slow_peer();
   void mark_unreachable(const std::string& cause);
-  void say_hello(mesh_connection& to);
-  [[nodiscard]] bool in_same_store(const hello& said) const;
-  void establish(std::shared_ptr<mesh_connection> connection, const hello& said);
+  void send_hello(mesh_connection& to);
+  [[nodiscard]] bool in_same_store(const hello& theirs) const;
+  void establish(std::shared_ptr<mesh_connection> connection, const hello& theirs);
   void fail(const std::string& cause, millis retry_ms);
   [[nodiscard]] millis backoff_ms() const;
 
   void hold(millis delay_ms, channel on, std::initializer_list<std::string_view> parts);
-  /// Sends the waiting messages that are due, and drops those that are too old.
+  /// Sends the waiting messages that are due and have room, and drops those that no connection came for.
   void release_waiting();
+  void report_if_drained();
+  [[nodiscard]] std::size_t total_queued_bytes() const;
 
   mesh_context& mesh_;
   node_id peer_;
@@ -76,14 +75,14 @@ class mesh_link final : public mesh_connection::observer {
   io::dialer dialer_;
   std::shared_ptr<mesh_connection> attempt_;
   std::shared_ptr<mesh_connection> open_;
-  std::shared_ptr<mesh_connection> parting_;  // after our goodbye: still read, in case a message crossed it
+  std::shared_ptr<mesh_connection> closing_;  // after our goodbye: still read, in case a message crossed it
   hello peer_hello_;                          // on the newest connection that opened
   util::timer dial_timer_;                    // pending from the first dial until a connection opens
   int failures_ = 0;
   millis last_used_ms_;
 
-  std::list<waiting_message> waiting_;
-  std::size_t waiting_bytes_ = 0;
+  send_queue waiting_;
+  bool was_congested_ = false;  // since it last drained
   util::timer release_timer_;
 };
 

@@ -6,10 +6,6 @@
 namespace touchline::rpc {
 namespace {
 
-constexpr std::array<std::string_view, channel_slots> channel_names{
-    "",         "gossip",        "feed",   "feed_bulk",   "ledger", "ledger_bulk", "placement",
-    "assembly", "assembly_bulk", "origin", "origin_bulk", "map",    "map_bulk"};
-
 prometheus::Counter& drops(const std::string& reason) {
   return util::counter("touchline_mesh_dropped_total", "Messages to other nodes that were never written.",
                        {{"reason", reason}});
@@ -20,14 +16,17 @@ prometheus::Counter& drops(const std::string& reason) {
 mesh_metrics::mesh_metrics()
     : opened_(util::counter("touchline_mesh_opened_total", "Connections opened with other nodes.")),
       failed_(util::counter("touchline_mesh_failures_total", "Connections to nodes that failed or broke.")),
-      expired_(drops("unreachable")) {}
+      expired_(drops("unreachable")) {
+  drops("queue_full");
+  drops("too_large");
+}
 
 void mesh_metrics::count(traffic_by_channel& counters, std::string_view direction, channel on,
                          std::size_t bytes) {
-  const auto slot = static_cast<std::size_t>(on);
-  traffic& counted = counters.at(slot);
+  const std::size_t rank = rank_of(on);
+  traffic& counted = counters.at(rank);
   if (counted.messages == nullptr) {
-    const util::labels labels{{"channel", std::string(channel_names.at(slot))},
+    const util::labels labels{{"channel", std::string(channels.at(rank).name)},
                               {"direction", std::string(direction)}};
     counted = {&util::counter("touchline_mesh_messages_total", "Messages between nodes.", labels),
                &util::counter("touchline_mesh_bytes_total", "Bytes in messages between nodes.", labels)};
@@ -41,7 +40,7 @@ void mesh_metrics::dropped(node_id peer, const std::string& reason) {
   log::warn("message to a peer dropped", {{"peer", peer}, {"reason", reason}});
 }
 
-void mesh_metrics::stranger_refused(const std::string& cause) {
+void mesh_metrics::connection_refused(const std::string& cause) {
   util::counter("touchline_mesh_refused_total", "Calls to the peer port that ended without a valid hello.")
       .Increment();
   log::info("call to the peer port came to nothing", {{"cause", cause}});

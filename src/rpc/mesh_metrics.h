@@ -10,8 +10,6 @@
 
 namespace touchline::rpc {
 
-constexpr std::size_t channel_slots = 16;
-
 class mesh_metrics {
  public:
   mesh_metrics();
@@ -24,7 +22,7 @@ class mesh_metrics {
   void expired() { expired_.Increment(); }
 
   static void dropped(node_id peer, const std::string& reason);
-  static void stranger_refused(const std::string& cause);
+  static void connection_refused(const std::string& cause);
   static void set_open_links(std::size_t count);
 
  private:
@@ -32,7 +30,7 @@ class mesh_metrics {
     prometheus::Counter* messages = nullptr;
     prometheus::Counter* bytes = nullptr;
   };
-  using traffic_by_channel = std::array<traffic, channel_slots>;
+  using traffic_by_channel = std::array<traffic, channels.size()>;
 
   static void count(traffic_by_channel& counters, std::string_view direction, channel on, std::size_t bytes);
 

@@ -7,26 +7,10 @@
 #include <string>
 #include <string_view>
 
+#include "rpc/channel.h"
 #include "util/types.h"
 
 namespace touchline::rpc {
-
-/// Part of the wire format: never renumber. A `bulk` channel has a connection of its own, so that its large
-/// messages cannot hold up the others.
-enum class channel : std::uint8_t {
-  gossip = 1,
-  feed = 2,
-  feed_bulk = 3,
-  ledger = 4,
-  ledger_bulk = 5,
-  placement = 6,
-  assembly = 7,
-  assembly_bulk = 8,
-  origin = 9,
-  origin_bulk = 10,
-  map = 11,
-  map_bulk = 12,
-};
 
 class transport {
  public:
@@ -36,15 +20,16 @@ class transport {
   virtual ~transport() = default;
 
   /// Never blocks and never calls a receiver before it returns. Connects if need be. A node may send to
-  /// itself. The message is dropped if the peer cannot be reached or too much is queued for it.
-  virtual void send(node_id to, channel on, std::string_view bytes) = 0;
+  /// itself. False if the message was refused, for its size or because the queue to the peer is full.
+  /// One that was accepted is still lost if the peer cannot be reached.
+  virtual bool send(node_id to, channel on, std::string_view bytes) = 0;
   /// One message made of several parts, which saves joining them first.
-  virtual void send_parts(node_id to, channel on, std::initializer_list<std::string_view> parts) {
+  virtual bool send_parts(node_id to, channel on, std::initializer_list<std::string_view> parts) {
     std::string whole;
     for (const std::string_view part : parts) {
       whole += part;
     }
-    send(to, on, whole);
+    return send(to, on, whole);
   }
   /// Messages go out together once the running callbacks return. This writes them now, before long work.
   virtual void flush() {}
@@ -53,13 +38,19 @@ class transport {
 
   /// A hint: the last connection to the peer was refused, reset or timed out, and none has opened since.
   [[nodiscard]] virtual bool unreachable(node_id peer) const = 0;
-  /// Bytes that wait to be written to the peer on this channel's connection.
+  /// Bytes that would be written to the peer before a message that is sent on this channel now.
   [[nodiscard]] virtual std::size_t queued_bytes(node_id peer, channel on) const = 0;
+  /// Backpressure: a sender that can wait, or can send elsewhere, should.
+  [[nodiscard]] bool congested(node_id peer, channel on) const {
+    return queued_bytes(peer, on) >= congested_bytes(lane_of(on));
+  }
+  /// The handler is told when a connection that was congested has written most of its queue. One a channel.
+  virtual void on_drained(channel on, std::function<void(node_id peer)> handler) = 0;
 
-  /// The same two, for Protocol Buffers. A message that does not parse is dropped.
+  /// send() and listen() for Protocol Buffers. A message that does not parse is dropped.
   template <class Message>
-  void send_message(node_id to, channel on, const Message& message) {
-    send(to, on, message.SerializeAsString());
+  bool send_message(node_id to, channel on, const Message& message) {
+    return send(to, on, message.SerializeAsString());
   }
   template <class Message, class Handler>
   void listen_for(channel on, Handler handler) {

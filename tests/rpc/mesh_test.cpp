@@ -197,6 +197,41 @@ TEST_F(Mesh, BoundsWhatWaitsForAnAbsentPeerInBytesAndAge) {
   EXPECT_TRUE(nodes[1]->unreachable(2));
 }
 
+TEST_F(Mesh, TellsASenderThatAPeersQueueIsFullAndWhenItHasDrained) {
+  start(2);
+  std::vector<node_id> drained;
+  start(1).on_drained(channel::feed_bulk, [&](node_id peer) { drained.push_back(peer); });
+  const std::string megabyte(std::size_t{1} << 20, 'x');
+  std::size_t accepted = 0;
+  while (nodes[1]->send(2, channel::feed_bulk, megabyte)) {
+    ASSERT_LE(++accepted, 64);
+  }
+  EXPECT_TRUE(nodes[1]->congested(2, channel::feed_bulk));
+  EXPECT_FALSE(nodes[1]->congested(2, channel::feed));
+  EXPECT_THAT(drained, IsEmpty());
+  ASSERT_TRUE(delivered(2, accepted));
+  EXPECT_THAT(drained, ElementsAre(2));
+  EXPECT_FALSE(nodes[1]->congested(2, channel::feed_bulk));
+}
+
+TEST_F(Mesh, HeartbeatsAndLeasesOvertakeAFullQueue) {
+  start(1).send(2, channel::feed, "connect");
+  start(2);
+  ASSERT_TRUE(delivered(2, 1));
+  std::vector<channel> order;
+  for (const channel on : {channel::gossip, channel::ledger, channel::assembly}) {
+    nodes[2]->listen(on, [&order, on](node_id, std::string_view) { order.push_back(on); });
+  }
+  for (int i = 0; i < 400; ++i) {
+    nodes[1]->send(2, channel::assembly, std::string(std::size_t{64} << 10, 'x'));
+  }
+  nodes[1]->send(2, channel::ledger, "lease");
+  nodes[1]->send(2, channel::gossip, "heartbeat");
+  ASSERT_TRUE(run_until(events, [&] { return order.size() >= 100; }));
+  order.resize(100);
+  EXPECT_THAT(order, ::testing::IsSupersetOf({channel::gossip, channel::ledger}));
+}
+
 TEST_F(Mesh, DropsAnOversizedMessageAndCarriesOn) {
   start(2);
   start(1).send(2, channel::feed_bulk, std::string(max_frame_bytes + 1, 'x'));

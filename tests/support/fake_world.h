@@ -30,6 +30,7 @@ struct network_conditions {
   millis delay_ms = 1;   // one way
   millis jitter_ms = 0;  // up to this much more
   bool reorder = false;
+  std::int64_t link_mbit_s = 0;  // if set, the speed of each connection: one for each pair of nodes and lane
   std::function<millis(node_id from, node_id to)> distance_ms;  // optional: added one way
 };
 
@@ -59,19 +60,30 @@ class fake_world {
     }
     void cancel(timer_id id) override { timers_.erase(id); }
 
-    void send(node_id to, rpc::channel on, std::string_view bytes) override {
+    bool send(node_id to, rpc::channel on, std::string_view bytes) override {
+      if (queued_bytes(to, on) >= rpc::max_queued_bytes(lane_of(on))) {
+        return false;
+      }
       ++messages_sent;
       bytes_sent += bytes.size();
       contacted.insert(to);
       if (!killed_) {
-        world_.transmit(id_, to, on, bytes);
+        world_.transmit(id_, to, on, bytes, occupy_link(to, on, bytes.size()));
       }
+      return true;
+    }
+    void on_drained(rpc::channel on, std::function<void(node_id)> handler) override {
+      drain_handlers_[on] = std::move(handler);
     }
     void listen(rpc::channel on, receiver handler) override { receivers_[on] = std::move(handler); }
     [[nodiscard]] bool unreachable(node_id peer) const override {
       return world_[peer].killed_ && world_.connected(peer, id_);
     }
-    [[nodiscard]] std::size_t queued_bytes(node_id /*peer*/, rpc::channel /*on*/) const override { return 0; }
+    [[nodiscard]] std::size_t queued_bytes(node_id peer, rpc::channel on) const override {
+      const auto link = link_free_us_.find({peer, lane_of(on)});
+      const std::int64_t busy_us = link == link_free_us_.end() ? 0 : link->second - local_us();
+      return static_cast<std::size_t>(std::max<std::int64_t>(busy_us, 0) * world_.network.link_mbit_s / 8);
+    }
 
     /// The running task takes this much longer. The node's clocks move on, and its other work waits.
     void spend_cpu(std::int64_t microseconds) { busy_until_us_ = local_us() + microseconds; }
@@ -94,6 +106,8 @@ class fake_world {
       ++life_;
       timers_.clear();
       receivers_.clear();
+      drain_handlers_.clear();
+      link_free_us_.clear();
       backlog_ = {};
       busy_until_us_ = 0;
     }
@@ -167,6 +181,33 @@ class fake_world {
       lags_[index_of(level)].record(local_ms(), local_ms() - first.since_ms);
       first.task();
     }
+    /// When the message's last byte leaves.
+    millis occupy_link(node_id to, rpc::channel on, std::size_t bytes) {
+      if (world_.network.link_mbit_s == 0) {
+        return local_ms();
+      }
+      const bool was_congested = congested(to, on);
+      std::int64_t& free_us = link_free_us_[{to, lane_of(on)}];
+      free_us =
+          std::max(free_us, local_us()) + static_cast<std::int64_t>(bytes) * 8 / world_.network.link_mbit_s;
+      if (!was_congested && congested(to, on)) {
+        report_when_drained(to, on);
+      }
+      return free_us / 1000;
+    }
+    void report_when_drained(node_id to, rpc::channel on) {
+      after(link_free_us_[{to, lane_of(on)}] / 1000 - local_ms(), [this, to, on] {
+        if (congested(to, on)) {
+          report_when_drained(to, on);
+          return;
+        }
+        for (const auto& [listened, handler] : drain_handlers_) {
+          if (lane_of(listened) == lane_of(on)) {
+            handler(to);
+          }
+        }
+      });
+    }
     void fire(timer_id id) {
       if (auto due = timers_.extract(id)) {
         due.mapped()();
@@ -186,6 +227,8 @@ class fake_world {
     timer_id last_timer_ = 0;
     std::unordered_map<timer_id, std::function<void()>> timers_;
     std::map<rpc::channel, receiver> receivers_;
+    std::map<rpc::channel, std::function<void(node_id)>> drain_handlers_;
+    std::map<std::pair<node_id, rpc::lane>, std::int64_t> link_free_us_;
     std::array<std::deque<waiting_task>, util::priority_count> backlog_;
     std::array<util::lag_meter, util::priority_count> lags_;
     util::priority_arbiter arbiter_;
@@ -260,7 +303,7 @@ class fake_world {
   std::function<bool(node_id from, node_id to, rpc::channel on, std::string_view bytes)> filter;
 
  private:
-  void transmit(node_id from, node_id to, rpc::channel on, std::string_view bytes) {
+  void transmit(node_id from, node_id to, rpc::channel on, std::string_view bytes, millis left_ms) {
     if ((filter && !filter(from, to, on, bytes)) || !connected(from, to) || chance(network.loss)) {
       return;
     }
@@ -270,14 +313,15 @@ class fake_world {
                  [&target, life, from, on, copy] { target.receive(life, from, on, *copy); });
     };
     for (int copies = chance(network.duplication) ? 2 : 1; copies > 0; --copies) {
-      at(arrival_ms(from, to), deliver);
+      at(arrival_ms(from, to, on, left_ms), deliver);
     }
   }
 
-  millis arrival_ms(node_id from, node_id to) {
-    const millis when_ms = now_ms_ + network.delay_ms + between(0, network.jitter_ms) +
+  millis arrival_ms(node_id from, node_id to, rpc::channel on, millis left_ms) {
+    const millis when_ms = left_ms + network.delay_ms + between(0, network.jitter_ms) +
                            (network.distance_ms ? network.distance_ms(from, to) : 0);
-    millis& last_ms = last_arrival_ms_[std::uint64_t{from} << 32 | to];
+    const bool own_connection = network.link_mbit_s > 0 && lane_of(on) == rpc::lane::bulk;
+    millis& last_ms = last_arrival_ms_[(std::uint64_t{from} << 32 | to) * 2 + (own_connection ? 1 : 0)];
     last_ms = network.reorder ? when_ms : std::max(last_ms, when_ms);
     return last_ms;
   }
