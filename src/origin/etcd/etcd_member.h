@@ -1,6 +1,5 @@
 // Starts one member of the origins' etcd, so that running the same command again is always safe.
-// Raft trusts a member's disk: one that has forgotten a vote or an entry can lose confirmed writes. So a
-// member that finds the others at work never votes from its own disk. It is removed and added again empty.
+// etcd_startup.h has the rules.
 #pragma once
 
 #include "cluster/config/settings.h"

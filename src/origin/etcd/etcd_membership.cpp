@@ -1,5 +1,6 @@
 #include "origin/etcd/etcd_membership.h"
 
+#include <absl/strings/numbers.h>
 #include <fmt/format.h>
 #include <poll.h>
 
@@ -9,6 +10,7 @@
 
 #include "io/socket.h"
 #include "origin/etcd/etcd_wire.h"
+#include "origin/etcd/report_server.h"
 #include "util/log.h"
 
 namespace touchline::origin {
@@ -17,6 +19,7 @@ namespace {
 using util::json;
 
 constexpr millis probe_timeout_ms = 500;
+constexpr millis report_timeout_ms = 2000;
 constexpr millis change_timeout_ms = 3000;
 constexpr int checks_for_agreement = 40;
 constexpr std::chrono::milliseconds check_gap{25};
@@ -64,22 +67,41 @@ http::fetched etcd_membership::post(const std::string& url, std::string_view tar
       url, {.verb = "POST", .target = target, .body = util::dump(body), .timeout_ms = timeout_ms}, client_);
 }
 
-membership_survey etcd_membership::call() const {
-  const json linearizable_read = json::parse(encode_transaction({.reads = {{.first = "roll-call"}}}, ""));
-  membership_survey roll;
+member_report etcd_membership::probe(const cluster::etcd_member_address& other) const {
+  // An etcd that has not had a quorum since it started answers on its peer port only.
+  if (http::fetch(other.peer_url, {.target = "/version", .timeout_ms = probe_timeout_ms}, client_).status != 0) {
+    const json linearizable_read = json::parse(encode_transaction({.reads = {{.first = "probe"}}}, ""));
+    const bool has_quorum = post(other.client_url, "/v3/kv/txn", linearizable_read, probe_timeout_ms).status == 200;
+    return {other.name, has_quorum ? member_phase::working : member_phase::running};
+  }
+  if (!refuses_connections(other.peer_url)) {
+    return {other.name, member_phase::silent};
+  }
+  const http::fetched answer =
+      http::fetch(other.client_url, {.target = report_path, .timeout_ms = report_timeout_ms}, client_);
+  return parse_report(answer.body).value_or(member_report{other.name, member_phase::stopped});
+}
+
+std::vector<member_report> etcd_membership::survey() const {
+  std::vector<member_report> reports;
   for (const cluster::etcd_member_address& other : others_) {
-    // A member that has not had a quorum since it started answers on its peer port only.
-    if (http::fetch(other.peer_url, {.target = "/version", .timeout_ms = probe_timeout_ms}, client_).status ==
-        0) {
-      ++(refuses_connections(other.peer_url) ? roll.stopped : roll.silent);
-    } else if (post(other.client_url, "/v3/kv/txn", linearizable_read, probe_timeout_ms).status == 200) {
-      roll.working_url = other.client_url;
+    if (reports.emplace_back(probe(other)).phase == member_phase::working) {
       break;
-    } else {
-      ++roll.waiting;
     }
   }
-  return roll;
+  return reports;
+}
+
+std::optional<log_summary> etcd_membership::log_of(const std::string& url) const {
+  const http::fetched answer = post(url, "/v3/maintenance/status", json::object(), change_timeout_ms);
+  const json status = util::parse_json(answer.body).value_or(nullptr);
+  log_summary log;
+  const auto read = [&](const char* field, std::uint64_t& into) {
+    return absl::SimpleAtoi(status.value(json::json_pointer(field), ""), &into);
+  };
+  const bool complete = status.is_object() && read("/header/cluster_id", log.etcd_cluster_id) &&
+                        read("/raftTerm", log.last.term) && read("/raftIndex", log.last.index);
+  return complete ? std::optional(log) : std::nullopt;
 }
 
 std::optional<json> etcd_membership::change(const std::string& url, const std::string& verb,
@@ -109,7 +131,7 @@ bool etcd_membership::known_to_all(const json& members) const {
   });
 }
 
-std::optional<std::string> etcd_membership::enrol_afresh(const std::string& url) const {
+std::optional<std::string> etcd_membership::enrol_again(const std::string& url) const {
   const auto before = change(url, "list", json::object());
   if (!before) {
     return std::nullopt;

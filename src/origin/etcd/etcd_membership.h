@@ -1,24 +1,16 @@
 // What an etcd member can learn from the others, and ask of them, before it starts. Every call blocks.
 #pragma once
 
-#include <cstddef>
 #include <optional>
 #include <string>
 #include <vector>
 
 #include "cluster/config/settings.h"
 #include "http/http_client.h"
+#include "origin/etcd/etcd_startup.h"
 #include "util/json.h"
 
 namespace touchline::origin {
-
-/// The other members, by how they answered.
-struct membership_survey {
-  std::optional<std::string> working_url;  // of one that has a quorum, which this member is no part of
-  std::size_t waiting = 0;                 // running, without a quorum
-  std::size_t stopped = 0;                 // refusing connections
-  std::size_t silent = 0;                  // frozen, or out of reach: these may well be at work
-};
 
 class etcd_membership {
  public:
@@ -26,13 +18,18 @@ class etcd_membership {
   explicit etcd_membership(const cluster::node_settings& settings);
 
   [[nodiscard]] const cluster::etcd_member_address& self() const { return self_; }
-  [[nodiscard]] membership_survey call() const;
+  [[nodiscard]] const std::vector<cluster::etcd_member_address>& others() const { return others_; }
+  /// In the order of others(), as far as the first that is working.
+  [[nodiscard]] std::vector<member_report> survey() const;
+  /// How far a working member's log goes. Nothing if it does not answer.
+  [[nodiscard]] std::optional<log_summary> log_of(const std::string& url) const;
 
   /// Removes this member's old identity and adds a new one. Returns the members as `--initial-cluster` lists
   /// them, or nothing if a step failed; it is then safe to try again.
-  [[nodiscard]] std::optional<std::string> enrol_afresh(const std::string& url) const;
+  [[nodiscard]] std::optional<std::string> enrol_again(const std::string& url) const;
 
  private:
+  [[nodiscard]] member_report probe(const cluster::etcd_member_address& other) const;
   [[nodiscard]] http::fetched post(const std::string& url, std::string_view target, const util::json& body,
                                    millis timeout_ms) const;
   /// The "members" of the answer to a membership call.

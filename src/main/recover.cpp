@@ -1,0 +1,46 @@
+// `touchline recover`: the operator's word to an etcd member that cannot tell whether it is safe to start.
+#include <fmt/format.h>
+
+#include "main/command.h"
+#include "origin/etcd/member_disk.h"
+
+namespace touchline::cli {
+namespace {
+
+struct recover_options {
+  std::string how;
+  std::filesystem::path data_dir;
+};
+
+const std::map<std::string, origin::recovery>& recoveries() {
+  static const std::map<std::string, origin::recovery> by_name{{"trust-disk", origin::recovery::trust_disk},
+                                                               {"follow-survivor", origin::recovery::follow_survivor},
+                                                               {"empty", origin::recovery::empty}};
+  return by_name;
+}
+
+action declare(CLI::App& app) {
+  auto options = std::make_shared<recover_options>();
+  app.add_option("how", options->how, "What the member's log asks for")
+      ->required()
+      ->check(CLI::IsMember(recoveries()));
+  app.add_option("folder", options->data_dir, "The etcd member's data folder, on this host")
+      ->required()
+      ->check(CLI::ExistingDirectory);
+  app.footer(R"(  trust-disk       Another member will never return, and this disk was not restored from a copy.
+  follow-survivor  This member and another have lost their logs. Writes that only they held are lost.
+  empty            Every log is lost. Run on each member, it founds a new store, with no matches or sessions.
+
+Example:
+  sudo touchline recover trust-disk /var/lib/touchline/etcd0)");
+  return [options] {
+    origin::request_recovery(options->data_dir, recoveries().at(options->how));
+    fmt::print("The member acts on this now if it is waiting, or else when it next starts.\n");
+    return 0;
+  };
+}
+
+const command recover("recover", "Start etcd again after two or three origin machines were lost", declare);
+
+}  // namespace
+}  // namespace touchline::cli

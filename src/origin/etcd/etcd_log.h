@@ -1,0 +1,30 @@
+// Reads how far an etcd member's log goes, without starting etcd. Debian ships no tool that can.
+#pragma once
+
+#include <compare>
+#include <cstdint>
+#include <filesystem>
+#include <vector>
+
+namespace touchline::origin {
+
+/// Of a log's last entry. The greater of two holds every committed entry that the other does.
+struct log_position {
+  std::uint64_t term = 0;
+  std::uint64_t index = 0;
+
+  auto operator<=>(const log_position&) const = default;
+};
+
+struct log_summary {
+  std::uint64_t etcd_cluster_id = 0;
+  log_position last;
+};
+
+/// Oldest first. Empty if there is no such folder.
+std::vector<std::filesystem::path> log_files(const std::filesystem::path& wal_folder);
+
+/// A damaged log ends where the damage begins.
+log_summary summarise_log(const std::filesystem::path& wal_folder);
+
+}  // namespace touchline::origin

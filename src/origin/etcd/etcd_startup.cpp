@@ -1,0 +1,84 @@
+#include "origin/etcd/etcd_startup.h"
+
+#include <algorithm>
+#include <tuple>
+
+namespace touchline::origin {
+namespace {
+
+using enum member_phase;
+using reports = std::vector<member_report>;
+
+/// How long the others get to form a quorum before an intact member concludes that they need it.
+constexpr millis grace_if_some_down_ms = 200;
+constexpr millis grace_if_all_running_ms = 5000;
+
+std::size_t count(const reports& members, std::initializer_list<member_phase> phases) {
+  return std::ranges::count_if(
+      members, [&](const member_report& member) { return std::ranges::count(phases, member.phase) > 0; });
+}
+
+std::size_t quorum_with(const reports& others) {
+  return (others.size() + 1) / 2 + 1;
+}
+
+bool intact_may_start(const reports& others, millis waited_ms) {
+  if (count(others, {running, silent}) < quorum_with(others)) {
+    return waited_ms >= grace_if_some_down_ms;
+  }
+  return count(others, {silent}) < quorum_with(others) && waited_ms >= grace_if_all_running_ms;
+}
+
+bool doubtful_may_start(const member_report& self, const reports& others) {
+  const std::size_t newer = std::ranges::count_if(others, [&](const member_report& other) {
+    return other.phase == doubtful && std::tie(other.last, other.name) > std::tie(self.last, self.name);
+  });
+  return count(others, {stopped, silent}) == 0 && count(others, {running, intact}) + newer < quorum_with(others);
+}
+
+}  // namespace
+
+startup_step next_step(const member_report& self, const reports& others, millis waited_ms) {
+  const auto step_if = [](bool safe, startup_step step) { return safe ? step : startup_step::wait; };
+  if (count(others, {working}) > 0) {
+    return startup_step::rejoin;
+  }
+  switch (self.phase) {
+    case unused:
+      return step_if(count(others, {unused, founding}) == others.size(), startup_step::agree_to_found);
+    case founding:  // none runs until all have agreed, so one that is unused never mistakes a survivor
+      if (common_founding_id(others) > self.founding_id) {
+        return startup_step::agree_to_found;
+      }
+      return step_if(std::ranges::all_of(others, [&](const member_report& other) {
+        return other.phase == running || other.founding_id == self.founding_id; }), startup_step::found);
+    case doubtful:
+      return step_if(doubtful_may_start(self, others), startup_step::start_from_log);
+    case intact:
+      return step_if(intact_may_start(others, waited_ms), startup_step::start_from_log);
+    default:
+      return startup_step::wait;
+  }
+}
+
+std::uint64_t common_founding_id(const reports& others) {
+  return others.empty() ? 0 : std::ranges::max(others, {}, &member_report::founding_id).founding_id;
+}
+
+std::string why_waiting(const member_report& self, const reports& others) {
+  const bool has_log = self.phase == doubtful || self.phase == intact;
+  if (!has_log && count(others, {running}) == 1 && count(others, {unused, emptied}) == others.size() - 1) {
+    return "Only one log is left, and it may lack the last confirmed writes. To go on from it, run "
+           "'touchline recover follow-survivor' here.";
+  }
+  if (self.phase == doubtful && count(others, {stopped, silent}) > 0) {
+    return "This log may be a restored copy, so it must be compared with every other. Start them. If one will "
+           "never return, run 'touchline recover trust-disk' here.";
+  }
+  if (self.phase == emptied && count(others, {unused, founding, emptied}) == others.size()) {
+    return "Every member has lost its log. To found an empty store, run 'touchline recover empty' on each.";
+  }
+  return "Start the other members, or read their logs.";
+}
+
+}  // namespace touchline::origin

@@ -1,0 +1,52 @@
+// Whether and how an etcd member may start: a pure function of its disk and of what the others say.
+//
+// Raft is safe only while every voter remembers its votes and entries. So:
+// - If the others have a quorum, the member joins them again, empty and under a new id.
+// - A log that is provably as the member left it may vote at once.
+// - Any other log may have gone back in time. It waits until every member has shown its own, and then only
+//   the newest ones start, so that every possible quorum holds the newest of all.
+// - An empty disk never votes, except to found etcd. That needs every member present and never used.
+#pragma once
+
+#include <cstdint>
+#include <string>
+#include <vector>
+
+#include "origin/etcd/etcd_log.h"
+#include "util/types.h"
+
+namespace touchline::origin {
+
+enum class member_phase : std::uint8_t {
+  // It waits to start, with a disk that:
+  unused,    // has never been part of etcd
+  founding,  // is unused, and has seen that all the others are
+  emptied,   // has lost its log
+  doubtful,  // has a log that may be a restored copy
+  intact,    // has the log that it last ran with
+  // Or:
+  running,  // without a quorum
+  working,  // with a quorum
+  stopped,  // refuses connections
+  silent,   // is frozen or out of reach, and may well be working
+};
+
+struct member_report {
+  std::string name;
+  member_phase phase = member_phase::silent;
+  log_position last;  // if it waits with a log
+  /// If it is founding: a random number, which makes this etcd's id differ from any earlier one's.
+  std::uint64_t founding_id = 0;
+};
+
+enum class startup_step : std::uint8_t { wait, rejoin, start_from_log, agree_to_found, found };
+
+startup_step next_step(const member_report& self, const std::vector<member_report>& others, millis waited_ms);
+
+/// What a member that agrees to found takes for its own: the greatest that any has. 0 if none has one.
+std::uint64_t common_founding_id(const std::vector<member_report>& others);
+
+/// For an operator, when the step is to wait: why, and the mend.
+std::string why_waiting(const member_report& self, const std::vector<member_report>& others);
+
+}  // namespace touchline::origin

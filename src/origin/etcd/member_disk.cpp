@@ -1,0 +1,141 @@
+#include "origin/etcd/member_disk.h"
+
+#include <fcntl.h>
+#include <fmt/format.h>
+#include <sys/file.h>
+#include <sys/stat.h>
+
+#include <array>
+#include <chrono>
+#include <fstream>
+#include <system_error>
+#include <thread>
+
+#include "util/files.h"
+#include "util/log.h"
+
+namespace touchline::origin {
+namespace {
+
+namespace fs = std::filesystem;
+using namespace std::chrono_literals;
+
+constexpr const char* stamp_name = "touchline-stamp";
+/// In the order of `recovery`.
+constexpr std::array recovery_names{"recover-trust-disk", "recover-follow-survivor", "recover-empty"};
+
+/// A process that was just killed may hold the lock a moment longer.
+void lock(const fs::path& folder) {
+  const int held = ::open(folder.c_str(), O_RDONLY | O_DIRECTORY);  // NOLINT(android-cloexec-open)
+  const auto deadline = std::chrono::steady_clock::now() + 3s;
+  while (::flock(held, LOCK_EX | LOCK_NB) != 0) {
+    if (std::chrono::steady_clock::now() > deadline) {
+      throw std::system_error(errno, std::generic_category(), "another etcd member is running on " + folder.string());
+    }
+    std::this_thread::sleep_for(50ms);
+  }
+}
+
+/// Zeros if there is no such file.
+struct stat status_of(const fs::path& file) {
+  struct stat status {};
+  ::stat(file.c_str(), &status);
+  return status;
+}
+
+void make_private_folder(const fs::path& folder) {
+  fs::create_directories(folder);
+  fs::permissions(folder, fs::perms::owner_all);
+}
+
+}  // namespace
+
+void request_recovery(const fs::path& data_dir, recovery wanted) {
+  if (const bool has_log = !log_files(data_dir / "member" / "wal").empty(); has_log != (wanted == recovery::trust_disk)) {
+    throw std::runtime_error(data_dir.string() + (has_log ? " holds a log; run this on a host that has lost its own"
+                                                          : " holds no log; run this on a host that has one"));
+  }
+  util::write_file(data_dir / recovery_names.at(static_cast<std::size_t>(wanted)), "");
+}
+
+member_disk::member_disk(const fs::path& data_dir) : folder_((fs::absolute(data_dir) / "").parent_path()) {
+  make_private_folder(folder_);
+  lock(folder_);
+  log_ = summarise_log(member_ / "wal");
+  if (fs::exists(member_ / "wal")) {
+    fs::remove(founding_);
+  }
+}
+
+member_phase member_disk::phase() const {
+  if (!log_files(member_ / "wal").empty()) {
+    return is_as_left() ? member_phase::intact : member_phase::doubtful;
+  }
+  if (founding_id() != 0) {
+    return member_phase::founding;
+  }
+  return fs::exists(enrolled_) ? member_phase::emptied : member_phase::unused;
+}
+
+/// A tool that restores only the files that differ leaves the stamp alone, but it then sets the log's
+/// modification time, which etcd's own writes always leave equal to its change time.
+bool member_disk::is_as_left() const {
+  const struct stat newest = status_of(log_files(member_ / "wal").back());
+  return fs::exists(enrolled_) && util::read_file(enrolled_) == fingerprint() &&
+         newest.st_mtim.tv_sec == newest.st_ctim.tv_sec && newest.st_mtim.tv_nsec == newest.st_ctim.tv_nsec;
+}
+
+std::string member_disk::fingerprint() const {
+  const struct stat stamp = status_of(member_ / stamp_name);
+  return fmt::format("{} {}.{:09} {}", stamp.st_ino, stamp.st_ctim.tv_sec, stamp.st_ctim.tv_nsec,
+                     util::read_file("/proc/sys/kernel/random/boot_id"));
+}
+
+std::uint64_t member_disk::founding_id() const {
+  std::uint64_t id = 0;
+  std::ifstream(founding_) >> id;
+  return id;
+}
+
+std::optional<recovery> member_disk::take_recovery() const {
+  for (std::size_t each = 0; each < recovery_names.size(); ++each) {
+    if (fs::remove(folder_ / recovery_names.at(each))) {
+      return static_cast<recovery>(each);
+    }
+  }
+  return std::nullopt;
+}
+
+void member_disk::mark_unused() const {
+  fs::remove(enrolled_);
+}
+
+void member_disk::mark_founding(std::uint64_t id) const {
+  util::write_file(founding_, std::to_string(id));
+}
+
+void member_disk::mark_started() const {
+  make_private_folder(member_);
+  util::write_file(member_ / stamp_name, "");
+  util::write_file(enrolled_, fingerprint());
+}
+
+void member_disk::set_log_aside(const log_summary& working) const {
+  util::write_file(enrolled_, "");
+  fs::remove(founding_);
+  if (log_files(member_ / "wal").empty()) {
+    fs::remove_all(member_);
+    return;
+  }
+  fs::path destination = folder_ / "previous";
+  if (log_.etcd_cluster_id != working.etcd_cluster_id || log_.last.term > working.last.term ||
+      log_.last.index > working.last.index) {
+    destination = folder_ / fmt::format("set-aside.{:x}.{}.{}", log_.etcd_cluster_id, log_.last.term, log_.last.index);
+    log::error("this member's log has entries that the working etcd lacks, and is kept",
+               {{"folder", destination.string()}});
+  }
+  fs::remove_all(destination);
+  fs::rename(member_, destination);  // all at once: half a log is worse than none
+}
+
+}  // namespace touchline::origin

@@ -1,0 +1,54 @@
+// An etcd member's data folder, and what can be proved about it.
+//
+// The file NAME.enrolled lies beside the folder, where emptying or restoring the folder leaves it alone. It
+// shows that the member has been used, and holds a fingerprint of the disk that it last started on: the
+// host's boot id, and the inode and change time of a file in the folder. No copy keeps those, and restoring
+// a whole machine takes a boot.
+#pragma once
+
+#include <filesystem>
+#include <optional>
+
+#include "origin/etcd/etcd_startup.h"
+
+namespace touchline::origin {
+
+/// What an operator can tell a member that will not start by itself. Each may lose confirmed writes.
+enum class recovery : std::uint8_t { trust_disk, follow_survivor, empty };
+
+/// The member acts on it if it is waiting, or else when it next starts. Throws.
+void request_recovery(const std::filesystem::path& data_dir, recovery wanted);
+
+class member_disk {
+ public:
+  /// Locks the folder for as long as this process, or the etcd that replaces it, runs. Throws.
+  explicit member_disk(const std::filesystem::path& data_dir);
+
+  [[nodiscard]] member_phase phase() const;
+  /// As it was when the folder was opened.
+  [[nodiscard]] const log_summary& log() const { return log_; }
+  /// 0 unless it is founding.
+  [[nodiscard]] std::uint64_t founding_id() const;
+  /// Each request is returned once.
+  [[nodiscard]] std::optional<recovery> take_recovery() const;
+
+  void mark_unused() const;
+  void mark_founding(std::uint64_t id) const;
+  /// Just before etcd starts.
+  void mark_started() const;
+  /// Moves the log out of etcd's way. It is kept for good unless `working`, the others' log, continues it,
+  /// and otherwise until the next one takes its place.
+  void set_log_aside(const log_summary& working) const;
+
+ private:
+  [[nodiscard]] bool is_as_left() const;
+  [[nodiscard]] std::string fingerprint() const;
+
+  std::filesystem::path folder_;
+  std::filesystem::path member_ = folder_ / "member";  // etcd's own
+  std::filesystem::path founding_ = folder_ / "founding";
+  std::filesystem::path enrolled_ = folder_.string() + ".enrolled";
+  log_summary log_;
+};
+
+}  // namespace touchline::origin

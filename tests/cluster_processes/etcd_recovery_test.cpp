@@ -1,0 +1,180 @@
+// etcd's members after restored disks and replaced machines, and an etcd that is full.
+#include <gmock/gmock.h>
+
+#include <csignal>
+
+#include "faults/disks.h"
+#include "support/outside_etcd.h"
+#include "support/program.h"
+
+namespace touchline::testing {
+namespace {
+
+namespace fs = std::filesystem;
+using ::testing::HasSubstr;
+
+class etcd_recovery : public ::testing::Test {
+ protected:
+  etcd_recovery() {
+    cluster.create_match("final");
+    cluster.publish_segment("final", 0, "first", kickoff_ms);
+  }
+
+  [[nodiscard]] std::string disk(const std::string& member) const { return cluster.file().node(member).data_dir; }
+  void kill(std::initializer_list<const char*> names) {
+    std::ranges::for_each(names, [this](const char* name) { cluster.kill(name); });
+  }
+  void start(std::initializer_list<const char*> names) {
+    std::ranges::for_each(names, [this](const char* name) { cluster.restart(name); });
+  }
+  void replace_machine(const std::string& member) {
+    cluster.kill(member);
+    ASSERT_EQ(faults::wipe_disk(disk(member)), "");
+    fs::remove(disk(member) + ".enrolled");
+  }
+  /// Leaves segment 1 in the log of etcd1 alone, with etcd0 rolled back and etcd2 behind. Nothing runs.
+  void lose_all_but_one_copy() {
+    cluster.signal("etcd0", SIGSTOP);
+    ASSERT_EQ(faults::remember_disk(disk("etcd0")), "");
+    cluster.signal("etcd0", SIGCONT);
+    cluster.kill("etcd2");
+    cluster.publish_segment("final", 1, "second", kickoff_ms + 1);
+    kill({"etcd0", "etcd1", "origin0", "origin1", "origin2"});
+    ASSERT_EQ(faults::roll_disk_back(disk("etcd0")), "");
+  }
+  [[nodiscard]] bool asks_for(const std::string& member, std::string_view advice) const {
+    return eventually([&] { return util::read_file(cluster.log_file(member)).find(advice) != std::string::npos; });
+  }
+  [[nodiscard]] int put(segment_number number, std::string_view bytes) const {
+    return cluster
+        .ask_origins("PUT", fmt::format("/v1/matches/final/segments/{}", number), cluster.file().publisher_token,
+                     bytes, fmt::format("Touchline-Time: {}\r\n", kickoff_ms + number))
+        .status;
+  }
+  [[nodiscard]] int put_once() const {
+    eventually([&] { return http("GET", cluster.url("origin0") + "/healthz").status != 0; });
+    return http("PUT", cluster.url("origin0") + "/v1/matches/final/segments/1", cluster.file().publisher_token,
+                "rival", fmt::format("Touchline-Time: {}\r\n", kickoff_ms + 1))
+        .status;
+  }
+  [[nodiscard]] http::http_client_options etcd_client() const {
+    const auto access = cluster::load_node_settings(cluster.file().settings_file, "etcd0").etcd;
+    return {http::make_tls_client(access.ca_file, access.certificate_file, access.key_file)};
+  }
+  void await_members(std::initializer_list<const char*> names) const {
+    for (const char* name : names) {
+      EXPECT_TRUE(eventually([&] {
+        return !call_etcd(cluster.url(name), "/v3/kv/range", {{"key", "AA=="}}, etcd_client()).is_null();
+      })) << name;
+    }
+  }
+
+  running_cluster cluster{1, 1};
+  millis kickoff_ms = wall_ms();
+};
+
+TEST_F(etcd_recovery, a_restored_disk_and_a_stale_one_do_not_outvote_the_newest_log) {
+  lose_all_but_one_copy();
+  start({"etcd0", "etcd2", "origin0", "origin1", "origin2"});
+  EXPECT_TRUE(asks_for("etcd0", "recover trust-disk"));
+  EXPECT_EQ(put_once(), 503);
+  start({"etcd1"});
+  EXPECT_EQ(put(1, "rival"), 409);
+  EXPECT_EQ(put(2, "third"), 201);
+  await_members({"etcd0", "etcd1", "etcd2"});
+}
+
+TEST_F(etcd_recovery, after_every_host_has_rebooted_the_newest_log_wins) {
+  lose_all_but_one_copy();
+  for (const char* member : {"etcd1", "etcd2"}) {
+    util::write_file(disk(member) + ".enrolled", "the fingerprint of an earlier boot");
+  }
+  start({"etcd0", "etcd2", "origin0", "origin1", "origin2"});
+  EXPECT_EQ(put_once(), 503);
+  start({"etcd1"});
+  EXPECT_EQ(put(1, "rival"), 409);
+  await_members({"etcd0", "etcd1", "etcd2"});
+}
+
+TEST_F(etcd_recovery, two_untouched_disks_go_on_without_the_third_and_a_doubtful_one_when_trusted) {
+  kill({"etcd0", "etcd1", "etcd2"});
+  start({"etcd0", "etcd2"});
+  EXPECT_EQ(put(1, "second"), 201);
+  kill({"etcd0"});
+  util::write_file(disk("etcd0") + ".enrolled", "the fingerprint of an earlier boot");
+  start({"etcd0"});
+  ASSERT_EQ(run_program({"recover", "trust-disk", disk("etcd0")}).status, 0);
+  EXPECT_EQ(put(2, "third"), 201);
+}
+
+TEST_F(etcd_recovery, two_replaced_machines_found_nothing_and_the_survivor_keeps_its_log) {
+  await_members({"etcd2"});
+  kill({"etcd2", "origin0", "origin1", "origin2"});
+  replace_machine("etcd0");
+  replace_machine("etcd1");
+  start({"etcd0", "etcd1", "origin0", "origin1", "origin2"});
+  EXPECT_TRUE(asks_for("etcd0", "waits for the others"));
+  EXPECT_EQ(put_once(), 503);
+  start({"etcd2"});
+  EXPECT_TRUE(asks_for("etcd0", "recover follow-survivor"));
+  EXPECT_THAT(run_program({"recover", "empty", disk("etcd2")}).output, HasSubstr("holds a log"));
+  ASSERT_EQ(run_program({"recover", "follow-survivor", disk("etcd0")}).status, 0);
+  await_members({"etcd0", "etcd1", "etcd2"});
+  EXPECT_EQ(put(0, "rival"), 409);
+  EXPECT_EQ(put(1, "second"), 201);
+}
+
+TEST_F(etcd_recovery, a_log_of_an_earlier_founding_is_kept_when_its_member_joins_the_new_one) {
+  kill({"etcd0", "etcd1", "etcd2"});
+  ASSERT_EQ(faults::remember_disk(disk("etcd2")), "");
+  for (const char* member : {"etcd0", "etcd1", "etcd2"}) {
+    ASSERT_EQ(faults::wipe_disk(disk(member)), "");
+    cluster.restart(member);
+  }
+  EXPECT_TRUE(asks_for("etcd0", "recover empty"));
+  for (const char* member : {"etcd0", "etcd1", "etcd2"}) {
+    ASSERT_EQ(run_program({"recover", "empty", disk(member)}).status, 0);
+  }
+  await_members({"etcd0", "etcd1", "etcd2"});
+  kill({"etcd2"});
+  ASSERT_EQ(faults::roll_disk_back(disk("etcd2")), "");
+  start({"etcd2"});
+  await_members({"etcd2"});
+  EXPECT_TRUE(std::ranges::any_of(fs::directory_iterator(disk("etcd2")), [](const auto& entry) {
+    return entry.path().filename().string().starts_with("set-aside.") && fs::exists(entry.path() / "wal");
+  }));
+}
+
+TEST_F(etcd_recovery, the_origins_free_their_own_etcd_when_it_is_full) {
+  kill({"etcd0", "etcd1", "etcd2"});
+  ::setenv("ETCD_QUOTA_BACKEND_BYTES", "2000000", 1);  // NOLINT(concurrency-mt-unsafe)
+  start({"etcd0", "etcd1", "etcd2"});
+  ::unsetenv("ETCD_QUOTA_BACKEND_BYTES");  // NOLINT(concurrency-mt-unsafe)
+  await_members({"etcd0", "etcd1", "etcd2"});
+  const util::json history = etcd_put("overwritten", std::string(200'000, 'x'));
+  ASSERT_TRUE(eventually([&] { return call_etcd(cluster.url("etcd0"), "/v3/kv/put", history, etcd_client()).is_null(); }));
+  EXPECT_EQ(put(1, "second"), 201);
+  cluster.wait_until_healthy();
+}
+
+TEST(outside_etcd_space, health_says_that_it_is_full_and_the_origins_leave_its_history_alone) {
+  const outside_etcd outside;
+  const running_cluster cluster({.sites = 1, .machines = 1, .etcd = outside.settings()});
+  const util::json member = outside.call("/v3/kv/put", etcd_put("theirs", "second"))["header"]["member_id"];
+  const auto alarm = [&](const char* action) {
+    outside.call("/v3/maintenance/alarm", {{"action", action}, {"memberID", member}, {"alarm", "NOSPACE"}});
+  };
+  answer health;
+  const auto health_becomes = [&](int status) {
+    return eventually([&] { return (health = http("GET", cluster.url("origin1") + "/healthz")).status == status; });
+  };
+  alarm("ACTIVATE");
+  EXPECT_TRUE(health_becomes(503));
+  EXPECT_THAT(health.body, HasSubstr("etcd is full"));
+  alarm("DEACTIVATE");
+  EXPECT_TRUE(health_becomes(200));
+  EXPECT_TRUE(outside.call("/v3/kv/range", {{"key", absl::Base64Escape("theirs")}, {"revision", 2}}).contains("kvs"));
+}
+
+}  // namespace
+}  // namespace touchline::testing

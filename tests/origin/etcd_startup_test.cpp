@@ -1,0 +1,65 @@
+#include "origin/etcd/etcd_startup.h"
+
+#include <gtest/gtest.h>
+
+#include <algorithm>
+
+namespace touchline::origin {
+namespace {
+
+using enum member_phase;
+using members = std::vector<member_report>;
+
+/// The names of those that run etcd once each has had turns to act, in the given order.
+std::string started(members all) {
+  for (int round = 0; round < 3; ++round) {
+    for (member_report& self : all) {
+      members others = all;
+      std::erase_if(others, [&](const member_report& other) { return other.name == self.name; });
+      const startup_step step = next_step(self, others, 60'000);
+      if (step != startup_step::wait) {
+        self.phase = step == startup_step::agree_to_found ? founding : running;
+        self.founding_id = self.phase == founding ? std::max<std::uint64_t>(common_founding_id(others), 1) : 0;
+      }
+    }
+  }
+  std::string names;
+  for (const member_report& member : all) {
+    names += member.phase == running ? member.name : "";
+  }
+  std::ranges::sort(names);
+  return names;
+}
+
+void expect_started(members all, const std::string& names) {
+  do {
+    EXPECT_EQ(started(all), names);
+  } while (std::ranges::next_permutation(all, {}, &member_report::name).found);
+}
+
+TEST(etcd_startup, founding_needs_every_member_present_and_unused) {
+  expect_started({{"a", unused}, {"b", unused}, {"c", unused}}, "abc");
+  for (const member_phase third : {stopped, silent, emptied}) {
+    expect_started({{"a", unused}, {"b", unused}, {"c", third}}, "");
+  }
+  for (const member_phase survivor : {doubtful, intact, running}) {
+    expect_started({{"a", unused}, {"b", unused}, {"c", survivor}}, "c");
+  }
+  expect_started({{"a", founding, {}, 5}, {"b", founding, {}, 7}, {"c", unused}}, "abc");
+}
+
+TEST(etcd_startup, intact_logs_need_not_wait_for_an_absent_member) {
+  expect_started({{"a", intact}, {"b", stopped}, {"c", intact}}, "ac");
+}
+
+TEST(etcd_startup, a_doubtful_log_votes_only_if_every_quorum_then_holds_the_newest) {
+  expect_started({{"a", doubtful, {2, 5}}, {"b", stopped}, {"c", intact, {2, 5}}}, "c");
+  expect_started({{"a", doubtful, {2, 5}}, {"b", silent}, {"c", doubtful, {2, 5}}}, "");
+  expect_started({{"a", doubtful, {2, 5}}, {"b", doubtful, {2, 9}}, {"c", running}}, "bc");
+  expect_started({{"a", doubtful, {2, 9}}, {"b", doubtful, {3, 7}}, {"c", doubtful, {2, 8}}}, "ab");
+  expect_started({{"a", doubtful, {2, 5}}, {"b", doubtful, {2, 5}}, {"c", doubtful, {2, 5}}}, "bc");
+  expect_started({{"a", emptied}, {"b", doubtful, {2, 9}}, {"c", doubtful, {2, 5}}}, "bc");
+}
+
+}  // namespace
+}  // namespace touchline::origin
