@@ -1,11 +1,14 @@
 #include "ctl/host_plan.h"
 
+#include <absl/strings/ascii.h>
 #include <absl/strings/numbers.h>
 #include <absl/strings/str_split.h>
 #include <fmt/format.h>
 
 #include <algorithm>
 #include <cmath>
+#include <map>
+#include <set>
 
 #include "ctl/cluster_layout.h"
 
@@ -28,6 +31,29 @@ bool has_loopback_host(const host_plan& plan) {
 
 std::string as_address(const std::string& host) {
   return host == "localhost" ? "127.0.0.1" : host;
+}
+
+/// By host: the names that `name_of` gives its nodes of this role. All of loopback is one host.
+std::map<std::string, std::set<std::string>> by_host(const cluster::settings_file& file, process_role role,
+                                                     std::string cluster::node_section::* name_of) {
+  std::map<std::string, std::set<std::string>> names;
+  for (const cluster::node_section& node : file.nodes) {
+    if (node.role == role) {
+      names[cluster::is_loopback(node.host) ? "localhost" : absl::AsciiStrToLower(node.host)].insert(node.*name_of);
+    }
+  }
+  return names;
+}
+
+void check_share(const std::map<std::string, std::set<std::string>>& hosts, std::size_t replicas, std::string_view what) {
+  for (const auto& [host, names] : hosts) {
+    if (hosts.size() > 1 && 2 * names.size() > replicas) {
+      throw std::runtime_error(
+          fmt::format("{} would run {}, and so could hold a majority of {}; give it at most {} of them. For a "
+                      "rehearsal that need not survive the loss of a host, add --shared-hosts",
+                      host, fmt::join(names, ", "), what, replicas / 2));
+    }
+  }
 }
 
 }  // namespace
@@ -76,6 +102,15 @@ void apply_plan(const host_plan& plan, cluster::settings_file& file) {
   }
   for (const std::string& host : plan.origins) {
     nodes.add_origin(as_address(host));
+  }
+}
+
+void check_host_spread(const cluster::settings_file& file) {
+  check_share(by_host(file, process_role::origin, &cluster::node_section::name), origin_count, "the origins");
+  // A shard has one replica in each of three sites, or of five if there are that many.
+  if (file.sites.size() >= 3) {
+    check_share(by_host(file, process_role::edge, &cluster::node_section::site), file.sites.size() >= 5 ? 5 : 3,
+                "a shard's replicas");
   }
 }
 

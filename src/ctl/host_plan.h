@@ -37,4 +37,8 @@ struct host_plan {
 /// Appends to the file. A site that is already there gains machines.
 void apply_plan(const host_plan& plan, cluster::settings_file& file);
 
+/// Throws, naming the host and the mend, if one host could hold a majority of a shard's replicas or of the
+/// origins. Edges or origins that are all on one machine pass: that is plainly a trial.
+void check_host_spread(const cluster::settings_file& file);
+
 }  // namespace touchline::ctl

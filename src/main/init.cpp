@@ -21,6 +21,7 @@ struct init_options {
   std::vector<std::string> hosts;
   std::pair<double, double> rtt_ms{10, 80};
   bool add = false;
+  bool shared_hosts = false;
   bool plain_http = false;
 };
 
@@ -41,6 +42,22 @@ ctl::host_plan complete_plan(const init_options& options) {
   return plan;
 }
 
+void place_nodes(const init_options& options, const ctl::host_plan& plan, cluster::settings_file& file) {
+  ctl::apply_plan(plan, file);
+  if (!options.shared_hosts) {
+    ctl::check_host_spread(file);
+  }
+}
+
+/// Every interface, unless all hosts are loopback. Only a socket for IPv6 takes both families.
+std::string default_listen(const cluster::settings_file& file) {
+  if (std::ranges::all_of(file.nodes, cluster::is_loopback, &cluster::node_section::host)) {
+    return "";
+  }
+  const auto is_ipv6 = [](const std::string& host) { return host.find(':') != std::string::npos; };
+  return std::ranges::any_of(file.nodes, is_ipv6, &cluster::node_section::host) ? "::" : "0.0.0.0";
+}
+
 cluster::settings_file create(const init_options& options, const ctl::host_plan& plan,
                               const std::filesystem::path& path) {
   if (std::filesystem::exists(path)) {
@@ -49,10 +66,9 @@ cluster::settings_file create(const init_options& options, const ctl::host_plan&
   }
   cluster::settings_file file = options.file;
   file.path = path;
-  ctl::apply_plan(plan, file);
-  if (file.listen.empty() &&
-      !std::ranges::all_of(file.nodes, cluster::is_loopback, &cluster::node_section::host)) {
-    file.listen = "0.0.0.0";
+  place_nodes(options, plan, file);
+  if (file.listen.empty()) {
+    file.listen = default_listen(file);
   }
   file.https = !options.plain_http && !file.listen.empty() && !cluster::is_loopback(file.listen) &&
                file.certificate_file.empty();
@@ -61,11 +77,11 @@ cluster::settings_file create(const init_options& options, const ctl::host_plan&
 }
 
 /// Appends, so that the operator's own edits and comments stay as they are.
-cluster::settings_file extend(const ctl::host_plan& plan, const std::filesystem::path& path) {
+cluster::settings_file extend(const init_options& options, const ctl::host_plan& plan, const std::filesystem::path& path) {
   std::string text = util::read_file(path);
   const cluster::settings_file before = cluster::parse_settings_file(text, path);
   cluster::settings_file file = before;
-  ctl::apply_plan(plan, file);
+  place_nodes(options, plan, file);
   for (std::size_t i = before.sites.size(); i < file.sites.size(); ++i) {
     text += to_toml(file.sites[i]);
   }
@@ -97,7 +113,7 @@ void record(const cluster::settings_file& file, const std::filesystem::path& pat
 int run(const init_options& options) {
   const ctl::host_plan plan = complete_plan(options);
   const auto path = std::filesystem::absolute(options.dir / cluster::settings_file_name).lexically_normal();
-  const cluster::settings_file file = options.add ? extend(plan, path) : create(options, plan, path);
+  const cluster::settings_file file = options.add ? extend(options, plan, path) : create(options, plan, path);
   record(file, options.dir / "cluster.json");
 
   std::set<std::string> hosts;
@@ -131,7 +147,7 @@ void declare_new_cluster_options(CLI::App& app, init_options& options, CLI::Opti
            app.add_option("--data-dir", file.data_dir,
                           "Where every host stores data (data, beside the settings)"),
            app.add_option("--listen", file.listen,
-                          "The address to listen on (0.0.0.0 unless all hosts are loopback)"),
+                          "The address to listen on (every interface, unless all hosts are loopback)"),
            app.add_option("--certificate", file.certificate_file,
                           "The hosts' path of a PEM chain, for HTTPS"),
            app.add_option("--key", file.key_file, "The hosts' path of its private key"),
@@ -164,6 +180,8 @@ action declare(CLI::App& app) {
   app.add_option("--rtt-ms", options->rtt_ms, "Between the nearest and the farthest of those (10,80)")
       ->delimiter(',')
       ->check(CLI::Range(0.0, 10000.0));
+  app.add_flag("--shared-hosts", options->shared_hosts,
+               "Let one host hold a majority of a shard or of the origins, to rehearse on few hosts");
   CLI::Option* add = app.add_flag("--add", options->add, "Add sites or machines to the settings in --dir");
   declare_new_cluster_options(app, *options, add->excludes(sites));
   app.footer(R"(Examples:

@@ -55,6 +55,28 @@ TEST(HostPlan, EachHostCountsItsOwnPortsAndLaterNodesFollowOn) {
   EXPECT_EQ(file.nodes.back().port, 8108);
 }
 
+TEST(HostPlan, NoHostMayHoldAMajorityOfAShardOrOfTheOrigins) {
+  const auto accepted = [](std::uint32_t sites, const std::vector<std::string>& hosts,
+                           const std::vector<std::string>& origins = {"o1", "o2", "o3"}) {
+    cluster::settings_file file;
+    apply_plan({.sites = deal_hosts(sites, hosts), .origins = origins, .machines = 1}, file);
+    try {
+      check_host_spread(file);
+      return true;
+    } catch (const std::runtime_error&) {
+      return false;
+    }
+  };
+  EXPECT_FALSE(accepted(5, {"h1", "h2"}));
+  EXPECT_FALSE(accepted(4, {"h1", "h2", "h3"}));
+  EXPECT_FALSE(accepted(3, {"h1", "h2", "H1"}));
+  EXPECT_FALSE(accepted(12, {"h1", "h2", "h3", "h4"}));
+  EXPECT_FALSE(accepted(3, {"h1", "h2", "h3"}, {"o1", "o1", "o2"}));
+  EXPECT_TRUE(accepted(5, {"h1", "h2", "h3"}));
+  EXPECT_TRUE(accepted(5, {"h1"}, {"h1", "h1", "h1"}));
+  EXPECT_TRUE(accepted(5, {"127.0.0.2", "127.0.0.3"}));
+}
+
 TEST(HostPlan, ASiteThatIsMisspeltIsRefused) {
   for (const char* text : {"london", "london=", "london=a@1", "london=a@x,y", "london=a@"}) {
     EXPECT_THROW(parse_site_plan(text), std::runtime_error) << text;
