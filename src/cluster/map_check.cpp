@@ -2,7 +2,31 @@
 
 #include <algorithm>
 
+#include "util/log.h"
+
 namespace touchline::cluster {
+namespace {
+
+constexpr int max_former_addresses = 8;
+
+std::string addresses_of(const node_entry& node) {
+  return node.peer_address() + " " + node.public_url();
+}
+
+bool move_node(node_entry& node, const node_entry& listed) {
+  if (node.name() != listed.name() || addresses_of(node) == addresses_of(listed)) {
+    return false;
+  }
+  if (node.former_addresses_size() == max_former_addresses) {
+    node.mutable_former_addresses()->DeleteSubrange(0, 1);
+  }
+  node.add_former_addresses(addresses_of(node));
+  node.set_peer_address(listed.peer_address());
+  node.set_public_url(listed.public_url());
+  return true;
+}
+
+}  // namespace
 
 std::string fault_in(const cluster_map& map, const map_view& view) {
   const auto known = [&](node_id id) { return id < static_cast<node_id>(map.nodes_size()); };
@@ -22,19 +46,26 @@ std::string fault_in(const cluster_map& map, const map_view& view) {
   return nodes_sound && shards_sound ? "" : "it refers to a site or node that it does not list";
 }
 
-bool readdress(cluster_map& map, const cluster_map& roster) {
+bool set_addresses(cluster_map& map, const cluster_map& roster) {
   bool changed = false;
   for (int id = 0; id < std::min(map.nodes_size(), roster.nodes_size()); ++id) {
-    node_entry& node = *map.mutable_nodes(id);
-    const node_entry& listed = roster.nodes(id);
-    if (node.name() == listed.name() &&
-        (node.peer_address() != listed.peer_address() || node.public_url() != listed.public_url())) {
-      node.set_peer_address(listed.peer_address());
-      node.set_public_url(listed.public_url());
-      changed = true;
-    }
+    changed |= move_node(*map.mutable_nodes(id), roster.nodes(id));
   }
   return changed;
+}
+
+void readdress(cluster_map& map, const cluster_map& roster) {
+  for (int id = 0; id < std::min(map.nodes_size(), roster.nodes_size()); ++id) {
+    node_entry& node = *map.mutable_nodes(id);
+    const std::string listed = addresses_of(roster.nodes(id));
+    if (std::ranges::count(node.former_addresses(), listed) == 0) {
+      move_node(node, roster.nodes(id));
+    } else if (listed != addresses_of(node)) {
+      log::warn(
+          "the settings file has a former address, which is not used",
+          {{"of", node.name()}, {"mend", "copy the newest file here, or run 'touchline add' to go back"}});
+    }
+  }
 }
 
 }  // namespace touchline::cluster

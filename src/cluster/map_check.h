@@ -10,7 +10,9 @@ namespace touchline::cluster {
 /// Why the node with this view cannot use the map, and the mend. Empty if it can.
 std::string fault_in(const cluster_map& map, const map_view& view);
 
-/// Takes the addresses that the settings file gives, for the nodes that are in both. True if any differed.
-bool readdress(cluster_map& map, const cluster_map& roster);
+/// Takes the roster's addresses, for the nodes that are in both. True if any differed.
+bool set_addresses(cluster_map& map, const cluster_map& roster);
+/// The same for a node's own settings file, which may be out of date: it brings back no former address.
+void readdress(cluster_map& map, const cluster_map& roster);
 
 }  // namespace touchline::cluster

@@ -39,19 +39,21 @@ std::map<std::string, std::set<std::string>> by_host(const cluster::settings_fil
   std::map<std::string, std::set<std::string>> names;
   for (const cluster::node_section& node : file.nodes) {
     if (node.role == role) {
-      names[cluster::is_loopback(node.host) ? "localhost" : absl::AsciiStrToLower(node.host)].insert(node.*name_of);
+      names[cluster::is_loopback(node.host) ? "localhost" : absl::AsciiStrToLower(node.host)].insert(node.*
+                                                                                                     name_of);
     }
   }
   return names;
 }
 
-void check_share(const std::map<std::string, std::set<std::string>>& hosts, std::size_t replicas, std::string_view what) {
+void check_share(const std::map<std::string, std::set<std::string>>& hosts, std::size_t replicas,
+                 std::string_view what) {
   for (const auto& [host, names] : hosts) {
     if (hosts.size() > 1 && 2 * names.size() > replicas) {
-      throw std::runtime_error(
-          fmt::format("{} would run {}, and so could hold a majority of {}; give it at most {} of them. For a "
-                      "rehearsal that need not survive the loss of a host, add --shared-hosts",
-                      host, fmt::join(names, ", "), what, replicas / 2));
+      throw std::runtime_error(fmt::format(
+          "{} would run {}, and so could hold a majority of {}; give it at most {} of them. For a "
+          "rehearsal that need not survive the loss of a host, add --shared-hosts",
+          host, fmt::join(names, ", "), what, replicas / 2));
     }
   }
 }
@@ -109,8 +111,8 @@ void check_host_spread(const cluster::settings_file& file) {
   check_share(by_host(file, process_role::origin, &cluster::node_section::name), origin_count, "the origins");
   // A shard has one replica in each of three sites, or of five if there are that many.
   if (file.sites.size() >= 3) {
-    check_share(by_host(file, process_role::edge, &cluster::node_section::site), file.sites.size() >= 5 ? 5 : 3,
-                "a shard's replicas");
+    check_share(by_host(file, process_role::edge, &cluster::node_section::site),
+                file.sites.size() >= 5 ? 5 : 3, "a shard's replicas");
   }
 }
 

@@ -21,6 +21,11 @@ bool is_site(const util::json& map, const std::string& name) {
                              [&](const util::json& site) { return site.at("name") == name; });
 }
 
+/// The query that keeps a change, if it is delayed, from undoing one that is made after this map.
+std::string following(const util::json& map) {
+  return fmt::format("?after={}", map.at("epoch").get<std::uint64_t>());
+}
+
 cluster_file origins_of(cluster_file file) {
   std::erase_if(file.nodes, [](const node_record& node) { return node.role != process_role::origin; });
   return file;
@@ -100,7 +105,8 @@ void maintenance::order(const name_list& names, std::string_view what) {
   const util::json map = ask_cluster(origins_, "GET", "/v1/cluster");
   for (const std::string& name : names) {
     ask_cluster(origins_, "POST",
-                fmt::format("/v1/cluster/{}/{}/{}", is_site(map, name) ? "sites" : "machines", name, what));
+                fmt::format("/v1/cluster/{}/{}/{}{}", is_site(map, name) ? "sites" : "machines", name, what,
+                            following(map)));
   }
 }
 
@@ -172,8 +178,9 @@ void maintenance::remove(const name_list& names) {
 }
 
 name_list maintenance::publish(const cluster::cluster_map& roster) {
-  const std::size_t known = ask_cluster(origins_, "GET", "/v1/cluster").at("nodes").size();
-  ask_cluster(origins_, "PUT", "/v1/cluster/roster", util::dump(cluster::to_json(roster)));
+  const util::json map = ask_cluster(origins_, "GET", "/v1/cluster");
+  const std::size_t known = map.at("nodes").size();
+  ask_cluster(origins_, "PUT", "/v1/cluster/roster" + following(map), util::dump(cluster::to_json(roster)));
   name_list added;
   for (auto id = static_cast<int>(known); id < roster.nodes_size(); ++id) {
     if (roster.nodes(id).role() == cluster::edge) {

@@ -77,7 +77,8 @@ cluster::settings_file create(const init_options& options, const ctl::host_plan&
 }
 
 /// Appends, so that the operator's own edits and comments stay as they are.
-cluster::settings_file extend(const init_options& options, const ctl::host_plan& plan, const std::filesystem::path& path) {
+cluster::settings_file extend(const init_options& options, const ctl::host_plan& plan,
+                              const std::filesystem::path& path) {
   std::string text = util::read_file(path);
   const cluster::settings_file before = cluster::parse_settings_file(text, path);
   cluster::settings_file file = before;

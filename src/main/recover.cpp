@@ -13,9 +13,10 @@ struct recover_options {
 };
 
 const std::map<std::string, origin::recovery>& recoveries() {
-  static const std::map<std::string, origin::recovery> by_name{{"trust-disk", origin::recovery::trust_disk},
-                                                               {"follow-survivor", origin::recovery::follow_survivor},
-                                                               {"empty", origin::recovery::empty}};
+  static const std::map<std::string, origin::recovery> by_name{
+      {"trust-disk", origin::recovery::trust_disk},
+      {"follow-survivor", origin::recovery::follow_survivor},
+      {"empty", origin::recovery::empty}};
   return by_name;
 }
 
@@ -27,7 +28,8 @@ action declare(CLI::App& app) {
   app.add_option("folder", options->data_dir, "The etcd member's data folder, on this host")
       ->required()
       ->check(CLI::ExistingDirectory);
-  app.footer(R"(  trust-disk       Another member will never return, and this disk was not restored from a copy.
+  app.footer(
+      R"(  trust-disk       Another member will never return, and this disk was not restored from a copy.
   follow-survivor  This member and another have lost their logs. Writes that only they held are lost.
   empty            Every log is lost. Run on each member, it founds a new store, with no matches or sessions.
 

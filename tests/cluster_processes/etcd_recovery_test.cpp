@@ -20,7 +20,9 @@ class etcd_recovery : public ::testing::Test {
     cluster.publish_segment("final", 0, "first", kickoff_ms);
   }
 
-  [[nodiscard]] std::string disk(const std::string& member) const { return cluster.file().node(member).data_dir; }
+  [[nodiscard]] std::string disk(const std::string& member) const {
+    return cluster.file().node(member).data_dir;
+  }
   void kill(std::initializer_list<const char*> names) {
     std::ranges::for_each(names, [this](const char* name) { cluster.kill(name); });
   }
@@ -43,18 +45,21 @@ class etcd_recovery : public ::testing::Test {
     ASSERT_EQ(faults::roll_disk_back(disk("etcd0")), "");
   }
   [[nodiscard]] bool asks_for(const std::string& member, std::string_view advice) const {
-    return eventually([&] { return util::read_file(cluster.log_file(member)).find(advice) != std::string::npos; });
+    return eventually(
+        [&] { return util::read_file(cluster.log_file(member)).find(advice) != std::string::npos; });
   }
   [[nodiscard]] int put(segment_number number, std::string_view bytes) const {
     return cluster
-        .ask_origins("PUT", fmt::format("/v1/matches/final/segments/{}", number), cluster.file().publisher_token,
-                     bytes, fmt::format("Touchline-Time: {}\r\n", kickoff_ms + number))
+        .ask_origins("PUT", fmt::format("/v1/matches/final/segments/{}", number),
+                     cluster.file().publisher_token, bytes,
+                     fmt::format("Touchline-Time: {}\r\n", kickoff_ms + number))
         .status;
   }
   [[nodiscard]] int put_once() const {
     eventually([&] { return http("GET", cluster.url("origin0") + "/healthz").status != 0; });
-    return http("PUT", cluster.url("origin0") + "/v1/matches/final/segments/1", cluster.file().publisher_token,
-                "rival", fmt::format("Touchline-Time: {}\r\n", kickoff_ms + 1))
+    return http("PUT", cluster.url("origin0") + "/v1/matches/final/segments/1",
+                cluster.file().publisher_token, "rival",
+                fmt::format("Touchline-Time: {}\r\n", kickoff_ms + 1))
         .status;
   }
   [[nodiscard]] http::http_client_options etcd_client() const {
@@ -152,7 +157,8 @@ TEST_F(etcd_recovery, the_origins_free_their_own_etcd_when_it_is_full) {
   ::unsetenv("ETCD_QUOTA_BACKEND_BYTES");  // NOLINT(concurrency-mt-unsafe)
   await_members({"etcd0", "etcd1", "etcd2"});
   const util::json history = etcd_put("overwritten", std::string(200'000, 'x'));
-  ASSERT_TRUE(eventually([&] { return call_etcd(cluster.url("etcd0"), "/v3/kv/put", history, etcd_client()).is_null(); }));
+  ASSERT_TRUE(eventually(
+      [&] { return call_etcd(cluster.url("etcd0"), "/v3/kv/put", history, etcd_client()).is_null(); }));
   EXPECT_EQ(put(1, "second"), 201);
   cluster.wait_until_healthy();
 }
@@ -166,14 +172,16 @@ TEST(outside_etcd_space, health_says_that_it_is_full_and_the_origins_leave_its_h
   };
   answer health;
   const auto health_becomes = [&](int status) {
-    return eventually([&] { return (health = http("GET", cluster.url("origin1") + "/healthz")).status == status; });
+    return eventually(
+        [&] { return (health = http("GET", cluster.url("origin1") + "/healthz")).status == status; });
   };
   alarm("ACTIVATE");
   EXPECT_TRUE(health_becomes(503));
   EXPECT_THAT(health.body, HasSubstr("etcd is full"));
   alarm("DEACTIVATE");
   EXPECT_TRUE(health_becomes(200));
-  EXPECT_TRUE(outside.call("/v3/kv/range", {{"key", absl::Base64Escape("theirs")}, {"revision", 2}}).contains("kvs"));
+  EXPECT_TRUE(
+      outside.call("/v3/kv/range", {{"key", absl::Base64Escape("theirs")}, {"revision", 2}}).contains("kvs"));
 }
 
 }  // namespace

@@ -1,3 +1,6 @@
+#include <csignal>
+#include <future>
+
 #include "ctl/child_process.h"
 #include "ctl/rolling_restart.h"
 #include "support/live_match.h"
@@ -39,6 +42,31 @@ TEST(maintenance, a_drained_machine_can_be_stopped_and_put_back) {
 
   EXPECT_EQ(operate(cluster, {"drain", "nowhere"}), 2);
   EXPECT_EQ(http("POST", cluster.url("origin0") + "/v1/cluster/sites/s0/drain", "wrong token").status, 401);
+}
+
+TEST(maintenance, commands_that_timed_out_at_a_frozen_origin_undo_nothing_when_it_wakes) {
+  running_cluster cluster(3, 1);
+  const std::string& token = cluster.file().operator_token;
+  const auto command = [&](const char* origin, const std::string& path, millis timeout_ms = 10'000) {
+    return http("POST", cluster.url(origin) + "/v1/cluster/machines/" + path, token, {}, {}, timeout_ms)
+        .status;
+  };
+  const std::string after = "?after=" + util::dump(cluster.operate("origin1", "/v1/cluster").json()["epoch"]);
+  cluster.signal("origin0", SIGSTOP);
+  EXPECT_EQ(command("origin0", "s0-m0/drain", 100), 0);
+  // These two stay connected, as they would behind a proxy.
+  auto unordered = std::async(std::launch::async, [&] { return command("origin0", "s1-m0/drain"); });
+  auto ordered = std::async(std::launch::async, [&] { return command("origin0", "s2-m0/drain" + after); });
+  std::this_thread::sleep_for(std::chrono::seconds(1));
+  for (const std::string machine : {"s0-m0", "s1-m0", "s2-m0"}) {
+    EXPECT_TRUE(eventually([&] { return command("origin1", machine + "/undrain") == 200; }));
+  }
+  cluster.signal("origin0", SIGCONT);
+  EXPECT_EQ(unordered.get(), 503);
+  EXPECT_EQ(ordered.get(), 409);
+  for (const std::string machine : {"s0-m0", "s1-m0", "s2-m0"}) {
+    EXPECT_EQ(map_entry(cluster, machine).at("state"), "active") << machine;
+  }
 }
 
 TEST(maintenance, a_site_is_added_and_another_removed_and_preferences_stay) {

@@ -31,7 +31,7 @@ class keeping_the_map : public ::testing::Test {
   struct running {
     std::unique_ptr<cluster::map_view> view;
     std::unique_ptr<testing::fake_etcd> store;
-    std::unique_ptr<cluster_controller> keeper;
+    std::unique_ptr<cluster_controller> controller;
   };
 
   keeping_the_map() {
@@ -43,10 +43,10 @@ class keeping_the_map : public ::testing::Test {
 
   void start(node_id id, cluster_map roster) {
     running& origin = origins.at(id);
-    origin.keeper.reset();
+    origin.controller.reset();
     origin.view = std::make_unique<cluster::map_view>(id, std::move(roster));
     origin.store = std::make_unique<testing::fake_etcd>(world[id], data);
-    origin.keeper = std::make_unique<cluster_controller>(
+    origin.controller = std::make_unique<cluster_controller>(
         world[id], *origin.store, *origin.view,
         [this](node_id edge) {
           return silent_since_ms.contains(edge) ? world.now_ms() - silent_since_ms[edge] : 0;
@@ -57,15 +57,22 @@ class keeping_the_map : public ::testing::Test {
     std::ranges::for_each(edges, [&](node_id id) { silent_since_ms[id] = world.now_ms(); });
   }
   /// 200, or the refusal's status.
-  int submit(cluster_controller::edit change) {
+  int submit(cluster_controller::edit change, std::optional<std::uint64_t> follows = {}, bool wanted = true) {
     int status = 0;
-    origins[0].keeper->submit(std::move(change),
-                              [&](const auto& refusal) { status = refusal ? refusal->status : 200; });
+    origins[0].controller->submit({std::move(change), follows, [=] { return wanted; },
+                                   [&](const auto& refusal) { status = refusal ? refusal->status : 200; }});
     world.run_for(600);
     return status;
   }
-  int order(map_order what, map_scope scope, const std::string& name) {
-    return submit([=](cluster_map& map) { return carry_out(map, what, scope, name); });
+  int command(map_command what, map_scope scope, const std::string& name,
+              std::optional<std::uint64_t> follows = {}, bool wanted = true) {
+    return submit(
+        [=](cluster_map& map, std::uint64_t after) { return apply_command(map, what, scope, name, after); },
+        follows, wanted);
+  }
+  int send_roster(const cluster_map& roster, std::optional<std::uint64_t> follows = {}) {
+    return submit([&](cluster_map& map, std::uint64_t after) { return apply_roster(map, roster, after); },
+                  follows);
   }
   [[nodiscard]] const cluster_map& map() const { return origins[2].view->map(); }
   [[nodiscard]] cluster::node_state state(int id) const { return map().nodes(id).state(); }
@@ -123,34 +130,34 @@ TEST_F(keeping_the_map, origins_that_hear_nobody_blame_themselves) {
 
 TEST_F(keeping_the_map, a_drained_site_stays_drained_while_it_is_down) {
   origins[0].store->runs_twice = true;
-  EXPECT_EQ(order(map_order::drain, map_scope::site, "s1"), 200);
+  EXPECT_EQ(command(map_command::drain, map_scope::site, "s1"), 200);
   silence({5, 6});
   world.run_for(30'000);
   EXPECT_EQ(state(5), cluster::draining);
   silent_since_ms.clear();
-  EXPECT_EQ(order(map_order::undrain, map_scope::machine, "n5"), 200);
+  EXPECT_EQ(command(map_command::undrain, map_scope::machine, "n5"), 200);
   EXPECT_EQ(state(5), cluster::active);
   EXPECT_EQ(state(6), cluster::draining);
 }
 
-TEST_F(keeping_the_map, unsafe_orders_are_refused) {
-  EXPECT_EQ(order(map_order::drain, map_scope::machine, "n0"), 404);
-  EXPECT_EQ(order(map_order::remove, map_scope::machine, "n4"), 409) << "it is active";
-  EXPECT_EQ(order(map_order::drain, map_scope::site, "s0"), 200);
-  EXPECT_EQ(order(map_order::drain, map_scope::site, "s1"), 409) << "it is the last";
-  EXPECT_EQ(order(map_order::remove, map_scope::site, "s0"), 409) << "n3 keeps a shard";
+TEST_F(keeping_the_map, unsafe_commands_are_refused) {
+  EXPECT_EQ(command(map_command::drain, map_scope::machine, "n0"), 404);
+  EXPECT_EQ(command(map_command::remove, map_scope::machine, "n4"), 409) << "it is active";
+  EXPECT_EQ(command(map_command::drain, map_scope::site, "s0"), 200);
+  EXPECT_EQ(command(map_command::drain, map_scope::site, "s1"), 409) << "it is the last";
+  EXPECT_EQ(command(map_command::remove, map_scope::site, "s0"), 409) << "n3 keeps a shard";
   EXPECT_EQ(state(4), cluster::draining);
-  EXPECT_EQ(order(map_order::remove, map_scope::machine, "n4"), 200);
-  EXPECT_EQ(order(map_order::undrain, map_scope::machine, "n4"), 409) << "it has gone for good";
+  EXPECT_EQ(command(map_command::remove, map_scope::machine, "n4"), 200);
+  EXPECT_EQ(command(map_command::undrain, map_scope::machine, "n4"), 409) << "it has gone for good";
   origins[0].store->reachable = false;
-  EXPECT_EQ(order(map_order::undrain, map_scope::machine, "n3"), 503);
+  EXPECT_EQ(command(map_command::undrain, map_scope::machine, "n3"), 503);
 }
 
 TEST_F(keeping_the_map, a_new_site_is_in_service_once_it_is_heard) {
   silent_since_ms = {{7, 0}, {8, 0}};
   const cluster_map roster =
       cluster::roster_from_json(cluster::to_json(roster_with(3))).value_or(cluster_map());
-  EXPECT_EQ(submit([&](cluster_map& map) { return extend(map, roster); }), 200);
+  EXPECT_EQ(send_roster(roster), 200);
   EXPECT_EQ(map().nodes(8).site(), 2);
   EXPECT_EQ(state(7), cluster::dead);
   silent_since_ms.clear();
@@ -161,7 +168,7 @@ TEST_F(keeping_the_map, a_new_site_is_in_service_once_it_is_heard) {
 
   cluster_map shuffled = roster;
   shuffled.mutable_nodes()->SwapElements(3, 4);
-  EXPECT_EQ(submit([&](cluster_map& map) { return extend(map, shuffled); }), 409);
+  EXPECT_EQ(send_roster(shuffled), 409);
 }
 
 TEST_F(keeping_the_map, a_restarted_origin_brings_changed_addresses) {
@@ -171,6 +178,38 @@ TEST_F(keeping_the_map, a_restarted_origin_brings_changed_addresses) {
   world.run_for(5000);
   EXPECT_EQ(map().nodes(5).peer_address(), "10.0.0.5:8101");
   EXPECT_EQ(map().epoch(), 2);
+}
+
+TEST_F(keeping_the_map, an_origin_with_an_older_settings_file_reverts_no_address_but_the_operator_can) {
+  cluster_map moved = roster_with(2);
+  moved.mutable_nodes(5)->set_public_url("https://new");
+  EXPECT_EQ(send_roster(moved), 200);
+  start(1, roster_with(2));
+  world.run_for(2000);
+  EXPECT_EQ(map().nodes(5).public_url(), "https://new");
+  EXPECT_EQ(send_roster(roster_with(2)), 200);
+  start(1, moved);
+  world.run_for(2000);
+  EXPECT_EQ(map().nodes(5).public_url(), "");
+}
+
+TEST_F(keeping_the_map, a_late_command_does_not_undo_a_later_one) {
+  const std::uint64_t before = map().epoch();
+  EXPECT_EQ(command(map_command::undrain, map_scope::machine, "n5"), 200)
+      << "it counts though it changes nothing";
+  EXPECT_EQ(command(map_command::drain, map_scope::site, "s1", before), 409);
+  EXPECT_EQ(command(map_command::drain, map_scope::machine, "n5", {}, false), 503) << "its client has gone";
+  EXPECT_EQ(command(map_command::drain, map_scope::machine, "n5", before + 100), 409);
+  EXPECT_EQ(state(5), cluster::active);
+  EXPECT_EQ(state(6), cluster::active);
+  EXPECT_EQ(command(map_command::drain, map_scope::machine, "n6", before), 200) << "nothing later named it";
+  EXPECT_EQ(command(map_command::drain, map_scope::machine, "n6", before), 200) << "a repeat";
+
+  cluster_map moved = roster_with(2);
+  moved.mutable_nodes(5)->set_public_url("https://late");
+  EXPECT_EQ(send_roster(roster_with(2)), 200);
+  EXPECT_EQ(send_roster(moved, before), 409);
+  EXPECT_EQ(map().nodes(5).public_url(), "");
 }
 
 }  // namespace

@@ -19,7 +19,8 @@ std::string started(members all) {
       const startup_step step = next_step(self, others, 60'000);
       if (step != startup_step::wait) {
         self.phase = step == startup_step::agree_to_found ? founding : running;
-        self.founding_id = self.phase == founding ? std::max<std::uint64_t>(common_founding_id(others), 1) : 0;
+        self.founding_id =
+            self.phase == founding ? std::max<std::uint64_t>(common_founding_id(others), 1) : 0;
       }
     }
   }

@@ -11,9 +11,9 @@ namespace touchline::origin {
 namespace {
 
 constexpr millis step_period_ms = 500;
-constexpr std::size_t max_orders = 256;
+constexpr std::size_t max_requests = 256;
 /// Longer than an etcd election. After a gap like this, the origin itself may be why machines seem silent.
-constexpr millis blind_gap_ms = 3000;
+constexpr millis max_observation_gap_ms = 3000;
 
 void log_changes(const cluster::cluster_map& before, const cluster::cluster_map& after) {
   for (int id = 0; id < std::min(before.nodes_size(), after.nodes_size()); ++id) {
@@ -26,6 +26,10 @@ void log_changes(const cluster::cluster_map& before, const cluster::cluster_map&
     }
   }
   util::gauge("touchline_map_epoch", "The newest cluster map here.").Set(static_cast<double>(after.epoch()));
+}
+
+map_refusal unusable_map() {
+  return {503, "This origin cannot use the stored map, or cannot reach etcd. Use another."};
 }
 
 }  // namespace
@@ -41,17 +45,17 @@ cluster_controller::cluster_controller(util::scheduler& clock, etcd& store, clus
   steps_.once(0, [this] { step(); });
 }
 
-void cluster_controller::submit(edit change, edit_done done) {
-  if (orders_.size() == max_orders) {
-    done(map_refusal{503, "Too many changes are waiting. Try again in a moment."});
+void cluster_controller::submit(request wanted) {
+  if (arrived_.size() + admitted_.size() >= max_requests) {
+    wanted.done(map_refusal{503, "Too many changes are waiting. Try again in a moment."});
     return;
   }
-  orders_.push_back({.change = std::move(change), .done = std::move(done)});
+  arrived_.push_back(std::move(wanted));
   step();
 }
 
 void cluster_controller::step() {
-  if (std::exchange(asking_, true)) {
+  if (std::exchange(in_flight_, true)) {
     return;
   }
   const revision known = stored_at_.value_or(0);
@@ -60,9 +64,10 @@ void cluster_controller::step() {
   if (std::optional<std::string> next = stored_at_ ? propose() : std::nullopt) {
     work.puts.emplace_back(map_key, std::move(*next));
   }
-  store_.run(work, [this, alive = std::weak_ptr(alive_), tried = orders_.size()](const outcome& result) {
+  store_.run(work, [this, alive = std::weak_ptr(alive_),
+                    arrived = std::exchange(arrived_, {})](const outcome& result) {
     if (!alive.expired()) {
-      conclude(result, tried);
+      conclude(result, arrived);
     }
   });
 }
@@ -75,10 +80,10 @@ std::optional<std::string> cluster_controller::propose() {
       log::error("the settings file does not match the cluster", {{"cause", refusal->detail}});
     }
   }
-  for (order& waiting : orders_) {
-    waiting.refusal = waiting.change(next);
+  for (admitted& each : admitted_) {
+    each.refusal = each.wanted.change(next, each.follows);
   }
-  judge_silence(next, silence_ms_, watched_ms());
+  update_liveness(next, silence_ms_, watched_ms());
   const bool edited = stored_at_ == 0 || next.SerializeAsString() != view_.map().SerializeAsString();
   next.set_epoch(next.epoch() + 1);
   return revise_(next) || edited ? std::optional(next.SerializeAsString()) : std::nullopt;
@@ -89,33 +94,49 @@ millis cluster_controller::watched_ms() {
   const millis now_ms = clock_.now_ms();
   bool hears_any = false;
   for (node_id id = 0; view_.knows(id) && !hears_any; ++id) {
-    hears_any =
-        view_.node(id).role() == cluster::edge && silence_ms_(id).value_or(blind_gap_ms) < blind_gap_ms;
+    hears_any = view_.node(id).role() == cluster::edge &&
+                silence_ms_(id).value_or(max_observation_gap_ms) < max_observation_gap_ms;
   }
-  if (!hears_any || now_ms - answered_ms_ > blind_gap_ms) {
+  if (!hears_any || now_ms - answered_ms_ > max_observation_gap_ms) {
     watching_since_ms_ = now_ms;
   }
   return now_ms - watching_since_ms_;
 }
 
-void cluster_controller::conclude(const outcome& result, std::size_t orders_tried) {
+void cluster_controller::conclude(const outcome& result, std::vector<request> arrived_before) {
   const bool proposed = stored_at_.has_value();
   if (result.answered()) {
     watched_ms();
     answered_ms_ = clock_.now_ms();
     take_stored(result);
   } else {
-    finish(orders_tried, map_refusal{503,
-                                     "etcd did not answer, so the change may or may not have been made. "
-                                     "Repeat it at another origin."});
+    finish(map_refusal{503,
+                       "etcd did not answer, so the change may or may not have been made. "
+                       "Repeat it at another origin."});
   }
   if (result.held && proposed) {
     roster_.reset();
-    finish(orders_tried, std::nullopt);
+    finish(std::nullopt);
   }
-  asking_ = false;
-  const bool hurry = result.answered() && stored_at_ && (!proposed || !orders_.empty());
+  for (request& wanted : arrived_before) {
+    result.answered() && stored_at_ ? admit(std::move(wanted)) : wanted.done(unusable_map());
+  }
+  in_flight_ = false;
+  const bool hurry =
+      !arrived_.empty() || (result.answered() && stored_at_ && (!proposed || !admitted_.empty()));
   steps_.once(hurry ? 0 : step_period_ms, [this] { step(); });
+}
+
+void cluster_controller::admit(request wanted) {
+  const std::uint64_t epoch = view_.map().epoch();
+  const std::uint64_t follows = wanted.follows.value_or(epoch);
+  if (!wanted.still_wanted()) {
+    wanted.done(map_refusal{503, "The request waited too long here, and was dropped. Repeat it."});
+  } else if (follows > epoch) {
+    wanted.done(map_refusal{409, "The cluster has had no such epoch. Take it from GET /v1/cluster."});
+  } else {
+    admitted_.push_back({std::move(wanted), follows});
+  }
 }
 
 void cluster_controller::take_stored(const outcome& result) {
@@ -130,7 +151,7 @@ void cluster_controller::take_stored(const outcome& result) {
   if (!fault.empty()) {
     log::error("the map in etcd cannot be used", {{"cause", fault}});
     stored_at_.reset();
-    finish(orders_.size(), map_refusal{503, "This origin cannot use the stored map. Ask another."});
+    finish(unusable_map());
     return;
   }
   stored_at_ = stored.modified;
@@ -138,11 +159,9 @@ void cluster_controller::take_stored(const outcome& result) {
   view_.adopt(std::move(map));
 }
 
-void cluster_controller::finish(std::size_t count, const std::optional<map_refusal>& failure) {
-  for (; count > 0 && !orders_.empty(); --count) {
-    const order finished = std::move(orders_.front());
-    orders_.pop_front();
-    finished.done(failure ? failure : finished.refusal);
+void cluster_controller::finish(const std::optional<map_refusal>& failure) {
+  for (const admitted& finished : std::exchange(admitted_, {})) {
+    finished.wanted.done(failure ? failure : finished.refusal);
   }
 }
 

@@ -2,7 +2,7 @@
 // should change, and tries to store that as the next epoch. The origins race, and a loser starts again.
 #pragma once
 
-#include <deque>
+#include <vector>
 
 #include "cluster/map_view.h"
 #include "origin/controller/map_edits.h"
@@ -14,29 +14,38 @@ namespace touchline::origin {
 class cluster_controller {
  public:
   using reviser = std::function<bool(cluster::cluster_map& next)>;
-  using edit = std::function<std::optional<map_refusal>(cluster::cluster_map&)>;
-  using edit_done = std::function<void(const std::optional<map_refusal>&)>;
+  using edit = std::function<std::optional<map_refusal>(cluster::cluster_map&, std::uint64_t follows)>;
+
+  /// An operator's change. It may have lain anywhere for any time, so it takes its place in the order of
+  /// changes only after etcd has been read since it came, and only if it is still wanted then.
+  struct request {
+    edit change;
+    std::optional<std::uint64_t> follows;  // an epoch; if the sender names none, that of the read
+    std::function<bool()> still_wanted;
+    /// Without a refusal, the change is in etcd and in the view.
+    std::function<void(const std::optional<map_refusal>&)> done;
+  };
 
   /// The view must still hold the roster of the settings file.
   cluster_controller(util::scheduler& clock, etcd& store, cluster::map_view& view, silence_of silence_ms,
                      reviser revise);
 
-  /// When `done` gets no refusal, the edit is in etcd and in the view.
-  void submit(edit change, edit_done done);
+  void submit(request wanted);
 
  private:
-  struct order {
-    edit change;
-    edit_done done;
+  struct admitted {
+    request wanted;
+    std::uint64_t follows = 0;
     std::optional<map_refusal> refusal;
   };
 
   void step();
   /// Nothing if the map is right as it is.
   std::optional<std::string> propose();
-  void conclude(const outcome& result, std::size_t orders_tried);
+  void conclude(const outcome& result, std::vector<request> arrived_before);
+  void admit(request wanted);
   void take_stored(const outcome& result);
-  void finish(std::size_t count, const std::optional<map_refusal>& failure);
+  void finish(const std::optional<map_refusal>& failure);
   millis watched_ms();
 
   util::scheduler& clock_;
@@ -47,8 +56,9 @@ class cluster_controller {
   std::optional<cluster::cluster_map> roster_;  // until it has been merged into the stored map
 
   std::optional<revision> stored_at_;  // nothing until etcd has been read
-  bool asking_ = false;
-  std::deque<order> orders_;
+  bool in_flight_ = false;
+  std::vector<request> arrived_;
+  std::vector<admitted> admitted_;
   millis answered_ms_ = clock_.now_ms();
   millis watching_since_ms_ = clock_.now_ms();
   util::timer steps_{clock_};

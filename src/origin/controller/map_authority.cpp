@@ -2,8 +2,8 @@
 
 #include <map>
 
+#include "admin/numbers.h"
 #include "admin/routes.h"
-#include "cluster/map_check.h"
 #include "cluster/map_json.h"
 #include "origin/controller/cluster_controller.h"
 
@@ -11,19 +11,23 @@ namespace touchline::origin {
 namespace {
 
 constexpr std::string_view root_path = "/v1/cluster";
+/// For a change that does not say what it follows. After this long, its sender may have gone on elsewhere.
+constexpr millis max_unordered_wait_ms = 500;
 
 /// From /{machines|sites}/NAME/{drain|undrain|remove}.
-cluster_controller::edit parse_order(std::string_view path) {
+cluster_controller::edit parse_command(std::string_view path) {
   static const std::map<std::string_view, map_scope> scopes{{"machines", map_scope::machine},
                                                             {"sites", map_scope::site}};
-  static const std::map<std::string_view, map_order> orders{
-      {"drain", map_order::drain}, {"undrain", map_order::undrain}, {"remove", map_order::remove}};
+  static const std::map<std::string_view, map_command> commands{
+      {"drain", map_command::drain}, {"undrain", map_command::undrain}, {"remove", map_command::remove}};
   const admin::path_parts parts = admin::split_path(path);
-  if (parts.size() != 3 || !scopes.contains(parts[0]) || !orders.contains(parts[2])) {
+  if (parts.size() != 3 || !scopes.contains(parts[0]) || !commands.contains(parts[2])) {
     return nullptr;
   }
-  return [scope = scopes.at(parts[0]), name = std::string(parts[1]), order = orders.at(parts[2])](
-             cluster::cluster_map& map) { return carry_out(map, order, scope, name); };
+  return [scope = scopes.at(parts[0]), name = std::string(parts[1]), command = commands.at(parts[2])](
+             cluster::cluster_map& map, std::uint64_t follows) {
+    return apply_command(map, command, scope, name, follows);
+  };
 }
 
 }  // namespace
@@ -33,7 +37,8 @@ class map_authority::state {
   state(const cluster::node_context& node, etcd& store, const feed::feed_publisher& sites, reviser revise)
       : node_(node),
         sites_(sites),
-        keeper_(node.loop, store, node.view, std::bind_front(&state::silence_ms, this), std::move(revise)) {}
+        controller_(node.loop, store, node.view, std::bind_front(&state::silence_ms, this),
+                    std::move(revise)) {}
 
   void handle(const http::request& request, std::string_view path, const http::response_handle& reply) {
     const cluster::keys& secrets = node_.settings.secrets;
@@ -45,10 +50,10 @@ class map_authority::state {
     if (request.verb == http::method::get && path.empty()) {
       describe(reply);
     } else if (request.verb == http::method::put && path == "/roster") {
-      take_roster(request.body, reply);
-    } else if (cluster_controller::edit order = parse_order(path);
-               order && request.verb == http::method::post) {
-      submit(std::move(order), reply);
+      take_roster(request, reply);
+    } else if (cluster_controller::edit command = parse_command(path);
+               command && request.verb == http::method::post) {
+      submit(std::move(command), request, reply);
     } else {
       reply.problem(404,
                     "There is no such route. Use GET /v1/cluster, PUT /v1/cluster/roster, or POST "
@@ -76,37 +81,45 @@ class map_authority::state {
     reply.json(200, util::dump(document));
   }
 
-  void take_roster(std::string_view body, const http::response_handle& reply) {
+  void take_roster(const http::request& request, const http::response_handle& reply) {
     std::optional<cluster::cluster_map> roster =
-        cluster::roster_from_json(util::parse_json(body).value_or(util::json()));
+        cluster::roster_from_json(util::parse_json(request.body).value_or(util::json()));
     if (!roster) {
       reply.problem(400, "The body must list `sites` and `nodes` as GET /v1/cluster does, each name once.");
       return;
     }
     submit(
-        [roster = std::move(*roster)](cluster::cluster_map& map) {
-          std::optional<map_refusal> refusal = extend(map, roster);
-          if (!refusal) {
-            cluster::readdress(map, roster);
-          }
-          return refusal;
+        [roster = std::move(*roster)](cluster::cluster_map& map, std::uint64_t follows) {
+          return apply_roster(map, roster, follows);
         },
-        reply);
+        request, reply);
   }
 
-  void submit(cluster_controller::edit change, const http::response_handle& reply) {
-    keeper_.submit(std::move(change), [this, reply](const std::optional<map_refusal>& refusal) {
-      if (refusal) {
-        reply.problem(refusal->status, refusal->detail);
-      } else {
-        describe(reply);
-      }
-    });
+  void submit(cluster_controller::edit change, const http::request& request,
+              const http::response_handle& reply) {
+    const std::optional<std::string> after = request.parameter("after");
+    const std::optional<std::uint64_t> follows = admin::parse_number(after.value_or(""));
+    if (after && !follows) {
+      reply.problem(400, "`after` must be the `epoch` that GET /v1/cluster gave.");
+      return;
+    }
+    const millis arrived_ms = node_.loop.now_ms() - reply.age_ms();
+    controller_.submit({.change = std::move(change),
+                        .follows = follows,
+                        .still_wanted =
+                            [this, reply, follows, arrived_ms] {
+                              return reply.open() && !reply.drop_if_abandoned() &&
+                                     (follows || node_.loop.now_ms() - arrived_ms <= max_unordered_wait_ms);
+                            },
+                        .done =
+                            [this, reply](const std::optional<map_refusal>& refusal) {
+                              refusal ? reply.problem(refusal->status, refusal->detail) : describe(reply);
+                            }});
   }
 
   cluster::node_context node_;
   const feed::feed_publisher& sites_;
-  cluster_controller keeper_;
+  cluster_controller controller_;
 };
 
 map_authority::map_authority(const cluster::node_context& node, etcd& store,

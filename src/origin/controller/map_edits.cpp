@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <vector>
 
+#include "cluster/map_check.h"
 #include "sessions/origin_sessions.h"
 
 namespace touchline::origin {
@@ -34,12 +35,12 @@ bool leaves_one_active(const cluster::cluster_map& map, const std::vector<int>& 
   return false;
 }
 
-std::optional<map_refusal> objection(const cluster::cluster_map& map, map_order order,
+std::optional<map_refusal> objection(const cluster::cluster_map& map, map_command command,
                                      const std::vector<int>& ids) {
-  if (order == map_order::drain && !leaves_one_active(map, ids)) {
+  if (command == map_command::drain && !leaves_one_active(map, ids)) {
     return map_refusal{409, "No active machine would be left. Add or undrain another first."};
   }
-  if (order != map_order::remove) {
+  if (command != map_command::remove) {
     return std::nullopt;
   }
   for (const int id : ids) {
@@ -51,11 +52,17 @@ std::optional<map_refusal> objection(const cluster::cluster_map& map, map_order 
   return std::nullopt;
 }
 
-cluster::node_state state_after(map_order order, cluster::node_state now) {
-  if (order == map_order::undrain) {
+cluster::node_state state_after(map_command command, cluster::node_state now) {
+  if (command == map_command::undrain) {
     return now == cluster::draining ? cluster::active : now;
   }
-  return order == map_order::drain ? cluster::draining : cluster::removed;
+  return command == map_command::drain ? cluster::draining : cluster::removed;
+}
+
+map_refusal overtaken() {
+  return {
+      409,
+      "A later command has overtaken this one. Look at the cluster, and repeat it if it is still wanted."};
 }
 
 template <class Entries>
@@ -73,23 +80,47 @@ std::optional<map_refusal> misplaced(const Entries& in_map, const Entries& in_ro
 
 }  // namespace
 
-std::optional<map_refusal> carry_out(cluster::cluster_map& map, map_order order, map_scope scope,
-                                     std::string_view name) {
+std::optional<map_refusal> apply_command(cluster::cluster_map& map, map_command command, map_scope scope,
+                                         std::string_view name, std::uint64_t follows) {
   std::vector<int> ids = machines_named(map, scope, name);
   if (ids.empty()) {
     return map_refusal{404, fmt::format("There is no such {}. GET /v1/cluster lists them.",
                                         scope == map_scope::site ? "site" : "edge machine")};
   }
   std::erase_if(ids, [&](int id) { return map.nodes(id).state() == cluster::removed; });
-  if (ids.empty() && order != map_order::remove) {
+  if (ids.empty() && command != map_command::remove) {
     return map_refusal{409, "It has been removed for good. Add it again under a new name."};
   }
-  if (std::optional<map_refusal> refusal = objection(map, order, ids)) {
+  const auto is_overtaken = [&](int id) { return map.nodes(id).command_epoch() > follows; };
+  const auto would_change = [&](int id) {
+    return state_after(command, map.nodes(id).state()) != map.nodes(id).state();
+  };
+  if (std::ranges::any_of(ids, [&](int id) { return is_overtaken(id) && would_change(id); })) {
+    return overtaken();
+  }
+  if (std::optional<map_refusal> refusal = objection(map, command, ids)) {
     return refusal;
   }
+  std::erase_if(ids, is_overtaken);
   for (const int id : ids) {
-    map.mutable_nodes(id)->set_state(state_after(order, map.nodes(id).state()));
+    map.mutable_nodes(id)->set_state(state_after(command, map.nodes(id).state()));
+    map.mutable_nodes(id)->set_command_epoch(map.epoch() + 1);
   }
+  return std::nullopt;
+}
+
+std::optional<map_refusal> apply_roster(cluster::cluster_map& map, const cluster::cluster_map& roster,
+                                        std::uint64_t follows) {
+  cluster::cluster_map next = map;
+  if (std::optional<map_refusal> refusal = extend(next, roster)) {
+    return refusal;
+  }
+  const bool changed = cluster::set_addresses(next, roster) || next.nodes_size() > map.nodes_size();
+  if (map.roster_epoch() > follows) {
+    return changed ? std::optional(overtaken()) : std::nullopt;
+  }
+  map = std::move(next);
+  map.set_roster_epoch(map.epoch() + 1);
   return std::nullopt;
 }
 
@@ -110,7 +141,7 @@ std::optional<map_refusal> extend(cluster::cluster_map& map, const cluster::clus
   return std::nullopt;
 }
 
-void judge_silence(cluster::cluster_map& map, const silence_of& silence_ms, millis watched_ms) {
+void update_liveness(cluster::cluster_map& map, const silence_of& silence_ms, millis watched_ms) {
   for (int id = 0; id < map.nodes_size(); ++id) {
     cluster::node_entry& node = *map.mutable_nodes(id);
     if (node.role() != cluster::edge) {
@@ -118,7 +149,7 @@ void judge_silence(cluster::cluster_map& map, const silence_of& silence_ms, mill
     }
     const std::optional<millis> silent_ms = silence_ms(static_cast<node_id>(id));
     if (node.state() == cluster::active &&
-        std::min(silent_ms.value_or(watched_ms), watched_ms) >= deadly_silence_ms) {
+        std::min(silent_ms.value_or(watched_ms), watched_ms) >= dead_after_ms) {
       node.set_state(cluster::dead);
     } else if (node.state() == cluster::dead && silent_ms && *silent_ms <= returned_within_ms) {
       node.set_state(cluster::active);

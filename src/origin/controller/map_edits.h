@@ -1,5 +1,5 @@
 // The changes that operators and silence make to the nodes of the cluster map. Each can be repeated, since a
-// compare-and-set may run twice or lose its race.
+// compare-and-set may run twice or lose its race. The map still has the epoch before the change.
 #pragma once
 
 #include <functional>
@@ -12,7 +12,7 @@
 
 namespace touchline::origin {
 
-constexpr millis deadly_silence_ms = 20'000;
+constexpr millis dead_after_ms = 20'000;
 
 /// Why a change was not made: an HTTP status, then the cause and the mend. The map is left as it was.
 struct map_refusal {
@@ -21,10 +21,14 @@ struct map_refusal {
 };
 
 enum class map_scope : std::uint8_t { machine, site };
-enum class map_order : std::uint8_t { drain, undrain, remove };
+enum class map_command : std::uint8_t { drain, undrain, remove };
 
-std::optional<map_refusal> carry_out(cluster::cluster_map& map, map_order order, map_scope scope,
-                                     std::string_view name);
+/// `follows` is the newest epoch that the operator knew of. If a later command has named the same machines,
+/// or a later roster has been sent, these two change nothing: 409, unless there was nothing to change.
+std::optional<map_refusal> apply_command(cluster::cluster_map& map, map_command command, map_scope scope,
+                                         std::string_view name, std::uint64_t follows);
+std::optional<map_refusal> apply_roster(cluster::cluster_map& map, const cluster::cluster_map& roster,
+                                        std::uint64_t follows);
 
 /// Appends the roster's further sites and nodes. A new machine counts as dead until it is heard of, so that
 /// nothing is handed to it too soon.
@@ -35,6 +39,6 @@ using silence_of = std::function<std::optional<millis>(node_id)>;
 
 /// Marks silent machines dead, and dead ones that are heard active. Only the last `watched_ms` count as
 /// silence. A draining machine stays so.
-void judge_silence(cluster::cluster_map& map, const silence_of& silence_ms, millis watched_ms);
+void update_liveness(cluster::cluster_map& map, const silence_of& silence_ms, millis watched_ms);
 
 }  // namespace touchline::origin

@@ -22,7 +22,8 @@ bool read_record(std::istream& file, std::uintmax_t file_bytes, wal::record& rec
     return false;
   }
   std::string bytes(size + (head >> 56 & 7), '\0');
-  return file.read(bytes.data(), std::ssize(bytes)) && record.ParseFromArray(bytes.data(), static_cast<int>(size));
+  return file.read(bytes.data(), std::ssize(bytes)) &&
+         record.ParseFromArray(bytes.data(), static_cast<int>(size));
 }
 
 void apply(const wal::record& record, log_summary& summary) {

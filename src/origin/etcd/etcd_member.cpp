@@ -61,7 +61,8 @@ std::optional<bootstrap> rejoin(const etcd_membership& members, const std::strin
   return listed ? std::optional(bootstrap{*listed, "existing"}) : std::nullopt;
 }
 
-std::optional<bootstrap> recover(recovery wanted, const cluster::node_settings& settings, const member_disk& disk) {
+std::optional<bootstrap> recover(recovery wanted, const cluster::node_settings& settings,
+                                 const member_disk& disk) {
   log::warn("this etcd member does as 'touchline recover' said");
   if (wanted == recovery::empty) {
     disk.mark_unused();
@@ -71,8 +72,8 @@ std::optional<bootstrap> recover(recovery wanted, const cluster::node_settings& 
   return bootstrap{listed_members(settings), "existing"};
 }
 
-std::optional<bootstrap> take_step(startup_step step, const std::vector<member_report>& others, const cluster::node_settings& settings,
-                                   const member_disk& disk) {
+std::optional<bootstrap> take_step(startup_step step, const std::vector<member_report>& others,
+                                   const cluster::node_settings& settings, const member_disk& disk) {
   if (step == startup_step::agree_to_found) {
     const std::uint64_t drawn = common_founding_id(others);
     disk.mark_founding(drawn == 0 ? util::random_u64() : drawn);
@@ -80,14 +81,17 @@ std::optional<bootstrap> take_step(startup_step step, const std::vector<member_r
   if (step != startup_step::found && step != startup_step::start_from_log) {
     return std::nullopt;
   }
-  log::info(step == startup_step::found ? "every member is unused, so they found etcd"
-                                        : "etcd has no quorum without this member, which starts from its disk");
+  log::info(step == startup_step::found
+                ? "every member is unused, so they found etcd"
+                : "etcd has no quorum without this member, which starts from its disk");
   return bootstrap{listed_members(settings), "new", disk.founding_id()};
 }
 
 bootstrap await_safe_start(const cluster::node_settings& settings, const etcd_membership& members,
                            const member_disk& disk) {
-  const auto own_report = [&] { return member_report{settings.name, disk.phase(), disk.log().last, disk.founding_id()}; };
+  const auto own_report = [&] {
+    return member_report{settings.name, disk.phase(), disk.log().last, disk.founding_id()};
+  };
   report_server reports(settings, own_report());
   const auto began = steady::now();
   for (auto warned = began;; std::this_thread::sleep_for(survey_period)) {

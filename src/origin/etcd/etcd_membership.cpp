@@ -69,9 +69,11 @@ http::fetched etcd_membership::post(const std::string& url, std::string_view tar
 
 member_report etcd_membership::probe(const cluster::etcd_member_address& other) const {
   // An etcd that has not had a quorum since it started answers on its peer port only.
-  if (http::fetch(other.peer_url, {.target = "/version", .timeout_ms = probe_timeout_ms}, client_).status != 0) {
+  if (http::fetch(other.peer_url, {.target = "/version", .timeout_ms = probe_timeout_ms}, client_).status !=
+      0) {
     const json linearizable_read = json::parse(encode_transaction({.reads = {{.first = "probe"}}}, ""));
-    const bool has_quorum = post(other.client_url, "/v3/kv/txn", linearizable_read, probe_timeout_ms).status == 200;
+    const bool has_quorum =
+        post(other.client_url, "/v3/kv/txn", linearizable_read, probe_timeout_ms).status == 200;
     return {other.name, has_quorum ? member_phase::working : member_phase::running};
   }
   if (!refuses_connections(other.peer_url)) {

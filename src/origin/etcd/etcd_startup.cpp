@@ -33,7 +33,8 @@ bool doubtful_may_start(const member_report& self, const reports& others) {
   const std::size_t newer = std::ranges::count_if(others, [&](const member_report& other) {
     return other.phase == doubtful && std::tie(other.last, other.name) > std::tie(self.last, self.name);
   });
-  return count(others, {stopped, silent}) == 0 && count(others, {running, intact}) + newer < quorum_with(others);
+  return count(others, {stopped, silent}) == 0 &&
+         count(others, {running, intact}) + newer < quorum_with(others);
 }
 
 }  // namespace
@@ -50,8 +51,12 @@ startup_step next_step(const member_report& self, const reports& others, millis 
       if (common_founding_id(others) > self.founding_id) {
         return startup_step::agree_to_found;
       }
-      return step_if(std::ranges::all_of(others, [&](const member_report& other) {
-        return other.phase == running || other.founding_id == self.founding_id; }), startup_step::found);
+      return step_if(std::ranges::all_of(others,
+                                         [&](const member_report& other) {
+                                           return other.phase == running ||
+                                                  other.founding_id == self.founding_id;
+                                         }),
+                     startup_step::found);
     case doubtful:
       return step_if(doubtful_may_start(self, others), startup_step::start_from_log);
     case intact:
@@ -72,7 +77,8 @@ std::string why_waiting(const member_report& self, const reports& others) {
            "'touchline recover follow-survivor' here.";
   }
   if (self.phase == doubtful && count(others, {stopped, silent}) > 0) {
-    return "This log may be a restored copy, so it must be compared with every other. Start them. If one will "
+    return "This log may be a restored copy, so it must be compared with every other. Start them. If one "
+           "will "
            "never return, run 'touchline recover trust-disk' here.";
   }
   if (self.phase == emptied && count(others, {unused, founding, emptied}) == others.size()) {

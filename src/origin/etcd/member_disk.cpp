@@ -30,7 +30,8 @@ void lock(const fs::path& folder) {
   const auto deadline = std::chrono::steady_clock::now() + 3s;
   while (::flock(held, LOCK_EX | LOCK_NB) != 0) {
     if (std::chrono::steady_clock::now() > deadline) {
-      throw std::system_error(errno, std::generic_category(), "another etcd member is running on " + folder.string());
+      throw std::system_error(errno, std::generic_category(),
+                              "another etcd member is running on " + folder.string());
     }
     std::this_thread::sleep_for(50ms);
   }
@@ -38,7 +39,7 @@ void lock(const fs::path& folder) {
 
 /// Zeros if there is no such file.
 struct stat status_of(const fs::path& file) {
-  struct stat status {};
+  struct stat status{};
   ::stat(file.c_str(), &status);
   return status;
 }
@@ -51,9 +52,11 @@ void make_private_folder(const fs::path& folder) {
 }  // namespace
 
 void request_recovery(const fs::path& data_dir, recovery wanted) {
-  if (const bool has_log = !log_files(data_dir / "member" / "wal").empty(); has_log != (wanted == recovery::trust_disk)) {
-    throw std::runtime_error(data_dir.string() + (has_log ? " holds a log; run this on a host that has lost its own"
-                                                          : " holds no log; run this on a host that has one"));
+  if (const bool has_log = !log_files(data_dir / "member" / "wal").empty();
+      has_log != (wanted == recovery::trust_disk)) {
+    throw std::runtime_error(data_dir.string() +
+                             (has_log ? " holds a log; run this on a host that has lost its own"
+                                      : " holds no log; run this on a host that has one"));
   }
   util::write_file(data_dir / recovery_names.at(static_cast<std::size_t>(wanted)), "");
 }
@@ -130,7 +133,8 @@ void member_disk::set_log_aside(const log_summary& working) const {
   fs::path destination = folder_ / "previous";
   if (log_.etcd_cluster_id != working.etcd_cluster_id || log_.last.term > working.last.term ||
       log_.last.index > working.last.index) {
-    destination = folder_ / fmt::format("set-aside.{:x}.{}.{}", log_.etcd_cluster_id, log_.last.term, log_.last.index);
+    destination =
+        folder_ / fmt::format("set-aside.{:x}.{}.{}", log_.etcd_cluster_id, log_.last.term, log_.last.index);
     log::error("this member's log has entries that the working etcd lacks, and is kept",
                {{"folder", destination.string()}});
   }

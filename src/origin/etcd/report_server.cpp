@@ -15,7 +15,10 @@ NLOHMANN_JSON_SERIALIZE_ENUM(member_phase, {{member_phase::silent, "unknown"},
 std::optional<member_report> parse_report(std::string_view text) {
   try {
     const util::json report = util::json::parse(text);
-    return member_report{report.at("name"), report.at("disk"), {report.at("term"), report.at("index")}, report.at("founding_id")};
+    return member_report{report.at("name"),
+                         report.at("disk"),
+                         {report.at("term"), report.at("index")},
+                         report.at("founding_id")};
   } catch (const util::json::exception&) {
     return std::nullopt;
   }
@@ -47,7 +50,8 @@ void report_server::handle(const http::request& request, const http::response_ha
   reply.json(200, util::dump({{"name", report_.name},
                               {"disk", report_.phase},
                               {"term", report_.last.term},
-                              {"index", report_.last.index}, {"founding_id", report_.founding_id}}));
+                              {"index", report_.last.index},
+                              {"founding_id", report_.founding_id}}));
 }
 
 }  // namespace touchline::origin
