@@ -186,6 +186,12 @@ std::optional<init_info> read_init(std::string_view bytes) {
   return chosen;
 }
 
+millis to_millis(std::uint64_t ticks, std::uint32_t timescale) {
+  constexpr std::uint64_t max_seconds = std::uint64_t{1} << 40;
+  return static_cast<millis>(std::min(ticks / timescale, max_seconds) * 1000 +
+                             (ticks % timescale * 1000 + timescale / 2) / timescale);
+}
+
 fragments read_fragments(std::string_view bytes) {
   fragment_reader reader;
   for_each_box(bytes, "moof", [&reader](std::string_view moof) { reader.read_moof(moof); });
@@ -198,11 +204,10 @@ std::optional<segment_timing> timing_of(const track_samples& samples, const init
   if (init.timescale == 0 || duration == 0 || duration / init.timescale >= longest_segment_s) {
     return std::nullopt;
   }
-  return segment_timing{
-      .decode_time = samples.decode_time,
-      .presentation_time = samples.presentation_time,
-      .duration = duration,
-      .duration_ms = static_cast<millis>((duration * 1000 + init.timescale / 2) / init.timescale)};
+  return segment_timing{.decode_time = samples.decode_time,
+                        .presentation_time = samples.presentation_time,
+                        .duration = duration,
+                        .duration_ms = to_millis(duration, init.timescale)};
 }
 
 std::optional<segment_timing> read_segment(std::string_view bytes, const init_info& init) {

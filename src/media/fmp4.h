@@ -26,6 +26,12 @@ struct init_info {
 
 std::optional<init_info> read_init(std::string_view bytes);
 
+/// Players bridge a hole in the media timeline of up to this, such as a dropped frame, by themselves.
+constexpr millis max_hole_ms = 200;
+
+/// Capped, so that sums of times stay in range whatever a segment claims. `timescale` is not 0.
+millis to_millis(std::uint64_t ticks, std::uint32_t timescale);
+
 /// A media segment of one or more fragments, in ticks of that track's timescale.
 struct segment_timing {
   std::uint64_t decode_time = 0;

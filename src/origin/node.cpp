@@ -33,7 +33,7 @@ class node {
         event_worker_(context.loop, 1, "event-parser"),
         scout_worker_(context.loop, 1, "event-scout"),
         etcd_(context, change_store),
-        publishing_(context.loop, context.peers, context.view, etcd_, context.settings.data_dir,
+        publishing_(context.loop, context.time, context.peers, context.view, etcd_, context.settings.data_dir,
                     {onto(disk_writer_), onto(disk_reader_), onto(video_worker_), onto(event_worker_),
                      onto(scout_worker_)}),
         shipper_(context, publishing_.feed()),
@@ -51,7 +51,9 @@ class node {
              .max_body_bytes = max_body_bytes,
              .certificate_file = context.settings.certificate_file,
              .key_file = context.settings.key_file},
-            [this](const http::request& request, http::response_handle reply) { handle(request, reply); }) {}
+            [this](const http::request& request, http::response_handle reply) { handle(request, reply); }) {
+    publishing_routes_.attach(server_);
+  }
 
  private:
   using match_user = std::function<void(const model::match_info&)>;

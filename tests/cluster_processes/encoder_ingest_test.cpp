@@ -1,8 +1,7 @@
 // Real ffmpeg, publishing straight to an origin.
 #include <gmock/gmock.h>
 
-#include <cstdlib>
-
+#include "support/ffmpeg.h"
 #include "support/running_cluster.h"
 #include "util/files.h"
 
@@ -23,10 +22,6 @@ class EncoderIngest : public ::testing::Test {
  protected:
   void SetUp() override { cluster.create_match("final"); }
 
-  static void ffmpeg(const std::string& arguments) {
-    // NOLINTNEXTLINE(cert-env33-c,concurrency-mt-unsafe): the command is the test's own
-    ASSERT_EQ(std::system(("ffmpeg -nostdin -v error " + arguments).c_str()), 0);
-  }
   static std::string encoding(int seconds, std::string_view size,
                               std::string_view key_frames = "expr:gte(t,n_forced*2)") {
     return fmt::format(
@@ -96,9 +91,8 @@ TEST_F(EncoderIngest, ASkippedNumberIsClosedUpAndARepeatIsIgnored) {
     return http("PUT", folder_url() + file, cluster.file().publisher_token, util::read_file(made / file))
         .status;
   };
-  EXPECT_EQ(put("live0.m4s"), 409);
-  EXPECT_EQ(put("init.mp4"), 201);
   EXPECT_EQ(put("live0.m4s"), 201);
+  EXPECT_EQ(put("init.mp4"), 201);
   EXPECT_EQ(put("live0.m4s"), 200);
   EXPECT_EQ(put("live2.m4s"), 201);
   EXPECT_EQ(put("live3.m4s"), 201);

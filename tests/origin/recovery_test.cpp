@@ -169,6 +169,7 @@ TEST(Retention, AnEndedMatchShrinksToOneSegmentAfterAnHour) {
   EXPECT_EQ(rig.end(0).status, 200);
   for (node_id id = 0; id < 3; ++id) {
     rig.world[id].wall_offset_ms += retire_after_ms;
+    rig.machines.at(id).time->set(rig.world[id].wall_ms());
   }
   rig.world.run_for(100'000);
   EXPECT_EQ(rig.stored.keys.size(), 4U);  // two heads, a seal and a page of prints

@@ -37,6 +37,7 @@ class three_origins {
 
   struct machine {
     std::unique_ptr<cluster::map_view> view;
+    std::unique_ptr<cluster::cluster_clock> time;
     std::unique_ptr<testing::fake_etcd> etcd;
     std::unique_ptr<publishing> parts;
   };
@@ -73,7 +74,9 @@ class three_origins {
     machine& made = machines.at(id);
     made.view = std::make_unique<cluster::map_view>(id, map);
     made.etcd = std::make_unique<testing::fake_etcd>(node, stored);
-    made.parts = std::make_unique<publishing>(node, node, *made.view, *made.etcd, folder(id),
+    made.time = std::make_unique<cluster::cluster_clock>(node);
+    made.time->set(wall_ms());
+    made.parts = std::make_unique<publishing>(node, *made.time, node, *made.view, *made.etcd, folder(id),
                                               publishing_workers{soon, soon, soon, soon, soon});
   }
   void kill(node_id id) {

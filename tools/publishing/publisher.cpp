@@ -194,8 +194,9 @@ class publisher::state {
       stall_events(false);
     } else if (segment_->init != sent_init_ && segment_->init) {
       sent_init_ = segment_->init;
-      ask(video_line_, request("PUT", "/init", *sent_init_),
-          [this](int, const std::string&) { send_video(); });
+      origin_request put = request("PUT", "/init", *sent_init_);
+      put.headers += fmt::format("Touchline-Segment: {}\r\n", next_segment_);
+      ask(video_line_, std::move(put), [this](int, const std::string&) { send_video(); });
     } else if (const millis early_ms = segment_due_ms() - match_ms(); early_ms > 0) {
       video_timer_.once(static_cast<millis>(static_cast<double>(early_ms) / options_.speed) + 1,
                         [this] { send_video(); });

@@ -94,7 +94,7 @@ class event_post final : public operation {
   /// Collects the lines that are new, or says why the batch is refused.
   std::optional<verdict> collect(const match_metadata& match, event_list& fresh) const {
     const std::uint64_t first = match.stored_through() + 1;
-    const millis now_ms = parts().clock.wall_ms();
+    const millis now_ms = cluster_time_ms();
     for (const overlay::event& line : parsed_.events) {
       const std::uint64_t next = first + static_cast<std::uint64_t>(fresh.events_size());
       if (line.seq > next) {
@@ -106,7 +106,7 @@ class event_post final : public operation {
       }
       if (line.seq == next && line.time_ms > now_ms + max_lead_ms) {
         return verdict{422,
-                       fmt::format("Event {} is stamped {} ms ahead of this origin's clock, and the limit is "
+                       fmt::format("Event {} is stamped {} ms ahead of the origins' clock, and the limit is "
                                    "{}. Nothing was stored: use Unix milliseconds, and check both clocks.",
                                    line.seq, line.time_ms - now_ms, max_lead_ms)};
       }

@@ -10,6 +10,9 @@
 namespace touchline::origin {
 namespace {
 
+/// How long the end waits for an encoder's staged segments to be sealed.
+constexpr millis max_drain_ms = 8000;
+
 std::string describe(const std::string& name) {
   return util::dump({{"match", name}});
 }
@@ -65,7 +68,11 @@ class ending final : public operation {
       answer(ended);
       return;
     }
-    head.mutable_info()->set_ended_ms(parts().clock.wall_ms());
+    if (encoder::has_segments_to_seal(head.encoders()) && age_ms() < max_drain_ms) {
+      return;
+    }
+    head.mutable_encoders()->clear_staged();
+    head.mutable_info()->set_ended_ms(cluster_time_ms());
     head.mutable_info()->set_segment_count(head.next());
     commit(match.id(), replace_head(match, head), ended);
   }
@@ -86,6 +93,7 @@ class retirement final : public operation {
     head.set_first(std::max(head.next(), 1U) - 1);
     head.set_dropped_events(match.stored_through());
     head.clear_snapshot();
+    head.clear_encoders();
     event_head events;
     events.set_stored_through(match.stored_through());
 
@@ -106,42 +114,30 @@ class retirement final : public operation {
 
 class init_change final : public operation {
  public:
-  init_change(const publishing_context& parts, std::string name, std::string bytes, bool encoder_started)
-      : operation(parts, std::move(name)),
-        init_(blob::of(std::move(bytes))),
-        encoder_started_(encoder_started) {}
+  init_change(const publishing_context& parts, std::string name, std::string bytes,
+              std::optional<std::uint64_t> for_segment)
+      : operation(parts, std::move(name)), init_(blob::of(std::move(bytes))), for_segment_(for_segment) {}
 
  private:
   void step(const match_metadata& match) override {
-    const video_head& head = match.video();
-    const bool same = head.init().hash() == init_.hash;
-    const auto track = media::read_init(*init_.bytes);
-    if (encoder_started_ && !track) {
-      answer({422, "This is not an fMP4 initialisation segment. Give ffmpeg -hls_segment_type fmp4."});
-    } else if (same && !(encoder_started_ && head.previous().has_encoder_number())) {
+    video_head head = match.video();
+    const bool is_first = head.init().hash().empty() && head.next() == 0;
+    if (head.init().hash() == init_.hash) {
       answer_if_fresh({tried_ ? 201 : 200, describe(match_name())});
     } else if (head.info().ended_ms() != 0) {
       answer({409, "The match has ended. Publish to a new match."});
-    } else if (secure(init_)) {
-      tried_ = !same;
-      commit(match.id(), replace_head(match, changed(head, track.value_or(media::init_info{}))),
-             {same ? 200 : 201, describe(match_name())});
+    } else if (for_segment_.value_or(head.next()) != head.next()) {
+      answer_if_fresh(
+          {409, "Touchline-Segment is not the next segment, so this init was not taken.", head.next()});
+    } else if ((is_first || !refuse_if_late(match)) && secure(init_)) {
+      tried_ = true;
+      set_init(head, init_.hash, media::read_init(*init_.bytes).value_or(media::init_info{}));
+      commit(match.id(), replace_head(match, head), {201, describe(match_name())});
     }
   }
 
-  [[nodiscard]] video_head changed(video_head head, const media::init_info& track) const {
-    head.mutable_previous()->clear_encoder_number();
-    init_record& init = *head.mutable_init();
-    init.set_count(init.count() + (init.hash() == init_.hash ? 0 : 1));
-    init.set_hash(init_.hash);
-    init.set_timescale(track.timescale);
-    init.set_track_id(track.track_id);
-    init.set_default_sample_duration(track.default_sample_duration);
-    return head;
-  }
-
   blob init_;
-  bool encoder_started_;
+  std::optional<std::uint64_t> for_segment_;
   bool tried_ = false;
 };
 
@@ -156,23 +152,20 @@ submission look_up_match(const publish_queue& at, std::string name) {
 }
 
 submission end_match(const publish_queue& at, std::string name) {
-  return {std::make_shared<ending>(at.parts(), std::move(name))};
+  submission job{std::make_shared<ending>(at.parts(), std::move(name))};
+  job.patience_ms += max_drain_ms;
+  return job;
 }
 
 submission retire_match(const publish_queue& at, std::string name) {
   return {std::make_shared<retirement>(at.parts(), std::move(name))};
 }
 
-submission put_init(const publish_queue& at, std::string name, std::string bytes) {
+submission put_init(const publish_queue& at, std::string name, std::string bytes,
+                    std::optional<std::uint64_t> for_segment) {
   const std::size_t size = bytes.size();
-  return {std::make_shared<init_change>(at.parts(), std::move(name), std::move(bytes), false), lane::video,
-          size};
-}
-
-submission ingest_init(const publish_queue& at, std::string name, std::string bytes) {
-  const std::size_t size = bytes.size();
-  return {std::make_shared<init_change>(at.parts(), std::move(name), std::move(bytes), true), lane::video,
-          size, encoder_patience_ms};
+  return {std::make_shared<init_change>(at.parts(), std::move(name), std::move(bytes), for_segment),
+          lane::video, size};
 }
 
 }  // namespace touchline::origin

@@ -8,6 +8,8 @@ namespace touchline::origin {
 namespace {
 
 constexpr millis retry_pause_ms = 100;
+/// The silence after which a publisher tries another origin.
+constexpr millis publisher_timeout_ms = 500;
 
 }  // namespace
 
@@ -18,7 +20,8 @@ operation::operation(const publishing_context& parts, std::string match_name)
       pause_(parts.clock),
       deadline_(parts.clock) {}
 
-void operation::begin(millis patience_ms, std::function<void()> wake, callback done) {
+void operation::begin(request_source source, millis patience_ms, std::function<void()> wake, callback done) {
+  source_ = std::move(source);
   wake_ = std::move(wake);
   done_ = std::move(done);
   deadline_.once(patience_ms, [this] {
@@ -31,7 +34,9 @@ void operation::advance() {
   if (busy_ || pause_.pending() || answered()) {
     return;
   }
-  if (const match_metadata* match = parts_.feed.match(match_name_)) {
+  if (!parts_.time.now_ms()) {
+    obstacle_ = "this origin has not learnt the time from the others";
+  } else if (const match_metadata* match = parts_.feed.match(match_name_)) {
     step(*match);
   } else {
     step_without_match();
@@ -57,17 +62,34 @@ void operation::answer_if_fresh(const verdict& result) {
   parts_.feed.refresh({}, then([this](const outcome& read) { note(read); }));
 }
 
-void operation::commit(match_id id, transaction work, verdict if_held) {
+void operation::commit(match_id id, transaction work, verdict if_held, std::function<void()> on_held) {
   obstacle_ = "etcd has not answered";
-  parts_.feed.commit(id, std::move(work),
-                     then([this, id, if_held = std::move(if_held)](const outcome& result) {
-                       note(result);
-                       if (result.held) {
-                         answer(if_held);
-                       } else if (result.answered() && !events_at_conflict_) {
-                         events_at_conflict_ = parts_.feed.matches().at(id).stored_through();
-                       }
-                     }));
+  parts_.feed.commit(
+      id, std::move(work),
+      then([this, id, if_held = std::move(if_held), on_held = std::move(on_held)](const outcome& result) {
+        note(result);
+        if (result.held) {
+          if (on_held) {
+            on_held();
+          }
+          answer(if_held);
+        } else if (result.answered() && !events_at_conflict_) {
+          events_at_conflict_ = parts_.feed.matches().at(id).stored_through();
+        }
+      }));
+}
+
+bool operation::refuse_if_late(const match_metadata& match) {
+  if (age_ms() < publisher_timeout_ms) {
+    head_seen_in_time_ = match.video_at();
+  }
+  const bool late = source_.client_gone() || head_seen_in_time_ != match.video_at();
+  if (late) {
+    answer({503,
+            "The request waited here so long that a newer one may have overtaken it, and was dropped. Repeat "
+            "it if it still holds."});
+  }
+  return late;
 }
 
 bool operation::secure(const blob& item) {

@@ -13,6 +13,7 @@
 #include <string>
 #include <vector>
 
+#include "cluster/cluster_clock.h"
 #include "model/types.h"
 #include "origin/blobs/replicated_blob_store.h"
 #include "origin/metadata/event_checkpointer.h"
@@ -29,11 +30,19 @@ struct verdict {
 
 struct publishing_context {
   util::scheduler& clock;
+  const cluster::cluster_clock& time;
+  const cluster::map_view& view;
   metadata_cache& feed;
   replicated_blob_store& blobs;
   const event_checkpointer& ahead;
   offload video_worker;
   offload event_worker;
+};
+
+/// How a request reached this origin.
+struct request_source {
+  millis arrived_ms = 0;  // at the machine, read or not; by the monotonic clock
+  std::function<bool()> client_gone = [] { return false; };
 };
 
 class operation : public std::enable_shared_from_this<operation> {
@@ -46,7 +55,7 @@ class operation : public std::enable_shared_from_this<operation> {
   virtual ~operation() = default;
 
   /// `wake` asks for advance() to be called soon. After `patience_ms` the answer is 503.
-  void begin(millis patience_ms, std::function<void()> wake, callback done);
+  void begin(request_source source, millis patience_ms, std::function<void()> wake, callback done);
   /// Does nothing while it waits for something that it started.
   void advance();
   [[nodiscard]] bool answered() const { return !done_; }
@@ -60,7 +69,11 @@ class operation : public std::enable_shared_from_this<operation> {
   void answer(const verdict& result);
   /// Answers if the mirror is known to be fresh, and otherwise makes it so.
   void answer_if_fresh(const verdict& result);
-  void commit(match_id id, transaction work, verdict if_held);
+  void commit(match_id id, transaction work, verdict if_held, std::function<void()> on_held = {});
+  /// For a write that does not say what it follows. Its sender gives up on this origin after a while, and may
+  /// then have written something newer elsewhere. So it is refused if its client has gone, or if the video
+  /// head is not one that it saw before then.
+  bool refuse_if_late(const match_metadata& match);
   /// True if the bytes are already safe. Otherwise it starts to make them so.
   bool secure(const blob& item);
   /// The page, or null if it is being read.
@@ -80,6 +93,9 @@ class operation : public std::enable_shared_from_this<operation> {
   }
 
   [[nodiscard]] const publishing_context& parts() const { return parts_; }
+  /// No step runs until it is known.
+  [[nodiscard]] millis cluster_time_ms() const { return parts_.time.now_ms().value_or(0); }
+  [[nodiscard]] millis age_ms() const { return parts_.clock.now_ms() - source_.arrived_ms; }
   /// Marks this request's writes.
   [[nodiscard]] std::uint64_t signature() const { return signature_; }
   /// The events that were stored when this request's first write lost. It needs to cover no later ones.
@@ -91,6 +107,8 @@ class operation : public std::enable_shared_from_this<operation> {
   const publishing_context& parts_;
   std::string match_name_;
   std::uint64_t signature_;
+  request_source source_;
+  std::optional<revision> head_seen_in_time_;
   std::function<void()> wake_;
   callback done_;
   bool busy_ = false;

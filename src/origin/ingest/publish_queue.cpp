@@ -21,7 +21,9 @@ void publish_queue::submit(submission job, operation::callback done) {
   }
   ++waiting.requests;
   waiting.bytes += job.bytes;
-  job.request->begin(job.patience_ms + time_to_move_ms(job.bytes), [this] { wake(); }, std::move(done));
+  job.request->begin(
+      job.source.value_or(request_source{parts_.clock.now_ms()}),
+      job.patience_ms + time_to_move_ms(job.bytes), [this] { wake(); }, std::move(done));
   auto& queue = lanes_[{job.request->match_name(), job.queue}];
   queue.push_back(std::move(job));
   queue.front().request->advance();

@@ -12,13 +12,14 @@
 
 namespace touchline::origin {
 
-enum class lane : std::uint8_t { video, events, lookup };
+enum class lane : std::uint8_t { video, events, lookup, staged };
 
 struct submission {
   std::shared_ptr<operation> request;
   lane queue = lane::video;
-  std::size_t bytes = 0;      // that it holds in memory
-  millis patience_ms = 3000;  // and more for a large one: see time_to_move_ms()
+  std::size_t bytes = 0;                 // that it holds in memory
+  millis patience_ms = 3000;             // and more for a large one: see time_to_move_ms()
+  std::optional<request_source> source;  // if it came from outside
 };
 
 class publish_queue {

@@ -1,6 +1,8 @@
 #include "origin/ingest/publishing.h"
 
+#include "origin/ingest/encoder_requests.h"
 #include "origin/ingest/requests.h"
+#include "origin/ingest/sealing.h"
 
 namespace touchline::origin {
 namespace {
@@ -9,16 +11,20 @@ constexpr millis tidy_period_ms = 30'000;
 
 }  // namespace
 
-publishing::publishing(util::scheduler& clock, rpc::transport& peers, const cluster::map_view& view,
-                       etcd& store, const std::filesystem::path& data_dir, const publishing_workers& workers)
-    : clock_(clock),
+publishing::publishing(util::scheduler& clock, const cluster::cluster_clock& time, rpc::transport& peers,
+                       const cluster::map_view& view, etcd& store, const std::filesystem::path& data_dir,
+                       const publishing_workers& workers)
+    : time_(time),
       shelf_(clock, data_dir / "blobs-1", workers.disk_writer, workers.disk_reader),
       blobs_(clock, peers, view, shelf_),
       mirror_(clock, peers, view, store, blobs_),
       repair_(clock, shelf_, blobs_, [this] { return mirror_.needed_blobs(); }),
       scout_(mirror_, workers.scouting),
-      desk_({clock, mirror_, blobs_, scout_, workers.video, workers.events}),
+      desk_({clock, time, view, mirror_, blobs_, scout_, workers.video, workers.events}),
+      staged_sealer_(desk_),
       tidier_(clock) {
+  sealing::register_metrics();
+  register_encoder_metrics();
   tidier_.every(tidy_period_ms, [this] { tidy(); });
 }
 
@@ -27,7 +33,7 @@ void publishing::tidy() {
   for (const auto& [id, copy] : mirror_.matches()) {
     const model::match_info& info = copy.video().info();
     if (info.ended_ms() != 0 && !copy.video().retired() &&
-        clock_.wall_ms() - info.ended_ms() > retire_after_ms) {
+        time_.now_ms().value_or(0) - info.ended_ms() > retire_after_ms) {
       desk_.submit(retire_match(desk_, info.name()), [](const verdict&) {});
     }
   }

@@ -5,6 +5,7 @@
 
 #include "origin/blobs/blob_repair.h"
 #include "origin/ingest/publish_queue.h"
+#include "origin/ingest/staged_sealer.h"
 #include "origin/metadata/metadata_cache.h"
 
 namespace touchline::origin {
@@ -22,8 +23,9 @@ struct publishing_workers {
 
 class publishing {
  public:
-  publishing(util::scheduler& clock, rpc::transport& peers, const cluster::map_view& view, etcd& store,
-             const std::filesystem::path& data_dir, const publishing_workers& workers);
+  publishing(util::scheduler& clock, const cluster::cluster_clock& time, rpc::transport& peers,
+             const cluster::map_view& view, etcd& store, const std::filesystem::path& data_dir,
+             const publishing_workers& workers);
 
   [[nodiscard]] metadata_cache& feed() { return mirror_; }
   [[nodiscard]] publish_queue& requests() { return desk_; }
@@ -33,13 +35,14 @@ class publishing {
  private:
   void tidy();
 
-  util::scheduler& clock_;
+  const cluster::cluster_clock& time_;
   local_blob_store shelf_;
   replicated_blob_store blobs_;
   metadata_cache mirror_;
   blob_repair repair_;
   event_checkpointer scout_;
   publish_queue desk_;
+  staged_sealer staged_sealer_;
   util::timer tidier_;
 };
 

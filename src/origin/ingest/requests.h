@@ -21,17 +21,10 @@ submission retire_match(const publish_queue& at, std::string name);
 submission post_events(const publish_queue& at, std::string name, std::string json_lines,
                        millis min_time_ms = 0);
 
-submission put_init(const publish_queue& at, std::string name, std::string bytes);
+/// `for_segment` is the first segment that it is for, if the publisher says.
+submission put_init(const publish_queue& at, std::string name, std::string bytes,
+                    std::optional<std::uint64_t> for_segment = std::nullopt);
 submission put_segment(const publish_queue& at, std::string name, std::uint64_t number, millis time_ms,
                        std::string bytes);
-
-/// From an encoder that numbers as it likes and gives no times. It sends its init each time that it starts.
-submission ingest_init(const publish_queue& at, std::string name, std::string bytes);
-/// `delay_ms` is how long the picture takes to get through the encoder.
-submission ingest_segment(const publish_queue& at, std::string name, std::uint64_t encoder_number,
-                          millis delay_ms, std::string bytes);
-
-/// An encoder ignores answers and never repeats, so its requests wait out more trouble.
-constexpr millis encoder_patience_ms = 30'000;
 
 }  // namespace touchline::origin

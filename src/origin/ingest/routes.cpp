@@ -4,9 +4,11 @@
 
 #include <algorithm>
 #include <array>
+#include <span>
 #include <utility>
 
 #include "admin/numbers.h"
+#include "origin/ingest/encoder_routes.h"
 #include "origin/ingest/requests.h"
 #include "origin/ingest/sponsor_requests.h"
 #include "overlay/catalogue.h"
@@ -17,18 +19,14 @@
 namespace touchline::origin {
 namespace {
 
+using admin::path_parts;
+using http::method;
+
 constexpr std::size_t max_name_bytes = 64;
 constexpr std::size_t max_logged_path_bytes = 160;
-constexpr millis max_encoder_delay_ms = 600'000;
-constexpr std::string_view digits = "0123456789";
-/// In the order of `route`.
-constexpr std::array<const char*, 8> route_names{"none",   "match", "segment", "init",
-                                                 "events", "end",   "encoder", "sponsor"};
 
-std::optional<millis> parse_millis(std::string_view text) {
-  const auto number = admin::parse_number(text);
-  return number && std::in_range<millis>(*number) ? std::optional(static_cast<millis>(*number))
-                                                  : std::nullopt;
+std::string match_of(const path_parts& path) {
+  return std::string(path[2]);
 }
 
 bool valid_name(std::string_view name) {
@@ -38,174 +36,201 @@ bool valid_name(std::string_view name) {
          });
 }
 
-/// Answers a request, and keeps the record of it.
-struct responder {
-  http::response_handle reply;
-  const char* route;
-  std::string path;
-  const util::scheduler& clock;
-  millis began_ms = clock.now_ms();
-
-  void record(const verdict& result) const {
-    util::counter("touchline_publish_requests_total", "Publishing requests, by how they were answered",
-                  {{"route", route}, {"status", std::to_string(result.status)}})
-        .Increment();
-    if (result.status < 400) {
-      util::latency_histogram("touchline_publish_seconds",
-                              "From a whole publishing request to its confirmation", {{"route", route}})
-          .Observe(static_cast<double>(clock.now_ms() - began_ms) / 1000);
-    } else {
-      log::warn("publishing refused", {{"path", path}, {"status", result.status}, {"cause", result.text}});
-    }
+parsed_request read_match(const publish_queue& at, const http::request& request, const path_parts& path) {
+  if (!valid_name(path[2])) {
+    return verdict{400, "A match's name is up to 64 letters, digits, '-', '_' and '.', with no '.' first."};
   }
-
-  void operator()(const verdict& result) const {
-    record(result);
-    if (result.status < 400) {
-      reply.json(result.status, result.text);
-    } else {
-      reply.problem(result.status, result.text, result.status == 503 ? "Retry-After: 1\r\n" : "",
-                    result.expected);
-    }
+  auto parsed = overlay::parse_catalogue(request.body);
+  if (!parsed.error.empty()) {
+    return verdict{400, parsed.error};
   }
-};
-
-}  // namespace
-
-publishing_routes::route publishing_routes::route_of(const http::request& request,
-                                                     const admin::path_parts& path) {
-  if (path.size() < 3 || path[0] != "v1" || path[1] != "matches" || request.verb == http::method::get) {
-    return route::none;
-  }
-  const auto is = [&](http::method verb, std::size_t parts, std::string_view fourth) {
-    return request.verb == verb && path.size() == parts && path[3] == fourth;
-  };
-  if (path.size() == 3) {
-    return request.verb == http::method::put ? route::match : route::none;
-  }
-  if (is(http::method::put, 5, "segments")) {
-    return route::segment;
-  }
-  if (is(http::method::put, 4, "init")) {
-    return route::init;
-  }
-  if (is(http::method::post, 4, "events")) {
-    return route::events;
-  }
-  if (is(http::method::post, 4, "end")) {
-    return route::end;
-  }
-  if ((request.verb == http::method::put || request.verb == http::method::del) && path[3] == "sponsors" &&
-      (path.size() == 5 || (path.size() == 6 && path[5] == "logo"))) {
-    return route::sponsor;
-  }
-  return is(request.verb, 5, "hls") ? route::encoder : route::none;
+  return create_match(at, match_of(path), std::move(parsed.choices));
 }
 
-bool publishing_routes::handle(const http::request& request, const http::response_handle& reply) {
-  const auto path = admin::split_path(request.path);
-  const route wanted = route_of(request, path);
-  if (wanted == route::none) {
-    return false;
-  }
-  const responder respond{reply, route_names.at(static_cast<std::size_t>(wanted)),
-                          std::string(request.path.substr(0, max_logged_path_bytes)), desk_.parts().clock};
-  const bool allowed = wanted == route::match || wanted == route::sponsor
-                           ? admin::authorise(request, reply, secrets_.operator_token, "operator")
-                           : admin::authorise(request, reply, secrets_.publisher_token, "publisher");
-  if (!allowed) {
-    respond.record({401, "The bearer token is missing or wrong."});
-    return true;
-  }
-  reading asked = read(wanted, request, std::string(path[2]), path.back());
-  if (auto* job = std::get_if<submission>(&asked)) {
-    desk_.submit(std::move(*job), respond);
-  } else {
-    respond(std::get<verdict>(asked));
-  }
-  return true;
-}
-
-publishing_routes::reading publishing_routes::read(route wanted, const http::request& request,
-                                                   const std::string& match, std::string_view last) {
-  switch (wanted) {
-    case route::match: {
-      auto parsed = overlay::parse_catalogue(request.body);
-      if (!valid_name(match)) {
-        return verdict{400,
-                       "A match's name is up to 64 letters, digits, '-', '_' and '.', with no '.' first."};
-      }
-      return parsed.error.empty() ? reading(create_match(desk_, match, std::move(parsed.choices)))
-                                  : verdict{400, parsed.error};
-    }
-    case route::segment:
-      return read_segment(request, match, last);
-    case route::init:
-      return request.body.empty()
-                 ? verdict{400, "The body is empty. Send the initialisation segment's bytes."}
-                 : reading(put_init(desk_, match, std::string(request.body)));
-    case route::events:
-      return post_events(desk_, match, std::string(request.body), overlay::min_unix_ms);
-    case route::sponsor:
-      return read_sponsor(request, match);
-    case route::end:
-      return end_match(desk_, match);
-    default:
-      return read_encoder_file(request, match, last);
-  }
-}
-
-publishing_routes::reading publishing_routes::read_sponsor(const http::request& request,
-                                                           const std::string& match) {
-  const auto path = admin::split_path(request.path);
-  const auto change = path.size() == 5 ? change_sponsor : change_logo;
-  return change(desk_, match, http::percent_decoded(path[4]),
-                request.verb == http::method::put ? std::optional<std::string>(request.body) : std::nullopt);
-}
-
-publishing_routes::reading publishing_routes::read_segment(const http::request& request,
-                                                           const std::string& match,
-                                                           std::string_view number) {
-  const auto parsed_number = admin::parse_number(number);
-  const auto time_ms = parse_millis(request.header("Touchline-Time"));
-  if (!parsed_number) {
+parsed_request read_segment(const publish_queue& at, const http::request& request, const path_parts& path) {
+  const auto number = admin::parse_number(path[4]);
+  const auto time_ms = admin::parse_number(request.header("Touchline-Time"));
+  if (!number) {
     return verdict{400, "A segment's number is a whole number, counted from 0."};
   }
-  if (!time_ms) {
+  if (!time_ms || !std::in_range<millis>(*time_ms)) {
     return verdict{400,
                    "Give the time of the segment's first frame, in Unix milliseconds, as Touchline-Time."};
   }
   if (request.body.empty()) {
     return verdict{400, "The body is empty. Send the segment's bytes."};
   }
-  return put_segment(desk_, match, *parsed_number, *time_ms, std::string(request.body));
+  if (std::cmp_less(*time_ms, overlay::min_unix_ms)) {
+    return verdict{422, "Touchline-Time is too small to be in Unix milliseconds. Is it in seconds?"};
+  }
+  if (auto refusal = refuse_container(media::identify(request.body))) {
+    return *refusal;
+  }
+  return put_segment(at, match_of(path), *number, static_cast<millis>(*time_ms), std::string(request.body));
 }
 
-/// A playlist says nothing that the segments do not. Its end does not end the match: a stopped encoder writes
-/// one too, and may be started again.
-publishing_routes::reading publishing_routes::read_encoder_file(const http::request& request,
-                                                                const std::string& match,
-                                                                std::string_view file) {
-  if (request.verb == http::method::del || file.ends_with(".m3u8")) {
-    return look_up_match(desk_, match);
+parsed_request read_init(const publish_queue& at, const http::request& request, const path_parts& path) {
+  const std::string_view header = request.header("Touchline-Segment");
+  const auto for_segment = admin::parse_number(header);
+  if (!header.empty() && !for_segment) {
+    return verdict{400, "Touchline-Segment is the number of the first segment that this init is for."};
   }
-  const std::string_view stem = file.substr(0, file.rfind('.'));
-  const auto number = admin::parse_number(stem.substr(stem.find_last_not_of(digits) + 1));
-  const std::string_view delay = request.header("Touchline-Delay");
-  const auto delay_ms = parse_millis(delay.empty() ? "0" : delay);
-  if (!delay_ms || *delay_ms > max_encoder_delay_ms) {
-    return verdict{400, "Touchline-Delay is a number of milliseconds, up to 600000."};
+  if (request.body.empty()) {
+    return verdict{400, "The body is empty. Send the initialisation segment's bytes."};
   }
-  if (request.body.size() >= 8 && request.body.substr(4, 4) == "ftyp") {
-    return ingest_init(desk_, match, std::string(request.body));
+  if (auto refusal = refuse_container(media::identify(request.body))) {
+    return *refusal;
   }
-  if (file.ends_with(".ts")) {
-    return verdict{422, "Segments must be fMP4. Give ffmpeg -hls_segment_type fmp4."};
+  return put_init(at, match_of(path), std::string(request.body), for_segment);
+}
+
+parsed_request read_events(const publish_queue& at, const http::request& request, const path_parts& path) {
+  return post_events(at, match_of(path), std::string(request.body), overlay::min_unix_ms);
+}
+
+parsed_request read_end(const publish_queue& at, const http::request& /*request*/, const path_parts& path) {
+  return end_match(at, match_of(path));
+}
+
+parsed_request read_sponsor(const publish_queue& at, const http::request& request, const path_parts& path) {
+  const auto change = path.size() == 5 ? change_sponsor : change_logo;
+  return change(at, match_of(path), http::percent_decoded(path[4]),
+                request.verb == method::put ? std::optional<std::string>(request.body) : std::nullopt);
+}
+
+enum class role : std::uint8_t { publisher, operator_only };
+
+struct route {
+  const char* name;  // labels the metrics
+  role sender;
+  parsed_request (*read)(const publish_queue&, const http::request&, const path_parts&);
+  method verb = method::put;
+  std::string_view pattern;  // what follows /v1/matches/{match}, with * for any one part
+};
+
+constexpr route encoder_route{"encoder", role::publisher, read_encoder_request};
+constexpr std::array<route, 10> routes{{
+    {"match", role::operator_only, read_match, method::put, ""},
+    {"segment", role::publisher, read_segment, method::put, "segments/*"},
+    {"init", role::publisher, read_init, method::put, "init"},
+    {"events", role::publisher, read_events, method::post, "events"},
+    {"end", role::publisher, read_end, method::post, "end"},
+    {"delay", role::operator_only, read_delay_request, method::put, "delay"},
+    {"sponsor", role::operator_only, read_sponsor, method::put, "sponsors/*"},
+    {"sponsor", role::operator_only, read_sponsor, method::del, "sponsors/*"},
+    {"sponsor", role::operator_only, read_sponsor, method::put, "sponsors/*/logo"},
+    {"sponsor", role::operator_only, read_sponsor, method::del, "sponsors/*/logo"},
+}};
+
+/// Null if the request is not one of publishing.
+const route* route_of(const http::request& request, const path_parts& path) {
+  const auto part_matches = [](std::string_view pattern, std::string_view part) {
+    return pattern == "*" || pattern == part;
+  };
+  if (path.size() >= 3 && path[0] == "v1" && path[1] == "matches") {
+    for (const route& each : routes) {
+      if (each.verb == request.verb &&
+          std::ranges::equal(admin::split_path(each.pattern), std::span(path).subspan(3), part_matches)) {
+        return &each;
+      }
+    }
   }
-  if (!number) {
-    return verdict{400, "A segment's file name must end in its number, as in live17.m4s."};
+  return is_encoder_request(request, path) ? &encoder_route : nullptr;
+}
+
+prometheus::Counter& requests_answered(const route& by, int status) {
+  return util::counter("touchline_publish_requests_total", "Publishing requests, by how they were answered",
+                       {{"route", by.name}, {"status", std::to_string(status)}});
+}
+
+prometheus::Histogram& confirmation_times(const route& by) {
+  return util::latency_histogram("touchline_publish_seconds",
+                                 "From a whole publishing request to its confirmation", {{"route", by.name}});
+}
+
+void register_metrics(const route& of) {
+  for (const int status : {200, 201, 400, 401, 404, 409, 413, 422, 503}) {
+    requests_answered(of, status);
   }
-  return ingest_segment(desk_, match, *number, *delay_ms, std::string(request.body));
+  confirmation_times(of);
+}
+
+void record_answer(const route& by, std::string_view path, int status, std::string_view text) {
+  requests_answered(by, status).Increment();
+  if (status >= 400) {
+    log::warn("publishing refused",
+              {{"path", path.substr(0, max_logged_path_bytes)}, {"status", status}, {"cause", text}});
+  }
+}
+
+bool authorise(const cluster::keys& secrets, const route& wanted, const http::request& request,
+               const http::response_handle& reply) {
+  const bool allowed = wanted.sender == role::operator_only
+                           ? admin::authorise(request, reply, secrets.operator_token, "operator")
+                           : admin::authorise(request, reply, secrets.publisher_token, "publisher");
+  if (!allowed) {
+    record_answer(wanted, request.path, 401, "The bearer token is missing or wrong.");
+  }
+  return allowed;
+}
+
+}  // namespace
+
+publishing_routes::publishing_routes(const cluster::keys& secrets, publish_queue& queue)
+    : secrets_(secrets), queue_(queue) {
+  std::ranges::for_each(routes, register_metrics);
+  register_metrics(encoder_route);
+}
+
+void publishing_routes::attach(http::http_server& server) {
+  server.on_head([this](const http::request& request, const http::response_handle& reply) {
+    check_head(request, reply);
+    return nullptr;
+  });
+  server.on_refusal([](const http::request& request, int status, std::string_view detail) {
+    if (const route* wanted = route_of(request, admin::split_path(request.path))) {
+      record_answer(*wanted, request.path, status, detail);
+    }
+  });
+}
+
+/// Every other request with a body is the operator's, or a publisher's mistake that is owed a 404.
+void publishing_routes::check_head(const http::request& request, const http::response_handle& reply) const {
+  if (const route* wanted = route_of(request, admin::split_path(request.path))) {
+    authorise(secrets_, *wanted, request, reply);
+  } else if (!secrets_.publisher_token.accepts(request.bearer())) {
+    admin::authorise(request, reply, secrets_.operator_token, "operator");
+  }
+}
+
+bool publishing_routes::handle(const http::request& request, const http::response_handle& reply) {
+  const path_parts path = admin::split_path(request.path);
+  const route* wanted = route_of(request, path);
+  if (wanted == nullptr || !authorise(secrets_, *wanted, request, reply)) {
+    return wanted != nullptr;
+  }
+  const util::scheduler& clock = queue_.parts().clock;
+  const auto respond = [wanted, reply, &clock, began_ms = clock.now_ms(),
+                        target = std::string(request.path)](const verdict& result) {
+    record_answer(*wanted, target, result.status, result.text);
+    if (result.status < 400) {
+      confirmation_times(*wanted).Observe(static_cast<double>(clock.now_ms() - began_ms) / 1000);
+      reply.json(result.status, result.text);
+    } else {
+      reply.problem(result.status, result.text, result.status == 503 ? "Retry-After: 1\r\n" : "",
+                    result.expected);
+    }
+  };
+  parsed_request parsed = wanted->read(queue_, request, path);
+  if (auto* job = std::get_if<submission>(&parsed)) {
+    // A segment's own time is reckoned from its last byte.
+    const millis arrived_ms = wanted == &encoder_route ? reply.completed_ms() : reply.arrived_ms();
+    job->source = {reply.open() ? arrived_ms : clock.now_ms(), [reply] { return reply.client_gone(); }};
+    queue_.submit(std::move(*job), respond);
+  } else {
+    respond(std::get<verdict>(parsed));
+  }
+  return true;
 }
 
 }  // namespace touchline::origin

@@ -14,14 +14,14 @@ constexpr millis kept_ms = feed::retention_ms + 10'000;
 constexpr segment_number max_kept_seals = 4096;
 
 model::seal make_seal(const video_head& head, const seal_facts& facts, const event_applier::result& folded) {
-  const placing& place = facts.place;
+  const placing& place = facts.segment.place;
   model::seal sealed;
   sealed.set_match(head.info().id());
   sealed.set_number(head.next());
   sealed.set_time_ms(place.time_ms);
   sealed.set_feed_seq(folded.feed_seq);
   sealed.set_figures(folded.figures);
-  sealed.set_base_hash(facts.base_hash);
+  sealed.set_base_hash(facts.segment.hash);
   sealed.set_init_hash(head.init().hash());
   sealed.set_discontinuities(head.previous().discontinuities() + (place.break_cause.empty() ? 0 : 1));
   sealed.set_sealed_ms(facts.now_ms);
@@ -31,7 +31,7 @@ model::seal make_seal(const video_head& head, const seal_facts& facts, const eve
   sealed.set_media_time(place.timing ? place.timing->presentation_time
                                      : static_cast<std::uint64_t>(place.time_ms));
   sealed.set_peak_bits_per_s(std::max(head.previous().peak_bits_per_s(),
-                                      overlay::bits_per_s(facts.base_bytes, sealed.duration_ms())));
+                                      overlay::bits_per_s(facts.segment.bytes, sealed.duration_ms())));
   sealed.set_target_duration_s(head.previous().target_duration_s() != 0
                                    ? head.previous().target_duration_s()
                                    : overlay::choose_target_duration_s(head.info().choices(),
@@ -41,8 +41,7 @@ model::seal make_seal(const video_head& head, const seal_facts& facts, const eve
   return sealed;
 }
 
-previous_segment as_previous(const model::seal& sealed, const placing& place,
-                             const previous_segment& before) {
+previous_segment as_previous(const model::seal& sealed, const placing& place) {
   previous_segment previous;
   previous.set_time_ms(sealed.time_ms());
   previous.set_feed_seq(sealed.feed_seq());
@@ -52,15 +51,9 @@ previous_segment as_previous(const model::seal& sealed, const placing& place,
   previous.set_discontinuities(sealed.discontinuities());
   previous.set_peak_bits_per_s(sealed.peak_bits_per_s());
   previous.set_target_duration_s(sealed.target_duration_s());
-  if (place.encoder_number) {
-    previous.set_encoder_number(*place.encoder_number);
-  }
   if (place.timing) {
-    const bool new_run = sealed.number() == 0 || !place.break_cause.empty();
     previous.set_decode_start(place.timing->decode_time);
     previous.set_decode_end(place.timing->decode_time + place.timing->duration);
-    previous.set_run_decode_start(new_run ? place.timing->decode_time : before.run_decode_start());
-    previous.set_run_time_ms(new_run ? sealed.time_ms() : before.run_time_ms());
   }
   return previous;
 }
@@ -113,16 +106,15 @@ void expire_events(const match_metadata& match, const event_applier::result& fol
 
 }  // namespace
 
-transaction seal_next(const match_metadata& match, const seal_facts& facts,
+transaction seal_next(const match_metadata& match, video_head head, const seal_facts& facts,
                       const event_applier::result& folded) {
   stored_seal stored;
   stored.set_sealed_by(facts.signature);
-  const model::seal& sealed = *stored.mutable_sealed() = make_seal(match.video(), facts, folded);
+  const model::seal& sealed = *stored.mutable_sealed() = make_seal(head, facts, folded);
 
-  video_head head = match.video();
   head.set_next(sealed.number() + 1);
   head.set_snapshot(folded.snapshot);
-  *head.mutable_previous() = as_previous(sealed, facts.place, match.video().previous());
+  *head.mutable_previous() = as_previous(sealed, facts.segment.place);
 
   transaction work{.puts = {{key_of(record::seal, match.id(), sealed.number()), stored.SerializeAsString()}}};
   expire_segments(match, sealed, head, work);

@@ -10,16 +10,22 @@
 
 namespace touchline::origin {
 
-struct seal_facts {
-  std::string base_hash;
+struct segment_facts {
+  std::string hash;
+  std::size_t bytes = 0;
   placing place;
-  millis now_ms = 0;  // Unix time
+};
+
+struct seal_facts {
+  segment_facts segment;
+  millis now_ms = 0;  // cluster time
   std::uint64_t signature = 0;
   std::size_t base_bytes = 0;
 };
 
-/// Seals the match's next segment. `folded` must have been made from its present video head.
-transaction seal_next(const match_metadata& match, const seal_facts& facts,
+/// Seals the match's next segment. `head` is its video head, with any other changes that go with the seal,
+/// and `folded` must have been made from it.
+transaction seal_next(const match_metadata& match, video_head head, const seal_facts& facts,
                       const event_applier::result& folded);
 
 /// Holds only if the video head has not changed since the copy saw it.

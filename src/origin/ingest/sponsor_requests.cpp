@@ -30,7 +30,7 @@ class sponsor_change final : public operation {
       answer_if_fresh(done(attempted_status_.value_or(result.status)));
     } else if (head.info().ended_ms() != 0) {
       answer({409, "The match has ended, so its sponsors can no longer change."});
-    } else if (!logo_ || secure(*logo_)) {
+    } else if (!refuse_if_late(match) && (!logo_ || secure(*logo_))) {
       attempted_status_ = result.status;
       choices.set_revision(choices.revision() + 1);
       commit(match.id(), replace_head(match, head), done(result.status));

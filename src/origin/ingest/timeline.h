@@ -2,29 +2,28 @@
 // wherever it does not.
 #pragma once
 
-#include <cstdint>
 #include <optional>
 #include <string_view>
 
 #include "media/fmp4.h"
+#include "model/types.h"
+#include "origin/encoder/playout.h"
 #include "origin/records.pb.h"
-#include "util/types.h"
 
 namespace touchline::origin {
 
 struct placing {
   millis time_ms = 0;
   std::optional<media::segment_timing> timing;  // if the segment and its init are fMP4
-  std::optional<std::uint64_t> encoder_number;
-  std::string_view break_cause;  // empty if it carries on
+  std::string_view break_cause;                 // empty if it carries on
 };
+
+/// Puts an initialisation segment in force, for the segments that follow.
+void set_init(video_head& head, const std::string& hash, const media::init_info& info);
 
 /// For a publisher that gives the own time.
 placing place_published(const video_head& head, std::string_view bytes, millis time_ms);
-
-/// For an encoder that does not. A run of segments is anchored once, by the time at which its first one's
-/// last frame was filmed, and the media timeline gives the rest. Nothing if the segment is not fMP4.
-std::optional<placing> place_ingested(const video_head& head, std::string_view bytes,
-                                      std::uint64_t encoder_number, millis filmed_until_ms);
+/// For an encoder that does not. Its init must be in force.
+placing place_uploaded(const video_head& head, const encoder::due_segment& due);
 
 }  // namespace touchline::origin

@@ -127,6 +127,15 @@ void match_metadata::list_blobs(std::set<std::string>& hashes) const {
     hashes.insert(stored->sealed().base_hash());
     hashes.insert(stored->sealed().init_hash());
   }
+  for (const staged_segment& segment : video_.encoders().staged()) {
+    hashes.insert(segment.hash());
+  }
+  for (const encoder_init& init : video_.encoders().inits()) {
+    hashes.insert(init.hash());
+  }
+  for (const encoder_run& run : video_.encoders().runs()) {
+    hashes.insert(run.init().hash());
+  }
   for (const auto& [first, hash] : list_hashes_) {
     hashes.insert(hash);
   }

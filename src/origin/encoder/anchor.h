@@ -1,0 +1,23 @@
+// When a segment's first frame was filmed. A segment cannot end after it arrives, so a run's media timeline
+// is anchored on the least transit time seen, as NTP trusts its quickest round trip. The anchor falls at
+// once, which shows events later. It rises only as gently as a slow encoder clock would move it: a sudden
+// rise may be a queue on the way, behind which the picture is old, and is reported as lag instead.
+#pragma once
+
+#include "origin/encoder/state.h"
+
+namespace touchline::origin::encoder {
+
+/// After `added` has joined the run's spans.
+void update_anchor(encoder_run& run, const media_span& added);
+/// False while the run's segments come faster than they play, as a backlog does.
+bool anchor_is_settled(const encoder_run& run);
+
+/// How long the run's picture takes from the camera to an origin, at its quickest.
+millis delay_ms(const encoder_state& state, const encoder_run& run);
+millis own_time_ms(const encoder_state& state, const encoder_run& run, const media_span& span);
+
+/// The operator says that the picture now takes this long, lag included.
+void correct_delay(encoder_state& state, millis corrected_ms);
+
+}  // namespace touchline::origin::encoder

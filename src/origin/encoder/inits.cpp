@@ -1,0 +1,132 @@
+#include "origin/encoder/inits.h"
+
+#include <tuple>
+
+namespace touchline::origin::encoder {
+namespace {
+
+constexpr int max_inits = 16;
+
+bool same_file(const encoder_init& a, const encoder_init& b) {
+  return a.hash() == b.hash() && a.path() == b.path();
+}
+
+encoder_init* find_init(encoder_state& state, const encoder_init& like) {
+  return find_in(*state.mutable_inits(), [&like](const encoder_init& each) { return same_file(each, like); });
+}
+
+bool may_be_resent(const encoder_state& state, const encoder_init& init) {
+  return std::ranges::any_of(state.runs(), [&init](const encoder_run& run) {
+    return same_file(run.init(), init) && may_resend_init(run) &&
+           init.arrived_ms() < run.newest().arrived_ms() + 2 * jitter_ms;
+  });
+}
+
+/// Some encoders send the init as they start, and others only with their first segment.
+bool announces_start(const encoder_state& state, const encoder_init& init, const media_span& first) {
+  const millis lead_ms = first.arrived_ms() - init.arrived_ms();
+  return !init.claimed() && lead_ms >= -reorder_window_ms &&
+         lead_ms <= duration_ms(first) + reorder_window_ms && !may_be_resent(state, init);
+}
+
+}  // namespace
+
+encoder_init describe_init(std::string hash, const media::init_info& info) {
+  encoder_init init;
+  init.set_hash(std::move(hash));
+  init.set_track_id(info.track_id);
+  init.set_timescale(info.timescale);
+  init.set_default_sample_duration(info.default_sample_duration);
+  init.set_video(info.video);
+  init.mutable_track_ids()->Assign(info.track_ids.begin(), info.track_ids.end());
+  return init;
+}
+
+void add_init(encoder_state& state, const encoder_init& init) {
+  if (encoder_init* known = find_init(state, init)) {
+    if (init.arrived_ms() > known->arrived_ms()) {
+      known->set_arrived_ms(init.arrived_ms());
+      known->set_claimed(false);
+    }
+    return;
+  }
+  auto& inits = *state.mutable_inits();
+  if (inits.size() == max_inits) {
+    inits.erase(std::ranges::min_element(inits, {}, &encoder_init::arrived_ms));
+  }
+  *inits.Add() = init;
+}
+
+bool add_listing(encoder_state& state, const std::string& segment_path, const std::string& init_path) {
+  init_listing* listing = find_in(*state.mutable_listings(), [&](const init_listing& each) {
+    return each.segment_path() == segment_path;
+  });
+  if (listing == nullptr) {
+    listing = state.add_listings();
+    listing->set_segment_path(segment_path);
+  } else if (listing->init_path() == init_path) {
+    return false;
+  }
+  listing->set_init_path(init_path);
+  keep_last(*state.mutable_listings(), max_inits);
+  return true;
+}
+
+bool is_listed(const encoder_state& state, const staged_segment& segment, const encoder_init& init) {
+  return std::ranges::any_of(state.listings(), [&](const init_listing& listing) {
+    return listing.segment_path() == segment.path() && listing.init_path() == init.path();
+  });
+}
+
+init_choice choose_init(const encoder_state& state, const staged_segment& segment) {
+  const auto rank = [&segment](const init_choice& choice) {
+    const bool beside = folder_of(choice.init->path()) == folder_of(segment.path());
+    return std::tuple(beside, choice.announces_start && choice.listed, choice.announces_start, choice.listed,
+                      !choice.init->used());
+  };
+  init_choice best;
+  for (const encoder_init& init : state.inits()) {
+    const auto span = span_of(segment, init);
+    if (!span) {
+      continue;
+    }
+    const init_choice choice{&init, announces_start(state, init, *span), is_listed(state, segment, init)};
+    if (best.init == nullptr || rank(choice) > rank(best)) {
+      best = choice;
+    } else if (rank(choice) == rank(best)) {
+      // Streams that start together send their segments in the order of their inits. Otherwise the later
+      // wins.
+      const bool together = choice.announces_start && init.path() != best.init->path();
+      best = (init.arrived_ms() > best.init->arrived_ms()) != together ? choice : best;
+    }
+  }
+  return best;
+}
+
+void claim_init(encoder_state& state, encoder_run& run, const encoder_init& init) {
+  *run.mutable_init() = init;
+  if (encoder_init* known = find_init(state, init)) {
+    known->set_claimed(true);
+    known->set_used(true);
+  }
+}
+
+void claim_resent_init(encoder_state& state, encoder_run& run) {
+  encoder_init* known = find_init(state, run.init());
+  if (known != nullptr && !known->claimed() && known->arrived_ms() <= run.newest().arrived_ms() + jitter_ms) {
+    known->set_claimed(true);
+    run.set_resends_init(true);
+  }
+}
+
+const encoder_init* unclaimed_init_before(const encoder_state& state, const encoder_run& run,
+                                          const staged_segment& segment) {
+  return find_in(state.inits(), [&](const encoder_init& init) {
+    return !init.used() && init.hash() != run.init().hash() && init.video() == run.init().video() &&
+           folder_of(init.path()) == folder_of(run.init().path()) &&
+           init.arrived_ms() >= run.sealed().arrived_ms() && init.arrived_ms() <= segment.arrived_ms() &&
+           timing_of(segment, init);
+  });
+}
+
+}  // namespace touchline::origin::encoder

@@ -1,0 +1,99 @@
+#include "origin/encoder/playout.h"
+
+#include "origin/encoder/anchor.h"
+#include "origin/encoder/inits.h"
+#include "origin/encoder/staging.h"
+
+namespace touchline::origin::encoder {
+namespace {
+
+/// A run that has not caught up by then is faster than real time, like a file read at full speed.
+constexpr millis max_start_hold_ms = 15'000;
+constexpr int max_start_hold_segments = max_staged_segments * 3 / 4;
+
+struct run_queue {
+  const staged_segment* first = nullptr;  // in media order
+  media_span span;                        // of the first
+  millis waiting_since_ms = 0;
+  int count = 0;
+};
+
+run_queue queue_of(const encoder_state& state, const encoder_run& run) {
+  run_queue queue;
+  for (const staged_segment& segment : state.staged()) {
+    const auto span = segment.run() == run.id() ? span_of(segment, run.init()) : std::nullopt;
+    if (!span) {
+      continue;
+    }
+    if (queue.count++ == 0) {
+      queue.waiting_since_ms = segment.staged_ms();
+    }
+    if (queue.first == nullptr || span->start_ms() < queue.span.start_ms()) {
+      queue.first = &segment;
+      queue.span = *span;
+    }
+  }
+  return queue;
+}
+
+bool may_start(const encoder_run& run, const run_queue& queue, millis now_ms) {
+  const millis waited_ms = now_ms - queue.waiting_since_ms;
+  const bool overtook = queue.first->first_sequence() > 1 && !run.joined_midway();
+  if ((overtook || run.init_guessed()) && now_ms - run.created_ms() < reorder_window_ms) {
+    return false;
+  }
+  const bool no_more_coming = run.ended() || now_ms - run.heard_ms() > duration_ms(queue.span) + jitter_ms;
+  return anchor_is_settled(run) || no_more_coming || waited_ms > max_start_hold_ms ||
+         queue.count >= max_start_hold_segments;
+}
+
+}  // namespace
+
+std::optional<due_segment> take_due_segment(encoder_state& state, millis now_ms) {
+  encoder_run* run = find_run(state, state.active_run());
+  const run_queue queue = run == nullptr ? run_queue{} : queue_of(state, *run);
+  if (queue.first == nullptr) {
+    return std::nullopt;
+  }
+  due_segment due{.segment = *queue.first};
+  if (state.sealed_run() != run->id()) {
+    if (!may_start(*run, queue, now_ms)) {
+      return std::nullopt;
+    }
+    due.break_cause = run->after_jump()      ? "timestamps_jumped"
+                      : run->joined_midway() ? "encoder_switched"
+                                             : "encoder_restarted";
+  } else if (!adjoins(run->sealed(), queue.span)) {
+    const bool none_missing = due.segment.first_sequence() == run->sealed_sequence() + 1;
+    if (!none_missing && now_ms - queue.waiting_since_ms < reorder_window_ms) {
+      return std::nullopt;
+    }
+    due.break_cause = none_missing ? "timestamps_jumped" : "numbers_skipped";
+  }
+  if (const encoder_init* init =
+          run->has_sealed() ? unclaimed_init_before(state, *run, due.segment) : nullptr) {
+    const bool listed = is_listed(state, due.segment, *init) && init->path() != run->init().path();
+    if (!listed && now_ms - init->arrived_ms() < duration_ms(queue.span) + 2 * jitter_ms) {
+      return std::nullopt;
+    }
+    if (listed || init->path() == run->init().path()) {
+      claim_init(state, *run, *init);
+    }
+  }
+  due.init = run->init();
+  due.timing = timing_of(due.segment, due.init).value_or(media::segment_timing{});
+  due.own_time_ms = own_time_ms(state, *run, queue.span);
+
+  *run->mutable_sealed() = queue.span;
+  run->set_sealed_sequence(due.segment.last_sequence());
+  state.set_sealed_run(run->id());
+  erase_from(*state.mutable_staged(),
+             [&due](const staged_segment& each) { return each.id() == due.segment.id(); });
+  return due;
+}
+
+bool has_segments_to_seal(const encoder_state& state) {
+  return std::ranges::any_of(state.staged(), [](const staged_segment& each) { return each.run() != 0; });
+}
+
+}  // namespace touchline::origin::encoder

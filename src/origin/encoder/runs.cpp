@@ -1,0 +1,223 @@
+#include "origin/encoder/runs.h"
+
+#include <absl/strings/ascii.h>
+#include <absl/strings/numbers.h>
+
+#include <cmath>
+
+#include "origin/encoder/anchor.h"
+#include "origin/encoder/inits.h"
+
+namespace touchline::origin::encoder {
+namespace {
+
+/// How far back a run knows a duplicate. One that was never sealed needs only its place on the timeline.
+constexpr int max_spans = 64;
+constexpr int max_unsealed_spans = 8;
+/// How far ahead of its run's pace a segment may be, having overtaken others.
+constexpr millis max_lead_ms = 20'000;
+
+// What speaks against a run, in the unit of a second's difference in transit time, or a doubling of the size.
+constexpr double hole_cost = 1.5;
+constexpr double other_name_cost = 2;
+
+bool has_bytes(const encoder_run& run, const staged_segment& segment) {
+  return std::ranges::any_of(run.spans(), [&segment](const media_span& span) {
+    return segment.hash().starts_with(span.fingerprint());
+  });
+}
+
+bool overlaps(const media_span& a, const media_span& b) {
+  const millis shared_ms = std::min(a.end_ms(), b.end_ms()) - std::max(a.start_ms(), b.start_ms());
+  return shared_ms > std::min({media::max_hole_ms, duration_ms(a) / 2, duration_ms(b) / 2});
+}
+
+std::string without_digits(std::string name) {
+  std::erase_if(name, absl::ascii_isdigit);
+  return name;
+}
+
+/// Whether `to` is `from` with one number in it raised by `step`.
+bool counts_on(std::string_view from, std::string_view to, std::int64_t step) {
+  const auto common = static_cast<std::size_t>(std::ranges::mismatch(from, to).in1 - from.begin());
+  const auto split = [common](std::string_view name) {
+    const std::string_view rest = name.substr(common);
+    const std::string digits(rest.substr(0, rest.find_first_not_of("0123456789")));
+    std::int64_t number = 0;
+    return std::pair(absl::SimpleAtoi("0" + digits, &number) ? number : 0, rest.substr(digits.size()));
+  };
+  const auto [from_number, from_rest] = split(from);
+  const auto [to_number, to_rest] = split(to);
+  return from_rest == to_rest && to_number - from_number == step;
+}
+
+bool follows_in_sequence(const encoder_run& run, const staged_segment& segment) {
+  return segment.first_sequence() == run.newest().last_sequence() + 1;
+}
+
+/// Whether the run's count of fragments was already higher before this segment's place on the timeline.
+bool has_counted_past(const encoder_run& run, const staged_segment& segment) {
+  const auto span = span_of(segment, run.init());
+  return span && span->start_ms() > newest_span(run).start_ms() &&
+         run.newest().last_sequence() > segment.first_sequence();
+}
+
+/// The same encoder, going by its count of fragments, but somewhere else on the timeline.
+bool has_jumped(const encoder_run& run, const staged_segment& segment) {
+  const auto span = span_of(segment, run.init());
+  return span && !run.ended() && follows_in_sequence(run, segment) &&
+         counts_on(run.newest().path(), segment.path(), 1) && !adjoins(newest_span(run), *span) &&
+         (span->start_ms() < newest_span(run).end_ms() ||
+          std::abs(transit_ms(*span) - run.anchor_ms()) > jitter_ms);
+}
+
+/// Lower is likelier. Nothing if the run cannot take the segment.
+std::optional<double> cost_of_joining(const encoder_run& run, const staged_segment& segment) {
+  const auto span = span_of(segment, run.init());
+  const staged_segment& newest = run.newest();
+  if (!span || folder_of(newest.path()) != folder_of(segment.path()) ||
+      (run.has_sealed() && span->start_ms() < run.spans(0).start_ms()) ||
+      std::ranges::any_of(run.spans(), [&](const media_span& known) { return overlaps(known, *span); })) {
+    return std::nullopt;
+  }
+  const bool adjoining = std::ranges::any_of(
+      run.spans(), [&](const media_span& known) { return adjoins(known, *span) || adjoins(*span, known); });
+  const millis stray_ms = transit_ms(*span) - run.anchor_ms() - run.lag_ms();
+  const bool far_behind = span->start_ms() < run.spans(0).start_ms() && stray_ms > max_lead_ms;
+  if (!adjoining && (stray_ms < -max_lead_ms || far_behind || has_jumped(run, segment) ||
+                     without_digits(newest.path()) != without_digits(segment.path()))) {
+    return std::nullopt;
+  }
+  const auto step = std::llround(static_cast<double>(span->start_ms() - newest_span(run).start_ms()) /
+                                 static_cast<double>(duration_ms(newest_span(run))));
+  return (adjoining ? 0 : hole_cost) +
+         (counts_on(newest.path(), segment.path(), step) ? 0 : other_name_cost) +
+         static_cast<double>(std::abs(stray_ms)) / 1000 +
+         std::abs(std::log2(static_cast<double>(segment.size()) / newest.size()));
+}
+
+template <class Predicate>
+encoder_run* likeliest_run(encoder_state& state, const staged_segment& segment, const Predicate& eligible) {
+  encoder_run* best = nullptr;
+  double best_cost = 0;
+  for (encoder_run& run : *state.mutable_runs()) {
+    const auto cost = eligible(run) ? cost_of_joining(run, segment) : std::nullopt;
+    if (cost && (best == nullptr || *cost < best_cost)) {
+      best = &run;
+      best_cost = *cost;
+    }
+  }
+  return best;
+}
+
+encoder_run& begin_run(encoder_state& state, const encoder_init& init, millis now_ms) {
+  state.set_last_run(state.last_run() + 1);
+  encoder_run& run = *state.add_runs();
+  run.set_id(state.last_run());
+  run.set_created_ms(now_ms);
+  claim_init(state, run, init);
+  return run;
+}
+
+encoder_run& begin_run_after_jump(encoder_state& state, encoder_run& before, millis now_ms) {
+  encoder_run& run = begin_run(state, before.init(), now_ms);
+  before.set_ended(true);
+  run.set_after_jump(true);
+  run.set_joined_midway(true);
+  run.set_resends_init(before.resends_init());
+  run.set_standby(before.standby() && before.id() != state.active_run());
+  run.set_delay_corrected(before.delay_corrected());
+  return run;
+}
+
+void join(encoder_state& state, encoder_run& run, staged_segment& segment, const media_span& span,
+          millis now_ms) {
+  const bool carries_on = !run.spans().empty() && span.start_ms() > newest_span(run).start_ms();
+  segment.set_run(run.id());
+  segment.set_duplicate(false);
+  if (carries_on || run.spans().empty()) {
+    *run.mutable_newest() = segment;
+    run.mutable_newest()->clear_tracks();
+    run.set_ended(false);
+  }
+  if (carries_on) {
+    claim_resent_init(state, run);
+  }
+  if (segment.has_delay_ms() && !run.delay_corrected()) {
+    run.set_delay_ms(segment.delay_ms());
+  }
+  run.set_heard_ms(now_ms);
+  auto& spans = *run.mutable_spans();
+  *spans.Add() = span;
+  std::ranges::sort(spans, {}, &media_span::start_ms);
+  update_anchor(run, span);
+  keep_last(spans, run.standby() && !run.has_sealed() ? max_unsealed_spans : max_spans);
+}
+
+encoder_run* choose_run(encoder_state& state, const staged_segment& segment, millis now_ms) {
+  const init_choice choice = choose_init(state, segment);
+  const bool restarts = segment.first_sequence() <= 1 && choice.announces_start;
+  // A test pattern, or a file played twice, gives the same bytes after a restart.
+  const bool duplicate = run_with(state, segment) != nullptr;
+  encoder_run* run = likeliest_run(state, segment, [&](const encoder_run& each) {
+    const bool takes_these_bytes = duplicate ? each.replay() && !has_bytes(each, segment)
+                                             : !each.replay() || each.id() == state.active_run();
+    return takes_these_bytes && !(restarts && has_counted_past(each, segment));
+  });
+  if (run != nullptr || (duplicate && !restarts)) {
+    return run;
+  }
+  if (encoder_run* before = find_in(*state.mutable_runs(),
+                                    [&](const encoder_run& each) { return has_jumped(each, segment); })) {
+    return &begin_run_after_jump(state, *before, now_ms);
+  }
+  if (choice.init == nullptr) {
+    return nullptr;
+  }
+  run = &begin_run(state, *choice.init, now_ms);
+  run->set_init_guessed(!choice.announces_start);
+  run->set_replay(duplicate);
+  return run;
+}
+
+}  // namespace
+
+const encoder_run* run_with(const encoder_state& state, const staged_segment& segment) {
+  return find_in(state.runs(), [&segment](const encoder_run& run) {
+    return folder_of(run.newest().path()) == folder_of(segment.path()) && has_bytes(run, segment);
+  });
+}
+
+void assign_run(encoder_state& state, staged_segment& segment, millis now_ms) {
+  encoder_run* run = choose_run(state, segment, now_ms);
+  if (const auto span = run == nullptr ? std::nullopt : span_of(segment, run->init())) {
+    join(state, *run, segment, *span, now_ms);
+  } else {
+    segment.set_duplicate(run_with(state, segment) != nullptr);
+  }
+}
+
+void revise_init(encoder_state& state, const staged_segment& segment) {
+  encoder_run* run = find_run(state, segment.run());
+  if (run == nullptr || run->has_sealed() || !segment.hash().starts_with(run->spans(0).fingerprint())) {
+    return;
+  }
+  const auto is_named = [&](const encoder_init& init) {
+    return is_listed(state, segment, init) && timing_of(segment, init);
+  };
+  const init_choice choice = choose_init(state, segment);
+  if (run->init_guessed() && choice.announces_start) {
+    claim_init(state, *run, *choice.init);
+    run->set_init_guessed(false);
+  } else if (!is_named(run->init())) {
+    // Another run that started with this one may have claimed it.
+    const encoder_init* named = find_in(state.inits(), [&](const encoder_init& init) {
+      return is_named(init) && std::abs(init.arrived_ms() - run->init().arrived_ms()) <= reorder_window_ms;
+    });
+    if (named != nullptr) {
+      claim_init(state, *run, *named);
+    }
+  }
+}
+
+}  // namespace touchline::origin::encoder

@@ -1,0 +1,64 @@
+#include "origin/encoder/state.h"
+
+#include <cmath>
+
+#include "model/types.h"
+#include "origin/metadata/fingerprints.h"
+
+namespace touchline::origin::encoder {
+
+const encoder_run* find_run(const encoder_state& state, std::uint32_t id) {
+  return find_in(state.runs(), [id](const encoder_run& run) { return run.id() == id; });
+}
+
+encoder_run* find_run(encoder_state& state, std::uint32_t id) {
+  return find_in(*state.mutable_runs(), [id](const encoder_run& run) { return run.id() == id; });
+}
+
+std::string_view folder_of(std::string_view path) {
+  return path.substr(0, path.rfind('/') + 1);
+}
+
+std::optional<media::segment_timing> timing_of(const staged_segment& segment, const encoder_init& init) {
+  const auto is_foreign = [&init](const encoder_track& track) {
+    return !init.track_ids().empty() && std::ranges::count(init.track_ids(), track.track_id()) == 0;
+  };
+  const encoder_track* track = find_in(
+      segment.tracks(), [&init](const encoder_track& each) { return each.track_id() == init.track_id(); });
+  if (track == nullptr || std::ranges::any_of(segment.tracks(), is_foreign) ||
+      (track->timescale() != 0 && track->timescale() != init.timescale()) ||
+      (track->has_delta_frames() && !init.video())) {
+    return std::nullopt;
+  }
+  return media::timing_of(
+      {.decode_time = track->decode_time(),
+       .presentation_time = track->presentation_time(),
+       .duration = track->duration(),
+       .untimed_samples = track->untimed_samples()},
+      {.timescale = init.timescale(), .default_sample_duration = init.default_sample_duration()});
+}
+
+std::optional<media_span> span_of(const staged_segment& segment, const encoder_init& init) {
+  const auto timing = timing_of(segment, init);
+  if (!timing) {
+    return std::nullopt;
+  }
+  media_span span;
+  span.set_start_ms(media::to_millis(timing->decode_time, init.timescale()));
+  span.set_end_ms(span.start_ms() + std::max<millis>(timing->duration_ms, 1));
+  span.set_arrived_ms(segment.arrived_ms());
+  span.set_fingerprint(segment.hash().substr(0, print_bytes));
+  return span;
+}
+
+bool adjoins(const media_span& earlier, const media_span& later) {
+  return later.start_ms() > earlier.start_ms() &&
+         std::abs(later.start_ms() - earlier.end_ms()) <= media::max_hole_ms;
+}
+
+bool has_stopped(const encoder_run& run, millis now_ms) {
+  const millis period_ms = std::max(duration_ms(newest_span(run)), segment_period_ms);
+  return run.ended() || now_ms - run.heard_ms() > 2 * period_ms + jitter_ms;
+}
+
+}  // namespace touchline::origin::encoder

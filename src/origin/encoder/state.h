@@ -1,0 +1,79 @@
+// An encoder such as ffmpeg uploads files under names of its own, never reads an answer and never repeats a
+// request. Its uploads may reach different origins, late, twice or out of order, mixed with those of a
+// backup. This folder sorts them out, as plain functions of `encoder_state` and the time:
+//
+//   inits     which initialisation segment a segment was made with
+//   runs      which start of which encoder it came from
+//   anchor    when its first frame was filmed
+//   staging   which segments are kept, and which run viewers get
+//   playout   which segment is sealed next, and when
+//
+// This header has what they share.
+#pragma once
+
+#include <algorithm>
+#include <optional>
+#include <string_view>
+
+#include "media/fmp4.h"
+#include "origin/encoder.pb.h"
+
+namespace touchline::origin::encoder {
+
+/// How long a missing upload is waited for. It covers a proxy that tries three origins for a second each.
+constexpr millis reorder_window_ms = 3000;
+/// How far an upload may stray from when it is due, and still be on time.
+constexpr millis jitter_ms = 500;
+
+/// Null if there is none.
+template <class List, class Predicate>
+auto find_in(List& list, const Predicate& wanted) -> decltype(&*list.begin()) {
+  const auto found = std::find_if(list.begin(), list.end(), wanted);
+  return found == list.end() ? nullptr : &*found;
+}
+
+template <class List, class Predicate>
+void erase_from(List& list, const Predicate& unwanted) {
+  list.erase(std::remove_if(list.begin(), list.end(), unwanted), list.end());
+}
+
+template <class List>
+void keep_last(List& list, int count) {
+  list.erase(list.begin(), list.begin() + std::max(list.size() - count, 0));
+}
+
+const encoder_run* find_run(const encoder_state& state, std::uint32_t id);
+encoder_run* find_run(encoder_state& state, std::uint32_t id);
+
+/// With its last '/', or empty.
+std::string_view folder_of(std::string_view path);
+
+/// Nothing if the segment cannot have been made with this init.
+std::optional<media::segment_timing> timing_of(const staged_segment& segment, const encoder_init& init);
+std::optional<media_span> span_of(const staged_segment& segment, const encoder_init& init);
+
+inline millis duration_ms(const media_span& span) {
+  return span.end_ms() - span.start_ms();
+}
+
+/// The segment's delay on its way here, plus a constant for its run.
+inline millis transit_ms(const media_span& span) {
+  return span.arrived_ms() - span.end_ms();
+}
+
+inline const media_span& newest_span(const encoder_run& run) {
+  return *run.spans().rbegin();
+}
+
+/// Until a run's second segment, nobody knows.
+inline bool may_resend_init(const encoder_run& run) {
+  return !run.ended() && (run.resends_init() || run.spans_size() == 1);
+}
+
+/// Whether `later` starts where `earlier` ends.
+bool adjoins(const media_span& earlier, const media_span& later);
+
+/// It has ended, or has missed a segment and the next one too.
+bool has_stopped(const encoder_run& run, millis now_ms);
+
+}  // namespace touchline::origin::encoder

@@ -1,0 +1,32 @@
+// The requests that change what a match knows of its encoders (origin/encoder/state.h). Paths are relative to
+// hls/.
+#pragma once
+
+#include <optional>
+#include <string>
+
+#include "media/hls_playlist.h"
+#include "origin/ingest/publish_queue.h"
+
+namespace touchline::origin {
+
+/// An encoder ignores answers and never repeats, so its requests wait out more trouble.
+constexpr millis encoder_timeout_ms = 30'000;
+
+submission upload_init(const publish_queue& at, std::string name, std::string path, std::string bytes);
+/// `delay_ms` is how long the picture takes from the camera to an origin.
+submission upload_segment(const publish_queue& at, std::string name, std::string path,
+                          std::optional<millis> delay_ms, std::string bytes);
+submission upload_playlist(const publish_queue& at, std::string name, std::string path,
+                           media::hls_playlist playlist);
+submission correct_delay(const publish_queue& at, std::string name, millis delay_ms);
+/// Seals a staged segment, if it is still the one that is due.
+submission seal_staged(const publish_queue& at, std::string name, std::uint64_t staged_id);
+
+/// The mend for a second rendition, and for separate audio.
+constexpr std::string_view one_rendition_only =
+    "A match takes one rendition, with its audio in the same segments. Leave out -var_stream_map.";
+
+void register_encoder_metrics();
+
+}  // namespace touchline::origin

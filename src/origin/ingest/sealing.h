@@ -1,0 +1,31 @@
+// A request that may seal a segment. A seal must cover every event that any origin confirmed before its
+// request began, and it costs no extra read to be sure of that: either a stored event is too late for the
+// segment, and nothing after it can matter, or the seal is conditional on the event head too. If that
+// condition fails, the answer names all the events that the seal must cover, and the second try drops the
+// condition. Events can thus cost video one round trip and never more.
+#pragma once
+
+#include <functional>
+
+#include "origin/ingest/operation.h"
+#include "origin/ingest/seal_draft.h"
+
+namespace touchline::origin {
+
+verdict sealed(int status, std::uint64_t number);
+verdict match_has_ended(const match_metadata& match);
+
+class sealing : public operation {
+ public:
+  using operation::operation;
+
+  static void register_metrics();
+
+ protected:
+  /// Seals the next segment, whose bytes are secure, and answers 201. `head` is the match's video head, with
+  /// whatever else is to change with the seal.
+  void seal(const match_metadata& match, video_head head, const segment_facts& segment,
+            std::function<void()> on_sealed = {});
+};
+
+}  // namespace touchline::origin

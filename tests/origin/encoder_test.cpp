@@ -1,0 +1,372 @@
+// What ffmpeg writes, uploaded to three simulated origins at chosen moments.
+#include <gmock/gmock.h>
+
+#include <random>
+
+#include "origin/encoder/status.h"
+#include "origin/ingest/encoder_requests.h"
+#include "support/ffmpeg.h"
+#include "three_origins.h"
+
+namespace touchline::origin {
+namespace {
+
+using ::testing::HasSubstr;
+
+/// Streams by letter. A and B have the same init, C has another picture size, and S is sound alone.
+const testing::hls_output& stream(char name) {
+  static const auto encode = [](std::string_view source, std::string_view size) {
+    return testing::encode_hls(
+        fmt::format("-f lavfi -i {}=size={}:rate=5 -t 120 -c:v libx264 -preset ultrafast -pix_fmt yuv420p",
+                    source, size));
+  };
+  static const std::map<char, testing::hls_output> streams{
+      {'A', encode("testsrc", "64x36")},
+      {'B', encode("testsrc2", "64x36")},
+      {'C', encode("testsrc", "128x72")},
+      {'S', testing::encode_hls("-f lavfi -i sine=r=8000 -t 20 -c:a aac")}};
+  return streams.at(name);
+}
+
+std::string names(char name, int first, int last) {
+  std::string text;
+  for (int number = first; number <= last; ++number) {
+    text += fmt::format("{}{}{}", number == first ? "" : " ", name, number);
+  }
+  return text;
+}
+
+struct encoder_process {
+  char stream = 'A';
+  millis started_ms = 0;  // when it filmed its first frame
+  std::string prefix = "live";
+  std::string init_path = "init.mp4";
+  std::optional<millis> delay_ms;
+  bool resends_init = false;
+
+  [[nodiscard]] millis due_ms(int number) const { return started_ms + millis{2000} * (number + 1); }
+};
+
+class Encoder : public ::testing::Test {
+ protected:
+  /// Each upload goes to the next origin, as through a load balancer.
+  void upload_at(millis at_ms, std::string label, std::function<submission(const publish_queue&)> make) {
+    plan.emplace(at_ms, [this, label = std::move(label), make = std::move(make)] {
+      const node_id id = turn++ % 3;
+      answers[label] = rig.send(id, make(rig.at(id)));
+    });
+  }
+  void init_at(millis at_ms, const encoder_process& from) {
+    upload_at(at_ms, fmt::format("init {}", from.stream), [from](const publish_queue& at) {
+      return upload_init(at, "final", from.init_path, stream(from.stream).init);
+    });
+  }
+  void segment_at(millis at_ms, const encoder_process& from, int number) {
+    upload_at(at_ms, names(from.stream, number, number), [from, number](const publish_queue& at) {
+      return upload_segment(at, "final", fmt::format("{}{}.m4s", from.prefix, number), from.delay_ms,
+                            stream(from.stream).segments.at(number));
+    });
+    if (from.resends_init) {
+      init_at(at_ms + 2, from);
+    }
+  }
+  void playlist_at(millis at_ms, const encoder_process& from, int number, bool ended = false) {
+    upload_at(at_ms, "playlist", [=](const publish_queue& at) {
+      return upload_playlist(at, "final", "live.m3u8",
+                             {.init_uri = from.init_path,
+                              .segment_uris = {fmt::format("{}{}.m4s", from.prefix, number)},
+                              .ended = ended});
+    });
+  }
+  void on_time(const encoder_process& from, int first, int last) {
+    if (first == 0) {
+      init_at(from.due_ms(0) - 1, from);
+    }
+    for (int number = first; number <= last; ++number) {
+      segment_at(from.due_ms(number), from, number);
+    }
+  }
+
+  /// Runs the plan, and describes what viewers get. A bar is a discontinuity, and "!" the wrong init.
+  std::string play(millis then_ms = 8000) {
+    for (const auto& [at_ms, action] : std::exchange(plan, {})) {
+      rig.world.run_for(began_ms + at_ms - rig.wall_ms());
+      action();
+    }
+    rig.world.run_for(then_ms);
+    std::string text;
+    for (segment_number number = 0; number < head().next(); ++number) {
+      const model::seal sealed = rig.seal(0, number);
+      const bool broken = number > 0 && sealed.discontinuities() != rig.seal(0, number - 1).discontinuities();
+      text += (number == 0 ? "" : broken ? " | " : " ") + label_of(sealed);
+    }
+    return text;
+  }
+  std::string label_of(const model::seal& sealed) {
+    const std::string bytes = rig.read(0, sealed.base_hash());
+    for (const char name : {'A', 'B', 'C', 'S'}) {
+      const auto& segments = stream(name).segments;
+      if (const auto found = std::ranges::find(segments, bytes); found != segments.end()) {
+        return fmt::format("{}{}{}", name, found - segments.begin(),
+                           rig.read(0, sealed.init_hash()) == stream(name).init ? "" : "!");
+      }
+    }
+    return "?";
+  }
+  const video_head& head() { return rig.feed(0).match("final")->video(); }
+  millis own_time_ms(segment_number number) { return rig.seal(0, number).time_ms() - began_ms; }
+  void expect_own_times(segment_number first, segment_number last, millis first_ms, millis step_ms = 2000) {
+    for (segment_number number = first; number <= last; ++number) {
+      EXPECT_NEAR(own_time_ms(number), first_ms + step_ms * (number - first), 250) << "segment " << number;
+    }
+  }
+  verdict answer_to(const std::string& label) { return answers.at(label)->value_or(verdict{0}); }
+
+  three_origins rig;
+  millis began_ms = rig.wall_ms();
+  std::multimap<millis, std::function<void()>> plan;
+  std::map<std::string, three_origins::pending> answers;
+  node_id turn = 0;
+  encoder_process main;
+};
+
+TEST_F(Encoder, ASteadySegmentIsSealedInOneWrite) {
+  on_time(main, 0, 2);
+  ASSERT_EQ(play(100), "A0 A1 A2");
+  const std::size_t writes = rig.stored.writes;
+  on_time(main, 3, 3);
+  EXPECT_EQ(play(50), "A0 A1 A2 A3");
+  EXPECT_EQ(rig.stored.writes - writes, 1U);
+  EXPECT_EQ(answer_to("A3").text, R"({"segment":3})");
+  expect_own_times(0, 3, 0);
+}
+
+TEST_F(Encoder, RepeatsAreIgnored) {
+  main.resends_init = true;
+  on_time(main, 0, 4);
+  segment_at(2900, main, 0);
+  segment_at(6500, main, 1);
+  segment_at(10'500, main, 0);
+  EXPECT_EQ(play(), names('A', 0, 4));
+  EXPECT_EQ(answer_to("A1").status, 200);
+}
+
+TEST_F(Encoder, UploadsThatOvertakeArePutInOrder) {
+  init_at(4100, main);
+  for (const auto& [at_ms, number] :
+       {std::pair{4000, 1}, {4200, 0}, {8000, 3}, {10'000, 4}, {10'100, 2}, {12'000, 5}}) {
+    segment_at(at_ms, main, number);
+  }
+  EXPECT_EQ(play(), names('A', 0, 5));
+  expect_own_times(0, 5, 0);
+}
+
+TEST_F(Encoder, ALostSegmentIsSkippedAndStaysOut) {
+  on_time(main, 0, 1);
+  on_time(main, 3, 6);
+  segment_at(12'500, main, 2);
+  EXPECT_EQ(play(), "A0 A1 | A3 A4 A5 A6");
+  EXPECT_EQ(answer_to("A2").status, 409);
+  expect_own_times(2, 5, 6000);
+}
+
+TEST_F(Encoder, ALostInitIsMadeUpByItsResending) {
+  segment_at(2000, main, 0);
+  main.resends_init = true;
+  on_time(main, 1, 4);
+  EXPECT_EQ(play(), names('A', 0, 4));
+  expect_own_times(0, 4, 0);
+}
+
+TEST_F(Encoder, WithNoInitAtAllSegmentsAreSoonRefused) {
+  on_time(main, 1, 10);
+  EXPECT_EQ(play(), "");
+  EXPECT_EQ(answer_to("A10").status, 409);
+  EXPECT_THAT(answer_to("A10").text, HasSubstr("-hls_fmp4_init_resend 1"));
+}
+
+TEST_F(Encoder, ARestartWaitsForItsOwnInit) {
+  main.resends_init = true;
+  on_time(main, 0, 2);
+  const encoder_process again{'C', 6500};
+  segment_at(8500, again, 0);
+  init_at(9500, again);
+  on_time(again, 1, 4);
+  EXPECT_EQ(play(), "A0 A1 A2 | " + names('C', 0, 4));
+  expect_own_times(3, 7, 6500);
+}
+
+TEST_F(Encoder, ARestartWithTheVerySameBytesIsPlayed) {
+  main.resends_init = true;
+  on_time(main, 0, 2);
+  const encoder_process again{'A', 7000, "live", "init.mp4", std::nullopt, true};
+  segment_at(8990, again, 0);
+  on_time(again, 1, 4);
+  EXPECT_EQ(play(), "A0 A1 A2 | " + names('A', 0, 4));
+}
+
+TEST_F(Encoder, ALateInitChangesNothing) {
+  on_time(main, 0, 0);
+  const encoder_process again{'C', 2500};
+  on_time(again, 0, 5);
+  init_at(5000, main);
+  init_at(11'000, main);
+  EXPECT_EQ(play(), "A0 | " + names('C', 0, 5));
+}
+
+TEST_F(Encoder, AnInitMayChangeInMidStream) {
+  on_time(main, 0, 2);
+  const encoder_process changed{'C'};
+  init_at(7990, changed);
+  on_time(changed, 3, 6);
+  EXPECT_EQ(play(), "A0 A1 A2 | C3 C4 C5 C6");
+  expect_own_times(0, 6, 0);
+}
+
+TEST_F(Encoder, TimestampsThatJumpAreAnchoredAfresh) {
+  on_time(main, 0, 2);
+  for (int number = 3; number <= 5; ++number) {
+    upload_at(main.due_ms(number), "", [number](const publish_queue& at) {
+      std::string bytes = stream('A').segments.at(number);
+      bytes.at(bytes.find("tfdt") + 11) = 1;
+      return upload_segment(at, "final", fmt::format("live{}.m4s", number), std::nullopt, bytes);
+    });
+  }
+  EXPECT_EQ(play(0).substr(0, 14), "A0 A1 A2 | ? ?");
+  expect_own_times(0, 4, 0);
+}
+
+class Backup : public Encoder, public ::testing::WithParamInterface<encoder_process> {};
+
+TEST_P(Backup, IsNeverInterleavedAndTakesOver) {
+  const encoder_process& backup = GetParam();
+  main.resends_init = backup.resends_init;
+  on_time(main, 0, 9);
+  on_time(backup, 0, 19);
+  on_time({backup.stream == 'C' ? 'A' : 'C', 31'000}, 0, 1);  // the main one, mended, now stands by
+  const int first = static_cast<int>((main.due_ms(10) + 500 - backup.started_ms) / 2000);
+  EXPECT_EQ(play(), names('A', 0, 9) + " | " + names(backup.stream, first, 19));
+  expect_own_times(10, 15, backup.due_ms(first - 1));
+  EXPECT_GE(answer_to(names(backup.stream, 4, 4)).status, 409);
+}
+
+INSTANTIATE_TEST_SUITE_P(, Backup,
+                         ::testing::Values(encoder_process{'B', 700}, encoder_process{'B', 5000},
+                                           encoder_process{'C', 1300, "live", "init.mp4", std::nullopt, true},
+                                           encoder_process{'B', 3100, "live", "init.mp4", std::nullopt, true},
+                                           encoder_process{'B', 20, "backup"},
+                                           encoder_process{'C', 20, "backup/live", "backup/init.mp4"}));
+
+TEST_F(Encoder, ASecondRenditionAndSeparateAudioAreRefused) {
+  const std::array streams{encoder_process{'S', 0, "v2_", "init_2.mp4"},
+                           encoder_process{'A', 1, "v0_", "init_0.mp4"},
+                           encoder_process{'C', 30, "v1_", "init_1.mp4"}};
+  for (const int index : {0, 2, 1}) {
+    init_at(1990 + index % 2, streams.at(index));  // so only the playlists say whose each is
+  }
+  for (const encoder_process& each : streams) {
+    segment_at(each.due_ms(0), each, 0);
+    playlist_at(each.due_ms(0) + 10, each, 0);
+    on_time(each, 1, 4);
+    playlist_at(each.due_ms(4), each, 4, true);
+  }
+  EXPECT_EQ(play(), names('A', 0, 4));
+  EXPECT_EQ(answer_to("C2").status, 422);
+  EXPECT_THAT(answer_to("C2").text, HasSubstr("second rendition"));
+  EXPECT_EQ(answer_to("S2").status, 422);
+  EXPECT_THAT(answer_to("S2").text, HasSubstr("audio in files of its own"));
+}
+
+TEST_F(Encoder, SoundAloneIsAMatchToo) {
+  on_time({'S'}, 0, 3);
+  EXPECT_EQ(play(), names('S', 0, 3));
+}
+
+TEST_F(Encoder, OwnTimesFollowThePictureThroughASlowStart) {
+  init_at(5200, main);
+  segment_at(5200, main, 0);
+  segment_at(5210, main, 1);
+  on_time(main, 2, 5);
+  EXPECT_EQ(play(), names('A', 0, 5));
+  expect_own_times(0, 5, 0);
+}
+
+TEST_F(Encoder, OwnTimesFollowThePictureThroughABunchedStart) {
+  init_at(7990, main);
+  for (int number = 0; number < 3; ++number) {
+    segment_at(7992 + number, main, number);
+  }
+  on_time(main, 3, 5);
+  EXPECT_EQ(play(), names('A', 0, 5));
+  expect_own_times(0, 5, 0);
+}
+
+class Drift : public Encoder, public ::testing::WithParamInterface<millis> {};
+
+TEST_P(Drift, IsFollowed) {
+  std::mt19937 random(1);  // NOLINT(cert-msc32-c,cert-msc51-cpp): the test is to repeat
+  init_at(0, main);
+  for (int number = 0; number < 60; ++number) {
+    segment_at(GetParam() * (number + 1) + static_cast<millis>(random() % 150), main, number);
+  }
+  EXPECT_EQ(play(), names('A', 0, 59));
+  expect_own_times(0, 59, 0, GetParam());
+}
+
+INSTANTIATE_TEST_SUITE_P(, Drift, ::testing::Values(1900, 1990, 2010, 2100));
+
+TEST_F(Encoder, ALastingLagShowsEventsLateAndIsReportedUntilCorrected) {
+  on_time(main, 0, 3);
+  on_time({'A', 3000}, 4, 19);
+  EXPECT_EQ(play(100), names('A', 0, 19));
+  expect_own_times(0, 19, 0);
+  EXPECT_NEAR(encoder_status_of(head()).lag_ms, 3000, 10);
+
+  EXPECT_EQ(rig.ask(1, correct_delay(rig.at(1), "final", 1000)).status, 200);
+  on_time({'A', 3000}, 20, 22);
+  play();
+  expect_own_times(20, 22, 42'000);
+  EXPECT_EQ(encoder_status_of(head()).lag_ms, 0);
+}
+
+TEST_F(Encoder, ARestartWithADelayCorrectsOwnTimes) {
+  on_time(main, 0, 2);
+  on_time({'B', 6200, "live", "init.mp4", 5000}, 0, 4);
+  EXPECT_EQ(play(), "A0 A1 A2 | " + names('B', 0, 4));
+  EXPECT_EQ(own_time_ms(4), own_time_ms(2) + 2);
+  expect_own_times(5, 7, 5200);
+}
+
+TEST_F(Encoder, AStagedSegmentOutlivesItsOriginAndTheEndWaitsForIt) {
+  on_time(main, 0, 1);
+  play(100);
+  const auto staged =
+      upload_segment(rig.at(1), "final", "live3.m4s", std::nullopt, stream('A').segments.at(3));
+  EXPECT_EQ(rig.ask(1, staged).status, 201);
+  rig.wipe(1);
+  EXPECT_EQ(rig.end(0).status, 200);
+  EXPECT_EQ(play(), "A0 A1 | A3");
+}
+
+class Mischief : public Encoder, public ::testing::WithParamInterface<unsigned> {};
+
+TEST_P(Mischief, DelaysRepeatsAndLostAnswersLoseNothing) {
+  std::mt19937 random(GetParam());
+  const auto some_delay_ms = [&random] {
+    return static_cast<millis>(random() % 3 == 0 ? random() % 2800 : 0);
+  };
+  rig.etcd(GetParam() % 3).runs_twice = true;
+  init_at(2000 + some_delay_ms(), main);
+  for (int number = 0; number < 20; ++number) {
+    for (auto copies = 1 + random() % 2; copies > 0; --copies) {
+      segment_at(main.due_ms(number) + some_delay_ms(), main, number);
+    }
+    init_at(main.due_ms(number) + some_delay_ms(), main);
+  }
+  EXPECT_EQ(play(), names('A', 0, 19));
+}
+
+INSTANTIATE_TEST_SUITE_P(, Mischief, ::testing::Range(0U, 40U));
+
+}  // namespace
+}  // namespace touchline::origin
