@@ -108,12 +108,14 @@ TEST_F(Publishing, AnswersWithEveryStatusThatIsPromised) {
   EXPECT_EQ(put(2, 1, kickoff_ms + 1, std::string((8 << 20) + 1, 'x')).status, 413);
   EXPECT_EQ(put(2, 1, kickoff_ms + 1, std::string(8 << 20, 'x')).status, 201);
 
-  EXPECT_EQ(post(0, "\xEF\xBB\xBF" + goal(1, 5) + "\r\n\r\n" + goal(2, 4)).json()["stored_through"], 2);
-  EXPECT_EQ(post(1, goal(2, 4) + goal(3, 4)).json()["stored_through"], 3);
-  EXPECT_EQ(post(2, goal(3, 4, "away")).json()["expected"], 4);
-  EXPECT_EQ(post(0, goal(4, 4) + goal(6, 4)).json()["expected"], 4);
-  EXPECT_EQ(post(1, goal(4, 4) + "nonsense").status, 400);
-  EXPECT_EQ(post(2, goal(4, 4) + goal(5, wall_ms() + 60'000)).status, 422);
+  EXPECT_EQ(post(0, "\xEF\xBB\xBF" + goal(1, kickoff_ms + 5) + "\r\n\r\n" + goal(2, kickoff_ms + 4))
+                .json()["stored_through"],
+            2);
+  EXPECT_EQ(post(1, goal(2, kickoff_ms + 4) + goal(3, kickoff_ms + 4)).json()["stored_through"], 3);
+  EXPECT_EQ(post(2, goal(3, kickoff_ms + 4, "away")).json()["expected"], 4);
+  EXPECT_EQ(post(0, goal(4, kickoff_ms + 4) + goal(6, kickoff_ms + 4)).json()["expected"], 4);
+  EXPECT_EQ(post(1, goal(4, kickoff_ms + 4) + "nonsense").status, 400);
+  EXPECT_EQ(post(2, goal(4, kickoff_ms + 4) + goal(5, wall_ms() + 60'000)).status, 422);
   EXPECT_EQ(post(0, "").json()["stored_through"], 3);
 
   EXPECT_EQ(ask(0, "POST", "final/end").status, 200);
@@ -133,7 +135,8 @@ TEST_F(Publishing, OfRivalsAtDifferentOriginsExactlyOneWins) {
   for (segment_number number = 0; number < 20; ++number) {
     const auto race = [&](std::size_t origin) {
       const int segment = put(origin, number, own_time_ms(number), std::to_string(origin)).status;
-      return std::pair(segment, post(origin, goal(number + 1, static_cast<millis>(origin))).status);
+      return std::pair(segment,
+                       post(origin, goal(number + 1, kickoff_ms + static_cast<millis>(origin))).status);
     };
     std::array rivals{std::async(std::launch::async, race, 0), std::async(std::launch::async, race, 1),
                       std::async(std::launch::async, race, 2)};

@@ -39,6 +39,7 @@ class creation final : public operation {
     head.set_created_by(signature());
     head.mutable_info()->set_id(id);
     head.mutable_info()->set_name(match_name());
+    head.mutable_info()->set_shard_count(static_cast<std::uint32_t>(parts().view.map().shards_size()));
     *head.mutable_info()->mutable_choices() = choices_;
     const std::string key = key_of(record::video_head, id);
     commit(id, {.conditions = {{key, 0}}, .puts = {{key, head.SerializeAsString()}}},
