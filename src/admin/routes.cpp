@@ -5,7 +5,7 @@
 #include <fmt/format.h>
 
 #include "admin/assets.h"
-#include "admin/totals_json.h"
+#include "admin/impression_routes.h"
 #include "overlay/catalogue.h"
 #include "overlay/sponsors.h"
 #include "util/bytes.h"
@@ -33,30 +33,6 @@ void serve_page(const http::response_handle& reply, const asset& page) {
                  .headers = "Cache-Control: no-cache\r\nX-Content-Type-Options: nosniff\r\n"
                             "Access-Control-Allow-Origin: *\r\nReferrer-Policy: no-referrer\r\n",
                  .body = page.bytes});
-}
-
-void refuse_cannot_tell(const http::response_handle& reply) {
-  reply.problem(
-      503,
-      "This node cannot vouch for those impressions just now. Ask another, or try again in a few seconds.",
-      "Retry-After: 1\r\n");
-}
-
-/// The totals are the sums of the stretches, which were read later than `as_of_ms` and so hold no less.
-void serve_stretches(const http::response_handle& reply, const model::match_info& match, millis as_of_ms,
-                     const std::optional<sessions::stretch_table>& table) {
-  if (!table) {
-    refuse_cannot_tell(reply);
-    return;
-  }
-  sessions::totals sums{.complete_as_of_ms = as_of_ms};
-  for (const std::vector<std::uint64_t>& counts : *table) {
-    sums.by_sponsor.resize(std::max(sums.by_sponsor.size(), counts.size()));
-    std::ranges::transform(counts, sums.by_sponsor, sums.by_sponsor.begin(), std::plus{});
-  }
-  util::json shown = totals_json(match, sums);
-  shown["stretches"] = stretches_json(match, *table);
-  reply.json(200, util::dump(shown), http::no_store);
 }
 
 }  // namespace
@@ -90,7 +66,7 @@ bool authorise_read(const http::request& request, const http::response_handle& r
 void routes::handle(const http::request& request, http::response_handle reply) {
   const path_parts path = split_path(request.path);
   const bool of_match = path.size() >= 3 && path[0] == "v1" && path[1] == "matches";
-  const bool impressions = of_match && (path.size() == 4 || path.size() == 5) && path[3] == "impressions";
+  const bool of_impressions = of_match && (path.size() == 4 || path.size() == 5) && path[3] == "impressions";
   const auto page = path.size() == 2 && path[0] == "ui" ? find_asset(path[1]) : std::nullopt;
   if (request.verb != http::method::get) {
     reply.problem(
@@ -106,18 +82,16 @@ void routes::handle(const http::request& request, http::response_handle reply) {
     catalogue(request, path, reply);
   } else if (of_match && path.size() == 6 && path[3] == "sponsors" && path[5] == "logo" && node_.read_blob) {
     logo(request, path, reply);
-  } else if (!impressions && request.path != "/metrics" && request.path != "/v1/status") {
+  } else if (!of_impressions && request.path != "/metrics" && request.path != "/v1/status") {
     reply.problem(404, "This node has no such route. Check the path against the API reference.");
   } else if (!authorise_read(request, reply, secrets_)) {
     return;
   } else if (request.path == "/metrics") {
     reply.respond({.content_type = "text/plain; version=0.0.4; charset=utf-8", .body = util::metrics_text()});
-  } else if (!impressions) {
+  } else if (!of_impressions) {
     node_.status(reply);
-  } else if (path.size() == 4) {
-    totals(request, path[2], reply);
   } else {
-    runs(path[2], path[4], reply);
+    impressions(request, path, reply);
   }
 }
 
@@ -144,48 +118,13 @@ void routes::catalogue(const http::request& request, const path_parts& path, htt
   }
 }
 
-void routes::totals(const http::request& request, std::string_view name, http::response_handle reply) {
-  const std::string by = request.parameter("by").value_or("sponsor");
-  if (by != "sponsor" && (by != "stretch" || !node_.stretches)) {
-    reply.problem(400, "'by' can be 'sponsor', or at an origin 'stretch'.");
-    return;
+void routes::impressions(const http::request& request, const path_parts& path,
+                         const http::response_handle& reply) {
+  if (const auto query = read_impression_query(request, path.size() == 5 ? path[4] : "", reply)) {
+    node_.with_match(path[2], reply, [this, reply, query](const model::match_info& match) {
+      serve_impressions(accounts_, match, *query, reply);
+    });
   }
-  node_.with_match(name, reply, [this, reply, by](const model::match_info& match) {
-    const auto counted = accounts_.totals_of(match.id());
-    if (!counted || std::ssize(counted->by_sponsor) > match.choices().sponsors_size()) {
-      refuse_cannot_tell(reply);
-    } else if (by == "sponsor") {
-      reply.json(200, util::dump(totals_json(match, *counted)), http::no_store);
-    } else {
-      node_.stretches(match.id(), [reply, match, counted](const auto& table) {
-        serve_stretches(reply, match, counted->complete_as_of_ms, table);
-      });
-    }
-  });
-}
-
-void routes::runs(std::string_view name, std::string_view session_text, http::response_handle reply) {
-  node_.with_match(
-      name, reply,
-      [this, reply, session = util::parse_session(session_text)](const model::match_info& match) {
-        if (!session) {
-          reply.problem(400, "That is not a session. Use the 32 hex digits that the join gave as 'session'.");
-          return;
-        }
-        accounts_.runs_of(match.id(), *session, [reply, choices = match.choices()](const auto& found) {
-          const auto named = [&](const auto& run) { return run.sponsor < choices.sponsors_size(); };
-          if (!found || !std::ranges::all_of(*found, named)) {
-            refuse_cannot_tell(reply);
-            return;
-          }
-          util::json listed = util::json::array();
-          for (const sessions::impression_run& run : *found) {
-            listed.push_back(
-                {{"first", run.first}, {"last", run.last}, {"sponsor", choices.sponsors(run.sponsor)}});
-          }
-          reply.json(200, util::dump({{"runs", listed}}), http::no_store);
-        });
-      });
 }
 
 }  // namespace touchline::admin

@@ -13,7 +13,7 @@
 #include "http/http_server.h"
 #include "model/match.pb.h"
 #include "model/types.h"
-#include "sessions/origin_sessions.h"
+#include "sessions/session_store.h"
 
 namespace touchline::admin {
 
@@ -39,8 +39,6 @@ struct node_facts {
       with_match;
   /// Answers GET /v1/status.
   std::function<void(http::response_handle)> status;
-  /// Origins only.
-  std::function<void(match_id, std::function<void(std::optional<sessions::stretch_table>)>)> stretches;
   /// Edges only.
   blob_reader read_blob;
 };
@@ -56,8 +54,7 @@ class routes {
  private:
   void logo(const http::request& request, const path_parts& path, const http::response_handle& reply);
   void catalogue(const http::request& request, const path_parts& path, http::response_handle reply);
-  void totals(const http::request& request, std::string_view name, http::response_handle reply);
-  void runs(std::string_view name, std::string_view session_text, http::response_handle reply);
+  void impressions(const http::request& request, const path_parts& path, const http::response_handle& reply);
 
   const cluster::keys& secrets_;
   auth::sign_in& members_;

@@ -1,10 +1,11 @@
 #include "admin/totals_json.h"
 
+#include <algorithm>
+
+#include "util/bytes.h"
+
 namespace touchline::admin {
 namespace {
-
-/// For a write that was in flight as the window closed, and for edges whose clocks run behind.
-constexpr millis settling_ms = 60000;
 
 util::json counts_json(const model::match_info& match, const std::vector<std::uint64_t>& by_sponsor) {
   std::uint64_t total = 0;
@@ -18,13 +19,20 @@ util::json counts_json(const model::match_info& match, const std::vector<std::ui
   return {{"total", total}, {"sponsors", std::move(sponsors)}};
 }
 
+/// Which match it is for, as of when, and whether it is final.
+util::json heading_json(const model::match_info& match, const sessions::totals& counted) {
+  return {
+      {"match", match.name()}, {"complete_as_of", counted.complete_as_of_ms}, {"final", counted.is_final}};
+}
+
 }  // namespace
 
-util::json totals_json(const model::match_info& match, const sessions::totals& counted) {
+std::optional<util::json> totals_json(const model::match_info& match, const sessions::totals& counted) {
+  if (std::ssize(counted.by_sponsor) > match.choices().sponsors_size()) {
+    return std::nullopt;
+  }
   util::json shown = counts_json(match, counted.by_sponsor);
-  shown["complete_as_of"] = counted.complete_as_of_ms;
-  shown["final"] =
-      match.ended_ms() != 0 && counted.complete_as_of_ms > match.ended_ms() + receipt_window_ms + settling_ms;
+  shown.update(heading_json(match, counted));
   return shown;
 }
 
@@ -36,6 +44,45 @@ util::json stretches_json(const model::match_info& match, const sessions::stretc
     shown.back().update(counts_json(match, by_sponsor));
   }
   return shown;
+}
+
+std::optional<util::json> runs_json(const model::match_info& match,
+                                    const std::vector<sessions::impression_run>& runs) {
+  util::json listed = util::json::array();
+  for (const sessions::impression_run& run : runs) {
+    if (run.sponsor >= match.choices().sponsors_size()) {
+      return std::nullopt;
+    }
+    listed.push_back(
+        {{"first", run.first}, {"last", run.last}, {"sponsor", match.choices().sponsors(run.sponsor)}});
+  }
+  return util::json{{"runs", std::move(listed)}};
+}
+
+std::optional<util::json> export_json(const model::match_info& match, const sessions::totals& counted,
+                                      const sessions::session_page& page) {
+  util::json listed = util::json::array();
+  for (const sessions::session_runs& each : page.sessions) {
+    std::optional<util::json> entry = runs_json(match, each.runs);
+    if (!entry) {
+      return std::nullopt;
+    }
+    (*entry)["session"] = util::to_text(each.session);
+    listed.push_back(std::move(*entry));
+  }
+  util::json shown = heading_json(match, counted);
+  shown["sessions"] = std::move(listed);
+  shown["next"] = page.next ? util::json(*page.next) : util::json();
+  return shown;
+}
+
+std::vector<std::uint64_t> sum_of(const sessions::stretch_table& counted) {
+  std::vector<std::uint64_t> sums;
+  for (const std::vector<std::uint64_t>& counts : counted) {
+    sums.resize(std::max(sums.size(), counts.size()));
+    std::ranges::transform(counts, sums, sums.begin(), std::plus{});
+  }
+  return sums;
 }
 
 }  // namespace touchline::admin

@@ -1,17 +1,23 @@
-// A match's impressions as operators read them. Sponsors with none are left out.
+// A match's impressions as JSON. Sponsors with none are left out.
+// A function returns nothing if it meets a sponsor that this node's copy of the catalogue does not have yet.
 #pragma once
 
+#include <optional>
+
 #include "model/match.pb.h"
-#include "sessions/origin_sessions.h"
+#include "sessions/session_store.h"
 #include "util/json.h"
 
 namespace touchline::admin {
 
-/// Receipts are taken for this long after a match ends.
-constexpr millis receipt_window_ms = millis{3600} * 1000;
-
-/// `final` is true once the totals are complete past the last moment at which any edge takes a receipt.
-util::json totals_json(const model::match_info& match, const sessions::totals& counted);
+std::optional<util::json> totals_json(const model::match_info& match, const sessions::totals& counted);
 util::json stretches_json(const model::match_info& match, const sessions::stretch_table& counted);
+std::optional<util::json> runs_json(const model::match_info& match,
+                                    const std::vector<sessions::impression_run>& runs);
+/// `counted` was read before the page, and dates it.
+std::optional<util::json> export_json(const model::match_info& match, const sessions::totals& counted,
+                                      const sessions::session_page& page);
+
+std::vector<std::uint64_t> sum_of(const sessions::stretch_table& counted);
 
 }  // namespace touchline::admin

@@ -2,6 +2,7 @@
 
 #include <absl/strings/ascii.h>
 #include <absl/strings/str_replace.h>
+#include <fmt/chrono.h>
 #include <fmt/format.h>
 
 #include <algorithm>
@@ -122,6 +123,29 @@ table stretch_table(const json& totals) {
     }
   }
   return made;
+}
+
+table session_table(const json& page) {
+  table made{{"session", "first_segment", "last_segment", "sponsor", "impressions"}};
+  for (const json& session : page.at("sessions")) {
+    for (const json& run : session.at("runs")) {
+      const auto length = run.at("last").get<std::uint64_t>() - run.at("first").get<std::uint64_t>() + 1;
+      made.rows.push_back(
+          {session.at("session"), run.at("first"), run.at("last"), run.at("sponsor"), length});
+    }
+  }
+  return made;
+}
+
+table with_bill_columns(table rows, const json& totals) {
+  const std::time_t as_of_s = totals.at("complete_as_of").get<millis>() / 1000;
+  const std::vector<json> added{totals.at("match"), fmt::format("{:%FT%TZ}", fmt::gmtime(as_of_s)),
+                                totals.at("final").dump()};
+  rows.heading.insert(rows.heading.end(), {"match", "complete_as_of", "final"});
+  for (std::vector<json>& row : rows.rows) {
+    row.insert(row.end(), added.begin(), added.end());
+  }
+  return rows;
 }
 
 }  // namespace touchline::ctl

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "auth/credentials.h"
+#include "cluster/cluster_clock.h"
 #include "cluster/map_view.h"
 #include "edge/addresses.h"
 #include "edge/viewer_table.h"
@@ -18,7 +19,7 @@ struct edge_context {
   const cluster::map_view& view;
   feed::follower& feed;
   sessions::session_store& sessions;
-  const sessions::accounts& accounts;
+  const cluster::cluster_clock& time;
   placement::placement_service& director;
   const auth::credentials& signer;
   const addresses& where;

@@ -41,7 +41,11 @@ class node {
                   router_.handle(request, reply);
                 }),
         feed_(feed::make_edge_feed(context)),
-        ledger_(sessions::make_edge_sessions(context, *feed_)),
+        ledger_(sessions::make_edge_sessions(context, *feed_,
+                                             [this](match_id id) {
+                                               const feed::match* match = feed_->find(id);
+                                               return match != nullptr ? &match->info : nullptr;
+                                             })),
         signer_(context.settings.secrets.session_keys),
         addresses_(context.view, signer_),
         seats_(context.loop, *ledger_),
@@ -49,7 +53,7 @@ class node {
         director_(placement::make_director(
             context.loop, context.peers, context.view, *feed_, venue_,
             {context.settings.capacity, context.settings.cores, file_limit(), util::random_u64()})),
-        services_{context.loop, context.view, *feed_,     *ledger_, *ledger_,
+        services_{context.loop, context.view, *feed_,     *ledger_, context.time,
                   *director_,   signer_,      addresses_, seats_},
         status_(context.loop, *feed_, [this] { return figures(); }),
         compositors_(context.loop, context.settings.threads, "composite"),
@@ -62,7 +66,7 @@ class node {
         joins_(services_),
         sessions_(services_),
         sign_in_(context),
-        operations_(context.settings.secrets, sign_in_, *ledger_, facts(context.time)),
+        operations_(context.settings.secrets, sign_in_, ledger_->impressions(), facts(context.time)),
         router_(services_, sign_in_, {segments_, playlists_, joins_, sessions_, operations_}) {
     feed_->watch([this](const feed::match& match) {
       segments_.match_changed(match);

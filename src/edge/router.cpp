@@ -1,8 +1,8 @@
 #include "edge/router.h"
 
 #include "admin/numbers.h"
-#include "admin/totals_json.h"
 #include "edge/availability.h"
+#include "sessions/model/receipt_window.h"
 
 namespace touchline::edge {
 namespace {
@@ -12,32 +12,21 @@ constexpr std::string_view segment_suffix = ".m4s";
 constexpr std::string_view challenge = "WWW-Authenticate: Bearer\r\n";
 constexpr millis new_match_allowance_ms = 300;
 
-/// Only the network's time, which comes with the totals, may say that something has expired: this machine's
-/// clock can be far out. True if the request has been answered, by `refuse` or for want of that time.
-template <class Expired, class Refuse>
-bool answered_if_expired(const session_request& asked, const edge_context& edge, Expired expired_at,
-                         Refuse refuse) {
-  const auto counted = edge.accounts.totals_of(asked.match.info.id());
-  if (!expired_at(counted ? counted->complete_as_of_ms : edge.clock.wall_ms())) {
-    return false;
-  }
-  if (counted) {
-    refuse();
-  } else {
-    refuse_not_current(asked.reply);
-  }
-  return true;
-}
-
 /// A session works, and its receipts are taken, until an hour after the match ends.
 bool answered_if_closed(const session_request& asked, const edge_context& edge) {
-  const millis ended_ms = asked.match.info.ended_ms();
-  return ended_ms != 0 &&
-         answered_if_expired(
-             asked, edge, [ended_ms](millis now_ms) { return now_ms > ended_ms + admin::receipt_window_ms; },
-             [&asked] {
-               asked.reply.problem(410, "The match ended over an hour ago, and its sessions have closed.");
-             });
+  if (asked.match.info.ended_ms() == 0) {
+    return false;
+  }
+  const std::optional<millis> now_ms = edge.time.earliest_ms();
+  if (!now_ms) {
+    refuse_not_current(asked.reply);
+    return true;
+  }
+  const bool closed = sessions::receipts_closed(asked.match.info, *now_ms);
+  if (closed) {
+    asked.reply.problem(410, "The match ended over an hour ago, and its sessions have closed.");
+  }
+  return closed;
 }
 
 void refuse_unknown_match(const feed::follower& feed, const http::response_handle& reply) {

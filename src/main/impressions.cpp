@@ -13,26 +13,67 @@ struct impressions_options {
   std::string match = "final";
   std::string by = "sponsor";
   std::string format = "table";
+  bool partial = false;
 };
 
-int run(const impressions_options& options) {
-  const bool by_stretch = options.by == "stretch";
-  const util::json totals = ctl::ask_cluster(
-      ctl::read_cluster_file(options.cluster), "GET",
-      fmt::format("/v1/matches/{}/impressions{}", options.match, by_stretch ? "?by=stretch" : ""));
+std::string target_for(const impressions_options& options) {
+  return fmt::format("/v1/matches/{}/impressions?by={}{}", options.match, options.by,
+                     options.partial ? "&partial=true" : "");
+}
+
+void warn_if_partial(const util::json& answer) {
+  if (answer.contains("lost_at_least")) {
+    fmt::print(stderr, "These figures are too low: at least {} impressions were lost.\n",
+               answer.at("lost_at_least").dump());
+  }
+}
+
+void print_totals(const ctl::cluster_file& cluster, const impressions_options& options) {
+  const util::json totals = ctl::ask_cluster(cluster, "GET", target_for(options));
+  warn_if_partial(totals);
+  const ctl::table rows = options.by == "stretch" ? ctl::stretch_table(totals) : ctl::sponsor_table(totals);
   if (options.format == "json") {
     fmt::print("{}\n", totals.dump(2));
-    return 0;
-  }
-  const ctl::table rows = by_stretch ? ctl::stretch_table(totals) : ctl::sponsor_table(totals);
-  if (options.format == "csv") {
+  } else if (options.format == "csv") {
     fmt::print("{}", rows.to_csv());
-    return 0;
+  } else if (options.format == "bill") {
+    fmt::print("{}", ctl::with_bill_columns(rows, totals).to_csv());
+  } else {
+    const std::time_t as_of_s = totals.at("complete_as_of").get<millis>() / 1000;
+    fmt::print("{}\n{} in all, complete as of {:%F %T} UTC\nThe totals of match {} are {}.\n", rows.to_text(),
+               totals.at("total").dump(), fmt::gmtime(as_of_s), totals.at("match").dump(),
+               totals.at("final").get<bool>() ? "final" : "not final yet");
   }
-  const std::time_t as_of = totals.at("complete_as_of").get<millis>() / 1000;
-  fmt::print("{}\n{} in all, {}\n", rows.to_text(), totals.at("total").dump(),
-             totals.value("final", false) ? "and final"
-                                          : fmt::format("complete as of {:%F %T} UTC", fmt::gmtime(as_of)));
+}
+
+/// Prints each page as it comes, so that the number of sessions does not matter.
+void print_sessions(const ctl::cluster_file& cluster, const impressions_options& options) {
+  for (util::json cursor = 0; !cursor.is_null();) {
+    const util::json page =
+        ctl::ask_cluster(cluster, "GET", target_for(options) + "&cursor=" + cursor.dump());
+    const bool first_page = cursor == 0;
+    if (first_page) {
+      warn_if_partial(page);
+    }
+    if (options.format == "json") {
+      for (const util::json& session : page.at("sessions")) {
+        fmt::print("{}\n", session.dump());
+      }
+    } else {
+      const std::string csv = ctl::with_bill_columns(ctl::session_table(page), page).to_csv();
+      fmt::print("{}", first_page ? csv : csv.substr(csv.find('\n') + 1));
+    }
+    cursor = page.at("next");
+  }
+}
+
+int run(const impressions_options& options) {
+  const ctl::cluster_file cluster = ctl::read_cluster_file(options.cluster);
+  if (options.by == "session") {
+    print_sessions(cluster, options);
+  } else {
+    print_totals(cluster, options);
+  }
   return 0;
 }
 
@@ -42,12 +83,20 @@ action declare(CLI::App& app) {
   app.add_option("--match,match", options->match, "The match (final)")->check([](const std::string& name) {
     return name.find_first_of(" /?#%") == std::string::npos ? "" : "no match can have that name";
   });
-  app.add_option("--by", options->by, "A row a sponsor, or a sponsor and stretch of the match (sponsor)")
-      ->check(CLI::IsMember({"sponsor", "stretch"}));
-  app.add_option("--format", options->format, "(table)")->check(CLI::IsMember({"table", "json", "csv"}));
-  app.footer(R"(Examples:
+  app.add_option("--by", options->by,
+                 "A row for each sponsor, each sponsor and stretch of the match, or each run of each session "
+                 "(sponsor)")
+      ->check(CLI::IsMember({"sponsor", "stretch", "session"}));
+  app.add_flag("--partial", options->partial, "Show what is left of a match that has lost impressions");
+  app.add_option("--format", options->format,
+                 "A bill is CSV that also gives the match, the time and whether it is final (table)")
+      ->check(CLI::IsMember({"table", "json", "csv", "bill"}));
+  app.footer(R"(With --by session the output is streamed, as a bill or, with --format json, as JSON Lines.
+
+Examples:
   touchline impressions final --cluster /tmp/touchline
-  touchline impressions final --cluster /tmp/touchline --by stretch --format csv > final.csv)");
+  touchline impressions final --cluster /tmp/touchline --by stretch --format bill > final.csv
+  touchline impressions final --cluster /tmp/touchline --by session > sessions.csv)");
   return [options] { return run(*options); };
 }
 

@@ -8,6 +8,7 @@
 #include "origin/ingest/publishing.h"
 #include "origin/ingest/requests.h"
 #include "origin/ingest/routes.h"
+#include "origin/totals_finalizer.h"
 #include "placement/load_aggregator.h"
 #include "sessions/origin_sessions.h"
 
@@ -38,12 +39,13 @@ class node {
                      onto(scout_worker_)}),
         shipper_(context, publishing_.feed()),
         ledger_(sessions::make_origin_sessions(context, shipper_)),
+        finalizer_(context.loop, publishing_.feed(), publishing_.requests(), *ledger_),
         loads_(context.loop, context.view, shipper_),
         status_(context.loop, context.view, shipper_, [this] { return match_figures(); }),
         map_(context, etcd_, shipper_, [this](cluster::cluster_map& next) { return ledger_->revise(next); }),
         publishing_routes_(context.settings.secrets, publishing_.requests()),
         sign_in_(context),
-        operator_routes_(context.settings.secrets, sign_in_, *ledger_, facts()),
+        operator_routes_(context.settings.secrets, sign_in_, ledger_->impressions(), facts()),
         server_(
             context.loop,
             {.listen = context.settings.listen,
@@ -77,13 +79,11 @@ class node {
   }
 
   admin::node_facts facts() {
-    return {
-        .problem = [this] { return problem(); },
-        .time = time_,
-        .with_match = [this](std::string_view name, http::response_handle reply,
-                             const match_user& use) { with_match(std::string(name), reply, use); },
-        .status = [this](http::response_handle reply) { status_.serve(reply); },
-        .stretches = [this](match_id match, auto done) { ledger_->stretches_of(match, std::move(done)); }};
+    return {.problem = [this] { return problem(); },
+            .time = time_,
+            .with_match = [this](std::string_view name, http::response_handle reply,
+                                 const match_user& use) { with_match(std::string(name), reply, use); },
+            .status = [this](http::response_handle reply) { status_.serve(reply); }};
   }
 
   void with_match(const std::string& name, const http::response_handle& reply, const match_user& use) {
@@ -116,6 +116,7 @@ class node {
   publishing publishing_;
   feed::feed_publisher shipper_;
   std::unique_ptr<sessions::origin_sessions> ledger_;
+  totals_finalizer finalizer_;
   placement::load_aggregator loads_;
   admin::origin_status status_;
   map_authority map_;

@@ -3,7 +3,9 @@
 #include "sessions/client/lease_table.h"
 #include "sessions/client/preference_change.h"
 #include "sessions/client/session_client.h"
+#include "sessions/model/receipt_window.h"
 #include "sessions/model/shard_layout.h"
+#include "sessions/totals/accounts_reader.h"
 #include "sessions/totals/totals_reporter.h"
 #include "store/sqlite_disk.h"
 #include "util/bytes.h"
@@ -26,7 +28,8 @@ class edge_sessions_impl final : public edge_sessions {
         client_(quorum_),
         random_(context.random),
         replicas_(context, shards_, channel_, quorum_, *disk_, limits),
-        reporter_(replicas_, gossip),
+        reporter_(replicas_, context.time, gossip),
+        accounts_(context, quorum_, reporter_.totals()),
         timer_(context.clock) {
     timer_.every(tick_ms, [this] {
       replicas_.tick();
@@ -74,13 +77,7 @@ class edge_sessions_impl final : public edge_sessions {
     client_.end(match, session, from, std::move(done));
   }
 
-  [[nodiscard]] std::optional<totals> totals_of(match_id match) const override {
-    return reporter_.totals_of(match);
-  }
-  void runs_of(match_id match, session_id session,
-               std::function<void(std::optional<std::vector<impression_run>>)> done) override {
-    client_.runs_of(match, session, std::move(done));
-  }
+  accounts& impressions() override { return accounts_; }
 
  private:
   session_context context_;
@@ -93,6 +90,7 @@ class edge_sessions_impl final : public edge_sessions {
   std::mt19937_64 random_;
   replica_server replicas_;
   totals_reporter reporter_;
+  accounts_reader accounts_;
   util::timer timer_;
 };
 
@@ -103,9 +101,14 @@ std::unique_ptr<edge_sessions> make_edge_sessions(const session_context& context
   return std::make_unique<edge_sessions_impl>(context, gossip, std::move(disk), limits);
 }
 
-std::unique_ptr<edge_sessions> make_edge_sessions(const cluster::node_context& node,
-                                                  cluster::gossip& gossip) {
-  return make_edge_sessions({node.loop, node.peers, node.view, util::random_u64()}, gossip,
+std::unique_ptr<edge_sessions> make_edge_sessions(
+    const cluster::node_context& node, cluster::gossip& gossip,
+    std::function<const model::match_info*(match_id)> find_match) {
+  const auto closed = [&time = node.time, find_match = std::move(find_match)](match_id id) {
+    const model::match_info* match = find_match(id);
+    return match != nullptr && receipts_closed(*match, time.earliest_ms().value_or(0));
+  };
+  return make_edge_sessions({node.loop, node.peers, node.view, node.time, util::random_u64(), closed}, gossip,
                             store::make_sqlite_disk(node.loop, node.settings.data_dir / "ledger.db"));
 }
 

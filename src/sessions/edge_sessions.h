@@ -6,21 +6,27 @@
 
 #include "cluster/gossip.h"
 #include "cluster/node_context.h"
+#include "model/match.pb.h"
 #include "sessions/session_context.h"
 #include "sessions/session_store.h"
 #include "store/disk.h"
 
 namespace touchline::sessions {
 
-class edge_sessions : public session_store, public accounts {
+class edge_sessions : public session_store {
  public:
+  virtual accounts& impressions() = 0;
+
   /// The network can rely on this machine: every shard that it keeps has recovered and counts toward a
   /// majority, and none is short of replicas for want of it.
   [[nodiscard]] virtual bool ready() const = 0;
 };
 
-/// Stores under the node's data directory. Listens on the two ledger channels and the session store topic.
-std::unique_ptr<edge_sessions> make_edge_sessions(const cluster::node_context& node, cluster::gossip& gossip);
+/// Stores under the node's data directory. Listens on the session store's channels and gossip topic.
+/// `find_match` gives null for a match that this machine has not heard of.
+std::unique_ptr<edge_sessions> make_edge_sessions(
+    const cluster::node_context& node, cluster::gossip& gossip,
+    std::function<const model::match_info*(match_id)> find_match);
 std::unique_ptr<edge_sessions> make_edge_sessions(const session_context& context, cluster::gossip& gossip,
                                                   std::unique_ptr<store::disk> disk,
                                                   storage_limits limits = {});

@@ -1,18 +1,30 @@
 #include "sessions/origin_sessions.h"
 
 #include <algorithm>
+#include <limits>
+#include <set>
 
-#include "sessions/client/session_client.h"
 #include "sessions/replica/handover_planner.h"
-#include "sessions/totals/interval_survey.h"
+#include "sessions/totals/accounts_reader.h"
 #include "sessions/totals/totals_aggregator.h"
 #include "util/bytes.h"
+#include "util/log.h"
 #include "util/metrics.h"
 
 namespace touchline::sessions {
 namespace {
 
-constexpr millis announce_period_ms = 400;
+constexpr millis broadcast_period_ms = 400;
+
+struct origin_metrics {
+  prometheus::Gauge& handovers =
+      util::gauge("touchline_ledger_handovers", "Shards that are changing replicas.");
+  prometheus::Gauge& lag =
+      util::gauge("touchline_impressions_lag_seconds",
+                  "The age of the oldest shard's totals. Infinite until all have reported.");
+  prometheus::Gauge& lost = util::gauge(
+      "touchline_impressions_lost", "Impressions known to have been lost with every copy of their shard.");
+};
 
 class origin_sessions_impl final : public origin_sessions {
  public:
@@ -22,61 +34,109 @@ class origin_sessions_impl final : public origin_sessions {
         shards_(context.view),
         channel_(context.clock, context.peers, shards_, context.random),
         quorum_(context.clock, channel_, shards_),
-        client_(quorum_),
+        accounts_(context, quorum_, aggregator_.totals()),
         timer_(context.clock) {
     broadcaster_.on_report(cluster::topic::ledger,
-                           [this](node_id from, std::string_view bytes) { hear(from, bytes); });
-    timer_.every(announce_period_ms, [this] { announce(); });
+                           [this](node_id from, std::string_view bytes) { on_report(from, bytes); });
+    timer_.every(broadcast_period_ms, [this] { broadcast(); });
+    update_metrics();
   }
 
+  accounts& impressions() override { return accounts_; }
+
   bool revise(cluster::cluster_map& next) override {
-    static auto& handovers = util::gauge("touchline_ledger_handovers", "Shards that are changing keepers.");
-    const bool changed = planner_.revise(next, context_.clock.now_ms());
-    handovers.Set(static_cast<double>(
-        std::ranges::count_if(next.shards(), [](const auto& entry) { return !entry.successors().empty(); })));
+    const bool planned = planner_.revise(next, context_.clock.now_ms());
+    const bool erased = record_erasures(next);
+    return record_losses(next) || erased || planned;
+  }
+
+  void set_final(match_id match, std::span<const std::uint64_t> by_sponsor) override {
+    aggregator_.set_final(match, by_sponsor, context_.time.now_ms().value_or(0));
+  }
+
+  void erase(match_id match) override { erased_.insert(match); }
+
+ private:
+  bool record_erasures(cluster::cluster_map& next) {
+    erased_.insert(next.erased_matches().begin(), next.erased_matches().end());
+    if (std::ssize(erased_) == next.erased_matches_size()) {
+      return false;
+    }
+    next.mutable_erased_matches()->Assign(erased_.begin(), erased_.end());
+    auto& losses = *next.mutable_losses();
+    const auto is_erased = [this](const cluster::loss& loss) { return erased_.contains(loss.match()); };
+    losses.erase(std::remove_if(losses.begin(), losses.end(), is_erased), losses.end());
+    return true;
+  }
+
+  bool record_losses(cluster::cluster_map& next) const {
+    bool changed = false;
+    for (const cluster::loss& loss : noticed_) {
+      changed |= !erased_.contains(loss.match()) && record_loss(*next.mutable_losses(), loss);
+    }
     return changed;
   }
 
-  [[nodiscard]] std::optional<totals> totals_of(match_id match) const override {
-    return aggregator_.totals().totals_of(match, context_.clock.wall_ms());
-  }
-
-  void runs_of(match_id match, session_id session,
-               std::function<void(std::optional<std::vector<impression_run>>)> done) override {
-    client_.runs_of(match, session, std::move(done));
-  }
-
-  void stretches_of(match_id match, std::function<void(std::optional<stretch_table>)> done) override {
-    // Before the first map, shard 0 is asked in vain, which is the right answer.
-    survey_stretches(quorum_, std::max(1, context_.view.map().shards_size()), match, std::move(done));
-  }
-
- private:
-  void hear(node_id from, std::string_view bytes) {
+  void on_report(node_id from, std::string_view bytes) {
     wire::report report;
     if (!report.ParseFromArray(bytes.data(), static_cast<int>(bytes.size()))) {
       return;
     }
-    aggregator_.take(report, context_.clock.wall_ms());
     for (const auto& [shard, term] : report.ready_terms()) {
       planner_.note_ready(shard, term, from, context_.clock.now_ms());
     }
+    if (const std::optional<millis> now_ms = context_.time.now_ms()) {
+      for (const cluster::loss& loss : aggregator_.take(report, *now_ms)) {
+        on_loss(loss);
+      }
+    }
   }
 
-  void announce() {
-    const wire::bulletin bulletin =
-        aggregator_.publish(context_.view.map().shards_size(), context_.clock.wall_ms());
-    broadcaster_.announce(cluster::topic::ledger, bulletin.SerializeAsString());
+  void on_loss(const cluster::loss& loss) {
+    if (!holds(context_.view.map().erased_matches(), loss.match()) && record_loss(noticed_, loss)) {
+      log::error("impressions were lost with every copy of their shard",
+                 {{"shard", loss.shard()}, {"match_id", loss.match()}, {"at_least", loss.impressions()}});
+    }
+  }
+
+  void broadcast() {
+    const cluster::cluster_map& map = context_.view.map();
+    if (const std::optional<millis> now_ms = context_.time.now_ms()) {
+      for (const cluster::loss& loss : map.losses()) {
+        aggregator_.withdraw(loss.match(), *now_ms);
+      }
+      broadcaster_.announce(cluster::topic::ledger,
+                            aggregator_.publish(map.shards_size(), *now_ms).SerializeAsString());
+    }
+    update_metrics();
+  }
+
+  void update_metrics() const {
+    const cluster::cluster_map& map = context_.view.map();
+    metrics_.handovers.Set(static_cast<double>(
+        std::ranges::count_if(map.shards(), [](const auto& entry) { return !entry.successors().empty(); })));
+    const std::optional<millis> now_ms = context_.time.now_ms();
+    const millis as_of_ms = aggregator_.totals().newest_ms();
+    metrics_.lag.Set(now_ms && as_of_ms > 0 ? static_cast<double>(*now_ms - as_of_ms) / 1000
+                                            : std::numeric_limits<double>::infinity());
+    std::uint64_t lost = 0;
+    for (const cluster::loss& loss : map.losses()) {
+      lost += loss.impressions();
+    }
+    metrics_.lost.Set(static_cast<double>(lost));
   }
 
   session_context context_;
   cluster::broadcaster& broadcaster_;
+  origin_metrics metrics_;
   shard_table shards_;
   rpc_channel channel_;
   quorum_client quorum_;
-  session_client client_;
   totals_aggregator aggregator_;
+  accounts_reader accounts_;
   handover_planner planner_;
+  loss_list noticed_;  // by this origin
+  std::set<match_id> erased_;
   util::timer timer_;
 };
 
@@ -89,7 +149,7 @@ std::unique_ptr<origin_sessions> make_origin_sessions(const session_context& con
 
 std::unique_ptr<origin_sessions> make_origin_sessions(const cluster::node_context& node,
                                                       cluster::broadcaster& broadcaster) {
-  return make_origin_sessions({node.loop, node.peers, node.view, util::random_u64()}, broadcaster);
+  return make_origin_sessions({node.loop, node.peers, node.view, node.time, util::random_u64()}, broadcaster);
 }
 
 bool handed_over(const cluster::cluster_map& map, node_id node) {

@@ -1,7 +1,8 @@
-// An origin's part in the session store: it adds up one row a shard, and decides who keeps each shard.
+// An origin's part in the session store: it adds up the shards' totals, and decides who keeps each shard.
 #pragma once
 
 #include <memory>
+#include <span>
 
 #include "cluster/gossip.h"
 #include "cluster/node_context.h"
@@ -11,21 +12,26 @@
 
 namespace touchline::sessions {
 
-using stretch_table = std::vector<std::vector<std::uint64_t>>;
-
-class origin_sessions : public accounts {
+class origin_sessions {
  public:
+  virtual ~origin_sessions() = default;
+
+  virtual accounts& impressions() = 0;
+
   /// Brings the shards of `next`, a copy of the current map, in line with its nodes: plans missing shards,
-  /// and starts and finishes handovers. True if it changed anything; the caller then publishes the map by
-  /// compare-and-set, one epoch higher. Any origin may do so, and a lost race does no harm.
+  /// and starts and finishes handovers. It also records losses and erasures there. True if it changed
+  /// anything; the caller then publishes the map by compare-and-set, one epoch higher. Any origin may do so,
+  /// and a lost race does no harm.
   virtual bool revise(cluster::cluster_map& next) = 0;
 
-  /// Counts by stretch of the match, then by sponsor. It asks every shard, so it is for operators' occasional
-  /// use. Nothing if a shard did not answer.
-  virtual void stretches_of(match_id match, std::function<void(std::optional<stretch_table>)> done) = 0;
+  // These two are remembered only in memory, and may be repeated: repeat them after a restart.
+  /// The match's totals have been stored. Every node serves these from now on.
+  virtual void set_final(match_id match, std::span<const std::uint64_t> by_sponsor) = 0;
+  /// The match has been deleted. Every replica erases its sessions, even one that is down now.
+  virtual void erase(match_id match) = 0;
 };
 
-/// Listens on the session store channel and the session store topic.
+/// Listens on the session store's channels and gossip topic.
 std::unique_ptr<origin_sessions> make_origin_sessions(const cluster::node_context& node,
                                                       cluster::broadcaster& broadcaster);
 std::unique_ptr<origin_sessions> make_origin_sessions(const session_context& context,

@@ -2,6 +2,7 @@
 // node.
 #pragma once
 
+#include "cluster/cluster_clock.h"
 #include "cluster/map_view.h"
 #include "model/types.h"
 #include "rpc/transport.h"
@@ -13,6 +14,7 @@ struct session_context {
   util::scheduler& clock;
   rpc::transport& peers;
   cluster::map_view& view;
+  const cluster::cluster_clock& time;
   std::uint64_t random = 0;  // drawn afresh at each start
   /// True once the match takes no more receipts. Edges only.
   std::function<bool(match_id)> receipts_closed = [](match_id) { return false; };

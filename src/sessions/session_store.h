@@ -110,6 +110,20 @@ class session_store {
 struct totals {
   std::vector<std::uint64_t> by_sponsor;  // by catalogue index; may be shorter than the catalogue
   millis complete_as_of_ms = 0;
+  bool is_final = false;  // stored, and the same at every node for good
+};
+
+/// Counts by stretch of the match, then by sponsor.
+using stretch_table = std::vector<std::vector<std::uint64_t>>;
+
+struct session_runs {
+  session_id session;
+  std::vector<impression_run> runs;
+};
+
+struct session_page {
+  std::vector<session_runs> sessions;
+  std::optional<std::uint64_t> next;  // the next page's cursor
 };
 
 /// What operators read, at an edge or an origin.
@@ -117,8 +131,17 @@ class accounts {
  public:
   virtual ~accounts() = default;
 
-  /// Nothing if this node cannot tell.
+  /// Nothing if this node cannot tell, or if impressions were lost before the totals were final.
   [[nodiscard]] virtual std::optional<totals> totals_of(match_id match) const = 0;
+  /// At least this many of the match's impressions have been lost, in the one shard or in all.
+  [[nodiscard]] virtual std::uint64_t lost(match_id match, std::optional<shard_id> shard) const = 0;
+
+  // These ask the replicas, and give what they hold now. Nothing means that a shard did not answer.
+  /// It asks every shard, so it is for occasional use.
+  virtual void stretches_of(match_id match, std::function<void(std::optional<stretch_table>)> done) = 0;
+  /// Some of the sessions that have impressions. The first cursor is 0, and no session is on two pages.
+  virtual void export_page(match_id match, std::uint64_t cursor,
+                           std::function<void(std::optional<session_page>)> done) = 0;
   virtual void runs_of(match_id match, session_id session,
                        std::function<void(std::optional<std::vector<impression_run>>)> done) = 0;
 };

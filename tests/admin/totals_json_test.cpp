@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include "sessions/model/receipt_window.h"
+
 namespace touchline::admin {
 namespace {
 
@@ -13,12 +15,20 @@ model::match_info match_ended_at(millis ended_ms) {
   return match;
 }
 
-TEST(TotalsJson, AreFinalOnlyOnceNoReceiptCanStillArrive) {
+TEST(TotalsJson, SettleOnlyOnceNoReceiptCanStillArrive) {
   constexpr millis end_ms = 1800000000000;
   constexpr millis minute_ms = 60000;
-  EXPECT_EQ(totals_json(match_ended_at(0), {{1}, end_ms})["final"], false);
-  EXPECT_EQ(totals_json(match_ended_at(end_ms), {{1}, end_ms + 60 * minute_ms})["final"], false);
-  EXPECT_EQ(totals_json(match_ended_at(end_ms), {{1}, end_ms + 62 * minute_ms})["final"], true);
+  EXPECT_FALSE(sessions::totals_settled(match_ended_at(0), end_ms));
+  EXPECT_FALSE(sessions::totals_settled(match_ended_at(end_ms), end_ms + 60 * minute_ms));
+  EXPECT_TRUE(sessions::totals_settled(match_ended_at(end_ms), end_ms + 62 * minute_ms));
+}
+
+TEST(TotalsJson, SayWhichMatchAsOfWhenAndWhetherFinal) {
+  model::match_info match = match_ended_at(5);
+  match.set_name("semi");
+  EXPECT_EQ(totals_json(match, {{1}, 7, true}).value(), util::json::parse(R"(
+    {"total": 1, "sponsors": {"aurora": 1}, "match": "semi", "complete_as_of": 7, "final": true})"));
+  EXPECT_FALSE(totals_json(match, {{1, 2, 3}}).has_value());  // the third sponsor has not reached this node
 }
 
 TEST(TotalsJson, StretchesCoverEverySegmentOnce) {

@@ -136,9 +136,7 @@ void fault_injector::degrade_network() {
 }
 
 void fault_injector::step_clock(node_id target) {
-  const bool is_origin = std::ranges::count(cluster_.origins(), target) > 0;
-  const millis step_ms = is_origin ? world_.between(-viewers_.origin_skew_ms, viewers_.origin_skew_ms)
-                                   : world_.between(-3'600'000, 3'600'000);
+  const millis step_ms = world_.between(-3'600'000, 3'600'000);
   millis& offset_ms = world_[target].wall_offset_ms;
   if (offset_ms == true_wall_offset_ms) {
     offset_ms += step_ms;

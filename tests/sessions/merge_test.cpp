@@ -1,3 +1,4 @@
+#include <absl/strings/escaping.h>
 #include <gtest/gtest.h>
 #include <rapidcheck/gtest.h>
 
@@ -116,6 +117,18 @@ TEST(Merge, AWholeMatchIsOneRunAndAFewBytes) {
   }
   EXPECT_EQ(held.find({1, 2})->runs, (run_list{{0, 5399, 0, 7}}));
   EXPECT_EQ(held.pack_all().size(), 19);
+}
+
+// The bytes and the digest are what a79dc75 stored for a snapshot and its summary.
+TEST(Merge, ASnapshotInFormat1KeepsItsContentsAndItsDigest) {
+  const std::string snapshot = absl::HexStringToBytes(
+      "01000000000000000200000082e09b9fd78c3b828080801002032582e09b9fd78c3b0100090002"
+      "020000000000000003000000000103250001");
+  partition held;
+  held.merge(snapshot);
+  EXPECT_EQ(held.summary().digest(), 18264879275654262212U);
+  EXPECT_EQ(held.pack_all(), snapshot);
+  EXPECT_EQ(held.find({1, 2})->highest_version(), 259920480366594);
 }
 
 TEST(Merge, AskingAboutASessionStoresNothing) {

@@ -79,8 +79,10 @@ void sim_cluster::start(node_id id, bool stale_map) {
   const millis newest = std::ssize(maps_) - 1;
   born.view =
       std::make_unique<cluster::map_view>(id, maps_[world.between(stale_map ? oldest : newest, newest)]);
-  const sessions::session_context context{world[id], world[id], *born.view, world.random(),
-                                          [this](match_id) { return receipts_closed; }};
+  born.time = std::make_unique<cluster::cluster_clock>(world[id]);
+  const sessions::session_context context{world[id],      world[id],
+                                          *born.view,     *born.time,
+                                          world.random(), [this](match_id) { return receipts_closed; }};
   if (born.view->node(id).role() == cluster::edge) {
     born.edge = sessions::make_edge_sessions(
         context, born, std::make_unique<fake_disk>(world, id, born.media), options_.limits);
@@ -126,6 +128,7 @@ bool sim_cluster::linked(node_id a, node_id b) {
 void sim_cluster::govern() {
   world.at(world.now_ms() + govern_period_ms, [this] { govern(); });
   ship_maps();
+  ship_time();
   const node_id origin = origins_[world.between(0, origin_count - 1)];
   const bool any_origin = std::ranges::any_of(origins_, [this](node_id id) { return running(id); });
   cluster::cluster_map next = map();
@@ -146,6 +149,14 @@ void sim_cluster::govern() {
     next.set_epoch(next.epoch() + 1);
     maps_.push_back(std::move(next));
     ship_maps();
+  }
+}
+
+void sim_cluster::ship_time() {
+  for (node_id id = 0; id < machines_.size(); ++id) {
+    if (std::ranges::any_of(origins_, [&](node_id from) { return linked(from, id); })) {
+      machines_[id].time->set(true_wall_offset_ms + world.now_ms());
+    }
   }
 }
 

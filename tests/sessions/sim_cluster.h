@@ -1,6 +1,6 @@
 // The real edge and origin ledgers on a simulated clock, network and disks.
-// What lies outside the session store is modelled: gossip is late and lossy, etcd is one variable, and maps
-// reach nodes late, or stale after a restart.
+// What lies outside the session store is modelled: gossip is late and lossy, etcd is one variable, cluster
+// time is right whatever the wall clocks say, and maps reach nodes late, or stale after a restart.
 #pragma once
 
 #include <deque>
@@ -41,11 +41,12 @@ class sim_cluster {
     void announce(cluster::topic, std::string bytes) override { owner_.spread(id_, false, bytes); }
 
     [[nodiscard]] sessions::accounts& accounts() const {
-      return edge ? static_cast<sessions::accounts&>(*edge) : *origin;
+      return edge ? edge->impressions() : origin->impressions();
     }
 
     disk_media media;
     std::unique_ptr<cluster::map_view> view;
+    std::unique_ptr<cluster::cluster_clock> time;
     std::unique_ptr<sessions::edge_sessions> edge;
     std::unique_ptr<sessions::origin_sessions> origin;
     cluster::note_handler hear;
@@ -81,6 +82,7 @@ class sim_cluster {
   void spread(node_id from, bool upward, const std::string& bytes);
   void govern();
   void ship_maps();
+  void ship_time();
   [[nodiscard]] bool linked(node_id a, node_id b);
 
   sim_options options_;

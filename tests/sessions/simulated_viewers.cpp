@@ -186,13 +186,13 @@ void simulated_viewers::read(const viewer& of, node_id machine, const std::funct
       on_success();
     }
   });
-  edge.runs_of(of.session.match, of.session.session,
-               [this, &of, on_success, since_ms = now_ms()](const auto& runs) {
-                 if (runs) {
-                   checker.runs_seen(of.session, *runs, since_ms);
-                   on_success();
-                 }
-               });
+  edge.impressions().runs_of(of.session.match, of.session.session,
+                             [this, &of, on_success, since_ms = now_ms()](const auto& runs) {
+                               if (runs) {
+                                 checker.runs_seen(of.session, *runs, since_ms);
+                                 on_success();
+                               }
+                             });
 }
 
 void simulated_viewers::read_totals(node_id machine) {
@@ -200,6 +200,9 @@ void simulated_viewers::read_totals(node_id machine) {
     return;
   }
   const auto match = static_cast<match_id>(cluster_.world.between(1, match_count));
+  if (cluster_.map().losses_size() > 0) {
+    checker.report_violation("the origins reported a loss, though no more disks were lost than is allowed");
+  }
   const auto totals = cluster_[machine].accounts().totals_of(match);
   const millis as_of_ms = totals ? totals->complete_as_of_ms - true_wall_offset_ms : 0;
   if (now_ms() - as_of_ms > max_lag_ms && must_be_healthy(machine)) {
@@ -209,7 +212,7 @@ void simulated_viewers::read_totals(node_id machine) {
   if (!totals) {
     return;
   }
-  checker.totals_seen(match, totals->by_sponsor, as_of_ms - origin_skew_ms);
+  checker.totals_seen(match, totals->by_sponsor, as_of_ms);
   const auto total = std::accumulate(totals->by_sponsor.begin(), totals->by_sponsor.end(), std::uint64_t{0});
   if (total < std::exchange(last_totals_[{machine, cluster_[machine].life, match}], total)) {
     checker.report_violation(fmt::format("the total at node {} fell at {}", machine, now_ms()));

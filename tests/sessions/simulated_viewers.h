@@ -26,8 +26,6 @@ class simulated_viewers {
 
   /// Machines for which this is true must never lose a lease, nor show totals older than 5 s.
   std::function<bool(node_id)> must_be_healthy = [](node_id) { return false; };
-  /// How far ahead of true time an origin's clock may be.
-  millis origin_skew_ms = 0;
   history_checker checker;
 
  private:

@@ -70,7 +70,6 @@ verdict simulate(std::uint64_t seed) {
   sim_cluster cluster(seed, options_for(seed, bounded));
   cluster.world.run_for(bounded ? 5000 : 1000);
   simulated_viewers viewers(cluster, 10);
-  viewers.origin_skew_ms = bounded ? 0 : 300;
   fault_injector faults(cluster, viewers, bounded);
   viewers.must_be_healthy = [&](node_id machine) { return bounded && faults.untouched(machine); };
   cluster.world.run_for(30'000);

@@ -3,7 +3,6 @@
 
 #include <numeric>
 
-#include "sessions/totals/cluster_clock.h"
 #include "sessions/totals/totals_aggregator.h"
 
 namespace touchline::sessions {
@@ -60,14 +59,18 @@ TEST(Totals, DoNotAgeWhenAWokenReplicaReportsWithAnOldDate) {
   EXPECT_EQ(shown(origin, 1)->complete_as_of_ms, now_ms);
 }
 
-TEST(OriginClock, IgnoresAStaleBulletinButFollowsAClockThatWasSetBack) {
-  cluster_clock origins;
-  EXPECT_EQ(origins.time_ms(0), std::nullopt);
-  EXPECT_TRUE(origins.hear(now_ms, 0));
-  EXPECT_FALSE(origins.hear(now_ms + 400, 12'000));
-  EXPECT_EQ(origins.time_ms(12'000), now_ms + 12'000);
-  EXPECT_TRUE(origins.hear(now_ms + 2400, 14'000));
-  EXPECT_EQ(origins.time_ms(14'000), now_ms + 2400);
+TEST(Totals, RowsThatOvertakeEachOtherAreNoLossButRowsThatStayShortAre) {
+  totals_aggregator origin;
+  const auto losses = [&](std::uint64_t count, millis at_ms) {
+    return origin.take(report_of(0, count, now_ms + at_ms), now_ms + at_ms);
+  };
+  EXPECT_TRUE(losses(9, 0).empty());
+  EXPECT_TRUE(losses(8, 500).empty());
+  EXPECT_TRUE(losses(9, 1500).empty());
+  EXPECT_TRUE(losses(2, 3000).empty());
+  EXPECT_EQ(losses(3, 5000).at(0).impressions(), 6);
+  EXPECT_TRUE(losses(20, 6000).empty());
+  EXPECT_FALSE(shown(origin, 1, now_ms + 6000));
 }
 
 TEST(Totals, AreUnknownWithoutAMap) {
@@ -91,8 +94,7 @@ TEST(Totals, AnOmittedRowThatDiffersIsNotTakenForFresh) {
     wire::statement later;
     later.set_as_of_ms(now_ms + 1000);
     later.set_omitted_as_of_ms(now_ms + 1000);
-    omit_row(later, match,
-             row_digest(match, report_of(0, count, 0).shards().at(0).matches().at(match).by_sponsor()));
+    omit_row(later, match, row_digest(match, report_of(0, count, 0).shards().at(0).matches().at(match)));
     rows.take(later, now_ms + 1000);
     EXPECT_EQ(rows.as_of_ms(match), count == 5 ? now_ms + 1000 : now_ms);
     EXPECT_EQ(rows.as_of_ms(match - 1), rows.as_of_ms(match));

@@ -29,7 +29,7 @@ void rpc_channel::send(node_id to, wire::reply reply) {
   *envelope_for(to).add_replies() = std::move(reply);
 }
 
-void rpc_channel::send_repair(node_id to, wire::request request) {
+void rpc_channel::send_bulk(node_id to, wire::request request) {
   wire::envelope alone;
   const bool large = request.ByteSizeLong() > bulk_bytes;
   *(large ? alone : envelope_for(to)).add_requests() = std::move(request);
@@ -38,7 +38,7 @@ void rpc_channel::send_repair(node_id to, wire::request request) {
   }
 }
 
-void rpc_channel::send_repair(node_id to, wire::reply reply) {
+void rpc_channel::send_bulk(node_id to, wire::reply reply) {
   wire::envelope alone;
   const bool large = reply.ByteSizeLong() > bulk_bytes;
   *(large ? alone : envelope_for(to)).add_replies() = std::move(reply);

@@ -42,9 +42,9 @@ class rpc_channel {
 
   void send(node_id to, const wire::request& request);
   void send(node_id to, wire::reply reply);
-  /// For repairs: large ones take the bulk connection, where they cannot hold up a lease.
-  void send_repair(node_id to, wire::request request);
-  void send_repair(node_id to, wire::reply reply);
+  /// For repairs and exports: large ones take the bulk connection, where they cannot hold up a lease.
+  void send_bulk(node_id to, wire::request request);
+  void send_bulk(node_id to, wire::reply reply);
 
  private:
   wire::envelope& envelope_for(node_id to);

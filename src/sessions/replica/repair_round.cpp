@@ -112,7 +112,7 @@ void repair_round::push(node_id member, match_id match, std::string records) {
   request.mutable_merge()->set_match(match);
   request.mutable_merge()->set_records(std::move(records));
   request.mutable_merge()->set_flush(wire::flush_soon);
-  context_.channel.send_repair(member, std::move(request));
+  context_.channel.send_bulk(member, std::move(request));
 }
 
 void repair_round::conclude() {

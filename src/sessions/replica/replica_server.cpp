@@ -31,6 +31,8 @@ replica_server::replica_server(const session_context& node, shard_table& shards,
       receipts_closed_(node.receipts_closed),
       recover_after_ms_(node.clock.now_ms() + recovery_wait_ms) {
   shards_.watch([this](shard_id shard) { reconcile(shard); });
+  node.view.watch([this] { erase_deleted_matches(); });
+  erase_deleted_matches();
   channel.on_request([this](node_id from, const wire::request& request) { handle(from, request); });
 }
 
@@ -59,6 +61,12 @@ void replica_server::tick() {
   kept.Set(static_cast<double>(replicas_.size()));
   recovering.Set(behind);
   partitions_.compact();
+}
+
+void replica_server::erase_deleted_matches() {
+  for (const match_id match : context_.view.map().erased_matches()) {
+    partitions_.erase_match(match);
+  }
 }
 
 void replica_server::start() {
@@ -156,11 +164,17 @@ void replica_server::merge(node_id from, const wire::request& request, bool coun
     answer.set_records(partitions_.open(name)->pack_named(batch.records()));
   } else if (batch.query() == wire::stretch_counts) {
     partitions_.open(name)->count_stretches(answer);
+  } else if (batch.query() == wire::all_runs) {
+    partitions_.open(name)->list_runs(batch.first_bucket(), answer);
   }
   if (batch.query() != wire::no_query) {
     wire::reply reply = reply_to(request);
     *reply.mutable_answered() = std::move(answer);
-    context_.channel.send(from, std::move(reply));
+    if (batch.query() == wire::all_runs) {
+      context_.channel.send_bulk(from, std::move(reply));
+    } else {
+      context_.channel.send(from, std::move(reply));
+    }
   }
   if (batch.flush() != wire::no_flush) {
     partitions_.wal().when_flushed(
@@ -191,7 +205,7 @@ void replica_server::compare(node_id from, const wire::request& request, bool co
   wire::page& page = *reply.mutable_compared() = differences(partitions_, request.shard(), request.compare());
   page.set_counts(counts);
   page.set_flushed(partitions_.wal().flushed());
-  context_.channel.send_repair(from, std::move(reply));
+  context_.channel.send_bulk(from, std::move(reply));
 }
 
 }  // namespace touchline::sessions

@@ -31,6 +31,7 @@ class replica_server {
   void tick();
 
  private:
+  void erase_deleted_matches();
   void start();
   void restart();
   void reconcile(shard_id shard);

@@ -12,9 +12,7 @@ namespace {
 
 static_assert(std::endian::native == std::endian::little, "digests hash words as they lie in memory");
 
-std::size_t bucket_of(const session_key& key) {
-  return key.low % bucket_count;
-}
+constexpr std::size_t run_page_bytes = 64 << 10;
 
 std::uint64_t hash_words(const std::array<std::uint64_t, 4>& words) {
   return util::stable_hash({reinterpret_cast<const char*>(words.data()), sizeof words});
@@ -207,6 +205,18 @@ std::string partition::pack_all() const {
     pack_bucket(bucket, packed);
   }
   return packed;
+}
+
+void partition::list_runs(std::size_t first_bucket, wire::answer& out) const {
+  std::size_t bucket = first_bucket;
+  for (; bucket < bucket_count && out.records().size() < run_page_bytes; ++bucket) {
+    for (const auto& [key, held] : buckets_[bucket]) {
+      if (!held.runs.empty()) {
+        pack(*out.mutable_records(), key, held.chosen, held.runs);
+      }
+    }
+  }
+  out.set_end_bucket(static_cast<std::uint32_t>(bucket));
 }
 
 void partition::count_stretches(wire::answer& out) const {

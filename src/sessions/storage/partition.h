@@ -18,6 +18,10 @@ namespace touchline::sessions {
 
 constexpr std::size_t bucket_count = 64;
 
+inline std::size_t bucket_of(const session_key& key) {
+  return key.low % bucket_count;
+}
+
 /// Equal contents have equal digests, and an empty bucket's is 0.
 using bucket_digests = std::array<std::uint64_t, bucket_count>;
 
@@ -46,6 +50,8 @@ class partition {
   [[nodiscard]] std::string pack_named(std::string_view records) const;
   void pack_bucket(std::size_t bucket, std::string& out) const;
   [[nodiscard]] std::string pack_all() const;
+  /// Answers an all_runs query.
+  void list_runs(std::size_t first_bucket, wire::answer& out) const;
   void count_stretches(wire::answer& out) const;
 
  private:

@@ -51,6 +51,9 @@ const partition* partition_store::open(const partition_id& name) {
 
 bool partition_store::merge(const partition_id& name, std::string_view records,
                             const merge_options& options) {
+  if (erased_.contains(name.second)) {
+    return true;
+  }
   if (!open(name)) {
     return false;
   }
@@ -101,6 +104,25 @@ void partition_store::discard(shard_id shard) {
   }
 }
 
+void partition_store::erase_match(match_id match) {
+  if (erased_.insert(match).second) {
+    drop_erased();
+  }
+}
+
+void partition_store::drop_erased() {
+  std::erase_if(cache_, [this](const auto& each) {
+    const auto [shard, match] = each.first;
+    if (!erased_.contains(match)) {
+      return false;
+    }
+    wal_.edit({action::erase_prefix, disk_keys::make(disk_keys::summary, shard, match)});
+    wal_.edit({action::erase_prefix, disk_keys::make(disk_keys::snapshot, shard, match)});
+    log_holds_erased_ = true;
+    return true;
+  });
+}
+
 void partition_store::load() {
   read_image(disk_, [this, life = generation_](const store::outcome& result, disk_image image) {
     if (!wal_.check(result) && life == generation_) {
@@ -131,6 +153,7 @@ void partition_store::restore(disk_image image) {
   }
   log_serial_ = std::max(log_serial_, image.next_log_serial);
   log_bytes_ = image.log_bytes;
+  drop_erased();
   // What a killed process wrote and never flushed can be read back. A commit flushes it, and every
   // confirmation waits for this one, even that of a repeat which changes nothing.
   wal_.edit({action::put, disk_keys::make(disk_keys::opened), ""});
@@ -182,6 +205,7 @@ void partition_store::compact() {
   if (!checkpoint_ && checkpoint_due()) {
     checkpoint_ = {.log_serial = log_serial_, .gaps = wal_.gaps()};
     log_bytes_ = 0;
+    log_holds_erased_ = false;
     for (const auto& [name, each] : cache_) {
       checkpoint_->remaining.push_back(name);
     }
@@ -202,7 +226,7 @@ bool partition_store::checkpoint_due() const {
     }
     snapshot_bytes += each.unsaved ? each.saved_bytes : 0;
   }
-  return wal_.has_gap() || log_bytes_ > std::max(limits_.log_bytes, 2 * snapshot_bytes);
+  return wal_.has_gap() || log_holds_erased_ || log_bytes_ > std::max(limits_.log_bytes, 2 * snapshot_bytes);
 }
 
 void partition_store::continue_checkpoint() {

@@ -10,6 +10,7 @@
 #include <map>
 #include <memory>
 #include <optional>
+#include <set>
 
 #include "model/types.h"
 #include "sessions/session_context.h"
@@ -42,6 +43,8 @@ class partition_store {
   [[nodiscard]] const std::map<shard_id, cluster::shard_entry>& entries() const { return entries_; }
   void save_entry(shard_id shard, const cluster::shard_entry& entry);
   void discard(shard_id shard);
+  /// Erases the match from every shard, and ignores its records from now on.
+  void erase_match(match_id match);
 
   /// Takes one short step of saving and closing partitions. Call it several times a second.
   void compact();
@@ -63,6 +66,7 @@ class partition_store {
   };
 
   void load();
+  void drop_erased();
   void restore(disk_image image);
   void read_back(const partition_id& name);
   void handle_damage();
@@ -80,6 +84,8 @@ class partition_store {
   write_ahead_log wal_;
   std::map<partition_id, cached_partition> cache_;
   std::map<shard_id, cluster::shard_entry> entries_;
+  std::set<match_id> erased_;
+  bool log_holds_erased_ = false;
   bool loaded_ = false;
   std::uint64_t generation_ = 0;  // changes when the disk forgets, so that older reads are ignored
   std::uint64_t log_serial_ = 0;

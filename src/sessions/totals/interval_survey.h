@@ -4,7 +4,7 @@
 
 #include "model/types.h"
 #include "sessions/client/quorum_client.h"
-#include "sessions/origin_sessions.h"
+#include "sessions/session_store.h"
 
 namespace touchline::sessions {
 

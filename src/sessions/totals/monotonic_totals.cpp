@@ -1,7 +1,6 @@
 #include "sessions/totals/monotonic_totals.h"
 
 #include <algorithm>
-#include <numeric>
 #include <utility>
 
 #include "util/bytes.h"
@@ -12,10 +11,6 @@ namespace {
 constexpr millis max_age_ms = 29'000;
 constexpr std::size_t rows_per_statement = 8;
 
-std::uint64_t sum(const auto& counts) {
-  return std::accumulate(counts.begin(), counts.end(), std::uint64_t{0});
-}
-
 /// The limit also undoes a time from a clock that has since been set back.
 void advance(millis& held_ms, millis given_ms, millis limit_ms) {
   held_ms = std::min(limit_ms, std::max(held_ms, given_ms));
@@ -23,10 +18,10 @@ void advance(millis& held_ms, millis given_ms, millis limit_ms) {
 
 }  // namespace
 
-std::uint64_t row_digest(match_id match, const sponsor_counts& by_sponsor) {
-  std::uint64_t digest = 0;
+std::uint64_t row_digest(match_id match, const wire::row& row) {
+  std::uint64_t digest = row.state() == wire::counting ? 0 : util::stable_hash(match, row.state());
   std::uint64_t place = std::uint64_t{match} << 32;
-  for (const std::uint64_t count : by_sponsor) {
+  for (const std::uint64_t count : row.by_sponsor()) {
     digest += count == 0 ? 0 : util::stable_hash(count, place);
     ++place;
   }
@@ -47,13 +42,15 @@ void monotonic_totals::take(const wire::statement& statement, millis now_ms,
   for (const auto& [match, row] : statement.matches()) {
     held_row& held = rows_[match];
     const millis as_of_ms = std::min(now_ms, row.as_of_ms());
-    if (as_of_ms == 0 || as_of_ms < std::min(now_ms, held.complete_as_of_ms) ||
-        sum(row.by_sponsor()) < sum(held.by_sponsor)) {
+    const bool better = as_of_ms != 0 && as_of_ms >= std::min(now_ms, held.as_of_ms) &&
+                        total_of(row.by_sponsor()) >= total_of(held.by_sponsor);
+    if (row.state() <= held.state && (held.state != wire::counting || !better)) {
       continue;
     }
     held.by_sponsor.assign(row.by_sponsor().begin(), row.by_sponsor().end());
-    held.complete_as_of_ms = as_of_ms;
-    const std::uint64_t digest = row_digest(match, row.by_sponsor());
+    held.as_of_ms = as_of_ms;
+    held.state = row.state();
+    const std::uint64_t digest = row_digest(match, row);
     if (std::exchange(held.digest, digest) != digest) {
       on_change(match);
     }
@@ -77,8 +74,8 @@ void monotonic_totals::take_omitted(const wire::statement& statement, millis now
   advance(verified_ms_, as_of_ms, now_ms);
   oldest_ms_ = std::min(verified_ms_, newest_ms_);
   for (auto& [match, held] : rows_) {
-    advance(held.complete_as_of_ms, is_omitted(match) ? as_of_ms : 0, now_ms);
-    oldest_ms_ = std::min(oldest_ms_, held.complete_as_of_ms);
+    advance(held.as_of_ms, is_omitted(match) ? as_of_ms : 0, now_ms);
+    oldest_ms_ = std::min(oldest_ms_, held.as_of_ms);
   }
 }
 
@@ -89,12 +86,16 @@ const std::vector<std::uint64_t>* monotonic_totals::counts_of(match_id match) co
 
 millis monotonic_totals::as_of_ms(match_id match) const {
   if (const auto found = rows_.find(match); found != rows_.end()) {
-    return found->second.complete_as_of_ms;
+    return found->second.as_of_ms;
   }
   return match >= omitted_below_ ? newest_ms_ : std::min(verified_ms_, newest_ms_);
 }
 
 std::optional<totals> monotonic_totals::totals_of(match_id match, millis now_ms) const {
+  if (const auto found = rows_.find(match); found != rows_.end() && found->second.state != wire::counting) {
+    const bool is_final = found->second.state == wire::finalized;
+    return is_final ? std::optional(totals{found->second.by_sponsor, now_ms, true}) : std::nullopt;
+  }
   if (now_ms - as_of_ms(match) > max_age_ms) {
     return std::nullopt;
   }

@@ -1,9 +1,11 @@
-// The best that a stream of statements has said about each match. They may come from several makers and out
+// The best that a stream of statements has said about each match. They may come from several senders and out
 // of order, so a row is taken only if it is as new as the one held and counts as much: neither ever falls.
+// A final row replaces any other, and is never replaced.
 #pragma once
 
 #include <functional>
 #include <map>
+#include <numeric>
 #include <optional>
 
 #include "model/types.h"
@@ -12,20 +14,32 @@
 
 namespace touchline::sessions {
 
-using sponsor_counts = google::protobuf::RepeatedField<std::uint64_t>;
+std::uint64_t total_of(const auto& by_sponsor) {
+  return std::accumulate(by_sponsor.begin(), by_sponsor.end(), std::uint64_t{0});
+}
 
-std::uint64_t row_digest(match_id match, const sponsor_counts& by_sponsor);
+std::uint64_t row_digest(match_id match, const wire::row& row);
 void omit_row(wire::statement& from, match_id match, std::uint64_t digest);
 /// Rows that have stopped changing take turns to be listed, for the sake of nodes that have restarted.
 bool has_turn(std::size_t index, std::size_t of_rows, std::uint64_t statements_made);
 
 class monotonic_totals {
  public:
+  struct held_row {
+    std::vector<std::uint64_t> by_sponsor;
+    millis as_of_ms = 0;
+    wire::row_state state = wire::counting;
+    std::uint64_t digest = 0;
+  };
+
   /// No time later than `now_ms` is believed. `on_change` hears of each row whose counts have changed.
   void take(
       const wire::statement& statement, millis now_ms,
       const std::function<void(match_id)>& on_change = [](match_id) {});
+  /// The next row for the match is taken, whatever it counts.
+  void forget(match_id match) { rows_.erase(match); }
 
+  [[nodiscard]] const std::map<match_id, held_row>& rows() const { return rows_; }
   /// Null if no impression is known of.
   [[nodiscard]] const std::vector<std::uint64_t>* counts_of(match_id match) const;
   /// These times are 0 until a statement has given them.
@@ -35,14 +49,10 @@ class monotonic_totals {
   [[nodiscard]] millis newest_ms() const { return newest_ms_; }
   /// Of the match, known or not, whose time is the oldest.
   [[nodiscard]] millis oldest_ms() const { return oldest_ms_; }
-  /// Nothing if it is too old to be shown.
+  /// Nothing if it is withdrawn, or too old to be shown.
   [[nodiscard]] std::optional<totals> totals_of(match_id match, millis now_ms) const;
 
  private:
-  struct held_row : totals {
-    std::uint64_t digest = 0;
-  };
-
   void take_omitted(const wire::statement& statement, millis now_ms);
 
   std::map<match_id, held_row> rows_;

@@ -2,8 +2,6 @@
 
 #include <algorithm>
 
-#include "util/metrics.h"
-
 namespace touchline::sessions {
 namespace {
 
@@ -17,7 +15,7 @@ constexpr millis far_future_ms = std::numeric_limits<millis>::max();
 wire::row sum_of(const std::vector<monotonic_totals>& shards, match_id match) {
   wire::row sum;
   sum.set_as_of_ms(far_future_ms);
-  sponsor_counts& counts = *sum.mutable_by_sponsor();
+  auto& counts = *sum.mutable_by_sponsor();
   for (const monotonic_totals& shard : shards) {
     sum.set_as_of_ms(std::min(sum.as_of_ms(), shard.as_of_ms(match)));
     if (const auto* row = shard.counts_of(match)) {
@@ -30,36 +28,64 @@ wire::row sum_of(const std::vector<monotonic_totals>& shards, match_id match) {
 
 }  // namespace
 
-void totals_aggregator::take(const wire::report& report, millis now_ms) {
+std::vector<cluster::loss> totals_aggregator::take(const wire::report& report, millis now_ms) {
+  std::vector<cluster::loss> lost;
   expect(report.shard_count());  // the reporter's map may be newer than ours
   for (const auto& [shard, statement] : report.shards()) {
     expect(std::size_t{shard} + 1);
-    if (shard < shards_.size()) {
-      shards_[shard].take(statement, now_ms,
-                          [&](match_id match) { matches_[match] = {.changed_ms = now_ms}; });
+    if (shard >= shards_.size()) {
+      continue;
     }
+    for (cluster::loss& loss : losses_.check(shard, shards_[shard], statement)) {
+      withdraw(loss.match(), now_ms);
+      shards_[shard].forget(loss.match());  // or the shard's other matches would never seem fresh again
+      lost.push_back(std::move(loss));
+    }
+    shards_[shard].take(statement, now_ms, [&](match_id match) { mark_changed(match, now_ms); });
+  }
+  return lost;
+}
+
+void totals_aggregator::set_final(match_id match, std::span<const std::uint64_t> by_sponsor, millis now_ms) {
+  wire::row row;
+  row.set_state(wire::finalized);
+  row.mutable_by_sponsor()->Assign(by_sponsor.begin(), by_sponsor.end());
+  fix(match, std::move(row), now_ms);
+}
+
+void totals_aggregator::withdraw(match_id match, millis now_ms) {
+  wire::row row;
+  row.set_state(wire::withdrawn);
+  fix(match, std::move(row), now_ms);
+}
+
+void totals_aggregator::fix(match_id match, wire::row row, millis now_ms) {
+  if (row.state() > matches_[match].fixed.state()) {
+    mark_changed(match, now_ms).fixed = std::move(row);
   }
 }
 
-wire::bulletin totals_aggregator::publish(std::size_t shards_in_map, millis now_ms) {
-  static auto& lag = util::gauge("touchline_impressions_lag_seconds", "The age of the oldest shard's row.");
+totals_aggregator::match_state& totals_aggregator::mark_changed(match_id match, millis now_ms) {
+  match_state& state = matches_[match];
+  state.changed_ms = now_ms;
+  state.digest.reset();
+  return state;
+}
+
+wire::broadcast totals_aggregator::publish(std::size_t shards_in_map, millis now_ms) {
   expect(shards_in_map);
-  wire::bulletin bulletin;
-  bulletin.set_sent_ms(now_ms);
+  wire::broadcast broadcast;
   for (shard_id shard = 0; shard < shards_.size(); ++shard) {
     if (now_ms - shards_[shard].newest_ms() > overdue_after_ms &&
-        bulletin.overdue_shards_size() < max_overdue_listed) {
-      bulletin.add_overdue_shards(shard);
+        broadcast.overdue_shards_size() < max_overdue_listed) {
+      broadcast.add_overdue_shards(shard);
     }
   }
   if (shards_in_map > 0) {  // without a map, the shards heard of may not be all
-    *bulletin.mutable_totals() = add_up(now_ms);
-    totals_.take(bulletin.totals(), now_ms);
+    *broadcast.mutable_totals() = add_up(now_ms);
+    totals_.take(broadcast.totals(), now_ms);
   }
-  if (totals_.newest_ms() > 0) {
-    lag.Set(static_cast<double>(now_ms - totals_.newest_ms()) / 1000);
-  }
-  return bulletin;
+  return broadcast;
 }
 
 void totals_aggregator::expect(std::size_t shard_count) {
@@ -79,8 +105,9 @@ wire::statement totals_aggregator::add_up(millis now_ms) {
   for (auto& [match, state] : matches_) {
     const bool recent = now_ms - state.changed_ms < listed_for_ms;
     if (has_turn(index++, matches_.size(), statements_made_) || recent || !state.digest) {
-      const wire::row& row = (*sum.mutable_matches())[match] = sum_of(shards_, match);
-      state.digest = row_digest(match, row.by_sponsor());
+      const wire::row& row = (*sum.mutable_matches())[match] =
+          state.fixed.state() == wire::counting ? sum_of(shards_, match) : state.fixed;
+      state.digest = row_digest(match, row);
     } else {
       omit_row(sum, match, *state.digest);
     }

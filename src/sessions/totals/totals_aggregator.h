@@ -2,32 +2,44 @@
 // Rows are never added by site or by machine, since a shard that changed reporter would count twice.
 #pragma once
 
+#include <span>
 #include <vector>
 
 #include "model/types.h"
+#include "sessions/totals/loss_detector.h"
 #include "sessions/totals/monotonic_totals.h"
 
 namespace touchline::sessions {
 
+/// Times are cluster time.
 class totals_aggregator {
  public:
-  /// Times are Unix times.
-  void take(const wire::report& report, millis now_ms);
+  /// Returns the losses that the report confirms. Their matches' totals are withdrawn.
+  std::vector<cluster::loss> take(const wire::report& report, millis now_ms);
   /// Adds up afresh. A total has no time, and is not shown, until every shard has been heard of.
-  wire::bulletin publish(std::size_t shards_in_map, millis now_ms);
+  wire::broadcast publish(std::size_t shards_in_map, millis now_ms);
+
+  /// From now on the match has these totals, whatever its shards report.
+  void set_final(match_id match, std::span<const std::uint64_t> by_sponsor, millis now_ms);
+  /// From now on the match has no totals, unless it has final ones.
+  void withdraw(match_id match, millis now_ms);
 
   [[nodiscard]] const monotonic_totals& totals() const { return totals_; }
 
  private:
   struct match_state {
     millis changed_ms = 0;
-    std::optional<std::uint64_t> digest;  // of its sum, unless a row has changed since that was made
+    std::optional<std::uint64_t> digest;  // of its row, unless that has changed since it was last listed
+    wire::row fixed;                      // what is published, unless its state is `counting`
   };
 
   void expect(std::size_t shard_count);
+  void fix(match_id match, wire::row row, millis now_ms);
+  match_state& mark_changed(match_id match, millis now_ms);
   wire::statement add_up(millis now_ms);
 
   std::vector<monotonic_totals> shards_;
+  loss_detector losses_;
   std::map<match_id, match_state> matches_;
   std::uint64_t statements_made_ = 0;
   monotonic_totals totals_;

@@ -14,8 +14,6 @@ constexpr millis takeover_stagger_ms = 150;
 /// most.
 constexpr millis max_back_off_ms = 3000;
 constexpr millis progress_period_ms = 300;
-/// Broadcasts may overtake each other by this much.
-constexpr millis reordering_ms = 2000;
 
 /// The number of replicas, for a node that is none.
 millis rank_of(const cluster::shard_entry& entry, node_id node) {
@@ -29,30 +27,27 @@ wire::statement statement_of(const summaries& partitions, millis as_of_ms, std::
   std::size_t index = 0;
   for (const auto& [match, summary] : partitions) {
     const bool closed = summary.buckets().empty();
-    if (!has_turn(index++, partitions.size(), statements_made) && closed) {
-      omit_row(statement, match, row_digest(match, summary.by_sponsor()));
-      continue;
-    }
-    wire::row& row = (*statement.mutable_matches())[match];
+    wire::row row;
     *row.mutable_by_sponsor() = summary.by_sponsor();
     row.set_as_of_ms(as_of_ms);
+    if (has_turn(index++, partitions.size(), statements_made) || !closed) {
+      (*statement.mutable_matches())[match] = std::move(row);
+    } else {
+      omit_row(statement, match, row_digest(match, row));
+    }
   }
   return statement;
 }
 
 }  // namespace
 
-totals_reporter::totals_reporter(replica_server& server, cluster::gossip& gossip)
-    : server_(server), clock_(server.context().clock), gossip_(gossip) {
+totals_reporter::totals_reporter(replica_server& server, const cluster::cluster_clock& time,
+                                 cluster::gossip& gossip)
+    : server_(server), clock_(server.context().clock), time_(time), gossip_(gossip) {
   server_.on_loss([this](shard_id shard) { shards_.erase(shard); });
   server_.on_reporter([this](shard_id shard, node_id other) { on_other_reporter(shard, other); });
   gossip_.on_bulletin(cluster::topic::ledger,
                       [this](node_id, std::string_view bytes) { on_broadcast(bytes); });
-}
-
-std::optional<totals> totals_reporter::totals_of(match_id match) const {
-  const auto now_ms = origins_.time_ms(clock_.now_ms());
-  return now_ms ? totals_.totals_of(match, *now_ms) : std::nullopt;
 }
 
 void totals_reporter::tick() {
@@ -101,18 +96,18 @@ void totals_reporter::on_other_reporter(shard_id shard, node_id other) {
 }
 
 void totals_reporter::on_broadcast(std::string_view bytes) {
-  wire::bulletin bulletin;
-  if (!bulletin.ParseFromArray(bytes.data(), static_cast<int>(bytes.size())) ||
-      !origins_.hear(bulletin.sent_ms(), clock_.now_ms())) {
+  wire::broadcast broadcast;
+  const std::optional<millis> now_ms = time_.now_ms();
+  if (!now_ms || !broadcast.ParseFromArray(bytes.data(), static_cast<int>(bytes.size()))) {
     return;
   }
-  totals_.take(bulletin.totals(), bulletin.sent_ms() + reordering_ms);
-  overdue_ = {bulletin.overdue_shards().begin(), bulletin.overdue_shards().end()};
+  totals_.take(broadcast.totals(), *now_ms);
+  overdue_ = {broadcast.overdue_shards().begin(), broadcast.overdue_shards().end()};
 }
 
 void totals_reporter::start_repair(shard_id shard, const cluster::shard_entry& entry) {
   shard_state& state = state_of(shard);
-  const auto as_of_ms = origins_.time_ms(clock_.now_ms());
+  const auto as_of_ms = time_.earliest_ms();
   const bool failed = std::exchange(state.outcome_due, true);
   const bool reporting = as_of_ms && !failed;
   state.failures += failed ? 1 : 0;

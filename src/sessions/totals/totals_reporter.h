@@ -2,8 +2,7 @@
 //
 // A shard's first replica repair rounds it once a second and reports the row. Each other replica steps in
 // when it has heard of no repair round by one before it, or when the origins say that the row is overdue.
-// Rows are dated by the origins' clock, as the last broadcast gave it, so an edge's wrong clock cannot make
-// them claim too much.
+// Rows are dated by a cluster time that has certainly passed, so they never claim too much.
 #pragma once
 
 #include <set>
@@ -12,16 +11,17 @@
 #include "model/types.h"
 #include "sessions/replica/repair_round.h"
 #include "sessions/replica/replica_server.h"
-#include "sessions/totals/cluster_clock.h"
+
 #include "sessions/totals/monotonic_totals.h"
 
 namespace touchline::sessions {
 
 class totals_reporter {
  public:
-  totals_reporter(replica_server& server, cluster::gossip& gossip);
+  totals_reporter(replica_server& server, const cluster::cluster_clock& time, cluster::gossip& gossip);
 
-  [[nodiscard]] std::optional<totals> totals_of(match_id match) const;
+  /// The whole network's, as the origins have broadcast them.
+  [[nodiscard]] const monotonic_totals& totals() const { return totals_; }
 
   /// Call it several times a second.
   void tick();
@@ -45,6 +45,7 @@ class totals_reporter {
 
   replica_server& server_;
   util::scheduler& clock_;
+  const cluster::cluster_clock& time_;
   cluster::gossip& gossip_;
   std::map<shard_id, shard_state> shards_;
   millis repairs_due_ms_ = 0;
@@ -52,7 +53,6 @@ class totals_reporter {
   bool report_due_ = false;
 
   monotonic_totals totals_;
-  cluster_clock origins_;
   std::set<shard_id> overdue_;
 };
 

@@ -1,0 +1,31 @@
+// A match's impressions, as operators and auditors read them: totals, one session's runs, and every
+// session's.
+#pragma once
+
+#include <optional>
+#include <string>
+
+#include "http/http_server.h"
+#include "model/match.pb.h"
+#include "sessions/session_store.h"
+
+namespace touchline::admin {
+
+struct impression_query {
+  enum class subject : std::uint8_t { by_sponsor, by_stretch, one_session, all_sessions };
+
+  subject wants = subject::by_sponsor;
+  session_id session;
+  std::uint64_t cursor = 0;
+  /// The operator takes what is left of a match that has lost impressions.
+  bool partial = false;
+};
+
+/// `resource` is what follows `impressions/` in the path. Answers 400 itself if it returns nothing.
+std::optional<impression_query> read_impression_query(const http::request& request, std::string_view resource,
+                                                      const http::response_handle& reply);
+
+void serve_impressions(sessions::accounts& accounts, const model::match_info& match,
+                       const impression_query& query, const http::response_handle& reply);
+
+}  // namespace touchline::admin

@@ -1,0 +1,36 @@
+#include "sessions/totals/accounts_reader.h"
+
+#include <algorithm>
+
+#include "sessions/totals/interval_survey.h"
+#include "sessions/totals/loss_detector.h"
+#include "sessions/totals/session_export.h"
+
+namespace touchline::sessions {
+
+std::optional<totals> accounts_reader::totals_of(match_id match) const {
+  const std::optional<millis> now_ms = time_.earliest_ms();
+  std::optional<totals> found = now_ms ? counted_.totals_of(match, *now_ms) : std::nullopt;
+  return found && (found->is_final || lost(match, std::nullopt) == 0) ? found : std::nullopt;
+}
+
+std::uint64_t accounts_reader::lost(match_id match, std::optional<shard_id> shard) const {
+  return impressions_lost(view_.map().losses(), match, shard);
+}
+
+void accounts_reader::runs_of(match_id match, session_id session,
+                              std::function<void(std::optional<std::vector<impression_run>>)> done) {
+  session_client(quorum_).runs_of(match, session, std::move(done));
+}
+
+void accounts_reader::stretches_of(match_id match, std::function<void(std::optional<stretch_table>)> done) {
+  // Before the first map, shard 0 is asked in vain, which is the right answer.
+  survey_stretches(quorum_, std::max(1, view_.map().shards_size()), match, std::move(done));
+}
+
+void accounts_reader::export_page(match_id match, std::uint64_t cursor,
+                                  std::function<void(std::optional<session_page>)> done) {
+  read_export_page(quorum_, view_.map().shards_size(), match, cursor, std::move(done));
+}
+
+}  // namespace touchline::sessions

@@ -1,0 +1,30 @@
+// What operators read of the impressions. It works alike at an edge and at an origin.
+#pragma once
+
+#include "sessions/client/session_client.h"
+#include "sessions/session_context.h"
+#include "sessions/totals/monotonic_totals.h"
+
+namespace touchline::sessions {
+
+class accounts_reader final : public accounts {
+ public:
+  accounts_reader(const session_context& context, quorum_client& quorum, const monotonic_totals& counted)
+      : view_(context.view), time_(context.time), quorum_(quorum), counted_(counted) {}
+
+  [[nodiscard]] std::optional<totals> totals_of(match_id match) const override;
+  [[nodiscard]] std::uint64_t lost(match_id match, std::optional<shard_id> shard) const override;
+  void runs_of(match_id match, session_id session,
+               std::function<void(std::optional<std::vector<impression_run>>)> done) override;
+  void stretches_of(match_id match, std::function<void(std::optional<stretch_table>)> done) override;
+  void export_page(match_id match, std::uint64_t cursor,
+                   std::function<void(std::optional<session_page>)> done) override;
+
+ private:
+  const cluster::map_view& view_;
+  const cluster::cluster_clock& time_;
+  quorum_client& quorum_;
+  const monotonic_totals& counted_;
+};
+
+}  // namespace touchline::sessions

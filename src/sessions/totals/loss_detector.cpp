@@ -1,0 +1,66 @@
+#include "sessions/totals/loss_detector.h"
+
+#include <algorithm>
+
+#include "sessions/model/quorum.h"
+
+namespace touchline::sessions {
+namespace {
+
+/// A repair round ends within the flush window, so rounds that begin this far apart do not overlap.
+constexpr millis confirm_after_ms = 2 * flush_window_ms;
+
+/// Nothing if the statement leaves the match's row out.
+std::optional<std::uint64_t> stated_total(const wire::statement& statement, match_id match) {
+  if (const auto row = statement.matches().find(match); row != statement.matches().end()) {
+    return total_of(row->second.by_sponsor());
+  }
+  return match >= statement.omitted_below() ? std::optional(0) : std::nullopt;
+}
+
+}  // namespace
+
+std::vector<cluster::loss> loss_detector::check(shard_id shard, const monotonic_totals& held,
+                                                const wire::statement& statement) {
+  std::vector<cluster::loss> losses;
+  for (const auto& [match, row] : held.rows()) {
+    const std::optional<std::uint64_t> stated = stated_total(statement, match);
+    if (!stated || statement.as_of_ms() <= row.as_of_ms) {
+      continue;
+    }
+    if (*stated >= total_of(row.by_sponsor)) {
+      short_since_ms_.erase({shard, match});
+      continue;
+    }
+    const auto since = short_since_ms_.try_emplace({shard, match}, statement.as_of_ms()).first;
+    if (statement.as_of_ms() - since->second >= confirm_after_ms) {
+      short_since_ms_.erase(since);
+      cluster::loss& loss = losses.emplace_back();
+      loss.set_shard(shard);
+      loss.set_match(match);
+      loss.set_impressions(total_of(row.by_sponsor) - *stated);
+    }
+  }
+  return losses;
+}
+
+bool record_loss(loss_list& losses, const cluster::loss& loss) {
+  if (impressions_lost(losses, loss.match(), loss.shard()) >= loss.impressions()) {
+    return false;
+  }
+  const auto known = std::ranges::find_if(losses, [&](const cluster::loss& each) {
+    return each.shard() == loss.shard() && each.match() == loss.match();
+  });
+  *(known == losses.end() ? losses.Add() : &*known) = loss;
+  return true;
+}
+
+std::uint64_t impressions_lost(const loss_list& losses, match_id match, std::optional<shard_id> shard) {
+  std::uint64_t lost = 0;
+  for (const cluster::loss& each : losses) {
+    lost += each.match() == match && shard.value_or(each.shard()) == each.shard() ? each.impressions() : 0;
+  }
+  return lost;
+}
+
+}  // namespace touchline::sessions

@@ -1,0 +1,34 @@
+// Notices when a shard has lost impressions that a majority of its replicas had flushed, which takes the loss
+// of more disks than the fault model allows.
+//
+// A shard's rows count only what a majority has flushed, so a later row never counts less. Rows can overtake
+// each other, so a loss is declared only when they have stayed short for some time.
+#pragma once
+
+#include <map>
+#include <vector>
+
+#include "cluster/map.pb.h"
+#include "sessions/totals/monotonic_totals.h"
+
+namespace touchline::sessions {
+
+class loss_detector {
+ public:
+  /// Compares a statement with what is `held` of its shard, and returns the losses that it confirms.
+  std::vector<cluster::loss> check(shard_id shard, const monotonic_totals& held,
+                                   const wire::statement& statement);
+
+ private:
+  std::map<std::pair<shard_id, match_id>, millis> short_since_ms_;
+};
+
+using loss_list = google::protobuf::RepeatedPtrField<cluster::loss>;
+
+/// False if the list already says as much.
+bool record_loss(loss_list& losses, const cluster::loss& loss);
+
+/// At least this many of the match's impressions have been lost, in the one shard or in all.
+std::uint64_t impressions_lost(const loss_list& losses, match_id match, std::optional<shard_id> shard);
+
+}  // namespace touchline::sessions

@@ -1,0 +1,134 @@
+// Requests that run late on real processes, and the bill that they must not change.
+#include <gmock/gmock.h>
+
+#include <csignal>
+#include <future>
+
+#include "cluster_processes/watched_match.h"
+#include "support/program.h"
+
+namespace touchline::testing {
+namespace {
+
+using ::testing::HasSubstr;
+using namespace std::chrono_literals;
+
+constexpr std::string_view totals_path = "/v1/matches/final/impressions";
+
+std::string numbered(std::string_view choice, const util::json& attempt) {
+  util::json body = util::json::parse(choice);
+  body.update({{"sender", "phone"}, {"attempt", attempt}});
+  return body.dump();
+}
+
+/// As a player does: a change that took too long is repeated.
+answer change(const watched_match& match, const std::string& edge, std::string_view body) {
+  answer got;
+  eventually([&] { return (got = match.ask(edge, "PUT", "/preferences", body)).status != 503; });
+  return got;
+}
+
+util::json totals_at(const watched_match& match, const std::string& node, const std::string& query = "") {
+  return match.cluster.operate(node, std::string(totals_path) + query).json();
+}
+
+TEST(late_writes, a_change_or_a_delete_that_lay_in_a_frozen_edge_is_dropped) {
+  watched_match match(3, 1);
+  match.cluster.signal("s0-m0", SIGSTOP);
+  EXPECT_EQ(http("PUT", match.url_at("s0-m0") + "/preferences", {}, usual_choice, {}, 300).status, 0);
+  // These two clients stay connected, as a proxy would.
+  auto put = std::async([&] { return match.ask("s0-m0", "PUT", "/preferences", usual_choice); });
+  auto leave = std::async([&] { return match.ask("s0-m0", "DELETE", ""); });
+  std::this_thread::sleep_for(1s);
+  EXPECT_EQ(change(match, "s1-m0", usual_choice).status, 200);
+  EXPECT_EQ(change(match, "s1-m0", other_choice).status, 200);
+  match.cluster.signal("s0-m0", SIGCONT);
+  EXPECT_EQ(put.get().status, 503);
+  EXPECT_EQ(leave.get().status, 503);
+  match.cluster.wait_until_healthy();
+  EXPECT_EQ(match.sponsor_at("s0-m0"), "kestrel");
+}
+
+TEST(late_writes, a_numbered_attempt_never_replaces_a_later_one) {
+  const watched_match match(3, 1);
+  EXPECT_EQ(match.ask("s1-m0", "PUT", "/preferences", numbered(other_choice, 2)).status, 200);
+  EXPECT_EQ(change(match, "s0-m0", numbered(usual_choice, 1)).status, 409);
+  EXPECT_EQ(match.sponsor_at("s2-m0"), "kestrel");
+  for (const util::json& malformed :
+       {util::json(-1), util::json("3"), util::json(1ULL << 32), util::json()}) {
+    EXPECT_EQ(change(match, "s0-m0", numbered(usual_choice, malformed)).status, 400) << malformed;
+  }
+}
+
+TEST(the_bill, is_stored_once_and_outlives_a_frozen_edges_receipt_and_every_disk) {
+  watched_match match({.sites = 3, .machines = 1, .capacity = 100, .steppable_clocks = true});
+  match.cluster.end_match("final");
+  ASSERT_EQ(match.ask("s0-m0", "GET", "/1.m4s?ack=" + match.receipt(1)).status, 200);
+  match.cluster.signal("s0-m0", SIGSTOP);
+  for (const std::string origin : {"origin0", "origin1", "origin2"}) {
+    match.cluster.step_clock(origin, 2 * 3'600'000);
+  }
+  util::json bill;
+  ASSERT_TRUE(eventually([&] { return (bill = totals_at(match, "origin0"))["final"] == true; })) << bill;
+  const auto expect_the_same_bill = [&] {
+    for (const std::string node : {"origin1", "s0-m0", "s1-m0"}) {
+      util::json shown;
+      EXPECT_TRUE(eventually([&] { return (shown = totals_at(match, node))["final"] == true; })) << shown;
+      EXPECT_EQ(shown["sponsors"], bill["sponsors"]) << node;
+    }
+  };
+  match.cluster.signal("s0-m0", SIGCONT);
+  std::this_thread::sleep_for(3s);
+  expect_the_same_bill();
+  EXPECT_EQ(match.acknowledge("s0-m0", 2), 410);
+
+  const std::vector<ctl::node_record> nodes = match.cluster.file().nodes;
+  for (const ctl::node_record& node : nodes) {
+    match.cluster.kill(node.name);
+    if (node.role == ctl::process_role::edge) {
+      std::filesystem::remove_all(node.data_dir);
+    }
+  }
+  for (const ctl::node_record& node : nodes) {
+    match.cluster.restart(node.name);
+  }
+  expect_the_same_bill();
+}
+
+TEST(the_bill, is_exported_by_session_and_says_so_when_every_copy_of_a_shard_is_lost) {
+  watched_match match(3, 1);
+  ASSERT_EQ(match.acknowledge("s0-m0", 1), 200);
+  ASSERT_EQ(match.total_at("origin0"), 2);
+  const auto impressions = [&](std::vector<std::string> words) {
+    words.insert(words.begin(), {"impressions", "final", "--cluster", match.cluster.dir()});
+    return run_program(words).output;
+  };
+  EXPECT_THAT(impressions({"--format", "bill"}),
+              ::testing::MatchesRegex(
+                  "sponsor,impressions,match,complete_as_of,final\r\naurora,2,final,.{19}Z,false\r\n"));
+  EXPECT_THAT(
+      impressions({"--by", "session"}),
+      ::testing::MatchesRegex("session,[a-z_,]+\r\n[0-9a-f]{32},0,1,aurora,2,final,.{19}Z,false\r\n"));
+
+  const std::array edges{"s0-m0", "s1-m0", "s2-m0"};
+  for (const std::string edge : edges) {
+    match.cluster.kill(edge);
+    std::filesystem::remove_all(match.data_of(edge));
+  }
+  for (const std::string edge : edges) {
+    match.cluster.restart(edge);
+  }
+  for (const std::string node : {"origin0", "s1-m0"}) {
+    EXPECT_TRUE(eventually([&] {
+      return totals_at(match, node).dump().find("At least 2") != std::string::npos;
+    })) << totals_at(match, node);
+  }
+  EXPECT_TRUE(
+      eventually([&] { return metric(match.cluster, "origin0", "touchline_impressions_lost") == 2; }));
+  EXPECT_TRUE(eventually([&] { return match.logged("origin0", "impressions were lost"); }));
+  EXPECT_EQ(totals_at(match, "origin0", "?partial=true")["lost_at_least"], 2);
+  EXPECT_THAT(impressions({"--partial"}), HasSubstr("at least 2 impressions were lost"));
+}
+
+}  // namespace
+}  // namespace touchline::testing

@@ -1,0 +1,114 @@
+// What operators read: final totals, losses, the export, and what a deleted match leaves behind.
+#include <set>
+
+#include "sessions/simulated_shard.h"
+#include "sessions/storage/disk_keys.h"
+
+namespace touchline::testing {
+namespace {
+
+class Accounts : public simulated_shard {
+ protected:
+  sessions::origin_sessions& origin(std::size_t index) { return *cluster[cluster.origins()[index]].origin; }
+  void restart(node_id node) {
+    cluster.kill(node);
+    cluster.start(node);
+  }
+  void wipe_every_replica() {
+    for (const node_id node : keepers) {
+      cluster.kill(node);
+      cluster[node].media.stored.clear();
+    }
+    for (const node_id node : keepers) {
+      cluster.start(node);
+    }
+  }
+};
+
+TEST_F(Accounts, FinalTotalsNeverChangeWhateverTheShardsComeToHold) {
+  ASSERT_TRUE(record(home, {5, 0, 0}));
+  ASSERT_EQ(totals(home), counts{1});
+  origin(0).set_final(match, counts{1});  // the other origin has yet to hear
+  world.run_for(1000);
+  ASSERT_TRUE(record(home, {6, 0, 0}));
+  for (const node_id node : {home, outsider(), cluster.origins()[0]}) {
+    EXPECT_EQ(totals(node), counts{1});
+    EXPECT_TRUE(cluster[node].accounts().totals_of(match)->is_final);
+  }
+  origin(1).set_final(match, counts{1});
+  wipe_every_replica();
+  world.run_for(40'000);
+  EXPECT_EQ(totals(home), counts{1});
+}
+
+TEST_F(Accounts, WhenEveryCopyOfAShardIsLostEveryNodeSaysSoForGoodAndOtherMatchesGoOn) {
+  ASSERT_TRUE(record(home, {5, 0, 0}));
+  ASSERT_EQ(totals(home), counts{1});
+  wipe_every_replica();
+  world.run_for(8000);
+  ASSERT_TRUE(record(home, {6, 0, 0}));
+  ASSERT_TRUE(record(home, {7, 0, 0}));  // the count is now higher than before, and still too low
+  for (const node_id node : cluster.origins()) {
+    restart(node);
+  }
+  world.run_for(40'000);
+  for (const node_id node : {home, outsider(), cluster.origins()[0]}) {
+    const sessions::accounts& accounts = cluster[node].accounts();
+    EXPECT_FALSE(accounts.totals_of(match).has_value());
+    EXPECT_EQ(accounts.lost(match, std::nullopt), 1);
+    EXPECT_EQ(accounts.lost(match, 1), 0);
+    EXPECT_TRUE(accounts.totals_of(match + 1).has_value());
+  }
+}
+
+TEST_F(Accounts, TheExportListsEverySessionOnceInSmallPagesWhileAReplicaIsDown) {
+  constexpr std::size_t session_count = 30'000;
+  std::set<session_id> unlisted;
+  for (std::size_t index = 0; index < session_count; ++index) {
+    const session_id session{static_cast<shard_id>(index % 100 == 0 ? 5 : index % 2), 0, world.random()};
+    unlisted.insert(session);
+    const sessions::lease_id lease = at(home).attach({.session = session, .match = match}, true);
+    at(home).acknowledge(lease, {3, 1, 0});
+    at(home).acknowledge(lease, {4, 1, 9});
+    at(home).detach(lease);
+  }
+  ASSERT_EQ(totals(home), (counts{0, 2 * session_count}));
+  cluster.kill(home);
+  for (std::optional<std::uint64_t> cursor = 0; cursor;) {
+    const auto page = await<std::optional<sessions::session_page>>(
+        [&](const auto& done) { origin(0).impressions().export_page(match, *cursor, done); });
+    ASSERT_LT(page.value().sessions.size(), 6000);
+    for (const sessions::session_runs& each : page->sessions) {
+      ASSERT_EQ(unlisted.erase(each.session), 1);
+      ASSERT_EQ(each.runs.size(), 1);
+      ASSERT_EQ(std::tuple(each.runs[0].first, each.runs[0].last, each.runs[0].sponsor),
+                std::tuple(3U, 4U, 1));
+    }
+    cursor = page->next;
+  }
+  EXPECT_TRUE(unlisted.empty());
+}
+
+TEST_F(Accounts, ADeletedMatchLeavesEveryDiskEvenOneThatWasDownAndIsNoLoss) {
+  const session_claims other{.session = viewer.session, .match = match + 1};
+  ASSERT_TRUE(record(home, {5, 0, 0}));
+  at(home).record(other, {{5, 0, 0}}, [](outcome) {});
+  ASSERT_EQ(totals(home), counts{1});
+  cluster.kill(keepers[1]);
+  origin(0).erase(match);
+  world.run_for(8000);
+  cluster.start(keepers[1], true);
+  world.run_for(40'000);
+  for (const node_id node : keepers) {
+    for (const auto& [key, value] : cluster[node].media.stored) {
+      if (key.front() != sessions::disk_keys::entry) {
+        EXPECT_NE(sessions::disk_keys::partition_of(key), sessions::partition_id(0, match)) << node;
+      }
+    }
+  }
+  EXPECT_EQ(cluster.map().losses_size(), 0);
+  EXPECT_EQ(at(home).impressions().totals_of(other.match).value().by_sponsor, counts{1});
+}
+
+}  // namespace
+}  // namespace touchline::testing
