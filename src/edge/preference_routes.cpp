@@ -59,7 +59,8 @@ void put_preferences(const edge_context& edge, const session_request& request) {
     return;
   }
   sessions::change_request change{.choice = parsed.choice,
-                                  .arrived_ms = edge.clock.now_ms() - request.reply.age_ms()};
+                                  .arrived_ms = request.reply.arrived_ms(),
+                                  .client_gone = [reply = request.reply] { return reply.client_gone(); }};
   if (!read_attempt(util::parse_json(request.http.body).value_or(util::json::object()), change.attempt)) {
     request.reply.problem(
         400, R"(To number an attempt, give both "sender", text of 1 to 64 bytes, and "attempt", )"
