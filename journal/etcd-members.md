@@ -55,3 +55,37 @@ A new cluster and a wiped member both have an empty disk. A file beside the data
 `LosesNothingWhenEverythingRestartsAtOnce` and `AWipedEtcdMemberDoesNotVote` both failed on their first run: every member waited for the others for good.
 A stopped member was recognised by the word "refused" in an error, and over TLS the error read "Broken pipe". The check now reads `ECONNREFUSED` from a plain
 connection. In the same change, liveness moved to the peer port, because a member that has not yet had a quorum does not answer clients. Both tests then passed unchanged.
+
+## The rolled-back member, again
+
+The case that remained was tried, and is worse than a lost write. With C behind and A rolled back, A and C elect a leader; B returns with the
+only good log, finds a quorum, and deletes it. Edges then serve two different segments under one number. A relative: two replaced machines have no
+`.enrolled` file, so they found an empty etcd, and the survivor deletes its log in the same way.
+
+A and C cannot tell, from their logs, a rollback from a power cut that stopped all three at once. So either they wait for B, or something outside
+the log must speak for the disk.
+
+| Option | Outcome |
+|---|---|
+| Always wait for all three | Safe, but two crashed processes would then need the third machine as well. |
+| A high-water mark outside the data folder | Needs a process beside etcd to keep it current, and a restored machine rolls it back too. |
+| **A fingerprint that no copy keeps** (boot id, and a file's inode and change time), **and otherwise wait for all three and compare logs** | Chosen. A crash costs nothing more. A reboot without a quorum needs every member, or the operator's word. |
+
+When all three are present, starting all three is still wrong: the two older logs can elect one of themselves. Only the two newest start, and
+the third rejoins. Comparing means reading etcd's log, which is three protobuf messages and 60 lines.
+
+Two failed runs changed the design:
+
+- The sole survivor was first started with `--force-new-cluster`, and lost a segment that it held. That option drops entries past the commit index
+  *on disk*, and etcd does not flush a change of the commit index alone. Now an empty member comes back under its old id and votes for the survivor,
+  which commits its whole log and never runs as a single copy.
+- A log from before a new founding was not recognised as foreign. etcd derives its cluster id from the token and the peers' URLs, which were the
+  same, and the new log had already passed the old one's index. The founders now agree on a random number for the token.
+
+Going on from a sole survivor is not automatic. It may have been behind, and nothing that is left can show whether it was.
+
+## A full etcd
+
+Reads go on working, so the origins stayed current and healthy while every write failed. They now read one member's status every second. Clearing
+the alarm proves nothing, since the next write may raise it again, so health returns only after a write. Compaction moved from the origins into
+the members' own settings: it then cannot touch an etcd that is not ours, and goes on while the origins are down.

@@ -65,7 +65,7 @@ action declare(CLI::App& app) {
       ->check(CLI::Range(1, 100000));
   app.footer(R"(Examples:
   touchline restart --cluster /tmp/touchline
-  touchline restart --cluster /etc/touchline --with 'ssh {host} systemctl restart touchline@{name}')");
+  touchline restart --cluster /etc/touchline --with 'ssh {host} sudo systemctl restart touchline')");
   return [options] { return run(*options); };
 }
 

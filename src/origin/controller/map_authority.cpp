@@ -103,12 +103,12 @@ class map_authority::state {
       reply.problem(400, "`after` must be the `epoch` that GET /v1/cluster gave.");
       return;
     }
-    const millis arrived_ms = node_.loop.now_ms() - reply.age_ms();
+    const millis arrived_ms = reply.arrived_ms();
     controller_.submit({.change = std::move(change),
                         .follows = follows,
                         .still_wanted =
                             [this, reply, follows, arrived_ms] {
-                              return reply.open() && !reply.drop_if_abandoned() &&
+                              return reply.open() && !reply.client_gone() &&
                                      (follows || node_.loop.now_ms() - arrived_ms <= max_unordered_wait_ms);
                             },
                         .done =
