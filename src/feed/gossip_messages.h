@@ -26,7 +26,7 @@ class gossip_outbox {
 /// Numbers this node's own notes.
 class gossip_writer {
  public:
-  gossip_writer(const util::scheduler& clock, node_id self) : self_(self), serial_(clock.wall_ms()) {}
+  gossip_writer(const util::scheduler& clock, node_id self) : self_(self), serial_(clock.now_ms()) {}
 
   wire::note write(cluster::topic about, std::string bytes);
 

@@ -10,9 +10,9 @@ constexpr millis roll_span_ms = 2000;
 }  // namespace
 
 void last_seen_table::heard(node_id node, millis age_ms) {
-  const millis at_ms = clock_.now_ms() - age_ms;
-  millis& last = last_ms_.try_emplace(node, at_ms).first->second;
-  last = std::max(last, at_ms);
+  const sighting now{.at_ms = clock_.now_ms() - age_ms, .running_ms = clock_.running_ms() - age_ms};
+  sighting& last = last_.try_emplace(node, now).first->second;
+  last = {.at_ms = std::max(last.at_ms, now.at_ms), .running_ms = std::max(last.running_ms, now.running_ms)};
 }
 
 void last_seen_table::merge(const wire::roll_call& roll) {
@@ -22,22 +22,22 @@ void last_seen_table::merge(const wire::roll_call& roll) {
 }
 
 std::optional<millis> last_seen_table::last_ms(node_id node) const {
-  const auto found = last_ms_.find(node);
-  return found == last_ms_.end() ? std::nullopt : std::optional(found->second);
+  const auto found = last_.find(node);
+  return found == last_.end() ? std::nullopt : std::optional(found->second.at_ms);
 }
 
 bool last_seen_table::within(node_id node, millis span_ms) const {
-  const std::optional<millis> last = last_ms(node);
-  return last && clock_.now_ms() - *last <= span_ms;
+  const auto found = last_.find(node);
+  return found != last_.end() && clock_.running_ms() - found->second.running_ms <= span_ms;
 }
 
 wire::roll_call last_seen_table::roll() const {
   const millis now_ms = clock_.now_ms();
   wire::roll_call roll;
-  for (const auto& [node, at_ms] : last_ms_) {
-    if (now_ms - at_ms <= roll_span_ms) {
+  for (const auto& [node, last] : last_) {
+    if (now_ms - last.at_ms <= roll_span_ms) {
       roll.add_nodes(node);
-      roll.add_ages_ms(now_ms - at_ms);
+      roll.add_ages_ms(now_ms - last.at_ms);
     }
   }
   return roll;

@@ -17,14 +17,21 @@ class last_seen_table {
   void heard(node_id node, millis age_ms = 0);
   void merge(const wire::roll_call& roll);
 
+  /// By the monotonic clock.
   [[nodiscard]] std::optional<millis> last_ms(node_id node) const;
+  /// Time for which this node was stalled does not count.
   [[nodiscard]] bool within(node_id node, millis span_ms) const;
   /// Those heard of in the last two seconds.
   [[nodiscard]] wire::roll_call roll() const;
 
  private:
+  struct sighting {
+    millis at_ms = 0;
+    millis running_ms = 0;
+  };
+
   const util::scheduler& clock_;
-  absl::btree_map<node_id, millis> last_ms_;
+  absl::btree_map<node_id, sighting> last_;
 };
 
 }  // namespace touchline::feed

@@ -12,7 +12,8 @@ constexpr int damning_silence = 3;
 constexpr std::uint64_t rounds_a_probe = 5;
 /// Machines that start together take this long to reach each other.
 constexpr std::uint64_t rounds_to_start = 10;
-constexpr millis longest_punctual_round_ms = heartbeat_period_ms * 3 / 2;
+/// How much of a round this machine must have spent listening for it to count.
+constexpr millis min_listening_ms = heartbeat_period_ms * 3 / 4;
 /// Enough that two are left when two are lost, and few enough to keep connections to.
 constexpr std::size_t nearby_sites = 4;
 
@@ -67,9 +68,11 @@ void relay_selector::next_round() {
 }
 
 bool relay_selector::fit_to_judge() {
-  const millis now_ms = clock_.now_ms();
-  const bool punctual = now_ms - std::exchange(round_ms_, now_ms) <= longest_punctual_round_ms;
-  return punctual && (ever_answered_ || round_ > rounds_to_start);
+  if (clock_.running_ms() - round_ms_ < min_listening_ms) {
+    return false;
+  }
+  round_ms_ = clock_.running_ms();
+  return ever_answered_ || round_ > rounds_to_start;
 }
 
 bool relay_selector::passed_over(node_id mate) {

@@ -1,7 +1,7 @@
 // Which two machines of the site are its relays. Each machine decides alone: the first two, in an order that
 // all share, that answer it. Disagreement only costs a second copy of a segment.
 //
-// Silence is counted in pulses that went unanswered, and only while this machine itself keeps time. So one
+// Silence is counted in pulses that went unanswered, by the clock that leaves out stalls. So one
 // that was frozen blames nobody when it wakes, and machines that share a starved host do not all turn to the
 // origins.
 #pragma once
@@ -54,7 +54,7 @@ class relay_selector {
   std::vector<node_id> relays_;
   std::vector<node_id> probes_;
   std::uint64_t round_ = 0;
-  millis round_ms_ = 0;
+  millis round_ms_ = 0;  // of the last round that counted, by the running clock
   bool ever_answered_ = false;
 };
 
