@@ -16,7 +16,7 @@ class persistent_member final : public feed_subscriber {
  public:
   explicit persistent_member(const cluster::node_context& node)
       : feed_subscriber(node.loop, node.peers, node.view, node.time, util::random_u64()), node_(node) {
-    if (const std::optional<wire::update> saved = load_feed(file_, node.settings.owner.cluster_id)) {
+    if (const std::optional<wire::update> saved = load_feed(file_, node.settings.owner)) {
       restore(*saved);
     }
     saved_ = version();
@@ -49,8 +49,8 @@ class persistent_member final : public feed_subscriber {
     saving_ = true;
     auto written = std::make_shared<bool>(false);
     disk_.run(
-        [written, state = std::move(state), file = file_, cluster_id = node_.settings.owner.cluster_id] {
-          *written = save_feed(file, cluster_id, state);
+        [written, state = std::move(state), file = file_, owner = node_.settings.owner] {
+          *written = save_feed(file, owner, state);
         },
         [this, written, attempted = version()] {
           saving_ = false;

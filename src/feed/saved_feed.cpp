@@ -13,8 +13,9 @@ namespace {
 constexpr std::string_view format_line = "touchline feed 1\n";
 constexpr std::size_t checksum_bytes = 32;
 
-std::string header_for(const std::string& cluster_id, const std::string& body) {
-  return std::string(format_line) + util::sha256(cluster_id + body);
+std::string header_for(const cluster::data_owner& owner, const std::string& body) {
+  const std::string store = owner.store == cluster::unnamed_store ? "" : cluster::store_text(owner.store);
+  return std::string(format_line) + util::sha256(owner.cluster_id + store + body);
 }
 
 void complain(std::string_view event, std::string_view cause) {
@@ -24,27 +25,27 @@ void complain(std::string_view event, std::string_view cause) {
 
 }  // namespace
 
-std::optional<wire::update> load_feed(const std::filesystem::path& file, const std::string& cluster_id) {
+std::optional<wire::update> load_feed(const std::filesystem::path& file, const cluster::data_owner& owner) {
   try {
     if (!std::filesystem::exists(file)) {
       return std::nullopt;
     }
     const std::string bytes = util::read_file(file);
     const std::string body = bytes.substr(std::min(bytes.size(), format_line.size() + checksum_bytes));
-    if (wire::update state; bytes.starts_with(header_for(cluster_id, body)) && state.ParseFromString(body)) {
+    if (wire::update state; bytes.starts_with(header_for(owner, body)) && state.ParseFromString(body)) {
       return state;
     }
-    complain("the saved map is passed over", "it is damaged, or from another cluster or version");
+    complain("the saved map is passed over", "it is damaged, or from another cluster, store or version");
   } catch (const std::system_error& failure) {
     complain("the saved map is passed over", failure.what());
   }
   return std::nullopt;
 }
 
-bool save_feed(const std::filesystem::path& file, const std::string& cluster_id, const wire::update& state) {
+bool save_feed(const std::filesystem::path& file, const cluster::data_owner& owner, const wire::update& state) {
   try {
     const std::string body = state.SerializeAsString();
-    util::write_file(file, header_for(cluster_id, body) + body);
+    util::write_file(file, header_for(owner, body) + body);
     return true;
   } catch (const std::system_error& failure) {
     complain("the map could not be saved", failure.what());
