@@ -24,12 +24,59 @@ groups:
         annotations:
           summary: "{{ $value }} of 3 origins are current. Video stops when two are lost."
 
+      - alert: TouchlineOriginUnhealthy
+        expr: touchline_origin_healthy == 0
+        for: 30s
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.node }} is unhealthy. Its /healthz gives the cause."
+
+      - alert: TouchlineClockWrong
+        expr: abs(touchline_clock_error_seconds) > 2
+        for: 30s
+        labels: { severity: warning }
+        annotations:
+          summary: "The clock of {{ $labels.node }} is {{ $value | humanizeDuration }} from cluster time. Check NTP."
+
+      - alert: TouchlineFeedStopped
+        expr: max(touchline_feed_current) == 0
+        for: 10s
+        labels: { severity: critical }
+        annotations:
+          summary: "No edge has the feed. Check the origins, and the disks of their etcd members."
+
       - alert: TouchlineFeedLost
-        expr: touchline_feed_current == 0
+        expr: touchline_feed_current == 0 unless touchline_feed_cut_off == 0
         for: 20s
         labels: { severity: warning }
         annotations:
           summary: "{{ $labels.node }} runs but lacks the feed. Check its links to its site and the origins."
+
+      - alert: TouchlineVideoStalled
+        expr: max(touchline_matches{state="stalled"}) > 0
+        labels: { severity: critical }
+        annotations:
+          summary: "A live match has had no segment for 10 s. Check its encoder, or end the match."
+
+      - alert: TouchlineMatchWithoutVideo
+        expr: max(touchline_matches{state="waiting"}) > 0
+        for: 2m
+        labels: { severity: warning }
+        annotations:
+          summary: "A match is open and has had no segment yet. If its encoder runs, read the origins' logs."
+
+      - alert: TouchlineEncoderLagging
+        expr: max(touchline_matches{state="lagging"}) > 0
+        for: 30s
+        labels: { severity: warning }
+        annotations:
+          summary: "An encoder's segments arrive over 1 s later than they did. 'touchline status' names the match."
+
+      - alert: TouchlineDiscontinuities
+        expr: sum by (cause) (increase(touchline_discontinuities_total[5m])) > 0
+        labels: { severity: warning }
+        annotations:
+          summary: "The video has a discontinuity ({{ $labels.cause }}). Check the encoder and its link."
 
       - alert: TouchlineSegmentsLate
         expr: >
@@ -61,12 +108,19 @@ groups:
         annotations:
           summary: "The audience would not fit without the largest site. Add machines."
 
+      # The median, so that one origin which has just started, or is cut off, decides nothing.
       - alert: TouchlineTotalsStale
-        expr: min(touchline_impressions_lag_seconds{role="origin"}) > 20
+        expr: quantile(0.5, touchline_impressions_lag_seconds{role="origin"}) > 20
         for: 20s
         labels: { severity: warning }
         annotations:
           summary: "Impression totals are {{ $value | humanizeDuration }} old. A shard lacks most of its keepers."
+
+      - alert: TouchlineImpressionsLost
+        expr: max(touchline_impressions_lost) > 0
+        labels: { severity: critical }
+        annotations:
+          summary: "Every copy of a shard is gone, and at least {{ $value }} impressions. 'touchline status' names the match."
 
       - alert: TouchlineDiskFailing
         expr: >
@@ -76,8 +130,14 @@ groups:
         annotations:
           summary: "The disk of {{ $labels.node }} is full, slow or broken, so it confirms nothing."
 
+      # A backup encoder gets 409 for as long as it stands by. A series is new at its first refusal.
       - alert: TouchlinePublishingRefused
-        expr: sum by (route, status) (increase(touchline_publish_requests_total{status=~"4.."}[1m])) > 0
+        expr: >
+          sum by (route, status) (
+            increase(touchline_publish_requests_total{status=~"4.."}[1m]) > 0
+            or (touchline_publish_requests_total{status=~"4.."} > 0
+                unless touchline_publish_requests_total{status=~"4.."} offset 1m)
+          ) unless on (route, status) touchline_publish_requests_total{route="encoder", status="409"}
         labels: { severity: warning }
         annotations:
           summary: "Origins answer {{ $labels.status }} to {{ $labels.route }}. Their logs give the cause."

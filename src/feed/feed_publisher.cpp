@@ -54,6 +54,11 @@ class feed_publisher::state final : public update_source {
   void announce(cluster::topic about, std::string bytes) {
     bulletins_.put(writer_.write(about, std::move(bytes)));
   }
+  void report_to_origins(cluster::topic about, std::string bytes) {
+    wire::packet packet;
+    *packet.mutable_origin_report() = writer_.write(about, std::move(bytes));
+    send(peers_, other_origins(view_), packet);
+  }
   [[nodiscard]] std::optional<millis> last_heard_ms(node_id edge) const {
     return std::max(heard_here_.last_ms(edge), heard_elsewhere_.last_ms(edge));
   }
@@ -105,6 +110,8 @@ class feed_publisher::state final : public update_source {
     } else if (packet.has_heard()) {
       heard_elsewhere_.heard(from);
       heard_elsewhere_.merge(packet.heard());
+    } else if (packet.has_origin_report()) {
+      reports_.deliver(packet.origin_report());
     } else if (packet.has_clock_probe()) {
       clock_sync_.on_probe(from, packet.clock_probe());
     } else if (packet.has_clock_reading()) {
@@ -262,6 +269,10 @@ void feed_publisher::on_report(cluster::topic about, cluster::note_handler handl
 
 void feed_publisher::announce(cluster::topic about, std::string bytes) {
   state_->announce(about, std::move(bytes));
+}
+
+void feed_publisher::report_to_origins(cluster::topic about, std::string bytes) {
+  state_->report_to_origins(about, std::move(bytes));
 }
 
 std::optional<millis> feed_publisher::last_heard_ms(node_id edge) const {

@@ -21,6 +21,8 @@ class feed_publisher : public cluster::broadcaster {
 
   void on_report(cluster::topic about, cluster::note_handler handler) override;
   void announce(cluster::topic about, std::string bytes) override;
+  /// Reaches the other origins' on_report() handlers.
+  void report_to_origins(cluster::topic about, std::string bytes);
 
   /// When this edge was last heard of, by the monotonic clock. Nothing if it has not been since the start.
   [[nodiscard]] std::optional<millis> last_heard_ms(node_id edge) const;

@@ -15,7 +15,7 @@ struct status_options {
   std::string format = "table";
 };
 
-/// Adds "healthy" to each origin of the picture. True if all are.
+/// Adds "healthy" to each origin of the snapshot, and its latest problem. True if all are healthy.
 bool probe_origins(const ctl::cluster_file& cluster, json& status) {
   bool all_healthy = true;
   for (json& origin : status.at("origins")) {
@@ -23,25 +23,53 @@ bool probe_origins(const ctl::cluster_file& cluster, json& status) {
         http::fetch(origin.value("url", ""), {.target = "/healthz", .timeout_ms = 1500},
                     ctl::client_options_for(cluster));
     origin["healthy"] = health.status == 200;
+    if (const json body = util::parse_json(health.body).value_or(nullptr); body.contains("detail")) {
+      origin["problem"] = body["detail"];
+    }
     all_healthy = all_healthy && health.status == 200;
   }
   return all_healthy;
 }
 
-void print_details(const json& status) {
-  fmt::print("\n");
-  for (const json& site : status.at("sites")) {
-    if (!site.at("silent").empty() && site.at("state") != "down") {
-      fmt::print("silent: {}\n", fmt::join(site.at("silent").get<std::vector<std::string>>(), " "));
+void print_machines(const json& site) {
+  for (const char* list : {"silent", "drained"}) {
+    if (!site.at(list).empty() && site.at("state") != "down") {
+      fmt::print("{}: {}\n", list, fmt::join(site.at(list).get<std::vector<std::string>>(), " "));
     }
   }
-  for (const json& origin : status.at("origins")) {
-    fmt::print("{}: {}\n", origin.value("name", ""),
-               origin.value("healthy", false) ? "healthy" : "NOT HEALTHY");
+}
+
+void print_origin(const json& origin) {
+  if (origin.value("healthy", false)) {
+    fmt::print("{}: healthy\n", origin.value("name", ""));
+  } else {
+    fmt::print("{}: NOT HEALTHY. {}\n", origin.value("name", ""), origin.value("problem", "It does not answer."));
   }
-  for (const json& match : status.at("matches")) {
-    fmt::print("match {}: {} segments, {}\n", match.at("name").dump(), match.value("segments", 0),
-               match.value("ended", false) ? "ended" : "live");
+}
+
+void print_match(const json& match) {
+  const std::string state = match.at("state");
+  fmt::print("match {}: {} segments, {}", match.at("name").dump(), match.value("segments", 0), state);
+  if (state == "stalled") {
+    fmt::print(" for {} s", match.value("newest_age_ms", millis{0}) / 1000);
+  }
+  if (match.contains("lag_ms")) {
+    fmt::print(", encoder lag {} ms", match.value("lag_ms", millis{0}));
+  }
+  if (const int discontinuities = match.value("discontinuities", 0); discontinuities > 0) {
+    fmt::print(", discontinuities: {}", discontinuities);
+  }
+  fmt::print("{}\n", state == "lagging" ? ". If the picture's delay has changed, PUT /v1/matches/{match}/delay" : "");
+}
+
+void print_details(const json& status) {
+  fmt::print("\n");
+  std::ranges::for_each(status.at("sites"), print_machines);
+  std::ranges::for_each(status.at("origins"), print_origin);
+  std::ranges::for_each(status.at("matches"), print_match);
+  for (const json& loss : status.at("lost")) {
+    fmt::print("LOST: at least {} impressions of match {}, with shard {}\n", loss.at("impressions").dump(),
+               loss.at("match").dump(), loss.at("shard").dump());
   }
 }
 
@@ -58,14 +86,15 @@ int run(const status_options& options) {
     print_details(status);
   }
   const json& state = status.at("network").at("state");
-  return origins_healthy && state != "down" && state != "degraded" ? 0 : 1;
+  return origins_healthy && status.at("lost").empty() && state != "down" && state != "degraded" ? 0 : 1;
 }
 
 action declare(CLI::App& app) {
   auto options = std::make_shared<status_options>();
   add_cluster_option(app, options->cluster);
   app.add_option("--format", options->format, "(table)")->check(CLI::IsMember({"table", "json", "csv"}));
-  app.footer(R"(The exit status is 1 if a node is down or lacks the feed, and 2 if none answers.
+  app.footer(R"(The exit status is 1 if a node is down, unhealthy or cut off, if a match's video has stalled or lags,
+or if impressions have been lost. It is 2 if no node answers.
 
 Examples:
   touchline status --cluster /tmp/touchline

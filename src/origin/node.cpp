@@ -1,9 +1,10 @@
 #include "origin/node.h"
 
+#include "admin/origin_status.h"
 #include "admin/routes.h"
-#include "admin/status.h"
 #include "feed/feed_publisher.h"
 #include "origin/controller/map_authority.h"
+#include "origin/encoder/status.h"
 #include "origin/etcd/etcd_store.h"
 #include "origin/ingest/publishing.h"
 #include "origin/ingest/requests.h"
@@ -41,7 +42,7 @@ class node {
         ledger_(sessions::make_origin_sessions(context, shipper_)),
         finalizer_(context.loop, publishing_.feed(), publishing_.requests(), *ledger_),
         loads_(context.loop, context.view, shipper_),
-        status_(context.loop, context.view, shipper_, [this] { return match_figures(); }),
+        status_(context.loop, context.time, context.view, shipper_, status_facts()),
         map_(context, etcd_, shipper_, [this](cluster::cluster_map& next) { return ledger_->revise(next); }),
         publishing_routes_(context.settings.secrets, publishing_.requests()),
         sign_in_(context),
@@ -97,10 +98,24 @@ class node {
     });
   }
 
+  admin::origin_facts status_facts() {
+    return {.problem = [this] { return problem(); },
+            .matches = [this] { return match_figures(); },
+            .last_heard_ms = [this](node_id edge) { return shipper_.last_heard_ms(edge); },
+            .report_to_origins =
+                [this](std::string bytes) { shipper_.report_to_origins(cluster::topic::status, std::move(bytes)); }};
+  }
+
   std::vector<admin::match_figures> match_figures() {
     std::vector<admin::match_figures> figures;
     for (const feed::match_head& head : publishing_.feed().heads()) {
-      figures.push_back({head.info.name(), head.next, head.info.ended_ms() != 0});
+      const encoder_status encoder = encoder_status_of(publishing_.feed().match(head.info.name())->video());
+      figures.push_back({.id = head.info.id(),
+                         .name = head.info.name(),
+                         .segments = head.next,
+                         .ended = head.info.ended_ms() != 0,
+                         .newest = publishing_.feed().find(head.info.id(), head.next - 1),
+                         .lag_ms = encoder.present ? std::optional(encoder.lag_ms) : std::nullopt});
     }
     return figures;
   }

@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include "admin/origin_status.h"
 #include "support/fake_world.h"
 #include "util/json.h"
 
@@ -29,7 +30,7 @@ struct wire : cluster::gossip, cluster::broadcaster {
   int announcements = 0;
 };
 
-/// Edge 0 in site a, edge 1 in site b, and origin 2.
+/// Edge 0 in site a, edge 1 in site b, and origins 2 and 3.
 cluster::cluster_map two_sites() {
   cluster::cluster_map map;
   for (const char* name : {"a", "b"}) {
@@ -38,18 +39,49 @@ cluster::cluster_map two_sites() {
   }
   map.mutable_nodes(0)->set_name("a-m0");
   map.add_nodes()->set_role(cluster::origin);
+  map.add_nodes()->set_role(cluster::origin);
   return map;
 }
 
 class Status : public ::testing::Test {
  protected:
-  [[nodiscard]] json picture() const { return json::parse(origin.picture()); }
+  Status() { time.set(world[2].wall_ms()); }
+
+  [[nodiscard]] json snapshot() const { return origin.snapshot(); }
+  /// Runs with edge 1 and origin 3 reporting as well.
+  void run_with_all(int seconds) {
+    for (; seconds > 0; --seconds) {
+      world.run_for(1000);
+      for (const auto& [node, report] : others) {
+        link.to_origin(node, report.SerializeAsString());
+      }
+    }
+  }
+  void change_state(node_id node, cluster::node_state state) {
+    cluster::cluster_map next = view.map();
+    next.set_epoch(next.epoch() + 1);
+    next.mutable_nodes(static_cast<int>(node))->set_state(state);
+    view.adopt(next);
+  }
+  static status_report with_room() {
+    status_report report;
+    report.set_capacity(100);
+    return report;
+  }
 
   testing::fake_world world{1};
   wire link;
   cluster::map_view view{2, two_sites()};
   edge_figures figures{.viewers = 70, .capacity = 100, .guests = {{1, 20}}, .current = true};
-  origin_status origin{world[2], view, link, [] { return std::vector<match_figures>{}; }};
+  std::map<node_id, status_report> others{{1, with_room()}, {3, {}}};
+  std::vector<match_figures> matches;
+  std::optional<millis> heard_elsewhere_ms;
+  cluster::cluster_clock time{world[2]};
+  origin_status origin{world[2], time, view, link,
+                       {.problem = [] { return ""; },
+                        .matches = [this] { return matches; },
+                        .last_heard_ms = [this](node_id) { return heard_elsewhere_ms; },
+                        .report_to_origins = [](const std::string&) {}}};
   edge_status edge{world[0], link, [this] { return figures; }};
 };
 
@@ -61,7 +93,7 @@ TEST_F(Status, ShowsLoadSpillAndWaitsOfTheLastFourSeconds) {
     edge.record_wait(viewer < 195 ? 9 : 280);
   }
   world.run_for(1000);
-  const json site = picture()["sites"][0];
+  const json site = snapshot()["sites"][0];
   EXPECT_EQ(site["state"], "full");
   EXPECT_EQ(site["viewers"], 70);
   EXPECT_EQ(site["guests"], json({{"b", 20}}));
@@ -69,11 +101,11 @@ TEST_F(Status, ShowsLoadSpillAndWaitsOfTheLastFourSeconds) {
   EXPECT_EQ(site["wait_p99_ms"], 300);
   EXPECT_EQ(site["segments_per_s"], 50);
   EXPECT_EQ(site["plain_share"], 0.25);
-  EXPECT_EQ(picture()["network"]["state"], "degraded");
+  EXPECT_EQ(snapshot()["network"]["state"], "degraded");
 
   world.run_for(4000);
-  EXPECT_EQ(picture()["sites"][0]["state"], "ok");
-  EXPECT_EQ(picture()["sites"][0]["wait_p99_ms"], nullptr);
+  EXPECT_EQ(snapshot()["sites"][0]["state"], "ok");
+  EXPECT_EQ(snapshot()["sites"][0]["wait_p99_ms"], nullptr);
   EXPECT_EQ(link.announcements, 0) << "nobody asked an edge";
 }
 
@@ -81,10 +113,86 @@ TEST_F(Status, ASilentMachinesFiguresAreDroppedNotRepeated) {
   world.run_for(1500);
   link.connected = false;
   world.run_for(3000);
-  const json site = picture()["sites"][0];
+  const json site = snapshot()["sites"][0];
   EXPECT_EQ(site["state"], "down");
   EXPECT_EQ(site["viewers"], 0);
   EXPECT_EQ(site["silent"], json::array({"a-m0"}));
+}
+
+TEST_F(Status, AFreshOriginDoesNotCallTheUnheardDown) {
+  world.run_for(2000);
+  EXPECT_FALSE(origin.ready());
+  EXPECT_EQ(snapshot()["sites"][1]["state"], "unknown");
+  EXPECT_EQ(snapshot()["origins"][1]["state"], "unknown");
+  run_with_all(1);
+  EXPECT_TRUE(origin.ready());
+  EXPECT_EQ(snapshot()["network"]["state"], "ok");
+}
+
+TEST_F(Status, AMachineThatAnotherOriginHearsIsNotDown) {
+  world.run_for(5000);
+  EXPECT_EQ(snapshot()["sites"][1]["state"], "down");
+  heard_elsewhere_ms = world[2].now_ms() - 1000;
+  EXPECT_EQ(snapshot()["sites"][1]["state"], "unknown");
+}
+
+TEST_F(Status, AnOriginsTroubleIsItsOwnAndTheNetworksButNoSites) {
+  figures.current = false;
+  others[3].set_problem("Its clock is wrong.");
+  run_with_all(5);
+  EXPECT_EQ(snapshot()["origins"][1]["problem"], "Its clock is wrong.");
+  EXPECT_EQ(snapshot()["network"]["state"], "degraded");
+  others.erase(3);
+  run_with_all(4);
+  EXPECT_EQ(snapshot()["origins"][1]["state"], "down");
+  EXPECT_EQ(snapshot()["network"]["state"], "degraded");
+  EXPECT_EQ(snapshot()["sites"][0]["state"], "ok");
+  figures.cut_off = true;
+  run_with_all(2);
+  EXPECT_EQ(snapshot()["sites"][0]["state"], "degraded");
+}
+
+TEST_F(Status, ADrainedSiteThatIsStoppedIsNoFault) {
+  change_state(0, cluster::draining);
+  link.connected = false;
+  run_with_all(5);
+  const json site = snapshot()["sites"][0];
+  EXPECT_EQ(site["state"], "draining");
+  EXPECT_EQ(site["drained"], json::array({"a-m0"}));
+  EXPECT_EQ(site["silent"], json::array());
+  EXPECT_EQ(snapshot()["network"]["state"], "ok");
+}
+
+TEST_F(Status, LostImpressionsAreListedByTheirMatchsName) {
+  matches = {{.id = 1, .name = "cup"}, {.id = 2, .name = "final"}};
+  cluster::cluster_map next = view.map();
+  next.set_epoch(1);
+  auto& loss = *next.add_losses();
+  loss.set_match(2);
+  loss.set_shard(5);
+  loss.set_impressions(70);
+  view.adopt(next);
+  EXPECT_EQ(snapshot()["lost"], json::parse(R"([{"match": "final", "shard": 5, "impressions": 70}])"));
+}
+
+TEST_F(Status, AMatchWaitsGoesLiveLagsStallsAndEnds) {
+  const auto states = [&] { return json{snapshot()["matches"][0]["state"], snapshot()["network"]["state"]}; };
+  match_figures& match = matches.emplace_back();
+  run_with_all(20);
+  EXPECT_EQ(states(), json::array({"waiting", "ok"}));
+  model::seal sealed;
+  sealed.set_sealed_ms(world[2].wall_ms());
+  match.newest = std::make_shared<model::seal>(sealed);
+  world[2].wall_offset_ms += 3'600'000;
+  run_with_all(9);
+  EXPECT_EQ(states(), json::array({"live", "ok"}));
+  match.lag_ms = 3200;
+  EXPECT_EQ(states(), json::array({"lagging", "degraded"}));
+  EXPECT_EQ(snapshot()["matches"][0]["lag_ms"], 3200);
+  run_with_all(2);
+  EXPECT_EQ(states(), json::array({"stalled", "degraded"}));
+  match.ended = true;
+  EXPECT_EQ(states(), json::array({"ended", "ok"}));
 }
 
 }  // namespace

@@ -37,6 +37,43 @@ TEST(Operating, EveryNodeShowsTheNetworkAndALostSite) {
   EXPECT_THAT(shown.output, HasSubstr("origin0: NOT HEALTHY"));
 }
 
+TEST(Operating, TroubleAtTheOriginsIsBlamedOnNoSite) {
+  running_cluster cluster(3, 1);
+  const auto status_without_blame = [&] {
+    util::json status = cluster.operate("origin0", "/v1/status").json();
+    for (const util::json& site : status["sites"]) {
+      EXPECT_NE(site["state"], "down") << status;
+    }
+    return status;
+  };
+  cluster.restart("origin0");
+  ASSERT_TRUE(eventually([&] { return status_without_blame()["network"]["state"] == "ok"; }));
+
+  for (const char* name : {"origin1", "etcd1", "origin2", "etcd2"}) {
+    cluster.kill(name);
+  }
+  ASSERT_TRUE(eventually([&] { return status_without_blame()["origins"][2]["state"] == "down"; }));
+  std::this_thread::sleep_for(std::chrono::seconds(3));  // until any earlier report has lapsed
+  EXPECT_TRUE(eventually([&] {
+    const util::json status = status_without_blame();
+    return status["network"]["state"] == "degraded" &&
+           std::ranges::all_of(status["sites"], [](const util::json& site) { return site["state"] == "ok"; });
+  }));
+}
+
+TEST(Operating, AStalledEncoderShowsInTheStatusAndTheMetrics) {
+  const running_cluster cluster(1, 1);
+  cluster.create_match("cup");
+  cluster.publish_segment("cup", 0, "video");
+  EXPECT_TRUE(eventually([&] {
+    return cluster.operate("origin0", "/metrics").body.find(R"(touchline_matches{state="stalled"} 1)") !=
+           std::string::npos;
+  }));
+  const outcome shown = run_program({"status", "--cluster", cluster.dir()});
+  EXPECT_EQ(shown.status, 1);
+  EXPECT_THAT(shown.output, HasSubstr("1 segments, stalled for"));
+}
+
 TEST(Operating, EveryMetricInTheAlertRulesExists) {
   const running_cluster cluster(1, 1);
   cluster.create_match("cup");

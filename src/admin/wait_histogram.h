@@ -15,7 +15,7 @@ namespace touchline::admin {
 constexpr auto wait_bounds_ms = std::to_array<millis>(
     {2, 5, 10, 15, 20, 30, 40, 50, 65, 80, 100, 125, 150, 200, 250, 300, 400, 600, 1000, 1500, 2000, 5000});
 
-struct wait_counts {
+struct wait_histogram {
   std::array<std::uint64_t, wait_bounds_ms.size()> buckets{};
 
   void record(millis wait_ms) {

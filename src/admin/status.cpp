@@ -1,28 +1,27 @@
+#include "admin/status.h"
+
 #include <deque>
 
-#include "admin/status.h"
 #include "admin/status.pb.h"
-#include "admin/status_waits.h"
+#include "admin/wait_histogram.h"
 
 namespace touchline::admin {
 namespace {
 
-constexpr millis report_period_ms = 1000;
 constexpr std::size_t window_reports = 4;  // two whole segments, so that rates do not pulse with the bursts
-constexpr std::size_t most_guest_sites = 8;
-constexpr millis picture_life_ms = 2500;
+constexpr std::size_t max_guest_sites = 8;
+constexpr millis snapshot_lifetime_ms = 2500;
 constexpr millis interest_ms = 10000;
-constexpr millis longest_hold_ms = 4000;
-constexpr std::size_t most_askers = 64;
+constexpr millis max_hold_ms = 4000;
 
 struct reading {
   millis at_ms = 0;
   edge_figures figures;
-  wait_counts waits;
+  wait_histogram waits;
 };
 
 struct held_request {
-  http::response_handle asker;
+  http::response_handle reply;
   millis since_ms = 0;
 };
 
@@ -31,6 +30,7 @@ status_report difference(const reading& before, const reading& now) {
   report.set_viewers(now.figures.viewers);
   report.set_capacity(now.figures.capacity);
   report.set_current(now.figures.current);
+  report.set_cut_off(now.figures.cut_off);
   report.set_feed_lag_ms(now.figures.feed_lag_ms);
   report.set_window_ms(static_cast<std::uint32_t>(now.at_ms - before.at_ms));
   report.set_segments(now.figures.segments_sent - before.figures.segments_sent);
@@ -45,7 +45,7 @@ status_report difference(const reading& before, const reading& now) {
   }
   std::vector<std::pair<site_id, std::uint32_t>> guests(now.figures.guests.begin(), now.figures.guests.end());
   std::ranges::sort(guests, std::greater{}, [](const auto& entry) { return entry.second; });
-  guests.resize(std::min(guests.size(), most_guest_sites));
+  guests.resize(std::min(guests.size(), max_guest_sites));
   report.mutable_guests()->insert(guests.begin(), guests.end());
   return report;
 }
@@ -59,44 +59,44 @@ struct edge_status::state {
       readings.pop_front();
     }
     status_report message = difference(readings.front(), readings.back());
-    message.set_picture_wanted(clock.now_ms() < wanted_until_ms);
-    notes.tell_origins(cluster::topic::status, message.SerializeAsString());
+    message.set_snapshot_wanted(clock.now_ms() < wanted_until_ms);
+    gossip.tell_origins(cluster::topic::status, message.SerializeAsString());
 
-    while (!held.empty() && clock.now_ms() - held.front().since_ms > longest_hold_ms) {
-      held.front().asker.problem(503, "This edge hears from no origin. Ask an origin or another edge.");
+    while (!held.empty() && clock.now_ms() - held.front().since_ms > max_hold_ms) {
+      held.front().reply.problem(503, "This edge hears from no origin. Ask an origin or another edge.");
       held.pop_front();
     }
   }
 
-  void take_picture(std::string_view bytes) {
+  void on_snapshot(std::string_view bytes) {
     if (clock.now_ms() >= wanted_until_ms) {
       return;
     }
-    picture = bytes;
-    fresh_until_ms = clock.now_ms() + picture_life_ms;
+    snapshot = bytes;
+    fresh_until_ms = clock.now_ms() + snapshot_lifetime_ms;
     for (const held_request& each : std::exchange(held, {})) {
-      each.asker.json(200, picture);
+      each.reply.json(200, snapshot);
     }
   }
 
   util::scheduler& clock;
-  cluster::gossip& notes;
+  cluster::gossip& gossip;
   std::function<edge_figures()> figures;
   util::timer reporting{clock};
-  wait_counts waits;
+  wait_histogram waits;
   std::deque<reading> readings;
-  std::string picture;
+  std::string snapshot;
   millis fresh_until_ms = 0;
   millis wanted_until_ms = 0;
   std::deque<held_request> held;
 };
 
-edge_status::edge_status(util::scheduler& clock, cluster::gossip& notes,
+edge_status::edge_status(util::scheduler& clock, cluster::gossip& gossip,
                          std::function<edge_figures()> figures)
-    : state_(new state{clock, notes, std::move(figures)}) {
-  state_->reporting.every(report_period_ms, [this] { state_->report(); });
-  notes.on_bulletin(cluster::topic::status,
-                    [this](node_id, std::string_view bytes) { state_->take_picture(bytes); });
+    : state_(new state{clock, gossip, std::move(figures)}) {
+  state_->reporting.every(status_period_ms, [this] { state_->report(); });
+  gossip.on_bulletin(cluster::topic::status,
+                    [this](node_id, std::string_view bytes) { state_->on_snapshot(bytes); });
 }
 
 edge_status::~edge_status() = default;
@@ -105,15 +105,15 @@ void edge_status::record_wait(millis wait_ms) {
   state_->waits.record(wait_ms);
 }
 
-void edge_status::serve(http::response_handle asker) {
+void edge_status::serve(http::response_handle reply) {
   const millis now_ms = state_->clock.now_ms();
   state_->wanted_until_ms = now_ms + interest_ms;
   if (now_ms < state_->fresh_until_ms) {
-    asker.json(200, state_->picture);
-  } else if (state_->held.size() < most_askers) {
-    state_->held.push_back({asker, now_ms});
+    reply.json(200, state_->snapshot);
+  } else if (state_->held.size() < max_held_status_requests) {
+    state_->held.push_back({reply, now_ms});
   } else {
-    asker.problem(503, "Too many requests already wait for the status. Ask again.", "Retry-After: 1\r\n");
+    reply.problem(503, "Too many requests already wait for the status. Ask again.", "Retry-After: 1\r\n");
   }
 }
 

@@ -1,0 +1,51 @@
+// The sum of the status reports of a site's machines, or of the whole network's.
+#pragma once
+
+#include <map>
+#include <string_view>
+
+#include "admin/status.pb.h"
+#include "admin/wait_histogram.h"
+#include "util/json.h"
+
+namespace touchline::admin {
+
+struct machine_status {
+  bool drained = false;                   // taken out of service on purpose, so nothing about it is a fault
+  const status_report* report = nullptr;  // null unless one has come lately
+  bool silent = false;                    // known to be: lacking its report is not enough
+};
+
+class machine_summary {
+ public:
+  void add(const machine_status& machine);
+
+  /// "ok", "full", "degraded", "draining", "down" or "unknown".
+  [[nodiscard]] std::string_view state() const;
+  [[nodiscard]] util::json to_json() const;
+  /// Viewers served here whose nearest site is another, by that site.
+  [[nodiscard]] const std::map<site_id, std::uint64_t>& guests() const { return guests_; }
+
+ private:
+  void add_figures(const status_report& report);
+
+  std::uint32_t machines_ = 0;
+  std::uint32_t reporting_ = 0;
+  // These four leave out drained machines.
+  std::uint32_t in_service_ = 0;
+  std::uint32_t serving_ = 0;
+  std::uint32_t silent_ = 0;
+  std::uint32_t cut_off_ = 0;
+
+  std::uint64_t viewers_ = 0;
+  std::uint64_t capacity_ = 0;
+  millis feed_lag_ms_ = 0;
+  double segments_per_s_ = 0;
+  double plain_per_s_ = 0;
+  double joins_per_s_ = 0;
+  double refused_per_s_ = 0;
+  wait_histogram waits_;
+  std::map<site_id, std::uint64_t> guests_;
+};
+
+}  // namespace touchline::admin

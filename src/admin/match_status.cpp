@@ -1,0 +1,44 @@
+#include "admin/match_status.h"
+
+#include <algorithm>
+
+namespace touchline::admin {
+namespace {
+
+/// A stock player holds three segments, so by now its picture has stopped.
+constexpr millis stalled_after_segments = 5;
+/// Twice what own times may be out by.
+constexpr millis max_lag_ms = 1000;
+
+}  // namespace
+
+match_state match_figures::state(millis now_ms) const {
+  if (ended) {
+    return match_state::ended;
+  }
+  if (!newest) {
+    return match_state::waiting;
+  }
+  const millis period_ms = std::max<millis>(newest->duration_ms(), segment_period_ms);
+  if (now_ms - newest->sealed_ms() > stalled_after_segments * period_ms) {
+    return match_state::stalled;
+  }
+  return lag_ms > max_lag_ms ? match_state::lagging : match_state::live;
+}
+
+util::json match_figures::to_json(millis now_ms) const {
+  util::json shown{{"name", name},
+                   {"segments", segments},
+                   {"ended", ended},
+                   {"state", match_state_names.at(static_cast<std::size_t>(state(now_ms)))}};
+  if (newest && !ended) {
+    shown["newest_age_ms"] = std::max<millis>(now_ms - newest->sealed_ms(), 0);
+    shown["discontinuities"] = newest->discontinuities();
+  }
+  if (lag_ms && !ended) {
+    shown["lag_ms"] = *lag_ms;
+  }
+  return shown;
+}
+
+}  // namespace touchline::admin

@@ -1,0 +1,34 @@
+// How a match's video is coming in, for the status and the alerts.
+#pragma once
+
+#include <array>
+#include <cstdint>
+#include <memory>
+#include <optional>
+#include <string>
+#include <string_view>
+
+#include "model/match.pb.h"
+#include "model/types.h"
+#include "util/json.h"
+
+namespace touchline::admin {
+
+enum class match_state : std::uint8_t { waiting, live, lagging, stalled, ended };
+constexpr std::array<std::string_view, 5> match_state_names{"waiting", "live", "lagging", "stalled", "ended"};
+
+struct match_figures {
+  match_id id = 0;
+  std::string name;
+  std::uint32_t segments = 0;
+  bool ended = false;
+  std::shared_ptr<const model::seal> newest;  // null before the first
+  /// How much later than at its best the encoder's segments now arrive. Empty if they bring their own times.
+  std::optional<millis> lag_ms;
+
+  /// `now_ms` is cluster time.
+  [[nodiscard]] match_state state(millis now_ms) const;
+  [[nodiscard]] util::json to_json(millis now_ms) const;
+};
+
+}  // namespace touchline::admin

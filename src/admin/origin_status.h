@@ -1,0 +1,75 @@
+// An origin's snapshot of the network, merged from the reports that edges and the other origins send each
+// second. It calls a node down only if it has been listening, and no origin has heard of that node.
+#pragma once
+
+#include <functional>
+#include <map>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "admin/machine_summary.h"
+#include "admin/match_status.h"
+#include "cluster/cluster_clock.h"
+#include "cluster/gossip.h"
+#include "cluster/map_view.h"
+#include "http/http_server.h"
+#include "util/metrics.h"
+
+namespace touchline::admin {
+
+struct origin_facts {
+  /// As at /healthz.
+  std::function<std::string()> problem;
+  std::function<std::vector<match_figures>()> matches;
+  /// When any origin last heard of this edge, by the monotonic clock.
+  std::function<std::optional<millis>(node_id edge)> last_heard_ms;
+  /// Sends a status report to the other origins.
+  std::function<void(std::string bytes)> report_to_origins;
+};
+
+class origin_status {
+ public:
+  origin_status(util::scheduler& clock, const cluster::cluster_clock& time, const cluster::map_view& view,
+                cluster::broadcaster& sites, origin_facts facts);
+
+  /// GET /v1/status, after the token has been checked. An origin that has just started holds the request
+  /// until the reports are in, and one that hears no other node answers 503.
+  void serve(http::response_handle reply);
+  /// What serve() sends.
+  [[nodiscard]] util::json snapshot() const;
+  /// It has every node's report, or has waited long enough for them.
+  [[nodiscard]] bool ready() const;
+
+ private:
+  struct received_report {
+    millis at_ms = 0;  // by the running clock, so that an origin which was frozen blames nobody
+    status_report report;
+  };
+
+  void on_report(node_id from, std::string_view bytes);
+  void tick();
+  void answer_held();
+  [[nodiscard]] bool isolated() const;
+  [[nodiscard]] bool listened_long_enough() const;
+  [[nodiscard]] const status_report* recent_report(node_id node) const;
+  [[nodiscard]] machine_status status_of(node_id edge) const;
+  [[nodiscard]] util::json describe_site(site_id id, machine_summary& network) const;
+  [[nodiscard]] util::json describe_origin(node_id id) const;
+  [[nodiscard]] millis shown_time_ms() const;
+
+  util::scheduler& clock_;
+  const cluster::cluster_clock& time_;
+  const cluster::map_view& view_;
+  cluster::broadcaster& sites_;
+  origin_facts facts_;
+  millis started_ms_ = clock_.running_ms();
+  std::map<node_id, received_report> reports_;
+  std::vector<http::response_handle> held_;
+  bool snapshot_wanted_ = false;
+  std::array<prometheus::Gauge*, match_state_names.size()> matches_by_state_{};
+  prometheus::Gauge& healthy_ = util::gauge("touchline_origin_healthy", "1 while /healthz answers 200.");
+  util::timer ticks_{clock_};
+};
+
+}  // namespace touchline::admin

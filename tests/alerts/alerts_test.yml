@@ -1,0 +1,202 @@
+# Each case lists every alert that fires, so it also shows that the others stay quiet.
+rule_files: [../../packaging/alerts.yml]
+evaluation_interval: 10s
+tests:
+  - name: a dead site
+    interval: 10s
+    input_series:
+      - { series: 'touchline_origin_current{node="origin0", role="origin"}', values: 1x60 }
+      - { series: 'touchline_origin_current{node="origin1", role="origin"}', values: 1x60 }
+      - { series: 'touchline_origin_current{node="origin2", role="origin"}', values: 1x60 }
+      - { series: 'up{job="touchline", role="edge", node="s0-m0", site="s0"}', values: 1 1 0x10 }
+      - { series: 'up{job="touchline", role="edge", node="s1-m0", site="s1"}', values: 1x12 }
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 10s
+        exp_samples: []
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 1m
+        exp_samples:
+          - { labels: '{alertname="TouchlineNodeDown"}', value: 1 }
+          - { labels: '{alertname="TouchlineSiteDown"}', value: 1 }
+
+  - name: one edge is cut off
+    interval: 10s
+    input_series:
+      - { series: 'touchline_origin_current{node="origin0", role="origin"}', values: 1x60 }
+      - { series: 'touchline_origin_current{node="origin1", role="origin"}', values: 1x60 }
+      - { series: 'touchline_origin_current{node="origin2", role="origin"}', values: 1x60 }
+      - { series: 'touchline_feed_current{node="s0-m0", site="s0"}', values: 1 0x10 }
+      - { series: 'touchline_feed_cut_off{node="s0-m0", site="s0"}', values: 0 1x10 }
+      - { series: 'touchline_feed_current{node="s1-m0", site="s1"}', values: 1x11 }
+      - { series: 'touchline_feed_cut_off{node="s1-m0", site="s1"}', values: 0x11 }
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 1m
+        exp_samples:
+          - { labels: '{alertname="TouchlineFeedLost"}', value: 1 }
+
+  - name: two origins are dead, and no edge is blamed
+    interval: 10s
+    input_series:
+      - { series: 'touchline_origin_current{node="origin0", role="origin"}', values: 1 0x10 }
+      - { series: 'touchline_origin_healthy{node="origin0", role="origin"}', values: 1 0x10 }
+      - { series: 'touchline_feed_current{node="s0-m0", site="s0"}', values: 1 0x10 }
+      - { series: 'touchline_feed_cut_off{node="s0-m0", site="s0"}', values: 0x11 }
+      - { series: 'touchline_feed_current{node="s1-m0", site="s1"}', values: 1 0x10 }
+      - { series: 'touchline_feed_cut_off{node="s1-m0", site="s1"}', values: 0x11 }
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 1m
+        exp_samples:
+          - { labels: '{alertname="TouchlineOriginsAtRisk"}', value: 1 }
+          - { labels: '{alertname="TouchlineOriginUnhealthy"}', value: 1 }
+          - { labels: '{alertname="TouchlineFeedStopped"}', value: 1 }
+
+  - name: clocks are wrong in either direction
+    interval: 10s
+    input_series:
+      - { series: 'touchline_origin_current{node="origin0", role="origin"}', values: 1x60 }
+      - { series: 'touchline_origin_current{node="origin1", role="origin"}', values: 1x60 }
+      - { series: 'touchline_origin_current{node="origin2", role="origin"}', values: 1x60 }
+      - { series: 'touchline_clock_error_seconds{node="origin0", role="origin"}', values: 0 360x10 }
+      - { series: 'touchline_clock_error_seconds{node="origin1", role="origin"}', values: 0.3x11 }
+      - { series: 'touchline_clock_error_seconds{node="s0-m0", site="s0"}', values: 0 -3600x10 }
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 1m
+        exp_samples:
+          - { labels: '{alertname="TouchlineClockWrong"}', value: 2 }
+
+  - name: a match has no video, then lags, then stalls
+    interval: 10s
+    input_series:
+      - { series: 'touchline_origin_current{node="origin0", role="origin"}', values: 1x60 }
+      - { series: 'touchline_origin_current{node="origin1", role="origin"}', values: 1x60 }
+      - { series: 'touchline_origin_current{node="origin2", role="origin"}', values: 1x60 }
+      - { series: 'touchline_matches{node="origin0", role="origin", state="waiting"}', values: 1x17 0x30 }
+      - { series: 'touchline_matches{node="origin0", role="origin", state="lagging"}', values: 0x17 1x5 0x24 }
+      - { series: 'touchline_matches{node="origin0", role="origin", state="stalled"}', values: 0x23 1x24 }
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 1m
+        exp_samples: []
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 2m30s
+        exp_samples:
+          - { labels: '{alertname="TouchlineMatchWithoutVideo"}', value: 1 }
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 3m40s
+        exp_samples:
+          - { labels: '{alertname="TouchlineEncoderLagging"}', value: 1 }
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 4m
+        exp_samples:
+          - { labels: '{alertname="TouchlineVideoStalled"}', value: 1 }
+
+  - name: a discontinuity
+    interval: 10s
+    input_series:
+      - { series: 'touchline_origin_current{node="origin0", role="origin"}', values: 1x60 }
+      - { series: 'touchline_origin_current{node="origin1", role="origin"}', values: 1x60 }
+      - { series: 'touchline_origin_current{node="origin2", role="origin"}', values: 1x60 }
+      - { series: 'touchline_discontinuities_total{node="origin0", role="origin", cause="encoder_restarted"}', values: 0x5 1x50 }
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 30s
+        exp_samples: []
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 1m30s
+        exp_samples:
+          - { labels: '{alertname="TouchlineDiscontinuities"}', value: 1 }
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 7m
+        exp_samples: []
+
+  - name: a restarted origin does not silence stale totals
+    interval: 10s
+    input_series:
+      - { series: 'touchline_origin_current{node="origin0", role="origin"}', values: 1x60 }
+      - { series: 'touchline_origin_current{node="origin1", role="origin"}', values: 1x60 }
+      - { series: 'touchline_origin_current{node="origin2", role="origin"}', values: 1x60 }
+      - { series: 'touchline_impressions_lag_seconds{node="origin0", role="origin"}', values: 30+10x5 0+10x5 }
+      - { series: 'touchline_impressions_lag_seconds{node="origin1", role="origin"}', values: 30+10x11 }
+      - { series: 'touchline_impressions_lag_seconds{node="origin2", role="origin"}', values: 30+10x11 }
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 1m
+        exp_samples:
+          - { labels: '{alertname="TouchlineTotalsStale"}', value: 1 }
+
+  - name: one origin's stale totals are not the cluster's
+    interval: 10s
+    input_series:
+      - { series: 'touchline_origin_current{node="origin0", role="origin"}', values: 1x60 }
+      - { series: 'touchline_origin_current{node="origin1", role="origin"}', values: 1x60 }
+      - { series: 'touchline_origin_current{node="origin2", role="origin"}', values: 1x60 }
+      - { series: 'touchline_impressions_lag_seconds{node="origin0", role="origin"}', values: 30+10x11 }
+      - { series: 'touchline_impressions_lag_seconds{node="origin1", role="origin"}', values: 2x11 }
+      - { series: 'touchline_impressions_lag_seconds{node="origin2", role="origin"}', values: 2x11 }
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 1m
+        exp_samples: []
+
+  - name: a single refusal counts, and a backup encoder's do not
+    interval: 10s
+    input_series:
+      - { series: 'touchline_origin_current{node="origin0", role="origin"}', values: 1x60 }
+      - { series: 'touchline_origin_current{node="origin1", role="origin"}', values: 1x60 }
+      - { series: 'touchline_origin_current{node="origin2", role="origin"}', values: 1x60 }
+      - { series: 'touchline_publish_requests_total{node="origin0", role="origin", route="encoder", status="404"}', values: _x10 1x20 }
+      - { series: 'touchline_publish_requests_total{node="origin0", role="origin", route="encoder", status="409"}', values: 0+5x30 }
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 1m30s
+        exp_samples: []
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 2m
+        exp_samples:
+          - { labels: '{alertname="TouchlinePublishingRefused"}', value: 1 }
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 4m
+        exp_samples: []
+
+  - name: overload reaches viewers
+    interval: 10s
+    input_series:
+      - { series: 'touchline_origin_current{node="origin0", role="origin"}', values: 1x60 }
+      - { series: 'touchline_origin_current{node="origin1", role="origin"}', values: 1x60 }
+      - { series: 'touchline_origin_current{node="origin2", role="origin"}', values: 1x60 }
+      - { series: 'touchline_segments_late_total{node="s0-m0", site="s0"}', values: 0+20x20 }
+      - { series: 'touchline_segment_wait_seconds_count{node="s0-m0", site="s0"}', values: 0+1000x20 }
+      - { series: 'touchline_segments_sent_total{node="s0-m0", site="s0", overlay="plain"}', values: 0+50x20 }
+      - { series: 'touchline_joins_total{node="s0-m0", site="s0", outcome="refused"}', values: 0+5x20 }
+      - { series: 'touchline_viewers{node="s0-m0", site="s0"}', values: 90x20 }
+      - { series: 'touchline_capacity{node="s0-m0", site="s0"}', values: 100x20 }
+      - { series: 'touchline_viewers{node="s1-m0", site="s1"}', values: 90x20 }
+      - { series: 'touchline_capacity{node="s1-m0", site="s1"}', values: 100x20 }
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 2m
+        exp_samples:
+          - { labels: '{alertname="TouchlineSegmentsLate"}', value: 1 }
+          - { labels: '{alertname="TouchlinePlainOverlays"}', value: 1 }
+          - { labels: '{alertname="TouchlineJoinsRefused"}', value: 1 }
+          - { labels: '{alertname="TouchlineNoRoomToLoseASite"}', value: 1 }
+
+  - name: disks fail, and a shard is lost
+    interval: 10s
+    input_series:
+      - { series: 'touchline_origin_current{node="origin0", role="origin"}', values: 1x60 }
+      - { series: 'touchline_origin_current{node="origin1", role="origin"}', values: 1x60 }
+      - { series: 'touchline_origin_current{node="origin2", role="origin"}', values: 1x60 }
+      - { series: 'touchline_ledger_disk_behind{node="s0-m0", site="s0"}', values: 0 1x10 }
+      - { series: 'touchline_origin_disk_failures_total{node="origin0", role="origin"}', values: 0 0 1x10 }
+      - { series: 'touchline_impressions_lost{node="origin0", role="origin"}', values: 0 0 120x10 }
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 1m
+        exp_samples:
+          - { labels: '{alertname="TouchlineDiskFailing"}', value: 2 }
+          - { labels: '{alertname="TouchlineImpressionsLost"}', value: 1 }
