@@ -1,8 +1,8 @@
-// The operator's routes, asked of the node that served the page, or of an origin once that one fails.
+// The operator's routes, requested from the node that served the page, or from an origin once that one fails.
 
 /**
  * @typedef {object} Figures
- * @property {"ok" | "full" | "degraded" | "draining" | "down"} state
+ * @property {"ok" | "full" | "degraded" | "draining" | "down" | "unknown"} state
  * @property {number} machines
  * @property {number} machines_up
  * @property {number} viewers
@@ -15,15 +15,36 @@
  * @property {number} refused_per_s
  * @property {number | null} feed_lag_ms
  */
-/** @typedef {Figures & {name: string, x: number, y: number, silent: string[], guests: Record<string, number>}} Site */
+/**
+ * @typedef {object} SiteDetails
+ * @property {string} name
+ * @property {number} x
+ * @property {number} y
+ * @property {string[]} silent
+ * @property {string[]} drained
+ * @property {Record<string, number>} guests
+ */
+/** @typedef {Figures & SiteDetails} Site */
+/** @typedef {{name: string, url: string, state: "ok" | "unhealthy" | "down" | "unknown", problem?: string}} Origin */
+/**
+ * @typedef {object} Match
+ * @property {string} name
+ * @property {number} segments
+ * @property {boolean} ended
+ * @property {"waiting" | "live" | "lagging" | "stalled" | "ended"} state
+ * @property {number} [newest_age_ms]
+ * @property {number} [lag_ms]
+ * @property {number} [discontinuities]
+ */
 /**
  * @typedef {object} Status
  * @property {number} time
  * @property {string} seen_by
  * @property {Figures} network
  * @property {Site[]} sites
- * @property {{name: string, url: string}[]} origins
- * @property {{name: string, segments: number, ended: boolean}[]} matches
+ * @property {Origin[]} origins
+ * @property {Match[]} matches
+ * @property {{match: string, shard: number, impressions: number}[]} lost
  */
 /** @typedef {{total: number, sponsors: Record<string, number>, complete_as_of: number, final?: boolean}} Totals */
 
@@ -40,16 +61,22 @@ export class OperatorClient {
     this.#token = token;
   }
 
-  /** @returns {Promise<Status>} */
+  /**
+   * Fails only once every known node has.
+   * @returns {Promise<Status>}
+   */
   async status() {
-    try {
-      /** @type {Status} */
-      const status = await this.#get("/v1/status");
-      this.#nodes = [...new Set([...this.#nodes, ...status.origins.map((origin) => origin.url)])];
-      return status;
-    } catch (error) {
-      this.#nodes.push(...this.#nodes.splice(0, 1));
-      throw error;
+    for (let attempt = 1; ; attempt++) {
+      try {
+        /** @type {Status} */
+        const status = await this.#get("/v1/status");
+        this.#nodes = [...new Set([...this.#nodes, ...status.origins.map((origin) => origin.url)])];
+        return status;
+      } catch (error) {
+        if (error instanceof WrongToken) throw error;
+        this.#nodes.push(...this.#nodes.splice(0, 1));
+        if (attempt >= this.#nodes.length) throw error;
+      }
     }
   }
 

@@ -29,6 +29,8 @@ export const byId = (id) => /** @type {HTMLElement} */ (document.getElementById(
 export const count = (value) => value.toLocaleString("en");
 /** @param {number | null} value */
 export const millis = (value) => (value === null ? "–" : `${count(value)} ms`);
+/** @param {number} valueMs */
+export const seconds = (valueMs) => `${(valueMs / 1000).toFixed(1)} s`;
 /** @param {number} share */
 export const percent = (share) => share.toLocaleString("en", { style: "percent", maximumFractionDigits: 2 });
 /** @param {number} timeMs */

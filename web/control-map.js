@@ -3,17 +3,32 @@ import { count, svg } from "./control-dom.js";
 
 /** @typedef {import("./control-client.js").Site} Site */
 /** @typedef {{x: number, y: number}} Point */
+/** @typedef {{width: number, height: number, radius: number}} Layout In CSS pixels, so text keeps its size. */
 
-const WIDTH = 900;
-const HEIGHT = 520;
-const MOST_ARROWS = 24;
+const MAX_ARROWS = 24;
+const MIN_FONT_PX = 11;
+/** Between the centres of two sites, in radii. It leaves room for a name and an arrow. */
+const SPACING = 4;
+
+/**
+ * The map grows taller where it is too narrow for its sites.
+ * @param {number} siteCount
+ * @param {number} width
+ * @returns {Layout}
+ */
+function layOut(siteCount, width) {
+  const usualHeight = Math.min(Math.max(0.5 * width, 240), 460);
+  const radius = Math.min(Math.max(Math.sqrt((width * usualHeight) / siteCount) / 6.5, 19), 36);
+  const neededHeight = (siteCount * (SPACING * radius) ** 2) / width;
+  return { width, height: Math.round(Math.max(usualHeight, neededHeight)), radius };
+}
 
 /** @type {(values: number[], size: number, margin: number) => number[]} */
 function stretch(values, size, margin) {
-  const least = Math.min(...values);
-  const span = Math.max(...values) - least;
+  const min = Math.min(...values);
+  const span = Math.max(...values) - min;
   return values.map((value) =>
-    span === 0 ? size / 2 : margin + ((value - least) / span) * (size - 2 * margin),
+    span === 0 ? size / 2 : margin + ((value - min) / span) * (size - 2 * margin),
   );
 }
 
@@ -34,22 +49,23 @@ function part(a, b, gap, angle) {
 /**
  * Stretches the plane to fill the map, north up, and leaves room for an arrow between near neighbours.
  * @param {Site[]} sites
- * @param {number} radius
+ * @param {Layout} layout
  * @returns {Map<string, Point>}
  */
-function fit(sites, radius) {
+function fit(sites, { width, height, radius }) {
   let points = sites.map(({ x, y }) => ({ x, y: -y }));
-  for (let round = 0; round < 30; round++) {
-    if (round > 0) points.forEach((a, i) => points.slice(0, i).forEach((b) => part(a, b, 4.6 * radius, i)));
+  for (let round = 0; round < 60; round++) {
+    if (round > 0)
+      points.forEach((a, i) => points.slice(0, i).forEach((b) => part(a, b, SPACING * radius, i)));
     const xs = stretch(
       points.map((point) => point.x),
-      WIDTH,
-      radius + 30,
+      width,
+      radius + 12,
     );
     const ys = stretch(
       points.map((point) => point.y),
-      HEIGHT,
-      radius + 30,
+      height,
+      radius + 22,
     );
     points = xs.map((x, i) => ({ x, y: ys[i] }));
   }
@@ -64,8 +80,8 @@ function fit(sites, radius) {
 function drawSite(site, at, radius) {
   const load = site.viewers / Math.max(site.capacity, 1);
   const ring = { r: radius, "stroke-width": radius / 4 };
-  const size = 7 + radius / 4;
-  const measured = site.state !== "down" && site.state !== "draining";
+  const size = Math.max(MIN_FONT_PX, 7 + radius / 4);
+  const measured = ["ok", "full", "degraded"].includes(site.state);
   return svg(
     "g",
     { class: site.state, transform: `translate(${at.x} ${at.y})`, "font-size": size },
@@ -82,18 +98,22 @@ function drawSite(site, at, radius) {
       "stroke-dasharray": `${Math.min(load, 1)} 1`,
       transform: "rotate(-90)",
     }),
-    svg("text", {}, measured ? `${Math.round(100 * load)}%` : site.state.slice(0, 5)),
+    svg(
+      "text",
+      {},
+      measured ? `${Math.round(100 * load)}%` : site.state === "unknown" ? "?" : site.state.slice(0, 5),
+    ),
     svg("text", { class: "name", y: radius * 1.15 + size * 0.8 }, site.name),
   );
 }
 
 /**
  * Drawn a little to one side, so that the two directions between a pair of sites both show.
- * @param {{from: Point, to: Point, viewers: number}} spill
+ * @param {{from: Point, to: Point, viewers: number, displaced: boolean}} spill
  * @param {number} largest
  * @param {number} radius
  */
-function drawSpill({ from, to, viewers }, largest, radius) {
+function drawSpill({ from, to, viewers, displaced }, largest, radius) {
   const angle = (Math.atan2(to.y - from.y, to.x - from.x) * 180) / Math.PI;
   const start = radius * 1.25;
   const end = Math.hypot(to.x - from.x, to.y - from.y) - start;
@@ -101,34 +121,46 @@ function drawSpill({ from, to, viewers }, largest, radius) {
   const head = 6 + width;
   const label = {
     transform: `translate(${(start + end) / 2} 0) rotate(${-angle})`,
-    "font-size": 7 + radius / 5,
+    "font-size": Math.max(MIN_FONT_PX, 7 + radius / 5),
   };
   return svg(
     "g",
-    { class: "spill", transform: `translate(${from.x} ${from.y}) rotate(${angle}) translate(0 5)` },
+    {
+      class: displaced ? "spill displaced" : "spill",
+      transform: `translate(${from.x} ${from.y}) rotate(${angle}) translate(0 5)`,
+    },
     svg("line", { x1: start, x2: Math.max(start, end - head), "stroke-width": width }),
     svg("polygon", { points: `${end},0 ${end - head},${head / 2} ${end - head},${-head / 2}` }),
     svg("text", label, end - start > 40 ? count(viewers) : ""),
   );
 }
 
-/** @param {Site[]} sites */
-export function drawMap(sites) {
-  const radius = Math.min(36, 105 / Math.sqrt(sites.length));
-  const places = fit(sites, radius);
-  const place = (/** @type {string} */ name) => places.get(name) ?? { x: WIDTH / 2, y: HEIGHT / 2 };
+/**
+ * The flows out of sites that are down have first call on the arrows, and are drawn on top.
+ * @param {Element} map An `svg` element that is on screen.
+ * @param {Site[]} sites
+ */
+export function drawMap(map, sites) {
+  const layout = layOut(sites.length, map.clientWidth);
+  const places = fit(sites, layout);
+  const place = (/** @type {string} */ name) =>
+    places.get(name) ?? { x: layout.width / 2, y: layout.height / 2 };
+  const down = new Set(sites.filter((site) => site.state === "down").map((site) => site.name));
   const spills = sites
     .flatMap((site) =>
       Object.entries(site.guests).map(([from, viewers]) => ({
         from: place(from),
         to: place(site.name),
         viewers,
+        displaced: down.has(from),
       })),
     )
-    .sort((a, b) => b.viewers - a.viewers)
-    .slice(0, MOST_ARROWS);
-  return [
-    ...spills.map((spill) => drawSpill(spill, spills[0].viewers, radius)),
-    ...sites.map((site) => drawSite(site, place(site.name), radius)),
-  ];
+    .sort((a, b) => Number(b.displaced) - Number(a.displaced) || b.viewers - a.viewers)
+    .slice(0, MAX_ARROWS);
+  const largest = Math.max(...spills.map((spill) => spill.viewers));
+  map.setAttribute("height", String(layout.height));
+  map.replaceChildren(
+    ...spills.reverse().map((spill) => drawSpill(spill, largest, layout.radius)),
+    ...sites.map((site) => drawSite(site, place(site.name), layout.radius)),
+  );
 }

@@ -1,8 +1,10 @@
-// The control room's figures: tiles with their recent history, the table of sites, and sponsors' totals.
-import { count, html, millis, percent, svg } from "./control-dom.js";
+// The control room's figures: tiles with their recent history, and the tables.
+import { count, html, millis, percent, seconds, svg } from "./control-dom.js";
 
 /** @typedef {import("./control-client.js").Figures} Figures */
 /** @typedef {import("./control-client.js").Site} Site */
+
+const MAX_ENDED_MATCHES = 3;
 
 /** @param {number} rate */
 const perSecond = (rate) => `${count(rate)}/s`;
@@ -39,7 +41,7 @@ const TILES = [
     note: (n) => `${perSecond(n.joins_per_s)} joined`,
     limit: 0,
   },
-  { title: "Feed lag", value: (n) => n.feed_lag_ms, show: millis, note: () => "worst machine", limit: 500 },
+  { title: "Feed lag", value: (n) => n.feed_lag_ms, show: millis, note: () => "slowest site", limit: 500 },
 ];
 
 /** @param {number[]} values */
@@ -80,7 +82,7 @@ export function drawSites(sites) {
   return [...sites]
     .sort((a, b) => Number(a.state === "ok") - Number(b.state === "ok"))
     .map((site) =>
-      row({ class: site.state, title: site.silent.length > 0 ? `Silent: ${site.silent.join(", ")}` : "" }, [
+      row({ class: site.state }, [
         site.name,
         site.state,
         `${site.machines_up} of ${site.machines}`,
@@ -94,6 +96,47 @@ export function drawSites(sites) {
         millis(site.feed_lag_ms),
       ]),
     );
+}
+
+/**
+ * One line for each site that has machines out of service.
+ * @param {Site[]} sites
+ */
+export function drawMachines(sites) {
+  /** @type {(site: Site, names: string[], state: string, label: string) => HTMLElement[]} */
+  const line = (site, names, state, label) => {
+    const listed = names.length === site.machines ? `all of ${site.name}` : names.join(", ");
+    return names.length === 0 ? [] : [html("li", { class: state }, html("span", {}, label), ` ${listed}`)];
+  };
+  const lines = [
+    ...sites.flatMap((site) => line(site, site.silent, "down", "silent")),
+    ...sites.flatMap((site) => line(site, site.drained, "draining", "drained")),
+  ];
+  return lines.length > 0 ? lines : [html("li", {}, "None")];
+}
+
+/** @param {import("./control-client.js").Origin[]} origins */
+export function drawOrigins(origins) {
+  return origins.map(({ name, state, problem }) =>
+    html("li", { class: state }, `${name} `, html("span", {}, state), html("small", {}, problem ?? "")),
+  );
+}
+
+/**
+ * Every match that runs, and the last few that have ended.
+ * @param {import("./control-client.js").Match[]} matches
+ */
+export function drawMatches(matches) {
+  const ended = matches.filter((match) => match.ended).slice(-MAX_ENDED_MATCHES);
+  const lines = [...matches.filter((match) => !match.ended), ...ended.reverse()].map((match) => {
+    const facts = [`${count(match.segments)} segments`];
+    if (match.newest_age_ms !== undefined) facts.push(`newest ${seconds(match.newest_age_ms)} ago`);
+    if (match.lag_ms !== undefined) facts.push(`encoder lag ${seconds(match.lag_ms)}`);
+    if (match.discontinuities) facts.push(`discontinuities: ${count(match.discontinuities)}`);
+    const details = html("small", {}, facts.join(" · "));
+    return html("li", { class: match.state }, `${match.name} `, html("span", {}, match.state), details);
+  });
+  return lines.length > 0 ? lines : [html("li", {}, "None yet")];
 }
 
 /** @param {Record<string, number>} sponsors */

@@ -1,21 +1,27 @@
-// The control room: asks for the network's status and a match's totals each second, and draws them.
+// The control room: signs in, then requests the network's status and a match's totals each second.
+import { ChangeLog } from "./control-changes.js";
 import { OperatorClient, WrongToken } from "./control-client.js";
-import { byId, clock, count, html } from "./control-dom.js";
+import { byId, clock, count } from "./control-dom.js";
 import { drawMap } from "./control-map.js";
-import { drawSites, drawSponsors, drawTiles } from "./control-panels.js";
+import { drawMachines, drawMatches, drawOrigins, drawSites, drawTiles } from "./control-panels.js";
+import { TotalsPanel } from "./control-totals.js";
 
 /** @typedef {import("./control-client.js").Status} Status */
 
 const PERIOD_MS = 1000;
 const HISTORY_LENGTH = 120;
-const MOST_CHANGES = 12;
 const TOKEN_KEY = "touchline.operator";
+/** The worst first. */
+const TROUBLES = ["down", "stalled", "lagging", "unhealthy", "degraded", "full", "draining", "unknown"];
+const MAX_HEADLINE_TROUBLES = 3;
+const MAX_HEADLINE_NAMES = 2;
 
-const matchPicker = /** @type {HTMLSelectElement} */ (byId("match"));
+const changes = new ChangeLog(byId("change-list"));
+const totals = new TotalsPanel();
 /** @type {import("./control-client.js").Figures[]} */
 const recent = [];
-/** @type {Map<string, string>} */
-const conditions = new Map();
+/** @type {OperatorClient | null} The latest sign-in's. */
+let activeClient = null;
 
 /** @type {(state: string, text: string) => void} */
 function showHeadline(state, text) {
@@ -24,39 +30,21 @@ function showHeadline(state, text) {
 }
 
 /** @param {Status} status */
-function summarise({ sites, network }) {
-  const troubles = ["down", "degraded", "full", "draining"].flatMap((state) => {
-    const names = sites.filter((site) => site.state === state).map((site) => site.name);
-    return names.length === 0
-      ? []
-      : [{ state, text: `${names.length > 3 ? `${names.length} sites` : names.join(", ")} ${state}` }];
-  });
-  const machines = `${count(network.machines_up)} of ${count(network.machines)} machines up`;
-  showHeadline(
-    troubles[0]?.state ?? "ok",
-    [...troubles.map((trouble) => trouble.text), machines].join(" · "),
+function summarise({ origins, matches, sites, network, lost }) {
+  const troubles = TROUBLES.flatMap((state) =>
+    Object.entries({ origins, matches, sites }).flatMap(([kind, members]) => {
+      const names = members.flatMap((member) => (member.state === state ? [member.name] : []));
+      const subject = names.length > MAX_HEADLINE_NAMES ? `${names.length} ${kind}` : names.join(", ");
+      return names.length === 0 ? [] : [{ state, text: `${subject} ${state}` }];
+    }),
   );
-}
-
-/** @param {Status} status */
-function noteChanges({ sites, time }) {
-  const list = byId("change-list");
-  for (const site of sites) {
-    const condition = `${site.state}, ${site.machines_up} of ${site.machines} up`;
-    if (conditions.has(site.name) ? conditions.get(site.name) !== condition : site.state !== "ok") {
-      list.prepend(
-        html(
-          "li",
-          { class: site.state },
-          html("time", {}, clock(time)),
-          `${site.name} `,
-          html("span", {}, condition),
-        ),
-      );
-    }
-    conditions.set(site.name, condition);
+  if (lost.length > 0) {
+    const impressions = lost.reduce((sum, loss) => sum + loss.impressions, 0);
+    troubles.unshift({ state: "down", text: `at least ${count(impressions)} impressions lost` });
   }
-  while (list.childElementCount > MOST_CHANGES) list.lastElementChild?.remove();
+  const texts = troubles.slice(0, MAX_HEADLINE_TROUBLES).map((trouble) => trouble.text);
+  const machines = `${count(network.machines_up)} of ${count(network.machines)} machines up`;
+  showHeadline(troubles[0]?.state ?? "ok", [...texts, machines].join(" · "));
 }
 
 /** @param {Status} status */
@@ -67,63 +55,78 @@ function showStatus(status) {
   byId("room").classList.remove("stale");
   byId("source").textContent = `${clock(status.time)}, as ${status.seen_by} sees it`;
   byId("tiles").replaceChildren(...drawTiles(recent));
-  byId("map").replaceChildren(...drawMap(status.sites));
   byId("sites").replaceChildren(...drawSites(status.sites));
+  byId("origins").replaceChildren(...drawOrigins(status.origins));
+  byId("matches").replaceChildren(...drawMatches(status.matches));
+  byId("machines").replaceChildren(...drawMachines(status.sites));
+  drawMap(byId("map"), status.sites);
   summarise(status);
-  noteChanges(status);
-  const listed = new Set([...matchPicker.options].map((option) => option.value));
-  for (const { name } of [...status.matches].sort((a, b) => Number(a.ended) - Number(b.ended))) {
-    if (!listed.has(name)) matchPicker.add(new Option(name, name));
-  }
+  changes.update(status);
+  totals.listMatches(status.matches);
 }
 
-/** @param {OperatorClient} client */
-async function showTotals(client) {
-  try {
-    if (matchPicker.value === "") throw new Error("no match has been created");
-    const totals = await client.totals(matchPicker.value);
-    byId("total").textContent = count(totals.total);
-    byId("as-of").textContent = totals.final ? "final" : `complete as of ${clock(totals.complete_as_of)}`;
-    byId("sponsors").replaceChildren(...drawSponsors(totals.sponsors));
-  } catch (error) {
-    byId("total").textContent = "–";
-    byId("as-of").textContent = /** @type {Error} */ (error).message;
-    byId("sponsors").replaceChildren();
-  }
-}
-
-/**
- * Until the token is refused.
- * @param {string} token
- */
-async function follow(token) {
-  sessionStorage.setItem(TOKEN_KEY, token);
-  byId("sign-in").hidden = true;
-  const client = new OperatorClient(token);
-  for (;;) {
-    try {
-      showStatus(await client.status());
-      await showTotals(client);
-    } catch (error) {
-      if (error instanceof WrongToken) break;
-      byId("room").classList.add("stale");
-      showHeadline("down", "No answer from the cluster, so these figures are old. Still trying.");
-    }
-    await new Promise((resume) => setTimeout(resume, PERIOD_MS));
-  }
+/** @param {string} reason */
+function signOut(reason) {
+  activeClient = null;
   sessionStorage.removeItem(TOKEN_KEY);
   byId("room").hidden = true;
   byId("sign-in").hidden = false;
-  showHeadline("down", "That is not this cluster's operator token.");
+  showHeadline("down", reason);
+}
+
+/**
+ * Until the token is refused, or another takes its place.
+ * @param {OperatorClient} client
+ */
+async function follow(client) {
+  activeClient = client;
+  while (activeClient === client) {
+    const status = await client.status().catch((/** @type {Error} */ error) => error);
+    if (activeClient !== client) return;
+    if (status instanceof WrongToken) {
+      signOut("That is not this cluster's operator token.");
+    } else if (status instanceof Error) {
+      byId("room").classList.add("stale");
+      showHeadline("down", "No origin answers, so any figures here are old. Still trying.");
+    } else {
+      showStatus(status);
+      totals.refresh(client);
+    }
+    await new Promise((resume) => setTimeout(resume, PERIOD_MS));
+  }
+}
+
+/** @param {string} pasted */
+function signIn(pasted) {
+  // Chat and mail programs add spaces and invisible characters. A header can hold only printable ASCII.
+  const token = pasted.replace(/[\s\p{Cf}]/gu, "");
+  const [odd] = token.match(/[^!-~]/u) ?? [];
+  if (odd) {
+    signOut(`That is not this cluster's operator token: no token holds “${odd}”. Copy it again.`);
+    return;
+  }
+  sessionStorage.setItem(TOKEN_KEY, token);
+  byId("sign-in").hidden = true;
+  showHeadline("unknown", "Connecting…");
+  follow(new OperatorClient(token));
+}
+
+/** A link carries the token in its fragment, which no server sees. It should not stay on a shared screen. */
+function takeLinkedToken() {
+  const token = new URLSearchParams(location.hash.slice(1)).get("token");
+  history.replaceState(null, "", location.pathname);
+  return token;
 }
 
 byId("sign-in").addEventListener("submit", (event) => {
   event.preventDefault();
-  follow(/** @type {HTMLInputElement} */ (byId("token")).value.trim());
+  signIn(/** @type {HTMLInputElement} */ (byId("token")).value);
+});
+addEventListener("hashchange", () => {
+  const token = takeLinkedToken();
+  if (token) signIn(token);
 });
 
-// A link carries the token in its fragment, which no server sees. It should not stay on a shared screen.
-const token = new URLSearchParams(location.hash.slice(1)).get("token") ?? sessionStorage.getItem(TOKEN_KEY);
-history.replaceState(null, "", location.pathname);
-if (token) follow(token);
+const firstToken = takeLinkedToken() ?? sessionStorage.getItem(TOKEN_KEY);
+if (firstToken) signIn(firstToken);
 else byId("sign-in").hidden = false;

@@ -193,9 +193,9 @@ json origin_status::snapshot() const {
       (any_in_state(origins, {"down", "unhealthy"}) || any_in_state(matches, {"stalled", "lagging"}))) {
     network["state"] = "degraded";
   }
-  return {{"time", shown_time_ms()},        {"seen_by", view_.node(view_.self()).name()},
-          {"epoch", view_.map().epoch()},   {"network", std::move(network)},
-          {"sites", std::move(sites)},      {"origins", std::move(origins)},
+  return {{"time", shown_time_ms()},       {"seen_by", view_.node(view_.self()).name()},
+          {"epoch", view_.map().epoch()},  {"network", std::move(network)},
+          {"sites", std::move(sites)},     {"origins", std::move(origins)},
           {"matches", std::move(matches)}, {"lost", std::move(lost)}};
 }
 

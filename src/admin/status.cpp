@@ -96,7 +96,7 @@ edge_status::edge_status(util::scheduler& clock, cluster::gossip& gossip,
     : state_(new state{clock, gossip, std::move(figures)}) {
   state_->reporting.every(status_period_ms, [this] { state_->report(); });
   gossip.on_bulletin(cluster::topic::status,
-                    [this](node_id, std::string_view bytes) { state_->on_snapshot(bytes); });
+                     [this](node_id, std::string_view bytes) { state_->on_snapshot(bytes); });
 }
 
 edge_status::~edge_status() = default;

@@ -48,14 +48,12 @@ class persistent_member final : public feed_subscriber {
     }
     saving_ = true;
     auto written = std::make_shared<bool>(false);
-    disk_.run(
-        [written, state = std::move(state), file = file_, owner = node_.settings.owner] {
-          *written = save_feed(file, owner, state);
-        },
-        [this, written, attempted = version()] {
-          saving_ = false;
-          saved_ = *written ? attempted : saved_;
-        });
+    disk_.run([written, state = std::move(state), file = file_,
+               owner = node_.settings.owner] { *written = save_feed(file, owner, state); },
+              [this, written, attempted = version()] {
+                saving_ = false;
+                saved_ = *written ? attempted : saved_;
+              });
   }
 
   cluster::node_context node_;

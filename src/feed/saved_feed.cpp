@@ -42,7 +42,8 @@ std::optional<wire::update> load_feed(const std::filesystem::path& file, const c
   return std::nullopt;
 }
 
-bool save_feed(const std::filesystem::path& file, const cluster::data_owner& owner, const wire::update& state) {
+bool save_feed(const std::filesystem::path& file, const cluster::data_owner& owner,
+               const wire::update& state) {
   try {
     const std::string body = state.SerializeAsString();
     util::write_file(file, header_for(owner, body) + body);

@@ -15,6 +15,7 @@ namespace touchline::feed {
 /// Nothing if the file is missing or damaged, or belongs to another cluster, store or format.
 std::optional<wire::update> load_feed(const std::filesystem::path& file, const cluster::data_owner& owner);
 /// False, with a line in the log, if the disk refuses.
-bool save_feed(const std::filesystem::path& file, const cluster::data_owner& owner, const wire::update& state);
+bool save_feed(const std::filesystem::path& file, const cluster::data_owner& owner,
+               const wire::update& state);
 
 }  // namespace touchline::feed

@@ -43,7 +43,8 @@ void print_origin(const json& origin) {
   if (origin.value("healthy", false)) {
     fmt::print("{}: healthy\n", origin.value("name", ""));
   } else {
-    fmt::print("{}: NOT HEALTHY. {}\n", origin.value("name", ""), origin.value("problem", "It does not answer."));
+    fmt::print("{}: NOT HEALTHY. {}\n", origin.value("name", ""),
+               origin.value("problem", "It does not answer."));
   }
 }
 
@@ -59,7 +60,8 @@ void print_match(const json& match) {
   if (const int discontinuities = match.value("discontinuities", 0); discontinuities > 0) {
     fmt::print(", discontinuities: {}", discontinuities);
   }
-  fmt::print("{}\n", state == "lagging" ? ". If the picture's delay has changed, PUT /v1/matches/{match}/delay" : "");
+  fmt::print("{}\n",
+             state == "lagging" ? ". If the picture's delay has changed, PUT /v1/matches/{match}/delay" : "");
 }
 
 void print_details(const json& status) {
@@ -93,7 +95,8 @@ action declare(CLI::App& app) {
   auto options = std::make_shared<status_options>();
   add_cluster_option(app, options->cluster);
   app.add_option("--format", options->format, "(table)")->check(CLI::IsMember({"table", "json", "csv"}));
-  app.footer(R"(The exit status is 1 if a node is down, unhealthy or cut off, if a match's video has stalled or lags,
+  app.footer(
+      R"(The exit status is 1 if a node is down, unhealthy or cut off, if a match's video has stalled or lags,
 or if impressions have been lost. It is 2 if no node answers.
 
 Examples:

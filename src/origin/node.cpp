@@ -103,7 +103,9 @@ class node {
             .matches = [this] { return match_figures(); },
             .last_heard_ms = [this](node_id edge) { return shipper_.last_heard_ms(edge); },
             .report_to_origins =
-                [this](std::string bytes) { shipper_.report_to_origins(cluster::topic::status, std::move(bytes)); }};
+                [this](std::string bytes) {
+                  shipper_.report_to_origins(cluster::topic::status, std::move(bytes));
+                }};
   }
 
   std::vector<admin::match_figures> match_figures() {

@@ -77,7 +77,10 @@ class Status : public ::testing::Test {
   std::vector<match_figures> matches;
   std::optional<millis> heard_elsewhere_ms;
   cluster::cluster_clock time{world[2]};
-  origin_status origin{world[2], time, view, link,
+  origin_status origin{world[2],
+                       time,
+                       view,
+                       link,
                        {.problem = [] { return ""; },
                         .matches = [this] { return matches; },
                         .last_heard_ms = [this](node_id) { return heard_elsewhere_ms; },

@@ -120,6 +120,7 @@ action declare(CLI::App& app) {
   app.add_flag("--emulate-distance", cluster.emulate_distance, "Put 10 to 80 ms of round trip between sites");
   app.add_flag("--steppable-clocks", cluster.steppable_clocks,
                "Let 'echo +360 > DIR/clocks/NAME' put that node's wall clock 360 s ahead");
+  app.add_flag("--https", cluster.https, "Serve HTTPS under the cluster's own authority");
   app.add_option("--certificate", cluster.certificate_file,
                  "Serve HTTPS with this PEM chain, valid for 127.0.0.1")
       ->transform(absolute);

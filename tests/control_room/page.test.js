@@ -1,0 +1,165 @@
+// The page's own behaviour, served by a real node over HTTPS. Statuses that no small cluster gives are made up.
+import assert from "node:assert/strict";
+import { join } from "node:path";
+import { test } from "node:test";
+import { eventually, openPage, startCluster } from "../web/support.js";
+
+const PHONE = { width: 390, height: 844 };
+const DESKTOP = { width: 1400, height: 900 };
+const FIGURES = {
+  state: "ok",
+  machines: 25,
+  machines_up: 25,
+  viewers: 30000,
+  capacity: 37500,
+  wait_p50_ms: 20,
+  wait_p99_ms: 80,
+  segments_per_s: 15000,
+  plain_share: 0,
+  joins_per_s: 12,
+  refused_per_s: 0,
+  feed_lag_ms: 40,
+};
+
+/** Forty sites. s0 is down, s1 and a machine of s2 are drained, and thirty flows are larger than s0's. */
+function troubledNetwork() {
+  const sites = Array.from({ length: 40 }, (_, i) => ({
+    ...FIGURES,
+    name: `s${i}`,
+    x: (i * 37) % 71,
+    y: (i * i * 13) % 53,
+    silent: [],
+    drained: [],
+    guests: i >= 10 ? { [`s${i - 1}`]: 900 + i } : {},
+  }));
+  const machines = (site) => Array.from({ length: 25 }, (_, i) => `${site}-m${i}`);
+  Object.assign(sites[0], { state: "down", machines_up: 0, viewers: 0, silent: machines("s0") });
+  Object.assign(sites[1], { state: "draining", machines_up: 0, viewers: 0, drained: machines("s1") });
+  Object.assign(sites[2], { drained: ["s2-m7"], guests: { s0: 5 } });
+  Object.assign(sites[3], { state: "degraded", machines_up: 24, silent: ["s3-m1"] });
+  Object.assign(sites[4], { state: "full" });
+  const problem = "This origin's clock is 360.0 s ahead of cluster time. Correct it.";
+  return {
+    time: Date.now(),
+    seen_by: "origin0",
+    lost: [],
+    network: { ...FIGURES, state: "degraded", machines: 1000, machines_up: 949 },
+    sites,
+    origins: [{ state: "ok" }, { state: "unhealthy", problem }, { state: "down" }].map((origin, i) => ({
+      ...origin,
+      name: `origin${i}`,
+    })),
+    matches: [
+      { name: "final", segments: 912, ended: false, state: "live", newest_age_ms: 700, lag_ms: 120 },
+      { name: "semi", segments: 40, ended: false, state: "stalled", newest_age_ms: 21000 },
+    ],
+  };
+}
+
+test("the control room", async (t) => {
+  const cluster = await startCluster(t, 1, "--no-feed", "--https");
+  const token = (await cluster.command("token", "monitor")).trim();
+  const address = `${cluster.edges[0].url}/ui/control.html`;
+  const browser = (await openPage(t, "about:blank")).context().browser();
+
+  async function open(t, viewport, status) {
+    const page = await browser.newPage({ viewport, ignoreHTTPSErrors: true });
+    page.on("pageerror", (error) => assert.fail(error));
+    t.after(() => page.close());
+    if (status) await page.route("**/v1/status", (route) => route.fulfill({ json: status }));
+    await page.goto(status ? `${address}#token=${token}` : address);
+    if (status) await page.locator("#map g").first().waitFor();
+    return page;
+  }
+
+  await t.test("takes the right link in a tab that shows the form", async (t) => {
+    const page = await open(t, DESKTOP);
+    await page.locator("#sign-in").waitFor();
+    await page.goto(`${address}#token=${token}`);
+    await page.getByText("1 of 1 machines up").waitFor();
+    assert.equal(page.url(), address);
+    assert.equal(await page.locator("#origins .ok").count(), 3);
+  });
+
+  await t.test("names an odd character in a token, and ignores invisible ones", async (t) => {
+    const page = await open(t, DESKTOP);
+    await page.fill("#token", `${token}…`);
+    await page.click("button");
+    await page.getByText("no token holds “…”").waitFor();
+    await page.reload();
+    await page.fill("#token", `\u200b${token}\u00a0`);
+    await page.click("button");
+    await page.getByText("1 of 1 machines up").waitFor();
+  });
+
+  for (const viewport of [PHONE, DESKTOP]) {
+    await t.test(`can be read at ${viewport.width} px`, async (t) => {
+      const page = await open(t, viewport, troubledNetwork());
+      if (process.env.SCREENSHOTS) {
+        await page.screenshot({
+          path: join(process.env.SCREENSHOTS, `${viewport.width}.png`),
+          fullPage: true,
+        });
+      }
+      const boxes = (selector) =>
+        page.$$eval(selector, (all) => all.map((each) => each.getBoundingClientRect().toJSON()));
+      assert.ok((await boxes("#map .name")).every((box) => box.height >= 11));
+      assert.ok((await boxes("#headline"))[0].height <= 3 * 20);
+      assert.equal(await page.evaluate("document.documentElement.scrollWidth"), viewport.width);
+      const rings = await boxes("#map .track");
+      rings.forEach((a, i) =>
+        rings.slice(0, i).forEach((b) => assert.ok(Math.hypot(a.x - b.x, a.y - b.y) > a.width)),
+      );
+    });
+  }
+
+  await t.test("shows origins, feeds and drained machines", async (t) => {
+    const page = await open(t, DESKTOP, troubledNetwork());
+    assert.match(await page.textContent("#headline"), /^origin2 down · s0 down · semi stalled/);
+    assert.match(await page.textContent("#origins .unhealthy"), /origin1.*360.0 s ahead/);
+    assert.match(await page.textContent("#matches .stalled"), /semi.*newest 21.0 s ago/);
+    assert.deepEqual(await page.locator("#machines .draining").allTextContents(), [
+      "drained all of s1",
+      "drained s2-m7",
+    ]);
+  });
+
+  await t.test("puts lost impressions before everything else", async (t) => {
+    const lost = [{ match: "final", shard: 3, impressions: 1200 }];
+    const page = await open(t, DESKTOP, { ...troubledNetwork(), lost });
+    assert.match(await page.textContent("#headline.down"), /^at least 1,200 impressions lost/);
+  });
+
+  await t.test("keeps a dead site's arrow and line, whatever else happens", async (t) => {
+    const status = troubledNetwork();
+    const page = await open(t, DESKTOP, status);
+    assert.equal(await page.locator("#map .spill").count(), 24);
+    assert.equal(await page.locator("#map .spill.displaced").count(), 1);
+    status.sites.slice(10).forEach((site) => (site.state = "full"));
+    await page.locator("#change-list").getByText("s39").waitFor();
+    const lines = await page.locator("#change-list li").allTextContents();
+    assert.ok(lines.some((line) => line.includes("s0 down")));
+    assert.ok(!lines.some((line) => line.includes("s3 degraded")));
+  });
+
+  await t.test("never shows one match's totals under another's name", async (t) => {
+    const page = await open(t, DESKTOP, troubledNetwork());
+    const held = [];
+    let holding = false;
+    const answer = (route) => {
+      const total = route.request().url().includes("/final/") ? 111 : 222;
+      return route.fulfill({ json: { total, sponsors: { aurora: total }, complete_as_of: Date.now() } });
+    };
+    await page.route("**/impressions", (route) => (holding ? held.push(route) : answer(route)));
+    await page.locator("#total", { hasText: "111" }).waitFor();
+    holding = true;
+    await eventually("a request for the old match", () => held.length === 1);
+    await page.selectOption("#match", "semi");
+    assert.equal(await page.textContent("#total"), "–");
+    await answer(held[0]);
+    await eventually("a request for the new match", () => held.length === 2);
+    assert.equal(await page.textContent("#total"), "–");
+    await answer(held[1]);
+    await page.locator("#total", { hasText: "222" }).waitFor();
+  });
+});
