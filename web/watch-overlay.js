@@ -70,10 +70,11 @@ function drawSponsor({ sponsor, sponsor_details: { text, colour, click, logo } =
 function drawEvent(event, overlay, tag) {
   const cancelled = overlay.events.some((other) => other.type === "retract" && other.ref === event.seq);
   const mark = element("i", event.colour === "red" || event.second_yellow ? "red card" : event.type);
+  const player = (/** @type {string} */ arrow, name = "") => element("span", "player", arrow, isolated(name));
   const players =
     event.type === "substitution"
-      ? ["▲ ", isolated(event.on_name ?? event.on ?? ""), " ▼ ", isolated(event.off_name ?? event.off ?? "")]
-      : [isolated(event.player_name ?? event.player ?? "")];
+      ? [player("▲ ", event.on_name ?? event.on), " ", player("▼ ", event.off_name ?? event.off)]
+      : [player("", event.player_name ?? event.player)];
   const classes = `event ${event.team ?? ""} ${cancelled ? "cancelled" : ""}`;
   return element(tag, classes, mark, element("b", "", isolated(event.text)), element("span", "", ...players));
 }

@@ -7,6 +7,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <cmath>
 
 #include "overlay/labels.h"
 #include "overlay/layers.h"
@@ -75,10 +76,11 @@ std::string read_count(const json& object, const char* key, const char* unit, st
   if (count == object.end()) {
     return {};
   }
-  if (!count->is_number_unsigned() || *count < 1 || *count > max) {
+  const double number = count->is_number() ? count->get<double>() : 0;
+  if (number < 1 || number > max || number != std::trunc(number)) {
     return fmt::format(R"("{}" must be a whole number of {}, from 1 to {})", key, unit, max);
   }
-  out = count->get<std::uint32_t>();
+  out = static_cast<std::uint32_t>(number);
   return {};
 }
 

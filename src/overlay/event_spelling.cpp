@@ -7,6 +7,7 @@
 #include <stdexcept>
 #include <vector>
 
+#include "overlay/labels.h"
 #include "overlay/spelling.h"
 
 namespace touchline::overlay {
@@ -30,6 +31,8 @@ struct vocabularies {
                    {"substitution", {"sub", "substitute"}},
                    {"shootout_kick", {}, {"shootoutgoal", "shootoutpenalty"}}};
   vocabulary teams{{"home", {"h", "hometeam"}}, {"away", {"a", "awayteam", "visitor", "visitors"}}};
+  /// Folded. Those who are tracked but play for neither side.
+  std::vector<std::string_view> neutral_teams{"", "referee", "referees", "ref", "official", "officials", "neutral", "none", "other", "unknown"};
   vocabulary colours{{"yellow", {"y", "yellowcard"}},
                      {"red", {"r", "redcard"}},
                      {"second_yellow", {"2ndyellow", "yellowred", "secondyellowcard"}}};
@@ -75,7 +78,7 @@ bool means(std::string_view written, const known_word& word) {
 void refuse_near_miss(std::string_view what, const std::string& written, const known_word& word) {
   if (is_near_miss(written, word.name) || std::ranges::count(word.ambiguous, folded(written)) != 0) {
     throw misspelling(fmt::format(R"(the {} {} would change no overlay; did you mean "{}"?)", what,
-                                  util::dump(written.substr(0, 64)), word.name));
+                                  excerpt(written), word.name));
   }
 }
 
@@ -116,7 +119,7 @@ void normalise_field(json& object, const known_word& field, const std::vector<st
     } else if (!present) {
       refuse_near_miss("field", key, field);
     } else if (folded(key) == folded(field.name) && object.at(key) != object.at(field.name)) {
-      throw misspelling(fmt::format(R"(it has both "{}" and {}; send one)", field.name, util::dump(key)));
+      throw misspelling(fmt::format(R"(it has both "{}" and {}; send one)", field.name, excerpt(key)));
     }
   }
 }
@@ -142,6 +145,15 @@ void normalise_id(json& object, const char* key) {
   }
 }
 
+/// A club's own name or code would leave its players off the radar and out of every total.
+void check_tracked_team(const json& player) {
+  const auto team = player.find("team");
+  if (team != player.end() && team->is_string() && !has_name(known().teams, team->get<std::string>()) &&
+      std::ranges::count(known().neutral_teams, folded(team->get<std::string>())) == 0) {
+    throw misspelling(fmt::format(R"(a tracked player's team is {}; it must be "home", "away" or "neutral")", excerpt(*team)));
+  }
+}
+
 void normalise_frame(json& event) {
   if (const auto ball = event.find("ball"); ball != event.end()) {
     normalise_fields(*ball, known().ball_fields);
@@ -151,6 +163,7 @@ void normalise_frame(json& event) {
       normalise_fields(player, known().player_fields);
       normalise_id(player, "id");
       normalise_value(player, "team", known().teams);
+      check_tracked_team(player);
     }
   }
 }

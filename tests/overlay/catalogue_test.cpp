@@ -23,6 +23,7 @@ TEST(catalogue, survives_its_json_form) {
   const parsed_catalogue parsed = parse_catalogue(usual);
   EXPECT_EQ(catalogue_json(parsed.choices), usual);
   EXPECT_TRUE(same_catalogue(parsed.choices, parse_catalogue(usual_but("teams", json::object())).choices));
+  EXPECT_TRUE(same_catalogue(parsed.choices, parse_catalogue(usual_but("cost", 7.0)).choices));
   EXPECT_FALSE(same_catalogue(parsed.choices, parse_catalogue(usual_but("cost", 8)).choices));
   EXPECT_EQ(parse_catalogue(R"({"languages":["en"],"stats":["none"],"sponsors":["a"]})").choices.cost(),
             1000U);

@@ -1,12 +1,9 @@
 // The watch page through a match's ups and downs, on HTTPS, with each segment published by the test.
 
 import assert from "node:assert/strict";
-import { mkdtempSync, rmSync } from "node:fs";
-import { tmpdir } from "node:os";
-import { join } from "node:path";
 import { test } from "node:test";
 import { LOGO, createMatch, encode } from "./publisher.js";
-import { eventually, openPage, run, startCluster } from "./support.js";
+import { eventually, openPage, startCluster } from "./support.js";
 
 const MATCH_DAY = {
   languages: ["en", "ar-EG"],
@@ -18,16 +15,6 @@ const MATCH_DAY = {
   players: { h9: "Ana Silva", h14: "Bea Okoro", a4: "Kim Min-seo" },
 };
 
-async function startHttpsCluster(t) {
-  const folder = mkdtempSync(join(tmpdir(), "touchline-tls-"));
-  t.after(() => rmSync(folder, { recursive: true }));
-  const [certificate, key] = ["certificate.pem", "key.pem"].map((name) => join(folder, name));
-  const options = "req -x509 -newkey rsa:2048 -nodes -subj /CN=test -addext subjectAltName=IP:127.0.0.1";
-  await run("openssl", ...options.split(" "), "-out", certificate, "-keyout", key);
-  process.env.NODE_TLS_REJECT_UNAUTHORIZED = "0"; // this process made that certificate
-  return startCluster(t, 3, "--no-feed", "--certificate", certificate, "--key", key, "--ca", certificate);
-}
-
 const notice = (page, text) => page.waitForSelector(`#notice:has-text("${text}")`);
 const reaches = (page, segment) =>
   page.waitForFunction((least) => parseInt(document.getElementById("segment").textContent) >= least, segment);
@@ -37,7 +24,9 @@ const overlaps = (a, b) =>
   a.x < b.x + b.width && b.x < a.x + a.width && a.y < b.y + b.height && b.y < a.y + a.height;
 
 test("the watch page through a match", async (t) => {
-  const cluster = await (process.env.PLAIN ? startCluster(t, 3, "--no-feed") : startHttpsCluster(t));
+  process.env.NODE_TLS_REJECT_UNAUTHORIZED = "0"; // the cluster's authority is made after this process starts
+  const cluster = await startCluster(t, 3, "--no-feed", "--https");
+  assert.match(cluster.edges[0].url, /^https:/);
   const video = await encode(cluster, "video", Array(24).fill(2));
   const total = async (name) => (await cluster.impressions(cluster.edges[1], `${name}/impressions`))?.total;
 
@@ -133,8 +122,6 @@ test("the watch page through a match", async (t) => {
         [1400, 800],
       ]) {
         await page.setViewportSize({ width, height });
-        if (process.env.SCREENSHOTS)
-          await page.screenshot({ path: `${process.env.SCREENSHOTS}/${language}-${width}.png` });
         const goals = language === "en" ? ["1", "0"] : ["١", "٠"];
         const order = [
           ".scorebug .home",
