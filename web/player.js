@@ -50,8 +50,9 @@ async function read(session, name, signal) {
 /**
  * A class for hls.js's `loader` setting.
  * @param {import('./session.js').Session} session
+ * @param {(refusal: Refusal) => void} onRefusal hls.js keeps only its status.
  */
-function loaderFor(session) {
+function loaderFor(session, onRefusal) {
   return class {
     /** @type {LoaderContext | null} */
     context = null;
@@ -84,6 +85,7 @@ function loaderFor(session) {
           this.#settle()?.onSuccess({ url: context.url, data, code: 200 }, stats, context, null);
         },
         (error) => {
+          if (error instanceof Refusal) onRefusal(error);
           const code = error instanceof Refusal ? error.status : 0;
           this.#settle()?.onError({ code, text: error.message }, context, null, stats);
         },
@@ -113,7 +115,8 @@ function loaderFor(session) {
 }
 
 /**
- * Each segment is acknowledged when its picture is first on the screen.
+ * Each segment is acknowledged when its picture is first on the screen: not while it is only buffered, or
+ * plays in a hidden tab.
  * @param {object} options
  * @param {typeof import('hls.js').default} options.Hls
  * @param {HTMLMediaElement} options.video
@@ -123,9 +126,21 @@ function loaderFor(session) {
  * @param {Partial<import('hls.js').HlsConfig>} [options.config] More settings for hls.js.
  */
 export function play({ Hls, video, session, onSegment, onError, config }) {
-  const hls = new Hls({ ...SETTINGS, ...config, loader: loaderFor(session) });
+  /** @type {Refusal | undefined} */
+  let refusal;
+  const hls = new Hls({ ...SETTINGS, ...config, loader: loaderFor(session, (refused) => (refusal = refused)) });
   /** @type {Map<number, Metadata>} */
   const parsed = new Map();
+  let playing = -1;
+
+  const acknowledgeIfVisible = () => {
+    const metadata = parsed.get(playing);
+    if (!metadata?.viewer.receipt || document.hidden) return;
+    session.acknowledge(playing, metadata.viewer.receipt);
+    parsed.set(playing, { ...metadata, viewer: { ...metadata.viewer, receipt: undefined } });
+    if (hls.latestLevelDetails?.live === false) session.flush(); // no segment request is left to carry it
+  };
+  document.addEventListener("visibilitychange", acknowledgeIfVisible);
 
   // hls.js counts in target durations, which leave room for a long segment.
   hls.on(Hls.Events.MANIFEST_LOADED, (_, { levels }) => {
@@ -140,16 +155,13 @@ export function play({ Hls, video, session, onSegment, onError, config }) {
     if (parsed.size > SEGMENTS_REMEMBERED) parsed.delete([...parsed.keys()][0]);
   });
   hls.on(Hls.Events.FRAG_CHANGED, (_, { frag }) => {
-    const metadata = parsed.get(Number(frag.sn));
-    if (!metadata) return;
-    const { segment, receipt } = metadata.viewer;
-    if (receipt) session.acknowledge(segment, receipt);
-    if (hls.latestLevelDetails?.live === false) session.flush(); // no segment request is left to carry it
-    parsed.set(segment, { ...metadata, viewer: { ...metadata.viewer, receipt: undefined } });
-    onSegment?.(metadata);
+    playing = Number(frag.sn);
+    const metadata = parsed.get(playing);
+    acknowledgeIfVisible();
+    if (metadata) onSegment?.(metadata);
   });
-  hls.on(Hls.Events.ERROR, (_, { fatal, error }) => {
-    if (fatal) onError?.(error);
+  hls.on(Hls.Events.ERROR, (_, { fatal, error, response }) => {
+    if (fatal) onError?.(refusal && refusal.status === response?.code ? refusal : error);
   });
 
   hls.loadSource(`${BASE}live.m3u8`);
@@ -158,6 +170,7 @@ export function play({ Hls, video, session, onSegment, onError, config }) {
     hls,
     /** Stops playing and leaves the match. */
     stop() {
+      document.removeEventListener("visibilitychange", acknowledgeIfVisible);
       hls.destroy();
       session.leave();
     },

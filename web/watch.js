@@ -153,7 +153,7 @@ class Viewing {
     if (resumed && !this.#resumable) return location.reload(); // to join afresh
     await this.#refreshMatch();
     if (this.#match.ended) notify(ENDED);
-    else if (error instanceof Refusal) notify(explain(error));
+    else if (error instanceof Refusal) notify(`This stream has been closed. ${error.message}`);
     else notify(`This match has no picture that this browser can play. (${error.message})`);
   }
 }

@@ -58,6 +58,35 @@ test("the watch page through a match", async (t) => {
     assert.equal(await total("counted"), 16);
   });
 
+  await t.test("bills nothing for what plays in a hidden tab", async (t) => {
+    const match = await createMatch(cluster, "hidden", video);
+    const page = await openPage(t, match.link);
+    const setHidden = (value) => {
+      Object.defineProperty(document, "hidden", { value, configurable: true });
+      document.dispatchEvent(new window.Event("visibilitychange"));
+    };
+    await page.evaluate(setHidden, true);
+    await notice(page, "Waiting for the picture");
+    await match.publish(2);
+    await reaches(page, 1);
+    await page.evaluate(setHidden, false);
+    await page.close({ runBeforeUnload: true });
+    await eventually("an impression", () => total("hidden"), 40_000);
+    assert.equal(await total("hidden"), 1);
+  });
+
+  await t.test("joins afresh if the session that it saved is refused", async (t) => {
+    const match = await createMatch(cluster, "refused", video);
+    await match.publish(2);
+    const page = await openPage(t, match.link);
+    await reaches(page, 0);
+    const [, path] = (await page.evaluate(() => Object.values(window.sessionStorage)[0])).match(/(\/v1\/s\/[^"]+)/);
+    const headers = { "Access-Control-Allow-Origin": "*" };
+    await page.route((url) => url.pathname.startsWith(path), (route) => route.fulfill({ status: 401, headers }));
+    await Promise.all([page.waitForRequest("**/sessions"), page.reload()]);
+    await reaches(page, 0);
+  });
+
   await t.test("says that a match is unknown, and then that it has ended", async (t) => {
     const page = await openPage(t, `${cluster.edges[0].url}/ui/watch.html#match=late&token=${cluster.token}`);
     await notice(page, "There is no match called “late”");
