@@ -128,7 +128,11 @@ function loaderFor(session, onRefusal) {
 export function play({ Hls, video, session, onSegment, onError, config }) {
   /** @type {Refusal | undefined} */
   let refusal;
-  const hls = new Hls({ ...SETTINGS, ...config, loader: loaderFor(session, (refused) => (refusal = refused)) });
+  const hls = new Hls({
+    ...SETTINGS,
+    ...config,
+    loader: loaderFor(session, (refused) => (refusal = refused)),
+  });
   /** @type {Map<number, Metadata>} */
   const parsed = new Map();
   let playing = -1;

@@ -137,7 +137,7 @@ model::catalogue as_created(model::catalogue choices) {
   return choices;
 }
 
-/// Malformed outranks outside the catalogue, whichever member each is in.
+/// A malformed member (400) takes precedence over a value outside the catalogue (422).
 std::uint16_t read_choice(const json& object, const list_rule& rule, const name_list& names,
                           parsed_choice& result) {
   const auto value = object.find(rule.choice_key);

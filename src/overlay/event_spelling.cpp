@@ -32,7 +32,8 @@ struct vocabularies {
                    {"shootout_kick", {}, {"shootoutgoal", "shootoutpenalty"}}};
   vocabulary teams{{"home", {"h", "hometeam"}}, {"away", {"a", "awayteam", "visitor", "visitors"}}};
   /// Folded. Those who are tracked but play for neither side.
-  std::vector<std::string_view> neutral_teams{"", "referee", "referees", "ref", "official", "officials", "neutral", "none", "other", "unknown"};
+  std::vector<std::string_view> neutral_teams{"",          "referee", "referees", "ref",   "official",
+                                              "officials", "neutral", "none",     "other", "unknown"};
   vocabulary colours{{"yellow", {"y", "yellowcard"}},
                      {"red", {"r", "redcard"}},
                      {"second_yellow", {"2ndyellow", "yellowred", "secondyellowcard"}}};
@@ -150,7 +151,8 @@ void check_tracked_team(const json& player) {
   const auto team = player.find("team");
   if (team != player.end() && team->is_string() && !has_name(known().teams, team->get<std::string>()) &&
       std::ranges::count(known().neutral_teams, folded(team->get<std::string>())) == 0) {
-    throw misspelling(fmt::format(R"(a tracked player's team is {}; it must be "home", "away" or "neutral")", excerpt(*team)));
+    throw misspelling(fmt::format(R"(a tracked player's team is {}; it must be "home", "away" or "neutral")",
+                                  excerpt(*team)));
   }
 }
 

@@ -1,4 +1,4 @@
-// Folds a match's events, in feed order, into its score, incidents and running figures.
+// Folds a match's events, in feed order, into its score, incidents, clock and running figures.
 // The state is a pure function of the events, held in integers, so every origin arrives at the same bytes,
 // whether it folded them all or resumed from a snapshot.
 #pragma once
@@ -20,7 +20,7 @@ class match_tracker {
   /// Nothing if the bytes are not a snapshot of this format.
   static std::optional<match_tracker> restore(std::string_view snapshot);
 
-  /// `next.seq` must be feed_seq() + 1. Which events a segment may show is for the caller to judge.
+  /// `next.seq` must be feed_seq() + 1. Which events a segment may show is for the caller to decide.
   void apply(const event& next);
   /// How many events have been folded.
   [[nodiscard]] std::uint64_t feed_seq() const { return state_.feed_seq(); }

@@ -38,7 +38,7 @@ void advance_time(match_state& state, millis elapsed_ms) {
   }
 }
 
-void run_to(match_state& state, player_state& player, const spot& to) {
+void add_step(match_state& state, player_state& player, const spot& to) {
   const millis taken_ms = player.unseen_ms();
   const std::int64_t step_cm = std::min(distance_cm(player.at(), to), max_speed_cm_s * taken_ms / 1000);
   player.set_distance_cm(player.distance_cm() + static_cast<std::uint64_t>(step_cm));
@@ -52,15 +52,15 @@ void run_to(match_state& state, player_state& player, const spot& to) {
   player.set_top_speed_cm_s(std::max(player.top_speed_cm_s(), player.speed_cm_s()));
 }
 
-void place(match_state& state, const player_position& seen) {
-  player_state& player = player_named(state, seen.id);
-  if (seen.team != no_side) {
-    player.set_team(seen.team);
+void update_position(match_state& state, const player_position& position) {
+  player_state& player = player_named(state, position.id);
+  if (position.team != no_side) {
+    player.set_team(position.team);
   }
   if (player.has_at() && player.unseen_ms() > 0) {
-    run_to(state, player, seen.at);
+    add_step(state, player, position.at);
   }
-  *player.mutable_at() = seen.at;
+  *player.mutable_at() = position.at;
   player.clear_unseen_ms();
 }
 
@@ -88,8 +88,8 @@ void apply_frame(match_state& state, millis time_ms, const tracking_frame& frame
     advance_time(state, elapsed_ms);
   }
   state.set_frame_ms(time_ms);
-  for (const player_position& seen : frame.players) {
-    place(state, seen);
+  for (const player_position& position : frame.players) {
+    update_position(state, position);
   }
   if (frame.ball) {
     *state.mutable_ball() = *frame.ball;

@@ -82,7 +82,8 @@ std::optional<combination> shown_combination(const model::catalogue& choices, co
   if (running(chosen.sponsor)) {
     return chosen;
   }
-  for (chosen.sponsor = 0; chosen.sponsor < choices.sponsors_size(); ++chosen.sponsor) {
+  for (int index = 0; index < choices.sponsors_size(); ++index) {
+    chosen.sponsor = static_cast<std::uint16_t>(index);
     if (running(chosen.sponsor) && allowed(chosen.sponsor)) {
       return chosen;
     }

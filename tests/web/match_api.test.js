@@ -3,7 +3,7 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
-import { LOGO, callOrigin, createMatch, encode } from "./publisher.js";
+import { LOGO, callOrigin, createMatch, encode, readClusterFile } from "./publisher.js";
 import { CHOICES, eventually, startCluster } from "./support.js";
 
 const text = async (url) => (await fetch(url)).text();
@@ -140,5 +140,35 @@ test("a match over HTTP", async (t) => {
     );
     await eventually("the totals", async () => (await billed(""))?.total === 3);
     assert.deepEqual((await billed("")).sponsors, { aurora: 1, kestrel: 1, zest: 1 });
+  });
+
+  await t.test("keeps a withdrawal through a frozen origin and a frozen edge", async () => {
+    const match = await createMatch(cluster, "frozen", video);
+    const { nodes, operator_token } = readClusterFile(cluster);
+    const [frozenOrigin, liveOrigin] = nodes.filter(({ role }) => role === "origin");
+    const frozenEdge = cluster.edges[2];
+    const send = (node, method, path, timeoutMs = 10_000) =>
+      fetch(`${node.url}/v1/matches/frozen/sponsors${path}`, {
+        method,
+        headers: { Authorization: `Bearer ${operator_token}` },
+        signal: AbortSignal.timeout(timeoutMs),
+      });
+    const listedAt = async (node) =>
+      Object.keys((await (await send(node, "GET", "")).json()).sponsors ?? {}).join();
+    await eventually("the match", async () => (await listedAt(frozenEdge)) === "aurora,kestrel");
+
+    for (const { pid } of [frozenOrigin, frozenEdge]) process.kill(pid, "SIGSTOP");
+    try {
+      await assert.rejects(send(frozenOrigin, "PUT", "/aurora", 1000));
+      await eventually("the withdrawal", async () => (await send(liveOrigin, "DELETE", "/aurora")).ok);
+      await eventually("the addition", async () => (await send(liveOrigin, "PUT", "/zest")).ok);
+    } finally {
+      for (const { pid } of [frozenOrigin, frozenEdge]) process.kill(pid, "SIGCONT");
+    }
+    await sleep(2000);
+    await match.publish();
+    for (const node of [frozenOrigin, frozenEdge]) {
+      await eventually(`the sponsors at ${node.name}`, async () => (await listedAt(node)) === "kestrel,zest");
+    }
   });
 });

@@ -19,9 +19,12 @@ export async function encode(cluster, name, lengths) {
   return { init: readFileSync(join(folder, "init.mp4")), segments, lengths };
 }
 
+export const readClusterFile = (cluster) =>
+  JSON.parse(readFileSync(join(cluster.dir, "cluster.json"), "utf8"));
+
 /** Sends a request under /v1/matches/ to an origin, with the `operator` or the `publisher` token. */
 export function callOrigin(cluster, role, method, path, body, headers = {}) {
-  const file = JSON.parse(readFileSync(join(cluster.dir, "cluster.json"), "utf8"));
+  const file = readClusterFile(cluster);
   const { url } = file.nodes.find((node) => node.role === "origin");
   const init = { method, body, headers: { ...headers, Authorization: `Bearer ${file[`${role}_token`]}` } };
   return eventually("the origin", async () => {

@@ -80,9 +80,14 @@ test("the watch page through a match", async (t) => {
     await match.publish(2);
     const page = await openPage(t, match.link);
     await reaches(page, 0);
-    const [, path] = (await page.evaluate(() => Object.values(window.sessionStorage)[0])).match(/(\/v1\/s\/[^"]+)/);
+    const [, path] = (await page.evaluate(() => Object.values(window.sessionStorage)[0])).match(
+      /(\/v1\/s\/[^"]+)/,
+    );
     const headers = { "Access-Control-Allow-Origin": "*" };
-    await page.route((url) => url.pathname.startsWith(path), (route) => route.fulfill({ status: 401, headers }));
+    await page.route(
+      (url) => url.pathname.startsWith(path),
+      (route) => route.fulfill({ status: 401, headers }),
+    );
     await Promise.all([page.waitForRequest("**/sessions"), page.reload()]);
     await reaches(page, 0);
   });
