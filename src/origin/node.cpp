@@ -10,6 +10,7 @@
 #include "origin/ingest/requests.h"
 #include "origin/ingest/routes.h"
 #include "origin/totals_finalizer.h"
+#include "origin/totals_floor.h"
 #include "placement/load_aggregator.h"
 #include "sessions/origin_sessions.h"
 
@@ -41,6 +42,7 @@ class node {
         shipper_(context, publishing_.feed()),
         ledger_(sessions::make_origin_sessions(context, shipper_)),
         finalizer_(context.loop, publishing_.feed(), publishing_.requests(), *ledger_),
+        floor_(context.loop, context.time, etcd_, publishing_.feed(), *ledger_),
         loads_(context.loop, context.view, shipper_),
         status_(context.loop, context.time, context.view, shipper_, status_facts()),
         map_(context, etcd_, shipper_, [this](cluster::cluster_map& next) { return ledger_->revise(next); }),
@@ -134,6 +136,7 @@ class node {
   feed::feed_publisher shipper_;
   std::unique_ptr<sessions::origin_sessions> ledger_;
   totals_finalizer finalizer_;
+  totals_floor floor_;
   placement::load_aggregator loads_;
   admin::origin_status status_;
   map_authority map_;

@@ -34,6 +34,7 @@ class origin_sessions_impl final : public origin_sessions {
         shards_(context.view),
         channel_(context.clock, context.peers, shards_, context.random),
         quorum_(context.clock, channel_, shards_),
+        aggregator_([this](const cluster::loss& loss) { on_loss(loss); }),
         accounts_(context, quorum_, aggregator_.totals()),
         timer_(context.clock) {
     broadcaster_.on_report(cluster::topic::ledger,
@@ -52,6 +53,10 @@ class origin_sessions_impl final : public origin_sessions {
 
   void set_final(match_id match, std::span<const std::uint64_t> by_sponsor) override {
     aggregator_.set_final(match, by_sponsor, context_.time.now_ms().value_or(0));
+  }
+
+  void expect_at_least(match_id match, std::uint64_t total, millis seen_ms) override {
+    aggregator_.expect_at_least(match, total, seen_ms);
   }
 
   void erase(match_id match) override { erased_.insert(match); }
@@ -86,16 +91,16 @@ class origin_sessions_impl final : public origin_sessions {
       planner_.note_ready(shard, term, from, context_.clock.now_ms());
     }
     if (const std::optional<millis> now_ms = context_.time.now_ms()) {
-      for (const cluster::loss& loss : aggregator_.take(report, *now_ms)) {
-        on_loss(loss);
-      }
+      aggregator_.take(report, *now_ms);
     }
   }
 
   void on_loss(const cluster::loss& loss) {
     if (!holds(context_.view.map().erased_matches(), loss.match()) && record_loss(noticed_, loss)) {
       log::error("impressions were lost with every copy of their shard",
-                 {{"shard", loss.shard()}, {"match_id", loss.match()}, {"at_least", loss.impressions()}});
+                 {{"shard", loss.has_shard() ? std::to_string(loss.shard()) : "unknown"},
+                  {"match_id", loss.match()},
+                  {"at_least", loss.impressions()}});
     }
   }
 
@@ -119,11 +124,7 @@ class origin_sessions_impl final : public origin_sessions {
     const millis as_of_ms = aggregator_.totals().newest_ms();
     metrics_.lag.Set(now_ms && as_of_ms > 0 ? static_cast<double>(*now_ms - as_of_ms) / 1000
                                             : std::numeric_limits<double>::infinity());
-    std::uint64_t lost = 0;
-    for (const cluster::loss& loss : map.losses()) {
-      lost += loss.impressions();
-    }
-    metrics_.lost.Set(static_cast<double>(lost));
+    metrics_.lost.Set(static_cast<double>(impressions_lost(map.losses())));
   }
 
   session_context context_;

@@ -24,9 +24,11 @@ class origin_sessions {
   /// and a lost race does no harm.
   virtual bool revise(cluster::cluster_map& next) = 0;
 
-  // These two are remembered only in memory, and may be repeated: repeat them after a restart.
+  // These are remembered only in memory, and may be repeated: repeat them after a restart.
   /// The match's totals have been stored. Every node serves these from now on.
   virtual void set_final(match_id match, std::span<const std::uint64_t> by_sponsor) = 0;
+  /// The match had this many impressions at this cluster time, so fewer after it mean a loss.
+  virtual void expect_at_least(match_id match, std::uint64_t total, millis seen_ms) = 0;
   /// The match has been deleted. Every replica erases its sessions, even one that is down now.
   virtual void erase(match_id match) = 0;
 };

@@ -32,6 +32,19 @@ util::json totals_at(const watched_match& match, const std::string& node, const 
   return match.cluster.operate(node, std::string(totals_path) + query).json();
 }
 
+void restart_everything_without_the_edges_disks(watched_match& match) {
+  const std::vector<ctl::node_record> nodes = match.cluster.file().nodes;
+  for (const ctl::node_record& node : nodes) {
+    match.cluster.kill(node.name);
+    if (node.role == ctl::process_role::edge) {
+      std::filesystem::remove_all(node.data_dir);
+    }
+  }
+  for (const ctl::node_record& node : nodes) {
+    match.cluster.restart(node.name);
+  }
+}
+
 TEST(late_writes, a_change_or_a_delete_that_lay_in_a_frozen_edge_is_dropped) {
   watched_match match(3, 1);
   match.cluster.signal("s0-m0", SIGSTOP);
@@ -82,16 +95,7 @@ TEST(the_bill, is_stored_once_and_outlives_a_frozen_edges_receipt_and_every_disk
   expect_the_same_bill();
   EXPECT_EQ(match.acknowledge("s0-m0", 2), 410);
 
-  const std::vector<ctl::node_record> nodes = match.cluster.file().nodes;
-  for (const ctl::node_record& node : nodes) {
-    match.cluster.kill(node.name);
-    if (node.role == ctl::process_role::edge) {
-      std::filesystem::remove_all(node.data_dir);
-    }
-  }
-  for (const ctl::node_record& node : nodes) {
-    match.cluster.restart(node.name);
-  }
+  restart_everything_without_the_edges_disks(match);
   expect_the_same_bill();
 }
 
@@ -128,6 +132,18 @@ TEST(the_bill, is_exported_by_session_and_says_so_when_every_copy_of_a_shard_is_
   EXPECT_TRUE(eventually([&] { return match.logged("origin0", "impressions were lost"); }));
   EXPECT_EQ(totals_at(match, "origin0", "?partial=true")["lost_at_least"], 2);
   EXPECT_THAT(impressions({"--partial"}), HasSubstr("at least 2 impressions were lost"));
+}
+
+TEST(the_bill, is_not_shown_too_low_when_the_origins_restart_too) {
+  watched_match match(3, 1);
+  ASSERT_EQ(match.total_at("origin0"), 1);
+  std::this_thread::sleep_for(5s);  // origins save the count every 2 s
+  restart_everything_without_the_edges_disks(match);
+  EXPECT_TRUE(eventually([&] {
+    const util::json shown = totals_at(match, "origin0");
+    EXPECT_FALSE(shown.contains("total")) << shown;
+    return shown.dump().find("At least 1") != std::string::npos;
+  }));
 }
 
 }  // namespace

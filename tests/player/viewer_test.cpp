@@ -211,8 +211,7 @@ TEST_F(Viewer, NumbersEveryAttemptAtAChange) {
   };
   bool confirmed = false;
   live.session().open({home.url() + "/v1/s/T", second.url() + "/v1/s/T"});
-  live.session().change_preferences({"de", "none", "a"}, false,
-                                    [&](std::uint64_t, bool) { confirmed = true; });
+  live.session().change_preferences({"de", "none", "a"}, false, [&](std::uint64_t) { confirmed = true; });
   ASSERT_TRUE(run_until(loop, [&] { return confirmed; }));
   EXPECT_THAT(home.asked, ElementsAre(HasSubstr(R"("attempt":1)")));
   EXPECT_THAT(second.asked, ElementsAre(HasSubstr(R"("attempt":2)")));

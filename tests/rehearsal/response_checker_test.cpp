@@ -199,9 +199,18 @@ TEST_F(Judge, CatchesPreferencesThatTheViewerNeverChose) {
   EXPECT_EQ(spoilt([](draft& it) { it.descriptor["language"] = "es"; }), "preferences 1");
   EXPECT_EQ(spoilt([](draft& it) { it.box["preferences"] = nullptr; }), "preferences 1");
   EXPECT_EQ(spoilt(spanish(5)), "preferences 1");
-  who.preferences.doubtful.push_back({1, 0, 0});
+  who.preferences.pending = {1, 0, 0};
   EXPECT_EQ(spoilt(spanish(5)), "none");
   EXPECT_EQ(spoilt(spanish(0)), "preferences 1");
+}
+
+TEST(PreferenceHistory, CatchesAnEarlierChoiceThatReturnsUnderAHigherVersion) {
+  constexpr combination earlier{0, 0, 1};
+  constexpr combination later{0, 0, 2};
+  const preference_history history{.confirmed = {{}, {4, earlier, 1000}, {8, later, 2000}}};
+  EXPECT_NE(history.objection({9, earlier}, 3000), "");
+  EXPECT_EQ(history.objection({5, earlier}, 3000), "");
+  EXPECT_EQ(history.objection({9, later}, 9000), "");
 }
 
 TEST_F(Judge, CatchesAMissingReceiptAndOneOnAPlainSegment) {

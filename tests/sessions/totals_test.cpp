@@ -60,17 +60,30 @@ TEST(Totals, DoNotAgeWhenAWokenReplicaReportsWithAnOldDate) {
 }
 
 TEST(Totals, RowsThatOvertakeEachOtherAreNoLossButRowsThatStayShortAre) {
-  totals_aggregator origin;
-  const auto losses = [&](std::uint64_t count, millis at_ms) {
-    return origin.take(report_of(0, count, now_ms + at_ms), now_ms + at_ms);
+  std::uint64_t lost = 0;
+  totals_aggregator origin([&](const cluster::loss& loss) { lost += loss.impressions(); });
+  const auto lost_after = [&](std::uint64_t count, millis at_ms) {
+    origin.take(report_of(0, count, now_ms + at_ms), now_ms + at_ms);
+    return lost;
   };
-  EXPECT_TRUE(losses(9, 0).empty());
-  EXPECT_TRUE(losses(8, 500).empty());
-  EXPECT_TRUE(losses(9, 1500).empty());
-  EXPECT_TRUE(losses(2, 3000).empty());
-  EXPECT_EQ(losses(3, 5000).at(0).impressions(), 6);
-  EXPECT_TRUE(losses(20, 6000).empty());
+  EXPECT_EQ(lost_after(9, 0), 0);
+  EXPECT_EQ(lost_after(8, 500), 0);
+  EXPECT_EQ(lost_after(9, 1500), 0);
+  EXPECT_EQ(lost_after(2, 3000), 0);
+  EXPECT_EQ(lost_after(3, 5000), 6);
+  EXPECT_EQ(lost_after(20, 6000), 6);
   EXPECT_FALSE(shown(origin, 1, now_ms + 6000));
+}
+
+TEST(Totals, BelowWhatWasSeenBeforeARestartAreNeverShownAndSoonCountAsALoss) {
+  std::uint64_t lost = 0;
+  totals_aggregator origin([&](const cluster::loss& loss) { lost += loss.impressions(); });
+  origin.expect_at_least(match, 9, now_ms);
+  for (const millis at_ms : {0, 1000, 2000, 3000}) {
+    origin.take(report_of(0, 4, now_ms + at_ms), now_ms + at_ms);
+    EXPECT_FALSE(shown(origin, 1, now_ms + at_ms));
+    EXPECT_EQ(lost, at_ms < 2000 ? 0 : 5);
+  }
 }
 
 TEST(Totals, AreUnknownWithoutAMap) {

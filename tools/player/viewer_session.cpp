@@ -95,7 +95,7 @@ void viewer_session::post_acks() {
     return;
   }
   posting_ = true;
-  const auto accept = [this, oldest = receipts_.front().number](std::string_view body, bool /*retried*/) {
+  const auto accept = [this, oldest = receipts_.front().number](std::string_view body) {
     if (!confirm_posted(body) || (!receipts_.empty() && receipts_.front().number == oldest)) {
       return false;
     }
@@ -136,12 +136,12 @@ void viewer_session::forget_unsent() {
 }
 
 void viewer_session::change_preferences(const choice_names& names, bool through_another_site, changed done) {
-  const auto accept = [done = std::move(done)](std::string_view body, bool retried) {
+  const auto accept = [done = std::move(done)](std::string_view body) {
     const auto answer = util::parse_json(body);
     if (!answer || !answer->contains("version") || !answer->at("version").is_number_unsigned()) {
       return false;
     }
-    done(answer->at("version").get<std::uint64_t>(), retried);
+    done(answer->at("version").get<std::uint64_t>());
     return true;
   };
   persist({.verb = "PUT",
@@ -162,7 +162,7 @@ void viewer_session::persist(const write& request) {
 
 void viewer_session::send(const write& request) {
   const auto answered = [this, again = request](const http::client_response& answer) mutable {
-    if (answer.status == 200 && again.accept(answer.body, again.failures > 0)) {
+    if (answer.status == 200 && again.accept(answer.body)) {
       return;
     }
     if (is_final_refusal(answer.status)) {

@@ -45,8 +45,8 @@ class viewer_session {
   void forget_unsent();
   [[nodiscard]] std::size_t unconfirmed() const { return receipts_.size(); }
 
-  /// `done` gets the confirmed version. `retried` says that an abandoned attempt may yet take effect.
-  using changed = std::function<void(std::uint64_t version, bool retried)>;
+  /// `done` gets the confirmed version.
+  using changed = std::function<void(std::uint64_t version)>;
   void change_preferences(const choice_names& names, bool through_another_site, changed done);
 
  private:
@@ -61,7 +61,7 @@ class viewer_session {
     std::string_view route;
     util::json body;
     /// Says whether the body of a 200 was understood.
-    std::function<bool(std::string_view body, bool retried)> accept;
+    std::function<bool(std::string_view body)> accept;
     std::string origin;
     unsigned failures = 0;
   };

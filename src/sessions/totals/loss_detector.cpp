@@ -1,14 +1,10 @@
 #include "sessions/totals/loss_detector.h"
 
 #include <algorithm>
-
-#include "sessions/model/quorum.h"
+#include <set>
 
 namespace touchline::sessions {
 namespace {
-
-/// A repair round ends within the flush window, so rounds that begin this far apart do not overlap.
-constexpr millis confirm_after_ms = 2 * flush_window_ms;
 
 /// Nothing if the statement leaves the match's row out.
 std::optional<std::uint64_t> stated_total(const wire::statement& statement, match_id match) {
@@ -33,7 +29,7 @@ std::vector<cluster::loss> loss_detector::check(shard_id shard, const monotonic_
       continue;
     }
     const auto since = short_since_ms_.try_emplace({shard, match}, statement.as_of_ms()).first;
-    if (statement.as_of_ms() - since->second >= confirm_after_ms) {
+    if (statement.as_of_ms() - since->second >= confirm_loss_after_ms) {
       short_since_ms_.erase(since);
       cluster::loss& loss = losses.emplace_back();
       loss.set_shard(shard);
@@ -45,20 +41,35 @@ std::vector<cluster::loss> loss_detector::check(shard_id shard, const monotonic_
 }
 
 bool record_loss(loss_list& losses, const cluster::loss& loss) {
-  if (impressions_lost(losses, loss.match(), loss.shard()) >= loss.impressions()) {
+  const auto known = std::ranges::find_if(losses, [&](const cluster::loss& each) {
+    return each.match() == loss.match() && each.has_shard() == loss.has_shard() &&
+           each.shard() == loss.shard();
+  });
+  if (known != losses.end() && known->impressions() >= loss.impressions()) {
     return false;
   }
-  const auto known = std::ranges::find_if(losses, [&](const cluster::loss& each) {
-    return each.shard() == loss.shard() && each.match() == loss.match();
-  });
   *(known == losses.end() ? losses.Add() : &*known) = loss;
   return true;
 }
 
 std::uint64_t impressions_lost(const loss_list& losses, match_id match, std::optional<shard_id> shard) {
+  std::uint64_t in_shards = 0;
+  std::uint64_t unattributed = 0;  // these may be the same impressions
+  for (const cluster::loss& each : losses) {
+    if (each.match() == match && !each.has_shard()) {
+      unattributed = each.impressions();
+    } else if (each.match() == match && shard.value_or(each.shard()) == each.shard()) {
+      in_shards += each.impressions();
+    }
+  }
+  return std::max(in_shards, unattributed);
+}
+
+std::uint64_t impressions_lost(const loss_list& losses) {
+  std::set<match_id> counted;
   std::uint64_t lost = 0;
   for (const cluster::loss& each : losses) {
-    lost += each.match() == match && shard.value_or(each.shard()) == each.shard() ? each.impressions() : 0;
+    lost += counted.insert(each.match()).second ? impressions_lost(losses, each.match(), std::nullopt) : 0;
   }
   return lost;
 }

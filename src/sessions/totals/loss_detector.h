@@ -9,9 +9,13 @@
 #include <vector>
 
 #include "cluster/map.pb.h"
+#include "sessions/model/quorum.h"
 #include "sessions/totals/monotonic_totals.h"
 
 namespace touchline::sessions {
+
+/// A repair round ends within the flush window, so rounds that begin this far apart do not overlap.
+constexpr millis confirm_loss_after_ms = 2 * flush_window_ms;
 
 class loss_detector {
  public:
@@ -28,7 +32,9 @@ using loss_list = google::protobuf::RepeatedPtrField<cluster::loss>;
 /// False if the list already says as much.
 bool record_loss(loss_list& losses, const cluster::loss& loss);
 
-/// At least this many of the match's impressions have been lost, in the one shard or in all.
+/// At least this many of the match's impressions have been lost, in all shards or perhaps in the one.
 std::uint64_t impressions_lost(const loss_list& losses, match_id match, std::optional<shard_id> shard);
+/// Of all matches.
+std::uint64_t impressions_lost(const loss_list& losses);
 
 }  // namespace touchline::sessions

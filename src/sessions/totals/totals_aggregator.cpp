@@ -28,22 +28,20 @@ wire::row sum_of(const std::vector<monotonic_totals>& shards, match_id match) {
 
 }  // namespace
 
-std::vector<cluster::loss> totals_aggregator::take(const wire::report& report, millis now_ms) {
-  std::vector<cluster::loss> lost;
+void totals_aggregator::take(const wire::report& report, millis now_ms) {
   expect(report.shard_count());  // the reporter's map may be newer than ours
   for (const auto& [shard, statement] : report.shards()) {
     expect(std::size_t{shard} + 1);
     if (shard >= shards_.size()) {
       continue;
     }
-    for (cluster::loss& loss : losses_.check(shard, shards_[shard], statement)) {
+    for (const cluster::loss& loss : losses_.check(shard, shards_[shard], statement)) {
       withdraw(loss.match(), now_ms);
       shards_[shard].forget(loss.match());  // or the shard's other matches would never seem fresh again
-      lost.push_back(std::move(loss));
+      on_loss_(loss);
     }
     shards_[shard].take(statement, now_ms, [&](match_id match) { mark_changed(match, now_ms); });
   }
-  return lost;
 }
 
 void totals_aggregator::set_final(match_id match, std::span<const std::uint64_t> by_sponsor, millis now_ms) {
@@ -51,6 +49,13 @@ void totals_aggregator::set_final(match_id match, std::span<const std::uint64_t>
   row.set_state(wire::finalized);
   row.mutable_by_sponsor()->Assign(by_sponsor.begin(), by_sponsor.end());
   fix(match, std::move(row), now_ms);
+}
+
+void totals_aggregator::expect_at_least(match_id match, std::uint64_t total, millis seen_ms) {
+  match_state& state = matches_[match];
+  state.floor = total;
+  state.floor_seen_ms = seen_ms;
+  state.digest.reset();
 }
 
 void totals_aggregator::withdraw(match_id match, millis now_ms) {
@@ -105,15 +110,34 @@ wire::statement totals_aggregator::add_up(millis now_ms) {
   for (auto& [match, state] : matches_) {
     const bool recent = now_ms - state.changed_ms < listed_for_ms;
     if (has_turn(index++, matches_.size(), statements_made_) || recent || !state.digest) {
-      const wire::row& row = (*sum.mutable_matches())[match] =
-          state.fixed.state() == wire::counting ? sum_of(shards_, match) : state.fixed;
-      state.digest = row_digest(match, row);
+      const wire::row& row = (*sum.mutable_matches())[match] = row_of(match, state);
+      const bool undated = row.state() == wire::counting && row.as_of_ms() == 0;
+      state.digest = undated ? std::nullopt : std::optional(row_digest(match, row));
     } else {
       omit_row(sum, match, *state.digest);
     }
   }
   ++statements_made_;
   return sum;
+}
+
+wire::row totals_aggregator::row_of(match_id match, match_state& state) {
+  if (state.fixed.state() != wire::counting) {
+    return state.fixed;
+  }
+  wire::row sum = sum_of(shards_, match);
+  const std::uint64_t total = total_of(sum.by_sponsor());
+  if (total >= state.floor) {
+    return sum;
+  }
+  if (sum.as_of_ms() >= state.floor_seen_ms + confirm_loss_after_ms) {
+    cluster::loss loss;
+    loss.set_match(match);
+    loss.set_impressions(state.floor - total);
+    state.fixed.set_state(wire::withdrawn);
+    on_loss_(loss);
+  }
+  return state.fixed;  // if it is still `counting`, it has no date and is not shown
 }
 
 }  // namespace touchline::sessions

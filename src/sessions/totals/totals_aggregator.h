@@ -14,13 +14,20 @@ namespace touchline::sessions {
 /// Times are cluster time.
 class totals_aggregator {
  public:
-  /// Returns the losses that the report confirms. Their matches' totals are withdrawn.
-  std::vector<cluster::loss> take(const wire::report& report, millis now_ms);
+  using loss_handler = std::function<void(const cluster::loss&)>;
+
+  /// A match that has lost impressions has its totals withdrawn.
+  explicit totals_aggregator(loss_handler on_loss = [](const cluster::loss&) {})
+      : on_loss_(std::move(on_loss)) {}
+
+  void take(const wire::report& report, millis now_ms);
   /// Adds up afresh. A total has no time, and is not shown, until every shard has been heard of.
   wire::broadcast publish(std::size_t shards_in_map, millis now_ms);
 
   /// From now on the match has these totals, whatever its shards report.
   void set_final(match_id match, std::span<const std::uint64_t> by_sponsor, millis now_ms);
+  /// As origin_sessions::expect_at_least.
+  void expect_at_least(match_id match, std::uint64_t total, millis seen_ms);
   /// From now on the match has no totals, unless it has final ones.
   void withdraw(match_id match, millis now_ms);
 
@@ -30,14 +37,18 @@ class totals_aggregator {
   struct match_state {
     millis changed_ms = 0;
     std::optional<std::uint64_t> digest;  // of its row, unless that has changed since it was last listed
-    wire::row fixed;                      // what is published, unless its state is `counting`
+    std::uint64_t floor = 0;
+    millis floor_seen_ms = 0;
+    wire::row fixed;  // what is published, unless its state is `counting`
   };
 
   void expect(std::size_t shard_count);
   void fix(match_id match, wire::row row, millis now_ms);
   match_state& mark_changed(match_id match, millis now_ms);
   wire::statement add_up(millis now_ms);
+  wire::row row_of(match_id match, match_state& state);
 
+  loss_handler on_loss_;
   std::vector<monotonic_totals> shards_;
   loss_detector losses_;
   std::map<match_id, match_state> matches_;

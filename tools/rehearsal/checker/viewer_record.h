@@ -25,8 +25,7 @@ struct preference_state {
 /// A viewer's preferences over time. It makes one change at a time.
 struct preference_history {
   absl::InlinedVector<preference_state, 1> confirmed;  // from version 0, oldest first
-  /// Changes that may have taken effect under a version that the viewer was never told.
-  std::vector<combination> doubtful;
+  std::optional<combination> pending;                  // the change that has been sent and not yet confirmed
 
   /// Why a segment may not carry these, if it was requested or published at `at_ms`. Empty if it may.
   [[nodiscard]] std::string objection(const preference_state& shown, millis at_ms) const;

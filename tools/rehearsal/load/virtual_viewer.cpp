@@ -117,19 +117,18 @@ void virtual_viewer::send_change() {
   }
   changing_ = true;
   const combination choice = *std::exchange(wanted_, std::nullopt);
-  record_.preferences.doubtful.push_back(choice);
+  record_.preferences.pending = choice;
   const bool elsewhere = dice_.fork(devices)
                              .fork(record_.preferences.confirmed.size())
                              .chance(ground_.play.audience.other_device_share);
   viewer_.session().change_preferences(
       ground_.names.names(choice), elsewhere,
-      [this, choice, sent_ms = ground_.time.now_ms()](std::uint64_t version, bool retried) {
-        change_confirmed(choice, version, retried, sent_ms);
+      [this, choice, sent_ms = ground_.time.now_ms()](std::uint64_t version) {
+        change_confirmed(choice, version, sent_ms);
       });
 }
 
-void virtual_viewer::change_confirmed(combination choice, std::uint64_t version, bool retried,
-                                      millis sent_ms) {
+void virtual_viewer::change_confirmed(combination choice, std::uint64_t version, millis sent_ms) {
   const millis now_ms = ground_.time.now_ms();
   preference_history& history = record_.preferences;
   if (version <= history.confirmed.back().version) {
@@ -138,9 +137,7 @@ void virtual_viewer::change_confirmed(combination choice, std::uint64_t version,
                          history.confirmed.back().version));
   }
   history.confirmed.push_back({.version = version, .choice = choice, .confirmed_ms = now_ms});
-  if (!retried) {
-    history.doubtful.pop_back();
-  }
+  history.pending.reset();
   ground_.results.add(count::changes);
   ground_.results.time(timing::change, now_ms - sent_ms);
   changing_ = false;
@@ -216,7 +213,7 @@ void virtual_viewer::delivered(const player::delivery& answer) {
   }
   if (ground_.peer && wanted_) {
     viewer_.session().set_path(peer_path(*wanted_));
-    change_confirmed(*std::exchange(wanted_, std::nullopt), record_.preferences.confirmed.size(), true,
+    change_confirmed(*std::exchange(wanted_, std::nullopt), record_.preferences.confirmed.size(),
                      got.received_ms);
   }
 }

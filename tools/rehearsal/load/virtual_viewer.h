@@ -77,7 +77,7 @@ class virtual_viewer final : private player::viewer_observer {
   void plan_change(std::uint32_t nth);
   void plan_stall(std::uint32_t nth);
   void send_change();
-  void change_confirmed(combination choice, std::uint64_t version, bool retried, millis sent_ms);
+  void change_confirmed(combination choice, std::uint64_t version, millis sent_ms);
   [[nodiscard]] std::string peer_path(combination choice) const;
   void complain(topic about, std::string_view origin, std::string_view what);
 
