@@ -1,11 +1,12 @@
 // Heartbeats that name something which this node lacks. Usually it is on its way, so the node waits a moment;
-// then it asks whoever named it, a site-mate before an origin and an origin before a neighbour.
+// then it asks whoever named it, a site peer before an origin and an origin before a neighbour.
 #pragma once
 
 #include <deque>
 
 #include "feed/heartbeats.h"
 #include "feed/match_replica.h"
+#include "util/metrics.h"
 
 namespace touchline::feed {
 
@@ -29,11 +30,11 @@ class catch_up {
 
   [[nodiscard]] bool met(const claim& made) const;
   [[nodiscard]] millis transfer_ms() const;
-  [[nodiscard]] millis patience_ms() const;
+  [[nodiscard]] millis request_delay_ms() const;
   [[nodiscard]] const claim& best_claim() const;
   [[nodiscard]] millis waiting_since_ms() const;
-  void ask_when_due();
-  void ask();
+  void request_when_due();
+  void send_request();
 
   util::scheduler& clock_;
   rpc::transport& peers_;
@@ -41,8 +42,9 @@ class catch_up {
   const match_replica& replica_;
   heartbeats& beats_;
   std::deque<claim> unmet_;     // oldest first
-  std::vector<node_id> asked_;  // since the last claim was met
-  util::timer next_ask_{clock_};
+  std::vector<node_id> requested_from_;  // since the last claim was met
+  util::timer next_request_{clock_};
+  prometheus::Counter& repairs_ = util::counter("touchline_feed_repairs_total", "Requests for parts of the feed that were not pushed.");
 };
 
 }  // namespace touchline::feed

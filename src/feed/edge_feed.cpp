@@ -12,9 +12,9 @@ namespace {
 constexpr millis save_period_ms = 3000;
 
 /// A site_member that remembers its map and catalogues across a restart.
-class persistent_member final : public feed_subscriber {
+class persistent_subscriber final : public feed_subscriber {
  public:
-  explicit persistent_member(const cluster::node_context& node)
+  explicit persistent_subscriber(const cluster::node_context& node)
       : feed_subscriber(node.loop, node.peers, node.view, node.time, util::random_u64()), node_(node) {
     if (const std::optional<wire::update> saved = load_feed(file_, node.settings.owner)) {
       restore(*saved);
@@ -67,7 +67,7 @@ class persistent_member final : public feed_subscriber {
 }  // namespace
 
 std::unique_ptr<edge_feed> make_edge_feed(const cluster::node_context& node) {
-  return std::make_unique<persistent_member>(node);
+  return std::make_unique<persistent_subscriber>(node);
 }
 
 }  // namespace touchline::feed

@@ -1,4 +1,4 @@
-// All that an edge hears from the origins and its site-mates: the feed, the cluster map and gossip.
+// All that an edge hears from the origins and its site peers: the feed, the cluster map and gossip.
 #pragma once
 
 #include <filesystem>

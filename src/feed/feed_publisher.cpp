@@ -14,7 +14,7 @@ namespace {
 
 /// Changes that come close together share one extra heartbeat.
 constexpr millis extra_beat_delay_ms = 5;
-constexpr millis chores_period_ms = 1000;
+constexpr millis upkeep_period_ms = 1000;
 
 wire::head head_of(const match_head& head) {
   wire::head at;
@@ -36,16 +36,16 @@ class feed_publisher::state final : public update_source {
     listen(peers_, [this](node_id from, wire::packet& packet) { receive(from, packet); });
     source_.watch([this](match_id) { ship_changes(); });
     view_.watch([this] {
-      supplier_.send_map(audience_.wanting_updates());
+      updates_.send_map(subscribers_.wanting_updates());
       // Or their sites would hear of it before they had read it from etcd.
-      supplier_.send_map(other_origins(view_));
+      updates_.send_map(other_origins(view_));
       beat_soon();
     });
     ship_changes();
     beats_.every(heartbeat_period_ms, [this] { beat(); });
-    chores_.every(chores_period_ms, [this] {
+    upkeep_.every(upkeep_period_ms, [this] {
       ship_changes();
-      share_roll();
+      share_last_seen();
     });
   }
 
@@ -104,7 +104,7 @@ class feed_publisher::state final : public update_source {
     } else if (packet.has_wanted()) {
       requests_.Increment();
       ship_changes();  // retention moves `first` without a word from the source
-      supplier_.answer(from, packet.wanted());
+      updates_.answer(from, packet.wanted());
     } else if (packet.has_news()) {
       adopt_map(view_, packet.news());
     } else if (packet.has_heard()) {
@@ -125,10 +125,10 @@ class feed_publisher::state final : public update_source {
       clock_sync_.on_edge_time(pulse.cluster_ms());
     }
     heard_here_.heard(from);
-    heard_here_.merge(pulse.roll());
-    if (audience_.admit(from, pulse)) {
+    heard_here_.merge(pulse.last_seen());
+    if (subscribers_.admit(from, pulse)) {
       wire::packet packet = beat_packet();
-      audience_.send_beat(from, packet, vouched_ms());
+      subscribers_.send_beat(from, packet, vouched_ms());
     }
     for (const wire::note& report : pulse.reports()) {
       if (view_.knows(report.from())) {
@@ -146,7 +146,7 @@ class feed_publisher::state final : public update_source {
       if (added || now.init_revision != before.init_revision ||
           now.info.choices().revision() != before.info.choices().revision() ||
           now.info.ended_ms() != before.info.ended_ms()) {
-        supplier_.send_match(audience_.wanting_updates(), id, now.next);
+        updates_.send_match(subscribers_.wanting_updates(), id, now.next);
         beat_soon();
       }
       ship_segments(now, added ? now.next : before.next);
@@ -163,9 +163,9 @@ class feed_publisher::state final : public update_source {
     if (!source_.current() || head.next - from > max_pushed_at_once) {
       return;
     }
-    const std::vector<node_id> sites = audience_.wanting_updates();
+    const std::vector<node_id> sites = subscribers_.wanting_updates();
     for (; from < head.next && !sites.empty(); ++from) {
-      supplier_.send_segment(sites, head.info.id(), from);
+      updates_.send_segment(sites, head.info.id(), from);
       shipped_.Increment(static_cast<double>(sites.size()));
     }
   }
@@ -201,13 +201,13 @@ class feed_publisher::state final : public update_source {
   }
 
   void beat() {
-    audience_.prune();
+    subscribers_.prune();
     wire::packet packet = beat_packet();
     *packet.mutable_down()->mutable_bulletins() = bulletins_.take();
     const std::optional<millis> vouched = vouched_ms();
-    const std::vector<node_id> relays = audience_.regulars();
+    const std::vector<node_id> relays = subscribers_.regular_subscribers();
     for (const node_id relay : relays) {
-      audience_.send_beat(relay, packet, vouched);
+      subscribers_.send_beat(relay, packet, vouched);
     }
     relays_.Set(static_cast<double>(relays.size()));
   }
@@ -219,9 +219,9 @@ class feed_publisher::state final : public update_source {
   }
 
   /// So that a machine which any origin can hear is dead to none.
-  void share_roll() {
+  void share_last_seen() {
     wire::packet packet;
-    *packet.mutable_heard() = heard_here_.roll();
+    *packet.mutable_heard() = heard_here_.last_seen();
     send(peers_, other_origins(view_), packet);
   }
 
@@ -235,8 +235,8 @@ class feed_publisher::state final : public update_source {
   origin_clock_sync clock_sync_{clock_, peers_, view_, time_};
   absl::btree_map<match_id, match_head> heads_;
   absl::btree_map<match_id, std::uint64_t> base_bytes_;  // of each match's newest
-  subscriber_table audience_{clock_, peers_, time_};
-  update_builder supplier_{peers_, view_, *this, std::bind_front(&source::read, &source_)};
+  subscriber_table subscribers_{clock_, peers_, time_};
+  update_builder updates_{peers_, view_, *this, std::bind_front(&source::read, &source_)};
   last_seen_table heard_here_{clock_};
   last_seen_table heard_elsewhere_{clock_};
   gossip_writer writer_{clock_, view_.self()};
@@ -244,7 +244,7 @@ class feed_publisher::state final : public update_source {
   gossip_inbox reports_{clock_};
   util::timer beats_{clock_};
   util::timer extra_beat_{clock_};
-  util::timer chores_{clock_};
+  util::timer upkeep_{clock_};
 
   prometheus::Counter& shipped_ =
       util::counter("touchline_base_segments_shipped_total", "Base segments pushed to sites.");

@@ -7,7 +7,7 @@
 namespace touchline::feed {
 namespace {
 
-constexpr millis chores_period_ms = 1000;
+constexpr millis upkeep_period_ms = 1000;
 /// Up to this size the relay writes to every machine itself. Beyond it, its own link would be the bottleneck.
 constexpr std::size_t star_limit_bytes = std::size_t{256} << 10;
 constexpr std::size_t tree_branches = 3;
@@ -35,7 +35,7 @@ feed_subscriber::feed_subscriber(util::scheduler& clock, rpc::transport& peers, 
              }),
       bases_received_{bases_received("site"), bases_received("origin"), bases_received("neighbour")} {
   listen(peers_, [this](node_id from, wire::packet& packet) { receive(from, packet); });
-  chores_.every(chores_period_ms, [this] { do_chores(); });
+  upkeep_.every(upkeep_period_ms, [this] { do_upkeep(); });
 }
 
 void feed_subscriber::fetch(std::string_view hash, std::function<void(shared_bytes)> done) {
@@ -78,7 +78,7 @@ void feed_subscriber::receive(node_id from, wire::packet& packet) {
   } else if (packet.has_news()) {
     take(from, packet);
   } else if (packet.has_wanted()) {
-    supplier_.answer(from, packet.wanted());
+    updates_.answer(from, packet.wanted());
   } else if (packet.has_feed_query()) {
     beats_.hear(from, packet.feed_query());
   } else if (packet.has_feed_answer()) {
@@ -89,8 +89,8 @@ void feed_subscriber::receive(node_id from, wire::packet& packet) {
 
 void feed_subscriber::take(node_id from, wire::packet& packet) {
   wire::update& update = *packet.mutable_news();
-  const peer_roles sender = kinship_of(view_, from);
-  if (sender != peer_roles::site) {
+  const peer_kind sender = kind_of(view_, from);
+  if (sender != peer_kind::site) {
     const millis now_ms = time_.now_ms().value_or(clock_.wall_ms());
     for (wire::shipped_seal& shipped : *update.mutable_seals()) {
       shipped.set_arrived_ms(now_ms);
@@ -105,14 +105,14 @@ void feed_subscriber::take(node_id from, wire::packet& packet) {
       update.has_init() ? blobs_.put(update.init().hash(), update.init().body()) : nullptr;
 
   const bool news = replica_.apply(update) || update.map_epoch() > view_.map().epoch();
-  if (news && sender != peer_roles::site) {
-    spread(living_mates(), packet);
+  if (news && sender != peer_kind::site) {
+    forward(live_site_peers(), packet);
   } else {
-    spread({update.pass_to().begin(), update.pass_to().end()}, packet);
+    forward({update.pass_to().begin(), update.pass_to().end()}, packet);
   }
   if (news) {
     update.clear_pass_to();
-    send(peers_, beats_.dependants(), packet);
+    send(peers_, beats_.downstream_relays(), packet);
   }
 
   adopt_map(view_, update);
@@ -126,26 +126,26 @@ void feed_subscriber::take(node_id from, wire::packet& packet) {
   }
 }
 
-std::vector<node_id> feed_subscriber::living_mates() const {
-  std::vector<node_id> mates = relay_order(view_, view_.own_site());
-  std::erase_if(mates, [&](node_id mate) { return mate == view_.self() || !alive(mate); });
-  return mates;
+std::vector<node_id> feed_subscriber::live_site_peers() const {
+  std::vector<node_id> site_peers = relay_order(view_, view_.own_site());
+  std::erase_if(site_peers, [&](node_id site_peer) { return site_peer == view_.self() || !alive(site_peer); });
+  return site_peers;
 }
 
-void feed_subscriber::spread(std::vector<node_id> mates, wire::packet& packet) {
+void feed_subscriber::forward(std::vector<node_id> site_peers, wire::packet& packet) {
   auto& pass_to = *packet.mutable_news()->mutable_pass_to();
   pass_to.Clear();
-  std::erase_if(mates, [&](node_id mate) { return !view_.knows(mate); });
+  std::erase_if(site_peers, [&](node_id site_peer) { return !view_.knows(site_peer); });
   if (packet.news().base().body().size() <= star_limit_bytes) {
-    send(peers_, mates, packet);
+    send(peers_, site_peers, packet);
     return;
   }
-  for (std::size_t branch = 0; branch < std::min(tree_branches, mates.size()); ++branch) {
+  for (std::size_t branch = 0; branch < std::min(tree_branches, site_peers.size()); ++branch) {
     pass_to.Clear();
-    for (std::size_t below = branch + tree_branches; below < mates.size(); below += tree_branches) {
-      pass_to.Add(mates[below]);
+    for (std::size_t below = branch + tree_branches; below < site_peers.size(); below += tree_branches) {
+      pass_to.Add(site_peers[below]);
     }
-    send(peers_, mates[branch], packet);
+    send(peers_, site_peers[branch], packet);
   }
 }
 
@@ -157,7 +157,7 @@ void feed_subscriber::report_changes() {
   }
 }
 
-void feed_subscriber::do_chores() {
+void feed_subscriber::do_upkeep() {
   replica_.expire();
   blobs_.expire();
   for (const std::string& hash : replica_.missing_inits()) {

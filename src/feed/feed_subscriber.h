@@ -38,7 +38,7 @@ class feed_subscriber : public edge_feed {
   void on_site_note(cluster::topic about, cluster::note_handler handler) override;
   void tell_origins(cluster::topic about, std::string bytes) override;
   void on_bulletin(cluster::topic about, cluster::note_handler handler) override;
-  [[nodiscard]] bool alive(node_id mate) const override { return beats_.alive(mate); }
+  [[nodiscard]] bool alive(node_id site_peer) const override { return beats_.alive(site_peer); }
 
  protected:
   match_replica& matches() { return replica_; }
@@ -46,10 +46,10 @@ class feed_subscriber : public edge_feed {
  private:
   void receive(node_id from, wire::packet& packet);
   void take(node_id from, wire::packet& packet);
-  void spread(std::vector<node_id> mates, wire::packet& packet);
-  [[nodiscard]] std::vector<node_id> living_mates() const;
+  void forward(std::vector<node_id> site_peers, wire::packet& packet);
+  [[nodiscard]] std::vector<node_id> live_site_peers() const;
   void report_changes();
-  void do_chores();
+  void do_upkeep();
 
   util::scheduler& clock_;
   rpc::transport& peers_;
@@ -61,13 +61,13 @@ class feed_subscriber : public edge_feed {
   feed_state_notifier notifier_{clock_, beats_};
   catch_up catch_up_{clock_, peers_, view_, replica_, beats_};
   blob_fetcher fetcher_{clock_, peers_, blobs_, beats_};
-  update_builder supplier_{peers_, view_, replica_, std::bind_front(&blob_fetcher::fetch, &fetcher_)};
+  update_builder updates_{peers_, view_, replica_, std::bind_front(&blob_fetcher::fetch, &fetcher_)};
   std::vector<std::function<void(const match&)>> watchers_;
-  std::array<prometheus::Counter*, 3> bases_received_;  // by kinship
+  std::array<prometheus::Counter*, 3> bases_received_;  // by peer_kind
   prometheus::Gauge& cache_bytes_ =
       util::gauge("touchline_base_cache_bytes", "Base segments kept in memory.");
   prometheus::Gauge& clock_error_ = clock_error_gauge();
-  util::timer chores_{clock_};
+  util::timer upkeep_{clock_};
 };
 
 }  // namespace touchline::feed

@@ -50,7 +50,7 @@ class follower {
 
   /// A base or an initialisation segment, by hash, if it is in memory. The newest few always are.
   [[nodiscard]] virtual shared_bytes held(std::string_view hash) const = 0;
-  /// Gets one from a site-mate or an origin. Null if none has it within a second.
+  /// Gets one from a site peer or an origin. Null if none has it within a second.
   virtual void fetch(std::string_view hash, std::function<void(shared_bytes)> done) = 0;
 
   /// Runs when a match appears, gains segments or ends, after the feed has been passed on to the site.

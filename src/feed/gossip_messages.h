@@ -62,13 +62,13 @@ class broadcast_filter {
   bool passes(const wire::note& bulletin);
 
  private:
-  struct speaker {
+  struct sender {
     node_id origin = 0;
     millis at_ms = 0;
   };
 
   const util::scheduler& clock_;
-  absl::flat_hash_map<std::uint32_t, speaker> speakers_;  // by topic
+  absl::flat_hash_map<std::uint32_t, sender> senders_;  // by topic
 };
 
 }  // namespace touchline::feed

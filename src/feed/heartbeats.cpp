@@ -4,24 +4,23 @@
 #include <limits>
 
 #include "util/log.h"
-#include "util/metrics.h"
 
 namespace touchline::feed {
 namespace {
 
 /// Three origins and a neighbour each beat every 200 ms. This passes on about one of the four.
-constexpr millis worthwhile_advance_ms = heartbeat_period_ms - 20;
-/// With no word from an origin a relay beats all the same, for the site's gossip.
-constexpr millis longest_beat_gap_ms = heartbeat_period_ms + 50;
+constexpr millis min_advance_ms = heartbeat_period_ms - 20;
+/// With no beat from an origin a relay beats all the same, for the site's gossip.
+constexpr millis max_beat_gap_ms = heartbeat_period_ms + 50;
 constexpr millis long_ago_ms = std::numeric_limits<millis>::min();
 
 }  // namespace
 
-peer_roles kinship_of(const cluster::map_view& view, node_id other) {
+peer_kind kind_of(const cluster::map_view& view, node_id other) {
   if (view.node(other).role() == cluster::origin) {
-    return peer_roles::origin;
+    return peer_kind::origin;
   }
-  return view.node(other).site() == view.own_site() ? peer_roles::site : peer_roles::neighbour;
+  return view.node(other).site() == view.own_site() ? peer_kind::site : peer_kind::neighbour;
 }
 
 heartbeats::heartbeats(util::scheduler& clock, rpc::transport& peers, const cluster::map_view& view,
@@ -51,17 +50,17 @@ millis heartbeats::in_touch_until_ms() const {
   return latest_ms + currency_ms;
 }
 
-bool heartbeats::alive(node_id mate) const {
-  return mate == view_.self() || mates_.within(mate, alive_ms);
+bool heartbeats::alive(node_id site_peer) const {
+  return site_peer == view_.self() || site_peers_.within(site_peer, alive_ms);
 }
 
 std::vector<node_id> heartbeats::suppliers() const {
-  std::vector<node_id> nodes = choice_.relays();
+  std::vector<node_id> nodes = relay_selector_.relays();
   std::erase(nodes, view_.self());
-  if (duty_ != duty::none && !outside_.suppliers().empty()) {
+  if (duty_ != duty::none && !upstream_selector_.upstreams().empty()) {
     // The site's other relay is the second try, so that old bases can be had with every origin down.
-    nodes.insert(nodes.begin(), outside_.suppliers().front());
-    nodes.insert(nodes.end(), outside_.suppliers().begin() + 1, outside_.suppliers().end());
+    nodes.insert(nodes.begin(), upstream_selector_.upstreams().front());
+    nodes.insert(nodes.end(), upstream_selector_.upstreams().begin() + 1, upstream_selector_.upstreams().end());
   }
   return nodes;
 }
@@ -79,47 +78,46 @@ void heartbeats::tell_origins(cluster::topic about, std::string bytes) {
 }
 
 void heartbeats::pulse() {
-  audience_.prune();
-  choice_.next_round();
-  take_up_duty();
+  subscribers_.prune();
+  relay_selector_.next_round();
+  update_duty();
   wire::packet packet;
   packet.mutable_up()->set_incarnation(incarnation_);
   packet.mutable_up()->set_clock_ms(clock_.now_ms());
   if (duty_ != duty::none) {
-    pulse_outside(packet);
+    pulse_upstreams(packet);
     survey_.next_round(duty_ == duty::standby);
   }
   pulse_relays(std::move(packet));
 }
 
-void heartbeats::take_up_duty() {
-  const std::vector<node_id>& relays = choice_.relays();
+void heartbeats::update_duty() {
+  const std::vector<node_id>& relays = relay_selector_.relays();
   const auto place = std::ranges::find(relays, view_.self());
   duty now = duty::none;
   if (place != relays.end()) {
-    now = place == relays.begin() ? duty::taker : duty::standby;
+    now = place == relays.begin() ? duty::primary : duty::standby;
   }
   if (now == duty::none) {
-    outside_.retire();
+    upstream_selector_.reset();
   }
   if (std::exchange(duty_, now) != now) {
-    constexpr std::array names{"none", "standby", "taker"};
+    constexpr std::array names{"none", "standby", "primary"};
     log::info("relay duty changed", {{"duty", names.at(static_cast<std::size_t>(now))}});
-    util::gauge("touchline_relay_duty", "2 if this machine takes the feed for its site, 1 if it stands by.")
-        .Set(static_cast<double>(now));
+    duty_gauge_.Set(static_cast<double>(now));
   }
 }
 
 void heartbeats::pulse_relays(wire::packet packet) {
   wire::pulse& pulse = *packet.mutable_up();
   pulse.set_probe(true);
-  send(peers_, choice_.probes(), packet);
+  send(peers_, relay_selector_.probes(), packet);
   pulse.set_probe(false);
   *pulse.mutable_site_notes() = site_notes_up_.take();
   // Reports and bulletins are the bulk of the traffic, and are soon sent again, so they take one route.
   *pulse.mutable_reports() = reports_up_.take();
   pulse.set_wants_bulletins(true);
-  for (const node_id relay : choice_.relays()) {
+  for (const node_id relay : relay_selector_.relays()) {
     if (relay != view_.self()) {
       send(peers_, relay, packet);
       pulse.clear_reports();
@@ -128,48 +126,48 @@ void heartbeats::pulse_relays(wire::packet packet) {
   }
 }
 
-void heartbeats::pulse_outside(wire::packet packet) {
-  const bool was_stranded = outside_.stranded();
-  outside_.next_round(duty_ == duty::standby);
-  if (outside_.stranded() && !was_stranded) {
+void heartbeats::pulse_upstreams(wire::packet packet) {
+  const bool had_lost_origins = upstream_selector_.origins_lost();
+  upstream_selector_.next_round(duty_ == duty::standby);
+  if (upstream_selector_.origins_lost() && !had_lost_origins) {
     log::warn("no origin is heard: trying neighbouring sites");
-    util::counter("touchline_feed_stranded_total", "Times that this relay lost every origin.").Increment();
+    origin_losses_.Increment();
   }
   wire::pulse& pulse = *packet.mutable_up();
-  pulse.set_wants_bulletins(outside_.stranded());
+  pulse.set_wants_bulletins(upstream_selector_.origins_lost());
   if (const std::optional<millis> cluster_ms = time_.now_ms()) {
     pulse.set_cluster_ms(*cluster_ms);
   }
   wire::packet bare = packet;
-  *pulse.mutable_roll() = heard_.roll();
+  *pulse.mutable_last_seen() = heard_.last_seen();
   *pulse.mutable_reports() = reports_up_.take();
-  for (const node_id supplier : outside_.suppliers()) {
+  for (const node_id upstream : upstream_selector_.upstreams()) {
     // An origin that cannot vouch for the feed may still hear, so reports always go to the origins.
-    wire::packet& chosen = supplier != outside_.neighbour() || outside_.stranded() ? packet : bare;
-    chosen.mutable_up()->set_wants_updates(duty_ == duty::taker && supplier == outside_.suppliers().front());
-    send(peers_, supplier, chosen);
+    wire::packet& chosen = upstream != upstream_selector_.neighbour() || upstream_selector_.origins_lost() ? packet : bare;
+    chosen.mutable_up()->set_wants_updates(duty_ == duty::primary && upstream == upstream_selector_.upstreams().front());
+    send(peers_, upstream, chosen);
   }
 }
 
 void heartbeats::hear(node_id from, const wire::pulse& pulse) {
-  const bool mate = kinship_of(view_, from) == peer_roles::site;
-  if (mate) {
-    mates_.heard(from);
+  const bool site_peer = kind_of(view_, from) == peer_kind::site;
+  if (site_peer) {
+    site_peers_.heard(from);
   }
-  // A stranded relay carries nothing for other sites, or reports could go round between them for ever.
-  if (mate || !outside_.stranded()) {
+  // A relay that has lost the origins carries nothing for other sites, or reports could go round between them for ever.
+  if (site_peer || !upstream_selector_.origins_lost()) {
     heard_.heard(from);
-    heard_.merge(pulse.roll());
+    heard_.merge(pulse.last_seen());
     for (const wire::note& report : pulse.reports()) {
       reports_up_.put(report);
     }
   }
-  if (audience_.admit(from, pulse)) {
+  if (subscribers_.admit(from, pulse)) {
     wire::packet packet = bare_beat();
-    audience_.send_beat(from, packet, vouched_ms_);
+    subscribers_.send_beat(from, packet, vouched_ms_);
   }
   if (!pulse.probe() && !next_beat_.pending()) {
-    next_beat_.once(longest_beat_gap_ms, [this] { beat(); });
+    next_beat_.once(max_beat_gap_ms, [this] { beat(); });
   }
   for (const wire::note& note : pulse.site_notes()) {
     site_notes_down_.put(note);
@@ -183,15 +181,15 @@ bool heartbeats::hear(node_id from, const wire::beat& beat) {
   }
   const bool vouching = beat.has_vouched_ms() && fresh(beat.vouched_ms());
   // An edge without the live feed may have missed a step, so its time is only better than none.
-  if (beat.has_time() && (vouching || kinship_of(view_, from) == peer_roles::origin || !time_.offset())) {
+  if (beat.has_time() && (vouching || kind_of(view_, from) == peer_kind::origin || !time_.offset())) {
     time_.add_sample({beat.time().earliest_ms() - clock_.now_ms(), beat.time().max_offset_ms()});
   }
-  if (kinship_of(view_, from) == peer_roles::site) {
-    mates_.heard(from);
-    mates_.merge(beat.roll());
-    choice_.answered(from, vouching || !current());
+  if (kind_of(view_, from) == peer_kind::site) {
+    site_peers_.heard(from);
+    site_peers_.merge(beat.last_seen());
+    relay_selector_.answered(from, vouching || !current());
   } else if (vouching) {
-    outside_.vouched(from);
+    upstream_selector_.vouched(from);
   }
   for (const wire::note& note : beat.site_notes()) {
     if (note.from() != view_.self() && view_.knows(note.from())) {
@@ -199,7 +197,7 @@ bool heartbeats::hear(node_id from, const wire::beat& beat) {
     }
   }
   for (const wire::note& note : beat.bulletins()) {
-    if (view_.knows(note.from()) && bulletins_.deliver(note) && next_beat_.pending() && sieve_.passes(note)) {
+    if (view_.knows(note.from()) && bulletins_.deliver(note) && next_beat_.pending() && broadcast_filter_.passes(note)) {
       bulletins_down_.put(note);
     }
   }
@@ -234,7 +232,7 @@ void heartbeats::caught_up_to(millis vouched_ms) {
     current_since_ms_ = clock_.now_ms();
   }
   vouched_ms_ = vouched_ms;
-  if (next_beat_.pending() && vouched_ms - worthwhile_advance_ms >= vouch_passed_on_ms_) {
+  if (next_beat_.pending() && vouched_ms - min_advance_ms >= vouch_passed_on_ms_) {
     beat();
   }
 }
@@ -247,24 +245,24 @@ wire::packet heartbeats::bare_beat() const {
 
 void heartbeats::beat() {
   wire::packet for_neighbours = bare_beat();
-  wire::packet for_mates = for_neighbours;
-  *for_mates.mutable_down()->mutable_site_notes() = site_notes_down_.take();
-  *for_mates.mutable_down()->mutable_roll() = heard_.roll();
+  wire::packet for_site = for_neighbours;
+  *for_site.mutable_down()->mutable_site_notes() = site_notes_down_.take();
+  *for_site.mutable_down()->mutable_last_seen() = heard_.last_seen();
   const note_list bulletins = bulletins_down_.take();
   const note_list none;
   const std::optional<millis> in_touch_ms = survey_.in_touch_ms();
 
-  const std::vector<node_id> listeners = audience_.regulars();
-  for (const node_id listener : listeners) {
-    const bool in_site = kinship_of(view_, listener) == peer_roles::site;
-    wire::packet& packet = in_site ? for_mates : for_neighbours;
-    *packet.mutable_down()->mutable_bulletins() = audience_.at(listener).wants_bulletins ? bulletins : none;
-    audience_.send_beat(listener, packet, vouched_ms_, in_site ? in_touch_ms : std::nullopt);
+  const std::vector<node_id> subscribers = subscribers_.regular_subscribers();
+  for (const node_id subscriber : subscribers) {
+    const bool in_site = kind_of(view_, subscriber) == peer_kind::site;
+    wire::packet& packet = in_site ? for_site : for_neighbours;
+    *packet.mutable_down()->mutable_bulletins() = subscribers_.at(subscriber).wants_bulletins ? bulletins : none;
+    subscribers_.send_beat(subscriber, packet, vouched_ms_, in_site ? in_touch_ms : std::nullopt);
   }
   vouch_passed_on_ms_ = vouched_ms_;
   next_beat_.stop();
-  if (!listeners.empty()) {
-    next_beat_.once(longest_beat_gap_ms, [this] { beat(); });
+  if (!subscribers.empty()) {
+    next_beat_.once(max_beat_gap_ms, [this] { beat(); });
   }
 }
 

@@ -1,8 +1,9 @@
 // An edge's place in the tree of heartbeats, and the gossip that rides on it.
 //
-// Every machine pulses to its site's two relays, and each relay to the origins and a neighbour. Whoever gets
-// pulses answers with beats. A relay beats as soon as it has a fresher word from an origin, so the time that
-// a heartbeat spends waiting does not grow with the number of hops.
+// A *pulse* goes upstream and subscribes its sender to *beats*, which come back down. Every machine pulses to
+// its site's two relays, and each relay to the origins and a neighbour. In a beat an origin *vouches* that it
+// names the whole feed, and a node that holds all of that is *current* for 700 ms. A relay beats as soon as it
+// has a fresher beat from an origin, so the time that one spends waiting does not grow with the number of hops.
 #pragma once
 
 #include <functional>
@@ -12,15 +13,16 @@
 #include "feed/relay_selector.h"
 #include "feed/subscriber_table.h"
 #include "feed/upstream_selector.h"
+#include "util/metrics.h"
 
 namespace touchline::feed {
 
-enum class peer_roles : std::uint8_t { site, origin, neighbour };
-peer_roles kinship_of(const cluster::map_view& view, node_id other);
+enum class peer_kind : std::uint8_t { site, origin, neighbour };
+peer_kind kind_of(const cluster::map_view& view, node_id other);
 
 class heartbeats {
  public:
-  enum class duty : std::uint8_t { none, standby, taker };
+  enum class duty : std::uint8_t { none, standby, primary };
 
   /// `incarnation` differs at each start. `position` says what this node holds.
   heartbeats(util::scheduler& clock, rpc::transport& peers, const cluster::map_view& view,
@@ -42,11 +44,11 @@ class heartbeats {
   [[nodiscard]] millis in_touch_until_ms() const;
   [[nodiscard]] bool current() const { return clock_.now_ms() <= current_until_ms(); }
   [[nodiscard]] bool cut_off() const { return !current() && clock_.now_ms() > in_touch_until_ms(); }
-  [[nodiscard]] bool alive(node_id mate) const;
+  [[nodiscard]] bool alive(node_id site_peer) const;
   /// Whom to ask for a base, best first.
   [[nodiscard]] std::vector<node_id> suppliers() const;
   /// Relays of other sites that take their segments from here.
-  [[nodiscard]] std::vector<node_id> dependants() const { return audience_.wanting_updates(); }
+  [[nodiscard]] std::vector<node_id> downstream_relays() const { return subscribers_.wanting_updates(); }
 
   void tell_site(cluster::topic about, std::string bytes);
   void tell_origins(cluster::topic about, std::string bytes);
@@ -56,9 +58,9 @@ class heartbeats {
  private:
   [[nodiscard]] bool fresh(millis vouched_ms) const { return clock_.now_ms() - vouched_ms <= currency_ms; }
   void pulse();
-  void take_up_duty();
+  void update_duty();
   void pulse_relays(wire::packet packet);
-  void pulse_outside(wire::packet packet);
+  void pulse_upstreams(wire::packet packet);
   void beat();
   [[nodiscard]] wire::packet bare_beat() const;
 
@@ -69,11 +71,11 @@ class heartbeats {
   std::uint64_t incarnation_;
   std::function<wire::position()> position_;
 
-  last_seen_table heard_{clock_};  // directly, and what stranded neighbours have heard
-  last_seen_table mates_{clock_};  // directly or through a relay
-  subscriber_table audience_{clock_, peers_, time_};
-  relay_selector choice_{clock_, view_, peers_, mates_};
-  upstream_selector outside_{clock_, view_};
+  last_seen_table heard_{clock_};  // directly, and through neighbours that have lost the origins
+  last_seen_table site_peers_{clock_};  // directly or through a relay
+  subscriber_table subscribers_{clock_, peers_, time_};
+  relay_selector relay_selector_{clock_, view_, peers_, site_peers_};
+  upstream_selector upstream_selector_{clock_, view_};
   outage_survey survey_{clock_, peers_, view_};
   absl::btree_map<node_id, millis> relays_in_touch_ms_;
   duty duty_ = duty::none;
@@ -84,7 +86,7 @@ class heartbeats {
   gossip_writer writer_{clock_, view_.self()};
   gossip_inbox site_notes_{clock_};
   gossip_inbox bulletins_{clock_};
-  broadcast_filter sieve_{clock_};
+  broadcast_filter broadcast_filter_{clock_};
   gossip_outbox site_notes_up_;
   gossip_outbox site_notes_down_;
   gossip_outbox reports_up_;
@@ -92,6 +94,9 @@ class heartbeats {
 
   util::timer pulses_{clock_};
   util::timer next_beat_{clock_};
+
+  prometheus::Gauge& duty_gauge_ = util::gauge("touchline_relay_duty", "2 if this machine takes the feed for its site, 1 if it stands by.");
+  prometheus::Counter& origin_losses_ = util::counter("touchline_feed_stranded_total", "Times that this relay lost every origin.");
 };
 
 }  // namespace touchline::feed

@@ -5,7 +5,7 @@
 namespace touchline::feed {
 namespace {
 
-constexpr millis roll_span_ms = 2000;
+constexpr millis listed_for_ms = 2000;
 
 }  // namespace
 
@@ -15,9 +15,9 @@ void last_seen_table::heard(node_id node, millis age_ms) {
   last = {.at_ms = std::max(last.at_ms, now.at_ms), .running_ms = std::max(last.running_ms, now.running_ms)};
 }
 
-void last_seen_table::merge(const wire::roll_call& roll) {
-  for (int i = 0; i < std::min(roll.nodes_size(), roll.ages_ms_size()); ++i) {
-    heard(roll.nodes(i), std::clamp<millis>(roll.ages_ms(i), 0, roll_span_ms));
+void last_seen_table::merge(const wire::last_seen_list& last_seen) {
+  for (int i = 0; i < std::min(last_seen.nodes_size(), last_seen.ages_ms_size()); ++i) {
+    heard(last_seen.nodes(i), std::clamp<millis>(last_seen.ages_ms(i), 0, listed_for_ms));
   }
 }
 
@@ -31,16 +31,16 @@ bool last_seen_table::within(node_id node, millis span_ms) const {
   return found != last_.end() && clock_.running_ms() - found->second.running_ms <= span_ms;
 }
 
-wire::roll_call last_seen_table::roll() const {
+wire::last_seen_list last_seen_table::last_seen() const {
   const millis now_ms = clock_.now_ms();
-  wire::roll_call roll;
+  wire::last_seen_list last_seen;
   for (const auto& [node, last] : last_) {
-    if (now_ms - last.at_ms <= roll_span_ms) {
-      roll.add_nodes(node);
-      roll.add_ages_ms(now_ms - last.at_ms);
+    if (now_ms - last.at_ms <= listed_for_ms) {
+      last_seen.add_nodes(node);
+      last_seen.add_ages_ms(now_ms - last.at_ms);
     }
   }
-  return roll;
+  return last_seen;
 }
 
 }  // namespace touchline::feed

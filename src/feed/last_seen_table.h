@@ -1,4 +1,4 @@
-// When each node was last heard of, directly or through another's roll call.
+// When each node was last heard of, directly or through another's list.
 #pragma once
 
 #include <absl/container/btree_map.h>
@@ -15,14 +15,14 @@ class last_seen_table {
   explicit last_seen_table(const util::scheduler& clock) : clock_(clock) {}
 
   void heard(node_id node, millis age_ms = 0);
-  void merge(const wire::roll_call& roll);
+  void merge(const wire::last_seen_list& last_seen);
 
   /// By the monotonic clock.
   [[nodiscard]] std::optional<millis> last_ms(node_id node) const;
   /// Time for which this node was stalled does not count.
   [[nodiscard]] bool within(node_id node, millis span_ms) const;
   /// Those heard of in the last two seconds.
-  [[nodiscard]] wire::roll_call roll() const;
+  [[nodiscard]] wire::last_seen_list last_seen() const;
 
  private:
   struct sighting {

@@ -10,7 +10,7 @@ constexpr std::size_t max_early_seals = 256;
 
 }  // namespace
 
-wire::head match_replica::track::head() const {
+wire::head match_replica::match_copy::head() const {
   wire::head at;
   at.set_match(shown.info.id());
   at.set_first(next - static_cast<segment_number>(shown.seals.size()));
@@ -33,8 +33,8 @@ bool match_replica::apply(const wire::update& update) {
 
 bool match_replica::apply(const wire::match_entry& entry) {
   const match_id id = entry.info().id();
-  const auto [place, added] = tracks_.try_emplace(id);
-  track& copy = place->second;
+  const auto [place, added] = copies_.try_emplace(id);
+  match_copy& copy = place->second;
   if (added) {
     copy.shown.info = entry.info();
     copy.shown.info.clear_ended_ms();
@@ -65,12 +65,12 @@ bool match_replica::apply(const wire::match_entry& entry) {
 }
 
 bool match_replica::apply(const wire::shipped_seal& shipped) {
-  const auto found = tracks_.find(shipped.sealed().match());
+  const auto found = copies_.find(shipped.sealed().match());
   const segment_number number = shipped.sealed().number();
-  if (found == tracks_.end() || number < found->second.next || found->second.early.contains(number)) {
+  if (found == copies_.end() || number < found->second.next || found->second.early.contains(number)) {
     return false;
   }
-  track& copy = found->second;
+  match_copy& copy = found->second;
   const millis age_ms = std::max<millis>(time_.now_ms().value_or(0) - shipped.arrived_ms(), 0);
   copy.early[number] =
       std::make_shared<const held_seal>(shipped.sealed(), shipped.arrived_ms(), clock_.now_ms() - age_ms);
@@ -81,7 +81,7 @@ bool match_replica::apply(const wire::shipped_seal& shipped) {
   return true;
 }
 
-void match_replica::skip_to(track& copy, segment_number first) {
+void match_replica::skip_to(match_copy& copy, segment_number first) {
   auto& seals = copy.shown.seals;
   while (!seals.empty() && seals.front()->sealed.number() < first) {
     seals.pop_front();
@@ -91,7 +91,7 @@ void match_replica::skip_to(track& copy, segment_number first) {
   advance(copy);
 }
 
-void match_replica::advance(track& copy) {
+void match_replica::advance(match_copy& copy) {
   while (auto due = copy.early.extract(copy.next)) {
     if (shared_bytes base = blobs_.find(due.mapped()->sealed.base_hash())) {
       copy.newest_bases.push_back(std::move(base));
@@ -114,7 +114,7 @@ void match_replica::advance(track& copy) {
 
 void match_replica::trim(const wire::position& elsewhere) {
   for (const wire::head& named : elsewhere.running()) {
-    if (const auto found = tracks_.find(named.match()); found != tracks_.end()) {
+    if (const auto found = copies_.find(named.match()); found != copies_.end()) {
       skip_to(found->second, named.first());
     }
   }
@@ -122,7 +122,7 @@ void match_replica::trim(const wire::position& elsewhere) {
 
 void match_replica::expire() {
   std::erase_if(live_, [&](match_id id) {
-    track& copy = tracks_.at(id);
+    match_copy& copy = copies_.at(id);
     const millis ended_for_ms = copy.ended() ? clock_.now_ms() - copy.seen_to_end_ms : 0;
     if (ended_for_ms > retention_ms) {
       copy.newest_bases = {};
@@ -139,7 +139,7 @@ void match_replica::expire() {
 std::vector<std::string> match_replica::missing_inits() {
   std::vector<std::string> hashes;
   for (const match_id id : live_) {
-    track& copy = tracks_.at(id);
+    match_copy& copy = copies_.at(id);
     if (copy.shown.newest_init || copy.init_hash.empty()) {
       continue;
     }
@@ -166,7 +166,7 @@ wire::position match_replica::position() const {
   held.set_listing_version(listing_version_);
   held.set_base_bytes(largest_newest_base_bytes());
   for (const match_id id : live_) {
-    if (const track& copy = tracks_.at(id); !copy.ended()) {
+    if (const match_copy& copy = copies_.at(id); !copy.ended()) {
       *held.add_running() = copy.head();
     }
   }
@@ -174,8 +174,8 @@ wire::position match_replica::position() const {
 }
 
 bool match_replica::covers(const wire::head& named) const {
-  const auto found = tracks_.find(named.match());
-  return found != tracks_.end() && found->second.next >= named.next() &&
+  const auto found = copies_.find(named.match());
+  return found != copies_.end() && found->second.next >= named.next() &&
          found->second.init_revision >= named.init_revision() &&
          found->second.shown.info.choices().revision() >= named.catalogue_revision();
 }
@@ -193,21 +193,21 @@ wire::request match_replica::lacking(const wire::position& named) const {
     }
   }
   std::ranges::copy_if(live_, std::inserter(behind, behind.end()),
-                       [&](match_id id) { return tracks_.at(id).ending.has_value(); });
+                       [&](match_id id) { return copies_.at(id).ending.has_value(); });
   wire::request wanted;
   wanted.set_listing(listing_version_ < named.listing_version());
   for (const match_id id : behind) {
-    const auto found = tracks_.find(id);
+    const auto found = copies_.find(id);
     wire::head& cursor = *wanted.add_cursors();
     cursor.set_match(id);
-    cursor.set_next(found == tracks_.end() ? 0 : found->second.next);
+    cursor.set_next(found == copies_.end() ? 0 : found->second.next);
   }
   return wanted;
 }
 
 const match* match_replica::find(match_id id) const {
-  const auto found = tracks_.find(id);
-  return found == tracks_.end() ? nullptr : &found->second.shown;
+  const auto found = copies_.find(id);
+  return found == copies_.end() ? nullptr : &found->second.shown;
 }
 
 const match* match_replica::find(std::string_view name) const {
@@ -218,7 +218,7 @@ const match* match_replica::find(std::string_view name) const {
 std::size_t match_replica::largest_newest_base_bytes() const {
   std::size_t largest = 0;
   for (const match_id id : live_) {
-    if (const track& copy = tracks_.at(id); !copy.ended() && !copy.newest_bases.empty()) {
+    if (const match_copy& copy = copies_.at(id); !copy.ended() && !copy.newest_bases.empty()) {
       largest = std::max(largest, copy.newest_bases.back()->size());
     }
   }
@@ -227,16 +227,16 @@ std::size_t match_replica::largest_newest_base_bytes() const {
 
 std::vector<match_id> match_replica::matches() const {
   std::vector<match_id> ids;
-  ids.reserve(tracks_.size());
-  for (const auto& [id, copy] : tracks_) {
+  ids.reserve(copies_.size());
+  for (const auto& [id, copy] : copies_) {
     ids.push_back(id);
   }
   return ids;
 }
 
 std::optional<wire::match_entry> match_replica::entry(match_id id) const {
-  const auto found = tracks_.find(id);
-  if (found == tracks_.end()) {
+  const auto found = copies_.find(id);
+  if (found == copies_.end()) {
     return std::nullopt;
   }
   wire::match_entry entry;

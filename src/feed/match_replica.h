@@ -46,7 +46,7 @@ class match_replica final : public update_source {
   [[nodiscard]] std::optional<wire::shipped_seal> sealed(match_id id, segment_number number) const override;
 
  private:
-  struct track {
+  struct match_copy {
     match shown;
     segment_number next = 0;
     std::string init_hash;
@@ -62,15 +62,15 @@ class match_replica final : public update_source {
 
   bool apply(const wire::match_entry& entry);
   bool apply(const wire::shipped_seal& shipped);
-  void skip_to(track& copy, segment_number first);
-  void advance(track& copy);
+  void skip_to(match_copy& copy, segment_number first);
+  void advance(match_copy& copy);
   [[nodiscard]] std::size_t largest_newest_base_bytes() const;
   [[nodiscard]] bool covers(const wire::head& named) const;
 
   const util::scheduler& clock_;
   const cluster::cluster_clock& time_;
   const blob_cache& blobs_;
-  std::map<match_id, track> tracks_;
+  std::map<match_id, match_copy> copies_;
   absl::flat_hash_map<std::string, match_id> by_name_;
   std::set<match_id> live_;  // running, or ended and within retention
   std::set<match_id> changed_;

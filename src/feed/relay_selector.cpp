@@ -7,9 +7,9 @@
 namespace touchline::feed {
 namespace {
 
-constexpr int worrying_silence = 2;
-constexpr int damning_silence = 3;
-constexpr std::uint64_t rounds_a_probe = 5;
+constexpr int suspect_after_rounds = 2;
+constexpr int failed_after_rounds = 3;
+constexpr std::uint64_t rounds_per_probe = 5;
 /// Machines that start together take this long to reach each other.
 constexpr std::uint64_t rounds_to_start = 10;
 /// How much of a round this machine must have spent listening for it to count.
@@ -44,30 +44,30 @@ void relay_selector::next_round() {
   relays_.clear();
   probes_.clear();
   const std::vector<node_id> order = relay_order(view_, view_.own_site());
-  for (const node_id mate : order) {
+  for (const node_id site_peer : order) {
     if (relays_.size() == relays_per_site) {
       break;
     }
-    if (!passed_over(mate)) {
-      relays_.push_back(mate);
-    } else if (round_ % rounds_a_probe == 0 || mates_.within(mate, alive_ms)) {
-      probes_.push_back(mate);
+    if (!has_failed(site_peer)) {
+      relays_.push_back(site_peer);
+    } else if (round_ % rounds_per_probe == 0 || site_peers_.within(site_peer, alive_ms)) {
+      probes_.push_back(site_peer);
     }
   }
-  if (!fit_to_judge()) {
+  if (!round_counts()) {
     return;
   }
-  if (std::ranges::all_of(relays_, [&](node_id relay) { return unanswered_[relay] >= worrying_silence; })) {
-    look_further(order);
+  if (std::ranges::all_of(relays_, [&](node_id relay) { return unanswered_[relay] >= suspect_after_rounds; })) {
+    probe_further(order);
   }
-  for (const std::vector<node_id>* asked : {&relays_, &probes_}) {
-    for (const node_id mate : *asked) {
-      unanswered_[mate] += static_cast<int>(mate != view_.self() && unanswered_[mate] < damning_silence);
+  for (const std::vector<node_id>* pulsed : {&relays_, &probes_}) {
+    for (const node_id site_peer : *pulsed) {
+      unanswered_[site_peer] += static_cast<int>(site_peer != view_.self() && unanswered_[site_peer] < failed_after_rounds);
     }
   }
 }
 
-bool relay_selector::fit_to_judge() {
+bool relay_selector::round_counts() {
   if (clock_.running_ms() - round_ms_ < min_listening_ms) {
     return false;
   }
@@ -75,29 +75,29 @@ bool relay_selector::fit_to_judge() {
   return ever_answered_ || round_ > rounds_to_start;
 }
 
-bool relay_selector::passed_over(node_id mate) {
-  if (mate != view_.self() && peers_.unreachable(mate)) {
-    unanswered_[mate] = damning_silence;
+bool relay_selector::has_failed(node_id site_peer) {
+  if (site_peer != view_.self() && peers_.unreachable(site_peer)) {
+    unanswered_[site_peer] = failed_after_rounds;
   }
-  return unanswered_[mate] >= damning_silence;
+  return unanswered_[site_peer] >= failed_after_rounds;
 }
 
 // When both relays fall silent, much of the site may have gone with them. Trying two at a time would be slow.
-void relay_selector::look_further(const std::vector<node_id>& order) {
-  for (const node_id mate : order) {
-    if (mate == view_.self()) {
+void relay_selector::probe_further(const std::vector<node_id>& order) {
+  for (const node_id site_peer : order) {
+    if (site_peer == view_.self()) {
       break;
     }
-    if (unanswered_[mate] < damning_silence && std::ranges::find(relays_, mate) == relays_.end()) {
-      unanswered_[mate] = worrying_silence;
-      probes_.push_back(mate);
+    if (unanswered_[site_peer] < failed_after_rounds && std::ranges::find(relays_, site_peer) == relays_.end()) {
+      unanswered_[site_peer] = suspect_after_rounds;
+      probes_.push_back(site_peer);
     }
   }
 }
 
-void relay_selector::answered(node_id mate, bool ready) {
+void relay_selector::answered(node_id site_peer, bool ready) {
   ever_answered_ = true;
-  if (int& silence = unanswered_[mate]; ready || silence < damning_silence) {
+  if (int& silence = unanswered_[site_peer]; ready || silence < failed_after_rounds) {
     silence = 0;
   }
 }

@@ -1,9 +1,8 @@
 // Which two machines of the site are its relays. Each machine decides alone: the first two, in an order that
 // all share, that answer it. Disagreement only costs a second copy of a segment.
 //
-// Silence is counted in pulses that went unanswered, by the clock that leaves out stalls. So one
-// that was frozen blames nobody when it wakes, and machines that share a starved host do not all turn to the
-// origins.
+// Silence is counted in unanswered pulses, by the clock that leaves out stalls. So a machine that was frozen
+// suspects nobody when it wakes, and machines that share a starved host do not all turn to the origins.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
@@ -28,13 +27,13 @@ std::vector<std::vector<node_id>> nearby_relay_orders(const cluster::map_view& v
 class relay_selector {
  public:
   relay_selector(const util::scheduler& clock, const cluster::map_view& view, const rpc::transport& peers,
-                 const last_seen_table& mates)
-      : clock_(clock), view_(view), peers_(peers), mates_(mates) {}
+                 const last_seen_table& site_peers)
+      : clock_(clock), view_(view), peers_(peers), site_peers_(site_peers) {}
 
   /// Chooses again, and counts one more pulse to each relay. Call it once a heartbeat.
   void next_round();
   /// A machine that was passed over gets its place back only when it is `ready` to be relied on.
-  void answered(node_id mate, bool ready);
+  void answered(node_id site_peer, bool ready);
 
   /// First the one that takes the feed, then its standby. This machine may be among them.
   [[nodiscard]] const std::vector<node_id>& relays() const { return relays_; }
@@ -42,14 +41,14 @@ class relay_selector {
   [[nodiscard]] const std::vector<node_id>& probes() const { return probes_; }
 
  private:
-  [[nodiscard]] bool passed_over(node_id mate);
-  [[nodiscard]] bool fit_to_judge();
-  void look_further(const std::vector<node_id>& order);
+  [[nodiscard]] bool has_failed(node_id site_peer);
+  [[nodiscard]] bool round_counts();
+  void probe_further(const std::vector<node_id>& order);
 
   const util::scheduler& clock_;
   const cluster::map_view& view_;
   const rpc::transport& peers_;
-  const last_seen_table& mates_;
+  const last_seen_table& site_peers_;
   absl::flat_hash_map<node_id, int> unanswered_;
   std::vector<node_id> relays_;
   std::vector<node_id> probes_;

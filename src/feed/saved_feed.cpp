@@ -18,14 +18,19 @@ std::string header_for(const cluster::data_owner& owner, const std::string& body
   return std::string(format_line) + util::sha256(owner.cluster_id + store + body);
 }
 
-void complain(std::string_view event, std::string_view cause) {
+prometheus::Counter& errors() {
+  return util::counter("touchline_saved_feed_errors_total", "Failures to read or write the saved map.");
+}
+
+void report_error(std::string_view event, std::string_view cause) {
   log::warn(event, {{"cause", cause}});
-  util::counter("touchline_saved_feed_errors_total", "Failures to read or write the saved map.").Increment();
+  errors().Increment();
 }
 
 }  // namespace
 
 std::optional<wire::update> load_feed(const std::filesystem::path& file, const cluster::data_owner& owner) {
+  errors();  // so that the series exists before the first
   try {
     if (!std::filesystem::exists(file)) {
       return std::nullopt;
@@ -35,9 +40,9 @@ std::optional<wire::update> load_feed(const std::filesystem::path& file, const c
     if (wire::update state; bytes.starts_with(header_for(owner, body)) && state.ParseFromString(body)) {
       return state;
     }
-    complain("the saved map is passed over", "it is damaged, or from another cluster, store or version");
+    report_error("the saved map is passed over", "it is damaged, or from another cluster, store or version");
   } catch (const std::system_error& failure) {
-    complain("the saved map is passed over", failure.what());
+    report_error("the saved map is passed over", failure.what());
   }
   return std::nullopt;
 }
@@ -49,7 +54,7 @@ bool save_feed(const std::filesystem::path& file, const cluster::data_owner& own
     util::write_file(file, header_for(owner, body) + body);
     return true;
   } catch (const std::system_error& failure) {
-    complain("the map could not be saved", failure.what());
+    report_error("the map could not be saved", failure.what());
     return false;
   }
 }

@@ -13,8 +13,8 @@ constexpr millis drift_ms = 1;
 
 bool subscriber_table::admit(node_id from, const wire::pulse& pulse) {
   const millis now_ms = clock_.now_ms();
-  const auto [entry, added] = listeners_.try_emplace(from);
-  listener& known = entry->second;
+  const auto [entry, added] = subscribers_.try_emplace(from);
+  subscriber& known = entry->second;
   const bool fresh = added || known.incarnation != pulse.incarnation();
   const bool was_probing = known.probing;
   const millis ahead_ms = pulse.clock_ms() - now_ms;
@@ -29,12 +29,12 @@ bool subscriber_table::admit(node_id from, const wire::pulse& pulse) {
 
 void subscriber_table::prune() {
   const millis oldest_ms = clock_.now_ms() - subscription_ms;
-  absl::erase_if(listeners_, [&](const auto& entry) { return entry.second.pulsed_ms < oldest_ms; });
+  absl::erase_if(subscribers_, [&](const auto& entry) { return entry.second.pulsed_ms < oldest_ms; });
 }
 
-std::vector<node_id> subscriber_table::regulars() const {
+std::vector<node_id> subscriber_table::regular_subscribers() const {
   std::vector<node_id> nodes;
-  for (const auto& [node, known] : listeners_) {
+  for (const auto& [node, known] : subscribers_) {
     if (!known.probing) {
       nodes.push_back(node);
     }
@@ -43,14 +43,14 @@ std::vector<node_id> subscriber_table::regulars() const {
 }
 
 std::vector<node_id> subscriber_table::wanting_updates() const {
-  std::vector<node_id> nodes = regulars();
+  std::vector<node_id> nodes = regular_subscribers();
   std::erase_if(nodes, [&](node_id node) { return !at(node).wants_updates; });
   return nodes;
 }
 
 void subscriber_table::send_beat(node_id to, wire::packet& packet, std::optional<millis> vouched_ms,
                                  std::optional<millis> in_touch_ms) {
-  const listener& known = at(to);
+  const subscriber& known = at(to);
   wire::beat& beat = *packet.mutable_down();
   beat.set_incarnation(known.incarnation);
   if (vouched_ms) {

@@ -20,7 +20,7 @@ namespace touchline::feed {
 
 class subscriber_table {
  public:
-  struct listener {
+  struct subscriber {
     std::uint64_t incarnation = 0;
     millis ahead_ms = 0;  // its clock minus ours, at the least
     millis pulsed_ms = 0;
@@ -38,12 +38,12 @@ class subscriber_table {
   void prune();
 
   /// Those that take every beat.
-  [[nodiscard]] std::vector<node_id> regulars() const;
+  [[nodiscard]] std::vector<node_id> regular_subscribers() const;
   [[nodiscard]] std::vector<node_id> wanting_updates() const;
   /// The node must have been admitted.
-  [[nodiscard]] const listener& at(node_id node) const { return listeners_.at(node); }
+  [[nodiscard]] const subscriber& at(node_id node) const { return subscribers_.at(node); }
 
-  /// Addresses the packet's beat to one listener and sends it. The times are by this node's clock.
+  /// Addresses the packet's beat to one subscriber and sends it. The times are by this node's clock.
   void send_beat(node_id to, wire::packet& packet, std::optional<millis> vouched_ms,
                  std::optional<millis> in_touch_ms = {});
 
@@ -51,7 +51,7 @@ class subscriber_table {
   const util::scheduler& clock_;
   rpc::transport& peers_;
   const cluster::cluster_clock& time_;
-  absl::btree_map<node_id, listener> listeners_;
+  absl::btree_map<node_id, subscriber> subscribers_;
 };
 
 }  // namespace touchline::feed

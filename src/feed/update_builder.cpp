@@ -5,8 +5,8 @@
 namespace touchline::feed {
 namespace {
 
-/// The asker comes back for the rest.
-constexpr int max_seals_an_update = 1024;
+/// The requester comes back for the rest.
+constexpr int max_seals_per_update = 1024;
 /// A peer with this much unread gains nothing from more, and will ask again.
 constexpr std::size_t max_backlog_bytes = std::size_t{24} << 20;
 
@@ -39,8 +39,8 @@ void update_builder::send_map(std::span<const node_id> to) {
 
 void update_builder::send_listing(node_id to) {
   wire::packet packet;
-  for (const match_id match : stock_.matches()) {
-    if (std::optional<wire::match_entry> entry = stock_.entry(match)) {
+  for (const match_id match : source_.matches()) {
+    if (std::optional<wire::match_entry> entry = source_.entry(match)) {
       *packet.mutable_news()->add_matches() = std::move(*entry);
     }
   }
@@ -56,15 +56,15 @@ void update_builder::send_blob(node_id to, const std::string& hash) {
 }
 
 void update_builder::send_match(std::vector<node_id> to, match_id match, segment_number from) {
-  const std::optional<wire::match_entry> entry = stock_.entry(match);
+  const std::optional<wire::match_entry> entry = source_.entry(match);
   if (!entry) {
     return;
   }
   wire::packet packet;
   wire::update& update = *packet.mutable_news();
   *update.add_matches() = *entry;
-  for (from = std::max(from, entry->at().first()); update.seals_size() < max_seals_an_update; ++from) {
-    std::optional<wire::shipped_seal> next = stock_.sealed(match, from);
+  for (from = std::max(from, entry->at().first()); update.seals_size() < max_seals_per_update; ++from) {
+    std::optional<wire::shipped_seal> next = source_.sealed(match, from);
     if (!next) {
       break;
     }
@@ -75,7 +75,7 @@ void update_builder::send_match(std::vector<node_id> to, match_id match, segment
 }
 
 void update_builder::send_segment(std::vector<node_id> to, match_id match, segment_number number) {
-  if (std::optional<wire::shipped_seal> sealed = stock_.sealed(match, number)) {
+  if (std::optional<wire::shipped_seal> sealed = source_.sealed(match, number)) {
     wire::packet packet;
     *packet.mutable_news()->add_seals() = std::move(*sealed);
     send_with_base(std::move(to), std::move(packet));

@@ -29,7 +29,7 @@ class update_builder {
   using reader = std::function<void(std::string_view hash, std::function<void(shared_bytes)> done)>;
 
   update_builder(rpc::transport& peers, const cluster::map_view& view, const update_source& held, reader read)
-      : peers_(peers), view_(view), stock_(held), read_(std::move(read)) {}
+      : peers_(peers), view_(view), source_(held), read_(std::move(read)) {}
 
   void answer(node_id to, const wire::request& wanted);
   void send_map(std::span<const node_id> to);
@@ -49,7 +49,7 @@ class update_builder {
 
   rpc::transport& peers_;
   const cluster::map_view& view_;
-  const update_source& stock_;
+  const update_source& source_;
   reader read_;
 };
 

@@ -9,24 +9,24 @@ namespace {
 
 constexpr millis vouching_ms = 450;
 constexpr std::uint64_t rounds_to_connect = 3;
-constexpr int neighbour_patience_rounds = 4;
+constexpr int neighbour_timeout_rounds = 4;
 
 }  // namespace
 
 void upstream_selector::next_round(bool standby) {
   ++rounds_;
   const auto vouching = [&](node_id node) { return vouching_.within(node, vouching_ms); };
-  suppliers_ = view_.origins();
-  if (!suppliers_.empty()) {
+  upstreams_ = view_.origins();
+  if (!upstreams_.empty()) {
     std::ranges::rotate(
-        suppliers_, suppliers_.begin() + static_cast<std::ptrdiff_t>(view_.own_site() % suppliers_.size()));
+        upstreams_, upstreams_.begin() + static_cast<std::ptrdiff_t>(view_.own_site() % upstreams_.size()));
   }
-  stranded_ = rounds_ > rounds_to_connect && std::ranges::none_of(suppliers_, vouching);
+  origins_lost_ = rounds_ > rounds_to_connect && std::ranges::none_of(upstreams_, vouching);
   choose_neighbour(standby);
   if (neighbour_) {
-    suppliers_.push_back(*neighbour_);
+    upstreams_.push_back(*neighbour_);
   }
-  std::ranges::stable_partition(suppliers_, vouching);
+  std::ranges::stable_partition(upstreams_, vouching);
 }
 
 void upstream_selector::choose_neighbour(bool standby) {
@@ -35,7 +35,7 @@ void upstream_selector::choose_neighbour(bool standby) {
     neighbour_silence_ = 0;
     return;
   }
-  if (neighbour_ && ++neighbour_silence_ < neighbour_patience_rounds) {
+  if (neighbour_ && ++neighbour_silence_ < neighbour_timeout_rounds) {
     return;
   }
   const std::vector<std::vector<node_id>> sites = nearby_relay_orders(view_);

@@ -20,25 +20,25 @@ class upstream_selector {
   /// Call it once a heartbeat while this machine is a relay. The standby prefers a different neighbour.
   void next_round(bool standby);
   /// Forgets how long this machine has been a relay.
-  void retire() { rounds_ = 0; }
+  void reset() { rounds_ = 0; }
 
   /// No origin has vouched for anything lately.
-  [[nodiscard]] bool stranded() const { return stranded_; }
+  [[nodiscard]] bool origins_lost() const { return origins_lost_; }
   [[nodiscard]] std::optional<node_id> neighbour() const { return neighbour_; }
   /// The origins and the neighbour, best first. The site takes its segments from the first.
-  [[nodiscard]] const std::vector<node_id>& suppliers() const { return suppliers_; }
+  [[nodiscard]] const std::vector<node_id>& upstreams() const { return upstreams_; }
 
  private:
   void choose_neighbour(bool standby);
 
   const cluster::map_view& view_;
   last_seen_table vouching_;
-  std::vector<node_id> suppliers_;
+  std::vector<node_id> upstreams_;
   std::optional<node_id> neighbour_;
   std::uint64_t rounds_ = 0;
   std::size_t neighbours_tried_ = 0;
   int neighbour_silence_ = 0;
-  bool stranded_ = false;
+  bool origins_lost_ = false;
 };
 
 }  // namespace touchline::feed
