@@ -66,14 +66,15 @@ void catch_up::request_when_due() {
   if (const millis left_ms = waiting_since_ms() + request_delay_ms() - clock_.now_ms(); left_ms > 0) {
     next_request_.once(left_ms, [this] { request_when_due(); });
   } else {
-    next_request_.once(1, [this] { send_request(); });  // if this node was busy, the update may be waiting unread
+    next_request_.once(
+        1, [this] { send_request(); });  // if this node was busy, the update may be waiting unread
   }
 }
 
 // Once a site peer has it, a second journey begins, inside the site.
 millis catch_up::waiting_since_ms() const {
-  const auto by_site_peer = std::ranges::find(unmet_, peer_kind::site,
-                                         [&](const claim& made) { return kind_of(view_, made.by); });
+  const auto by_site_peer =
+      std::ranges::find(unmet_, peer_kind::site, [&](const claim& made) { return kind_of(view_, made.by); });
   return (by_site_peer == unmet_.end() ? unmet_.front() : *by_site_peer).heard_ms;
 }
 

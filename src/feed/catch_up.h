@@ -41,10 +41,11 @@ class catch_up {
   const cluster::map_view& view_;
   const match_replica& replica_;
   heartbeats& beats_;
-  std::deque<claim> unmet_;     // oldest first
+  std::deque<claim> unmet_;              // oldest first
   std::vector<node_id> requested_from_;  // since the last claim was met
   util::timer next_request_{clock_};
-  prometheus::Counter& repairs_ = util::counter("touchline_feed_repairs_total", "Requests for parts of the feed that were not pushed.");
+  prometheus::Counter& repairs_ =
+      util::counter("touchline_feed_repairs_total", "Requests for parts of the feed that were not pushed.");
 };
 
 }  // namespace touchline::feed

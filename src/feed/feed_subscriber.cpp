@@ -128,7 +128,8 @@ void feed_subscriber::take(node_id from, wire::packet& packet) {
 
 std::vector<node_id> feed_subscriber::live_site_peers() const {
   std::vector<node_id> site_peers = relay_order(view_, view_.own_site());
-  std::erase_if(site_peers, [&](node_id site_peer) { return site_peer == view_.self() || !alive(site_peer); });
+  std::erase_if(site_peers,
+                [&](node_id site_peer) { return site_peer == view_.self() || !alive(site_peer); });
   return site_peers;
 }
 

@@ -60,7 +60,8 @@ std::vector<node_id> heartbeats::suppliers() const {
   if (duty_ != duty::none && !upstream_selector_.upstreams().empty()) {
     // The site's other relay is the second try, so that old bases can be had with every origin down.
     nodes.insert(nodes.begin(), upstream_selector_.upstreams().front());
-    nodes.insert(nodes.end(), upstream_selector_.upstreams().begin() + 1, upstream_selector_.upstreams().end());
+    nodes.insert(nodes.end(), upstream_selector_.upstreams().begin() + 1,
+                 upstream_selector_.upstreams().end());
   }
   return nodes;
 }
@@ -143,8 +144,10 @@ void heartbeats::pulse_upstreams(wire::packet packet) {
   *pulse.mutable_reports() = reports_up_.take();
   for (const node_id upstream : upstream_selector_.upstreams()) {
     // An origin that cannot vouch for the feed may still hear, so reports always go to the origins.
-    wire::packet& chosen = upstream != upstream_selector_.neighbour() || upstream_selector_.origins_lost() ? packet : bare;
-    chosen.mutable_up()->set_wants_updates(duty_ == duty::primary && upstream == upstream_selector_.upstreams().front());
+    wire::packet& chosen =
+        upstream != upstream_selector_.neighbour() || upstream_selector_.origins_lost() ? packet : bare;
+    chosen.mutable_up()->set_wants_updates(duty_ == duty::primary &&
+                                           upstream == upstream_selector_.upstreams().front());
     send(peers_, upstream, chosen);
   }
 }
@@ -154,7 +157,8 @@ void heartbeats::hear(node_id from, const wire::pulse& pulse) {
   if (site_peer) {
     site_peers_.heard(from);
   }
-  // A relay that has lost the origins carries nothing for other sites, or reports could go round between them for ever.
+  // A relay that has lost the origins carries nothing for other sites, or reports could go round between them
+  // for ever.
   if (site_peer || !upstream_selector_.origins_lost()) {
     heard_.heard(from);
     heard_.merge(pulse.last_seen());
@@ -197,7 +201,8 @@ bool heartbeats::hear(node_id from, const wire::beat& beat) {
     }
   }
   for (const wire::note& note : beat.bulletins()) {
-    if (view_.knows(note.from()) && bulletins_.deliver(note) && next_beat_.pending() && broadcast_filter_.passes(note)) {
+    if (view_.knows(note.from()) && bulletins_.deliver(note) && next_beat_.pending() &&
+        broadcast_filter_.passes(note)) {
       bulletins_down_.put(note);
     }
   }
@@ -256,7 +261,8 @@ void heartbeats::beat() {
   for (const node_id subscriber : subscribers) {
     const bool in_site = kind_of(view_, subscriber) == peer_kind::site;
     wire::packet& packet = in_site ? for_site : for_neighbours;
-    *packet.mutable_down()->mutable_bulletins() = subscribers_.at(subscriber).wants_bulletins ? bulletins : none;
+    *packet.mutable_down()->mutable_bulletins() =
+        subscribers_.at(subscriber).wants_bulletins ? bulletins : none;
     subscribers_.send_beat(subscriber, packet, vouched_ms_, in_site ? in_touch_ms : std::nullopt);
   }
   vouch_passed_on_ms_ = vouched_ms_;

@@ -2,8 +2,9 @@
 //
 // A *pulse* goes upstream and subscribes its sender to *beats*, which come back down. Every machine pulses to
 // its site's two relays, and each relay to the origins and a neighbour. In a beat an origin *vouches* that it
-// names the whole feed, and a node that holds all of that is *current* for 700 ms. A relay beats as soon as it
-// has a fresher beat from an origin, so the time that one spends waiting does not grow with the number of hops.
+// names the whole feed, and a node that holds all of that is *current* for 700 ms. A relay beats as soon as
+// it has a fresher beat from an origin, so the time that one spends waiting does not grow with the number of
+// hops.
 #pragma once
 
 #include <functional>
@@ -71,7 +72,7 @@ class heartbeats {
   std::uint64_t incarnation_;
   std::function<wire::position()> position_;
 
-  last_seen_table heard_{clock_};  // directly, and through neighbours that have lost the origins
+  last_seen_table heard_{clock_};       // directly, and through neighbours that have lost the origins
   last_seen_table site_peers_{clock_};  // directly or through a relay
   subscriber_table subscribers_{clock_, peers_, time_};
   relay_selector relay_selector_{clock_, view_, peers_, site_peers_};
@@ -95,8 +96,10 @@ class heartbeats {
   util::timer pulses_{clock_};
   util::timer next_beat_{clock_};
 
-  prometheus::Gauge& duty_gauge_ = util::gauge("touchline_relay_duty", "2 if this machine takes the feed for its site, 1 if it stands by.");
-  prometheus::Counter& origin_losses_ = util::counter("touchline_feed_stranded_total", "Times that this relay lost every origin.");
+  prometheus::Gauge& duty_gauge_ = util::gauge(
+      "touchline_relay_duty", "2 if this machine takes the feed for its site, 1 if it stands by.");
+  prometheus::Counter& origin_losses_ =
+      util::counter("touchline_feed_stranded_total", "Times that this relay lost every origin.");
 };
 
 }  // namespace touchline::feed

@@ -57,12 +57,14 @@ void relay_selector::next_round() {
   if (!round_counts()) {
     return;
   }
-  if (std::ranges::all_of(relays_, [&](node_id relay) { return unanswered_[relay] >= suspect_after_rounds; })) {
+  if (std::ranges::all_of(relays_,
+                          [&](node_id relay) { return unanswered_[relay] >= suspect_after_rounds; })) {
     probe_further(order);
   }
   for (const std::vector<node_id>* pulsed : {&relays_, &probes_}) {
     for (const node_id site_peer : *pulsed) {
-      unanswered_[site_peer] += static_cast<int>(site_peer != view_.self() && unanswered_[site_peer] < failed_after_rounds);
+      unanswered_[site_peer] +=
+          static_cast<int>(site_peer != view_.self() && unanswered_[site_peer] < failed_after_rounds);
     }
   }
 }
@@ -88,7 +90,8 @@ void relay_selector::probe_further(const std::vector<node_id>& order) {
     if (site_peer == view_.self()) {
       break;
     }
-    if (unanswered_[site_peer] < failed_after_rounds && std::ranges::find(relays_, site_peer) == relays_.end()) {
+    if (unanswered_[site_peer] < failed_after_rounds &&
+        std::ranges::find(relays_, site_peer) == relays_.end()) {
       unanswered_[site_peer] = suspect_after_rounds;
       probes_.push_back(site_peer);
     }

@@ -6,10 +6,37 @@
 namespace touchline::testing {
 namespace {
 
-using ::testing::HasSubstr;
-
 constexpr millis minute_ms = 60'000;
 constexpr millis hour_ms = 60 * minute_ms;
+
+std::string own_time(millis time_ms) {
+  return fmt::format("Touchline-Time: {}\r\n", time_ms);
+}
+
+std::string goal_at(millis time_ms) {
+  return fmt::format(R"({{"seq":1,"time":{},"type":"goal","team":"home","player":"h9"}})", time_ms);
+}
+
+std::string receipts_in(const answer& segment) {
+  const std::string mark = R"("receipt":")";
+  const std::size_t start = segment.body.find(mark) + mark.size();
+  return util::json{{"receipts", {segment.body.substr(start, segment.body.find('"', start) - start)}}}.dump();
+}
+
+/// The first answer that is not "try again".
+answer retried(std::string_view verb, const std::string& url, std::string_view body = {},
+               std::string_view token = {}, const std::string& headers = {}) {
+  answer got;
+  eventually([&] {
+    got = http(verb, url, token, body, headers);
+    return got.status != 0 && got.status != 503;
+  });
+  return got;
+}
+
+answer segment(const std::string& session, segment_number number) {
+  return retried("GET", fmt::format("{}/{}.m4s", session, number));
+}
 
 class Clocks : public ::testing::Test {
  protected:
@@ -20,6 +47,20 @@ class Clocks : public ::testing::Test {
 
   [[nodiscard]] answer health(std::string_view node) const {
     return http("GET", cluster.url(node) + "/healthz");
+  }
+  [[nodiscard]] answer at_origin0(std::string_view verb, const std::string& path, std::string_view body = {},
+                                  const std::string& headers = {}) const {
+    return retried(verb, cluster.url("origin0") + "/v1/matches/cup" + path, body,
+                   cluster.file().publisher_token, headers);
+  }
+  /// The first totals that are complete beyond this time.
+  [[nodiscard]] util::json totals_after(std::string_view node, millis time_ms) const {
+    util::json totals;
+    EXPECT_TRUE(eventually([&] {
+      totals = cluster.operate(node, "/v1/matches/cup/impressions").json();
+      return totals.contains("complete_as_of") && totals["complete_as_of"] > time_ms;
+    })) << node;
+    return totals;
   }
   void step_origin0(millis by_ms, const std::string& reason) {
     cluster.step_clock("origin0", by_ms);
@@ -42,13 +83,60 @@ TEST_F(Clocks, AnOriginIsUnhealthyForAsLongAsItsClockIsWrong) {
   EXPECT_TRUE(eventually([&] { return health("origin0").status == 200; }));
 }
 
+TEST_F(Clocks, AnOriginSixMinutesAheadErasesNothingAndDatesNothingAhead) {
+  const std::string session = cluster.join("s0-m0", "cup")["urls"][0];
+  step_origin0(6 * minute_ms, "s ahead of cluster time");
+  EXPECT_EQ(at_origin0("PUT", "/segments/1", "video 1", own_time(wall_ms())).status, 201);
+  EXPECT_EQ(at_origin0("POST", "/events", goal_at(wall_ms() + 5 * minute_ms)).status, 422);
+  const millis stepped_ms = wall_ms();
+  for (const char* node : {"origin0", "origin1", "s0-m0"}) {
+    EXPECT_LE(totals_after(node, stepped_ms)["complete_as_of"], wall_ms() + 1000) << node;
+  }
+  EXPECT_EQ(segment(session, 1).status, 200);
+  EXPECT_EQ(segment(session, 0).status, 200);
+}
+
+TEST_F(Clocks, AMatchEndedAtAnOriginTwoHoursBehindStillTakesReceipts) {
+  const std::string session = cluster.join("s0-m0", "cup")["urls"][0];
+  const std::string receipts = receipts_in(segment(session, 0));
+  step_origin0(-2 * hour_ms, "s behind cluster time");
+  EXPECT_EQ(at_origin0("POST", "/events", goal_at(wall_ms())).status, 200);
+  EXPECT_EQ(at_origin0("POST", "/end").status, 200);
+  EXPECT_EQ(totals_after("s0-m0", wall_ms())["final"], false);
+  EXPECT_EQ(retried("POST", session + "/acks", receipts).status, 200);
+  EXPECT_EQ(totals_after("origin1", wall_ms())["total"], 1);
+}
+
+TEST_F(Clocks, AnEdgesClockDecidesNoExpiry) {
+  const auto join_status = [&](const char* edge, millis lifetime_ms) {
+    return retried("POST", cluster.url(edge) + "/v1/matches/cup/sessions", usual_choice,
+                   ctl::mint_member_token(cluster.file().member_secret, edge, lifetime_ms))
+        .status;
+  };
+  const std::string session = cluster.join("s0-m0", "cup")["urls"][0];
+  cluster.step_clock("s1-m0", 2 * hour_ms);
+  cluster.step_clock("s2-m0", -2 * hour_ms);
+  EXPECT_EQ(join_status("s1-m0", 10 * minute_ms), 201);
+  EXPECT_EQ(join_status("s2-m0", -10 * minute_ms), 401);
+
+  cluster.end_match("cup");
+  cluster.restart("s1-m0");
+  const std::string at_fast_edge = cluster.url("s1-m0") + std::string(http::split_url(session).target);
+  EXPECT_EQ(retried("POST", at_fast_edge + "/acks", receipts_in(segment(session, 0))).status, 200);
+}
+
+TEST_F(Clocks, ASegmentStampedAnHourAheadDoesNotBlockItsMatch) {
+  EXPECT_EQ(at_origin0("PUT", "/segments/1", "video 1", own_time(wall_ms() + hour_ms)).status, 422);
+  EXPECT_EQ(at_origin0("PUT", "/segments/1", "video 1", own_time(wall_ms())).status, 201);
+}
+
 TEST_F(Clocks, AnEdgeGivesArrivalsInClusterTime) {
   const std::string session = cluster.join("s0-m0", "cup")["urls"][0];
   cluster.step_clock(cluster.node_at(session), hour_ms);
   const millis before_ms = wall_ms();
   cluster.publish_segment("cup", 1, "video 1");
-  answer got;
-  ASSERT_TRUE(eventually([&] { return (got = http("GET", session + "/1.m4s")).status == 200; }));
+  answer got = segment(session, 1);
+  ASSERT_EQ(got.status, 200);
   EXPECT_THAT(std::stoll(got.headers["Touchline-Arrived"]),
               ::testing::AllOf(::testing::Gt(before_ms - 1000), ::testing::Lt(wall_ms() + 1000)));
 }

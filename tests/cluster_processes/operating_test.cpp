@@ -61,6 +61,22 @@ TEST(Operating, TroubleAtTheOriginsIsBlamedOnNoSite) {
   }));
 }
 
+TEST(Operating, WhenEtcdStallsEdgesLoseTheFeedButNoneIsCutOff) {
+  running_cluster cluster(3, 1);
+  const auto shows = [&](const char* edge, std::string_view line) {
+    return cluster.operate(edge, "/metrics").body.find(fmt::format("\n{}\n", line)) != std::string::npos;
+  };
+  for (const char* member : {"etcd0", "etcd1", "etcd2"}) {
+    cluster.signal(member, SIGSTOP);
+  }
+  EXPECT_TRUE(eventually([&] {
+    return shows("s0-m0", "touchline_feed_current 0") && shows("s0-m0", "touchline_feed_cut_off 0");
+  }));
+  cluster.signal("s1-m0", SIGSTOP);
+  cluster.signal("s2-m0", SIGSTOP);
+  EXPECT_TRUE(eventually([&] { return shows("s0-m0", "touchline_feed_cut_off 1"); }));
+}
+
 TEST(Operating, AStalledEncoderShowsInTheStatusAndTheMetrics) {
   const running_cluster cluster(1, 1);
   cluster.create_match("cup");
