@@ -35,8 +35,20 @@ bool authorise_sponsor(const sponsor_filter& sponsors, const feed::match& match,
   return allowed;
 }
 
-join_handler::join_handler(const edge_context& edge)
-    : edge_(edge), joined_(join_counter("joined")), refused_(join_counter("refused")) {}
+void refuse_ended(const http::response_handle& reply) {
+  reply.problem(403,
+                "This session has ended: its member has joined on too many other devices, or the operator "
+                "has revoked it. Join again to watch here.");
+}
+
+join_handler::join_handler(const edge_context& edge, std::uint32_t max_sessions)
+    : edge_(edge),
+      max_sessions_(max_sessions),
+      joined_(join_counter("joined")),
+      refused_(join_counter("refused")),
+      over_limit_(join_counter("over_member_limit")),
+      ended_(util::counter("touchline_sessions_ended_total",
+                           "Sessions that joins here ended, to keep their members within the limit.")) {}
 
 void join_handler::join(const feed::match& match, const auth::member& member, std::string_view body,
                         http::response_handle reply) {
@@ -68,39 +80,96 @@ void join_handler::join(const feed::match& match, const auth::member& member, st
 }
 
 void join_handler::place(const pending_join& join) {
+  if (std::uint32_t& in_flight = in_flight_[join.claims.member]; in_flight < max_sessions_) {
+    ++in_flight;
+  } else {
+    refuse_too_many(join.reply);
+    return;
+  }
   edge_.director.join(
       join.claims.match, join.claims.first_choice,
       [this, join = join](std::optional<placement::placed> place) mutable {
-        if (!place || !edge_.view.knows(place->machine)) {
-          refused_.Increment();
-          join.reply.problem(503,
-                             "No site has room for another viewer. Try again after the time in Retry-After.",
-                             fmt::format("Retry-After: {}\r\n", edge_.director.retry_after_s()));
+        if (place && edge_.view.knows(place->machine)) {
+          join.claims.session = place->session.session;
+          join.claims.nearest_site = place->session.nearest_site;
+          join.machine = place->machine;
+          admit(join);
           return;
         }
-        join.claims.session = place->session.session;
-        join.claims.nearest_site = place->session.nearest_site;
-        if (const feed::match* match = edge_.feed.find(join.claims.match)) {
-          join.claims.first_receipt = newest(*match) - std::min(newest(*match), max_receipts_before_join);
-        }
-        welcome(join, place->machine);
+        count_out(join.claims.member);
+        refused_.Increment();
+        join.reply.problem(503, "No site has room for another viewer. Try again after the time in Retry-After.",
+                           fmt::format("Retry-After: {}\r\n", edge_.director.retry_after_s()));
       });
 }
 
-void join_handler::welcome(const pending_join& join, node_id machine) {
+void join_handler::admit(const pending_join& join) {
   const feed::match* match = edge_.feed.find(join.claims.match);
-  if (match == nullptr) {
-    refuse_not_current(join.reply);
+  const std::optional<millis> now_ms = edge_.time.now_ms();
+  const auto shard_count = static_cast<std::uint32_t>(edge_.view.map().shards_size());
+  // Nobody would learn the URL of an abandoned join, so it must not end another session.
+  if (match == nullptr || !now_ms || shard_count == 0 || !join.reply.open()) {
+    conclude(join, {});
     return;
   }
+  // Adding machines in mid-match must not move a member's record. Only an older match lacks this count.
+  const std::uint32_t founding_shards = match->info.shard_count();
+  edge_.sessions.admit({.match = join.claims.match,
+                        .member = join.claims.member,
+                        .session = join.claims.session,
+                        .max_sessions = max_sessions_,
+                        .shard_count = founding_shards != 0 ? founding_shards : shard_count,
+                        .newest = newest(*match),
+                        .first_receipt = newest(*match) - std::min(newest(*match), max_receipts_before_join),
+                        .now_ms = *now_ms},
+                       std::bind_front(&join_handler::conclude, this, join));
+}
+
+void join_handler::conclude(pending_join join, const sessions::admission_result& result) {
+  count_out(join.claims.member);
+  for (const session_id& ended : result.ended) {
+    ended_.Increment();
+    edge_.director.leave(ended);
+  }
+  const feed::match* match = edge_.feed.find(join.claims.match);
+  if (result.status == sessions::admission_status::admitted && match != nullptr) {
+    join.claims.first_receipt = result.first_receipt;
+    welcome(join, *match);
+    return;
+  }
+  edge_.director.leave(join.claims.session);
+  if (result.status == sessions::admission_status::too_many) {
+    refuse_too_many(join.reply);
+  } else {
+    refused_.Increment();
+    join.reply.problem(503, "Too few of the replicas that count this member's sessions answered. Try again.",
+                       "Retry-After: 1\r\n");
+  }
+}
+
+void join_handler::count_out(member_id member) {
+  if (--in_flight_.at(member) == 0) {
+    in_flight_.erase(member);
+  }
+}
+
+void join_handler::refuse_too_many(const http::response_handle& reply) {
+  over_limit_.Increment();
+  reply.problem(429,
+                fmt::format("This member is joining more than {} times at once. Try again in a moment.",
+                            max_sessions_),
+                "Retry-After: 1\r\n");
+}
+
+void join_handler::welcome(const pending_join& join, const feed::match& match) {
   joined_.Increment();
-  const auto urls = edge_.where.urls(join.claims, edge_.director.route(join.claims, machine));
+  const auto urls = edge_.where.urls(join.claims, edge_.director.route(join.claims, join.machine));
   join.reply.json(
       201,
       fmt::format(R"({{"session":"{}","next_segment":{},"urls":{},"playlist":{},"preferences":{}}})",
-                  util::to_text(join.claims.session), newest(*match), util::dump(urls),
+                  util::to_text(join.claims.session), newest(match), util::dump(urls),
                   util::dump(urls.at(0) + "/master.m3u8"),
-                  preferences_json(*match, {0, join.claims.first_choice})),
+                  preferences_json(match, {0, join.claims.first_choice})),
       http::no_store);
 }
 

@@ -1,5 +1,8 @@
-// A join, from the member's checked token to the session's URLs.
+// A join, from the member's checked token to the session's URLs: a slot is reserved, and then the session is
+// counted against the member's limit.
 #pragma once
+
+#include <absl/container/flat_hash_map.h>
 
 #include <cmath>
 
@@ -13,9 +16,11 @@ namespace touchline::edge {
 bool authorise_sponsor(const sponsor_filter& sponsors, const feed::match& match, combination choice,
                        const http::response_handle& reply);
 
+void refuse_ended(const http::response_handle& reply);
+
 class join_handler {
  public:
-  explicit join_handler(const edge_context& edge);
+  join_handler(const edge_context& edge, std::uint32_t max_sessions);
 
   void join(const feed::match& match, const auth::member& member, std::string_view body,
             http::response_handle reply);
@@ -27,14 +32,24 @@ class join_handler {
   struct pending_join {
     session_claims claims;
     http::response_handle reply;
+    node_id machine = 0;
   };
 
   void place(const pending_join& join);
-  void welcome(const pending_join& join, node_id machine);
+  void admit(const pending_join& join);
+  void conclude(pending_join join, const sessions::admission_result& result);
+  void welcome(const pending_join& join, const feed::match& match);
+  void count_out(member_id member);
+  void refuse_too_many(const http::response_handle& reply);
 
   edge_context edge_;
+  std::uint32_t max_sessions_;
+  /// Joins that hold a slot, or are looking for one, and have not been counted yet.
+  absl::flat_hash_map<member_id, std::uint32_t> in_flight_;
   prometheus::Counter& joined_;
   prometheus::Counter& refused_;
+  prometheus::Counter& over_limit_;
+  prometheus::Counter& ended_;
 };
 
 }  // namespace touchline::edge

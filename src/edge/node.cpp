@@ -30,7 +30,8 @@ http::http_server_options server_options(const cluster::node_settings& settings)
           .write_threads = settings.threads,
           .burst_mbit_s = settings.burst_mbit_s,
           .certificate_file = settings.certificate_file,
-          .key_file = settings.key_file};
+          .key_file = settings.key_file,
+ .ticket_secret = util::hmac_sha256(settings.secrets.session_keys.at(0), "TLS tickets")};
 }
 
 class node {
@@ -63,7 +64,7 @@ class node {
                    context.settings.threads, context.settings.cores},
                   meter_, server_),
         playlists_(services_),
-        joins_(services_),
+        joins_(services_, context.settings.sign_in.max_sessions),
         sessions_(services_),
         sign_in_(context),
         operations_(context.settings.secrets, sign_in_, ledger_->impressions(), facts(context.time)),

@@ -7,6 +7,7 @@
 #include "edge/availability.h"
 #include "overlay/catalogue.h"
 #include "overlay/sponsors.h"
+#include "edge/join_handler.h"
 #include "util/log.h"
 
 namespace touchline::edge {
@@ -78,6 +79,10 @@ segment_handler::segment_handler(const edge_context& edge, const render::render_
   edge_.sessions.on_change([this](sessions::lease_id lease) {
     viewer_slot* viewer = edge_.seated.find_by_lease(lease);
     if (viewer == nullptr) {
+      return;
+    }
+    if (edge_.sessions.ended(lease)) {
+      held_.live(viewer->newest_request) ? without_lease(viewer->newest_request) : edge_.seated.give_up(*viewer);
       return;
     }
     viewer->place.choice = edge_.sessions.last_known(lease).choice;
@@ -200,7 +205,7 @@ void segment_handler::ask(name request) {
 
 void segment_handler::renew_lease(name request) {
   const held_request& held = *held_.find(request);
-  if (held.viewer->unsure && edge_.feed.current()) {
+  if (held.viewer->unsure && edge_.feed.current() && !edge_.sessions.ended(held.viewer->lease)) {
     assembler_.want_plain(key_of(held), request);
     return;
   }
@@ -234,6 +239,12 @@ void segment_handler::renew_lease(name request) {
 
 void segment_handler::without_lease(name request) {
   const held_request& held = *held_.find(request);
+  if (edge_.sessions.ended(held.viewer->lease)) {
+    refuse_ended(held.reply);
+    edge_.seated.give_up(*held.viewer);
+    finish(request);
+    return;
+  }
   const session_claims& session = held.viewer->place.session;
   const auto other = held.hops < most_hops && !out_of_time(age_ms(held)) ? edge_.director.alternative(session)
                                                                          : std::nullopt;

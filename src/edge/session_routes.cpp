@@ -74,6 +74,7 @@ void session_routes::leave(const session_request& asked) {
     return;
   }
   edge_.director.leave(asked.session.session);
+  edge_.sessions.depart(asked.session);
   asked.reply.respond({.status = 204});
 }
 

@@ -1,6 +1,7 @@
 #include "sessions/edge_sessions.h"
 
 #include "sessions/client/lease_table.h"
+#include "sessions/client/member_admission.h"
 #include "sessions/client/preference_change.h"
 #include "sessions/client/session_client.h"
 #include "sessions/model/receipt_window.h"
@@ -76,6 +77,10 @@ class edge_sessions_impl final : public edge_sessions {
            std::function<void(std::optional<end_result>)> done) override {
     client_.end(match, session, from, std::move(done));
   }
+  void admit(const admission_request& request, std::function<void(const admission_result&)> done) override {
+    admit_member(quorum_, client_, request, std::move(done));
+  }
+  void depart(const session_claims& session) override { announce_departure(quorum_, session); }
 
   accounts& impressions() override { return accounts_; }
 

@@ -66,6 +66,31 @@ struct end_result {
   bool all_answered = false;
 };
 
+struct admission_request {
+  match_id match = 0;
+  member_id member = 0;
+  session_id session;
+  std::uint32_t max_sessions = 0;
+  std::uint32_t shard_count = 0;  // the same for every join of the match, and not 0
+  segment_number newest = 0;
+  segment_number first_receipt = 0;  // if no earlier session of the member has claimed it
+  millis now_ms = 0;                 // cluster time
+};
+
+enum class admission_status : std::uint8_t {
+  admitted,
+  too_many,  // the limit is taken up by joins that are newer than this one
+  no_quorum,
+};
+
+struct admission_result {
+  admission_status status = admission_status::no_quorum;
+  segment_number first_receipt = 0;
+  std::vector<session_id> ended;  // to make room
+};
+
+constexpr millis lease_ms = 3000;
+
 /// A session that this machine serves. Small numbers, reused after detach().
 using lease_id = std::uint32_t;
 
@@ -105,6 +130,10 @@ class session_store {
   /// has. Nothing means that no majority stored the end.
   virtual void end(match_id match, session_id session, segment_number from,
                    std::function<void(std::optional<end_result>)> done) = 0;
+  /// Counts a new session against its member's limit, and ends others of theirs if need be.
+  virtual void admit(const admission_request& request, std::function<void(const admission_result&)> done) = 0;
+  /// The viewer has left. The session can resume, but it is the first to be ended to make room.
+  virtual void depart(const session_claims& session) = 0;
 };
 
 struct totals {

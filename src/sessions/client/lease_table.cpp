@@ -10,7 +10,6 @@
 namespace touchline::sessions {
 namespace {
 
-constexpr millis lease_ms = 3000;
 /// Long enough for a burst to end and its acknowledgements to come back.
 constexpr millis gather_acks_ms = 550;
 /// Leases of this age are renewed by a round that is leaving anyway, and older ones by a round of their own.

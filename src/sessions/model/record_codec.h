@@ -19,6 +19,8 @@
 
 namespace touchline::sessions {
 
+constexpr std::size_t packed_key_bytes = 12;
+
 void pack(std::string& out, const session_key& key, const preferences& chosen,
           std::span<const run> runs = {});
 void pack(std::string& out, const session_key& key, const record& whole);

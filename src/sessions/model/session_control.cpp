@@ -40,6 +40,7 @@ session_control merged(session_control a, const session_control& b) {
   for (const last_attempt& attempt : b.attempts) {
     merge_attempt(a.attempts, attempt);
   }
+  a.member.merge(b.member);
   return a;
 }
 
@@ -56,6 +57,9 @@ std::string encode(const session_control& control) {
     added.set_request_id(attempt.request_id);
     added.set_version(attempt.version);
   }
+  if (!control.member.empty()) {
+    *message.mutable_member() = to_wire(control.member);
+  }
   return message.SerializeAsString();
 }
 
@@ -65,7 +69,8 @@ bool decode(std::string_view bytes, session_control& out) {
     return false;
   }
   out = {.ended_from = message.has_ended_from() ? message.ended_from() : never_ended,
-         .reserved_version = message.reserved_version()};
+         .reserved_version = message.reserved_version(),
+ .member = from_wire(message.member())};
   for (const wire::last_attempt& each : message.attempts()) {
     merge_attempt(out.attempts, {each.sender(), each.number(), each.request_id(), each.version()});
   }

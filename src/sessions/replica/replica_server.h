@@ -5,6 +5,7 @@
 
 #include <map>
 
+#include "sessions/replica/presence_log.h"
 #include "sessions/replica/shard_replica.h"
 
 namespace touchline::sessions {
@@ -45,6 +46,7 @@ class replica_server {
   replica_context context_;
   std::function<bool(match_id)> receipts_closed_;
   millis recover_after_ms_;
+  presence_log presence_{context_.clock};
   std::map<shard_id, shard_replica> replicas_;
   std::function<void(shard_id)> on_loss_;
   std::function<void(shard_id, node_id)> on_reporter_;

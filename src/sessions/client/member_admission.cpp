@@ -1,0 +1,175 @@
+#include "sessions/client/member_admission.h"
+
+#include <algorithm>
+#include <memory>
+
+#include "sessions/client/batches.h"
+#include "util/bytes.h"
+
+namespace touchline::sessions {
+namespace {
+
+/// Members' records lie in this many shards, spread over the network. With all of them, every edge would need
+/// a link to every other.
+constexpr std::uint64_t max_member_shards = 64;
+
+/// Where a member's record lies, as if it were a session's.
+session_id address_of(member_id member, std::uint64_t shard_count) {
+  const std::uint64_t used = std::min(shard_count, max_member_shards);
+  return {.shard = static_cast<shard_id>(util::stable_hash(member, 0) % used * shard_count / used),
+          .random_low = util::stable_hash(member, 1)};
+}
+
+/// In the order in which sessions are chosen to be ended.
+enum class activity : std::uint8_t { ended, idle, watching, unknown };
+
+struct rival {
+  activity state = activity::unknown;
+  member_session entry;
+  auto operator<=>(const rival&) const = default;
+};
+
+class admission : public std::enable_shared_from_this<admission> {
+ public:
+  admission(quorum_client& quorum, session_client& sessions, const admission_request& request,
+            std::function<void(const admission_result&)> done)
+      : quorum_(quorum),
+        sessions_(sessions),
+        request_(request),
+        address_(address_of(request.member, request.shard_count)),
+        own_{request.newest, request.now_ms, request.session},
+        done_(std::move(done)) {}
+
+  void start() { add_and_read(&admission::added); }
+
+ private:
+  using step = void (admission::*)();
+
+  [[nodiscard]] wire::batch batch_with(member_sessions update) const {
+    wire::batch batch = batch_of(request_.match, address_, {.control = {.member = std::move(update)}});
+    batch.set_query(wire::whole_records);
+    return batch;
+  }
+
+  void add_and_read(step next) {
+    seen_.open.clear();
+    const auto self = shared_from_this();
+    quorum_.call(address_.shard, batch_with({.open = {own_}}),
+                 {.on_answer =
+                      [self](const wire::answer& answer) {
+                        if (record_reader reader(answer.records()); reader.next()) {
+                          self->seen_.merge(reader.value().control.member);
+                        }
+                      },
+                  .on_read =
+                      [self, next](bool answered) {
+                        answered ? (*self.*next)() : self->finish(admission_status::no_quorum);
+                      }});
+  }
+
+  void added() { seen_.open.size() == 1 ? finish(admission_status::admitted) : add_and_read(&admission::read); }
+
+  void read() {
+    const auto newer = seen_.open.end() - std::ranges::upper_bound(seen_.open, own_);
+    if (seen_.open.size() <= request_.max_sessions) {
+      finish(admission_status::admitted);
+    } else if (std::cmp_greater_equal(newer, request_.max_sessions)) {
+      finish(admission_status::too_many);
+    } else {
+      std::erase(seen_.open, own_);
+      for (const member_session& other : seen_.open) {
+        probe(other);
+      }
+    }
+  }
+
+  void probe(const member_session& other) {
+    wire::batch batch = batch_of(request_.match, other.session);
+    batch.set_query(wire::presence);
+    const auto heard = std::make_shared<wire::answer>();  // merging keeps each flag that any replica sets
+    quorum_.call(other.session.shard, std::move(batch),
+                 {.on_answer = [heard](const wire::answer& answer) { heard->MergeFrom(answer); },
+                  .on_read =
+                      [self = shared_from_this(), heard, other](bool answered) {
+                        self->probed({answered ? self->activity_of(other, *heard) : activity::unknown, other});
+                      }});
+  }
+
+  [[nodiscard]] activity activity_of(const member_session& other, const wire::answer& heard) const {
+    if (std::ranges::any_of(heard.updates(), &wire::record_update::session_ended)) {
+      return activity::ended;
+    }
+    const bool before_first_round = request_.now_ms - other.joined_ms < lease_ms;
+    return !heard.departed() && (heard.leased() || before_first_round) ? activity::watching : activity::idle;
+  }
+
+  void probed(const rival& other) {
+    rivals_.push_back(other);
+    if (rivals_.size() < seen_.open.size()) {
+      return;
+    }
+    std::ranges::sort(rivals_);
+    const auto already_ended = std::ranges::count(rivals_, activity::ended, &rival::state);
+    rivals_.resize(std::max<std::size_t>(rivals_.size() + 1 - request_.max_sessions, already_ended));
+    pending_ends_ = rivals_.size();
+    for (const rival& each : rivals_) {
+      sessions_.end(request_.match, each.entry.session, request_.first_receipt,
+                    std::bind_front(&admission::ended, shared_from_this(), each.entry));
+    }
+  }
+
+  void ended(const member_session& other, const std::optional<end_result>& result) {
+    if (result) {
+      // A replica that did not answer may hold an impression for any segment that exists.
+      const segment_number unseen = result->all_answered ? 0 : request_.newest + 1;
+      seen_.first_unclaimed =
+          std::max({seen_.first_unclaimed, request_.first_receipt, result->next_unearned, unseen});
+      removed_.push_back(other);
+    }
+    if (--pending_ends_ == 0) {
+      finish(removed_.size() == rivals_.size() ? admission_status::admitted : admission_status::no_quorum);
+    }
+  }
+
+  /// Nothing waits for the removals: a join that misses them ends the same sessions again.
+  void finish(admission_status status) {
+    admission_result result{status, std::max(request_.first_receipt, seen_.first_unclaimed)};
+    for (const member_session& each : removed_) {
+      result.ended.push_back(each.session);
+    }
+    if (status != admission_status::admitted) {
+      removed_.push_back(own_);
+    }
+    if (!removed_.empty()) {
+      quorum_.call(address_.shard, batch_with({.first_unclaimed = seen_.first_unclaimed, .removed = removed_}),
+                   {.on_read = [](bool /*answered*/) {}});
+    }
+    done_(result);
+  }
+
+  quorum_client& quorum_;
+  session_client& sessions_;
+  admission_request request_;
+  session_id address_;
+  member_session own_;
+  std::function<void(const admission_result&)> done_;
+  member_sessions seen_;
+  std::vector<rival> rivals_;
+  std::size_t pending_ends_ = 0;
+  std::vector<member_session> removed_;
+};
+
+}  // namespace
+
+void admit_member(quorum_client& quorum, session_client& sessions, const admission_request& request,
+                  std::function<void(const admission_result&)> done) {
+  std::make_shared<admission>(quorum, sessions, request, std::move(done))->start();
+}
+
+void announce_departure(quorum_client& quorum, const session_claims& session) {
+  wire::batch batch = batch_of(session.match, session.session);
+  batch.set_query(wire::departure);
+  quorum.call(session.session.shard, std::move(batch), {.on_read = [](bool /*answered*/) {}});
+}
+
+}  // namespace touchline::sessions

@@ -1,0 +1,166 @@
+// One member's joins, at any site and in any order, against the limit on sessions.
+#include <map>
+#include <random>
+
+#include "sessions/simulated_shard.h"
+
+namespace touchline::testing {
+namespace {
+
+using sessions::admission_result;
+using sessions::admission_status;
+using ids = std::vector<session_id>;
+
+constexpr std::uint32_t limit = 5;
+
+class MemberLimit : public simulated_shard {
+ protected:
+  session_claims new_session() {
+    const auto shard = static_cast<shard_id>(random() % cluster.map().shards_size());
+    return {.session = {shard, 0, random()}, .match = match, .member = member};
+  }
+  sessions::admission_request request_for(node_id node, const session_claims& joining) {
+    return {.match = joining.match,
+            .member = joining.member,
+            .session = joining.session,
+            .max_sessions = limit,
+            .shard_count = static_cast<std::uint32_t>(cluster.map().shards_size()),
+            .newest = newest,
+            .first_receipt = newest - 5,
+            .now_ms = world[node].wall_ms()};
+  }
+  admission_result join(node_id node, const session_claims& joining) {
+    return await<admission_result>([&](const auto& done) { at(node).admit(request_for(node, joining), done); });
+  }
+  /// Each at another site, and each then holds a lease there.
+  void fill_the_limit() {
+    for (std::uint32_t index = 0; index < limit; ++index) {
+      const admission_result result = join(cluster.edges()[index], held.emplace_back(new_session()));
+      ASSERT_EQ(result.status, admission_status::admitted);
+      ASSERT_TRUE(result.ended.empty());
+      leases.push_back(at(cluster.edges()[index]).attach(held.back(), true));
+    }
+  }
+  outcome acknowledge(const session_claims& session, segment_number segment) {
+    return await<outcome>([&](const auto& done) { at(home).record(session, {{segment, 0, 0}}, done); });
+  }
+
+  /// Joins, and at once acknowledges every segment that it could have a receipt for.
+  void join_greedily(node_id node) {
+    const session_claims joining = new_session();
+    at(node).admit(request_for(node, joining), [this, node, joining](const admission_result& result) {
+      admitted += static_cast<int>(result.status == admission_status::admitted);
+      for (segment_number segment = result.first_receipt;
+           result.status == admission_status::admitted && segment <= newest; ++segment) {
+        at(node).record(joining, {{segment, 0, 0}}, [this, segment](outcome status) {
+          confirmed[segment] += static_cast<std::uint32_t>(status == outcome::confirmed);
+        });
+      }
+    });
+  }
+
+  std::mt19937_64 random{1};
+  member_id member = 77;
+  segment_number newest = 20;
+  std::vector<session_claims> held;
+  std::vector<sessions::lease_id> leases;
+  int admitted = 0;
+  std::map<segment_number, std::uint32_t> confirmed;
+};
+
+TEST_F(MemberLimit, ASixthJoinEndsTheOldestAndEarnsOnlyWhatItDidNot) {
+  fill_the_limit();
+  ASSERT_EQ(acknowledge(held[0], 17), outcome::confirmed);
+  const admission_result sixth = join(home, new_session());
+  EXPECT_EQ(sixth.status, admission_status::admitted);
+  EXPECT_EQ(sixth.ended, ids{held[0].session});
+  EXPECT_EQ(sixth.first_receipt, 18);
+
+  EXPECT_EQ(acknowledge(held[0], 18), outcome::session_ended);
+  EXPECT_EQ(acknowledge(held[0], 17), outcome::confirmed);  // a repeat
+  EXPECT_EQ(acknowledge(held[0], 14), outcome::confirmed);  // from before the new session's time
+  EXPECT_EQ(acknowledge(held[1], 18), outcome::confirmed);
+  EXPECT_EQ(totals(home), counts{3});
+  EXPECT_TRUE(at(cluster.edges()[0]).ended(leases[0]));
+}
+
+TEST_F(MemberLimit, OtherMembersAndOtherMatchesDoNotCount) {
+  fill_the_limit();
+  session_claims elsewhere = new_session();
+  elsewhere.match = match + 1;
+  EXPECT_TRUE(join(home, elsewhere).ended.empty());
+  ++member;
+  EXPECT_TRUE(join(home, new_session()).ended.empty());
+}
+
+TEST_F(MemberLimit, ASessionThatLeftOrFellSilentEndsBeforeAnOlderOneThatWatches) {
+  fill_the_limit();
+  at(cluster.edges()[3]).detach(leases[3]);
+  world.run_for(4000);
+  EXPECT_EQ(join(home, new_session()).ended, ids{held[3].session});
+
+  at(cluster.edges()[2]).detach(leases[2]);
+  at(home).depart(held[2]);
+  EXPECT_EQ(join(home, new_session()).ended, ids{held[2].session});
+}
+
+TEST_F(MemberLimit, ASessionThatLeftAndResumedStillCountsAndKeepsItsTurn) {
+  fill_the_limit();
+  at(home).depart(held[2]);
+  world.run_for(7000);
+  EXPECT_EQ(join(home, new_session()).ended, ids{held[0].session});
+}
+
+TEST_F(MemberLimit, ItOutlivesARestartOfEveryEdge) {
+  fill_the_limit();
+  world.run_for(500);
+  restart_edges();
+  EXPECT_EQ(join(home, new_session()).ended, ids{held[0].session});
+}
+
+TEST_F(MemberLimit, NoJoinWaitsForTwoSitesThatAreDown) {
+  cut_off_last_two();
+  for (member = 1; member <= 20; ++member) {
+    const millis started_ms = world[home].now_ms();
+    EXPECT_EQ(join(home, new_session()).status, admission_status::admitted);
+    EXPECT_LT(world[home].now_ms() - started_ms, 200);  // the first resend
+  }
+  for (std::uint32_t joins = 1; joins <= 2 * limit; ++joins) {
+    const admission_result result = join(home, new_session());
+    EXPECT_EQ(result.status, admission_status::admitted);
+    EXPECT_EQ(result.ended.size(), joins > limit ? 1U : 0U);
+  }
+}
+
+TEST_F(MemberLimit, FiveJoinsAtOnceAreAllAdmitted) {
+  for (std::uint32_t index = 0; index < limit; ++index) {
+    join_greedily(cluster.edges()[index]);
+  }
+  world.run_for(2000);
+  EXPECT_EQ(confirmed[newest], limit);
+}
+
+TEST_F(MemberLimit, NoSegmentCountsMoreThanFiveTimesHoweverJoinsInterleave) {
+  std::uint64_t allowed = 0;
+  for (member = 1; member <= 60; ++member) {
+    admitted = 0;
+    confirmed.clear();
+    newest = 20;
+    const std::uint64_t max_gap_ms = member % 3 == 0 ? 1 : 5 * member;
+    for (int joins = 0; joins < 30; ++joins) {
+      join_greedily(cluster.edges()[random() % cluster.edges().size()]);
+      world.run_for(static_cast<millis>(random() % max_gap_ms));
+      newest += static_cast<segment_number>(random() % 10 == 0);
+    }
+    world.run_for(2000);
+    EXPECT_GE(admitted, limit) << member;
+    for (const auto& [segment, times] : confirmed) {
+      EXPECT_LE(times, limit) << "member " << member << ", segment " << segment;
+    }
+    allowed += limit * (newest - 14);
+  }
+  EXPECT_LE(totals(home).at(0), allowed);
+}
+
+}  // namespace
+}  // namespace touchline::testing
