@@ -7,6 +7,7 @@
 
 #include "cluster/config/host_certificates.h"
 #include "cluster/config/keys.h"
+#include "ctl/child_process.h"
 #include "util/files.h"
 
 namespace touchline::ctl {
@@ -58,20 +59,15 @@ void cluster_layout::add_node(node_section node) {
 
 void create_cluster(const cluster::settings_file& file) {
   cluster::check_settings_file(file);
-  std::vector<std::string> etcd_hosts;
-  for (const node_section& node : file.nodes) {
-    if (node.role == process_role::etcd) {
-      etcd_hosts.push_back(node.host);
-    }
-  }
-  cluster::generate_keys(file.resolve(file.keys_dir), etcd_hosts);
+  cluster::generate_keys(file.resolve(file.keys_dir), cluster::etcd_hosts(file));
   cluster::issue_host_certificates(file);
   util::write_file(file.path, to_toml(file));
 }
 
 cluster_file describe(const cluster::settings_file& file, const std::filesystem::path& program,
                       const std::filesystem::path& data_root) {
-  const cluster::client_secrets secrets = cluster::read_keys(file.resolve(file.keys_dir)).for_clients;
+  const cluster::client_secrets secrets =
+      cluster::secrets_file::read(file.resolve(file.keys_dir)).for_clients();
   cluster_file described{.publisher_token = secrets.publisher_token,
                          .operator_token = secrets.operator_token,
                          .monitor_token = secrets.monitor_token,
@@ -92,6 +88,21 @@ cluster_file describe(const cluster::settings_file& file, const std::filesystem:
                                root / node.name, std::move(argv)});
   }
   return described;
+}
+
+void record_cluster(const cluster::settings_file& file, const std::filesystem::path& path) {
+  cluster_file described = describe(file, server_program());
+  if (file.ca_file.empty() && !described.ca_file.empty()) {  // so that the folder can be moved or copied
+    described.ca_file = std::filesystem::relative(described.ca_file, file.path.parent_path());
+  }
+  if (std::filesystem::exists(path)) {
+    for (const node_record& before : read_cluster_file(path).nodes) {
+      std::ranges::replace_if(
+          described.nodes, [&](const auto& node) { return before.pid != 0 && node.name == before.name; },
+          before);
+    }
+  }
+  write_cluster_file(path, described);
 }
 
 }  // namespace touchline::ctl

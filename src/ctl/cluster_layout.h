@@ -42,4 +42,7 @@ void create_cluster(const cluster::settings_file& file);
 cluster_file describe(const cluster::settings_file& file, const std::filesystem::path& program,
                       const std::filesystem::path& data_root = {});
 
+/// Writes that to `path`. Nodes that run on this host keep the pids that the file has.
+void record_cluster(const cluster::settings_file& file, const std::filesystem::path& path);
+
 }  // namespace touchline::ctl

@@ -86,21 +86,22 @@ void join_handler::place(const pending_join& join) {
     refuse_too_many(join.reply);
     return;
   }
-  edge_.director.join(
-      join.claims.match, join.claims.first_choice,
-      [this, join = join](std::optional<placement::placed> place) mutable {
-        if (place && edge_.view.knows(place->machine)) {
-          join.claims.session = place->session.session;
-          join.claims.nearest_site = place->session.nearest_site;
-          join.machine = place->machine;
-          admit(join);
-          return;
-        }
-        count_out(join.claims.member);
-        refused_.Increment();
-        join.reply.problem(503, "No site has room for another viewer. Try again after the time in Retry-After.",
-                           fmt::format("Retry-After: {}\r\n", edge_.director.retry_after_s()));
-      });
+  edge_.director.join(join.claims.match, join.claims.first_choice,
+                      [this, join = join](std::optional<placement::placed> place) mutable {
+                        if (place && edge_.view.knows(place->machine)) {
+                          join.claims.session = place->session.session;
+                          join.claims.nearest_site = place->session.nearest_site;
+                          join.machine = place->machine;
+                          admit(join);
+                          return;
+                        }
+                        count_out(join.claims.member);
+                        refused_.Increment();
+                        join.reply.problem(
+                            503,
+                            "No site has room for another viewer. Try again after the time in Retry-After.",
+                            fmt::format("Retry-After: {}\r\n", edge_.director.retry_after_s()));
+                      });
 }
 
 void join_handler::admit(const pending_join& join) {
@@ -155,10 +156,10 @@ void join_handler::count_out(member_id member) {
 
 void join_handler::refuse_too_many(const http::response_handle& reply) {
   over_limit_.Increment();
-  reply.problem(429,
-                fmt::format("This member is joining more than {} times at once. Try again in a moment.",
-                            max_sessions_),
-                "Retry-After: 1\r\n");
+  reply.problem(
+      429,
+      fmt::format("This member is joining more than {} times at once. Try again in a moment.", max_sessions_),
+      "Retry-After: 1\r\n");
 }
 
 void join_handler::welcome(const pending_join& join, const feed::match& match) {

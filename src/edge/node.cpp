@@ -31,7 +31,7 @@ http::http_server_options server_options(const cluster::node_settings& settings)
           .burst_mbit_s = settings.burst_mbit_s,
           .certificate_file = settings.certificate_file,
           .key_file = settings.key_file,
- .ticket_secret = util::hmac_sha256(settings.secrets.session_keys.at(0), "TLS tickets")};
+          .ticket_secret = util::hmac_sha256(settings.secrets.session_keys.at(0), "TLS tickets")};
 }
 
 class node {

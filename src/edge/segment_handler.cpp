@@ -5,9 +5,9 @@
 
 #include "admin/numbers.h"
 #include "edge/availability.h"
+#include "edge/join_handler.h"
 #include "overlay/catalogue.h"
 #include "overlay/sponsors.h"
-#include "edge/join_handler.h"
 #include "util/log.h"
 
 namespace touchline::edge {
@@ -82,7 +82,8 @@ segment_handler::segment_handler(const edge_context& edge, const render::render_
       return;
     }
     if (edge_.sessions.ended(lease)) {
-      held_.live(viewer->newest_request) ? without_lease(viewer->newest_request) : edge_.seated.give_up(*viewer);
+      held_.live(viewer->newest_request) ? without_lease(viewer->newest_request)
+                                         : edge_.seated.give_up(*viewer);
       return;
     }
     viewer->place.choice = edge_.sessions.last_known(lease).choice;

@@ -18,7 +18,6 @@
 namespace touchline::io {
 namespace {
 
-constexpr std::string_view psk_identity = "touchline";
 constexpr std::size_t cluster_read_ahead_bytes = std::size_t{96} << 10;
 
 void require(bool succeeded, const std::string& what) {
@@ -59,8 +58,31 @@ tls_session make_session(const tls_context& context, void (*set_role)(SSL*)) {
   return session;
 }
 
-unsigned copy_key(SSL* session, unsigned char* into, unsigned room) {
-  const auto& key = *static_cast<const std::string*>(SSL_CTX_get_app_data(SSL_get_SSL_CTX(session)));
+/// What one session's handshake needs. The session owns it.
+struct psk_source {
+  std::string identity;  // a client's
+  tls_cluster::key_lookup lookup;
+};
+
+int psk_source_index() {
+  static const int index = SSL_get_ex_new_index(0, nullptr, nullptr, nullptr,
+                                                [](void*, void* source, CRYPTO_EX_DATA*, int, long, void*) {
+                                                  delete static_cast<psk_source*>(source);
+                                                });
+  return index;
+}
+
+tls_session with_psk(tls_session session, psk_source source) {
+  SSL_set_ex_data(session.get(), psk_source_index(), new psk_source(std::move(source)));
+  return session;
+}
+
+const psk_source& psk_source_of(SSL* session) {
+  return *static_cast<const psk_source*>(SSL_get_ex_data(session, psk_source_index()));
+}
+
+unsigned find_key(SSL* session, const char* identity, unsigned char* into, unsigned room) {
+  const std::string key = psk_source_of(session).lookup(identity);
   if (key.size() > room) {
     return 0;
   }
@@ -70,12 +92,8 @@ unsigned copy_key(SSL* session, unsigned char* into, unsigned room) {
 
 unsigned offer_key(SSL* session, const char* /*hint*/, char* identity, unsigned identity_room,
                    unsigned char* key, unsigned key_room) {
-  identity[psk_identity.copy(identity, identity_room - 1)] = '\0';
-  return copy_key(session, key, key_room);
-}
-
-unsigned find_key(SSL* session, const char* identity, unsigned char* key, unsigned key_room) {
-  return identity == psk_identity ? copy_key(session, key, key_room) : 0;
+  identity[psk_source_of(session).identity.copy(identity, identity_room - 1)] = '\0';
+  return find_key(session, identity, key, key_room);
 }
 
 prometheus::Counter& reloads(const std::string& result) {
@@ -165,26 +183,26 @@ tls_session tls_client::connect(const std::string& host, tls_session_cache& cach
   return session;
 }
 
-tls_cluster::tls_cluster(const std::string& cluster_key)
-    : key_(util::sha256("touchline mesh " + cluster_key)), context_(make_context(TLS1_3_VERSION)) {
+tls_cluster::tls_cluster() : context_(make_context(TLS1_3_VERSION)) {
   SSL_CTX* context = context_.get();
   require(SSL_CTX_set_ciphersuites(context, "TLS_AES_128_GCM_SHA256") == 1, "choose a TLS cipher");
   // Part of the wire format, like the cipher. A host that prefers P-384 makes each link cost 15 times as
   // much.
   require(SSL_CTX_set1_groups_list(context, "X25519") == 1, "choose a key exchange");
-  SSL_CTX_set_app_data(context, &key_);
   SSL_CTX_set_psk_client_callback(context, offer_key);
   SSL_CTX_set_psk_server_callback(context, find_key);
   SSL_CTX_set_num_tickets(context, 0);
   SSL_CTX_set_default_read_buffer_len(context, cluster_read_ahead_bytes);
 }
 
-tls_session tls_cluster::accept() const {
-  return make_session(context_, SSL_set_accept_state);
+tls_session tls_cluster::accept(key_lookup lookup) const {
+  return with_psk(make_session(context_, SSL_set_accept_state), {.lookup = std::move(lookup)});
 }
 
-tls_session tls_cluster::connect() const {
-  tls_session session = make_session(context_, SSL_set_connect_state);
+tls_session tls_cluster::connect(std::string identity, std::string key) const {
+  tls_session session =
+      with_psk(make_session(context_, SSL_set_connect_state),
+               {std::move(identity), [key = std::move(key)](std::string_view) { return key; }});
   // With no authority trusted, this refuses a peer that offers a certificate in place of the key.
   SSL_set_verify(session.get(), SSL_VERIFY_PEER, nullptr);
   return session;

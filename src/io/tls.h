@@ -4,6 +4,7 @@
 
 #include <openssl/types.h>
 
+#include <functional>
 #include <memory>
 #include <string>
 
@@ -56,16 +57,16 @@ class tls_client {
 /// TLS 1.3 with a pre-shared key and ECDHE. Each side proves that it has the key; no certificate is accepted.
 class tls_cluster {
  public:
-  explicit tls_cluster(const std::string& cluster_key);
-  tls_cluster(const tls_cluster&) = delete;
-  tls_cluster& operator=(const tls_cluster&) = delete;
-  ~tls_cluster() = default;
+  /// The key for the identity that a client offers, or empty to refuse it. If it gives several in one
+  /// handshake, the last is the one that the client proves.
+  using key_lookup = std::function<std::string(std::string_view identity)>;
 
-  [[nodiscard]] tls_session accept() const;
-  [[nodiscard]] tls_session connect() const;
+  tls_cluster();
+
+  [[nodiscard]] tls_session accept(key_lookup lookup) const;
+  [[nodiscard]] tls_session connect(std::string identity, std::string key) const;
 
  private:
-  std::string key_;
   tls_context context_;
 };
 

@@ -3,7 +3,7 @@
 #include <set>
 
 #include "cluster/config/host_certificates.h"
-#include "ctl/child_process.h"
+#include "cluster/config/host_keys.h"
 #include "ctl/cluster_layout.h"
 #include "ctl/host_plan.h"
 #include "main/command.h"
@@ -95,27 +95,12 @@ cluster::settings_file extend(const init_options& options, const ctl::host_plan&
   return file;
 }
 
-/// The nodes of a cluster that runs on this host keep their pids.
-void record(const cluster::settings_file& file, const std::filesystem::path& path) {
-  ctl::cluster_file described = ctl::describe(file, ctl::server_program());
-  if (file.ca_file.empty() && !described.ca_file.empty()) {  // so that the folder can be moved or copied
-    described.ca_file = std::filesystem::relative(described.ca_file, file.path.parent_path());
-  }
-  if (std::filesystem::exists(path)) {
-    for (const ctl::node_record& before : ctl::read_cluster_file(path).nodes) {
-      std::ranges::replace_if(
-          described.nodes, [&](const auto& node) { return before.pid != 0 && node.name == before.name; },
-          before);
-    }
-  }
-  ctl::write_cluster_file(path, described);
-}
-
 int run(const init_options& options) {
   const ctl::host_plan plan = complete_plan(options);
   const auto path = std::filesystem::absolute(options.dir / cluster::settings_file_name).lexically_normal();
   const cluster::settings_file file = options.add ? extend(options, plan, path) : create(options, plan, path);
-  record(file, options.dir / "cluster.json");
+  cluster::write_host_keys(file);
+  ctl::record_cluster(file, options.dir / "cluster.json");
 
   std::set<std::string> hosts;
   for (const cluster::node_section& node : file.nodes) {
@@ -128,7 +113,8 @@ int run(const init_options& options) {
     fmt::print("New sites without @X,Y were placed at random. Set their x and y before the first start.\n");
   }
   fmt::print(
-      "Copy {} and keys/ to every {}host, and run there:\n  touchline start --settings {} --host HOST\n",
+      "Copy {} and hosts/HOST/keys to each {}host, and run there:\n  touchline start --settings {} --host "
+      "HOST\n",
       cluster::settings_file_name, options.add ? "new " : "", cluster::settings_file_name);
   if (options.add) {
     fmt::print("Then tell the running cluster with 'touchline add'.\n");
@@ -164,7 +150,8 @@ void declare_new_cluster_options(CLI::App& app, init_options& options, CLI::Opti
 
 action declare(CLI::App& app) {
   auto options = std::make_shared<init_options>();
-  app.add_option("--dir", options->dir, "Where touchline.toml, keys/ and cluster.json go")->required();
+  app.add_option("--dir", options->dir, "Where touchline.toml, keys/, hosts/ and cluster.json go")
+      ->required();
   app.add_option("--site", options->named_sites,
                  "NAME=HOST[,HOST...][@X,Y]; distance on the plane is round trip in ms");
   CLI::Option* sites =

@@ -4,7 +4,9 @@
 #include <cmath>
 #include <csignal>
 
+#include "cluster/config/key_reloader.h"
 #include "cluster/data_folder.h"
+#include "cluster/link_policy.h"
 #include "cluster/node_context.h"
 #include "cluster/store_follower.h"
 #include "main/command.h"
@@ -38,8 +40,10 @@ millis one_way_ms(const cluster::map_view& view, node_id peer) {
 }
 
 rpc::mesh_options mesh_options(const cluster::node_settings& settings, const cluster::map_view& view) {
-  rpc::mesh_options options{
-      .self = settings.self, .listen = settings.peer_listen, .key = settings.secrets.mesh_key};
+  rpc::mesh_options options{.self = settings.self, .listen = settings.peer_listen};
+  options.keys = [&settings] { return std::span(settings.secrets.link_keys); };
+  options.admits = [&view](node_id peer) { return cluster::is_admitted(view, peer); };
+  options.may_send = [&view](node_id peer, rpc::channel on) { return cluster::may_send(view, peer, on); };
   options.store = settings.owner.store;
   options.address_of = [&view](node_id peer) {
     return view.knows(peer) ? std::optional(view.node(peer).peer_address()) : std::nullopt;
@@ -52,10 +56,8 @@ rpc::mesh_options mesh_options(const cluster::node_settings& settings, const clu
 
 /// Runs an edge or an origin until a signal stops it, or it learns of another store, which it then returns.
 std::optional<cluster::store_id> run_in_store(cluster::node_settings settings) {
-  for (std::string& key : settings.secrets.session_keys) {
-    key = cluster::key_for_store(key, settings.owner.store);
-  }
   io::loop loop;
+  const cluster::key_reloader keys(loop, settings);
   bool signalled = false;
   for (const int signal : {SIGINT, SIGTERM}) {
     loop.on_signal(signal, [&] {

@@ -24,7 +24,6 @@ class mesh final : public transport, public mesh_connection::observer {
             [this](io::unique_fd socket, bool out_of_files) { accept(std::move(socket), out_of_files); }),
         context_{.owner = owner,
                  .options = options,
-                 .tls = io::tls_cluster(options.key),
                  .source_host = io::local_address(listener_.fd()).host(),
                  .incarnation = util::random_u64(),
                  .deliver = std::bind_front(&mesh::deliver, this)},
@@ -36,7 +35,7 @@ class mesh final : public transport, public mesh_connection::observer {
   bool send(node_id to, channel on, std::string_view bytes) override { return send_parts(to, on, {bytes}); }
 
   bool send_parts(node_id to, channel on, std::initializer_list<std::string_view> parts) override {
-    return link_to(to, lane_of(on)).send(on, parts);
+    return context_.options.admits(to) && link_to(to, lane_of(on)).send(on, parts);
   }
 
   void flush() override {
@@ -51,7 +50,9 @@ class mesh final : public transport, public mesh_connection::observer {
     context_.drain_handlers.at(rank_of(on)) = std::move(handler);
   }
 
-  [[nodiscard]] bool unreachable(node_id peer) const override { return context_.unreachable.contains(peer); }
+  [[nodiscard]] bool unreachable(node_id peer) const override {
+    return context_.unreachable.contains(peer) || !context_.options.admits(peer);
+  }
 
   [[nodiscard]] std::size_t queued_bytes(node_id peer, channel on) const override {
     const auto found = links_.find({peer, lane_of(on)});
@@ -63,6 +64,7 @@ class mesh final : public transport, public mesh_connection::observer {
   struct inbound {
     std::shared_ptr<mesh_connection> connection;
     millis since_ms = 0;
+    std::shared_ptr<link_identity> identity;  // proved, once a frame has come
     bool has_key = false;
   };
 
@@ -72,7 +74,9 @@ class mesh final : public transport, public mesh_connection::observer {
 
   void deliver(node_id from, channel on, std::string_view bytes) {
     const std::size_t rank = rank_of(on);
-    if (rank < receivers_.size() && receivers_[rank]) {
+    if (!context_.options.admits(from) || !context_.options.may_send(from, on)) {
+      mesh_metrics::dropped(from, "not_allowed");
+    } else if (rank < receivers_.size() && receivers_[rank]) {
       context_.metrics.received(on, bytes.size());
       receivers_[rank](from, bytes);
     }
@@ -86,9 +90,23 @@ class mesh final : public transport, public mesh_connection::observer {
     if (inbound_.size() >= max_inbound) {
       reject(inbound_.begin(), "too many callers at once");
     }
+    const auto identity = std::make_shared<link_identity>();
+    io::tls_session session = context_.tls.accept(
+        [this, identity](std::string_view offered) { return key_for(offered, *identity); });
     inbound_.push_back(
-        {std::make_shared<mesh_connection>(context_.owner, std::move(socket), context_.tls.accept(), *this),
-         context_.owner.now_ms()});
+        {std::make_shared<mesh_connection>(context_.owner, std::move(socket), std::move(session), *this),
+         context_.owner.now_ms(), identity});
+  }
+
+  /// Empty to refuse the caller. Otherwise `identity` is set.
+  std::string key_for(std::string_view offered, link_identity& identity) const {
+    const std::optional<link_identity> claimed = link_identity::parse(offered);
+    const link_keys* keys = claimed ? find_link_keys(context_.options.keys(), claimed->mesh_key_id) : nullptr;
+    if (keys == nullptr || !context_.options.admits(claimed->node)) {
+      return {};
+    }
+    identity = *claimed;
+    return keys->shared_with(identity.node);
   }
 
   std::deque<inbound>::iterator find_inbound(const mesh_connection& connection) {
@@ -109,7 +127,10 @@ class mesh final : public transport, public mesh_connection::observer {
     const auto theirs = hello::parse(kind, bytes, context_.options.self);
     if (!theirs) {
       reject(found, "wrong hello");
-    } else if (link_to(theirs->from, theirs->on).adopt(found->connection, *theirs)) {
+    } else if (theirs->from != found->identity->node) {
+      reject(found, "its hello names another node than its key does");
+    } else if (link_to(theirs->from, theirs->on)
+                   .adopt(found->connection, *theirs, found->identity->mesh_key_id)) {
       inbound_.erase(found);
     } else {
       found->has_key = true;  // it hangs up once our own call reaches it
@@ -129,7 +150,8 @@ class mesh final : public transport, public mesh_connection::observer {
     for (auto next = links_.begin(); next != links_.end();) {
       const auto link = next++;
       open += link->second.is_open() ? 1 : 0;
-      if (link->second.retire_if_idle()) {
+      link->second.close_if_key_is_gone();
+      if (!context_.options.admits(link->first.first) || link->second.retire_if_idle()) {
         links_.erase(link);
       }
     }

@@ -1,4 +1,4 @@
-// The real transport: TLS 1.3 connections under the cluster's key, opened on demand and closed when idle.
+// The real transport: TLS 1.3 connections that prove each end's id, opened on demand and closed when idle.
 #pragma once
 
 #include <functional>
@@ -7,6 +7,7 @@
 #include <string>
 
 #include "io/loop.h"
+#include "rpc/link_keys.h"
 #include "rpc/transport.h"
 
 namespace touchline::rpc {
@@ -14,7 +15,12 @@ namespace touchline::rpc {
 struct mesh_options {
   node_id self = 0;
   std::string listen;  // host:port. Outgoing connections come from the same host address.
-  std::string key;     // 32 bytes, shared by the cluster
+  /// This node's. It dials under the first, and accepts any. A link under one that has gone is made again.
+  std::function<std::span<const link_keys>()> keys;
+  /// A peer that is not admitted gets no link, and loses those that it has.
+  std::function<bool(node_id)> admits = [](node_id) { return true; };
+  /// A message is dropped unless its sender may use the channel.
+  std::function<bool(node_id, channel)> may_send = [](node_id, channel) { return true; };
   /// host:port, or nothing for a node that is not known yet.
   std::function<std::optional<std::string>(node_id)> address_of;
   /// Optional: holds each message this long before sending it, to rehearse distance on one host.

@@ -143,7 +143,12 @@ void mesh_link::dial() {
 }
 
 void mesh_link::start_handshake(io::unique_fd socket) {
-  attempt_ = std::make_shared<mesh_connection>(mesh_.owner, std::move(socket), mesh_.tls.connect(), *this);
+  const link_keys& keys = mesh_.options.keys().front();
+  attempt_key_id_ = keys.mesh_key_id;
+  attempt_ = std::make_shared<mesh_connection>(
+      mesh_.owner, std::move(socket),
+      mesh_.tls.connect(link_identity{mesh_.options.self, keys.mesh_key_id}.text(), keys.shared_with(peer_)),
+      *this);
   send_hello(*attempt_);
   dial_timer_.once(connect_timeout_ms, [this] {
     if (attempt_->connected()) {
@@ -176,7 +181,8 @@ bool mesh_link::in_same_store(const hello& theirs) const {
   return theirs.store == mesh_.options.store;
 }
 
-bool mesh_link::adopt(const std::shared_ptr<mesh_connection>& connection, const hello& theirs) {
+bool mesh_link::adopt(const std::shared_ptr<mesh_connection>& connection, const hello& theirs,
+                      const std::string& mesh_key_id) {
   if (!in_same_store(theirs)) {
     send_hello(*connection);  // so that the peer learns ours
     return false;
@@ -188,6 +194,7 @@ bool mesh_link::adopt(const std::shared_ptr<mesh_connection>& connection, const 
   }
   connection->hand_to(*this);
   send_hello(*connection);
+  open_key_id_ = mesh_key_id;
   establish(connection, theirs);
   return true;
 }
@@ -214,6 +221,7 @@ void mesh_link::establish(std::shared_ptr<mesh_connection> connection, const hel
 void mesh_link::on_frame(mesh_connection& from, std::uint8_t kind, std::string_view bytes) {
   if (&from == attempt_.get()) {
     if (const auto theirs = hello::parse(kind, bytes, mesh_.options.self); theirs && in_same_store(*theirs)) {
+      open_key_id_ = attempt_key_id_;
       establish(std::exchange(attempt_, nullptr), *theirs);
     } else {
       fail(theirs ? "it is in another store, or in none yet" : "it answered with the wrong hello",
@@ -260,6 +268,17 @@ void mesh_link::mark_unreachable(const std::string& cause) {
 millis mesh_link::backoff_ms() const {
   const millis ceiling_ms = std::clamp(failures_ * backoff_step_ms, backoff_step_ms / 4, max_backoff_ms);
   return ceiling_ms - static_cast<millis>(util::random_u64() % static_cast<std::uint64_t>(ceiling_ms / 2));
+}
+
+void mesh_link::close_if_key_is_gone() {
+  drop(closing_);
+  if (open_ && find_link_keys(mesh_.options.keys(), open_key_id_) == nullptr) {
+    open_->send(goodbye_kind, {});
+    closing_ = std::exchange(open_, nullptr);
+    if (waiting_.size() > 0) {
+      dial();
+    }
+  }
 }
 
 bool mesh_link::retire_if_idle() {

@@ -41,7 +41,10 @@ class mesh_link final : public mesh_connection::observer {
   bool send(channel on, std::initializer_list<std::string_view> parts);
   void flush();
   /// The peer has dialled. False if this link would rather keep what it has.
-  bool adopt(const std::shared_ptr<mesh_connection>& connection, const hello& theirs);
+  bool adopt(const std::shared_ptr<mesh_connection>& connection, const hello& theirs,
+             const std::string& mesh_key_id);
+  /// Says goodbye if the connection is under a mesh key that has been retired. The next call hangs up.
+  void close_if_key_is_gone();
   /// Says goodbye if the link has long been idle. True once it can be destroyed.
   bool retire_if_idle();
 
@@ -76,8 +79,10 @@ class mesh_link final : public mesh_connection::observer {
   std::shared_ptr<mesh_connection> attempt_;
   std::shared_ptr<mesh_connection> open_;
   std::shared_ptr<mesh_connection> closing_;  // after our goodbye: still read, in case a message crossed it
-  hello peer_hello_;                          // on the newest connection that opened
-  util::timer dial_timer_;                    // pending from the first dial until a connection opens
+  std::string attempt_key_id_;
+  std::string open_key_id_;
+  hello peer_hello_;        // on the newest connection that opened
+  util::timer dial_timer_;  // pending from the first dial until a connection opens
   int failures_ = 0;
   millis last_used_ms_;
 

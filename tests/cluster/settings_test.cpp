@@ -79,7 +79,7 @@ TEST(Settings, AnEdgeGetsItsPlaceAddressesAndOwnCapacity) {
   EXPECT_EQ(edge.roster.nodes(2).peer_address(), "[2001:db8::1]:8101");
   EXPECT_EQ(edge.roster.nodes(2).public_url(), "https://london.example.com");
   EXPECT_EQ(edge.roster.sites(0).y(), 4.5);
-  EXPECT_EQ(edge.secrets.mesh_key.size(), 32U);
+  EXPECT_EQ(edge.secrets.link_keys.at(0).node_key.size(), 32U);
   EXPECT_TRUE(std::filesystem::is_directory(folder.path() / "data" / "l0"));
 }
 
@@ -186,25 +186,25 @@ TEST(Keys, AreEachClustersOwnPrivateAndNeverReplaced) {
   const scratch_folder folder;
   generate_keys(folder.path() / "a", {"host"});
   generate_keys(folder.path() / "b", {});
-  const keys first = read_keys(folder.path() / "a").secrets;
-  EXPECT_NE(first.mesh_key, read_keys(folder.path() / "b").secrets.mesh_key);
-  EXPECT_NE(first.operator_token.digests, first.publisher_token.digests);
+  const secrets_file first = secrets_file::read(folder.path() / "a");
+  EXPECT_NE(first.text("mesh_key"), secrets_file::read(folder.path() / "b").text("mesh_key"));
+  EXPECT_NE(first.text("operator_token"), first.text("publisher_token"));
   for (const auto& entry : std::filesystem::recursive_directory_iterator(folder.path())) {
     EXPECT_EQ(entry.status().permissions() & (perms::group_all | perms::others_all), perms::none) << entry;
   }
   EXPECT_THROW(generate_keys(folder.path() / "a", {}), std::runtime_error);
-  EXPECT_EQ(read_keys(folder.path() / "a").secrets.mesh_key, first.mesh_key);
+  EXPECT_EQ(secrets_file::read(folder.path() / "a").text("mesh_key"), first.text("mesh_key"));
 }
 
 TEST(Keys, AMemberSecretShortEnoughToGuessIsRefused) {
   const scratch_folder folder;
   generate_keys(folder.path(), {});
   const auto file = folder.path() / "secrets.json";
-  util::write_file(
-      file, absl::StrReplaceAll(util::read_file(file),
-                                {{read_keys(folder.path()).for_clients.member_secret, "sixteen bytes..."}}));
+  util::write_file(file, absl::StrReplaceAll(util::read_file(file),
+                                             {{secrets_file::read(folder.path()).for_clients().member_secret,
+                                               "sixteen bytes..."}}));
   EXPECT_THAT(
-      [&] { read_keys(folder.path()); },
+      [&] { secrets_file::read(folder.path()); },
       ThrowsMessage<std::runtime_error>(HasSubstr("'member_secret' must be text of at least 32 bytes")));
 }
 
@@ -212,9 +212,10 @@ TEST(Keys, AnEmptyTokenIsRefused) {
   const scratch_folder folder;
   generate_keys(folder.path(), {});
   const auto file = folder.path() / "secrets.json";
-  util::write_file(file, absl::StrReplaceAll(util::read_file(file),
-                                             {{read_keys(folder.path()).for_clients.operator_token, ""}}));
-  EXPECT_THAT([&] { read_keys(folder.path()); },
+  util::write_file(
+      file, absl::StrReplaceAll(util::read_file(file),
+                                {{secrets_file::read(folder.path()).for_clients().operator_token, ""}}));
+  EXPECT_THAT([&] { secrets_file::read(folder.path()); },
               ThrowsMessage<std::runtime_error>(HasSubstr("operator_token")));
 }
 

@@ -36,14 +36,17 @@ std::vector<int> deafen(const std::string& address) {
   return deafened;
 }
 
+std::function<std::span<const link_keys>()> keys_of(node_id node, std::string_view mesh_key = "a mesh key") {
+  return [keys = derive_link_keys(mesh_key, node)] { return std::span(&keys, 1); };
+}
+
 struct Mesh : ::testing::Test {
   [[nodiscard]] std::string address(node_id id) const { return fmt::format("{}:{}", host, 10'000 + id); }
 
   [[nodiscard]] mesh_options options_for(node_id id) const {
-    return {
-        .self = id, .listen = address(id), .key = std::string(32, 'k'), .address_of = [this](node_id peer) {
-          return address(peer);
-        }};
+    return {.self = id, .listen = address(id), .keys = keys_of(id), .address_of = [this](node_id peer) {
+              return address(peer);
+            }};
   }
 
   transport& start(const mesh_options& options) {
@@ -263,12 +266,54 @@ TEST_F(Mesh, ReachesAPeerByName) {
 
 TEST_F(Mesh, AnotherClustersKeyGetsNowhereInEitherDirection) {
   mesh_options foreign = options_for(2);
-  foreign.key = std::string(32, 'x');
+  foreign.keys = keys_of(2, "another mesh key");
   start(1).send(2, channel::feed, "secret");
   start(foreign).send(1, channel::feed, "forged");
   ASSERT_TRUE(run_until(events, [&] { return nodes[1]->unreachable(2) && nodes[2]->unreachable(1); }));
   run_for(events, 300);
   EXPECT_THAT(senders, IsEmpty());
+}
+
+TEST_F(Mesh, ANodeCannotPassForAnother) {
+  mesh_options impostor = options_for(2);
+  impostor.keys = keys_of(3);
+  start(1).send(2, channel::feed, "secret");
+  start(impostor).send(1, channel::feed, "forged");
+  ASSERT_TRUE(run_until(events, [&] { return nodes[1]->unreachable(2) && nodes[2]->unreachable(1); }));
+  run_for(events, 300);
+  EXPECT_THAT(senders, IsEmpty());
+}
+
+TEST_F(Mesh, APeerIsHeardOnlyOnItsChannelsAndOnlyWhileItIsAdmitted) {
+  const auto admitted = std::make_shared<bool>(true);
+  mesh_options strict = options_for(1);
+  strict.admits = [admitted](node_id) { return *admitted; };
+  strict.may_send = [](node_id, channel on) { return on == channel::feed; };
+  start(strict);
+  start(2).send(1, channel::feed_bulk, "not its role");
+  nodes[2]->send(1, channel::feed, "fine");
+  ASSERT_TRUE(delivered(1, 1));
+  *admitted = false;
+  nodes[2]->send(1, channel::feed, "removed");
+  EXPECT_FALSE(nodes[1]->send(2, channel::feed, "secret"));
+  ASSERT_TRUE(run_until(events, [&] { return nodes[2]->unreachable(1); }));
+  run_for(events, 300);
+  EXPECT_THAT(inbox[1], ElementsAre("fine"));
+}
+
+TEST_F(Mesh, AnOpenLinkDoesNotOutliveItsMeshKey) {
+  const auto held = std::make_shared<std::vector<link_keys>>(
+      std::vector{derive_link_keys("the next mesh key", 1), derive_link_keys("a mesh key", 1)});
+  mesh_options rotating = options_for(1);
+  rotating.keys = [held] { return std::span(*held); };
+  start(rotating);
+  start(2).send(1, channel::feed, "under the old key");
+  ASSERT_TRUE(delivered(1, 1));
+  held->pop_back();
+  EXPECT_TRUE(run_until(events, [&] {
+    nodes[2]->send(1, channel::feed, "again");
+    return nodes[2]->unreachable(1);
+  }));
 }
 
 TEST_F(Mesh, AMessageNeverGoesToTheWrongNodeAtAnAddress) {

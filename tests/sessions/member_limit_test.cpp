@@ -30,7 +30,8 @@ class MemberLimit : public simulated_shard {
             .now_ms = world[node].wall_ms()};
   }
   admission_result join(node_id node, const session_claims& joining) {
-    return await<admission_result>([&](const auto& done) { at(node).admit(request_for(node, joining), done); });
+    return await<admission_result>(
+        [&](const auto& done) { at(node).admit(request_for(node, joining), done); });
   }
   /// Each at another site, and each then holds a lease there.
   void fill_the_limit() {

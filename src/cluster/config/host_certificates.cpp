@@ -19,25 +19,25 @@ std::filesystem::path in_keys(const settings_file& file, const std::string& name
   return std::filesystem::path(file.resolve(file.keys_dir)) / name;
 }
 
-std::filesystem::path authority_file(const settings_file& file) {
-  return in_keys(file, "ca.pem");
-}
-
 certified_key open_authority(const settings_file& file) {
-  const std::string key_file = file.resolve("ca-key.pem");
-  if (!std::filesystem::exists(authority_file(file))) {
+  const auto [certificate_file, key_file] = own_authority(file);
+  if (!std::filesystem::exists(certificate_file)) {
     const certified_key made = make_authority();
     util::write_file(key_file, made.key);
-    util::write_file(authority_file(file), made.certificate);
+    util::write_file(certificate_file, made.certificate);
   } else if (!std::filesystem::exists(key_file)) {
     throw std::runtime_error(fmt::format(
         "{} is missing, so no certificate can be issued; use the folder that 'touchline init' wrote",
         key_file));
   }
-  return {util::read_file(authority_file(file)), util::read_file(key_file)};
+  return {util::read_file(certificate_file), util::read_file(key_file)};
 }
 
 }  // namespace
+
+certificate_paths own_authority(const settings_file& file) {
+  return {in_keys(file, "ca.pem"), file.resolve("ca-key.pem")};
+}
 
 certificate_paths certificate_of(const settings_file& file, const node_section& node) {
   if (uses_own_authority(file, node)) {
@@ -52,13 +52,14 @@ certificate_paths certificate_of(const settings_file& file, const node_section& 
 std::string trusted_authority(const settings_file& file) {
   const bool own = std::ranges::any_of(
       file.nodes, [&](const node_section& node) { return uses_own_authority(file, node); });
-  return own && file.ca_file.empty() ? authority_file(file).string() : file.resolve(file.ca_file);
+  return own && file.ca_file.empty() ? own_authority(file).certificate_file : file.resolve(file.ca_file);
 }
 
-void issue_host_certificates(const settings_file& file) {
+void issue_host_certificates(const settings_file& file, existing certificates) {
   for (const node_section& node : file.nodes) {
     const certificate_paths paths = certificate_of(file, node);
-    if (uses_own_authority(file, node) && !std::filesystem::exists(paths.certificate_file)) {
+    if (uses_own_authority(file, node) &&
+        (certificates == existing::replace || !std::filesystem::exists(paths.certificate_file))) {
       const certified_key issued = issue_certificate(open_authority(file), {node.host});
       util::write_file(paths.key_file, issued.key);
       util::write_file(paths.certificate_file, issued.certificate);

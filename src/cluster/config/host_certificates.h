@@ -18,7 +18,12 @@ certificate_paths certificate_of(const settings_file& file, const node_section& 
 /// What commands trust: `ca_file`, else the cluster's own authority if a node uses it, else empty.
 std::string trusted_authority(const settings_file& file);
 
-/// Issues whatever `https` calls for and does not exist yet, the authority included.
-void issue_host_certificates(const settings_file& file);
+/// Where the cluster's own authority is, if it has one.
+certificate_paths own_authority(const settings_file& file);
+
+enum class existing : std::uint8_t { keep, replace };
+
+/// Issues the certificates that `https` calls for, and first makes the authority if there is none.
+void issue_host_certificates(const settings_file& file, existing certificates = existing::keep);
 
 }  // namespace touchline::cluster

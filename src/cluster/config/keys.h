@@ -1,36 +1,28 @@
-// A cluster's secrets: kept in a folder that only its owner can enter.
+// The folder that holds a cluster's secrets, which only its owner can enter.
 #pragma once
 
 #include <filesystem>
 #include <string>
 #include <vector>
 
-#include "cluster/config/settings.h"
+#include "cluster/config/secrets_file.h"
+#include "cluster/config/settings_file.h"
 
 namespace touchline::cluster {
-
-/// What clients present. A host's own keys folder has none of the three tokens, so there they are empty.
-struct client_secrets {
-  std::string publisher_token;
-  std::string operator_token;
-  std::string monitor_token;
-  std::string member_secret;
-};
-
-struct key_file {
-  std::string cluster_id;
-  client_secrets for_clients;
-  keys secrets;
-};
 
 /// Makes the tokens and keys, and a certificate for an etcd on `etcd_hosts` if there are any.
 /// Throws if the folder already has keys.
 void generate_keys(const std::filesystem::path& folder, const std::vector<std::string>& etcd_hosts);
 bool has_keys(const std::filesystem::path& folder);
-/// Throws, naming the cause and the mend.
-key_file read_keys(const std::filesystem::path& folder);
+void make_keys_folder(const std::filesystem::path& folder);
+/// Throws if the folder is a host's.
+secrets_file read_operators_secrets(const std::filesystem::path& folder);
 
 /// Where generate_keys() puts etcd's files. It has no endpoints.
 etcd_access own_etcd_files(const std::filesystem::path& folder);
+/// Those of the cluster's own etcd members.
+std::vector<std::string> etcd_hosts(const settings_file& file);
+/// A new authority, and one certificate under it for all of those hosts.
+void issue_etcd_files(const std::filesystem::path& folder, const std::vector<std::string>& hosts);
 
 }  // namespace touchline::cluster

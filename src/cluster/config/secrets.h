@@ -6,6 +6,8 @@
 #include <string_view>
 #include <vector>
 
+#include "rpc/link_keys.h"
+
 namespace touchline::cluster {
 
 /// A bearer token as its SHA-256 digests, which are enough to check it and not enough to present it.
@@ -23,7 +25,7 @@ struct keys {
   accepted_tokens monitor_token;  // can only read
   std::vector<std::string> member_secrets;
   std::vector<std::string> session_keys;  // 32 bytes each: they sign session URLs and receipts
-  std::string mesh_key;                   // 32 bytes
+  std::vector<rpc::link_keys> link_keys;
 };
 
 }  // namespace touchline::cluster

@@ -80,7 +80,7 @@ node_settings settings_for(const settings_file& file, const std::string& node_na
   const std::string& listen = or_else(or_else(node.listen, file.listen), node.host);
   const std::uint32_t threads = or_else(node.threads, file.threads);
   const double cores = share_of_cores(file, node);
-  const key_file secrets = read_keys(file.resolve(file.keys_dir));
+  const secrets_file secrets = secrets_file::read(file.resolve(file.keys_dir));
 
   node_settings settings;
   settings.name = node.name;
@@ -91,8 +91,9 @@ node_settings settings_for(const settings_file& file, const std::string& node_na
   settings.peer_listen = host_and_port(listen, node.peer_port);
   settings.data_dir = std::filesystem::path(file.resolve(file.data_dir)) / node.name;
   settings.keys_dir = file.resolve(file.keys_dir);
-  settings.secrets = secrets.secrets;
-  settings.owner.cluster_id = secrets.cluster_id;
+  settings.secrets =
+      secrets.for_node(node.role == process_role::etcd ? std::nullopt : std::optional(node.id));
+  settings.owner.cluster_id = secrets.cluster_id();
   settings.sign_in = file.sign_in;
   settings.sign_in.jwks_ca_file = file.resolve(file.sign_in.jwks_ca_file);
   settings.etcd = access_for(file, node);

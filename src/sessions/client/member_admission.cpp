@@ -67,7 +67,9 @@ class admission : public std::enable_shared_from_this<admission> {
                       }});
   }
 
-  void added() { seen_.open.size() == 1 ? finish(admission_status::admitted) : add_and_read(&admission::read); }
+  void added() {
+    seen_.open.size() == 1 ? finish(admission_status::admitted) : add_and_read(&admission::read);
+  }
 
   void read() {
     const auto newer = seen_.open.end() - std::ranges::upper_bound(seen_.open, own_);
@@ -87,12 +89,13 @@ class admission : public std::enable_shared_from_this<admission> {
     wire::batch batch = batch_of(request_.match, other.session);
     batch.set_query(wire::presence);
     const auto heard = std::make_shared<wire::answer>();  // merging keeps each flag that any replica sets
-    quorum_.call(other.session.shard, std::move(batch),
-                 {.on_answer = [heard](const wire::answer& answer) { heard->MergeFrom(answer); },
-                  .on_read =
-                      [self = shared_from_this(), heard, other](bool answered) {
-                        self->probed({answered ? self->activity_of(other, *heard) : activity::unknown, other});
-                      }});
+    quorum_.call(
+        other.session.shard, std::move(batch),
+        {.on_answer = [heard](const wire::answer& answer) { heard->MergeFrom(answer); },
+         .on_read =
+             [self = shared_from_this(), heard, other](bool answered) {
+               self->probed({answered ? self->activity_of(other, *heard) : activity::unknown, other});
+             }});
   }
 
   [[nodiscard]] activity activity_of(const member_session& other, const wire::answer& heard) const {
@@ -141,7 +144,8 @@ class admission : public std::enable_shared_from_this<admission> {
       removed_.push_back(own_);
     }
     if (!removed_.empty()) {
-      quorum_.call(address_.shard, batch_with({.first_unclaimed = seen_.first_unclaimed, .removed = removed_}),
+      quorum_.call(address_.shard,
+                   batch_with({.first_unclaimed = seen_.first_unclaimed, .removed = removed_}),
                    {.on_read = [](bool /*answered*/) {}});
     }
     done_(result);

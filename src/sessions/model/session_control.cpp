@@ -70,7 +70,7 @@ bool decode(std::string_view bytes, session_control& out) {
   }
   out = {.ended_from = message.has_ended_from() ? message.ended_from() : never_ended,
          .reserved_version = message.reserved_version(),
- .member = from_wire(message.member())};
+         .member = from_wire(message.member())};
   for (const wire::last_attempt& each : message.attempts()) {
     merge_attempt(out.attempts, {each.sender(), each.number(), each.request_id(), each.version()});
   }

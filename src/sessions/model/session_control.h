@@ -32,10 +32,12 @@ struct session_control {
   segment_number ended_from = never_ended;
   std::uint64_t reserved_version = 0;
   std::vector<last_attempt> attempts;  // in order of sender
-  member_sessions member;  // only in a member's record, which has nothing else
+  member_sessions member;              // only in a member's record, which has nothing else
 
   [[nodiscard]] bool ended() const { return ended_from != never_ended; }
-  [[nodiscard]] bool empty() const { return !ended() && reserved_version == 0 && attempts.empty() && member.empty(); }
+  [[nodiscard]] bool empty() const {
+    return !ended() && reserved_version == 0 && attempts.empty() && member.empty();
+  }
   /// Another request has used this attempt's number or a higher one.
   [[nodiscard]] bool supersedes(const last_attempt& attempt) const;
   bool operator==(const session_control&) const = default;

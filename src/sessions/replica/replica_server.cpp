@@ -141,7 +141,8 @@ void replica_server::merge(node_id from, const wire::request& request, bool coun
   if (batch.query() == wire::reservation && !admit_reservation(from, request, counts)) {
     return;
   }
-  const bool wants_updates = batch.query() == wire::record_updates || batch.query() == wire::presence || batch.from_viewers();
+  const bool wants_updates =
+      batch.query() == wire::record_updates || batch.query() == wire::presence || batch.from_viewers();
   wire::answer answer;
   presence_.observe(request.shard(), batch, answer);
   if (!partitions_.merge(name, batch.records(),

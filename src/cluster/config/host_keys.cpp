@@ -1,0 +1,63 @@
+#include "cluster/config/host_keys.h"
+
+#include <map>
+#include <set>
+
+#include "cluster/config/host_certificates.h"
+#include "cluster/config/keys.h"
+#include "util/files.h"
+
+namespace touchline::cluster {
+namespace {
+
+namespace fs = std::filesystem;
+
+struct host_needs {
+  std::vector<node_id> nodes;
+  bool has_edge = false;
+  std::set<fs::path> files;
+};
+
+std::map<std::string, host_needs> needs_by_host(const settings_file& file, const fs::path& keys_dir) {
+  const etcd_access etcd = own_etcd_files(keys_dir);
+  std::map<std::string, host_needs> hosts;
+  for (const node_section& node : file.nodes) {
+    host_needs& needs = hosts[node.host];
+    if (node.role != process_role::etcd) {
+      const certificate_paths https = certificate_of(file, node);
+      needs.nodes.push_back(node.id);
+      needs.files.insert({https.certificate_file, https.key_file});
+    }
+    if (node.role == process_role::edge) {
+      needs.has_edge = true;
+    } else {
+      needs.files.insert({etcd.ca_file, etcd.certificate_file, etcd.key_file, file.resolve(file.etcd.ca_file),
+                          file.resolve(file.etcd.certificate_file), file.resolve(file.etcd.key_file)});
+    }
+  }
+  return hosts;
+}
+
+}  // namespace
+
+fs::path host_keys_folder(const settings_file& file) {
+  return file.resolve("hosts");
+}
+
+void write_host_keys(const settings_file& file) {
+  const fs::path keys_dir = file.resolve(file.keys_dir);
+  const secrets_file secrets = read_operators_secrets(keys_dir);
+  for (const auto& [host, needs] : needs_by_host(file, keys_dir)) {
+    const fs::path folder = host_keys_folder(file) / host / "keys";
+    make_keys_folder(folder);
+    for (const fs::path& each : needs.files) {
+      // The settings may also name files elsewhere, which are the operator's to provide.
+      if (each.parent_path() == keys_dir && fs::exists(each)) {
+        util::write_file(folder / each.filename(), util::read_file(each));
+      }
+    }
+    secrets.for_host(folder, needs.nodes, needs.has_edge).write();
+  }
+}
+
+}  // namespace touchline::cluster

@@ -1,0 +1,52 @@
+#include "cluster/config/key_reloader.h"
+
+#include <utility>
+
+#include "cluster/config/secrets_file.h"
+#include "util/bytes.h"
+#include "util/files.h"
+#include "util/log.h"
+#include "util/metrics.h"
+
+namespace touchline::cluster {
+namespace {
+
+constexpr millis check_period_ms = 1000;
+
+}  // namespace
+
+key_reloader::key_reloader(util::scheduler& clock, node_settings& settings)
+    : settings_(settings), timer_(clock) {
+  reload_if_changed();
+  util::gauge("touchline_keys_generation_at_start", "The generation of the keys that this node started with.")
+      .Set(settings_.secrets.generation);
+  timer_.every(check_period_ms, [this] {
+    try {
+      reload_if_changed();
+    } catch (const std::exception& error) {
+      log::warn("keeping the old keys", {{"cause", error.what()}});
+    }
+  });
+}
+
+void key_reloader::reload_if_changed() {
+  std::string digest = util::sha256(util::read_file(secrets_file::path_in(settings_.keys_dir)));
+  if (digest == loaded_digest_) {
+    return;
+  }
+  const secrets_file file = secrets_file::read(settings_.keys_dir);
+  if (file.cluster_id() != settings_.owner.cluster_id) {
+    throw std::runtime_error("secrets.json now belongs to another cluster; put this cluster's back");
+  }
+  keys loaded = file.for_node(settings_.self);
+  for (std::string& key : loaded.session_keys) {
+    key = key_for_store(key, settings_.owner.store);
+  }
+  settings_.secrets = std::move(loaded);
+  loaded_digest_ = std::move(digest);
+  util::gauge("touchline_keys_generation", "The generation of the keys in use, which each rotation raises.")
+      .Set(settings_.secrets.generation);
+  log::info("keys loaded", {{"generation", settings_.secrets.generation}});
+}
+
+}  // namespace touchline::cluster

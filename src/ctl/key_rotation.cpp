@@ -1,0 +1,173 @@
+#include "ctl/key_rotation.h"
+
+#include <fmt/format.h>
+
+#include "cluster/config/certificates.h"
+#include "cluster/config/host_certificates.h"
+#include "cluster/config/host_keys.h"
+#include "cluster/config/keys.h"
+#include "ctl/rotation_checks.h"
+#include "util/files.h"
+
+namespace touchline::ctl {
+namespace {
+
+namespace fs = std::filesystem;
+using util::json;
+
+void copy(const fs::path& from, const fs::path& to) {
+  util::write_file(to, util::read_file(from));
+}
+
+class rotation {
+ public:
+  rotation(fs::path cluster_json, rotation_request request)
+      : cluster_json_(std::move(cluster_json)),
+        request_(std::move(request)),
+        cluster_(read_cluster_file(cluster_json_)),
+        settings_(cluster::read_settings_file(cluster_.settings_file)),
+        keys_dir_(settings_.resolve(settings_.keys_dir)),
+        staging_(settings_.resolve("next-" + request_.secret)),
+        secrets_(cluster::read_operators_secrets(keys_dir_)),
+        state_(secrets_.rotation_of(request_.secret)) {}
+
+  void run() {
+    require_step_is_next();
+    if (request_.step != rotation_step::start && !request_.force) {
+      require_generation(cluster_, secrets_.generation());
+    }
+    if (request_.secret == etcd_authority) {
+      rotate_etcd();
+    } else if (request_.secret == https_authority) {
+      rotate_https();
+    } else {
+      rotate_secret();
+    }
+    secrets_.set_rotation(request_.secret, request_.step == rotation_step::finish ? json() : state_);
+    secrets_.write();
+    if (request_.step == rotation_step::finish) {
+      fs::remove_all(staging_);
+    }
+    if (fs::exists(cluster::host_keys_folder(settings_))) {
+      cluster::write_host_keys(settings_);
+    }
+    update_cluster_json();
+  }
+
+ private:
+  void require_step_is_next() const {
+    const auto [next, name] = state_.is_null()          ? std::pair(rotation_step::start, "start")
+                              : state_.contains("next") ? std::pair(rotation_step::switch_over, "switch")
+                                                        : std::pair(rotation_step::finish, "finish");
+    if (request_.step != next) {
+      throw std::runtime_error(fmt::format("the next step for {} is '{}'", request_.secret, name));
+    }
+  }
+
+  void rotate_secret() {
+    const bool signs_urls = request_.secret == "session_key";
+    if (request_.step == rotation_step::start) {
+      state_ = {{"next", request_.value.empty() ? cluster::secrets_file::random_secret() : request_.value}};
+    } else if (request_.step == rotation_step::switch_over) {
+      const std::string next = state_.at("next");
+      state_ = {{"previous", secrets_.text(request_.secret)}};
+      if (signs_urls && !request_.force) {
+        state_["matches"] = open_matches(cluster_);
+      }
+      secrets_.set_secret(request_.secret, next);
+    } else if (signs_urls && !request_.force) {
+      require_old_sessions_closed();
+    }
+  }
+
+  void require_old_sessions_closed() const {
+    for (const std::string& match : open_matches(cluster_)) {
+      if (!state_.contains("matches") || std::ranges::count(state_.at("matches"), json(match)) > 0) {
+        throw std::runtime_error(
+            fmt::format("viewers of '{}' may hold URLs under the old key; finish an hour after it ends, or "
+                        "give --force to make them join again",
+                        match));
+      }
+    }
+  }
+
+  /// An authority's new files wait in the staging folder, and its state only says which step is next.
+  void advance_state() { state_ = {{request_.step == rotation_step::start ? "next" : "previous", ""}}; }
+
+  void rotate_etcd() {
+    const cluster::etcd_access live = cluster::own_etcd_files(keys_dir_);
+    const cluster::etcd_access next = cluster::own_etcd_files(staging_);
+    if (!settings_.etcd.endpoints.empty()) {
+      throw std::runtime_error("this cluster uses an etcd of your own; renew its certificates there");
+    }
+    if (request_.step != rotation_step::start && !request_.force) {
+      const std::string& trusted = request_.step == rotation_step::finish ? next.ca_file : live.ca_file;
+      require_tls(cluster_, true, {http::make_tls_client(trusted, next.certificate_file, next.key_file)});
+      require_origins_restarted(cluster_, secrets_.generation());
+    }
+    if (request_.step == rotation_step::start) {
+      cluster::issue_etcd_files(staging_, cluster::etcd_hosts(settings_));
+      util::write_file(live.ca_file, util::read_file(live.ca_file) + util::read_file(next.ca_file));
+    } else if (request_.step == rotation_step::switch_over) {
+      copy(next.key_file, live.key_file);
+      copy(next.certificate_file, live.certificate_file);
+    } else {
+      copy(next.ca_file, live.ca_file);
+    }
+    advance_state();
+  }
+
+  void rotate_https() {
+    const cluster::certificate_paths live = cluster::own_authority(settings_);
+    const cluster::certificate_paths next{staging_ / "ca.pem", staging_ / "ca-key.pem"};
+    if (!fs::exists(live.certificate_file)) {
+      throw std::runtime_error("this cluster has no authority of its own; replace your certificate's files");
+    }
+    if (request_.step == rotation_step::start) {
+      const cluster::certified_key made = cluster::make_authority();
+      cluster::make_keys_folder(staging_);
+      util::write_file(next.key_file, made.key);
+      util::write_file(next.certificate_file, made.certificate);
+      util::write_file(live.certificate_file, util::read_file(live.certificate_file) + made.certificate);
+    } else if (request_.step == rotation_step::switch_over) {
+      copy(next.key_file, live.key_file);
+      // The first certificate in the file is the one that signs.
+      util::write_file(live.certificate_file,
+                       util::read_file(next.certificate_file) + util::read_file(live.certificate_file));
+      cluster::issue_host_certificates(settings_, cluster::existing::replace);
+    } else {
+      if (!request_.force) {
+        require_tls(cluster_, false, {http::make_tls_client(next.certificate_file)});
+      }
+      copy(next.certificate_file, live.certificate_file);
+    }
+    advance_state();
+  }
+
+  /// As JSON, so that all else in the file stays as it is.
+  void update_cluster_json() const {
+    json stored = json::parse(util::read_file(cluster_json_));
+    stored["monitor_token"] = secrets_.text("monitor_token");
+    if (stored.contains(request_.secret)) {
+      stored[request_.secret] = secrets_.text(request_.secret);
+    }
+    util::write_file(cluster_json_, stored.dump(1) + "\n");
+  }
+
+  fs::path cluster_json_;
+  rotation_request request_;
+  cluster_file cluster_;
+  cluster::settings_file settings_;
+  fs::path keys_dir_;
+  fs::path staging_;
+  cluster::secrets_file secrets_;
+  json state_;
+};
+
+}  // namespace
+
+void rotate(const fs::path& cluster_json, const rotation_request& request) {
+  rotation(cluster_json, request).run();
+}
+
+}  // namespace touchline::ctl

@@ -1,0 +1,110 @@
+#include "ctl/rotation_checks.h"
+
+#include <fmt/format.h>
+
+#include <future>
+#include <span>
+#include <thread>
+
+#include "ctl/operator_client.h"
+
+namespace touchline::ctl {
+namespace {
+
+using node_test = std::function<bool(const node_record&)>;
+
+constexpr millis request_timeout_ms = 3000;
+constexpr std::size_t parallel_requests = 32;
+/// Nodes look at their keys once a second, so one that has only just got them is asked again.
+constexpr int attempts = 4;
+constexpr std::size_t max_names_shown = 10;
+
+std::vector<std::string> serving_nodes(const cluster_file& cluster) {
+  cluster_file origins = cluster;  // only they answer for the map
+  std::erase_if(origins.nodes, [](const node_record& node) { return node.role != process_role::origin; });
+  const util::json map = ask_cluster(origins, "GET", "/v1/cluster");
+  std::vector<std::string> names;
+  for (const util::json& node : map.at("nodes")) {
+    if (node.at("state") != "removed") {
+      names.push_back(node.at("name"));
+    }
+  }
+  return names;
+}
+
+std::vector<std::string> failing(const cluster_file& cluster, std::span<const std::string> names,
+                                 const node_test& passes) {
+  std::vector<std::string> failed;
+  for (std::size_t first = 0; first < names.size(); first += parallel_requests) {
+    const auto batch = names.subspan(first, std::min(parallel_requests, names.size() - first));
+    std::vector<std::future<bool>> results;
+    for (const std::string& name : batch) {
+      results.push_back(std::async(std::launch::async, passes, std::cref(cluster.node(name))));
+    }
+    for (std::size_t index = 0; index < batch.size(); ++index) {
+      if (!results[index].get()) {
+        failed.push_back(batch[index]);
+      }
+    }
+  }
+  return failed;
+}
+
+void require_all(const cluster_file& cluster, std::vector<std::string> names, const node_test& passes,
+                 std::string_view mend) {
+  for (int attempt = 0; attempt < attempts && !names.empty(); ++attempt) {
+    std::this_thread::sleep_for(std::chrono::seconds(attempt == 0 ? 0 : 1));
+    names = failing(cluster, names, passes);
+  }
+  if (!names.empty()) {
+    const std::size_t count = names.size();
+    names.resize(std::min(count, max_names_shown));
+    throw std::runtime_error(fmt::format(
+        "the last step has not reached {} of the nodes ({}); {}, or give --force if they are down", count,
+        fmt::join(names, ", "), mend));
+  }
+}
+
+node_test reports(const cluster_file& cluster, std::string_view metric, std::uint32_t value) {
+  return [line = fmt::format("\n{} {}\n", metric, value), client = client_options_for(cluster),
+          headers = fmt::format("Authorization: Bearer {}\r\n", cluster.operator_token)](const auto& node) {
+    const http::fetched metrics = http::fetch(
+        node.url, {.target = "/metrics", .headers = headers, .timeout_ms = request_timeout_ms}, client);
+    return metrics.body.find(line) != std::string::npos;
+  };
+}
+
+}  // namespace
+
+void require_generation(const cluster_file& cluster, std::uint32_t generation) {
+  require_all(cluster, serving_nodes(cluster), reports(cluster, "touchline_keys_generation", generation),
+              "copy their keys to their hosts");
+}
+
+void require_origins_restarted(const cluster_file& cluster, std::uint32_t generation) {
+  require_all(cluster, cluster.names(process_role::origin),
+              reports(cluster, "touchline_keys_generation_at_start", generation), "restart them");
+}
+
+void require_tls(const cluster_file& cluster, bool of_etcd, const http::http_client_options& client) {
+  const auto answers = [&](const node_record& node) {
+    const char* target = of_etcd ? "/health" : "/healthz";
+    return http::fetch(node.url, {.target = target, .timeout_ms = request_timeout_ms}, client).status != 0;
+  };
+  require_all(cluster, of_etcd ? cluster.names(process_role::etcd) : serving_nodes(cluster), answers,
+              of_etcd ? "copy their keys and restart them" : "copy their keys to their hosts");
+}
+
+std::vector<std::string> open_matches(const cluster_file& cluster) {
+  const util::json status = ask_cluster(cluster, "GET", "/v1/status");
+  std::vector<std::string> names;
+  for (const util::json& match : status.at("matches")) {
+    const std::string name = match.at("name");
+    if (!ask_cluster(cluster, "GET", "/v1/matches/" + name + "/impressions").value("final", false)) {
+      names.push_back(name);
+    }
+  }
+  return names;
+}
+
+}  // namespace touchline::ctl

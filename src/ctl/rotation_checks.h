@@ -1,0 +1,22 @@
+// Whether a running cluster is ready for the next step of a rotation. Each check throws, saying why not.
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "ctl/cluster_file.h"
+#include "http/http_client.h"
+
+namespace touchline::ctl {
+
+/// Every edge and origin that has not been removed uses these keys.
+void require_generation(const cluster_file& cluster, std::uint32_t generation);
+/// Every origin has been restarted with these keys.
+void require_origins_restarted(const cluster_file& cluster, std::uint32_t generation);
+/// Every etcd member, or else every edge and origin that has not been removed, answers this client.
+void require_tls(const cluster_file& cluster, bool of_etcd, const http::http_client_options& client);
+
+/// The matches whose sessions still work.
+std::vector<std::string> open_matches(const cluster_file& cluster);
+
+}  // namespace touchline::ctl

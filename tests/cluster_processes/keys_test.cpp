@@ -1,0 +1,155 @@
+// What each host is given, and replacing every secret while viewers watch.
+#include <gmock/gmock.h>
+
+#include <list>
+
+#include "support/live_match.h"
+#include "support/program.h"
+
+namespace touchline::testing {
+namespace {
+
+namespace fs = std::filesystem;
+using ::testing::HasSubstr;
+using ::testing::Not;
+using ::testing::UnorderedElementsAre;
+
+outcome rotate(const fs::path& dir, const std::string& secret, const std::string& step) {
+  return run_program({"rotate", "--cluster", dir, secret, step});
+}
+
+std::vector<std::string> files_in(const fs::path& folder) {
+  std::vector<std::string> names;
+  for (const fs::directory_entry& entry : fs::directory_iterator(folder)) {
+    names.push_back(entry.path().filename());
+  }
+  return names;
+}
+
+TEST(Keys, EveryTokenAndKeyRotatesWithNoRefusedViewer) {
+  running_cluster cluster(3, 1);
+  live_match match(cluster);
+  match.seat_viewers({"s0-m0", "s1-m0"});
+  const ctl::cluster_file before = cluster.file();
+  const std::vector<std::string> secrets{"mesh_key",       "session_key",   "member_secret",
+                                         "operator_token", "monitor_token", "publisher_token"};
+  EXPECT_THAT(rotate(cluster.dir(), "mesh_key", "finish").output, HasSubstr("the next step"));
+  for (const char* step : {"start", "switch"}) {
+    for (const std::string& secret : secrets) {
+      const outcome result = rotate(cluster.dir(), secret, step);
+      ASSERT_EQ(result.status, 0) << result.output;
+    }
+    ASSERT_TRUE(match.play(1));
+  }
+  const ctl::cluster_file after = ctl::read_cluster_file(cluster.dir());
+  const auto statuses = [&](const ctl::cluster_file& tokens) {
+    const std::string origin = cluster.url("origin1");
+    return std::vector{http("POST", cluster.url("s2-m0") + "/v1/matches/final/sessions",
+                            ctl::mint_member_token(tokens.member_secret, "ana"), usual_choice)
+                           .status,
+                       http("GET", origin + "/metrics", tokens.operator_token).status,
+                       http("GET", origin + "/metrics", tokens.monitor_token).status,
+                       http("POST", origin + "/v1/matches/none/end", tokens.publisher_token).status};
+  };
+  const std::vector accepted{201, 200, 200, 404};
+  EXPECT_EQ(statuses(before), accepted);
+  EXPECT_EQ(statuses(after), accepted);
+
+  EXPECT_THAT(rotate(cluster.dir(), "session_key", "finish").output, HasSubstr("viewers of 'final'"));
+  ASSERT_EQ(rotate(cluster.dir(), "mesh_key", "finish").status, 0);
+  ASSERT_TRUE(match.play(8));  // long enough for every link to be made again
+  EXPECT_EQ(match.total(&loyal_viewer::failures), 0);
+  EXPECT_EQ(match.total(&loyal_viewer::plain), 0);
+
+  const std::string old_url = match.viewers.front().url();
+  match.viewers.clear();
+  for (const char* secret : {"member_secret", "operator_token", "monitor_token", "publisher_token"}) {
+    ASSERT_EQ(rotate(cluster.dir(), secret, "finish").status, 0);
+  }
+  ASSERT_EQ(run_program({"rotate", "--cluster", cluster.dir(), "session_key", "finish", "--force"}).status,
+            0);
+  EXPECT_TRUE(eventually([&] { return statuses(before) == std::vector(4, 401); }));
+  EXPECT_TRUE(eventually([&] { return http("GET", old_url + "/preferences").status == 401; }));
+  EXPECT_EQ(statuses(after), accepted);
+}
+
+TEST(Keys, EtcdsAuthorityRotatesOneOriginMachineAtATime) {
+  running_cluster cluster(1, 1);
+  const std::string old_authority = util::read_file(cluster.dir() / "keys/etcd-ca.pem");
+  for (const std::string step : {"start", "switch", "finish"}) {
+    const outcome result = rotate(cluster.dir(), "etcd", step);
+    ASSERT_EQ(result.status, 0) << result.output;
+    if (step == "start") {
+      EXPECT_THAT(rotate(cluster.dir(), "etcd", "switch").output, HasSubstr("restart them"));
+    }
+    for (std::size_t machine = 0; machine < 3; ++machine) {
+      for (const std::string& name : cluster.file().origin_machine(machine)) {
+        cluster.restart(name);
+      }
+      cluster.wait_until_healthy();
+      cluster.create_match(fmt::format("{}-{}", step, machine));
+    }
+  }
+  EXPECT_THAT(util::read_file(cluster.dir() / "keys/etcd-ca.pem"), Not(HasSubstr(old_authority)));
+}
+
+TEST(Keys, TheHttpsAuthorityRotatesWithoutARestart) {
+  const running_cluster cluster({.sites = 1, .machines = 1, .https = true});
+  const std::string old_authority = util::read_file(cluster.file().ca_file);
+  for (const char* step : {"start", "switch", "finish"}) {
+    const outcome result = rotate(cluster.dir(), "https", step);
+    ASSERT_EQ(result.status, 0) << result.output;
+    EXPECT_EQ(run_program({"status", "--cluster", cluster.dir()}).status, 0);
+  }
+  EXPECT_THAT(util::read_file(cluster.file().ca_file), Not(HasSubstr(old_authority)));
+}
+
+TEST(Keys, EachHostRunsOnWhatItsRoleNeedsAndARotationWaitsForIt) {
+  const scratch_folder folder;
+  const fs::path live = folder.path() / "live";
+  const std::string network =
+      fmt::format("127.{}.{}.", 1 + util::random_u64() % 199, util::random_u64() % 250);
+  const std::string origin_host = network + "1";
+  const std::string edge_host = network + "2";
+  ASSERT_EQ(run_program({"init", "--dir", live, "--port", "17400", "--origins",
+                         fmt::format("{0},{0},{0}", origin_host), "--site", "london=" + edge_host})
+                .status,
+            0);
+  const auto keys_of = [&](const std::string& host) { return live / "hosts" / host / "keys"; };
+  EXPECT_THAT(files_in(keys_of(edge_host)), UnorderedElementsAre("secrets.json"));
+  EXPECT_THAT(files_in(keys_of(origin_host)),
+              UnorderedElementsAre("secrets.json", "etcd-ca.pem", "etcd.pem", "etcd-key.pem"));
+  const util::json all = util::json::parse(util::read_file(live / "keys/secrets.json"));
+  const auto holds = [&](const std::string& host, const char* secret) {
+    return util::read_file(keys_of(host) / "secrets.json").find(all.at(secret).get<std::string>()) !=
+           std::string::npos;
+  };
+  for (const char* secret : {"publisher_token", "operator_token", "monitor_token", "mesh_key"}) {
+    EXPECT_FALSE(holds(edge_host, secret) || holds(origin_host, secret)) << secret;
+  }
+  EXPECT_FALSE(holds(origin_host, "session_key"));
+
+  const auto copy_keys = [&](const std::string& host) {
+    fs::create_directories(folder.path() / host);
+    fs::copy(keys_of(host), folder.path() / host / "keys",
+             fs::copy_options::recursive | fs::copy_options::overwrite_existing);
+  };
+  std::list<ctl::child_process> hosts;
+  for (const std::string& host : {origin_host, edge_host}) {
+    const fs::path settings = folder.path() / host / "touchline.toml";
+    copy_keys(host);
+    fs::copy(live / "touchline.toml", settings);
+    hosts.emplace_back(ctl::child_options{program_with({"start", "--settings", settings, "--host", host}),
+                                          folder.path() / (host + ".log")});
+  }
+  ASSERT_TRUE(eventually([&] { return run_program({"status", "--cluster", live}).status == 0; }, 120000));
+
+  ASSERT_EQ(rotate(live, "mesh_key", "start").status, 0);
+  copy_keys(origin_host);
+  EXPECT_THAT(rotate(live, "mesh_key", "switch").output, HasSubstr("(london-m0)"));
+  copy_keys(edge_host);
+  EXPECT_EQ(rotate(live, "mesh_key", "switch").status, 0);
+}
+
+}  // namespace
+}  // namespace touchline::testing
