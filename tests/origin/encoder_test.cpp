@@ -185,6 +185,20 @@ TEST_F(Encoder, WithNoInitAtAllSegmentsAreSoonRefused) {
   EXPECT_THAT(answer_to("A10").text, HasSubstr("-hls_fmp4_init_resend 1"));
 }
 
+TEST_F(Encoder, SegmentsWhoseInitWasLostDoNotTakeThatOfARestart) {
+  on_time(main, 1, 4);
+  on_time({'C', 12'000}, 0, 5);
+  EXPECT_EQ(play(), names('C', 0, 5));
+}
+
+TEST_F(Encoder, CarriesOnInAMatchWhoseHeadHasOnlyAnInitInForce) {
+  rig.ask(0, put_init(rig.at(0), "final", stream('A').init));
+  rig.put(0, 0, began_ms, stream('A').segments.at(0));
+  on_time(main, 1, 4);
+  EXPECT_EQ(play(), "A0 | " + names('A', 1, 4));
+  expect_own_times(0, 4, 0);
+}
+
 TEST_F(Encoder, ARestartWaitsForItsOwnInit) {
   main.resends_init = true;
   on_time(main, 0, 2);
@@ -251,7 +265,8 @@ TEST_P(Backup, IsNeverInterleavedAndTakesOver) {
 }
 
 INSTANTIATE_TEST_SUITE_P(, Backup,
-                         ::testing::Values(encoder_process{'B', 700}, encoder_process{'B', 5000},
+                         ::testing::Values(encoder_process{'B', 700}, encoder_process{'C', 60},
+                                           encoder_process{'B', 5000},
                                            encoder_process{'C', 1300, "live", "init.mp4", std::nullopt, true},
                                            encoder_process{'B', 3100, "live", "init.mp4", std::nullopt, true},
                                            encoder_process{'B', 20, "backup"},
@@ -275,6 +290,12 @@ TEST_F(Encoder, ASecondRenditionAndSeparateAudioAreRefused) {
   EXPECT_THAT(answer_to("C2").text, HasSubstr("second rendition"));
   EXPECT_EQ(answer_to("S2").status, 422);
   EXPECT_THAT(answer_to("S2").text, HasSubstr("audio in files of its own"));
+}
+
+TEST_F(Encoder, AudioThatComesFirstGivesWayToThePicture) {
+  on_time({'S', 0, "v0_", "init_0.mp4"}, 0, 3);
+  on_time({'A', 30, "v1_", "init_1.mp4"}, 0, 3);
+  EXPECT_EQ(play(), names('A', 0, 3));
 }
 
 TEST_F(Encoder, SoundAloneIsAMatchToo) {

@@ -3,8 +3,6 @@
 namespace touchline::origin::encoder {
 namespace {
 
-/// The quickest of this many segments is the transit time of the moment.
-constexpr int recent_segments = 3;
 /// The anchor follows a clock that loses up to one part in this many.
 constexpr millis max_drift_divisor = 16;
 /// A segment that is this much quicker than the one before it is part of a backlog.
@@ -12,8 +10,8 @@ constexpr millis catch_up_ms = 200;
 
 millis recent_transit_ms(const encoder_run& run) {
   millis least_ms = transit_ms(newest_span(run));
-  for (int index = std::max(run.spans_size() - recent_segments, 0); index < run.spans_size(); ++index) {
-    least_ms = std::min(least_ms, transit_ms(run.spans(index)));
+  for (const media_span& span : recent_spans(run)) {
+    least_ms = std::min(least_ms, transit_ms(span));
   }
   return least_ms;
 }

@@ -20,6 +20,8 @@ constexpr millis max_lead_ms = 20'000;
 // What speaks against a run, in the unit of a second's difference in transit time, or a doubling of the size.
 constexpr double hole_cost = 1.5;
 constexpr double other_name_cost = 2;
+/// Of two encoders that are alike and in step, the active one is the one whose segments come first.
+constexpr double twin_cost = 0.15;
 
 bool has_bytes(const encoder_run& run, const staged_segment& segment) {
   return std::ranges::any_of(run.spans(), [&segment](const media_span& span) {
@@ -76,6 +78,7 @@ std::optional<double> cost_of_joining(const encoder_run& run, const staged_segme
   const auto span = span_of(segment, run.init());
   const staged_segment& newest = run.newest();
   if (!span || folder_of(newest.path()) != folder_of(segment.path()) ||
+      segment.arrived_ms() < run.started_ms() - reorder_window_ms ||
       (run.has_sealed() && span->start_ms() < run.spans(0).start_ms()) ||
       std::ranges::any_of(run.spans(), [&](const media_span& known) { return overlaps(known, *span); })) {
     return std::nullopt;
@@ -98,10 +101,14 @@ std::optional<double> cost_of_joining(const encoder_run& run, const staged_segme
 
 template <class Predicate>
 encoder_run* likeliest_run(encoder_state& state, const staged_segment& segment, const Predicate& eligible) {
+  const encoder_run* active = find_run(state, state.active_run());
   encoder_run* best = nullptr;
   double best_cost = 0;
   for (encoder_run& run : *state.mutable_runs()) {
-    const auto cost = eligible(run) ? cost_of_joining(run, segment) : std::nullopt;
+    auto cost = eligible(run) ? cost_of_joining(run, segment) : std::nullopt;
+    if (cost && active != nullptr && active != &run && active->init().hash() == run.init().hash()) {
+      *cost += twin_cost;
+    }
     if (cost && (best == nullptr || *cost < best_cost)) {
       best = &run;
       best_cost = *cost;
@@ -171,12 +178,15 @@ encoder_run* choose_run(encoder_state& state, const staged_segment& segment, mil
                                     [&](const encoder_run& each) { return has_jumped(each, segment); })) {
     return &begin_run_after_jump(state, *before, now_ms);
   }
-  if (choice.init == nullptr) {
+  // An init that came much later may be a restarted encoder's. If it was resent, a later segment begins the
+  // run.
+  if (choice.init == nullptr || choice.init->arrived_ms() > segment.arrived_ms() + reorder_window_ms) {
     return nullptr;
   }
   run = &begin_run(state, *choice.init, now_ms);
   run->set_init_guessed(!choice.announces_start);
   run->set_replay(duplicate);
+  run->set_started_ms(restarts ? segment.arrived_ms() : 0);
   return run;
 }
 

@@ -69,7 +69,7 @@ void forget_false_replays(encoder_state& state) {
 
 void choose_active_run(encoder_state& state, millis now_ms) {
   encoder_run* active = find_run(state, state.active_run());
-  const bool vacant = active == nullptr || is_separate_audio(state, active->init());
+  const bool vacant = active == nullptr;
   if (!vacant && (has_staged(state, active->id()) || !has_stopped(*active, now_ms))) {
     return;
   }
@@ -122,7 +122,7 @@ std::optional<drop_cause> cause_to_drop(encoder_state& state, const staged_segme
     return std::nullopt;
   }
   note_rival(*active, *run, segment);
-  const millis active_due_ms = active->newest().arrived_ms() + duration_ms(newest_span(*active)) + jitter_ms;
+  const millis active_due_ms = active->newest().arrived_ms() + period_ms(*active) + jitter_ms;
   if (!run->standby() || segment.arrived_ms() > active_due_ms) {
     return std::nullopt;
   }
@@ -211,6 +211,10 @@ std::vector<dropped_segment> settle(encoder_state& state, millis now_ms) {
   apply_endings(state, now_ms);
   forget_false_replays(state);
   forget_old_runs(state);
+  if (const encoder_run* active = find_run(state, state.active_run());
+      active != nullptr && is_separate_audio(state, active->init())) {
+    state.clear_active_run();
+  }
   std::vector<dropped_segment> dropped;
   drop_unwanted(state, now_ms, dropped);
   choose_active_run(state, now_ms);

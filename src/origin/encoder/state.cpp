@@ -56,9 +56,16 @@ bool adjoins(const media_span& earlier, const media_span& later) {
          std::abs(later.start_ms() - earlier.end_ms()) <= media::max_hole_ms;
 }
 
+millis period_ms(const encoder_run& run) {
+  millis longest_ms = segment_period_ms;
+  for (const media_span& span : recent_spans(run)) {
+    longest_ms = std::max(longest_ms, duration_ms(span));
+  }
+  return longest_ms;
+}
+
 bool has_stopped(const encoder_run& run, millis now_ms) {
-  const millis period_ms = std::max(duration_ms(newest_span(run)), segment_period_ms);
-  return run.ended() || now_ms - run.heard_ms() > 2 * period_ms + jitter_ms;
+  return run.ended() || now_ms - run.heard_ms() > 2 * period_ms(run) + jitter_ms;
 }
 
 }  // namespace touchline::origin::encoder

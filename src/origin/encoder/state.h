@@ -13,6 +13,7 @@
 
 #include <algorithm>
 #include <optional>
+#include <ranges>
 #include <string_view>
 
 #include "media/fmp4.h"
@@ -65,6 +66,11 @@ inline const media_span& newest_span(const encoder_run& run) {
   return *run.spans().rbegin();
 }
 
+/// The last few, which show how the run is doing now.
+inline auto recent_spans(const encoder_run& run) {
+  return std::ranges::subrange(run.spans().end() - std::min(run.spans_size(), 3), run.spans().end());
+}
+
 /// Until a run's second segment, nobody knows.
 inline bool may_resend_init(const encoder_run& run) {
   return !run.ended() && (run.resends_init() || run.spans_size() == 1);
@@ -73,6 +79,8 @@ inline bool may_resend_init(const encoder_run& run) {
 /// Whether `later` starts where `earlier` ends.
 bool adjoins(const media_span& earlier, const media_span& later);
 
+/// How often its segments are due.
+millis period_ms(const encoder_run& run);
 /// It has ended, or has missed a segment and the next one too.
 bool has_stopped(const encoder_run& run, millis now_ms);
 

@@ -1,0 +1,248 @@
+"""Real ffmpeg, and its files in awkward orders, against a running cluster. TOUCHLINE_PROGRAM names the program."""
+import functools
+import os
+import re
+import subprocess
+import tempfile
+import time
+import unittest
+from contextlib import closing
+from pathlib import Path
+
+from independent import segment
+
+from .camera import CODECS, FROM_CAMERA, Camera, frame_numbers, hls_output
+from .rig import Response, Rig, frozen, now_ms, until
+
+rig: Rig
+
+
+def setUpModule() -> None:
+    global rig
+    options = ("--sites=1", "--machines=3", "--threads=1")
+    rig = Rig(Path(os.environ["TOUCHLINE_PROGRAM"]), *options, port=int(os.environ.get("TOUCHLINE_PORT", 0)))
+    unittest.addModuleCleanup(rig.close)
+
+
+@functools.cache
+def encoded(
+    size: str = "64x36", output: str = "-f hls -hls_segment_type fmp4 -hls_list_size 0"
+) -> dict[str, bytes]:
+    with tempfile.TemporaryDirectory() as folder:
+        command = f"ffmpeg -v error -f lavfi -i testsrc=size={size} -t 12 {CODECS} {output} live.m3u8"
+        subprocess.run(command.split(), cwd=folder, check=True, stdin=subprocess.DEVNULL)
+        return {file.name: file.read_bytes() for file in Path(folder).iterdir()}
+
+
+class Case(unittest.TestCase):
+    def setUp(self) -> None:
+        self.match, self.token = rig.create_match(), rig.cluster.publisher_token
+        self.session = rig.join(self.match, rig.cluster.edges[0])["urls"][0]
+
+    def url(self, path: str = "", origin: int = 0) -> str:
+        return rig.cluster.origins[origin].url + self.match + path
+
+    def put(self, path: str, body: bytes, origin: int = 0, time_ms: int = 0) -> Response:
+        headers = {"Touchline-Time": str(time_ms or now_ms())}
+        return rig.request("PUT", self.url(path, origin), body, self.token, headers)
+
+    def upload(self, *names: str, size: str = "64x36", origin: int = 0) -> None:
+        for name in names:
+            self.assertLess(self.put(f"/hls/{name}", encoded(size)[name], origin).status, 300, name)
+
+    def encoder(self, url: str, seconds: int, speed: float = 1, first_number: int = 0) -> Camera:
+        command = f"ffmpeg -v error {FROM_CAMERA} -t {seconds} {CODECS} {hls_output(url, self.token)}"
+        return Camera(command, seconds, speed, first_number)
+
+    def watch(self, count: int = 0) -> list[segment.Segment]:
+        """Ends the match once it has `count` segments, and gets them all, their inits and the playlist."""
+
+        def get(path: str) -> bytes:
+            return until(
+                lambda: rig.request("GET", f"{self.session}/{path}"), lambda got: got.status == 200
+            ).body
+
+        until(lambda: len(segment.listed_numbers(get("live.m3u8").decode())) >= count, timeout_s=20)
+        rig.request("POST", self.url("/end"), b"", self.token)
+        self.playlist = until(lambda: get("live.m3u8").decode(), lambda text: "ENDLIST" in text)
+        self.inits, init = [], b""
+        for uri, _ in re.findall(r'MAP:URI="(.*)"|(\d+)\.m4s', self.playlist):
+            if uri:
+                init = get(uri)
+            else:
+                self.inits.append(init)
+        return [segment.parse(get(f"{number}.m4s")) for number in segment.listed_numbers(self.playlist)]
+
+    def expect_files(self, count: int) -> list[segment.Segment]:
+        segments = self.watch(count)
+        names = {body: name for name, body in encoded().items()}
+        self.assertEqual([names[each.base] for each in segments], [f"live{n}.m4s" for n in range(count)])
+        self.assertNotIn("#EXT-X-DISCONTINUITY\n", self.playlist)
+        return segments
+
+    def expect_every_frame(self, camera: Camera) -> list[segment.Segment]:
+        camera.join()
+        segments = self.watch(len(camera.numbers) // 50)
+        self.assertNotIn("#EXT-X-DISCONTINUITY\n", self.playlist)
+        video = self.inits[0] + b"".join(each.base for each in segments)
+        self.assertEqual(frame_numbers(video), list(camera.numbers))
+        return segments
+
+
+class LateWrites(Case):
+    def replay_an_init(self, init_path: str, segment_paths: list[str], client_waits: bool) -> None:
+        small, large = encoded(), encoded("128x72")
+        with closing(rig.connect(self.url())) as connection:
+            connection.connect()
+            with frozen(rig.cluster.origins[0]):
+                rig.send(connection, "PUT", self.url(init_path), small["init.mp4"], self.token)
+                time.sleep(0.6)
+                if not client_waits:
+                    connection.close()
+                for files, path in zip((small, large), segment_paths):
+                    self.assertLess(self.put(init_path, files["init.mp4"], 1).status, 300)
+                    self.assertLess(self.put(path, files["live0.m4s"], 1).status, 300)
+            time.sleep(1)
+        self.assertLess(self.put(segment_paths[2], large["live1.m4s"], 2).status, 300)
+        self.watch(3)
+        self.assertTrue(self.inits == [small["init.mp4"], large["init.mp4"], large["init.mp4"]])
+
+    def test_an_init_whose_client_has_gone(self) -> None:
+        self.replay_an_init("/init", ["/segments/0", "/segments/1", "/segments/2"], False)
+
+    def test_an_init_whose_client_still_waits(self) -> None:
+        self.replay_an_init("/init", ["/segments/0", "/segments/1", "/segments/2"], True)
+
+    def test_an_init_under_hls(self) -> None:
+        self.replay_an_init("/hls/init.mp4", ["/hls/live0.m4s", "/hls/live0.m4s", "/hls/live1.m4s"], False)
+
+    def test_an_init_that_names_an_earlier_segment(self) -> None:
+        self.put("/segments/0", b"video")
+        late = rig.request("PUT", self.url("/init"), b"init", self.token, {"Touchline-Segment": "0"})
+        self.assertEqual((late.status, late.json().get("expected")), (409, 1))
+
+    def test_a_segment_stamped_an_hour_ahead_blocks_nothing(self) -> None:
+        self.assertEqual(self.put("/segments/0", b"a", time_ms=now_ms() // 1000).status, 422)
+        self.assertEqual(self.put("/segments/0", b"a").status, 201)
+        self.assertEqual(self.put("/segments/1", b"b", time_ms=now_ms() + 3_600_000).status, 422)
+        self.assertEqual(self.put("/segments/1", b"b").status, 201)
+
+
+class Delivery(Case):
+    def test_https_to_a_slow_origin_loses_nothing(self) -> None:
+        camera = self.encoder(self.url(), 20, speed=5)
+        while camera.is_alive():
+            with frozen(rig.cluster.origins[0]):
+                time.sleep(0.2)
+            time.sleep(0.005)
+        self.expect_every_frame(camera)
+
+    def test_nginx_and_three_origins_lose_nothing(self) -> None:
+        camera = self.encoder(rig.proxy_url + self.match, 20, speed=5)
+        with frozen(rig.cluster.origins[2]):
+            camera.join()
+            time.sleep(2)
+        self.expect_every_frame(camera)
+
+    def test_the_init_may_come_after_its_segments(self) -> None:
+        self.upload("live0.m4s", "live1.m4s", origin=1)
+        self.upload("init.mp4", "live2.m4s", origin=2)
+        self.expect_files(3)
+
+    def test_repeats_and_overtaking(self) -> None:
+        self.upload("init.mp4", *(f"live{number}.m4s" for number in (0, 1, 2, 1, 3, 5, 4)))
+        self.expect_files(6)
+
+    def test_a_backup_takes_over_and_is_never_interleaved(self) -> None:
+        main = self.encoder(self.url(), 6)
+        time.sleep(1)
+        self.encoder(self.url(origin=1), 14, first_number=1000).join()
+        segments = self.watch(6)
+        firsts = [frame_numbers(init + each.base)[0] for init, each in zip(self.inits, segments)]
+        self.assertEqual(firsts[:3], list(main.numbers[::50]))
+        self.assertEqual(firsts[3:], list(range(firsts[3], 1350, 50)))
+
+
+class OwnTimes(Case):
+    def test_piped_mpeg_ts_with_default_probing(self) -> None:
+        camera = Camera(
+            f"ffmpeg -v error {FROM_CAMERA} -t 12 {CODECS} -f mpegts -flush_packets 1 - | "
+            f"ffmpeg -v error -i - -c copy -bsf:a aac_adtstoasc {hls_output(self.url(), self.token)}",
+            12,
+        )
+        for index, each in enumerate(self.expect_every_frame(camera)):
+            self.assertAlmostEqual(each.overlay["time"], camera.filmed_ms(50 * index), delta=500)
+
+    def test_no_segment_of_a_bunch_ends_after_it_arrived(self) -> None:
+        self.upload("init.mp4", *(f"live{number}.m4s" for number in range(4)))
+        arrived_ms = now_ms()
+        times_ms = [each.overlay["time"] for each in self.expect_files(4)]
+        self.assertLessEqual(times_ms[3] + 2000, arrived_ms + 100)
+        self.assertEqual(times_ms, list(range(times_ms[0], times_ms[0] + 8000, 2000)))
+
+    def test_the_operator_corrects_the_delay(self) -> None:
+        def correct(body: object, token: str = rig.cluster.operator_token) -> int:
+            return rig.request("PUT", self.url("/delay"), body, token).status
+
+        self.assertEqual([correct({"delay_ms": 1}, self.token), correct({"delay": 1})], [401, 400])
+        self.assertEqual(correct({"delay_ms": 60_000}), 200)
+        self.upload("init.mp4", "live0.m4s")
+        self.assertLess(self.expect_files(1)[0].overlay["time"], now_ms() - 62_000)
+
+
+class Refusals(Case):
+    def ladder(self, streams: str, playlist: str, cause: str) -> None:
+        refused = rig.count('touchline_publish_requests_total{route="encoder",status="422"}')
+        output = hls_output(self.url(), self.token).replace("live.m3u8", playlist)
+        maps = "-map 0:v -map 0:v -s:v:1 640x360 -map 1:a -map 1:a" if "v:1" in streams else ""
+        command = f"ffmpeg -v error {FROM_CAMERA} -t 8 {maps} {CODECS} -var_stream_map '{streams}' {output}"
+        Camera(command, 8, speed=4).join()
+        segments = self.watch(4)
+        self.assertEqual((len(segments), len(set(self.inits))), (4, 1))
+        self.assertEqual(len(frame_numbers(self.inits[0] + b"".join(each.base for each in segments))), 200)
+        self.assertGreater(
+            rig.count('touchline_publish_requests_total{route="encoder",status="422"}'), refused
+        )
+        self.assertRegex(rig.origin_logs(), f"{self.match}/.*{cause}")
+
+    def test_a_second_rendition(self) -> None:
+        self.ladder("v:0,a:0 v:1,a:1", "stream_%v.m3u8", "second rendition")
+
+    def test_a_second_rendition_in_a_folder(self) -> None:
+        self.ladder("v:0,a:0 v:1,a:1", "%v/live.m3u8", "second rendition")
+
+    def test_separate_audio(self) -> None:
+        self.ladder("a:0 v:0", "stream_%v.m3u8", "audio in files of its own")
+
+    def test_content_outranks_the_name(self) -> None:
+        for name, file in (
+            ("720p/7.m4s", "init.mp4"),
+            ("720p/a.ts", "live0.m4s"),
+            ("720p/b.m3u8", "live1.m4s"),
+        ):
+            self.assertEqual(self.put(f"/hls/{name}", encoded()[file]).status, 201)
+        self.expect_files(2)
+
+    def test_what_players_could_not_decode(self) -> None:
+        whole = encoded(output="-movflags empty_moov+frag_keyframe -f mp4")["live.m3u8"]
+        fragments = whole.index(b"moof") - 4
+        self.assertEqual(self.put("/hls/init.mp4", whole[:fragments]).status, 201)
+        for body, cause in (
+            (whole[fragments:], "base_data_offset"),
+            (whole, "whole MP4"),
+            (encoded(output="-f mpegts")["live.m3u8"], "MPEG-TS"),
+            (encoded(output="-f matroska")["live.m3u8"], "Matroska"),
+            (encoded()["live0.m4s"][:-100], "cut short"),
+        ):
+            for path in ("/hls/live0.m4s", "/segments/0"):
+                response = self.put(path, body)
+                self.assertEqual(response.status, 422, cause)
+                self.assertIn(cause, response.json()["detail"])
+
+    def test_a_wrong_url_is_logged_and_counted(self) -> None:
+        metric = 'touchline_publish_requests_total{route="encoder",status="404"}'
+        before = rig.count(metric)
+        for path in ("/live0.m4s", "-typo/hls/720p/live0.m4s"):
+            self.assertEqual(self.put(path, encoded()["live0.m4s"]).status, 404)
+            self.assertIn(self.match + path, rig.origin_logs())
+        self.assertEqual(rig.count(metric), before + 2)
