@@ -1,10 +1,12 @@
-// Gets bases that are not in memory. However many ask for one, a single request is out for it at a time.
+// Gets bases that are not in memory. However many ask for one, a single call is open for it.
 #pragma once
 
 #include <map>
+#include <optional>
 
 #include "feed/blob_cache.h"
 #include "feed/heartbeats.h"
+#include "rpc/call.h"
 
 namespace touchline::feed {
 
@@ -21,20 +23,20 @@ class blob_fetcher {
   void arrived(const std::string& hash, const shared_bytes& bytes);
 
  private:
-  struct search {
-    explicit search(util::scheduler& clock) : retry(clock) {}
+  struct pending_fetch {
     std::vector<callback> waiting;
-    std::size_t tries = 0;
-    util::timer retry;
+    std::optional<rpc::call> call;
   };
 
-  void try_next(const std::string& hash);
+  [[nodiscard]] rpc::call_options call_for(const std::string& hash) const;
+  void give_up(const std::string& hash);
 
   util::scheduler& clock_;
   rpc::transport& peers_;
   const blob_cache& blobs_;
   const heartbeats& beats_;
-  std::map<std::string, search> searches_;
+  std::map<std::string, pending_fetch> fetches_;
+  std::size_t last_base_bytes_ = 0;  // the best guess at the size of the next
 };
 
 }  // namespace touchline::feed

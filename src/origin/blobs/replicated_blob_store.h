@@ -3,15 +3,13 @@
 #pragma once
 
 #include <functional>
-#include <map>
-#include <memory>
-#include <set>
+#include <optional>
 #include <string>
 
 #include "cluster/map_view.h"
 #include "origin/blobs/local_blob_store.h"
 #include "origin/records.pb.h"
-#include "rpc/transport.h"
+#include "rpc/call.h"
 
 namespace touchline::origin {
 
@@ -24,7 +22,6 @@ class replicated_blob_store {
  public:
   replicated_blob_store(util::scheduler& clock, rpc::transport& peers, const cluster::map_view& view,
                         local_blob_store& shelf);
-  ~replicated_blob_store();
 
   /// `done` gets an empty error once the bytes are safe, and never runs before this returns.
   void secure(const blob& item, local_blob_store::write_callback done);
@@ -32,22 +29,35 @@ class replicated_blob_store {
   void read(const std::string& hash, local_blob_store::read_callback done);
 
  private:
-  struct round;
+  struct pending_write {
+    std::optional<rpc::call> call;
+    bool writing_locally = true;
+    std::size_t copies = 0;
+    std::string refusals;
+    local_blob_store::write_callback done;
+  };
+  struct pending_read {
+    std::optional<rpc::call> call;
+    std::string hash;
+    local_blob_store::read_callback done;
+  };
 
-  std::uint64_t begin_round(blob_message question);
-  void ask_the_silent(std::uint64_t id);
+  [[nodiscard]] std::vector<node_id> other_origins() const;
+  [[nodiscard]] rpc::call_options call_for(const blob_message& request, millis timeout_ms) const;
+  void read_from_others(const std::string& hash, local_blob_store::read_callback done);
   void on_message(node_id from, blob_message& message);
   void on_kept(std::uint64_t id, node_id from, const std::string& error);
   void on_found(std::uint64_t id, node_id from, std::string content);
-  void end_round(std::uint64_t id, const shared_bytes& found = nullptr);
+  void end_write(std::uint64_t id);
   [[nodiscard]] std::size_t copies_needed() const;
 
   util::scheduler& clock_;
   rpc::transport& peers_;
   const cluster::map_view& view_;
   local_blob_store& shelf_;
-  std::uint64_t last_round_;  // starts at random, so that an answer to an earlier process matches nothing
-  std::map<std::uint64_t, std::unique_ptr<round>> rounds_;
+  rpc::call_table<pending_write> writes_;
+  rpc::call_table<pending_read> reads_;
+  std::size_t last_blob_bytes_ = 0;  // the best guess at the size of one that is read
 };
 
 }  // namespace touchline::origin
