@@ -74,7 +74,7 @@ TEST(Settings, AnEdgeGetsItsPlaceAddressesAndOwnCapacity) {
   const scratch_folder folder;
   const node_settings edge = load(folder, sample, "l0");
   EXPECT_EQ(edge.self, 2U);
-  EXPECT_EQ(edge.listen, "0.0.0.0:443");
+  EXPECT_EQ(edge.listen, "[::]:443");
   EXPECT_EQ(edge.capacity, 900U);
   EXPECT_EQ(edge.roster.nodes(2).peer_address(), "[2001:db8::1]:8101");
   EXPECT_EQ(edge.roster.nodes(2).public_url(), "https://london.example.com");

@@ -153,6 +153,19 @@ TEST_F(HttpServer, AHandlerThatThrowsCostsOneRequest) {
   EXPECT_THAT(bodies, ElementsAre("", "b"));
 }
 
+TEST_F(HttpServer, ListensOnBothFamiliesAtTheIpv6Wildcard) {
+  try {
+    io::listen_on("[::1]:0");
+  } catch (const std::exception&) {
+    GTEST_SKIP() << "this host has no IPv6";
+  }
+  const http_server both(events, {.listen = "[::]:0"}, std::bind_front(&server_fixture::handle, this));
+  for (const std::string_view host : {"[::1]", "127.0.0.1"}) {
+    http_connection connection(events, fmt::format("http://{}:{}", host, both.port()));
+    EXPECT_EQ(ask(connection, {.target = "/a"}).status, 200) << host;
+  }
+}
+
 TEST_F(HttpServer, SaysWhyItCannotListen) {
   start();
   EXPECT_THAT([&] { http_server(events, {.listen = address}, {}); },

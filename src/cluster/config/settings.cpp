@@ -70,6 +70,12 @@ std::vector<int> cores_of(const settings_file& file, const node_section& edge) {
   return {own.begin(), own.end()};
 }
 
+/// 0.0.0.0 stands for every interface, which for a host with an IPv6 address takes an IPv6 socket.
+std::string listen_address(const settings_file& file, const node_section& node) {
+  const std::string& named = or_else(or_else(node.listen, file.listen), node.host);
+  return named == "0.0.0.0" && node.host.find(':') != std::string::npos ? "::" : named;
+}
+
 node_settings settings_for(const settings_file& file, const std::string& node_name) {
   const auto found = std::ranges::find(file.nodes, node_name, &node_section::name);
   if (found == file.nodes.end()) {
@@ -77,7 +83,7 @@ node_settings settings_for(const settings_file& file, const std::string& node_na
                                          node_name, file.nodes.front().name));
   }
   const node_section& node = *found;
-  const std::string& listen = or_else(or_else(node.listen, file.listen), node.host);
+  const std::string listen = listen_address(file, node);
   const std::uint32_t threads = or_else(node.threads, file.threads);
   const double cores = share_of_cores(file, node);
   const secrets_file secrets = secrets_file::read(file.resolve(file.keys_dir));
