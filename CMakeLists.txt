@@ -1,9 +1,11 @@
 cmake_minimum_required(VERSION 3.25)
-set(CMAKE_BUILD_TYPE Release CACHE STRING "Release, Debug or Sanitize")
+set(CMAKE_BUILD_TYPE Release CACHE STRING "Release, Debug, Sanitize, Races or Fuzz")
 set(CMAKE_CXX_FLAGS_RELEASE "-O2 -g1" CACHE STRING "")
 set(CMAKE_CXX_FLAGS_SANITIZE
     "-O1 -g1 -fno-omit-frame-pointer -fsanitize=address,undefined -fno-sanitize-recover=all -D_GLIBCXX_ASSERTIONS"
     CACHE STRING "")
+set(CMAKE_CXX_FLAGS_RACES "-O1 -g1 -fsanitize=thread" CACHE STRING "")
+set(CMAKE_CXX_FLAGS_FUZZ "${CMAKE_CXX_FLAGS_SANITIZE} -fsanitize=fuzzer-no-link" CACHE STRING "")
 project(touchline VERSION 0.1.0 LANGUAGES C CXX)
 
 set(CMAKE_CXX_STANDARD 20)

@@ -3,6 +3,8 @@
 #   make demo      rehearse the final at a size that fits this machine
 #   make test      every test
 #   make sanitize  the tests under AddressSanitizer and UBSan
+#   make races     the threaded code under ThreadSanitizer
+#   make fuzz      every parser, briefly and from a fixed seed
 #   make lint      formats and static checks
 #   make format    format every source file
 #   make bench     viewers per core, against nginx and Varnish
@@ -17,7 +19,7 @@ RELEASE := build/release
 SANITIZE := build/sanitize
 CTEST := ctest --output-on-failure --no-tests=error --timeout 900 --parallel $(TEST_JOBS) --test-dir
 
-.PHONY: build everything demo test sanitize lint format bench package install clean configure test-tools
+.PHONY: build everything demo test sanitize races fuzz lint format bench package install clean configure test-tools
 .NOTPARALLEL:
 
 build: configure
@@ -36,6 +38,13 @@ sanitize: test-tools
 	cmake -S . -B $(SANITIZE) -G Ninja -DCMAKE_BUILD_TYPE=Sanitize
 	cmake --build $(SANITIZE) --parallel $(JOBS)
 	$(CTEST) $(SANITIZE)
+
+races: test-tools
+	scripts/find-races
+
+fuzz:
+	scripts/install-packages build fuzz
+	tests/fuzz/run
 
 lint: test-tools configure
 	scripts/install-packages lint
@@ -60,7 +69,7 @@ install: build
 	cmake --install $(RELEASE) --prefix $(PREFIX)
 
 clean:
-	rm -rf $(RELEASE) $(SANITIZE) node_modules
+	rm -rf $(RELEASE) $(SANITIZE) build/races build/fuzz node_modules
 
 configure:
 	@scripts/install-packages build

@@ -1,7 +1,7 @@
 # libFuzzer targets for the parsers that this project wrote. tests/fuzz/run builds and runs them.
 # Any other build only compiles them, so that they cannot fall behind.
 file(GLOB targets CONFIGURE_DEPENDS *_fuzz.cpp)
-if(CMAKE_CXX_FLAGS MATCHES "fuzzer-no-link")
+if(CMAKE_BUILD_TYPE STREQUAL Fuzz)
   add_custom_target(fuzzers)
   foreach(source ${targets})
     cmake_path(GET source STEM name)
