@@ -35,3 +35,22 @@ the link was back about 0.4 s after the listener could hear again. The price is 
 
 When both ends dial at once, no message is written until both hellos have passed, so the connection that loses
 takes nothing with it. Twelve nodes that all dial each other in the same turn lose no message and see no failure.
+
+## Backpressure
+
+A message to a peer whose queue was full used to be dropped with a log line, and its sender never knew: composites
+vanished that way. A heartbeat also waited behind up to 16 MiB of other small messages, and was dropped with them.
+
+| Option | Why, or why not |
+|---|---|
+| A third connection for heartbeats and leases | Half as many links again at 1,000 nodes, and a change of wire format. Not built. |
+| Credits from the receiver | TCP's window already says the same, and it would change the format too. Not built. |
+| **A queue for each channel in front of the connection** | No change on the wire. It costs one more copy, and only while the connection is backlogged. |
+
+The connection takes frames only while it holds under 192 KiB, and the kernel is held to the same on the control lane, so that
+is all that an urgent message cannot overtake. In the test a heartbeat sent behind 25 MiB arrives among the first hundred of 400
+messages. The limit counts only what would go before a message, so a full queue of low priority refuses no lease.
+
+The base fetcher and the blob store each had a retry loop of their own, with time-outs that ignored size: an 8 MiB base on a
+slow link was requested three times over, and then given up. `rpc::call` is the one loop that is left for both. Neither knows the
+size of what it asks for, so each guesses that of the last blob it saw.

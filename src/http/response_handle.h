@@ -43,7 +43,8 @@ class response_handle {
   /// frozen or starved process's socket and in a delayed TLS handshake all counts, and the wall clock plays
   /// no part. The first call may cost a system call: make it in the handler. It is 0 if not open.
   [[nodiscard]] millis arrived_ms() const;
-  /// Likewise, when the request's last bytes so far reached this host.
+  /// When the request's last bytes so far reached this host. Where requests were sent without waiting for
+  /// responses, this errs late and arrived_ms() errs early.
   [[nodiscard]] millis completed_ms() const;
   /// The time since arrived_ms(), or 0 if not open.
   [[nodiscard]] millis age_ms() const;
