@@ -28,9 +28,9 @@ class http_client::pool {
   void send(std::string_view origin, const client_request& request, http_connection::callback done) {
     const auto connection = take(origin);
     connection->send(request, [this, connection, origin = std::string(origin),
-                               done = std::move(done)](const client_response& answer) {
+                               done = std::move(done)](const client_response& response) {
       give_back(origin, connection);
-      done(answer);
+      done(response);
     });
   }
 
@@ -108,8 +108,8 @@ fetched fetch(std::string_view origin, const client_request& request, const http
   io::loop own_loop;
   http_connection connection(own_loop, origin, options);
   fetched result;
-  connection.send(request, [&](const client_response& answer) {
-    result = {answer.status, std::string(answer.status == 0 ? answer.error : answer.body)};
+  connection.send(request, [&](const client_response& response) {
+    result = {response.status, std::string(response.status == 0 ? response.error : response.body)};
     own_loop.stop();
   });
   own_loop.run();

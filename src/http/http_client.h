@@ -37,12 +37,12 @@ struct client_request {
   std::string_view target;
   std::string_view headers;  // whole lines, each ending in CRLF
   std::string_view body;
-  millis timeout_ms = 5000;  // for connecting, sending and the whole answer
+  millis timeout_ms = 5000;  // for connecting, sending and the whole response
 };
 
 /// Its views are valid during the callback only.
 struct client_response {
-  int status = 0;          // 0: there was no answer, and the connection has been dropped
+  int status = 0;          // 0: there was no response, and the connection has been dropped
   std::string_view error;  // why not
   std::string_view body;
   http_fields fields;

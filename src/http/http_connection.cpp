@@ -13,7 +13,7 @@ namespace {
 
 constexpr millis first_redial_ms = 130;
 constexpr millis last_redial_ms = 2 * first_redial_ms;
-constexpr std::size_t max_answer_bytes = std::size_t{256} << 20;
+constexpr std::size_t max_response_bytes = std::size_t{256} << 20;
 constexpr std::string_view scheme_end = "://";
 
 std::string_view authority_of(std::string_view origin) {
@@ -152,21 +152,21 @@ class http_connection::state final : public io::watcher {
     if (!joined.empty()) {
       input = joined.append(input);
     }
-    read_answer(input);
+    read_response(input);
   }
 
-  void read_answer(std::string_view input) {
-    http_message answer;
-    read_outcome outcome = reader_.read(input, {max_answer_bytes, no_body_}, answer);
-    while (outcome == read_outcome::complete && answer.status < 200) {
-      answer = {};
-      outcome = reader_.read(input, {max_answer_bytes, no_body_}, answer);
+  void read_response(std::string_view input) {
+    http_message response;
+    read_outcome outcome = reader_.read(input, {max_response_bytes, no_body_}, response);
+    while (outcome == read_outcome::complete && response.status < 200) {
+      response = {};
+      outcome = reader_.read(input, {max_response_bytes, no_body_}, response);
     }
     if (outcome == read_outcome::incomplete && stream_.ended() && stream_.failure().empty()) {
-      outcome = reader_.read_end(answer);
+      outcome = reader_.read_end(response);
     }
     if (outcome == read_outcome::complete) {
-      finish(answer, input.empty());
+      finish(response, input.empty());
     } else if (outcome != read_outcome::incomplete) {
       fail("the answer is not HTTP, or is too large");
     } else if (stream_.ended()) {
@@ -177,15 +177,15 @@ class http_connection::state final : public io::watcher {
     }
   }
 
-  void finish(const http_message& answer, bool nothing_follows) {
+  void finish(const http_message& response, bool nothing_follows) {
     const callback done = std::exchange(done_, nullptr);
     loop_.cancel(deadline_);
-    if (!answer.keep_alive || !nothing_follows || stream_.ended() || stream_.queued_bytes() > 0) {
+    if (!response.keep_alive || !nothing_follows || stream_.ended() || stream_.queued_bytes() > 0) {
       close();
     }
-    done({.status = answer.status,
-          .body = answer.body,
-          .fields = {answer.fields.data(), answer.fields.size()}});
+    done({.status = response.status,
+          .body = response.body,
+          .fields = {response.fields.data(), response.fields.size()}});
   }
 
   void fail(std::string_view cause) {

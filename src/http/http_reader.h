@@ -32,7 +32,7 @@ enum class read_outcome : std::uint8_t { incomplete, complete, malformed, head_t
 
 struct read_rules {
   std::size_t max_body_bytes = 0;
-  bool no_body = false;  // the answer to a HEAD
+  bool no_body = false;  // the response to a HEAD
 };
 
 template <bool IsRequest>
@@ -40,7 +40,7 @@ class http_reader {
  public:
   /// Removes what it has used from the front of `input`. Offer the rest again, with whatever follows it.
   read_outcome read(std::string_view& input, const read_rules& rules, http_message& into);
-  /// The connection has closed, which ends an answer that stated no length.
+  /// The connection has closed, which ends a response that stated no length.
   read_outcome read_end(http_message& into);
 
   /// The head of the message whose body is being read, or null.

@@ -65,7 +65,7 @@ bool write_threads::saturated() const {
 }
 
 void write_threads::on_ready(std::uint32_t /*events*/) {
-  // A few answers are not worth waking a thread for.
+  // A few responses are not worth waking a thread for.
   if (const auto rest = std::exchange(filling_, nullptr)) {
     rest->write(loop_);
     rest->report();

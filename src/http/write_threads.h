@@ -1,8 +1,8 @@
-// Spreads a burst of answers over several cores. Nearly all the cost of an answer is its system call (and its
-// encryption), so that is all that leaves the loop.
+// Spreads a burst of responses over several cores. Nearly all the cost of a response is its system call (and
+// its encryption), so that is all that leaves the loop.
 //
 // - From submit() until written(), the loop does not touch the connection's stream.
-// - What an answer says was checked when it was submitted. One that then waits too long, because the process
+// - What a response says was checked when it was submitted. One that then waits too long, because the process
 //   was frozen say, is never sent: its connection is closed instead.
 #pragma once
 

@@ -1,5 +1,5 @@
 // Bytes that wait to be written, in order. Small pieces are joined; shared ones are never copied.
-// An empty outbox holds no memory.
+// An empty queue holds no memory.
 #pragma once
 
 #include <sys/uio.h>
@@ -21,7 +21,7 @@ class write_queue {
   void append(std::string_view bytes);
   void append(shared_bytes bytes, std::size_t from);
 
-  /// The first piece. The outbox must not be empty.
+  /// The first piece. The queue must not be empty.
   [[nodiscard]] std::string_view front() const { return pieces_.front().rest(); }
   /// Points `into` at the first pieces, and returns how many.
   [[nodiscard]] std::size_t gather(std::span<iovec> into) const;
@@ -29,7 +29,7 @@ class write_queue {
 
   [[nodiscard]] bool empty() const { return size_ == 0; }
   [[nodiscard]] std::size_t size() const { return size_; }
-  /// The memory that only this outbox keeps alive.
+  /// The memory that only this queue keeps alive.
   [[nodiscard]] std::size_t copied_bytes() const;
 
  private:

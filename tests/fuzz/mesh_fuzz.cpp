@@ -1,5 +1,6 @@
-// However a link's bytes are split, the frames read from them are those bytes again, in order, with less than a
-// frame left over. Any frame can be tried as a hello. The first byte of the input is the size of the pieces.
+// However a link's bytes are split, the frames read from them are those bytes again, in order, with less than
+// a frame left over. Any frame can be tried as a hello. The first byte of the input is the size of the
+// pieces.
 #include "harness.h"
 #include "rpc/mesh_connection.h"
 
@@ -16,7 +17,8 @@ void fuzz_one(std::string_view input) {
     std::string_view piece = input.substr(at, piece_bytes);
     while (const auto frame = reader.read(piece)) {
       const rpc::frame_head head{static_cast<std::uint32_t>(frame->bytes.size()), frame->kind};
-      const std::string framed = std::string(reinterpret_cast<const char*>(&head), sizeof head).append(frame->bytes);
+      const std::string framed =
+          std::string(reinterpret_cast<const char*>(&head), sizeof head).append(frame->bytes);
       require(expected.starts_with(framed));
       expected.remove_prefix(framed.size());
       if (const auto hello = rpc::hello::parse(frame->kind, frame->bytes, 2)) {

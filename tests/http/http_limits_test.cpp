@@ -148,13 +148,13 @@ TEST_F(HttpLimits, TimersKeepTheirTurnUnderAFloodOfRequests) {
     clients.push_back(client_that_sent(requests));
   }
 
-  std::size_t most_in_a_turn = 0;
+  std::size_t max_per_turn = 0;
   while (bodies.size() < 20'000) {
     const std::size_t before = bodies.size();
     run_for(events, 0);
-    most_in_a_turn = std::max(most_in_a_turn, bodies.size() - before);
+    max_per_turn = std::max(max_per_turn, bodies.size() - before);
   }
-  EXPECT_LE(most_in_a_turn, 1024);
+  EXPECT_LE(max_per_turn, 1024);
 }
 
 }  // namespace

@@ -25,12 +25,12 @@ std::string chunked_put(std::string_view path, std::string_view body) {
 
 TEST(Request, FindsParametersHeadersAndTheBearerToken) {
   const std::array<http_field, 1> fields{{{"authorization", "bearer  abc"}}};
-  const request asked{.query = "waiting=1&wait=20&ack=a%2Cb%zz%4&flag&&", .fields = fields};
-  EXPECT_EQ(asked.parameter("wait"), "20");
-  EXPECT_EQ(asked.parameter("ack"), "a,b%zz%4");
-  EXPECT_EQ(asked.parameter("flag"), "");
-  EXPECT_EQ(asked.parameter("wai"), std::nullopt);
-  EXPECT_EQ(asked.bearer(), "abc");
+  const request incoming{.query = "waiting=1&wait=20&ack=a%2Cb%zz%4&flag&&", .fields = fields};
+  EXPECT_EQ(incoming.parameter("wait"), "20");
+  EXPECT_EQ(incoming.parameter("ack"), "a,b%zz%4");
+  EXPECT_EQ(incoming.parameter("flag"), "");
+  EXPECT_EQ(incoming.parameter("wai"), std::nullopt);
+  EXPECT_EQ(incoming.bearer(), "abc");
   EXPECT_EQ(request{}.bearer(), "");
 }
 

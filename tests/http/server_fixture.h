@@ -23,20 +23,21 @@ struct server_fixture : ::testing::Test {
     address = fmt::format("127.0.0.1:{}", server->port());
   }
 
-  void handle(const request& asked, response_handle answer) {
-    bodies.emplace_back(asked.body);
-    if (asked.path == "/v1/hold") {
-      held.push_back(answer);
-    } else if (asked.path == "/v1/large") {
-      answer.respond({.body = "head", .tail = large});
-    } else if (asked.path == "/v1/copied") {
-      answer.respond({.body = *large});
-    } else if (asked.path == "/v1/costly") {
+  void handle(const request& incoming, response_handle reply) {
+    bodies.emplace_back(incoming.body);
+    if (incoming.path == "/v1/hold") {
+      held.push_back(reply);
+    } else if (incoming.path == "/v1/large") {
+      reply.respond({.body = "head", .tail = large});
+    } else if (incoming.path == "/v1/copied") {
+      reply.respond({.body = *large});
+    } else if (incoming.path == "/v1/costly") {
       std::this_thread::sleep_for(std::chrono::milliseconds(5));
-    } else if (asked.path == "/v1/throw") {
+    } else if (incoming.path == "/v1/throw") {
       throw std::runtime_error("planted");
     } else {
-      answer.respond({.content_type = "text/plain", .body = fmt::format("<{}|{}>", asked.path, asked.body)});
+      reply.respond(
+          {.content_type = "text/plain", .body = fmt::format("<{}|{}>", incoming.path, incoming.body)});
     }
   }
 

@@ -293,8 +293,8 @@ class fake_world {
 
   bool chance(double share) { return share > 0 && static_cast<double>(random() >> 11) * 0x1p-53 < share; }
   /// Both ends included.
-  millis between(millis least, millis most) {
-    return least + static_cast<millis>(random() % static_cast<std::uint64_t>(most - least + 1));
+  millis between(millis min_ms, millis max_ms) {
+    return min_ms + static_cast<millis>(random() % static_cast<std::uint64_t>(max_ms - min_ms + 1));
   }
 
   network_conditions network;

@@ -80,7 +80,8 @@ class checker {
     require(listen.empty() || is_ip_address(listen), node.listen.empty() ? 0 : node.line,
             "listen = \"{}\" must be an IP address, with no port", listen);
     require(!listen.empty() || is_ip_address(node.host), node.line,
-            "host '{}' is a name, so say where to listen: listen = \"0.0.0.0\" is every interface, and \"::\" includes IPv6",
+            "host '{}' is a name, so say where to listen: listen = \"0.0.0.0\" is every interface, and "
+            "\"::\" includes IPv6",
             node.host);
     require(node.public_url.empty() || is_origin_url(node.public_url), node.line,
             "public_url '{}' must be like https://edge.example.com:8443, with no path or final slash",

@@ -56,7 +56,8 @@ void replicated_blob_store::secure(const blob& item, local_blob_store::write_cal
   request.set_content(*item.bytes);
   last_blob_bytes_ = item.bytes->size();
   write.done = std::move(done);
-  write.call.emplace(clock_, peers_, call_for(request, write_timeout_ms + time_to_move_ms(item.bytes->size())),
+  write.call.emplace(clock_, peers_,
+                     call_for(request, write_timeout_ms + time_to_move_ms(item.bytes->size())),
                      [this, id = id] { end_write(id); });
   shelf_.write(item, [this, id = id](const std::string& error) { on_kept(id, view_.self(), error); });
 }
