@@ -44,7 +44,7 @@
  * @property {Site[]} sites
  * @property {Origin[]} origins
  * @property {Match[]} matches
- * @property {{match: string, shard: number, impressions: number}[]} lost
+ * @property {{match: string, shard: number | null, impressions: number}[]} lost
  */
 /** @typedef {{total: number, sponsors: Record<string, number>, complete_as_of: number, final?: boolean}} Totals */
 

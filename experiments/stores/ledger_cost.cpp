@@ -14,7 +14,7 @@ namespace touchline::testing {
 namespace {
 
 constexpr node_id machines = 6;
-constexpr int keepers = 5;
+constexpr int replicas = 5;
 constexpr segment_number segments = 40;
 constexpr millis slice_ms = 50;
 
@@ -28,6 +28,7 @@ struct workload {
 struct viewer {
   session_claims session;
   sessions::edge_sessions* at = nullptr;
+  node_id machine = 0;
   sessions::lease_id lease = 0;
 };
 
@@ -39,7 +40,8 @@ std::vector<std::vector<viewer>> seat(sim_cluster& cluster, const workload& load
     const auto shard = static_cast<int>(world.between(0, cluster.map().shards_size() - 1));
     const cluster::shard_entry& entry = cluster.map().shards(shard);
     viewer seated{{.session = {static_cast<shard_id>(shard), 0, world.random()}, .match = 1}};
-    seated.at = cluster[entry.keepers(world.chance(load.displaced_share) ? 1 : 0)].edge.get();
+    seated.machine = entry.keepers(world.chance(load.displaced_share) ? 1 : 0);
+ seated.at = cluster[seated.machine].edge.get();
     seated.lease = seated.at->attach(seated.session, true);
     slices[world.between(0, world.chance(load.straggler_share) ? std::ssize(slices) - 1 : 6)].push_back(
         seated);
@@ -67,7 +69,7 @@ void play_segment(sim_cluster& cluster, const std::vector<std::vector<viewer>>& 
       const viewer& each = slices[0][world.between(0, std::ssize(slices[0]) - 1)];
       each.at->change(each.session,
                       {.choice = {0, 0, static_cast<std::uint16_t>(world.between(0, 19))},
-                       .arrived_ms = world.now_ms() + 1'000'000},
+                       .arrived_ms = world[each.machine].now_ms()},
                       [](auto) {});
     }
     world.run_for(slice_ms);
@@ -98,7 +100,7 @@ void measure(const workload& load) {
 
   const auto viewers = static_cast<double>(load.viewers_a_machine * machines);
   double counted = 0;
-  const sessions::totals totals = cluster[0].edge->totals_of(1).value();
+  const sessions::totals totals = cluster[0].accounts().totals_of(1).value();
   for (const std::uint64_t count : totals.by_sponsor) {
     counted += static_cast<double>(count);
   }
@@ -110,8 +112,8 @@ void measure(const workload& load) {
   for (const node_id machine : cluster.edges()) {
     sent += static_cast<double>(cluster.world[machine].bytes_sent);
   }
-  fmt::print("a viewer a keeper a segment: {:.3f} us, {:.1f} bytes sent, {:.1f} fetched by audits; ",
-             cpu_us / counted / keepers, sent / counted / keepers, repaired / counted / keepers);
+  fmt::print("a viewer a replica a segment: {:.3f} us, {:.1f} bytes sent, {:.1f} fetched by repair; ",
+             cpu_us / counted / replicas, sent / counted / replicas, repaired / counted / replicas);
   fmt::print("a viewer: {:.0f} bytes of memory; a machine a segment: {} messages, {} flushes\n",
              (heap_bytes(cluster) - heap_before) / viewers - sizeof(viewer),
              cluster.world[0].messages_sent / segments, cluster[0].media.commits / segments);

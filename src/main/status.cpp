@@ -71,7 +71,7 @@ void print_details(const json& status) {
   std::ranges::for_each(status.at("matches"), print_match);
   for (const json& loss : status.at("lost")) {
     fmt::print("LOST: at least {} impressions of match {}, with shard {}\n", loss.at("impressions").dump(),
-               loss.at("match").dump(), loss.at("shard").dump());
+               loss.at("match").dump(), loss.at("shard").is_null() ? "unknown" : loss.at("shard").dump());
   }
 }
 
