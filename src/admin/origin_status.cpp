@@ -184,7 +184,9 @@ json origin_status::snapshot() const {
     matches.push_back(match.to_json(shown_time_ms()));
     for (const auto& loss : view_.map().losses()) {
       if (loss.match() == match.id) {
-        lost.push_back({{"match", match.name}, {"shard", loss.has_shard() ? json(loss.shard()) : json()}, {"impressions", loss.impressions()}});
+        lost.push_back({{"match", match.name},
+                        {"shard", loss.has_shard() ? json(loss.shard()) : json()},
+                        {"impressions", loss.impressions()}});
       }
     }
   }

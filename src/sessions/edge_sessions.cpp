@@ -4,6 +4,7 @@
 #include "sessions/client/member_admission.h"
 #include "sessions/client/preference_change.h"
 #include "sessions/client/session_client.h"
+#include "sessions/edge_metrics.h"
 #include "sessions/model/receipt_window.h"
 #include "sessions/model/shard_layout.h"
 #include "sessions/totals/accounts_reader.h"
@@ -32,6 +33,7 @@ class edge_sessions_impl final : public edge_sessions {
         reporter_(replicas_, context.time, gossip),
         accounts_(context, quorum_, reporter_.totals()),
         timer_(context.clock) {
+    metrics();
     timer_.every(tick_ms, [this] {
       replicas_.tick();
       reporter_.tick();

@@ -52,7 +52,7 @@ enum class outcome : std::uint8_t {
   no_quorum,      // a write may yet take effect, but never over a change that starts later
   too_late,       // dropped: its deadline passed, or its client went
   superseded,     // dropped: its sender has made a later attempt
-  session_ended,  // or, for receipts, the match's have closed
+  session_ended,  // or the match takes no more receipts
 };
 
 struct preferences_result {

@@ -83,7 +83,7 @@ TEST_F(SqliteDisk, ANewerFormatIsRefusedAndLeftAlone) {
   commit({{action::put, "a", "x"}});
   sqlite3* database = nullptr;
   sqlite3_open(path.c_str(), &database);
-  sqlite3_exec(database, "PRAGMA user_version = 2", nullptr, nullptr, nullptr);
+  sqlite3_exec(database, "PRAGMA user_version = 3", nullptr, nullptr, nullptr);
   sqlite3_close(database);
   EXPECT_NE(read("", health::failed).find("run the newer release"), std::string::npos);
   EXPECT_FALSE(exists(path.parent_path() / "test.db.damaged"));

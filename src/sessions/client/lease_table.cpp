@@ -4,17 +4,12 @@
 #include <utility>
 
 #include "sessions/client/batches.h"
+#include "sessions/edge_metrics.h"
 #include "util/log.h"
-#include "util/metrics.h"
 
 namespace touchline::sessions {
 namespace {
 
-/// Long enough for a burst to end and its acknowledgements to come back.
-constexpr millis gather_acks_ms = 550;
-/// Leases of this age are renewed by a round that is leaving anyway, and older ones by a round of their own.
-constexpr millis renew_with_acks_ms = 1500;
-constexpr millis renew_alone_ms = 2200;
 constexpr millis renew_again_ms = 400;
 /// Only a frozen machine holds acknowledgements this long. The match's receipts may have closed meanwhile.
 constexpr millis max_ack_age_ms = 5000;
@@ -32,19 +27,18 @@ constexpr std::size_t max_confirmed = 512;
 }  // namespace
 
 lease_table::lease_table(util::scheduler& clock, quorum_client& quorum)
-    : clock_(clock),
-      quorum_(quorum),
-
-      tick_timer_(clock),
-      urgent_timer_(clock),
-      wake_timer_(clock) {}
+    : clock_(clock), quorum_(quorum), tick_timer_(clock), urgent_timer_(clock), wake_timer_(clock) {}
 
 lease_id lease_table::attach(const session_claims& session, bool just_joined) {
   const millis now_ms = clock_.now_ms();
-  std::shared_ptr<group>& joined = groups_[{session.session.shard, session.match}];
+  match_groups& match = matches_.try_emplace(session.match, round_schedule(now_ms)).first->second;
+  match.schedule.add_session();
+  std::shared_ptr<group>& joined = match.groups[session.session.shard];
   if (!joined) {
-    joined = std::make_shared<group>(
-        group{.shard = session.session.shard, .match = session.match, .renewed_ms = now_ms});
+    joined = std::make_shared<group>(group{.shard = session.session.shard,
+                                           .match = session.match,
+                                           .schedule = &match.schedule,
+                                           .renewed_ms = now_ms});
   }
   if (free_.empty()) {
     free_.push_back(static_cast<lease_id>(slots_.size()));
@@ -75,6 +69,7 @@ void lease_table::detach(lease_id lease) {
   members[freed.place] = members.back();
   slots_[members.back()].place = freed.place;
   members.pop_back();
+  freed.in->schedule->remove_session();
   freed.in.reset();
   freed.confirmed.clear();
   ++freed.generation;
@@ -99,6 +94,9 @@ void lease_table::acknowledge(lease_id lease, impression seen) {
     held.in->first_ack_ms = clock_.now_ms();
   }
   queued_acks& queued = held.in->acks[held.key];
+  if (queued.runs.empty()) {
+    held.in->schedule->count_ack();
+  }
   queued.of = {lease, held.generation};
   if (queued.runs.size() < max_queued_runs) {
     insert(queued.runs, seen);
@@ -117,26 +115,32 @@ lease_table::slot* lease_table::resolve(lease_ref ref) {
 
 void lease_table::tick() {
   const millis now_ms = clock_.now_ms();
-  for (const auto& [name, each] : groups_) {
-    send_due_round(each, now_ms);
+  for (auto& [id, match] : matches_) {
+    const round_schedule::round_kind due = match.schedule.next_round(now_ms);
+    for (const auto& [shard, each] : match.groups) {
+      send_due_round(each, due, now_ms);
+    }
+    std::erase_if(match.groups,
+                  [](const auto& each) { return each.second->members.empty() && each.second->acks.empty(); });
   }
-  std::erase_if(groups_,
-                [](const auto& each) { return each.second->members.empty() && each.second->acks.empty(); });
+  std::erase_if(matches_, [](const auto& each) { return each.second.groups.empty(); });
   wake_waiters();
-  if (groups_.empty() && waiters_.empty()) {
+  if (matches_.empty() && waiters_.empty()) {
     tick_timer_.stop();
   }
 }
 
-void lease_table::send_due_round(const std::shared_ptr<group>& of, millis now_ms) {
+void lease_table::send_due_round(const std::shared_ptr<group>& of, round_schedule::round_kind due,
+                                 millis now_ms) {
+  using enum round_schedule::round_kind;
   if (now_ms - of->first_ack_ms > max_ack_age_ms) {
     of->acks.clear();
   }
-  const bool acks_due = !of->acks.empty() && now_ms - of->first_ack_ms >= gather_acks_ms;
-  if (!of->members.empty() && now_ms - of->tried_ms >= renew_again_ms &&
-      now_ms - of->renewed_ms >= (acks_due ? renew_with_acks_ms : renew_alone_ms)) {
+  const bool overdue =
+      now_ms - of->renewed_ms >= max_renewal_age_ms && now_ms - of->tried_ms >= renew_again_ms;
+  if (!of->members.empty() && (due == renewal || overdue)) {
     renew_all(of, now_ms);
-  } else if (acks_due) {
+  } else if (!of->acks.empty() && due != none) {
     send(*of, take_acks(*of, now_ms));
   }
 }
@@ -177,8 +181,8 @@ lease_table::round lease_table::take_acks(group& from, millis now_ms) {
     add_record(batch, queued.of, key, queued.runs);
     batch.acks.push_back(std::move(queued.runs));
   }
-  from.acks.erase(from.acks.begin(),
-                  from.acks.end());  // clear() would free the room that the next burst needs
+  // clear() would free the room that the next burst needs.
+  from.acks.erase(from.acks.begin(), from.acks.end());
   return batch;
 }
 
@@ -197,9 +201,7 @@ void lease_table::renew_all(const std::shared_ptr<group>& due, millis now_ms) {
     }
   }
   if (now_ms - due->renewed_ms >= lease_ms) {
-    static auto& lapses = util::counter("touchline_ledger_lapsed_rounds_total",
-                                        "Rounds sent after the leases of a shard's viewers had lapsed.");
-    lapses.Increment();
+    metrics().lapsed_rounds.Increment();
     log::warn("leases have lapsed", {{"shard", due->shard}, {"viewers", due->members.size()}});
   }
   due->tried_ms = now_ms;

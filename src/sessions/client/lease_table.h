@@ -3,9 +3,6 @@
 // A session's preferences may be used for 3 s from the *sending* of a round that a read quorum answered. Any
 // change confirmed before that meets the quorum, so the 4 s promise needs no clocks in step, and a machine
 // that was frozen or cut off knows by itself that it is stale.
-//
-// A match's acknowledgements arrive together, just after each of its segments. A round leaves a fixed time
-// after the first of them and renews the leases too, so each match's rounds fall between its own bursts.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
@@ -17,6 +14,7 @@
 
 #include "model/types.h"
 #include "sessions/client/quorum_client.h"
+#include "sessions/client/round_schedule.h"
 #include "sessions/model/record.h"
 
 namespace touchline::sessions {
@@ -53,12 +51,17 @@ class lease_table {
   struct group {
     shard_id shard = 0;
     match_id match = 0;
+    round_schedule* schedule = nullptr;  // the match's, which lasts while the group has members
     std::vector<lease_id> members;
     absl::flat_hash_map<session_key, queued_acks> acks;
     std::vector<lease_ref> urgent;
     millis renewed_ms = 0;    // the sending of the last full round that succeeded
     millis tried_ms = 0;      // the sending of the last full round
     millis first_ack_ms = 0;  // when the oldest of `acks` was queued
+  };
+  struct match_groups {
+    round_schedule schedule;
+    std::map<shard_id, std::shared_ptr<group>> groups;
   };
   struct slot {
     session_key key;
@@ -86,7 +89,7 @@ class lease_table {
 
   slot* resolve(lease_ref ref);
   void tick();
-  void send_due_round(const std::shared_ptr<group>& of, millis now_ms);
+  void send_due_round(const std::shared_ptr<group>& of, round_schedule::round_kind due, millis now_ms);
   void renew_soon(lease_id lease);
   void renew_urgent();
   void add_record(round& batch, lease_ref ref, const session_key& key, std::span<const run> runs = {});
@@ -103,7 +106,7 @@ class lease_table {
   quorum_client& quorum_;
   std::vector<slot> slots_;
   std::vector<lease_id> free_;
-  std::map<std::pair<shard_id, match_id>, std::shared_ptr<group>> groups_;
+  std::map<match_id, match_groups> matches_;
   std::vector<std::shared_ptr<group>> urgent_groups_;
   std::vector<waiter> waiters_;
   std::function<void(lease_id)> on_change_ = [](lease_id) {};

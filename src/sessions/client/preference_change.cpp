@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "sessions/client/batches.h"
+#include "sessions/edge_metrics.h"
 
 namespace touchline::sessions {
 namespace {
@@ -51,19 +52,31 @@ class preference_change : public std::enable_shared_from_this<preference_change>
     if (conflict.session_ended()) {
       done_({outcome::session_ended});
     } else if (conflict.superseded()) {
+      metrics().superseded_changes.Increment();
       done_({outcome::superseded});
     } else if (!still_wanted()) {
-      done_({outcome::too_late});
+      drop_as_late();
     } else {
       reserve(conflict.highest_version() + 1 + context_.random() % max_version_step);
     }
   }
 
   void on_reserved(bool stored) {
-    if (!stored || !granted_in_time_) {
-      done_({stored ? outcome::too_late : outcome::no_quorum});
-      return;
+    if (!stored) {
+      done_({outcome::no_quorum});
+    } else if (!granted_in_time_) {
+      drop_as_late();
+    } else {
+      write_choice();
     }
+  }
+
+  void drop_as_late() const {
+    metrics().late_changes.Increment();
+    done_({outcome::too_late});
+  }
+
+  void write_choice() {
     const preferences chosen{version_, request_.choice};
     wire::batch batch = batch_of(session_.match, session_.session, {.chosen = chosen});
     batch.set_flush(wire::flush_now);

@@ -3,8 +3,6 @@
 #include <array>
 #include <utility>
 
-#include "util/metrics.h"
-
 namespace touchline::sessions {
 namespace {
 
@@ -17,12 +15,6 @@ void finish(std::function<void(bool)>& handler, bool success) {
   if (handler) {
     std::exchange(handler, nullptr)(success);
   }
-}
-
-void count_failure() {
-  static auto& failures = util::counter("touchline_ledger_quorum_failures_total",
-                                        "Reads and writes that too few keepers answered in time.");
-  failures.Increment();
 }
 
 }  // namespace
@@ -125,7 +117,7 @@ void quorum_client::sweep() {
   const millis now_ms = clock_.now_ms();
   for (auto call = calls_.begin(); call != calls_.end();) {
     if (now_ms - call->started_ms >= lifetime_ms) {
-      count_failure();
+      failures_.Increment();
       finish(call->handlers.on_read, false);
       finish(call->handlers.on_stored, false);
       finish(call->handlers.on_all_answered, false);

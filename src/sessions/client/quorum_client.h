@@ -8,6 +8,7 @@
 
 #include "sessions/client/rpc_channel.h"
 #include "sessions/model/quorum.h"
+#include "util/metrics.h"
 #include "util/scheduler.h"
 
 namespace touchline::sessions {
@@ -61,6 +62,8 @@ class quorum_client {
   rpc_channel& channel_;
   const shard_table& shards_;
   std::list<open_call> calls_;
+  prometheus::Counter& failures_ = util::counter("touchline_ledger_quorum_failures_total",
+                                                 "Reads and writes that too few replicas answered in time.");
   util::timer sweep_timer_;
 };
 

@@ -34,7 +34,7 @@ class rpc_channel {
     std::uint64_t id_;
   };
 
-  /// `first_id` must be random, so that a reply to an earlier life of this node matches nothing.
+  /// `first_id` must be random, so that a reply to an earlier process of this node matches nothing.
   rpc_channel(util::scheduler& clock, rpc::transport& peers, shard_table& shards, std::uint64_t first_id);
 
   /// The table has adopted the entry in a request or a refusal before any handler sees it.

@@ -1,6 +1,6 @@
-// Whose word is enough for a shard.
-// A write needs a majority of the replicas, and a read needs enough of them to meet every majority. In the
-// joint stage of a handover, the same must hold among the successors.
+// The quorums of a shard. The cluster map calls its present replicas `keepers`, and its next ones
+// `successors`. A write needs a majority of the replicas, and a read needs enough of them to meet every
+// majority. In the joint stage of a handover, the same must hold among the successors.
 #pragma once
 
 #include <absl/container/inlined_vector.h>
@@ -30,7 +30,7 @@ inline void include(node_set& nodes, node_id node) {
   }
 }
 
-/// Replicas, then the successors that are not replicas.
+/// The present replicas, then the successors that are not among them.
 node_set members_of(const cluster::shard_entry& entry);
 bool is_member(const cluster::shard_entry& entry, node_id node);
 bool is_voter(const cluster::shard_entry& entry, node_id node);

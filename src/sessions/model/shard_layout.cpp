@@ -79,8 +79,8 @@ shard_layout::shard_layout(const cluster::cluster_map& map)
       machines_.at(map.nodes(id).site()).push_back(id);
     }
   }
-  std::vector<std::size_t> assigned(
-      machines_.size());  // by site: each neighbour starts where the last left off
+  // By site: each neighbour starts where the last left off.
+  std::vector<std::size_t> assigned(machines_.size());
   for (std::vector<site_id>& sites : neighbours(map)) {
     const std::size_t site = others_.size();
     const std::size_t nearby = std::min(sites.size(), nearby_sites);

@@ -2,9 +2,9 @@
 // the shards that it touches, and a machine that returns gets back exactly what it had.
 //
 // After its home, a shard's replicas lie in different sites among a dozen nearby. They are also its viewers'
-// fallbacks, so the first of them are dealt out in turn: a lost site lands evenly on those sites' machines.
-// A machine's shards share their replicas, each putting another first, so its rounds go to four peers, not
-// sixteen.
+// fallbacks, so the first of them are assigned round-robin: a lost site lands evenly on those sites'
+// machines. A machine's shards share their replicas, each putting another first, so its rounds go to four
+// peers, not sixteen.
 #pragma once
 
 #include <vector>

@@ -1,8 +1,8 @@
 // Moves each shard toward the replicas that the layout wants for it.
 //
-// A handover takes three terms: the successors are named, then they vote jointly with the replicas, and then
-// they replace them. Until the last, the replicas alone hold everything, so a handover can be abandoned at
-// any point. What the planner remembers only decides when to move on; the map holds all that matters.
+// A handover takes three terms: the successors are named, then they vote jointly with the old replicas, and
+// then they replace them. Until the last, the old ones alone hold everything, so a handover can be abandoned
+// at any point. What the planner remembers only decides when to move on; the map holds all that matters.
 #pragma once
 
 #include <map>
@@ -15,7 +15,7 @@ class handover_planner {
  public:
   /// A successor has done its part in this term.
   void note_ready(shard_id shard, std::uint32_t term, node_id successor, millis now_ms);
-  /// As origin_ledger::revise.
+  /// As origin_sessions::revise.
   bool revise(cluster::cluster_map& map, millis now_ms);
 
  private:

@@ -1,6 +1,6 @@
 #include "sessions/replica/repair_fetch.h"
 
-#include "util/metrics.h"
+#include "sessions/edge_metrics.h"
 
 namespace touchline::sessions {
 namespace {
@@ -12,10 +12,8 @@ constexpr millis small_page_timeout_ms = 400;
 constexpr millis large_page_timeout_ms = 800;
 
 void count_repair(const wire::page& page) {
-  static auto& repaired =
-      util::counter("touchline_ledger_repair_bytes_total", "Bytes of records fetched from other keepers.");
   for (const wire::difference& each : page.differences()) {
-    repaired.Increment(static_cast<double>(each.records().size()));
+    metrics().repair_bytes.Increment(static_cast<double>(each.records().size()));
   }
 }
 

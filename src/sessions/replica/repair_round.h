@@ -1,4 +1,4 @@
-// One pass of repair over a shard, which also yields its row of the totals.
+// One round of anti-entropy over a shard, which also yields its row of the totals.
 //
 // It fetches from the members and pushes back what each lacks. Once a read quorum has been fetched, this
 // replica holds every impression confirmed before the repair round began. Its counts are reported only when a

@@ -3,9 +3,9 @@
 #include <algorithm>
 #include <utility>
 
+#include "sessions/edge_metrics.h"
 #include "sessions/model/record_codec.h"
 #include "sessions/replica/diff_page.h"
-#include "util/metrics.h"
 
 namespace touchline::sessions {
 namespace {
@@ -49,18 +49,13 @@ std::uint64_t replica_server::highest_version(const session_claims& session) {
 }
 
 void replica_server::tick() {
-  static auto& kept =
-      util::gauge("touchline_ledger_shards", "Shards that this machine keeps or is taking on.");
-  static auto& recovering =
-      util::gauge("touchline_ledger_shards_recovering", "Shards in which this machine does not count yet.");
   double behind = 0;
   for (auto& [shard, each] : replicas_) {
     each.tick();
     behind += each.counts() ? 0 : 1;
   }
-  kept.Set(static_cast<double>(replicas_.size()));
-  recovering.Set(behind);
-  partitions_.compact();
+  metrics().shards.Set(static_cast<double>(replicas_.size()));
+  metrics().shards_recovering.Set(behind);
 }
 
 void replica_server::erase_deleted_matches() {

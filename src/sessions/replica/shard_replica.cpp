@@ -1,7 +1,7 @@
 #include "sessions/replica/shard_replica.h"
 
+#include "sessions/edge_metrics.h"
 #include "util/log.h"
-#include "util/metrics.h"
 
 namespace touchline::sessions {
 namespace {
@@ -33,8 +33,8 @@ void shard_replica::tick() {
   }
   if (!counts_ && now_ms - warned_ms_ >= warn_after_ms) {
     warned_ms_ = now_ms;
-    log::warn("a shard cannot recover until more of its keepers are back",
-              {{"shard", shard_}, {"keepers", fmt::format("{}", fmt::join(entry_.keepers(), " "))}});
+    log::warn("a shard cannot recover until more of its replicas are back",
+              {{"shard", shard_}, {"replicas", fmt::format("{}", fmt::join(entry_.keepers(), " "))}});
   }
 }
 
@@ -51,9 +51,7 @@ void shard_replica::check_recovered() {
     return meets_every_majority(voters, fetch_->counted()) || heard_from_everyone(voters);
   });
   if (recovered && !counts_) {
-    static auto& recoveries = util::counter("touchline_ledger_recoveries_total",
-                                            "Shards caught up with, after a start or a handover.");
-    recoveries.Increment();
+    metrics().recoveries.Increment();
     counts_ = true;
   }
 }

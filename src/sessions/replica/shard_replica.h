@@ -1,8 +1,8 @@
-// This machine's standing in one shard.
+// This machine's replica of one shard: its recovery, and its part in handovers.
 //
 // A replica starts out *recovering*, whether it is new or its machine has restarted: it cannot tell what an
-// earlier life promised, or whether its disk is whole. It *counts* toward quorums only after fetching from a
-// read quorum that counts, or else from everyone, as after a restart of the whole cluster.
+// earlier process confirmed, or whether its disk is whole. It *counts* toward quorums only after fetching
+// from a read quorum that counts, or else from everyone, as after a restart of the whole cluster.
 //
 // A handover has two stages. In the first, new successors recover, which copies nearly everything while they
 // have no vote. In the second, the joint stage, each successor makes sure that a majority of the replicas has

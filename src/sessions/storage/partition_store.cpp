@@ -3,8 +3,8 @@
 #include <algorithm>
 #include <ranges>
 
+#include "sessions/edge_metrics.h"
 #include "sessions/model/record_codec.h"
-#include "util/metrics.h"
 
 namespace touchline::sessions {
 namespace {
@@ -14,6 +14,7 @@ using action = store::edit::action;
 constexpr millis load_retry_ms = 1000;
 /// How long a partition stays open after a repair has needed it.
 constexpr millis repair_hold_ms = 10'000;
+constexpr millis compaction_step_ms = 100;
 constexpr std::size_t save_step_bytes = 256 << 10;
 
 template <class Cache>
@@ -31,7 +32,9 @@ partition_store::partition_store(util::scheduler& clock, store::disk& disk, stor
       on_loaded_(std::move(on_loaded)),
       on_damage_(std::move(on_damage)),
       wal_(clock, disk, [this] { handle_damage(); }),
-      retry_timer_(clock) {
+      retry_timer_(clock),
+      compaction_timer_(clock, util::priority::upkeep) {
+  compaction_timer_.every(compaction_step_ms, [this] { compact(); });
   load();
 }
 
@@ -241,9 +244,7 @@ void partition_store::continue_checkpoint() {
     wal_.edit({action::erase_below, disk_keys::make(disk_keys::log, checkpoint_->log_serial)});
   }
   if (checkpoint_->log_erased && !wal_.has_edits()) {
-    static auto& done =
-        util::counter("touchline_ledger_checkpoints_total", "Compactions of the ledger's log.");
-    done.Increment();
+    metrics().compactions.Increment();
     wal_.close_gaps(checkpoint_->gaps);
     checkpoint_.reset();
   }
@@ -261,7 +262,6 @@ void partition_store::save(const partition_id& name, cached_partition& changed) 
 }
 
 void partition_store::close_unused() {
-  static auto& in_memory = util::gauge("touchline_ledger_open_books", "Matches of shards held in memory.");
   const millis now_ms = clock_.now_ms();
   double open_partitions = 0;
   for (auto& [name, each] : cache_) {
@@ -270,7 +270,7 @@ void partition_store::close_unused() {
     }
     open_partitions += each.contents ? 1 : 0;
   }
-  in_memory.Set(open_partitions);
+  metrics().open_partitions.Set(open_partitions);
 }
 
 }  // namespace touchline::sessions

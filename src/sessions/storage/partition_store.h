@@ -46,9 +46,6 @@ class partition_store {
   /// Erases the match from every shard, and ignores its records from now on.
   void erase_match(match_id match);
 
-  /// Takes one short step of saving and closing partitions. Call it several times a second.
-  void compact();
-
  private:
   struct cached_partition {
     std::unique_ptr<partition> contents;  // null while closed
@@ -71,6 +68,8 @@ class partition_store {
   void read_back(const partition_id& name);
   void handle_damage();
 
+  /// Takes one short step of saving and closing partitions.
+  void compact();
   [[nodiscard]] bool checkpoint_due() const;
   void continue_checkpoint();
   void save(const partition_id& name, cached_partition& changed);
@@ -92,6 +91,7 @@ class partition_store {
   std::size_t log_bytes_ = 0;
   std::optional<checkpoint> checkpoint_;
   util::timer retry_timer_;
+  util::timer compaction_timer_;
 };
 
 }  // namespace touchline::sessions

@@ -4,9 +4,9 @@
 #include <iterator>
 #include <utility>
 
+#include "sessions/edge_metrics.h"
 #include "sessions/model/quorum.h"
 #include "util/log.h"
-#include "util/metrics.h"
 
 namespace touchline::sessions {
 namespace {
@@ -18,32 +18,10 @@ constexpr millis retry_ms = 500;
 constexpr std::size_t max_log_backlog_bytes = 32 << 20;
 constexpr std::size_t max_waiters = 100'000;
 
-struct disk_metrics {
-  prometheus::Histogram& flush_time =
-      util::latency_histogram("touchline_ledger_flush_seconds", "Time taken by each group commit.");
-  prometheus::Counter& failed = errors("failed");
-  prometheus::Counter& damaged = errors("damaged");
-  prometheus::Counter& slow = errors("slow");
-  prometheus::Gauge& behind = util::gauge("touchline_ledger_disk_behind",
-                                          "1 while this keeper confirms nothing because of its disk.");
-
-  static prometheus::Counter& errors(const std::string& kind) {
-    return util::counter("touchline_ledger_disk_errors_total", "Disk operations that went wrong.",
-                         {{"kind", kind}});
-  }
-};
-
-disk_metrics& metrics() {
-  static disk_metrics all;
-  return all;
-}
-
 }  // namespace
 
 write_ahead_log::write_ahead_log(util::scheduler& clock, store::disk& disk, std::function<void()> on_damage)
-    : clock_(clock), disk_(disk), on_damage_(std::move(on_damage)), timer_(clock) {
-  metrics();
-}
+    : clock_(clock), disk_(disk), on_damage_(std::move(on_damage)), timer_(clock) {}
 
 void write_ahead_log::log(std::string key, std::string value) {
   if (next_.log_bytes > max_log_backlog_bytes) {
@@ -78,7 +56,7 @@ void write_ahead_log::when_flushed(bool urgent, std::function<void()> done) {
 
 void write_ahead_log::open_gap() {
   ++gaps_;
-  metrics().behind.Set(1);
+  metrics().disk_behind.Set(1);
   next_.log_rows.clear();
   next_.log_bytes = 0;
   next_.waiters.clear();
@@ -88,18 +66,19 @@ void write_ahead_log::open_gap() {
 void write_ahead_log::close_gaps(std::uint64_t through) {
   if (has_gap() && through == gaps_) {
     closed_gaps_ = through;
-    metrics().behind.Set(0);
-    log::info("the ledger's disk works again");
+    metrics().disk_behind.Set(0);
+    log::info("the session store's disk works again");
   }
 }
 
 bool write_ahead_log::check(const store::outcome& result) {
   if (result.state == store::health::failed) {
-    metrics().failed.Increment();
-    log::error("the ledger's disk fails, so this keeper confirms nothing", {{"cause", result.cause}});
+    metrics().disk_failed.Increment();
+    log::error("the session store's disk fails, so this replica confirms nothing", {{"cause", result.cause}});
   } else if (result.state == store::health::damaged) {
-    metrics().damaged.Increment();
-    log::error("the ledger's file is corrupt, and is refilled from other keepers", {{"cause", result.cause}});
+    metrics().disk_damaged.Increment();
+    log::error("the session store's file is corrupt, and is refilled from other replicas",
+               {{"cause", result.cause}});
     on_damage_();
   }
   return result.state == store::health::good;
@@ -131,8 +110,8 @@ void write_ahead_log::committed(const store::outcome& result) {
   const millis taken_ms = clock_.now_ms() - started_ms_;
   metrics().flush_time.Observe(static_cast<double>(taken_ms) / 1000);
   if (taken_ms >= flush_window_ms) {
-    metrics().slow.Increment();
-    log::warn("the ledger's flush was too slow to confirm anything", {{"taken_ms", taken_ms}});
+    metrics().disk_slow.Increment();
+    log::warn("the session store's flush was too slow to confirm anything", {{"taken_ms", taken_ms}});
   }
   group_commit done = std::exchange(current_, {});
   writing_ = false;

@@ -1,6 +1,6 @@
 // Group commit: edits gather in memory, and one flush serves all who wait for them.
 //
-// Facts go to a log of whole batches, so a round costs the disk one row and not one a session. If the disk
+// Records go to a log of whole batches, so a round costs the disk one row and not one a session. If the disk
 // fails or falls far behind, log rows are dropped and the log has a *gap*: it reports no flush until its
 // owner has saved the partitions that those rows changed. Other edits are retried, in order.
 #pragma once

@@ -1,8 +1,8 @@
 // An edge's traffic with the origins: rows and handover progress go up, and totals come down.
 //
-// A shard's first replica repair rounds it once a second and reports the row. Each other replica steps in
-// when it has heard of no repair round by one before it, or when the origins say that the row is overdue.
-// Rows are dated by a cluster time that has certainly passed, so they never claim too much.
+// A shard's first replica runs a repair round once a second and reports the row. Each other replica takes
+// over when it has heard of no round by one before it, or when the origins say that the row is overdue. Rows
+// are dated by a cluster time that has certainly passed, so they never claim too much.
 #pragma once
 
 #include <set>

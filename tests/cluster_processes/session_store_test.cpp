@@ -6,7 +6,7 @@ namespace {
 
 constexpr rlim_t less_than_a_page = 8000;
 
-TEST(ledger, full_disks_confirm_nothing_keep_serving_video_and_heal) {
+TEST(session_store, full_disks_confirm_nothing_keep_serving_video_and_heal) {
   watched_match match(3, 1);
   match.limit_files("s0-m0", less_than_a_page);
   EXPECT_EQ(match.acknowledge("s0-m0", 1), 200);  // the other two are a majority
@@ -26,7 +26,7 @@ TEST(ledger, full_disks_confirm_nothing_keep_serving_video_and_heal) {
   EXPECT_EQ(match.total_at("s0-m0"), 3);
 }
 
-TEST(ledger, each_disk_in_turn_is_corrupted_or_emptied_and_nothing_is_lost) {
+TEST(session_store, each_disk_in_turn_is_corrupted_or_emptied_and_nothing_is_lost) {
   watched_match match(3, 1);
   ASSERT_EQ(match.ask("s0-m0", "PUT", "/preferences", other_choice).status, 200);
   for (const std::string edge : {"s0-m0", "s1-m0", "s2-m0"}) {
@@ -47,7 +47,7 @@ TEST(ledger, each_disk_in_turn_is_corrupted_or_emptied_and_nothing_is_lost) {
   EXPECT_EQ(match.total_at("s2-m0"), 1);
 }
 
-TEST(ledger, an_ended_match_keeps_its_totals_when_the_whole_cluster_is_killed) {
+TEST(session_store, an_ended_match_keeps_its_totals_when_the_whole_cluster_is_killed) {
   watched_match match(3, 2);
   ASSERT_EQ(match.ask("s1-m0", "PUT", "/preferences", other_choice).status, 200);
   match.cluster.end_match("final");
@@ -66,7 +66,7 @@ TEST(ledger, an_ended_match_keeps_its_totals_when_the_whole_cluster_is_killed) {
   EXPECT_EQ(match.total_at("s0-m1"), 2);
 }
 
-TEST(ledger, a_dead_site_is_replaced_within_50_s_and_then_another_may_die) {
+TEST(session_store, a_dead_site_is_replaced_within_50_s_and_then_another_may_die) {
   watched_match match(4, 1);
   ASSERT_EQ(match.ask("s0-m0", "PUT", "/preferences", other_choice).status, 200);
   match.cluster.kill("s0-m0");

@@ -1,0 +1,40 @@
+// When one match's rounds leave this machine.
+//
+// Most of a match's acknowledgements arrive together, just after each segment. The round that renews the
+// leases follows them, so it falls between that match's bursts and names each session only once. Stragglers'
+// acknowledgements go in smaller rounds in between. Each match has its own schedule and delays no other work.
+#pragma once
+
+#include <cstdint>
+#include <optional>
+
+#include "model/types.h"
+
+namespace touchline::sessions {
+
+/// Leases of this age are renewed whatever the schedule says. It leaves time to try again before they lapse.
+constexpr millis max_renewal_age_ms = 2200;
+
+class round_schedule {
+ public:
+  enum class round_kind : std::uint8_t { none, acks_only, renewal };
+
+  explicit round_schedule(millis now_ms) : renewed_ms_(now_ms), sent_ms_(now_ms) {}
+
+  void add_session() { ++sessions_; }
+  void remove_session() { --sessions_; }
+  /// Counts a session that has queued its first acknowledgement for the next round.
+  void count_ack() { ++acks_; }
+
+  /// The round that is due, which is then taken as sent. Call it many times a second.
+  round_kind next_round(millis now_ms);
+
+ private:
+  std::size_t sessions_ = 0;
+  std::size_t acks_ = 0;  // since the last renewal
+  std::optional<millis> half_acked_ms_;
+  millis renewed_ms_;
+  millis sent_ms_;
+};
+
+}  // namespace touchline::sessions
