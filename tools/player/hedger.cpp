@@ -132,7 +132,7 @@ void hedger::send(const std::string& origin, claim reason, unsigned redirects) {
   const std::string_view own = own_->origin();
   std::string& target = viewer_.segment_target(hedge_wait_ms);
   target += fmt::format("&hedge={}&from={}", static_cast<int>(reason), own.substr(own.rfind('/') + 1));
-  observer_.hedged();
+  observer_.hedged(origin);
   (*sent)->send({.target = target, .timeout_ms = request_timeout_ms},
                 std::bind_front(&hedger::answered, this, sent, reason, redirects));
 }
@@ -140,6 +140,7 @@ void hedger::send(const std::string& origin, claim reason, unsigned redirects) {
 void hedger::answered(hedge sent, claim reason, unsigned redirects, const http::client_response& response) {
   const std::string origin = (*sent)->origin();
   if (!response.header("Touchline-Stay").empty()) {
+    observer_.told_to_stay(origin);
     stay(origin);
     return;
   }

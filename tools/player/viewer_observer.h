@@ -64,7 +64,8 @@ class viewer_observer {
 
   /// It opens a connection for a join, a segment or a playlist.
   virtual void connecting() {}
-  virtual void hedged() {}
+  virtual void hedged(std::string_view /*origin*/) {}
+  virtual void told_to_stay(std::string_view /*origin*/) {}
   /// Its own machine answered a request that had been hedged.
   virtual void false_alarm() {}
 };

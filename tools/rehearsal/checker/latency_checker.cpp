@@ -10,7 +10,7 @@ namespace touchline::rehearsal {
 namespace {
 
 constexpr millis longest_stall_ms = 20'000;
-constexpr millis displaced_goal_ms = 1200;
+constexpr millis displaced_goal_ms = 600;
 constexpr millis settling_ms = 30'000;
 
 bool is_due(const viewer_record& who, const wire::segment& published) {
@@ -21,13 +21,26 @@ timing timed_apart(manner habit) {
   return habit == manner::stock ? timing::stock : timing::slow;
 }
 
+std::string in_words(const miss& each) {
+  switch (each.status) {
+    case miss::hedged:
+      return "was sent a hedge";
+    case miss::told_to_stay:
+      return "said to stay";
+    case 0:
+      return "gave no answer";
+    default:
+      return fmt::format("gave {}", each.status);
+  }
+}
+
 /// "; before that, s0-m1 gave 503 at +812 ms, ...", counted from `from_ms`.
 std::string tell_misses(const answer_record& answer, millis from_ms, const name_table& names) {
   std::string text;
   for (const miss& each : answer.misses) {
     text +=
-        fmt::format("{} {} gave {} at {:+} ms", text.empty() ? "; before that," : ",", names.name(each.node),
-                    each.status == 0 ? "no answer" : std::to_string(each.status), each.at_ms - from_ms);
+        fmt::format("{} {} {} at {:+} ms", text.empty() ? "; before that," : ",", names.name(each.node),
+                    in_words(each), each.at_ms - from_ms);
   }
   return text;
 }
@@ -130,7 +143,7 @@ void latency_checker::time_due(const answer_record& answer, const wire::segment&
   results_.time(timing::video, got == outcome::wrong ? never : video_ms);
   results_.time(timing::from_publish, arrived ? from_publish_ms : never);
   if (who.catching_up) {
-    results_.time(timing::displaced, got == outcome::wrong ? never : video_ms);
+    results_.time(timing::displaced, got == outcome::wrong ? never : video_ms, answer.number);
     if (video_ms > displaced_goal_ms) {
       results_.find(topic::displaced, [&] {
         return fmt::format("{}: it waited {} ms{}", describe(answer, names_, facts_), video_ms,
@@ -183,7 +196,7 @@ void latency_checker::time_departure(const answer_record& departure) {
       results_.time(timing::from_publish, never);
     }
     if (who.catching_up) {
-      results_.time(timing::displaced, never);
+      results_.time(timing::displaced, never, who.next);
     }
     results_.find(topic::delay, [&] {
       return fmt::format("segment {} had not come after {} ms, session {}, last at {}{}", who.next,

@@ -33,6 +33,8 @@ struct preference_history {
 
 /// A request that got no segment.
 struct miss {
+  static constexpr int hedged = -1;  // these two stand in for a status
+  static constexpr int told_to_stay = -2;
   node_index node = unknown_node;
   int status = 0;
   millis at_ms = 0;

@@ -218,13 +218,22 @@ void virtual_viewer::delivered(const player::delivery& answer) {
   }
 }
 
-void virtual_viewer::undelivered(segment_number number, int status, std::string_view origin) {
-  ground_.results.add(count::undelivered, static_cast<std::uint32_t>(status));
-  constexpr std::size_t most_misses = 10;
-  if (record_.misses.size() == most_misses) {
+void virtual_viewer::note_miss(std::string_view origin, int status) {
+  constexpr std::size_t max_misses = 10;
+  if (record_.misses.size() == max_misses) {
     record_.misses.erase(record_.misses.begin());
   }
   record_.misses.push_back({ground_.names.node_at(origin), status, ground_.time.now_ms()});
+}
+
+void virtual_viewer::hedged(std::string_view origin) {
+  ground_.results.add(count::hedges, ground_.facts.second(ground_.time.now_ms()));
+  note_miss(origin, miss::hedged);
+}
+
+void virtual_viewer::undelivered(segment_number number, int status, std::string_view origin) {
+  ground_.results.add(count::undelivered, static_cast<std::uint32_t>(status));
+  note_miss(origin, status);
   if (status == 204) {
     if (ground_.facts.off_air() && number >= ground_.facts.segment_count()) {
       constexpr millis until_sent_home_ms = 600'000;

@@ -70,8 +70,9 @@ class virtual_viewer final : private player::viewer_observer {
   void confirmed_unasked(segment_number number) override;
   void write_refused(int status, std::string_view detail) override;
   void connecting() override { ground_.results.add(count::connections); }
-  void hedged() override { ground_.results.add(count::hedges); }
-  void false_alarm() override { ground_.results.add(count::false_alarms); }
+  void hedged(std::string_view origin) override;
+  void told_to_stay(std::string_view origin) override { note_miss(origin, miss::told_to_stay); }
+  void false_alarm() override { ground_.results.add(count::false_alarms, ground_.facts.second(ground_.time.now_ms())); }
 
   static manner draw_manner(const viewer_context& shared, rng own);
   void plan_change(std::uint32_t nth);
@@ -79,6 +80,7 @@ class virtual_viewer final : private player::viewer_observer {
   void send_change();
   void change_confirmed(combination choice, std::uint64_t version, millis sent_ms);
   [[nodiscard]] std::string peer_path(combination choice) const;
+  void note_miss(std::string_view origin, int status);
   void complain(topic about, std::string_view origin, std::string_view what);
 
   viewer_context& ground_;

@@ -58,8 +58,8 @@ enum class count : std::uint8_t {
   acknowledged_at,  // by tick
   confirmed_at,     // by tick
   connections,      // that viewers opened for segments and joins
-  hedges,           // requests to a fallback while the first was still open
-  false_alarms,     // hedged requests that the viewer's own machine answered after all
+  hedges,           // by second: requests to a fallback while the first was still open
+  false_alarms,     // by second: hedged requests that the viewer's own machine answered after all
   proofs_checked,
   kinds,
 };
@@ -69,7 +69,7 @@ enum class timing : std::uint8_t {
   site,      // by site
   video,     // as `site`, but a plain segment has arrived
   from_publish,
-  displaced,
+  displaced,  // by segment
   first_segment,  // by the second of the join
   stock,
   slow,

@@ -73,7 +73,7 @@ std::vector<plot> plots(const json& report) {
        "capacity"},
       {"Moves and failed requests a second",
        {each_second("moves", seconds["moves"]),
-        each_second("failed or redirected", seconds["failed_requests"])}},
+        each_second("failed or redirected", seconds["failed_requests"]), each_second("hedges", seconds["hedges"])}},
       {"Age of the impression totals, s", {each_second("age", seconds["totals_lag_ms"], 1e-3)}, 5, "goal"},
       {"Time to publish a segment, ms", {each_segment("until confirmed", segments, "publish_ms")}},
       {"Cores in use",
