@@ -3,6 +3,7 @@
 // one used. tools/player/hedger.h is the same in C++, and docs/players.md gives the rules.
 
 import { attempt, backOff, isFailure } from "./routes.js";
+import { Standby } from "./standby.js";
 import { CONNECT_MS, PLAIN_DEADLINE_MS } from "./timeouts.js";
 
 /**
@@ -21,6 +22,8 @@ import { CONNECT_MS, PLAIN_DEADLINE_MS } from "./timeouts.js";
  */
 
 const HEDGE_WAIT_MS = 400;
+/** What a fallback may need to take a viewer over: a lease on the preferences, and a composite. */
+const TAKEOVER_MS = 150;
 const MAX_EARLY_HEDGES = 2;
 const RECHECK_MS = 200;
 /** After this long without a byte, past `wait`, a request has failed. */
@@ -45,6 +48,7 @@ export class HedgedReader {
     this.#onReachable = onReachable;
     this.routes = routes;
     this.timeouts = timeouts;
+    this.standby = new Standby(routes);
   }
 
   /**
@@ -72,6 +76,7 @@ export class HedgedReader {
 
   segmentDelivered() {
     this.budget = Math.min(this.budget + BUDGET_PER_SEGMENT, MAX_BUDGET);
+    this.standby.segmentDelivered();
   }
 }
 
@@ -129,9 +134,9 @@ class HedgedRequest {
    */
   async #send(url, path, waitMs) {
     const onProgress = () => this.#noteProgress();
-    const answer = await attempt(url + path, { signal: this.#signal }, waitMs, DEAD_MS, onProgress).catch(
-      () => null,
-    );
+    // Cancelling a request closes its connection, so one on the standby connection is left to end by itself.
+    const signal = url !== this.#own && this.#reader.standby.isReadyAt(url) ? undefined : this.#signal;
+    const answer = await attempt(url + path, { signal }, waitMs, DEAD_MS, onProgress).catch(() => null);
     return answer && !isFailure(answer) && (this.#read.usable?.(answer) ?? true) ? answer : null;
   }
 
@@ -167,7 +172,8 @@ class HedgedRequest {
     } else if (url && !this.#stayAt && this.#reader.budget >= 1 && this.#pending.size < MAX_EARLY_HEDGES) {
       this.#reader.budget--;
       this.#hedge(url, 1);
-      this.#wakeAt(now + this.#stallMs);
+      const { standby, timeouts } = this.#reader;
+      this.#wakeAt(now + (standby.isReadyAt(url) ? timeouts.graceMs + TAKEOVER_MS : this.#stallMs));
     } else {
       this.#wakeAt(this.#deadline);
     }

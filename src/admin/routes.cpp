@@ -72,6 +72,8 @@ void routes::handle(const http::request& request, http::response_handle reply) {
     reply.problem(
         404,
         "This node has no such route for that method. Publishers talk to origins, and viewers to edges.");
+  } else if (request.path == "/v1/standby") {
+    reply.respond({.status = 204, .headers = http::no_store, .standby = true});
   } else if (request.path == "/healthz") {
     serve_health(reply, node_);
   } else if (page) {

@@ -48,6 +48,8 @@ struct response {
   std::string_view body;     // copied if the socket cannot take it at once
   shared_bytes tail;
   buffer_chain chain;
+  /// The client only keeps this connection in reserve, so it is closed if half of `max_connections` are open.
+  bool standby = false;
 
   [[nodiscard]] std::size_t body_bytes() const;
 };

@@ -115,6 +115,19 @@ audience = { viewers = [[0, 0], [2, 20]], leaves_per_hour = 0 })");
   EXPECT_GE(report["wait_ms"]["max"], 20 * 100'000 * 8 / 40'000) << "a burst takes this long on the link";
 }
 
+TEST(Rehearsal, OverHttpsEachViewerKeepsAStandbyConnection) {
+  const scratch_folder folder;
+  const std::filesystem::path file = folder.path() / "scenario.toml";
+  util::write_file(file, R"(name = "secure"
+seed = 1
+duration_s = 8
+network = { sites = 3, machines_per_site = 1, capacity = 100, https = true }
+audience = { viewers = [[0, 0], [1, 30]], leaves_per_hour = 0 })");
+  program_run run({"rehearse", file, "--cost", "10"});
+  expect_every_promise_kept(run);
+  EXPECT_GE(run.report()["connections"], 2 * 30);
+}
+
 TEST(Rehearsal, MergesWorkersThatItDidNotStartAndJudgesAFaultFromOutside) {
   running_cluster cluster({.sites = 3, .machines = 1, .capacity = 100});
   const scratch_folder folder;

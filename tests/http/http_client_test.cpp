@@ -1,3 +1,5 @@
+#include <deque>
+
 #include "http/server_fixture.h"
 
 namespace touchline::http {
@@ -60,6 +62,17 @@ TEST_F(HttpClient, SendsAndReceivesLargeBodiesOnOneConnection) {
   EXPECT_TRUE(bodies.back() == *large);
   EXPECT_EQ(ask(connection, {.verb = "HEAD", .target = "/v1/large"}).body, "");
   EXPECT_EQ(ask(connection, {.target = "/b"}).body, "</b|>");
+}
+
+TEST_F(HttpClient, StandbyConnectionsNeverTakeMoreThanHalfOfTheServers) {
+  start({.max_connections = 4});
+  std::deque<http_connection> connections;
+  for (const bool kept : {true, true, false, false, false}) {
+    http_connection& connection = connections.emplace_back(events, "http://" + address);
+    EXPECT_EQ(ask(connection, {.target = "/v1/standby"}).status, 204);
+    EXPECT_EQ(connection.is_open(), kept);
+    run_until(events, [] { return false; }, 20);
+  }
 }
 
 TEST_F(HttpClient, LooksUpNames) {

@@ -204,3 +204,18 @@ test("it says when no URL answers, and when one does again", async (t) => {
   await session.segment(5, signal);
   assert.deepEqual(told, [false, true]);
 });
+
+test("over HTTPS it opens a standby connection to the first fallback that answers", async (t) => {
+  const fetched = new EventEmitter();
+  t.mock.method(globalThis, "fetch", async (url) => {
+    fetched.emit(url);
+    if (url.startsWith("https://b/")) throw new TypeError("Failed to fetch");
+    return new Response("video");
+  });
+  const urls = ["a", "b", "c"].map((host) => `https://${host}${PATH}`);
+  const session = new Session({ session: "s", next_segment: 7, urls });
+  for (const host of ["b", "c"]) {
+    await session.segment(7, signal);
+    await once(fetched, `https://${host}/v1/standby`);
+  }
+});

@@ -41,8 +41,9 @@ edge_connection::edge_connection(io::loop& owner, std::string origin,
 
 void edge_connection::send(const http::client_request& request, http::http_connection::callback done) {
   sent_wall_ms_ = loop_.wall_ms();
+  done_ = std::move(done);
   if (round_trip_ms_ == 0) {
-    connection_.send(request, std::move(done));
+    connection_.send(request, [this](const http::client_response& response) { deliver(response); });
     return;
   }
   const millis handshakes = origin_.starts_with("https:") ? 2 : 1;
@@ -52,19 +53,23 @@ void edge_connection::send(const http::client_request& request, http::http_conne
   outbound_ = true;
   delay_.once(handshakes_ms + round_trip_ms_ - round_trip_ms_ / 2,
               [this, verb = std::string(request.verb), target = std::string(request.target),
-               headers = std::string(request.headers), body = std::string(request.body), left_ms,
-               done = std::move(done)] {
+               headers = std::string(request.headers), body = std::string(request.body), left_ms] {
                 outbound_ = false;
-                connection_.send(
-                    {verb, target, headers, body, left_ms},
-                    [this, done](const http::client_response& response) { deliver_later(response, done); });
+                connection_.send({verb, target, headers, body, left_ms},
+                                 [this](const http::client_response& response) { deliver_later(response); });
               });
 }
 
-void edge_connection::deliver_later(const http::client_response& response,
-                                    http::http_connection::callback done) {
-  delay_.once(round_trip_ms_ / 2, [stored = std::make_shared<stored_response>(response),
-                                   done = std::move(done)] { stored->pass_to(done); });
+void edge_connection::deliver_later(const http::client_response& response) {
+  delay_.once(round_trip_ms_ / 2, [this, stored = std::make_shared<stored_response>(response)] {
+    stored->pass_to([this](const http::client_response& copy) { deliver(copy); });
+  });
+}
+
+void edge_connection::deliver(const http::client_response& response) {
+  if (const auto done = std::exchange(done_, nullptr)) {
+    done(response);
+  }
 }
 
 millis edge_connection::first_input_ms() const {

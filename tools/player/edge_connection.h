@@ -16,6 +16,8 @@ class edge_connection {
 
   /// As http_connection::send.
   void send(const http::client_request& request, http::http_connection::callback done);
+  /// The pending callback never runs, but the connection stays open for the next request.
+  void ignore_answer() { done_ = nullptr; }
   void pause_reading(bool paused) { connection_.pause_reading(paused); }
 
   [[nodiscard]] const std::string& origin() const { return origin_; }
@@ -29,12 +31,14 @@ class edge_connection {
   [[nodiscard]] millis last_input_ms() const;
 
  private:
-  void deliver_later(const http::client_response& response, http::http_connection::callback done);
+  void deliver_later(const http::client_response& response);
+  void deliver(const http::client_response& response);
 
   io::loop& loop_;
   std::string origin_;
   http::http_connection connection_;
   util::timer delay_;
+  http::http_connection::callback done_;
   millis round_trip_ms_;
   millis sent_wall_ms_ = 0;
   bool outbound_ = false;  // the request has not reached the socket yet

@@ -11,6 +11,8 @@ namespace {
 constexpr millis connect_ms = 250;
 /// An edge that is only slow has sent plain video by this long after a segment was expected.
 constexpr millis plain_deadline_ms = 1400;
+/// What a fallback may need to take a viewer over: a lease on the preferences, and a composite.
+constexpr millis takeover_ms = 150;
 constexpr millis hedge_wait_ms = 400;
 constexpr millis recheck_ms = 200;
 /// After this long without a byte, past `wait`, a request has failed.
@@ -21,9 +23,15 @@ constexpr double budget_per_segment = 0.1;
 
 }  // namespace
 
-hedger::hedger(util::scheduler& clock, routes& urls, const timeouts& learnt, owner& viewer,
+hedger::hedger(viewer_group& group, routes& urls, const timeouts& learnt, owner& viewer,
                viewer_observer& observer)
-    : clock_(clock), routes_(urls), timeouts_(learnt), viewer_(viewer), observer_(observer), timer_(clock) {}
+    : clock_(group.loop()),
+      routes_(urls),
+      timeouts_(learnt),
+      viewer_(viewer),
+      observer_(observer),
+      timer_(clock_),
+      standby_(group, urls, std::bind_front(&owner::open_connection, &viewer)) {}
 
 void hedger::watch(const edge_connection& own, const request_plan& plan, bool new_connection) {
   own_ = &own;
@@ -43,14 +51,23 @@ void hedger::own_answered() {
 void hedger::stop() {
   timer_.stop();
   own_ = nullptr;
+  for (auto& each : hedges_) {
+    standby_.give_back(std::move(each));
+  }
   hedges_.clear();
   failed_.clear();
   stay_at_.clear();
   late_hedges_ = 0;
 }
 
+void hedger::close() {
+  stop();
+  standby_.close();
+}
+
 void hedger::segment_delivered() {
   budget_ = std::min(budget_ + budget_per_segment, max_budget);
+  standby_.segment_delivered();
 }
 
 void hedger::wake_at(millis at_ms) {
@@ -101,8 +118,7 @@ void hedger::suspect() {
     wake_at(now_ms + (stall_ms() << std::min(late_hedges_++, 3U)));
   } else if (!origin.empty() && stay_at_.empty() && budget_ >= 1 && pending() < max_early_hedges) {
     --budget_;
-    send(origin, claim::silent);
-    wake_at(now_ms + stall_ms());
+    wake_at(now_ms + (send(origin, claim::silent) ? timeouts_.grace_ms() + takeover_ms : stall_ms()));
   } else {
     wake_at(deadline_ms_);
   }
@@ -123,18 +139,21 @@ std::string hedger::next_fallback() const {
   return origins.empty() ? "" : origins.front();
 }
 
-void hedger::send(const std::string& origin, claim reason, unsigned redirects) {
+bool hedger::send(const std::string& origin, claim reason, unsigned redirects) {
   auto sent = std::ranges::find_if(
       hedges_, [&](const auto& each) { return !each->busy() && each->origin() == origin; });
   if (sent == hedges_.end()) {
-    sent = hedges_.insert(hedges_.end(), viewer_.open_connection(origin));
+    std::unique_ptr<edge_connection> ready = standby_.take(origin);
+    sent = hedges_.insert(hedges_.end(), ready ? std::move(ready) : viewer_.open_connection(origin));
   }
+  const bool was_open = (*sent)->is_open();
   const std::string_view own = own_->origin();
   std::string& target = viewer_.segment_target(hedge_wait_ms);
   target += fmt::format("&hedge={}&from={}", static_cast<int>(reason), own.substr(own.rfind('/') + 1));
   observer_.hedged(origin);
   (*sent)->send({.target = target, .timeout_ms = request_timeout_ms},
                 std::bind_front(&hedger::answered, this, sent, reason, redirects));
+  return was_open;
 }
 
 void hedger::answered(hedge sent, claim reason, unsigned redirects, const http::client_response& response) {

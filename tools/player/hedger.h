@@ -10,6 +10,7 @@
 
 #include "player/edge_connection.h"
 #include "player/routes.h"
+#include "player/standby.h"
 #include "player/timeouts.h"
 #include "player/viewer_observer.h"
 
@@ -33,8 +34,7 @@ class hedger {
     virtual void request_died() = 0;
   };
 
-  hedger(util::scheduler& clock, routes& urls, const timeouts& learnt, owner& viewer,
-         viewer_observer& observer);
+  hedger(viewer_group& group, routes& urls, const timeouts& learnt, owner& viewer, viewer_observer& observer);
 
   /// `own` must last until stop(), or until the owner is told how the request ended.
   void watch(const edge_connection& own, const request_plan& plan, bool new_connection);
@@ -42,6 +42,8 @@ class hedger {
   void own_answered();
   /// Drops every hedge.
   void stop();
+  /// The viewer has left.
+  void close();
   void segment_delivered();
 
  private:
@@ -57,7 +59,8 @@ class hedger {
   [[nodiscard]] bool has_failed(const std::string& origin) const;
   /// Empty if every fallback has a hedge pending.
   [[nodiscard]] std::string next_fallback() const;
-  void send(const std::string& origin, claim reason, unsigned redirects = 0);
+  /// Says whether the connection was already open.
+  bool send(const std::string& origin, claim reason, unsigned redirects = 0);
   void answered(hedge sent, claim reason, unsigned redirects, const http::client_response& response);
   void stay(const std::string& origin);
   void replace(const std::string& origin, claim reason);
@@ -69,6 +72,7 @@ class hedger {
   owner& viewer_;
   viewer_observer& observer_;
   util::timer timer_;
+  standby standby_;
   double budget_ = max_budget;  // hedges that may be sent before the deadline; only false alarms use it up
 
   // Of the request that is being watched.

@@ -42,7 +42,7 @@ viewer::viewer(viewer_group& group, viewer_observer& observer, player_kind kind)
       observer_(observer),
       http_(group.http()),
       session_(group, observer),
-      hedger_(group.loop(), session_.urls(), timeouts_, *this, observer),
+      hedger_(group, session_.urls(), timeouts_, *this, observer),
       timer_(group.loop()),
       kind_(kind) {
   if (kind != player_kind::released) {
@@ -254,6 +254,7 @@ void viewer::take_failure(const http::client_response& response) {
   observer_.undelivered(next_, status, origin);
   if (is_final_refusal(status)) {
     stage_ = stage::ended;
+    hedger_.close();
     return;
   }
   if (location.empty()) {

@@ -123,7 +123,8 @@ void viewer::attach(const std::vector<std::string>& urls, segment_number next) {
 void viewer::leave(bool goodbye) {
   const bool had_joined = std::exchange(stage_, stage::ended) != stage::joining;
   timer_.stop();
-  disconnect();
+  hedger_.close();
+  connection_.reset();
   if (!goodbye) {
     session_.forget_unsent();
   }

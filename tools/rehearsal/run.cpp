@@ -224,8 +224,9 @@ std::optional<std::vector<int>> parse_cores(const std::string& text) {
 
 std::size_t workers_needed(const scenario& play, std::size_t cores, std::size_t files_a_process) {
   constexpr std::size_t prompt_viewers = 2000;
+  const std::size_t connections = play.network.https ? 2 : 1;  // for each viewer, with its standby
   // The other files are for preference changes, posted receipts and failovers.
-  const std::size_t most_viewers = std::min<std::size_t>(files_a_process, 20'000) * 3 / 4;
+  const std::size_t most_viewers = std::min<std::size_t>(files_a_process, 20'000) * 3 / 4 / connections;
   const std::size_t viewers = std::max<std::size_t>(peak_audience(play), 1);
   return std::max((viewers + most_viewers - 1) / most_viewers,
                   std::min((viewers + prompt_viewers - 1) / prompt_viewers, cores));

@@ -38,9 +38,8 @@ std::string in_words(const miss& each) {
 std::string tell_misses(const answer_record& answer, millis from_ms, const name_table& names) {
   std::string text;
   for (const miss& each : answer.misses) {
-    text +=
-        fmt::format("{} {} {} at {:+} ms", text.empty() ? "; before that," : ",", names.name(each.node),
-                    in_words(each), each.at_ms - from_ms);
+    text += fmt::format("{} {} {} at {:+} ms", text.empty() ? "; before that," : ",", names.name(each.node),
+                        in_words(each), each.at_ms - from_ms);
   }
   return text;
 }

@@ -72,7 +72,9 @@ class virtual_viewer final : private player::viewer_observer {
   void connecting() override { ground_.results.add(count::connections); }
   void hedged(std::string_view origin) override;
   void told_to_stay(std::string_view origin) override { note_miss(origin, miss::told_to_stay); }
-  void false_alarm() override { ground_.results.add(count::false_alarms, ground_.facts.second(ground_.time.now_ms())); }
+  void false_alarm() override {
+    ground_.results.add(count::false_alarms, ground_.facts.second(ground_.time.now_ms()));
+  }
 
   static manner draw_manner(const viewer_context& shared, rng own);
   void plan_change(std::uint32_t nth);

@@ -69,7 +69,7 @@ enum class timing : std::uint8_t {
   site,      // by site
   video,     // as `site`, but a plain segment has arrived
   from_publish,
-  displaced,  // by segment
+  displaced,      // by segment
   first_segment,  // by the second of the join
   stock,
   slow,

@@ -106,8 +106,8 @@ json by_second(const evidence& from) {
       {"joins_refused", counted(count::joins_refused)},
       {"moves", counted(count::moves)},
       {"failed_requests", counted(count::failures)},
-{"hedges", counted(count::hedges)},
-{"false_alarms", counted(count::false_alarms)},
+      {"hedges", counted(count::hedges)},
+      {"false_alarms", counted(count::false_alarms)},
       {"totals_lag_ms",
        series(moments.size(),
               [&](std::uint32_t second) { return quantile_at(results, timing::totals_lag, second, 1); })},
@@ -138,8 +138,8 @@ json by_segment(const evidence& from) {
       {"publish_ms", timed(timing::publish, 1)},
       {"generator_lag_max_ms", timed(timing::loop_lag, 1)},
       {"displaced_p50_ms", timed(timing::displaced, 0.5)},
-{"displaced_max_ms", timed(timing::displaced, 1)},
-{"wait_p50_ms", timed(timing::headline, 0.5)},
+      {"displaced_max_ms", timed(timing::displaced, 1)},
+      {"wait_p50_ms", timed(timing::headline, 0.5)},
       {"wait_p99_ms", timed(timing::headline, 0.99)},
       {"wait_max_ms", timed(timing::headline, 1)}};
 }
