@@ -26,11 +26,6 @@ std::string following(const util::json& map) {
   return fmt::format("?after={}", map.at("epoch").get<std::uint64_t>());
 }
 
-cluster_file origins_of(cluster_file file) {
-  std::erase_if(file.nodes, [](const node_record& node) { return node.role != process_role::origin; });
-  return file;
-}
-
 http::http_client_options etcd_client(const cluster_file& file, const std::string& member) {
   const cluster::etcd_access etcd = cluster::load_node_settings(file.settings_file, member).etcd;
   return {http::make_tls_client(etcd.ca_file, etcd.certificate_file, etcd.key_file)};

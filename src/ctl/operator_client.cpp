@@ -28,6 +28,11 @@ http::http_client_options client_options_for(const cluster_file& cluster) {
   return {cluster.ca_file.empty() ? nullptr : http::make_tls_client(cluster.ca_file)};
 }
 
+cluster_file origins_of(cluster_file file) {
+  std::erase_if(file.nodes, [](const node_record& node) { return node.role != process_role::origin; });
+  return file;
+}
+
 util::json ask_cluster(const cluster_file& cluster, std::string_view verb, const std::string& target,
                        std::string_view body) {
   const std::string authorization = fmt::format("Authorization: Bearer {}\r\n", cluster.operator_token);
@@ -37,7 +42,7 @@ util::json ask_cluster(const cluster_file& cluster, std::string_view verb, const
     const http::fetched answer =
         http::fetch(cluster.node(name).url, {verb, target, authorization, body, answer_timeout_ms}, options);
     util::json parsed = util::parse_json(answer.body).value_or(nullptr);
-    if (answer.status / 100 == 2 && parsed.is_object()) {
+    if (answer.status == 204 || (answer.status / 100 == 2 && parsed.is_object())) {
       return parsed;
     }
     const std::string cause = parsed.is_object() ? parsed.value("detail", "") : answer.body.substr(0, 200);

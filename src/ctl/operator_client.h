@@ -13,6 +13,9 @@ namespace touchline::ctl {
 /// Trusts the cluster's authority, if it names one.
 http::http_client_options client_options_for(const cluster_file& cluster);
 
+/// For requests that only an origin can answer.
+cluster_file origins_of(cluster_file file);
+
 /// Tries the origins and then, for a GET, an edge in each of a few sites. Throws with the server's own words
 /// if the request is refused, or with what each node did if none could answer.
 util::json ask_cluster(const cluster_file& cluster, std::string_view verb, const std::string& target,

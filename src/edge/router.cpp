@@ -14,6 +14,10 @@ constexpr millis new_match_allowance_ms = 300;
 
 /// A session works, and its receipts are taken, until an hour after the match ends.
 bool answered_if_closed(const session_request& asked, const edge_context& edge) {
+  if (asked.match.info.deleted()) {
+    asked.reply.problem(404, "The match has been deleted, and its sessions with it.");
+    return true;
+  }
   if (asked.match.info.ended_ms() == 0) {
     return false;
   }

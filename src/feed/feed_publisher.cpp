@@ -34,7 +34,11 @@ class feed_publisher::state final : public update_source {
         source& feed)
       : clock_(clock), peers_(peers), view_(view), time_(time), source_(feed) {
     listen(peers_, [this](node_id from, wire::packet& packet) { receive(from, packet); });
-    source_.watch([this](match_id) { ship_changes(); });
+    source_.watch([this](match_id id) {
+      if (std::optional<match_head> head = source_.head(id)) {
+        ship_change(std::move(*head));
+      }
+    });
     view_.watch([this] {
       updates_.send_map(subscribers_.wanting_updates());
       // Or their sites would hear of it before they had read it from etcd.
@@ -139,18 +143,22 @@ class feed_publisher::state final : public update_source {
 
   void ship_changes() {
     for (match_head& head : source_.heads()) {
-      const match_id id = head.info.id();
-      const auto [place, added] = heads_.try_emplace(id);
-      const match_head before = std::exchange(place->second, std::move(head));
-      const match_head& now = place->second;
-      if (added || now.init_revision != before.init_revision ||
-          now.info.choices().revision() != before.info.choices().revision() ||
-          now.info.ended_ms() != before.info.ended_ms()) {
-        updates_.send_match(subscribers_.wanting_updates(), id, now.next);
-        beat_soon();
-      }
-      ship_segments(now, added ? now.next : before.next);
+      ship_change(std::move(head));
     }
+  }
+
+  void ship_change(match_head head) {
+    const match_id id = head.info.id();
+    const auto [place, added] = heads_.try_emplace(id);
+    const match_head before = std::exchange(place->second, std::move(head));
+    const match_head& now = place->second;
+    if (added || now.init_revision != before.init_revision ||
+        now.info.choices().revision() != before.info.choices().revision() ||
+        now.info.ended_ms() != before.info.ended_ms() || now.info.deleted() != before.info.deleted()) {
+      updates_.send_match(subscribers_.wanting_updates(), id, now.next);
+      beat_soon();
+    }
+    ship_segments(now, added ? now.next : before.next);
   }
 
   void ship_segments(const match_head& head, segment_number from) {
@@ -190,7 +198,7 @@ class feed_publisher::state final : public update_source {
     held.set_map_epoch(view_.map().epoch());
     for (const auto& [id, head] : heads_) {
       const bool ended = head.info.ended_ms() != 0;
-      held.set_listing_version(held.listing_version() + (ended ? 2 : 1));
+      held.set_listing_version(held.listing_version() + (ended ? 2 : 1) + (head.info.deleted() ? 1 : 0));
       if (!ended) {
         *held.add_running() = head_of(head);
         const auto size = base_bytes_.find(id);

@@ -45,6 +45,7 @@ class follower {
   /// apart from a base so large that it may still be on its way (100 ms a MiB).
   [[nodiscard]] virtual bool current() const = 0;
 
+  /// A deleted match is found by its id, and not by its name.
   [[nodiscard]] virtual const match* find(match_id id) const = 0;
   [[nodiscard]] virtual const match* find(std::string_view name) const = 0;
 

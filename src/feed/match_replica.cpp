@@ -39,7 +39,9 @@ bool match_replica::apply(const wire::match_entry& entry) {
     copy.shown.info = entry.info();
     copy.shown.info.clear_ended_ms();
     copy.shown.info.clear_segment_count();
-    by_name_[entry.info().name()] = id;
+    copy.shown.info.clear_deleted();
+    match_id& newest = by_name_[entry.info().name()];
+    newest = std::max(newest, id);
     live_.insert(id);
     ++listing_version_;
   }
@@ -57,11 +59,17 @@ bool match_replica::apply(const wire::match_entry& entry) {
   if (new_end) {
     copy.ending = entry.info();
   }
-  if (added || new_init || new_sponsors) {
+  const bool new_deletion = entry.info().deleted() && !copy.shown.info.deleted();
+  if (new_deletion) {
+    copy.shown.info.set_deleted(true);
+    copy.newest_bases.clear();
+    ++listing_version_;
+  }
+  if (added || new_init || new_sponsors || new_deletion) {
     changed_.insert(id);
   }
   skip_to(copy, entry.at().first());
-  return added || new_init || new_sponsors || new_end;
+  return added || new_init || new_sponsors || new_end || new_deletion;
 }
 
 bool match_replica::apply(const wire::shipped_seal& shipped) {
@@ -104,7 +112,8 @@ void match_replica::advance(match_copy& copy) {
     changed_.insert(copy.shown.info.id());
   }
   if (copy.ending && copy.next >= copy.ending->segment_count()) {
-    copy.shown.info = std::move(*copy.ending);
+    copy.shown.info.set_ended_ms(copy.ending->ended_ms());
+    copy.shown.info.set_segment_count(copy.ending->segment_count());
     copy.ending.reset();
     copy.seen_to_end_ms = clock_.now_ms();
     ++listing_version_;
@@ -212,7 +221,8 @@ const match* match_replica::find(match_id id) const {
 
 const match* match_replica::find(std::string_view name) const {
   const auto found = by_name_.find(absl::string_view(name.data(), name.size()));
-  return found == by_name_.end() ? nullptr : find(found->second);
+  const match* named = found == by_name_.end() ? nullptr : find(found->second);
+  return named == nullptr || named->info.deleted() ? nullptr : named;
 }
 
 std::size_t match_replica::largest_newest_base_bytes() const {

@@ -26,8 +26,9 @@ class source {
 
   /// Whether this origin may vouch for its heads: it has read them linearizably a moment ago.
   [[nodiscard]] virtual bool current() const = 0;
-  /// Every match, ended ones too.
+  /// Every match, ended and deleted ones too.
   [[nodiscard]] virtual std::vector<match_head> heads() const = 0;
+  [[nodiscard]] virtual std::optional<match_head> head(match_id match) const = 0;
   /// Null outside [first, next).
   [[nodiscard]] virtual std::shared_ptr<const model::seal> find(match_id match,
                                                                 segment_number number) const = 0;

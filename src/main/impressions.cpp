@@ -80,9 +80,7 @@ int run(const impressions_options& options) {
 action declare(CLI::App& app) {
   auto options = std::make_shared<impressions_options>();
   add_cluster_option(app, options->cluster);
-  app.add_option("--match,match", options->match, "The match (final)")->check([](const std::string& name) {
-    return name.find_first_of(" /?#%") == std::string::npos ? "" : "no match can have that name";
-  });
+  app.add_option("--match,match", options->match, "The match (final)")->check(check_match_name);
   app.add_option("--by", options->by,
                  "A row for each sponsor, each sponsor and stretch of the match, or each run of each session "
                  "(sponsor)")

@@ -113,7 +113,11 @@ class node {
   std::vector<admin::match_figures> match_figures() {
     std::vector<admin::match_figures> figures;
     for (const feed::match_head& head : publishing_.feed().heads()) {
-      const encoder_status encoder = encoder_status_of(publishing_.feed().match(head.info.name())->video());
+      if (head.info.deleted()) {
+        continue;
+      }
+      const encoder_status encoder =
+          encoder_status_of(publishing_.feed().matches().at(head.info.id()).video());
       figures.push_back({.id = head.info.id(),
                          .name = head.info.name(),
                          .segments = head.next,

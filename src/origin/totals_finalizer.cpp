@@ -40,6 +40,10 @@ totals_finalizer::totals_finalizer(util::scheduler& clock, const metadata_cache&
 void totals_finalizer::check_matches() {
   for (const auto& [id, match] : matches_.matches()) {
     const video_head& head = match.video();
+    if (head.info().deleted()) {
+      sessions_.erase(id);
+      continue;
+    }
     if (head.has_final_totals()) {
       const auto& stored = head.final_totals().by_sponsor();
       sessions_.set_final(id, {stored.data(), static_cast<std::size_t>(stored.size())});

@@ -1,9 +1,8 @@
 // Data that outlives its cluster or its store, and clusters that share an etcd.
 #include <gmock/gmock.h>
 
-#include <regex>
-
 #include "faults/disks.h"
+#include "support/earn_impression.h"
 #include "support/outside_etcd.h"
 
 namespace touchline::testing {
@@ -13,29 +12,11 @@ namespace fs = std::filesystem;
 using ctl::process_role;
 using ::testing::HasSubstr;
 
-/// Plays one segment to one viewer, who acknowledges it. Returns the session's path.
-std::string earn_an_impression(const running_cluster& cluster) {
-  cluster.create_match("final");
-  cluster.publish_segment("final", 0, "old video");
-  const std::string url = cluster.join("s0-m0", "final").at("urls").at(0);
-  const std::string segment = http("GET", url + "/0.m4s").body;
-  std::smatch receipt;
-  std::regex_search(segment, receipt, std::regex(R"re("receipt":"([^"]+)")re"));
-  EXPECT_EQ(http("POST", url + "/acks", {}, util::dump({{"receipts", {receipt.str(1)}}})).status, 200);
-  return http::split_url(url).target;
-}
-
 void expect_no_trace_of(const std::string& old_session, const running_cluster& cluster) {
   cluster.create_match("other");
   cluster.publish_segment("other", 0, "new video");
-  const millis since_ms = wall_ms();
   for (const std::string& edge : cluster.file().names(process_role::edge)) {
-    util::json totals;
-    ASSERT_TRUE(eventually([&] {
-      totals = cluster.operate(edge, "/v1/matches/other/impressions").json();
-      return totals.contains("complete_as_of") && totals["complete_as_of"] >= since_ms;
-    })) << totals;
-    EXPECT_EQ(totals["total"], 0);
+    EXPECT_EQ(settled_total(cluster, edge, "other"), 0);
     EXPECT_EQ(http("GET", cluster.url(edge) + old_session + "/0.m4s").status, 401);
     EXPECT_TRUE(fs::exists(fs::path(cluster.file().node(edge).data_dir) / "set-aside"));
   }

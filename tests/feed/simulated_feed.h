@@ -19,6 +19,11 @@ class agreed_feed : public source {
  public:
   [[nodiscard]] bool current() const override { return vouching; }
   [[nodiscard]] std::vector<match_head> heads() const override { return matches; }
+  [[nodiscard]] std::optional<match_head> head(match_id match) const override {
+    const auto found =
+        std::ranges::find(matches, match, [](const match_head& each) { return each.info.id(); });
+    return found == matches.end() ? std::nullopt : std::optional(*found);
+  }
   [[nodiscard]] std::shared_ptr<const model::seal> find(match_id match,
                                                         segment_number number) const override {
     const auto found = seals.find({match, number});
@@ -204,7 +209,9 @@ class simulated_feed {
   }
   void tell_origins() {
     for (const auto& [id, watcher] : agreed.watchers) {
-      world[id].after(world.between(0, 10), [watcher] { watcher(0); });
+      world[id].after(world.between(0, 10), [this, watcher] {
+        std::ranges::for_each(agreed.matches, watcher, [](const match_head& each) { return each.info.id(); });
+      });
     }
   }
   bool observe(node_id from, node_id to, rpc::channel /*on*/, std::string_view bytes) {

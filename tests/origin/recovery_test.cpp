@@ -172,8 +172,8 @@ TEST(Retention, AnEndedMatchShrinksToOneSegmentAfterAnHour) {
     rig.machines.at(id).time->set(rig.world[id].wall_ms());
   }
   rig.world.run_for(100'000);
-  EXPECT_EQ(rig.stored.keys.size(), 4U);  // two heads, a seal and a page of prints
-  EXPECT_EQ(files_at(rig, 1), 1);
+  EXPECT_EQ(rig.stored.keys.size(), 3U);  // two heads and a page of prints
+  EXPECT_EQ(files_at(rig, 1), 0);
   EXPECT_EQ(rig.put(1, 0, kickoff_ms, picture(0)).status, 200);
   EXPECT_EQ(rig.post(1, note(1401, 0)).status, 409);
   rig.wipe(1);

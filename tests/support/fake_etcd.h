@@ -14,7 +14,8 @@ namespace touchline::testing {
 struct fake_etcd_data {
   std::map<std::string, origin::key_value> keys;
   origin::revision at = 1;
-  std::size_t writes = 0;  // transactions that tried to write
+  std::size_t keys_walked = 0;  // etcd reads all of a range, whatever it then leaves out
+  std::size_t writes = 0;       // transactions that tried to write
 
   origin::outcome apply(const origin::transaction& work) {
     origin::outcome result{.held = true};
@@ -37,6 +38,7 @@ struct fake_etcd_data {
     result.at = at;
     for (const auto& range : work.reads) {
       result.reads.push_back(read(range));
+      keys_walked += read({range.first, range.end}).size();
     }
     if (!result.held) {
       for (const auto& range : work.reads_on_conflict) {

@@ -1,6 +1,4 @@
 // The requests that change a match's video head without sealing anything.
-#include <limits>
-
 #include "media/fmp4.h"
 #include "origin/ingest/requests.h"
 #include "origin/ingest/seal_draft.h"
@@ -31,7 +29,7 @@ class creation final : public operation {
     }
   }
 
-  /// Ids are taken in order, and all below the free one have other names: so names are unique.
+  /// Ids are taken in order, and all below the free one have other names or are deleted: so names are unique.
   void step_without_match() override {
     const match_id id = parts().feed.free_id();
     video_head head;
@@ -55,6 +53,10 @@ class lookup final : public operation {
 
  private:
   void step(const match_metadata& /*match*/) override { answer({200, describe(match_name())}); }
+  /// Totals stay readable while etcd is down.
+  [[nodiscard]] bool may_have_been_deleted(const match_metadata& match) const override {
+    return parts().feed.current() && operation::may_have_been_deleted(match);
+  }
 };
 
 class ending final : public operation {
@@ -85,31 +87,11 @@ class retirement final : public operation {
 
  private:
   void step(const match_metadata& match) override {
-    video_head head = match.video();
-    if (head.retired()) {
+    if (is_retired(match.video())) {
       answer({});
-      return;
+    } else {
+      commit(match.id(), retire(match, match.video()), {});
     }
-    head.set_retired(true);
-    head.set_first(std::max(head.next(), 1U) - 1);
-    head.set_dropped_events(match.stored_through());
-    head.clear_snapshot();
-    head.clear_encoders();
-    event_head events;
-    events.set_stored_through(match.stored_through());
-
-    // Writing the event head too makes a batch that is on its way lose its race.
-    const std::string events_key = key_of(record::event_head, match.id());
-    constexpr auto all = std::numeric_limits<std::uint64_t>::max();
-    transaction work = replace_head(match, head);
-    work.conditions.push_back({events_key, match.events_at()});
-    work.puts.emplace_back(events_key, events.SerializeAsString());
-    work.erases = {range_of(record::batch, match.id(), 0, all),
-                   range_of(record::event_prints, match.id(), 0, all)};
-    if (head.first() > 0) {
-      work.erases.push_back(range_of(record::seal, match.id(), 0, head.first()));
-    }
-    commit(match.id(), std::move(work), {});
   }
 };
 

@@ -36,11 +36,17 @@ void operation::advance() {
   }
   if (!parts_.time.now_ms()) {
     obstacle_ = "this origin has not learnt the time from the others";
-  } else if (const match_metadata* match = parts_.feed.match(match_name_)) {
-    step(*match);
-  } else {
+  } else if (const match_metadata* match = parts_.feed.match(match_name_); match == nullptr) {
     step_without_match();
+  } else if (!fresh_ && may_have_been_deleted(*match)) {
+    refresh();
+  } else {
+    step(*match);
   }
+}
+
+bool operation::may_have_been_deleted(const match_metadata& match) const {
+  return match.video().info().ended_ms() != 0 || !parts_.feed.current();
 }
 
 void operation::step_without_match() {
@@ -56,8 +62,12 @@ void operation::answer(const verdict& result) {
 void operation::answer_if_fresh(const verdict& result) {
   if (fresh_) {
     answer(result);
-    return;
+  } else {
+    refresh();
   }
+}
+
+void operation::refresh() {
   obstacle_ = "etcd has not answered";
   parts_.feed.refresh({}, then([this](const outcome& read) { note(read); }));
 }

@@ -2,8 +2,8 @@
 // never plans ahead: step() looks at the mirror as it is now, and either answers or starts the one thing that
 // it lacks, after which it runs again from the top. A lost race or a lost answer is then no special case.
 //
-// The mirror may be behind. What it holds is true for good, so a repeat can be confirmed from it, but nothing
-// may be refused on it until etcd has been heard since the request came.
+// The mirror may be behind. What it holds is true until the match is deleted, so a repeat can be confirmed
+// from it, but nothing may be refused on it until etcd has been heard since the request came.
 #pragma once
 
 #include <cstdint>
@@ -65,6 +65,8 @@ class operation : public std::enable_shared_from_this<operation> {
   /// To return without doing any of the things below is to wait for the mirror to gain something.
   virtual void step(const match_metadata& match) = 0;
   virtual void step_without_match();
+  /// If so, etcd is read before the first step.
+  [[nodiscard]] virtual bool may_have_been_deleted(const match_metadata& match) const;
 
   void answer(const verdict& result);
   /// Answers if the mirror is known to be fresh, and otherwise makes it so.
@@ -102,6 +104,7 @@ class operation : public std::enable_shared_from_this<operation> {
   [[nodiscard]] std::optional<std::uint64_t> events_at_conflict() const { return events_at_conflict_; }
 
  private:
+  void refresh();
   void note(const outcome& result);
 
   const publishing_context& parts_;

@@ -2,6 +2,7 @@
 
 #include "origin/ingest/encoder_requests.h"
 #include "origin/ingest/requests.h"
+#include "origin/ingest/seal_draft.h"
 #include "origin/ingest/sealing.h"
 
 namespace touchline::origin {
@@ -32,7 +33,7 @@ publishing::publishing(util::scheduler& clock, const cluster::cluster_clock& tim
 void publishing::tidy() {
   for (const auto& [id, copy] : mirror_.matches()) {
     const model::match_info& info = copy.video().info();
-    if (info.ended_ms() != 0 && !copy.video().retired() &&
+    if (info.ended_ms() != 0 && !is_retired(copy.video()) &&
         time_.now_ms().value_or(0) - info.ended_ms() > retire_after_ms) {
       desk_.submit(retire_match(desk_, info.name()), [](const verdict&) {});
     }

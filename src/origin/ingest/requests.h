@@ -14,7 +14,7 @@ submission create_match(const publish_queue& at, std::string name, model::catalo
 /// 200 once the match is in the mirror.
 submission look_up_match(const publish_queue& at, std::string name);
 submission end_match(const publish_queue& at, std::string name);
-/// Erases all but the newest seal and the prints of the segments. The match must have ended.
+/// Erases all but the heads and the prints of the segments. The match must have ended.
 submission retire_match(const publish_queue& at, std::string name);
 
 /// A new event stamped before `min_time_ms` gets 422.

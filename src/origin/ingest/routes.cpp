@@ -9,6 +9,7 @@
 
 #include "admin/numbers.h"
 #include "origin/ingest/encoder_routes.h"
+#include "origin/ingest/match_admin_requests.h"
 #include "origin/ingest/requests.h"
 #include "origin/ingest/sponsor_requests.h"
 #include "overlay/catalogue.h"
@@ -98,7 +99,20 @@ parsed_request read_sponsor(const publish_queue& at, const http::request& reques
                 request.verb == method::put ? std::optional<std::string>(request.body) : std::nullopt);
 }
 
-enum class role : std::uint8_t { publisher, operator_only };
+parsed_request read_listing(const publish_queue& at, const http::request& /*request*/,
+                            const path_parts& /*path*/) {
+  return list_matches(at);
+}
+
+parsed_request read_deletion(const publish_queue& at, const http::request& request, const path_parts& path) {
+  const std::string force = request.parameter("force").value_or("false");
+  if (force != "true" && force != "false") {
+    return verdict{400, "`force` is true or false."};
+  }
+  return delete_match(at, match_of(path), force == "true");
+}
+
+enum class role : std::uint8_t { publisher, operator_only, operator_or_monitor };
 
 struct route {
   const char* name;  // labels the metrics
@@ -109,7 +123,9 @@ struct route {
 };
 
 constexpr route encoder_route{"encoder", role::publisher, read_encoder_request};
-constexpr std::array<route, 10> routes{{
+constexpr route listing_route{"matches", role::operator_or_monitor, read_listing};
+constexpr auto routes = std::to_array<route>({
+    {"delete", role::operator_only, read_deletion, method::del, ""},
     {"match", role::operator_only, read_match, method::put, ""},
     {"segment", role::publisher, read_segment, method::put, "segments/*"},
     {"init", role::publisher, read_init, method::put, "init"},
@@ -120,13 +136,16 @@ constexpr std::array<route, 10> routes{{
     {"sponsor", role::operator_only, read_sponsor, method::del, "sponsors/*"},
     {"sponsor", role::operator_only, read_sponsor, method::put, "sponsors/*/logo"},
     {"sponsor", role::operator_only, read_sponsor, method::del, "sponsors/*/logo"},
-}};
+});
 
 /// Null if the request is not one of publishing.
 const route* route_of(const http::request& request, const path_parts& path) {
   const auto part_matches = [](std::string_view pattern, std::string_view part) {
     return pattern == "*" || pattern == part;
   };
+  if (request.verb == method::get && path == path_parts{"v1", "matches"}) {
+    return &listing_route;
+  }
   if (path.size() >= 3 && path[0] == "v1" && path[1] == "matches") {
     for (const route& each : routes) {
       if (each.verb == request.verb &&
@@ -165,6 +184,9 @@ void record_answer(const route& by, std::string_view path, int status, std::stri
 
 bool authorise(const cluster::keys& secrets, const route& wanted, const http::request& request,
                const http::response_handle& reply) {
+  if (wanted.sender == role::operator_or_monitor) {
+    return admin::authorise_read(request, reply, secrets);
+  }
   const bool allowed = wanted.sender == role::operator_only
                            ? admin::authorise(request, reply, secrets.operator_token, "operator")
                            : admin::authorise(request, reply, secrets.publisher_token, "publisher");
@@ -180,6 +202,7 @@ publishing_routes::publishing_routes(const cluster::keys& secrets, publish_queue
     : secrets_(secrets), queue_(queue) {
   std::ranges::for_each(routes, register_metrics);
   register_metrics(encoder_route);
+  register_metrics(listing_route);
 }
 
 void publishing_routes::attach(http::http_server& server) {
@@ -215,7 +238,7 @@ bool publishing_routes::handle(const http::request& request, const http::respons
     record_answer(*wanted, target, result.status, result.text);
     if (result.status < 400) {
       confirmation_times(*wanted).Observe(static_cast<double>(clock.now_ms() - began_ms) / 1000);
-      reply.json(result.status, result.text);
+      reply.json(result.status, result.text, http::no_store);
     } else {
       reply.problem(result.status, result.text, result.status == 503 ? "Retry-After: 1\r\n" : "",
                     result.expected);

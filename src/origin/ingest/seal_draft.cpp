@@ -1,5 +1,7 @@
 #include "origin/ingest/seal_draft.h"
 
+#include <limits>
+
 #include <algorithm>
 
 #include "feed/follower.h"
@@ -127,6 +129,31 @@ transaction replace_head(const match_metadata& match, const video_head& head, tr
   along_with.conditions.push_back({key, match.video_at()});
   along_with.puts.emplace_back(key, head.SerializeAsString());
   return along_with;
+}
+
+bool is_retired(const video_head& head) {
+  return head.retired() && head.first() == head.next();  // a79dc75 kept the last segment
+}
+
+transaction retire(const match_metadata& match, video_head head) {
+  head.set_retired(true);
+  head.set_first(head.next());
+  head.set_dropped_events(match.stored_through());
+  head.clear_snapshot();
+  head.clear_encoders();
+  head.mutable_init()->clear_hash();
+  event_head events;
+  events.set_stored_through(match.stored_through());
+
+  // Writing the event head too makes a batch that is on its way lose its race.
+  const std::string events_key = key_of(record::event_head, match.id());
+  transaction work = replace_head(match, head);
+  work.conditions.push_back({events_key, match.events_at()});
+  work.puts.emplace_back(events_key, events.SerializeAsString());
+  for (const record kind : {record::seal, record::batch, record::event_prints}) {
+    work.erases.push_back(range_of(kind, match.id(), 0, std::numeric_limits<std::uint64_t>::max()));
+  }
+  return work;
 }
 
 }  // namespace touchline::origin

@@ -31,4 +31,8 @@ transaction seal_next(const match_metadata& match, video_head head, const seal_f
 /// Holds only if the video head has not changed since the copy saw it.
 transaction replace_head(const match_metadata& match, const video_head& head, transaction along_with = {});
 
+/// Stores `head` as retired, and erases all of an ended match's records but the prints of its segments.
+transaction retire(const match_metadata& match, video_head head);
+bool is_retired(const video_head& head);
+
 }  // namespace touchline::origin

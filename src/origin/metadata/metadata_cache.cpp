@@ -13,6 +13,8 @@ constexpr millis retry_ms = 50;
 /// Bounds on one read. etcd walks all of a range's keys whatever the limit, so the range is bounded too.
 constexpr std::uint64_t indexes_a_read = 1024;
 constexpr std::int64_t records_a_read = 256;
+/// Only an origin that cannot reach etcd gathers this many.
+constexpr std::size_t max_known_writes = 4096;
 
 }  // namespace
 
@@ -37,6 +39,11 @@ std::vector<feed::match_head> metadata_cache::heads() const {
   return all;
 }
 
+std::optional<feed::match_head> metadata_cache::head(match_id match) const {
+  const auto copy = matches_.find(match);
+  return copy == matches_.end() ? std::nullopt : copy->second.shown();
+}
+
 std::shared_ptr<const model::seal> metadata_cache::find(match_id match, segment_number number) const {
   const auto copy = matches_.find(match);
   if (copy == matches_.end()) {
@@ -57,7 +64,8 @@ void metadata_cache::watch(std::function<void(match_id)> on_change) {
 
 const match_metadata* metadata_cache::match(std::string_view name) const {
   const auto found = ids_.find(name);
-  return found == ids_.end() ? nullptr : &matches_.at(found->second);
+  const match_metadata* named = found == ids_.end() ? nullptr : &matches_.at(found->second);
+  return named == nullptr || named->video().info().deleted() ? nullptr : named;
 }
 
 match_id metadata_cache::free_id() const {
@@ -89,6 +97,7 @@ void metadata_cache::commit(match_id id, transaction work, etcd::callback done) 
       tell_others(work, result.at);
       for (const auto& [key, value] : work.puts) {
         absorb({key, value, result.at});
+        note_write(result.at);
       }
     }
     settle();
@@ -97,12 +106,33 @@ void metadata_cache::commit(match_id id, transaction work, etcd::callback done) 
 }
 
 void metadata_cache::refresh(std::vector<key_range> also, etcd::callback done) {
-  also.push_back(all_heads(polled_at_));
-  run({.reads = std::move(also)}, [this, done = std::move(done)](outcome result) {
-    polled_at_ = std::max(polled_at_, result.at);
+  const bool scans = expects_unknown_writes_;
+  also.push_back(scans ? all_heads(polled_at_) : key_range{.first = key_of(record::video_head, 0)});
+  run({.reads = also}, [this, also, scans, done = std::move(done)](outcome result) mutable {
+    if (result.answered()) {
+      expects_unknown_writes_ = !knows_every_write_to(result.at);
+      if (expects_unknown_writes_ && !scans) {
+        also.pop_back();
+        refresh(std::move(also), std::move(done));
+        return;
+      }
+      polled_at_ = std::max(polled_at_, result.at);
+      known_writes_.erase(known_writes_.begin(), known_writes_.upper_bound(polled_at_));
+    }
     settle();
     done(std::move(result));
   });
+}
+
+bool metadata_cache::knows_every_write_to(revision last) const {
+  return std::distance(known_writes_.upper_bound(polled_at_),
+                       known_writes_.upper_bound(std::max(last, polled_at_))) >= last - polled_at_;
+}
+
+void metadata_cache::note_write(revision at) {
+  if (known_writes_.size() < max_known_writes) {
+    known_writes_.insert(at);
+  }
 }
 
 /// Absorbs what the transaction read.
@@ -162,6 +192,7 @@ void metadata_cache::on_news(const news& told) {
   newest_ = std::max(newest_, told.revision());
   for (const auto& entry : told.entries()) {
     absorb({entry.key(), entry.value(), told.revision()});
+    note_write(told.revision());
   }
   settle();
 }
@@ -175,7 +206,9 @@ void metadata_cache::absorb(const key_value& entry) {
     return;
   }
   if (key->kind == record::video_head) {
-    ids_.emplace(matches_[key->match].video().info().name(), key->match);
+    // Of the matches that have had a name, all but the newest are deleted.
+    match_id& newest = ids_[matches_[key->match].video().info().name()];
+    newest = std::max(newest, key->match);
   }
   unsettled_.insert(key->match);
 }

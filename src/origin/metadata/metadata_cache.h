@@ -1,5 +1,7 @@
-// This origin's copy of every match. Other origins tell it of their writes at once, and it reads etcd's heads
-// four times a second, which both finds what it was not told and is its only ground for being current.
+// This origin's copy of every match. Other origins tell it of their writes at once, and it reads etcd four
+// times a second, which is its only ground for being current. Each write raises etcd's revision by one, so
+// the revision shows whether it has missed any. Only then does it scan the heads, which costs etcd a read a
+// match.
 #pragma once
 
 #include <functional>
@@ -29,12 +31,14 @@ class metadata_cache final : public feed::source {
 
   [[nodiscard]] bool current() const override;
   [[nodiscard]] std::vector<feed::match_head> heads() const override;
+  [[nodiscard]] std::optional<feed::match_head> head(match_id match) const override;
   [[nodiscard]] std::shared_ptr<const model::seal> find(match_id match, segment_number number) const override;
   void read(std::string_view hash, std::function<void(shared_bytes)> done) override;
   void watch(std::function<void(match_id)> on_change) override;
 
-  /// Null if it is not known here. The address is stable.
+  /// Null if it is not known here, or is deleted. The address is stable.
   [[nodiscard]] const match_metadata* match(std::string_view name) const;
+  /// Deleted ones too.
   [[nodiscard]] const std::map<match_id, match_metadata>& matches() const { return matches_; }
   /// The lowest id that is not known to be taken.
   [[nodiscard]] match_id free_id() const;
@@ -44,7 +48,7 @@ class metadata_cache final : public feed::source {
   /// Runs a transaction on one match. When `done` runs, the copy holds what was written or, after a conflict,
   /// the match's heads as they then were.
   void commit(match_id id, transaction work, etcd::callback done);
-  /// Reads every head afresh, and `also`, whose results come first.
+  /// Brings every head up to date, and reads `also`, whose results come first.
   void refresh(std::vector<key_range> also, etcd::callback done);
   /// Runs whenever a copy may have gained something.
   void on_progress(std::function<void()> handler) { on_progress_.push_back(std::move(handler)); }
@@ -55,6 +59,8 @@ class metadata_cache final : public feed::source {
   void poll();
   void on_polled(millis sent_ms, const outcome& result);
   void run(const transaction& work, etcd::callback done);
+  [[nodiscard]] bool knows_every_write_to(revision last) const;
+  void note_write(revision at);
   void tell_others(const transaction& work, revision at);
   void on_news(const news& told);
   void absorb(const key_value& entry);
@@ -72,8 +78,10 @@ class metadata_cache final : public feed::source {
   std::map<std::string, match_id, std::less<>> ids_;
   std::set<match_id> unsettled_;  // these have changed, or lack records
   std::set<std::pair<match_id, gap>> filling_;
-  revision newest_ = 0;     // the highest that etcd or an origin has named
-  revision polled_at_ = 0;  // every head has been read as of this
+  revision newest_ = 0;                 // the highest that etcd or an origin has named
+  revision polled_at_ = 0;              // every head has been read as of this
+  std::set<revision> known_writes_;     // later ones, that have been absorbed whole
+  bool expects_unknown_writes_ = true;  // the last read found some, as every read of a shared etcd may
   std::optional<millis> polled_ms_;
   std::optional<millis> vouched_ms_;  // the last poll all of whose seals are held
   bool unreadable_ = false;
