@@ -28,10 +28,10 @@ std::string segment_bytes(segment_number number) {
 
 /// Serves the segments below `end`, and holds requests for the others.
 scripted_edge::script serving(segment_number end, std::string headers = {}) {
-  return [end, headers = std::move(headers)](const http::request& request, http::response_handle asker) {
+  return [end, headers = std::move(headers)](const http::request& request, http::response_handle response) {
     const std::string name(request.path.substr(request.path.rfind('/') + 1));
     if (name.ends_with(".m4s") && std::stoul(name) < end) {
-      asker.respond(
+      response.respond(
           {.headers = headers, .body = segment_bytes(static_cast<segment_number>(std::stoul(name)))});
     }
   };
@@ -42,7 +42,7 @@ void say_stay(http::response_handle response) {
 }
 
 struct Viewer : ::testing::Test, viewer_observer {
-  std::string door(unsigned /*attempt*/) override { return home.url(); }
+  std::string join_origin(unsigned /*attempt*/) override { return home.url(); }
   void joined(std::string_view /*session*/, std::string_view /*origin*/, segment_number /*next*/) override {}
   void join_failed(int status, std::string_view /*detail*/) override { refusals.push_back(status); }
   void delivered(const delivery& answer) override { numbers.push_back(answer.number); }
@@ -73,10 +73,10 @@ struct Viewer : ::testing::Test, viewer_observer {
 };
 
 TEST_F(Viewer, JoinsAgainAfterARefusalAndStartsAtTheNumberGiven) {
-  home.answer = [&](const http::request& request, http::response_handle asker) {
+  home.answer = [&](const http::request& request, http::response_handle response) {
     EXPECT_EQ(request.bearer(), "JWT");
-    home.asked.size() == 1 ? asker.problem(503, "full", "Retry-After: 0\r\n")
-                           : admit(asker, {second.url()}, 7);
+    home.asked.size() == 1 ? response.problem(503, "full", "Retry-After: 0\r\n")
+                           : admit(response, {second.url()}, 7);
   };
   second.answer = serving(9);
   live.join("JWT", {"en", "none", "a"});
@@ -87,8 +87,8 @@ TEST_F(Viewer, JoinsAgainAfterARefusalAndStartsAtTheNumberGiven) {
 }
 
 TEST_F(Viewer, RepeatsAReceiptUntilItIsConfirmed) {
-  home.answer = [&](const http::request& request, http::response_handle asker) {
-    serving(4, home.asked.size() == 3 ? "Touchline-Acked: 0,1\r\n" : "")(request, asker);
+  home.answer = [&](const http::request& request, http::response_handle response) {
+    serving(4, home.asked.size() == 3 ? "Touchline-Acked: 0,1\r\n" : "")(request, response);
   };
   attach(live, 0);
   ASSERT_TRUE(run_until(loop, [&] { return home.asked.size() >= 5; }));
@@ -229,9 +229,9 @@ TEST_F(Viewer, PaysAnEmulatedRoundTripForTheHandshakeAndForEachRequest) {
 TEST_F(Viewer, StaysOnA204AndWhereARedirectSendsIt) {
   scripted_edge third(loop);
   third.answer = serving(2);
-  home.answer = [&](const http::request& /*request*/, http::response_handle asker) {
+  home.answer = [&](const http::request& /*request*/, http::response_handle response) {
     const std::string location = fmt::format("Location: {}/v1/s/T/0.m4s\r\n", third.url());
-    asker.respond({.status = home.asked.size() == 1 ? 204 : 307, .headers = location});
+    response.respond({.status = home.asked.size() == 1 ? 204 : 307, .headers = location});
   };
   attach(live, 0);
   ASSERT_TRUE(run_until(loop, [&] { return numbers.size() == 2; }));
@@ -240,8 +240,8 @@ TEST_F(Viewer, StaysOnA204AndWhereARedirectSendsIt) {
 }
 
 TEST_F(Viewer, BacksOffAfterEachWholeRoundOfFailures) {
-  home.answer = second.answer = [](const http::request&, http::response_handle asker) {
-    asker.problem(503, "no feed");
+  home.answer = second.answer = [](const http::request&, http::response_handle response) {
+    response.problem(503, "no feed");
   };
   const millis began_ms = loop.now_ms();
   attach(live, 0);
@@ -250,11 +250,11 @@ TEST_F(Viewer, BacksOffAfterEachWholeRoundOfFailures) {
 }
 
 TEST_F(Viewer, SettlesItsReceiptsElsewhereAfterLeaving) {
-  home.answer = [&](const http::request& request, http::response_handle asker) {
-    request.verb == http::method::get ? serving(1)(request, asker) : asker.problem(503, "no majority");
+  home.answer = [&](const http::request& request, http::response_handle response) {
+    request.verb == http::method::get ? serving(1)(request, response) : response.problem(503, "no majority");
   };
-  second.answer = [](const http::request&, http::response_handle asker) {
-    asker.json(200, R"({"acked":[0]})");
+  second.answer = [](const http::request&, http::response_handle response) {
+    response.json(200, R"({"acked":[0]})");
   };
   attach(live, 0);
   ASSERT_TRUE(run_until(loop, [&] { return !acks.empty(); }));
@@ -265,9 +265,9 @@ TEST_F(Viewer, SettlesItsReceiptsElsewhereAfterLeaving) {
 }
 
 TEST_F(Viewer, AStockPlayerStaysThreeSegmentsBehindThePlaylist) {
-  home.answer = [&](const http::request& request, http::response_handle asker) {
-    serving(100)(request, asker);
-    asker.respond(
+  home.answer = [&](const http::request& request, http::response_handle response) {
+    serving(100)(request, response);
+    response.respond(
         {.body = "#EXTM3U\n#EXT-X-MEDIA-SEQUENCE:1\n#EXTINF:2,\n1.m4s\n2.m4s\n3.m4s\n4.m4s\n5.m4s\n"});
   };
   viewer stock(group, *this, player_kind::stock);
@@ -296,10 +296,10 @@ TEST(ViewerSegment, SplitsTheBoxesAndRefusesEveryTruncationOfThem) {
 }
 
 TEST(ViewerSegment, NeverReadsOutsideBytesThatHaveBeenSpoilt) {
-  const std::string sound = segment_bytes(3);
-  for (std::size_t place = 0; place < sound.size(); ++place) {
+  const std::string valid = segment_bytes(3);
+  for (std::size_t place = 0; place < valid.size(); ++place) {
     for (const char byte : {'\0', '\x7f', '\xff'}) {
-      std::string bytes = sound;
+      std::string bytes = valid;
       bytes[place] = byte;
       if (const auto parts = split_segment(bytes)) {
         EXPECT_TRUE(bytes.ends_with(parts->base));

@@ -3,7 +3,7 @@
 
 #include "rehearsal/checker/impression_audit.h"
 #include "rehearsal/checker/overlay_register.h"
-#include "rehearsal/small_venue.h"
+#include "rehearsal/small_cluster.h"
 
 namespace touchline::rehearsal {
 namespace {
@@ -72,7 +72,7 @@ TEST_F(Audit, CatchesATotalThatFallsUnlessTheNodeRestarted) {
   read(2000, 7);
   read(2100, 6);
   EXPECT_EQ(broken(results), "impressions 1");
-  tell_fault(facts, 0, kick_off_ms + 2150);
+  broadcast_fault(facts, 0, kick_off_ms + 2150);
   read(2200, 5);
   EXPECT_EQ(broken(results), "impressions 1");
 }
@@ -116,7 +116,7 @@ TEST_F(Audit, ComparesASessionsRunsHoweverTheyAreSplit) {
 struct Register : ::testing::Test {
   bool see(segment_number segment, site_id site, std::uint64_t digest, std::uint64_t feed_seq,
            std::uint64_t choice = 0) {
-    wire::sighting seen;
+    wire::overlay_seen seen;
     seen.set_segment(segment);
     seen.set_site(site);
     seen.set_digest(digest);

@@ -25,7 +25,7 @@ TEST(Headline, IsTheWorstTenSecondsAndNullOnceOverOneInAHundredNeverArrive) {
       worker.time(timing::headline, segment >= 8 && segment < 13 && viewer < 2 ? 200 + viewer : 10, segment);
     }
   }
-  wire::tally sent;
+  wire::counters_delta sent;
   worker.drain(sent);
   counters all;
   all.merge(sent);

@@ -4,7 +4,7 @@
 #include <gtest/gtest.h>
 
 #include "rehearsal/report/report.h"
-#include "rehearsal/small_venue.h"
+#include "rehearsal/small_cluster.h"
 #include "support/handmade_segment.h"
 #include "util/json.h"
 
@@ -23,25 +23,25 @@ struct draft {
   json descriptor;
   std::string base;
   std::string origin = "http://s0-m0";
-  millis asked_ms = 0;
+  millis wanted_ms = 0;
   millis received_ms = 0;
 };
 
 /// A home goal, a card and the goal's retraction come before every segment, and a goal after all of them.
-struct Judge : ::testing::Test {
-  Judge() {
+struct ResponseChecker : ::testing::Test {
+  ResponseChecker() {
     tell_start(facts);
     for (const json& event : feed) {
-      wire::news news;
-      *news.mutable_incident() = *log.event_sending(event["time"].get<millis>(), util::dump(event));
-      facts.learn(news);
+      wire::update update;
+      *update.mutable_incident() = *log.event_sending(event["time"].get<millis>(), util::dump(event));
+      facts.apply(update);
     }
     log.events_confirmed(2);
     for (segment_number number = 0; number < 8; ++number) {
       publish(number);
     }
     who.preferences.confirmed.push_back({});
-    referee.take_join(who);
+    checker.take_join(who);
   }
 
   void publish(segment_number number, bool backlog = false) {
@@ -52,12 +52,12 @@ struct Judge : ::testing::Test {
     segment.set_base_digest(digest_of(fmt::format("video {}", number)));
     segment.set_backlog(backlog);
     log.segment_sending(segment);
-    wire::news news;
-    *news.mutable_segment() = log.segment_confirmed(number);
-    facts.learn(news);
+    wire::update update;
+    *update.mutable_segment() = log.segment_confirmed(number);
+    facts.apply(update);
   }
 
-  [[nodiscard]] draft sound(segment_number number) const {
+  [[nodiscard]] draft valid(segment_number number) const {
     return {.number = number,
             .box = {{"session", "S"},
                     {"segment", number},
@@ -76,12 +76,12 @@ struct Judge : ::testing::Test {
                            {"events", {feed[0], feed[1], feed[2]}},
                            {"layer", json::object()}},
             .base = fmt::format("video {}", number),
-            .asked_ms = published_ms(number) - 1900,
+            .wanted_ms = published_ms(number) - 1900,
             .received_ms = published_ms(number) + 50};
   }
 
   [[nodiscard]] draft plain(segment_number number) const {
-    draft answer = sound(number);
+    draft answer = valid(number);
     answer.descriptor["plain"] = true;
     for (const char* key : {"language", "stats", "sponsor", "layer"}) {
       answer.descriptor.erase(key);
@@ -97,21 +97,21 @@ struct Judge : ::testing::Test {
             .substr(bytes_lost);
     player::delivery got{answer.number,
                          answer.origin,
-                         answer.asked_ms,
-                         answer.asked_ms,
+                         answer.wanted_ms,
+                         answer.wanted_ms,
                          answer.received_ms,
                          published_ms(answer.number) + 10,
                          player::split_segment(bytes)};
     got.box = got.parts ? player::read_viewer_box(got.parts->viewer_json) : std::nullopt;
-    referee.take(who, got);
-    referee.judge_some(never, true);
+    checker.take(who, got);
+    checker.check_some(never, true);
     return broken(results);
   }
 
   std::string spoilt(const std::function<void(draft&)>& spoil) {
     results = counters();
     who.next = 0;
-    draft answer = sound(0);
+    draft answer = valid(0);
     spoil(answer);
     return hand_in(answer);
   }
@@ -126,21 +126,21 @@ struct Judge : ::testing::Test {
   match_facts facts;
   feed_log log;
   counters results;
-  response_checker referee{names, facts, results, "final", false};
+  response_checker checker{names, facts, results, "final", false};
   viewer_record who{
       .session = "S", .join_sent_ms = kick_off_ms - 20, .joined_ms = kick_off_ms - 10, .node = 0};
 };
 
-TEST_F(Judge, PassesASoundAnswerAndTimesItFromTheSite) {
-  EXPECT_EQ(hand_in(sound(0)), "none");
+TEST_F(ResponseChecker, PassesASoundAnswerAndTimesItFromTheSite) {
+  EXPECT_EQ(hand_in(valid(0)), "none");
   EXPECT_EQ(longest(timing::headline), 40);
   EXPECT_EQ(longest(timing::from_publish), 50);
   EXPECT_EQ(longest(timing::first_segment), 70);
   EXPECT_EQ(results.total(count::on_time), 1);
-  EXPECT_EQ(referee.take_sightings().size(), 1);
+  EXPECT_EQ(checker.take_overlays_seen().size(), 1);
 }
 
-TEST_F(Judge, CatchesWrongBytes) {
+TEST_F(ResponseChecker, CatchesWrongBytes) {
   EXPECT_EQ(spoilt([](draft& it) { it.base = "video 1"; }), "bytes 1");
   EXPECT_EQ(longest(timing::headline), std::nullopt);
   EXPECT_EQ(spoilt([](draft& it) { it.box["session"] = "another"; }), "bytes 1");
@@ -148,10 +148,10 @@ TEST_F(Judge, CatchesWrongBytes) {
   EXPECT_EQ(spoilt([](draft& it) { it.descriptor["time"] = 99; }), "bytes 1");
   EXPECT_EQ(spoilt([](draft& it) { it.descriptor.erase("layer"); }), "bytes 1");
   EXPECT_EQ(spoilt([](draft& it) { it.descriptor["plain"] = true; }), "bytes 1");
-  EXPECT_EQ(hand_in(sound(1), 1), "bytes 2");
+  EXPECT_EQ(hand_in(valid(1), 1), "bytes 2");
 }
 
-TEST_F(Judge, CatchesAnEventFromTheFuture) {
+TEST_F(ResponseChecker, CatchesAnEventFromTheFuture) {
   EXPECT_EQ(spoilt([&](draft& it) { it.descriptor["events"].push_back(feed[3]); }), "events 1");
   EXPECT_EQ(spoilt([&](draft& it) {
               it.descriptor["feed_seq"] = 4;
@@ -161,7 +161,7 @@ TEST_F(Judge, CatchesAnEventFromTheFuture) {
             "events 1");
 }
 
-TEST_F(Judge, AllowsAPrefixWithoutAnUnconfirmedEventButNotWithoutAConfirmedOne) {
+TEST_F(ResponseChecker, AllowsAPrefixWithoutAnUnconfirmedEventButNotWithoutAConfirmedOne) {
   const auto showing = [&](std::ptrdiff_t events) {
     return spoilt([&](draft& it) {
       it.descriptor["feed_seq"] = events;
@@ -173,23 +173,23 @@ TEST_F(Judge, AllowsAPrefixWithoutAnUnconfirmedEventButNotWithoutAConfirmedOne) 
   EXPECT_EQ(showing(1), "events 1");
 }
 
-TEST_F(Judge, CatchesAWrongScoreAndAWrongList) {
+TEST_F(ResponseChecker, CatchesAWrongScoreAndAWrongList) {
   EXPECT_EQ(spoilt([](draft& it) { it.descriptor["score"]["home"] = 1; }), "events 1");
   EXPECT_EQ(spoilt([&](draft& it) { it.descriptor["events"] = {feed[1], feed[0], feed[2]}; }), "events 1");
   EXPECT_EQ(spoilt([](draft& it) { it.descriptor["events"].erase(0); }), "events 1");
   EXPECT_EQ(spoilt([](draft& it) { it.descriptor["events"][0]["player"] = "h10"; }), "events 1");
 }
 
-TEST_F(Judge, CatchesStalePreferencesFromFourSecondsOn) {
+TEST_F(ResponseChecker, CatchesStalePreferencesFromFourSecondsOn) {
   who.preferences.confirmed.push_back(
       {.version = 9, .choice = {1, 0, 0}, .confirmed_ms = published_ms(1) - 4000});
-  EXPECT_EQ(hand_in(sound(0)), "none");
-  EXPECT_EQ(hand_in(sound(1)), "preferences 1");
+  EXPECT_EQ(hand_in(valid(0)), "none");
+  EXPECT_EQ(hand_in(valid(1)), "preferences 1");
   EXPECT_EQ(hand_in(plain(2)), "preferences 2");
-  EXPECT_EQ(spoilt([](draft& it) { it.asked_ms = it.received_ms = published_ms(1); }), "preferences 1");
+  EXPECT_EQ(spoilt([](draft& it) { it.wanted_ms = it.received_ms = published_ms(1); }), "preferences 1");
 }
 
-TEST_F(Judge, CatchesPreferencesThatTheViewerNeverChose) {
+TEST_F(ResponseChecker, CatchesPreferencesThatTheViewerNeverChose) {
   const auto spanish = [](int version) {
     return [version](draft& it) {
       it.box["preferences"]["version"] = version;
@@ -208,54 +208,54 @@ TEST(PreferenceHistory, CatchesAnEarlierChoiceThatReturnsUnderAHigherVersion) {
   constexpr combination earlier{0, 0, 1};
   constexpr combination later{0, 0, 2};
   const preference_history history{.confirmed = {{}, {4, earlier, 1000}, {8, later, 2000}}};
-  EXPECT_NE(history.objection({9, earlier}, 3000), "");
-  EXPECT_EQ(history.objection({5, earlier}, 3000), "");
-  EXPECT_EQ(history.objection({9, later}, 9000), "");
+  EXPECT_NE(history.violation_reason({9, earlier}, 3000), "");
+  EXPECT_EQ(history.violation_reason({5, earlier}, 3000), "");
+  EXPECT_EQ(history.violation_reason({9, later}, 9000), "");
 }
 
-TEST_F(Judge, CatchesAMissingReceiptAndOneOnAPlainSegment) {
+TEST_F(ResponseChecker, CatchesAMissingReceiptAndOneOnAPlainSegment) {
   EXPECT_EQ(spoilt([](draft& it) { it.box.erase("receipt"); }), "impressions 1");
   EXPECT_EQ(spoilt([&](draft& it) { it.descriptor = plain(0).descriptor; }), "impressions 1");
 }
 
-TEST_F(Judge, CatchesARepeatedSkippedOrInventedNumber) {
+TEST_F(ResponseChecker, CatchesARepeatedSkippedOrInventedNumber) {
   EXPECT_EQ(spoilt([](draft& it) { it.box["segment"] = 1; }), "sequence 1");
   EXPECT_EQ(spoilt([](draft& it) { it.descriptor["segment"] = 1; }), "sequence 1");
-  EXPECT_EQ(hand_in(sound(2)), "sequence 2");
-  EXPECT_EQ(hand_in(sound(2)), "sequence 3");
-  EXPECT_EQ(spoilt([&](draft& it) { it = sound(50); }), "sequence 1");
+  EXPECT_EQ(hand_in(valid(2)), "sequence 2");
+  EXPECT_EQ(hand_in(valid(2)), "sequence 3");
+  EXPECT_EQ(spoilt([&](draft& it) { it = valid(50); }), "sequence 1");
 }
 
-TEST_F(Judge, CatchesLateVideo) {
+TEST_F(ResponseChecker, CatchesLateVideo) {
   EXPECT_EQ(spoilt([](draft& it) { it.received_ms = published_ms(0) + 2300; }), "none");
   EXPECT_EQ(spoilt([](draft& it) { it.received_ms = published_ms(0) + 2301; }), "delay 1");
-  tell_fault(facts, 4, published_ms(0), true);
+  broadcast_fault(facts, 4, published_ms(0), true);
   EXPECT_EQ(spoilt([](draft& it) { it.received_ms = published_ms(0) + 9000; }), "none");
 }
 
-TEST_F(Judge, CatchesSegmentsThatNeverCame) {
-  hand_in(sound(0));
-  referee.take_departure(who, published_ms(2) + 2400);
-  referee.judge_some(never, true);
+TEST_F(ResponseChecker, CatchesSegmentsThatNeverCame) {
+  hand_in(valid(0));
+  checker.take_departure(who, published_ms(2) + 2400);
+  checker.check_some(never, true);
   EXPECT_EQ(broken(results), "delay 2");
   EXPECT_EQ(results.total(count::due), 3);
   EXPECT_EQ(worst_window_p99_ms(results, 8), std::nullopt);
 }
 
-TEST_F(Judge, APlainSegmentBreaksNoPromiseButHasNotArrived) {
+TEST_F(ResponseChecker, APlainSegmentBreaksNoPromiseButHasNotArrived) {
   EXPECT_EQ(hand_in(plain(0)), "none");
   EXPECT_EQ(longest(timing::headline), std::nullopt);
   EXPECT_EQ(longest(timing::video), 40);
   EXPECT_EQ(results.total(count::plain), 1);
 }
 
-TEST_F(Judge, TimesADisplacedViewerFromThePutAndApartFromTheHeadline) {
-  tell_fault(facts, 0, published_ms(0) - 5);
-  draft moved = sound(0);
+TEST_F(ResponseChecker, TimesADisplacedViewerFromThePutAndApartFromTheHeadline) {
+  broadcast_fault(facts, 0, published_ms(0) - 5);
+  draft moved = valid(0);
   moved.origin = "http://s1-m0";
   moved.received_ms = published_ms(0) + 900;
   hand_in(moved);
-  draft settled = sound(1);
+  draft settled = valid(1);
   settled.origin = "http://s1-m1";
   EXPECT_EQ(hand_in(settled), "none");
   EXPECT_EQ(longest(timing::displaced), 900);
@@ -263,7 +263,7 @@ TEST_F(Judge, TimesADisplacedViewerFromThePutAndApartFromTheHeadline) {
   EXPECT_EQ(results.found(topic::bystander), 0);
 }
 
-TEST_F(Judge, CountsABystanderWhoIsMovedLateOrGivenPlainOnce) {
+TEST_F(ResponseChecker, CountsABystanderWhoIsMovedLateOrGivenPlainOnce) {
   const auto hurt_by = [&](const std::function<void(draft&)>& harm) {
     who.hurt = false;
     spoilt(harm);
@@ -271,7 +271,7 @@ TEST_F(Judge, CountsABystanderWhoIsMovedLateOrGivenPlainOnce) {
   };
   const auto lateness = [](draft& it) { it.received_ms += 300; };
   EXPECT_EQ(hurt_by(lateness), 0);
-  tell_fault(facts, 3, published_ms(0) - 5);
+  broadcast_fault(facts, 3, published_ms(0) - 5);
   EXPECT_EQ(hurt_by(lateness), 1);
   EXPECT_EQ(hurt_by([&](draft& it) { it = plain(0); }), 1);
   EXPECT_EQ(hurt_by([](draft& it) { it.origin = "http://s0-m1"; }), 1);
@@ -279,18 +279,18 @@ TEST_F(Judge, CountsABystanderWhoIsMovedLateOrGivenPlainOnce) {
   EXPECT_EQ(results.found(topic::bystander), 1);
 }
 
-TEST_F(Judge, TimesSlowViewersAndBacklogsApart) {
-  who.habit = manner::slow;
+TEST_F(ResponseChecker, TimesSlowViewersAndBacklogsApart) {
+  who.kind = behaviour::slow;
   EXPECT_EQ(spoilt([](draft& it) {
-              it.asked_ms = published_ms(5);
-              it.received_ms = it.asked_ms + 7;
+              it.wanted_ms = published_ms(5);
+              it.received_ms = it.wanted_ms + 7;
             }),
             "none");
   EXPECT_EQ(longest(timing::slow), 7);
-  who.habit = manner::live;
+  who.kind = behaviour::live;
   who.next = 8;
   publish(8, true);
-  hand_in(sound(8));
+  hand_in(valid(8));
   EXPECT_EQ(longest(timing::backlog), 50);
   EXPECT_EQ(results.total(count::due), 0);
 }

@@ -8,7 +8,7 @@
 #include "rehearsal/report/report_text.h"
 #include "rehearsal/run.h"
 #include "rehearsal/scenario/audience.h"
-#include "rehearsal/small_venue.h"
+#include "rehearsal/small_cluster.h"
 #include "util/files.h"
 
 namespace touchline::rehearsal {
@@ -18,7 +18,7 @@ using ::testing::AllOf;
 using ::testing::ElementsAre;
 using ::testing::HasSubstr;
 
-const std::string least = R"(name = "día"
+const std::string min = R"(name = "día"
 seed = 1
 duration_s = 100
 [network]
@@ -39,7 +39,7 @@ std::string refusal(const std::string& text) {
 }
 
 std::string with(const std::string& happening) {
-  return least + "[[happening]]\nat_s = 10\n" + happening;
+  return min + "[[happening]]\nat_s = 10\n" + happening;
 }
 
 TEST(Scenario, EveryShippedFileReads) {
@@ -54,8 +54,8 @@ TEST(Scenario, EveryShippedFileReads) {
 }
 
 TEST(Scenario, ABomAndCrlfChangeNothing) {
-  const std::string windows = "\xEF\xBB\xBF" + absl::StrReplaceAll(least, {{"\n", "\r\n\r\n"}});
-  EXPECT_EQ(scenario_json(parse_scenario(windows, "")), scenario_json(parse_scenario(least, "")));
+  const std::string windows = "\xEF\xBB\xBF" + absl::StrReplaceAll(min, {{"\n", "\r\n\r\n"}});
+  EXPECT_EQ(scenario_json(parse_scenario(windows, "")), scenario_json(parse_scenario(min, "")));
   EXPECT_EQ(parse_scenario(windows, "").name, "día");
 }
 
@@ -64,24 +64,22 @@ TEST(Scenario, EachOtherMatchHasAFiftiethOfTheAudienceAndItsOwnSeed) {
       parse_scenario(with("do = \"pause\"\ntarget = \"site:all\"\n[match]\nother_matches = 2"), "");
   EXPECT_EQ(scenario_json(match_of(whole, 0)), scenario_json(whole));
   const scenario other = match_of(whole, 1);
-  EXPECT_EQ(audience(other).seats(), 20'000);
+  EXPECT_EQ(audience(other).slots(), 20'000);
   EXPECT_TRUE(other.happenings.empty());
   EXPECT_NE(other.seed, whole.seed);
   EXPECT_NE(other.seed, match_of(whole, 2).seed);
 }
 
 TEST(Scenario, ErrorsNameTheLineAndTheCause) {
-  EXPECT_THAT(refusal(least + "slow_shar = 0.1"),
-              AllOf(HasSubstr("a.toml, line 10"), HasSubstr("slow_shar")));
-  EXPECT_THAT(refusal(least + "slow_share = 10"), AllOf(HasSubstr("line 10"), HasSubstr("from 0 to 1")));
-  EXPECT_THAT(refusal(least + "slow_share = nan"), HasSubstr("from 0 to 1"));
-  EXPECT_THAT(refusal(least + "slow_share = 0,1"), HasSubstr("line 10"));
-  EXPECT_THAT(refusal(least + "[match]\ncost = \"9\""),
-              AllOf(HasSubstr("line 11"), HasSubstr("whole number")));
-  EXPECT_THAT(refusal(least + "[match]\nsegment_bytes = [9, 3]"), HasSubstr("segment_bytes"));
-  EXPECT_THAT(refusal(absl::StrReplaceAll(least, {{"capacity = 1500", ""}})), HasSubstr("needs `capacity`"));
+  EXPECT_THAT(refusal(min + "slow_shar = 0.1"), AllOf(HasSubstr("a.toml, line 10"), HasSubstr("slow_shar")));
+  EXPECT_THAT(refusal(min + "slow_share = 10"), AllOf(HasSubstr("line 10"), HasSubstr("from 0 to 1")));
+  EXPECT_THAT(refusal(min + "slow_share = nan"), HasSubstr("from 0 to 1"));
+  EXPECT_THAT(refusal(min + "slow_share = 0,1"), HasSubstr("line 10"));
+  EXPECT_THAT(refusal(min + "[match]\ncost = \"9\""), AllOf(HasSubstr("line 11"), HasSubstr("whole number")));
+  EXPECT_THAT(refusal(min + "[match]\nsegment_bytes = [9, 3]"), HasSubstr("segment_bytes"));
+  EXPECT_THAT(refusal(absl::StrReplaceAll(min, {{"capacity = 1500", ""}})), HasSubstr("needs `capacity`"));
   EXPECT_THAT(refusal(with("do = \"explode\"")), AllOf(HasSubstr("line 12"), HasSubstr("stall_video")));
-  EXPECT_THAT(refusal(absl::StrReplaceAll(least, {{"[network]", "[network]\nhttps = \"yes\""}})),
+  EXPECT_THAT(refusal(absl::StrReplaceAll(min, {{"[network]", "[network]\nhttps = \"yes\""}})),
               HasSubstr("true or false"));
   EXPECT_THAT(refusal(with("do = \"kill\"")), HasSubstr("needs `target`"));
   EXPECT_THAT(refusal(with("do = \"kill\"\ntarget = \"site:-1\"")), HasSubstr("not a target"));
@@ -92,30 +90,30 @@ TEST(Scenario, ErrorsNameTheLineAndTheCause) {
 TEST(Scenario, ResizingKeepsViewersPerMachineAndTheShapeOfTheSchedule) {
   const std::string text = with("do = \"kill\"\ntarget = \"machines:9\"\nfor_s = 20\n") +
                            "[[happening]]\nat_s = 20\ndo = \"crowd\"\ntarget = \"site:7\"\nviewers = 50000\n";
-  const scenario play = resized(parse_scenario(text, ""),
-                                {.sites = 6, .machines = 3, .density = 0.5, .duration_s = 50, .seed = 9});
-  EXPECT_EQ(play.network.capacity, 750);
-  EXPECT_EQ(play.match.seed, 9);
-  EXPECT_EQ(play.audience.viewers[1].viewers, 9000);
-  EXPECT_EQ(play.audience.viewers[1].at_s, 25);
-  EXPECT_EQ(play.happenings[0].for_s, 10);
-  EXPECT_EQ(target_name(play.happenings[0]), "machines:2");
-  EXPECT_EQ(target_name(play.happenings[1]), "site:1");
-  EXPECT_EQ(play.happenings[1].viewers, 450);
-  EXPECT_EQ(resized(play, {.density = 2, .capacity = 10}).network.capacity, 10);
+  const scenario settings = resized(parse_scenario(text, ""),
+                                    {.sites = 6, .machines = 3, .density = 0.5, .duration_s = 50, .seed = 9});
+  EXPECT_EQ(settings.network.capacity, 750);
+  EXPECT_EQ(settings.match.seed, 9);
+  EXPECT_EQ(settings.audience.viewers[1].viewers, 9000);
+  EXPECT_EQ(settings.audience.viewers[1].at_s, 25);
+  EXPECT_EQ(settings.happenings[0].for_s, 10);
+  EXPECT_EQ(target_name(settings.happenings[0]), "machines:2");
+  EXPECT_EQ(target_name(settings.happenings[1]), "site:1");
+  EXPECT_EQ(settings.happenings[1].viewers, 450);
+  EXPECT_EQ(resized(settings, {.density = 2, .capacity = 10}).network.capacity, 10);
 }
 
 TEST(Audience, FollowsTheCurveAndSkewsAsTold) {
-  const scenario play = parse_scenario(least + "site_skew = 1", "");
-  const audience people(play);
-  EXPECT_EQ(people.seats_taken(25), 500000);
-  EXPECT_EQ(people.seats_taken(99), 1000000);
+  const scenario settings = parse_scenario(min + "site_skew = 1", "");
+  const audience population(settings);
+  EXPECT_EQ(population.slots_taken(25), 500000);
+  EXPECT_EQ(population.slots_taken(99), 1000000);
   std::vector<double> by_site(40);
   std::vector<double> by_language(20);
-  for (std::uint64_t seat = 0; seat < 100000; ++seat) {
-    rng own = people.occupant(seat, 0);
-    ++by_site[people.site_of(seat)];
-    ++by_language[people.draw_choice(own, 0).language];
+  for (std::uint64_t slot = 0; slot < 100000; ++slot) {
+    rng own = population.occupant(slot, 0);
+    ++by_site[population.site_of(slot)];
+    ++by_language[population.draw_choice(own, 0).language];
   }
   EXPECT_NEAR(by_site[0] / by_site[3], 4, 0.2);
   EXPECT_NEAR(by_language[0] / by_language[1], std::pow(2, 1.1), 0.1);
@@ -123,11 +121,11 @@ TEST(Audience, FollowsTheCurveAndSkewsAsTold) {
 
 TEST(Audience, TheSeedAloneDecidesIt) {
   const auto first_sites = [](std::uint64_t seed) {
-    const scenario play = resized(parse_scenario(least, ""), {.seed = seed});
+    const scenario settings = resized(parse_scenario(min, ""), {.seed = seed});
     std::vector<site_id> sites;
     sites.reserve(20);
-    for (std::uint64_t seat = 0; seat < 20; ++seat) {
-      sites.push_back(audience(play).site_of(seat));
+    for (std::uint64_t slot = 0; slot < 20; ++slot) {
+      sites.push_back(audience(settings).site_of(slot));
     }
     return sites;
   };
@@ -139,23 +137,23 @@ TEST(Targets, ChooseAmongWhatRuns) {
   const name_table names(small_cluster(), small_catalogue());
   node_index dead = unknown_node;
   targets aims(names, [&](node_index node) { return node != dead; });
-  const auto chosen = [&](aim target) {
+  const auto chosen = [&](target_kind target) {
     return aims.choose({.target = target, .number = 1}, rng(1), {5, 6, 9, 4, 0}).label;
   };
-  EXPECT_EQ(chosen(aim::busiest_site), "site s1");
-  EXPECT_EQ(chosen(aim::neighbour_site), "site s0");
-  EXPECT_EQ(chosen(aim::busiest_machine), "machine s1-m0");
+  EXPECT_EQ(chosen(target_kind::busiest_site), "site s1");
+  EXPECT_EQ(chosen(target_kind::neighbour_site), "site s0");
+  EXPECT_EQ(chosen(target_kind::busiest_machine), "machine s1-m0");
   dead = 2;
-  EXPECT_EQ(chosen(aim::busiest_site), "site s0");
-  EXPECT_EQ(chosen(aim::some_machines), "machine s0-m1");
-  EXPECT_EQ(chosen(aim::random_origin), "origin origin0");
+  EXPECT_EQ(chosen(target_kind::busiest_site), "site s0");
+  EXPECT_EQ(chosen(target_kind::some_machines), "machine s0-m1");
+  EXPECT_EQ(chosen(target_kind::random_origin), "origin origin0");
 }
 
 TEST(Workers, AreEnoughForTheFileLimitAndMoreWhileThereAreCores) {
-  const scenario play = resized(parse_scenario(least, ""), {.sites = 1});
-  EXPECT_EQ(workers_needed(play, 1, 20000), 2);
-  EXPECT_EQ(workers_needed(play, 1, 1000), 34);
-  EXPECT_EQ(workers_needed(play, 8, 20000), 8);
+  const scenario settings = resized(parse_scenario(min, ""), {.sites = 1});
+  EXPECT_EQ(workers_needed(settings, 1, 20000), 2);
+  EXPECT_EQ(workers_needed(settings, 1, 1000), 34);
+  EXPECT_EQ(workers_needed(settings, 8, 20000), 8);
   EXPECT_THAT(*parse_cores("0-2,8"), ElementsAre(0, 1, 2, 8));
   EXPECT_FALSE(parse_cores("3-1"));
 }

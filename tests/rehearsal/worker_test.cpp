@@ -6,7 +6,7 @@
 
 #include "rehearsal/coordinator/worker_server.h"
 #include "rehearsal/scenario/scenario.h"
-#include "rehearsal/small_venue.h"
+#include "rehearsal/small_cluster.h"
 #include "support/scripted_edge.h"
 
 namespace touchline::rehearsal {
@@ -34,28 +34,28 @@ audience = {{ {} }})",
 
 struct Worker : ::testing::Test {
   /// Segment 0 is published, and the viewer comes at once. `misbehave` gets every request but the join.
-  void play(std::string_view habits, const testing::scripted_edge::script& misbehave,
-            const std::string& token = "operator") {
-    edge.answer = [this, misbehave](const http::request& request, http::response_handle asker) {
+  void settings(std::string_view habits, const testing::scripted_edge::script& misbehave,
+                const std::string& token = "operator") {
+    edge.answer = [this, misbehave](const http::request& request, http::response_handle response) {
       if (request.path.ends_with("/sessions")) {
         choice = util::json::parse(request.body);
-        testing::admit(asker, {edge.url()}, 0);
+        testing::admit(response, {edge.url()}, 0);
       } else {
-        misbehave(request, asker);
+        misbehave(request, response);
       }
     };
-    centre.emplace(loop, 1, plan_for(1, fmt::format("viewers = [[0, 1]], {}", habits)), names, results);
-    server.add(*centre);
-    wire::news news;
-    news.set_start_ms(loop.wall_ms() - 5000);
-    centre->tell(news);
-    news.mutable_segment()->set_published_ms(loop.wall_ms() + 60'000);  // so that it cannot be late
-    news.mutable_segment()->set_base_digest(digest_of("video"));
-    centre->tell(news);
+    registry.emplace(loop, 1, plan_for(1, fmt::format("viewers = [[0, 1]], {}", habits)), names, results);
+    server.add(*registry);
+    wire::update update;
+    update.set_start_ms(loop.wall_ms() - 5000);
+    registry->broadcast(update);
+    update.mutable_segment()->set_published_ms(loop.wall_ms() + 60'000);  // so that it cannot be late
+    update.mutable_segment()->set_base_digest(digest_of("video"));
+    registry->broadcast(update);
     ctl::cluster_file file = names.file();
     file.operator_token = token;
-    hand.emplace(loop, worker_options{fmt::format("http://127.0.0.1:{}", server.port()), file},
-                 [this](const std::string& error) { failure = error; });
+    one_worker.emplace(loop, worker_options{fmt::format("http://127.0.0.1:{}", server.port()), file},
+                       [this](const std::string& error) { failure = error; });
   }
 
   std::string first_finding(topic about) {
@@ -74,9 +74,9 @@ struct Worker : ::testing::Test {
   counters results;
   util::json choice;
   std::string failure;
-  std::optional<worker_registry> centre;
+  std::optional<worker_registry> registry;
   worker_server server{loop, "127.0.0.1:0", "operator"};
-  std::optional<worker> hand;
+  std::optional<worker> one_worker;
 };
 
 TEST(Workers, ThatOfferDifferentMachinesOfOneSiteBringEachViewerOnce) {
@@ -84,10 +84,10 @@ TEST(Workers, ThatOfferDifferentMachinesOfOneSiteBringEachViewerOnce) {
   io::loop loop;
   testing::scripted_edge edge{loop};
   std::set<std::string> members;
-  edge.answer = [&](const http::request& request, http::response_handle asker) {
+  edge.answer = [&](const http::request& request, http::response_handle response) {
     if (request.path.ends_with("/sessions")) {
       members.emplace(request.bearer());
-      testing::admit(asker, {edge.url()}, 0);
+      testing::admit(response, {edge.url()}, 0);
     }
   };
   const name_table names({.operator_token = "operator",
@@ -98,29 +98,29 @@ TEST(Workers, ThatOfferDifferentMachinesOfOneSiteBringEachViewerOnce) {
                          publishing::generate_catalogue({}));
   counters results;
   worker_server server(loop, "127.0.0.1:0", "operator");
-  worker_registry centre(loop, 2, plan_for(2, fmt::format("viewers = [[0, {}]]", viewers)), names, results);
-  wire::news news;
-  news.set_start_ms(loop.wall_ms() - 5000);
-  server.add(centre);
-  centre.tell(news);
+  worker_registry registry(loop, 2, plan_for(2, fmt::format("viewers = [[0, {}]]", viewers)), names, results);
+  wire::update update;
+  update.set_start_ms(loop.wall_ms() - 5000);
+  server.add(registry);
+  registry.broadcast(update);
   const std::string url = fmt::format("http://127.0.0.1:{}", server.port());
   const worker one(loop, {url, names.file(), {"s0-m0"}}, [](const std::string&) {});
   const worker other(loop, {url, names.file(), {"s0-m1"}}, [](const std::string&) {});
 
-  ASSERT_TRUE(run_until(loop, [&] { return centre.audience().viewers >= viewers; }));
-  run_until(loop, [&] { return centre.audience().viewers > viewers; }, 500);
-  EXPECT_EQ(centre.audience().viewers, viewers);
+  ASSERT_TRUE(run_until(loop, [&] { return registry.audience().viewers >= viewers; }));
+  run_until(loop, [&] { return registry.audience().viewers > viewers; }, 500);
+  EXPECT_EQ(registry.audience().viewers, viewers);
   EXPECT_EQ(members.size(), viewers);
 }
 
 TEST_F(Worker, CatchesAForgedProof) {
-  play("slow_share = 0", [&](const http::request& request, http::response_handle asker) {
+  settings("slow_share = 0", [&](const http::request& request, http::response_handle response) {
     util::json descriptor = util::json::parse(
         R"({"match":"final","segment":0,"time":0,"plain":true,"feed_seq":0,"score":{"home":0,"away":0},"events":[]})");
     choice["version"] = 0;
     const std::string box = util::dump({{"session", "S"}, {"segment", 0}, {"preferences", choice}});
     if (request.path.ends_with("/0.m4s")) {
-      asker.respond(
+      response.respond(
           {.body = testing::handmade_segment(box, util::dump(descriptor), std::string(64, '0'), "video")});
     }
   });
@@ -128,39 +128,40 @@ TEST_F(Worker, CatchesAForgedProof) {
 }
 
 TEST_F(Worker, CatchesAConfirmationOfWhatWasNeverAcknowledged) {
-  play("slow_share = 0", [&](const http::request&, http::response_handle asker) {
-    loop.after(100, [asker] { asker.respond({.status = 204, .headers = "Touchline-Acked: 0\r\n"}); });
+  settings("slow_share = 0", [&](const http::request&, http::response_handle response) {
+    loop.after(100, [response] { response.respond({.status = 204, .headers = "Touchline-Acked: 0\r\n"}); });
   });
   EXPECT_THAT(first_finding(topic::impressions), HasSubstr("never acknowledged"));
 }
 
 TEST_F(Worker, CatchesAVersionThatDoesNotRise) {
-  play("changes_per_hour = 36000", [](const http::request& request, http::response_handle asker) {
+  settings("changes_per_hour = 36000", [](const http::request& request, http::response_handle response) {
     if (request.verb == http::method::put) {
-      asker.json(200, R"({"version":7})");
+      response.json(200, R"({"version":7})");
     }
   });
   EXPECT_THAT(first_finding(topic::preferences), HasSubstr("got version 7, after one was confirmed with 7"));
 }
 
 TEST_F(Worker, CatchesAPlaylistThatGoesBackwards) {
-  play("playlist_share = 1", [&](const http::request&, http::response_handle asker) {
-    asker.respond({.body = edge.asked.size() == 2 ? "#EXTM3U\n0.m4s\n1.m4s\n" : "#EXTM3U\n0.m4s\n"});
+  settings("playlist_share = 1", [&](const http::request&, http::response_handle response) {
+    response.respond({.body = edge.asked.size() == 2 ? "#EXTM3U\n0.m4s\n1.m4s\n" : "#EXTM3U\n0.m4s\n"});
   });
   EXPECT_THAT(first_finding(topic::sequence), HasSubstr("went back"));
 }
 
 TEST_F(Worker, CatchesAnAnswerThatWouldMakeAPlayerSkip) {
-  play("slow_share = 0",
-       [](const http::request&, http::response_handle asker) { asker.problem(404, "no such segment"); });
+  settings("slow_share = 0", [](const http::request&, http::response_handle response) {
+    response.problem(404, "no such segment");
+  });
   EXPECT_THAT(first_finding(topic::sequence), HasSubstr("segment 0 got 404"));
 }
 
 TEST_F(Worker, IsTurnedAwayWithoutTheClustersKeys) {
-  play("slow_share = 0", {}, "another cluster's");
+  settings("slow_share = 0", {}, "another cluster's");
   ASSERT_TRUE(run_until(loop, [&] { return !failure.empty(); }));
   EXPECT_THAT(failure, HasSubstr("another cluster's keys"));
-  EXPECT_EQ(centre->workers_at(wire::waiting), 0);
+  EXPECT_EQ(registry->workers_at(wire::waiting), 0);
   EXPECT_TRUE(edge.asked.empty());
 }
 

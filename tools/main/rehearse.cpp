@@ -43,9 +43,9 @@ void save(const std::filesystem::path& path, const std::string& text) {
 int run(rehearse_options options) {
   if (options.check) {
     const std::filesystem::path& file = options.run.scenario_file;
-    const rehearsal::scenario play =
+    const rehearsal::scenario settings =
         resized(rehearsal::parse_scenario(util::read_file(file), file), options.run.changes);
-    fmt::print("{}\n", rehearsal::scenario_json(play).dump(2));
+    fmt::print("{}\n", rehearsal::scenario_json(settings).dump(2));
     return 0;
   }
   if (options.page.empty() && options.report.extension() == ".json") {
@@ -83,31 +83,35 @@ void declare_resizing(CLI::App& app, rehearsal::resizing& to) {
 
 action declare(CLI::App& app) {
   auto options = std::make_shared<rehearse_options>();
-  rehearsal::run_options& play = options->run;
-  app.add_option("scenario", play.scenario_file, "The scenario file")->required()->check(CLI::ExistingFile);
-  declare_resizing(app, play.changes);
+  rehearsal::run_options& settings = options->run;
+  app.add_option("scenario", settings.scenario_file, "The scenario file")
+      ->required()
+      ->check(CLI::ExistingFile);
+  declare_resizing(app, settings.changes);
   app.add_option("--report", options->report, "Save the report as JSON");
   app.add_option("--html", options->page, "Save it as a page with plots (beside a .json report)");
   app.add_flag("--check", options->check, "Only read the scenario, and print it as it would be played");
   auto* cluster =
-      app.add_option("--cluster", play.cluster_file, "Play against the cluster of this cluster.json");
-  app.add_option("--dir", play.dir, "Keep the cluster's files and logs here")->excludes(cluster);
-  app.add_option("--port", play.first_port, "The nodes' first port (8100)")->excludes(cluster);
-  app.add_option("--threads", play.threads, "Threads of one edge (its share of the cores)")
+      app.add_option("--cluster", settings.cluster_file, "Play against the cluster of this cluster.json");
+  app.add_option("--dir", settings.dir, "Keep the cluster's files and logs here")->excludes(cluster);
+  app.add_option("--port", settings.first_port, "The nodes' first port (8100)")->excludes(cluster);
+  app.add_option("--threads", settings.threads, "Threads of one edge (its share of the cores)")
       ->excludes(cluster);
-  app.add_flag("--no-distance", play.no_distance, "Put no delay between sites")->excludes(cluster);
-  add_cores_option(app, "--server-cpus", play.server_cores, "Confine the nodes to these cores")
+  app.add_flag("--no-distance", settings.no_distance, "Put no delay between sites")->excludes(cluster);
+  add_cores_option(app, "--server-cpus", settings.server_cores, "Confine the nodes to these cores")
       ->excludes(cluster);
-  add_cores_option(app, "--worker-cpus", play.worker_cores, "Confine the viewers to these cores");
+  add_cores_option(app, "--worker-cpus", settings.worker_cores, "Confine the viewers to these cores");
   auto* workers =
-      app.add_option("--workers", play.workers, "Processes that play viewers (enough for the audience)")
+      app.add_option("--workers", settings.workers, "Processes that play viewers (enough for the audience)")
           ->check(CLI::Range(1, 10000));
-  app.add_option("--listen", play.listen, "Start no workers: wait at HOST:PORT for those of rehearse-worker")
+  app.add_option("--listen", settings.listen,
+                 "Start no workers: wait at HOST:PORT for those of rehearse-worker")
       ->needs(cluster, workers);
-  app.add_option("--start-at", play.start_at_ms, "Hold second 0 until this Unix time in ms");
-  app.add_flag("--released-player", play.released_player,
+  app.add_option("--start-at", settings.start_at_ms, "Hold second 0 until this Unix time in ms");
+  app.add_flag("--released-player", settings.released_player,
                "Viewers abandon a silent request, as the first release's players do, instead of hedging");
-  app.add_flag("--peer", play.peer, "The edges are another server, which has no sessions")->needs(cluster);
+  app.add_flag("--peer", settings.peer, "The edges are another server, which has no sessions")
+      ->needs(cluster);
   app.footer(
       R"(Exit status: 0 if no promise was broken, 1 if one was, 2 if the rehearsal did not run to its end.
 

@@ -60,7 +60,9 @@ class console final : public player::viewer_observer {
   [[nodiscard]] const std::string& failure() const { return failure_; }
 
  private:
-  std::string door(unsigned attempt) override { return options_.edges[attempt % options_.edges.size()]; }
+  std::string join_origin(unsigned attempt) override {
+    return options_.edges[attempt % options_.edges.size()];
+  }
 
   void joined(std::string_view session, std::string_view origin, segment_number /*next*/) override {
     fmt::print(stderr, "session {:?} at {}\n", session, origin);
@@ -80,18 +82,18 @@ class console final : public player::viewer_observer {
     }
   }
 
-  void delivered(const player::delivery& answer) override {
-    const auto overlay = answer.parts ? util::parse_json(answer.parts->descriptor) : std::nullopt;
-    util::json line = {{"segment", answer.number},
-                       {"from", answer.origin},
+  void delivered(const player::delivery& response) override {
+    const auto overlay = response.parts ? util::parse_json(response.parts->descriptor) : std::nullopt;
+    util::json line = {{"segment", response.number},
+                       {"from", response.origin},
                        {"wait_ms", nullptr},
                        {"overlay", overlay.value_or(nullptr)}};
-    if (answer.arrived_ms && watched_ > 0) {
-      line["wait_ms"] = answer.received_ms - *answer.arrived_ms;
+    if (response.arrived_ms && watched_ > 0) {
+      line["wait_ms"] = response.received_ms - *response.arrived_ms;
     }
     fmt::print("{}\n", util::dump(line));
-    if (output_.is_open() && answer.parts) {
-      output_ << answer.parts->base << std::flush;
+    if (output_.is_open() && response.parts) {
+      output_ << response.parts->base << std::flush;
     }
     if (++watched_ == options_.segments || std::fflush(stdout) != 0) {
       leave();
@@ -148,17 +150,18 @@ void find_edges(watch_options& options) {
 void fill_choices(watch_options& options, const http::http_client_options& http) {
   const std::string target = "/v1/matches/" + options.match;
   const std::string header = fmt::format("Authorization: Bearer {}\r\n", options.token);
-  http::fetched answer;
+  http::fetched response;
   for (const std::string& edge : options.edges) {
-    answer = http::fetch(edge, {.target = target, .headers = header}, http);
-    if (answer.status != 0 && answer.status != 503) {
+    response = http::fetch(edge, {.target = target, .headers = header}, http);
+    if (response.status != 0 && response.status != 503) {
       break;
     }
   }
-  if (answer.status != 200) {
-    throw std::runtime_error(fmt::format("the match {:?} cannot be watched: {}", options.match, answer.body));
+  if (response.status != 200) {
+    throw std::runtime_error(
+        fmt::format("the match {:?} cannot be watched: {}", options.match, response.body));
   }
-  const util::json catalogue = util::json::parse(answer.body);
+  const util::json catalogue = util::json::parse(response.body);
   for (const auto& [choice, list] : {std::pair{&options.language, "languages"},
                                      {&options.stats, "stats"},
                                      {&options.sponsor, "sponsors"}}) {

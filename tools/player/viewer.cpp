@@ -12,7 +12,7 @@ namespace touchline::player {
 namespace {
 
 constexpr millis stock_timeout_ms = 800;
-constexpr std::size_t stock_receipts_a_post = 5;
+constexpr std::size_t stock_receipts_per_post = 5;
 
 std::optional<millis> to_millis(std::string_view text) {
   millis value = 0;
@@ -131,7 +131,7 @@ void viewer::request_live_segment(millis unread_ms) {
 }
 
 void viewer::request_stock_segment() {
-  if (session_.unconfirmed() >= stock_receipts_a_post) {
+  if (session_.unconfirmed() >= stock_receipts_per_post) {
     session_.post_acks();
   }
   connect_stock();
@@ -211,7 +211,7 @@ void viewer::take_segment(const http::client_response& response) {
   const std::string origin = connection_->origin();  // the observer may leave, which drops the connection
   delivery got{.number = next_++,
                .origin = origin,
-               .asked_ms = std::exchange(wanted_wall_ms_, 0),
+               .wanted_ms = std::exchange(wanted_wall_ms_, 0),
                .sent_ms = connection_->sent_wall_ms(),
                .received_ms = group_.loop().wall_ms(),
                .arrived_ms = to_millis(response.header("Touchline-Arrived")),

@@ -22,8 +22,8 @@ void viewer_group::when_idle(std::function<void()> task) {
 }
 
 void viewer_group::run_some() {
-  constexpr int tasks_a_turn = 16;
-  for (int done = 0; done < tasks_a_turn && !waiting_.empty(); ++done) {
+  constexpr int tasks_per_turn = 16;
+  for (int done = 0; done < tasks_per_turn && !waiting_.empty(); ++done) {
     const std::function<void()> task = std::move(waiting_.front());
     waiting_.pop_front();
     task();
@@ -34,8 +34,8 @@ void viewer_group::run_some() {
 }
 
 millis viewer_group::backoff_ms(unsigned rounds) {
-  const std::uint64_t most_ms = std::uint64_t{125} << std::min(rounds, 5U);  // 250 ms to 4 s
-  return static_cast<millis>(most_ms - below(most_ms / 2));
+  const std::uint64_t max_ms = std::uint64_t{125} << std::min(rounds, 5U);  // 250 ms to 4 s
+  return static_cast<millis>(max_ms - below(max_ms / 2));
 }
 
 std::uint64_t viewer_group::below(std::uint64_t bound) {

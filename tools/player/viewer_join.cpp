@@ -26,7 +26,7 @@ void viewer::join(std::string_view member_token, const choice_names& names) {
 
 void viewer::begin_join() {
   observer_.join_began();
-  send_join(observer_.door(failures_));
+  send_join(observer_.join_origin(failures_));
 }
 
 void viewer::send_join(const std::string& origin) {
@@ -83,18 +83,18 @@ void viewer::retry_join() {
     timer_.once(*delay_ms, [this] { begin_join(); });
   } else {
     timer_.once(round_over ? group_.backoff_ms(failures_ / attempts_per_round) : 0,
-                [this] { send_join(observer_.door(failures_)); });
+                [this] { send_join(observer_.join_origin(failures_)); });
   }
 }
 
 bool viewer::accept_join(std::string_view body) {
-  const util::json answer = util::parse_json(body).value_or(util::json::object());
+  const util::json joined = util::parse_json(body).value_or(util::json::object());
   std::string session;
   try {
-    session = answer.at("session").get<std::string>();
-    next_ = answer.at("next_segment").get<segment_number>();
-    if (!session_.open(answer.at("urls").get<std::vector<std::string>>(),
-                       answer.value("sites", std::vector<std::string>()))) {
+    session = joined.at("session").get<std::string>();
+    next_ = joined.at("next_segment").get<segment_number>();
+    if (!session_.open(joined.at("urls").get<std::vector<std::string>>(),
+                       joined.value("sites", std::vector<std::string>()))) {
       return false;
     }
   } catch (const util::json::exception&) {

@@ -15,8 +15,8 @@ namespace touchline::player {
 struct delivery {
   segment_number number = 0;  // the one asked for
   std::string_view origin;
-  millis asked_ms = 0;  // when the player first wanted it, or stopped stalling
-  millis sent_ms = 0;   // when the request that got it left
+  millis wanted_ms = 0;  // when the player first wanted it, or stopped stalling
+  millis sent_ms = 0;    // when the request that got it left
   millis received_ms = 0;
   std::optional<millis> arrived_ms;  // Touchline-Arrived, by the node's clock
   std::optional<segment_parts> parts;
@@ -40,7 +40,7 @@ class viewer_observer {
   virtual ~viewer_observer() = default;
 
   /// The origin (http://host:port) at which to make this attempt to join, counted from 0.
-  virtual std::string door(unsigned attempt) = 0;
+  virtual std::string join_origin(unsigned attempt) = 0;
   /// The round trip to emulate between this viewer and that origin.
   virtual millis round_trip_ms(std::string_view /*origin*/) { return 0; }
   /// The viewer starts to join: at first, and again each time that it has waited out a refusal.
@@ -48,7 +48,7 @@ class viewer_observer {
   virtual void joined(std::string_view session, std::string_view origin, segment_number next) = 0;
   /// `status` is 0 if there was no answer. The viewer tries again, unless the refusal is final or a 404.
   virtual void join_failed(int status, std::string_view detail) = 0;
-  virtual void delivered(const delivery& answer) = 0;
+  virtual void delivered(const delivery& response) = 0;
   /// Any other outcome of a request for a segment or a playlist. After a final refusal it asks no more.
   virtual void undelivered(segment_number number, int status, std::string_view origin) = 0;
 
@@ -58,7 +58,7 @@ class viewer_observer {
   /// Once for each acknowledged number.
   virtual void confirmed(segment_number /*number*/) {}
   /// A node confirmed a number that this viewer never acknowledged.
-  virtual void confirmed_unasked(segment_number /*number*/) {}
+  virtual void confirmed_unacknowledged(segment_number /*number*/) {}
   /// A preference change or an acknowledgement got a final refusal, and is not repeated.
   virtual void write_refused(int /*status*/, std::string_view /*detail*/) {}
 

@@ -13,19 +13,19 @@ class cursor {
   explicit cursor(std::string_view bytes) : rest_(bytes) {}
 
   std::string_view take(std::size_t count) {
-    sound_ = sound_ && count <= rest_.size();
-    const std::string_view taken = sound_ ? rest_.substr(0, count) : std::string_view{};
-    rest_.remove_prefix(sound_ ? count : rest_.size());
+    valid_ = valid_ && count <= rest_.size();
+    const std::string_view taken = valid_ ? rest_.substr(0, count) : std::string_view{};
+    rest_.remove_prefix(valid_ ? count : rest_.size());
     return taken;
   }
-  void expect(std::string_view bytes) { sound_ = take(bytes.size()) == bytes && sound_; }
+  void expect(std::string_view bytes) { valid_ = take(bytes.size()) == bytes && valid_; }
   /// Four bytes, high first. ID3 sizes use seven bits of each.
-  std::size_t size(unsigned bits_a_byte) {
+  std::size_t size(unsigned bits_per_byte) {
     std::size_t value = 0;
     for (const char each : take(4)) {
       const std::size_t byte = static_cast<unsigned char>(each);
-      sound_ = sound_ && byte >> bits_a_byte == 0;
-      value = value << bits_a_byte | byte;
+      valid_ = valid_ && byte >> bits_per_byte == 0;
+      value = value << bits_per_byte | byte;
     }
     return value;
   }
@@ -35,11 +35,11 @@ class cursor {
     return text;
   }
   [[nodiscard]] std::string_view rest() const { return rest_; }
-  [[nodiscard]] bool sound() const { return sound_; }
+  [[nodiscard]] bool valid() const { return valid_; }
 
  private:
   std::string_view rest_;
-  bool sound_ = true;
+  bool valid_ = true;
 };
 
 bool read_frame(cursor& tag, segment_parts& parts) {
@@ -57,7 +57,7 @@ bool read_frame(cursor& tag, segment_parts& parts) {
   } else if (description == "touchline.proof") {
     parts.proof = value;
   }
-  return tag.sound() && frame.sound();
+  return tag.valid() && frame.valid();
 }
 
 bool read_box(cursor& segment, segment_parts& parts) {
@@ -74,7 +74,7 @@ bool read_box(cursor& segment, segment_parts& parts) {
       return false;
     }
   }
-  return box.sound() && box.rest().empty();
+  return box.valid() && box.rest().empty();
 }
 
 bool has(simdjson::dom::element object, std::string_view key, auto& value) {

@@ -11,7 +11,7 @@
 namespace touchline::player {
 namespace {
 
-constexpr std::size_t receipts_a_request = 16;
+constexpr std::size_t receipts_per_request = 16;
 constexpr millis write_timeout_ms = 1500;
 constexpr std::string_view json_header = "Content-Type: application/json\r\n";
 
@@ -44,7 +44,7 @@ void viewer_session::keep_receipt(segment_number number, std::string_view text, 
 
 std::vector<std::string_view> viewer_session::receipts_to_send() {
   std::vector<std::string_view> texts;
-  for (receipt& each : std::span(receipts_).first(std::min(receipts_.size(), receipts_a_request))) {
+  for (receipt& each : std::span(receipts_).first(std::min(receipts_.size(), receipts_per_request))) {
     if (!std::exchange(each.sent, true)) {
       acknowledged_end_ = each.number + 1;
       observer_.acknowledged(each.number, each.sponsor);
@@ -71,18 +71,18 @@ void viewer_session::confirm(std::string_view numbers) {
 
 void viewer_session::confirm(segment_number number) {
   if (number >= acknowledged_end_) {
-    observer_.confirmed_unasked(number);
+    observer_.confirmed_unacknowledged(number);
   } else if (std::erase_if(receipts_, [&](const receipt& each) { return each.number == number; }) > 0) {
     observer_.confirmed(number);
   }
 }
 
 bool viewer_session::confirm_posted(std::string_view body) {
-  const auto answer = util::parse_json(body);
-  if (!answer || !answer->contains("acked")) {
+  const auto response = util::parse_json(body);
+  if (!response || !response->contains("acked")) {
     return false;
   }
-  for (const util::json& number : answer->at("acked")) {
+  for (const util::json& number : response->at("acked")) {
     if (number.is_number_unsigned()) {
       confirm(number.get<segment_number>());
     }
@@ -124,9 +124,9 @@ void viewer_session::repeat_ack(segment_number number) {
                       .headers = json_header,
                       .body = body,
                       .timeout_ms = write_timeout_ms},
-                     [this](const http::client_response& answer) {
-                       if (answer.status == 200) {
-                         confirm_posted(answer.body);
+                     [this](const http::client_response& response) {
+                       if (response.status == 200) {
+                         confirm_posted(response.body);
                        }
                      });
 }
@@ -137,11 +137,11 @@ void viewer_session::forget_unsent() {
 
 void viewer_session::change_preferences(const choice_names& names, bool through_another_site, changed done) {
   const auto accept = [done = std::move(done)](std::string_view body) {
-    const auto answer = util::parse_json(body);
-    if (!answer || !answer->contains("version") || !answer->at("version").is_number_unsigned()) {
+    const auto response = util::parse_json(body);
+    if (!response || !response->contains("version") || !response->at("version").is_number_unsigned()) {
       return false;
     }
-    done(answer->at("version").get<std::uint64_t>());
+    done(response->at("version").get<std::uint64_t>());
     return true;
   };
   persist({.verb = "PUT",
@@ -161,15 +161,15 @@ void viewer_session::persist(const write& request) {
 }
 
 void viewer_session::send(const write& request) {
-  const auto answered = [this, again = request](const http::client_response& answer) mutable {
-    if (answer.status == 200 && again.accept(answer.body)) {
+  const auto answered = [this, again = request](const http::client_response& response) mutable {
+    if (response.status == 200 && again.accept(response.body)) {
       return;
     }
-    if (is_final_refusal(answer.status)) {
-      observer_.write_refused(answer.status, answer.body);
+    if (is_final_refusal(response.status)) {
+      observer_.write_refused(response.status, response.body);
       return;
     }
-    const std::string location = http::split_url(answer.header("Location")).origin;
+    const std::string location = http::split_url(response.header("Location")).origin;
     again.origin = location.empty() ? routes_.after(again.origin) : location;
     const auto urls = static_cast<unsigned>(routes_.count());
     const millis delay_ms = ++again.failures % urls == 0 ? group_.backoff_ms(again.failures / urls) : 0;

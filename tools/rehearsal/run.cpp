@@ -25,30 +25,32 @@ namespace {
 
 constexpr millis start_timeout_ms = 180'000;
 
-void say(const std::string& line) {
+void print(const std::string& line) {
   fmt::print("{}\n", line);
   static_cast<void>(std::fflush(stdout));
 }
 
-std::size_t peak_audience(const scenario& play) {
-  std::size_t viewers = audience(play).seats() + play.other_matches * audience(match_of(play, 1)).seats();
-  for (const happening& each : play.happenings) {
+std::size_t peak_audience(const scenario& settings) {
+  std::size_t viewers =
+      audience(settings).slots() + settings.other_matches * audience(match_of(settings, 1)).slots();
+  for (const happening& each : settings.happenings) {
     viewers += static_cast<std::size_t>(each.viewers);
   }
   return viewers;
 }
 
-std::size_t workers_here(const scenario& play, const run_options& options) {
+std::size_t workers_here(const scenario& settings, const run_options& options) {
   rlimit files{};
   getrlimit(RLIMIT_NOFILE, &files);
   const std::size_t cores =
       options.worker_cores.empty() ? util::allowed_cores().size() / 2 : options.worker_cores.size();
-  const std::size_t least = workers_needed(play, 0, files.rlim_max);
-  if (options.workers != 0 && options.workers < least) {
-    throw std::runtime_error(fmt::format(
-        "{} viewers need at least {} workers; raise --workers or leave it out", peak_audience(play), least));
+  const std::size_t min = workers_needed(settings, 0, files.rlim_max);
+  if (options.workers != 0 && options.workers < min) {
+    throw std::runtime_error(
+        fmt::format("{} viewers need at least {} workers; raise --workers or leave it out",
+                    peak_audience(settings), min));
   }
-  return options.workers != 0 ? options.workers : workers_needed(play, cores, files.rlim_max);
+  return options.workers != 0 ? options.workers : workers_needed(settings, cores, files.rlim_max);
 }
 
 /// A cluster that is already up decides the network's size.
@@ -67,29 +69,29 @@ void fit_to_cluster(resizing& changes, const ctl::cluster_file& file) {
 /// into.
 class own_cluster {
  public:
-  own_cluster(const scenario& play, const run_options& options)
+  own_cluster(const scenario& settings, const run_options& options)
       : dir_(options.dir.empty() ? std::filesystem::temp_directory_path() /
                                        ("touchline-rehearsal-" + util::to_hex(util::random_bytes(4)))
                                  : options.dir),
         temporary_(options.dir.empty()) {
-    say(fmt::format("starting {} sites of {} machines in {}", play.network.sites,
-                    play.network.machines_per_site, dir_.string()));
+    print(fmt::format("starting {} sites of {} machines in {}", settings.network.sites,
+                      settings.network.machines_per_site, dir_.string()));
     nodes_.emplace(local::local_cluster_options{
         .dir = dir_,
-        .sites = play.network.sites,
-        .machines = play.network.machines_per_site,
-        .capacity = play.network.capacity,
+        .sites = settings.network.sites,
+        .machines = settings.network.machines_per_site,
+        .capacity = settings.network.capacity,
         .threads = options.threads,
         .first_port = options.first_port,
         .own_addresses = true,
-        .seed = play.seed,
-        .least_rtt_ms = play.network.least_rtt_ms,
-        .most_rtt_ms = play.network.most_rtt_ms,
+        .seed = settings.seed,
+        .least_rtt_ms = settings.network.min_rtt_ms,
+        .most_rtt_ms = settings.network.max_rtt_ms,
         .emulate_distance = !options.no_distance,
-        .steppable_clocks = std::ranges::count(play.happenings, action::clock, &happening::what) > 0,
+        .steppable_clocks = std::ranges::count(settings.happenings, action::clock, &happening::what) > 0,
         .cores = options.server_cores,
-        .https = play.network.https});
-    limit_links(play.network.link_mbit_s);
+        .https = settings.network.https});
+    limit_links(settings.network.link_mbit_s);
     nodes_->wait_until_healthy(start_timeout_ms);
   }
 
@@ -102,7 +104,7 @@ class own_cluster {
       std::filesystem::remove_all(keep_logs ? dir_ / "data" : dir_);
     }
     if (keep_logs) {
-      say(fmt::format("the nodes' logs are in {}", (dir_ / "logs").string()));
+      print(fmt::format("the nodes' logs are in {}", (dir_ / "logs").string()));
     }
   }
 
@@ -123,11 +125,12 @@ class own_cluster {
   std::optional<local::local_cluster> nodes_;
 };
 
-void prepare_network(const scenario& play) {
+void prepare_network(const scenario& settings) {
   const auto partitions = [](const happening& each) {
     return each.what == action::isolate || each.what == action::cut;
   };
-  const bool needed = play.network.link_mbit_s > 0 || std::ranges::any_of(play.happenings, partitions);
+  const bool needed =
+      settings.network.link_mbit_s > 0 || std::ranges::any_of(settings.happenings, partitions);
   const std::string problem = needed ? local::enter_private_network() : "";
   if (!problem.empty()) {
     throw std::runtime_error("isolate, cut and link_mbit_s cannot be applied here: " + problem);
@@ -151,16 +154,16 @@ std::vector<std::string> conditions_of_running_cluster(const network_settings& n
   return conditions;
 }
 
-std::vector<std::string> conditions_of(const scenario& play, const run_options& options,
+std::vector<std::string> conditions_of(const scenario& settings, const run_options& options,
                                        const coordinator_options& plan) {
   std::vector<std::string> conditions;
   if (!options.cluster_file.empty()) {
-    conditions = conditions_of_running_cluster(play.network, plan.cluster);
-  } else if (play.network.sites > 1) {
+    conditions = conditions_of_running_cluster(settings.network, plan.cluster);
+  } else if (settings.network.sites > 1) {
     conditions.emplace_back(options.no_distance ? "there was no delay between sites"
                                                 : "no round trip was applied to the publisher");
   }
-  if (play.network.viewer_rtt_ms > 0) {
+  if (settings.network.viewer_rtt_ms > 0) {
     conditions.emplace_back(
         "the load generator applied the viewers' round trips, to handshakes, requests and answers; TCP "
         "itself "
@@ -176,17 +179,17 @@ std::vector<std::string> conditions_of(const scenario& play, const run_options& 
   return conditions;
 }
 
-util::json play_out(coordinator_options plan, const run_options& options,
-                    const std::filesystem::path& cluster_file) {
+util::json run_coordinator(coordinator_options plan, const run_options& options,
+                           const std::filesystem::path& cluster_file) {
   io::loop loop;
   plan.tls = plan.cluster.ca_file.empty() ? nullptr : http::make_tls_client(plan.cluster.ca_file);
   const std::size_t to_start = plan.many_hosts ? 0 : plan.workers;
-  coordinator conductor(loop, std::move(plan));
+  coordinator coordinating(loop, std::move(plan));
   std::deque<ctl::child_process> workers;
   while (workers.size() < to_start) {
     workers.emplace_back(
         ctl::child_options{.argv = {ctl::server_program(), "rehearse-worker", "--cluster", cluster_file,
-                                    "--coordinator", fmt::format("http://127.0.0.1:{}", conductor.port())},
+                                    "--coordinator", fmt::format("http://127.0.0.1:{}", coordinating.port())},
                            .cores = options.worker_cores});
   }
   util::timer watch(loop);
@@ -194,13 +197,13 @@ util::json play_out(coordinator_options plan, const run_options& options,
     if (std::ranges::any_of(workers,
                             [](ctl::child_process& each) { return !each.running() && each.wait() != 0; })) {
       watch.stop();
-      conductor.cut_short("a worker failed");
+      coordinating.abort("a worker failed");
     }
   });
   for (const int signal : {SIGINT, SIGTERM}) {
-    loop.on_signal(signal, [&] { conductor.cut_short("it was interrupted"); });
+    loop.on_signal(signal, [&] { coordinating.abort("it was interrupted"); });
   }
-  return conductor.run();
+  return coordinating.run();
 }
 
 }  // namespace
@@ -222,13 +225,13 @@ std::optional<std::vector<int>> parse_cores(const std::string& text) {
   return cores;
 }
 
-std::size_t workers_needed(const scenario& play, std::size_t cores, std::size_t files_a_process) {
+std::size_t workers_needed(const scenario& settings, std::size_t cores, std::size_t files_per_process) {
   constexpr std::size_t prompt_viewers = 2000;
-  const std::size_t connections = play.network.https ? 2 : 1;  // for each viewer, with its standby
+  const std::size_t connections = settings.network.https ? 2 : 1;  // for each viewer, with its standby
   // The other files are for preference changes, posted receipts and failovers.
-  const std::size_t most_viewers = std::min<std::size_t>(files_a_process, 20'000) * 3 / 4 / connections;
-  const std::size_t viewers = std::max<std::size_t>(peak_audience(play), 1);
-  return std::max((viewers + most_viewers - 1) / most_viewers,
+  const std::size_t max_viewers = std::min<std::size_t>(files_per_process, 20'000) * 3 / 4 / connections;
+  const std::size_t viewers = std::max<std::size_t>(peak_audience(settings), 1);
+  return std::max((viewers + max_viewers - 1) / max_viewers,
                   std::min((viewers + prompt_viewers - 1) / prompt_viewers, cores));
 }
 
@@ -238,30 +241,31 @@ util::json run_rehearsal(run_options options) {
                            .peer = options.peer,
                            .released_player = options.released_player,
                            .start_at_ms = options.start_at_ms,
-                           .say = say};
+                           .print = print};
   if (!options.cluster_file.empty()) {
     plan.cluster = ctl::read_cluster_file(options.cluster_file);
     fit_to_cluster(options.changes, plan.cluster);
   }
-  const scenario play = resized(parse_scenario(plan.scenario_text, options.scenario_file), options.changes);
+  const scenario settings =
+      resized(parse_scenario(plan.scenario_text, options.scenario_file), options.changes);
   plan.changes = options.changes;
-  plan.conditions = conditions_of(play, options, plan);
+  plan.conditions = conditions_of(settings, options, plan);
   // Viewers of a cluster that is already up are across a real network, unless the scenario gives them a
   // delay.
   plan.site_distances =
-      !options.no_distance && (options.cluster_file.empty() || play.network.viewer_rtt_ms > 0);
-  plan.workers = plan.many_hosts ? options.workers : workers_here(play, options);
+      !options.no_distance && (options.cluster_file.empty() || settings.network.viewer_rtt_ms > 0);
+  plan.workers = plan.many_hosts ? options.workers : workers_here(settings, options);
   plan.listen = plan.many_hosts ? options.listen : plan.listen;
-  say(fmt::format("{}: up to {} viewers for {} s, from {} workers", util::dump(play.name),
-                  peak_audience(play), play.duration_s, plan.workers));
+  print(fmt::format("{}: up to {} viewers for {} s, from {} workers", util::dump(settings.name),
+                    peak_audience(settings), settings.duration_s, plan.workers));
   if (!options.cluster_file.empty()) {
-    return play_out(std::move(plan), options, options.cluster_file);
+    return run_coordinator(std::move(plan), options, options.cluster_file);
   }
-  prepare_network(play);
-  own_cluster cluster(play, options);
+  prepare_network(settings);
+  own_cluster cluster(settings, options);
   plan.cluster = cluster.nodes().file();
   plan.own_cluster = &cluster.nodes();
-  util::json report = play_out(std::move(plan), options, cluster.dir());
+  util::json report = run_coordinator(std::move(plan), options, cluster.dir());
   cluster.stop(!report["findings"].empty());
   return report;
 }

@@ -32,7 +32,7 @@ struct run_options {
 std::optional<std::vector<int>> parse_cores(const std::string& text);
 
 /// Enough that none runs out of files, and more while there are cores, so that a burst is read promptly.
-std::size_t workers_needed(const scenario& play, std::size_t cores, std::size_t files_a_process);
+std::size_t workers_needed(const scenario& settings, std::size_t cores, std::size_t files_per_process);
 
 /// Prints progress and returns the report. Throws if the rehearsal cannot start.
 util::json run_rehearsal(run_options options);

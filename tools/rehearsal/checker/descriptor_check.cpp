@@ -26,30 +26,32 @@ bool present(element object, std::string_view key) {
   return member<element>(object[key]).has_value();
 }
 
-std::optional<flaw> check_identity(element root, const descriptor_context& context) {
+std::optional<violation> check_identity(element root, const descriptor_context& context) {
   const auto number = member<std::uint64_t>(root["segment"]);
   if (number && number != context.published.number()) {
-    return flaw{topic::sequence, fmt::format("its descriptor is that of segment {}", *number)};
+    return violation{topic::sequence, fmt::format("its descriptor is that of segment {}", *number)};
   }
   if (!number || member<std::string_view>(root["match"]) != context.match ||
       member<std::int64_t>(root["time"]) != context.published.own_time_ms()) {
-    return flaw{topic::bytes, fmt::format("its descriptor should name match {} and time {}", context.match,
-                                          context.published.own_time_ms())};
+    return violation{topic::bytes, fmt::format("its descriptor should name match {} and time {}",
+                                               context.match, context.published.own_time_ms())};
   }
   return std::nullopt;
 }
 
-std::optional<flaw> read_choice(element root, const name_table& names, std::optional<combination>& choice) {
+std::optional<violation> read_choice(element root, const name_table& names,
+                                     std::optional<combination>& choice) {
   const auto plain = member<bool>(root["plain"]);
   if (plain == true) {
     const bool bare = !present(root, "language") && !present(root, "stats") && !present(root, "sponsor") &&
                       !present(root, "layer");
-    return bare ? std::nullopt : std::optional(flaw{topic::bytes, "it is plain, but has choices or a layer"});
+    return bare ? std::nullopt
+                : std::optional(violation{topic::bytes, "it is plain, but has choices or a layer"});
   }
   const auto text = [&](std::string_view key) { return member<std::string_view>(root[key]).value_or(""); };
   choice = names.find({text("language"), text("stats"), text("sponsor")});
   if (!plain || !choice || !present(root, "layer")) {
-    return flaw{topic::bytes, "its descriptor lacks `plain`, `layer` or choices from the catalogue"};
+    return violation{topic::bytes, "its descriptor lacks `plain`, `layer` or choices from the catalogue"};
   }
   return std::nullopt;
 }
@@ -62,11 +64,12 @@ bool same_fields(element listed, const known_incident& known) {
 }
 
 /// `shown` is every incident in the segment's prefix.
-std::optional<flaw> check_list(element root, std::span<const known_incident> shown, std::uint64_t new_above) {
+std::optional<violation> check_list(element root, std::span<const known_incident> shown,
+                                    std::uint64_t new_above) {
   constexpr std::ptrdiff_t always_listed = 5;
   const auto events = member<simdjson::dom::array>(root["events"]);
   if (!events) {
-    return flaw{topic::bytes, "its descriptor has no list of events"};
+    return violation{topic::bytes, "its descriptor has no list of events"};
   }
   const auto needed = std::min(std::ranges::upper_bound(shown, new_above, {}, &known_incident::seq),
                                shown.end() - std::min(always_listed, std::ssize(shown)));
@@ -76,16 +79,18 @@ std::optional<flaw> check_list(element root, std::span<const known_incident> sho
     const std::uint64_t seq = member<std::uint64_t>(listed["seq"]).value_or(0);
     next = std::ranges::find(next, shown.end(), seq, &known_incident::seq);
     if (next == shown.end()) {
-      return flaw{topic::events,
-                  fmt::format("it lists event {} out of order or from beyond its prefix", seq)};
+      return violation{topic::events,
+                       fmt::format("it lists event {} out of order or from beyond its prefix", seq)};
     }
     if (!same_fields(listed, *next)) {
-      return flaw{topic::events, fmt::format("it lists event {} with other fields than were published", seq)};
+      return violation{topic::events,
+                       fmt::format("it lists event {} with other fields than were published", seq)};
     }
     needed_listed += next++ >= needed ? 1 : 0;
   }
   if (needed_listed != shown.end() - needed) {
-    return flaw{topic::events, fmt::format("it should list every incident from event {} on", needed->seq)};
+    return violation{topic::events,
+                     fmt::format("it should list every incident from event {} on", needed->seq)};
   }
   return std::nullopt;
 }
@@ -100,28 +105,30 @@ bool on_radar(element root, const wire::position& at) {
 }
 
 /// Of the stats layers, these two can be checked without repeating the servers' arithmetic.
-std::optional<flaw> check_layer(element root, std::uint64_t feed_seq, const wire::segment& published) {
+std::optional<violation> check_layer(element root, std::uint64_t feed_seq, const wire::segment& published) {
   const auto stats = member<std::string_view>(root["stats"]);
   const auto agrees = [&](std::string_view team) {
     return member<std::uint64_t>(root["layer"][team]) == member<std::uint64_t>(root["score"][team]);
   };
   if (stats == "score" && !(agrees("home") && agrees("away"))) {
-    return flaw{topic::events, "its score layer has another score"};
+    return violation{topic::events, "its score layer has another score"};
   }
   const auto after = std::ranges::upper_bound(published.frames(), feed_seq, {}, &wire::frame::seq);
   if (stats == "radar" && after != published.frames().begin() &&
       !std::ranges::all_of((after - 1)->positions(), std::bind_front(on_radar, root))) {
-    return flaw{topic::events, fmt::format("its radar does not show event {}, the last frame in its prefix",
-                                           (after - 1)->seq())};
+    return violation{
+        topic::events,
+        fmt::format("its radar does not show event {}, the last frame in its prefix", (after - 1)->seq())};
   }
   return std::nullopt;
 }
 
-std::optional<flaw> check_events(element root, std::uint64_t feed_seq, const descriptor_context& context) {
+std::optional<violation> check_events(element root, std::uint64_t feed_seq,
+                                      const descriptor_context& context) {
   const wire::segment& published = context.published;
-  if (feed_seq < published.least_feed_seq() || feed_seq > published.most_feed_seq()) {
-    return flaw{topic::events, fmt::format("its feed_seq must be from {} to {}", published.least_feed_seq(),
-                                           published.most_feed_seq())};
+  if (feed_seq < published.min_feed_seq() || feed_seq > published.max_feed_seq()) {
+    return violation{topic::events, fmt::format("its feed_seq must be from {} to {}",
+                                                published.min_feed_seq(), published.max_feed_seq())};
   }
   const auto& all = context.facts.incidents();
   const std::span shown(all.begin(), std::ranges::upper_bound(all, feed_seq, {}, &known_incident::seq));
@@ -129,9 +136,9 @@ std::optional<flaw> check_events(element root, std::uint64_t feed_seq, const des
   const std::uint64_t away = shown.empty() ? 0 : shown.back().away;
   if (member<std::uint64_t>(root["score"]["home"]) != home ||
       member<std::uint64_t>(root["score"]["away"]) != away) {
-    return flaw{topic::events, fmt::format("the score at its feed_seq is {}-{}", home, away)};
+    return violation{topic::events, fmt::format("the score at its feed_seq is {}-{}", home, away)};
   }
-  std::optional<flaw> wrong = check_list(root, shown, context.previous_feed_seq);
+  std::optional<violation> wrong = check_list(root, shown, context.previous_feed_seq);
   return wrong ? wrong : check_layer(root, feed_seq, published);
 }
 
@@ -143,7 +150,7 @@ descriptor_verdict check_descriptor(std::string_view descriptor, const descripto
   const auto feed_seq = root ? member<std::uint64_t>((*root)["feed_seq"]) : std::nullopt;
   descriptor_verdict verdict{.feed_seq = feed_seq.value_or(0)};
   verdict.wrong = feed_seq ? check_identity(*root, context)
-                           : flaw{topic::bytes, "its descriptor is not JSON with a feed_seq"};
+                           : violation{topic::bytes, "its descriptor is not JSON with a feed_seq"};
   if (!verdict.wrong) {
     verdict.wrong = read_choice(*root, context.names, verdict.choice);
   }

@@ -12,13 +12,13 @@
 
 namespace touchline::rehearsal {
 
-struct flaw {
+struct violation {
   topic about = topic::bytes;
   std::string detail;
 };
 
 struct descriptor_verdict {
-  std::optional<flaw> wrong;
+  std::optional<violation> wrong;
   std::optional<combination> choice;  // nothing if it is plain
   std::uint64_t feed_seq = 0;
 };

@@ -52,19 +52,19 @@ std::optional<wire::incident> feed_log::event_sending(millis stamp_ms, std::stri
 }
 
 void feed_log::segment_sending(wire::segment published) {
-  published.set_least_feed_seq(std::min(confirmed_, prefix_until(published.own_time_ms())));
+  published.set_min_feed_seq(std::min(confirmed_, prefix_until(published.own_time_ms())));
   sending_[published.number()] = std::move(published);
 }
 
 wire::segment feed_log::segment_confirmed(segment_number number) {
   wire::segment published = std::move(sending_.at(number));
   sending_.erase(number);
-  published.set_most_feed_seq(prefix_until(published.own_time_ms()));
-  while (frames_.size() > 1 && frames_[1].seq() <= published.least_feed_seq()) {
+  published.set_max_feed_seq(prefix_until(published.own_time_ms()));
+  while (frames_.size() > 1 && frames_[1].seq() <= published.min_feed_seq()) {
     frames_.pop_front();
   }
   published.mutable_frames()->Add(
-      frames_.begin(), std::ranges::upper_bound(frames_, published.most_feed_seq(), {}, &wire::frame::seq));
+      frames_.begin(), std::ranges::upper_bound(frames_, published.max_feed_seq(), {}, &wire::frame::seq));
   return published;
 }
 

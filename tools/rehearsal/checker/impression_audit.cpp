@@ -36,9 +36,9 @@ std::string spell(const wire::session_record& session) {
 }
 
 std::optional<wire::session_record> read_runs(std::string_view body) try {
-  const util::json answer = util::json::parse(body);
+  const util::json response = util::json::parse(body);
   wire::session_record session;
-  for (const util::json& run : answer.at("runs")) {
+  for (const util::json& run : response.at("runs")) {
     wire::run& added = *session.add_runs();
     added.set_first(run.at("first").get<std::uint32_t>());
     added.set_last(run.at("last").get<std::uint32_t>());
@@ -53,10 +53,10 @@ std::optional<wire::session_record> read_runs(std::string_view body) try {
 }  // namespace
 
 bool read_totals(std::string_view body, totals_reading& reading) try {
-  const util::json answer = util::json::parse(body);
-  answer.at("total").get_to(reading.total);
-  answer.at("complete_as_of").get_to(reading.complete_as_of_ms);
-  answer.at("sponsors").get_to(reading.sponsors);
+  const util::json response = util::json::parse(body);
+  response.at("total").get_to(reading.total);
+  response.at("complete_as_of").get_to(reading.complete_as_of_ms);
+  response.at("sponsors").get_to(reading.sponsors);
   return true;
 } catch (const util::json::exception&) {
   return false;
@@ -68,13 +68,13 @@ void impression_audit::take(totals_reading reading) {
     by_sponsor += count;
   }
   if (by_sponsor != reading.total) {
-    convict(fmt::format("{}, but its sponsors add up to {}", describe(reading), by_sponsor));
+    report_violation(fmt::format("{}, but its sponsors add up to {}", describe(reading), by_sponsor));
   }
   if (const auto last = last_at_node_.find(reading.node); last != last_at_node_.end()) {
     const totals_reading& before = readings_[last->second];
     if (reading.total < before.total && before.received_ms < reading.sent_ms &&
         !facts_.under_fault(reading.node, before.sent_ms, reading.received_ms)) {
-      convict(fmt::format("{}, down from {}", describe(reading), before.total));
+      report_violation(fmt::format("{}, down from {}", describe(reading), before.total));
     }
   }
   take_lag(reading.sent_ms, reading.complete_as_of_ms, names_.name(reading.node));
@@ -96,7 +96,8 @@ void impression_audit::take_lag(millis at_ms, millis complete_as_of_ms, std::str
   lag_max_ms_ = std::max(lag_max_ms_, lag_ms);
   results_.time(timing::totals_lag, lag_ms, facts_.second(at_ms));
   if (lag_ms > promised_ms + slack_ms_ && !facts_.origins_lost(complete_as_of_ms, at_ms)) {
-    convict(fmt::format("at {} s the totals of {} were {} ms old", facts_.second(at_ms), where, lag_ms));
+    report_violation(
+        fmt::format("at {} s the totals of {} were {} ms old", facts_.second(at_ms), where, lag_ms));
   }
 }
 
@@ -115,13 +116,13 @@ void impression_audit::check_bounds(const totals_reading& reading,
   const auto before = [](const std::vector<std::uint64_t>& sums, std::size_t tick) {
     return sums[std::min(tick, sums.size() - 1)];
   };
-  const std::uint64_t least = before(confirmed, facts_.steps(reading.complete_as_of_ms - slack_ms_, tick_ms));
-  const std::uint64_t most = before(acknowledged, facts_.steps(reading.received_ms + slack_ms_, tick_ms) + 1);
-  if (reading.total < least) {
-    convict(fmt::format("{}, but {} were confirmed before its complete_as_of, {} ms earlier",
-                        describe(reading), least, reading.received_ms - reading.complete_as_of_ms));
-  } else if (reading.total > most) {
-    convict(fmt::format("{}, but only {} had been acknowledged", describe(reading), most));
+  const std::uint64_t min = before(confirmed, facts_.steps(reading.complete_as_of_ms - slack_ms_, tick_ms));
+  const std::uint64_t max = before(acknowledged, facts_.steps(reading.received_ms + slack_ms_, tick_ms) + 1);
+  if (reading.total < min) {
+    report_violation(fmt::format("{}, but {} were confirmed before its complete_as_of, {} ms earlier",
+                                 describe(reading), min, reading.received_ms - reading.complete_as_of_ms));
+  } else if (reading.total > max) {
+    report_violation(fmt::format("{}, but only {} had been acknowledged", describe(reading), max));
   }
 }
 
@@ -130,8 +131,9 @@ void impression_audit::check_last() {
   const std::uint64_t confirmed = results_.total(count::confirmed_at);
   const totals_reading last = readings_.empty() ? totals_reading{} : readings_.back();
   if (readings_.empty() || acknowledged != confirmed || acknowledged != last.total) {
-    convict(fmt::format("at the end {} were acknowledged, {} confirmed and {} counted{}", acknowledged,
-                        confirmed, last.total, readings_.empty() ? ", and no node gave totals" : ""));
+    report_violation(fmt::format("at the end {} were acknowledged, {} confirmed and {} counted{}",
+                                 acknowledged, confirmed, last.total,
+                                 readings_.empty() ? ", and no node gave totals" : ""));
     return;
   }
   for (int index = 0; index < names_.catalogue().sponsors_size(); ++index) {
@@ -139,7 +141,8 @@ void impression_audit::check_last() {
     const std::uint64_t counted = last.sponsors.contains(sponsor) ? last.sponsors.at(sponsor) : 0;
     const std::uint64_t owed = results_.at(count::acknowledged, static_cast<std::uint32_t>(index));
     if (counted != owed) {
-      convict(fmt::format("at the end {} has {} counted, but {} acknowledged", sponsor, counted, owed));
+      report_violation(
+          fmt::format("at the end {} has {} counted, but {} acknowledged", sponsor, counted, owed));
     }
   }
 }
@@ -148,12 +151,12 @@ void impression_audit::check_session(const wire::session_record& acknowledged, s
   ++sessions_checked_;
   const std::optional<wire::session_record> counted = read_runs(body);
   if (!counted || spell(*counted) != spell(acknowledged)) {
-    convict(fmt::format("session {} acknowledged{} but is counted with{}", acknowledged.session(),
-                        spell(acknowledged), counted ? spell(*counted) : " no readable answer"));
+    report_violation(fmt::format("session {} acknowledged{} but is counted with{}", acknowledged.session(),
+                                 spell(acknowledged), counted ? spell(*counted) : " no readable answer"));
   }
 }
 
-void impression_audit::convict(const std::string& detail) {
+void impression_audit::report_violation(const std::string& detail) {
   results_.find(topic::impressions, [&] { return detail; });
 }
 

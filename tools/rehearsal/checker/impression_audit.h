@@ -1,5 +1,5 @@
-// The third promise, judged from the totals that nodes gave during the run and from what viewers acknowledged
-// and had confirmed. It has no socket and no clock.
+// The third promise, checked from the totals that nodes gave during the run and from what viewers
+// acknowledged and had confirmed. It has no socket and no clock.
 #pragma once
 
 #include <map>
@@ -50,7 +50,7 @@ class impression_audit {
   void check_bounds(const totals_reading& reading, const std::vector<std::uint64_t>& acknowledged,
                     const std::vector<std::uint64_t>& confirmed);
   void check_last();
-  void convict(const std::string& detail);
+  void report_violation(const std::string& detail);
   [[nodiscard]] std::string describe(const totals_reading& reading) const;
 
   const name_table& names_;

@@ -19,7 +19,7 @@ constexpr millis promised_video_ms = on_time_ms + 2000;
 enum class outcome : std::uint8_t { own_overlay, plain, wrong };
 
 /// "segment 7 from s0-m1 at 14.2 s, session 1f...": how every finding starts.
-std::string describe(const answer_record& answer, const name_table& names, const match_facts& facts);
+std::string describe(const response_record& response, const name_table& names, const match_facts& facts);
 
 class latency_checker {
  public:
@@ -28,9 +28,9 @@ class latency_checker {
 
   /// A site first held a base at the earliest moment that any of its machines names.
   void note_arrival(segment_number number, node_index node, millis arrived_ms);
-  void time_answer(const answer_record& answer, outcome got);
+  void time_response(const response_record& response, outcome got);
   /// Counts what the viewer should have had by the time that it left.
-  void time_departure(const answer_record& departure);
+  void time_departure(const response_record& departure);
 
   [[nodiscard]] const absl::flat_hash_map<node_index, std::uint32_t>& viewers_by_node() const {
     return viewers_;
@@ -38,13 +38,13 @@ class latency_checker {
   void note_join(const viewer_record& who) { ++viewers_[who.node]; }
 
  private:
-  void follow_moves(const answer_record& answer, const wire::segment& published);
-  void time_due(const answer_record& answer, const wire::segment& published, outcome got);
+  void follow_moves(const response_record& response, const wire::segment& published);
+  void time_due(const response_record& response, const wire::segment& published, outcome got);
   void count_due(const viewer_record& who, segment_number number, millis wait_ms);
-  void check_delay(const answer_record& answer, const wire::segment& published);
-  void hurt(const answer_record& answer, const std::string& how);
+  void check_delay(const response_record& response, const wire::segment& published);
+  void hurt(const response_record& response, const std::string& how);
   /// When a viewer that keeps up would have wanted it. `never` for a stock player that would not yet.
-  [[nodiscard]] millis wanted_ms(const viewer_record& who, const wire::segment& published) const;
+  [[nodiscard]] millis expected_request_ms(const viewer_record& who, const wire::segment& published) const;
 
   const name_table& names_;
   const match_facts& facts_;

@@ -14,21 +14,21 @@ bool overlaps(const wire::fault& fault, millis from_ms, millis to_ms) {
 
 }  // namespace
 
-void match_facts::learn(const wire::news& news) {
-  if (news.has_start_ms()) {
-    start_ms_ = news.start_ms();
-  } else if (news.has_segment()) {
-    segments_.push_back(news.segment());
-  } else if (news.has_incident()) {
-    learn(news.incident());
-  } else if (news.has_off_air()) {
-    off_air_ = true;
-  } else if (news.has_fault()) {
-    faults_[news.fault().id()] = news.fault();
+void match_facts::apply(const wire::update& update) {
+  if (update.has_start_ms()) {
+    start_ms_ = update.start_ms();
+  } else if (update.has_segment()) {
+    segments_.push_back(update.segment());
+  } else if (update.has_incident()) {
+    apply(update.incident());
+  } else if (update.has_feed_ended()) {
+    feed_ended_ = true;
+  } else if (update.has_fault()) {
+    faults_[update.fault().id()] = update.fault();
   }
 }
 
-void match_facts::learn(const wire::incident& incident) {
+void match_facts::apply(const wire::incident& incident) {
   const util::json event = util::json::parse(incident.json());
   known_incident known{.seq = incident.seq(),
                        .home = incidents_.empty() ? 0 : incidents_.back().home,

@@ -27,8 +27,8 @@ struct known_incident {
 
 class match_facts {
  public:
-  /// Ignores news of other things.
-  void learn(const wire::news& news);
+  /// Ignores updates about other things.
+  void apply(const wire::update& update);
 
   [[nodiscard]] millis start_ms() const { return start_ms_; }
   /// Whole steps from the start to this moment.
@@ -38,7 +38,7 @@ class match_facts {
   /// Null until its PUT has been confirmed.
   [[nodiscard]] const wire::segment* segment(segment_number number) const;
   [[nodiscard]] segment_number segment_count() const { return static_cast<segment_number>(segments_.size()); }
-  [[nodiscard]] bool off_air() const { return off_air_; }
+  [[nodiscard]] bool feed_ended() const { return feed_ended_; }
   [[nodiscard]] const std::vector<known_incident>& incidents() const { return incidents_; }
 
   /// Whether a fault held this node at any time in the span, or had only just let it go.
@@ -50,10 +50,10 @@ class match_facts {
   [[nodiscard]] bool origins_lost(millis from_ms, millis to_ms) const;
 
  private:
-  void learn(const wire::incident& incident);
+  void apply(const wire::incident& incident);
 
   millis start_ms_ = 0;
-  bool off_air_ = false;
+  bool feed_ended_ = false;
   std::vector<wire::segment> segments_;
   std::vector<known_incident> incidents_;
   std::map<std::uint32_t, wire::fault> faults_;

@@ -16,7 +16,7 @@
 
 namespace touchline::rehearsal {
 
-/// What a sighting has in place of a combination.
+/// What a report of an overlay has in place of a combination.
 constexpr std::uint64_t plain_combination = ~std::uint64_t{0};
 
 struct cached_overlay {

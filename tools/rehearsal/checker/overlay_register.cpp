@@ -6,7 +6,7 @@
 
 namespace touchline::rehearsal {
 
-overlay_register::segment_entry& overlay_register::enter_segment(const wire::sighting& seen) {
+overlay_register::segment_entry& overlay_register::enter_segment(const wire::overlay_seen& seen) {
   const auto [entry, added] =
       segments_.try_emplace(seen.segment(), segment_entry{.feed_seq = seen.feed_seq()});
   const auto next = std::next(entry);
@@ -27,7 +27,7 @@ overlay_register::segment_entry& overlay_register::enter_segment(const wire::sig
   return entry->second;
 }
 
-bool overlay_register::enter(const wire::sighting& seen, bool may_check) {
+bool overlay_register::enter(const wire::overlay_seen& seen, bool may_check) {
   if (seen.site() >= names_.site_count()) {
     return false;
   }

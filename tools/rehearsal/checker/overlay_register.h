@@ -21,7 +21,7 @@ class overlay_register {
   overlay_register(const name_table& names, counters& results) : names_(names), results_(results) {}
 
   /// Says whether the worker that saw it should check its proof. That is so once, and only if `may_check`.
-  bool enter(const wire::sighting& seen, bool may_check);
+  bool enter(const wire::overlay_seen& seen, bool may_check);
 
   /// Distinct (segment, combination), plain included.
   [[nodiscard]] std::uint64_t overlays() const { return overlays_; }
@@ -44,7 +44,7 @@ class overlay_register {
     absl::flat_hash_map<std::uint64_t, overlay_entry> overlays;
   };
 
-  segment_entry& enter_segment(const wire::sighting& seen);
+  segment_entry& enter_segment(const wire::overlay_seen& seen);
 
   const name_table& names_;
   counters& results_;

@@ -11,9 +11,9 @@ namespace touchline::rehearsal {
 namespace {
 
 constexpr double share_of_a_core = 0.05;
-constexpr double ms_a_round = 0.0003;
-constexpr double ms_a_byte = 1e-6;
-constexpr unsigned most_batches = 4;
+constexpr double ms_per_round = 0.0003;
+constexpr double ms_per_byte = 1e-6;
+constexpr unsigned max_batches = 4;
 constexpr int lowest_priority = 19;
 
 }  // namespace
@@ -22,16 +22,16 @@ proof_checker::proof_checker(io::loop& owner, const publishing::match_settings& 
     : loop_(owner),
       results_(results),
       cost_(match.cost),
-      proof_ms_(match.cost * ms_a_round + static_cast<double>(match.most_segment_bytes) * ms_a_byte),
+      proof_ms_(match.cost * ms_per_round + static_cast<double>(match.most_segment_bytes) * ms_per_byte),
       thread_(owner, 1, "proofs") {
   thread_.run([] { setpriority(PRIO_PROCESS, static_cast<id_t>(gettid()), lowest_priority); }, [] {});
 }
 
-std::uint32_t proof_checker::appetite() {
+std::uint32_t proof_checker::spare_capacity() {
   const millis elapsed_ms = loop_.now_ms() - std::exchange(topped_up_ms_, loop_.now_ms());
   allowance_ms_ = std::min(allowance_ms_ + share_of_a_core * static_cast<double>(elapsed_ms),
                            share_of_a_core * segment_period_ms);
-  return batches_ < most_batches
+  return batches_ < max_batches
              ? static_cast<std::uint32_t>(std::ceil(std::max(allowance_ms_, 0.0) / proof_ms_))
              : 0;
 }

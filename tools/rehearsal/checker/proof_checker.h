@@ -19,7 +19,7 @@ class proof_checker {
   proof_checker(io::loop& owner, const publishing::match_settings& match, counters& results);
 
   /// How many it could take now.
-  std::uint32_t appetite();
+  std::uint32_t spare_capacity();
   /// Each must have a verdict.
   void check(batch overlays);
   [[nodiscard]] bool idle() const { return batches_ == 0; }

@@ -1,5 +1,5 @@
-// Checks every answer against the promises, in two steps, so that judging never delays reading. take() does
-// the least that needs the answer's bytes. judge_some() does the rest later, when the burst is over and the
+// Checks every answer against the promises, in two steps, so that checking never delays reading. take() does
+// the least that needs the answer's bytes. check_some() does the rest later, when the burst is over and the
 // coordinator has said what was published. It has no socket and no clock.
 #pragma once
 
@@ -20,40 +20,41 @@ class response_checker {
   response_checker(const name_table& names, const match_facts& facts, counters& results, std::string match,
                    bool peer);
 
-  /// `who` must outlive the judge. The delivery's times are by the coordinator's clock.
+  /// `who` must outlive the checker. The delivery's times are by the coordinator's clock.
   void take(viewer_record& who, const player::delivery& got);
-  void take_join(const viewer_record& who) { watch_.note_join(who); }
+  void take_join(const viewer_record& who) { latency_.note_join(who); }
   void take_departure(viewer_record& who, millis left_ms);
 
-  /// Judges a few of the answers received by this time. Says whether more are ready.
-  /// `all_told`: no more segments will be confirmed.
-  bool judge_some(millis received_by_ms, bool all_told);
+  /// Checks a few of the answers received by this time. Says whether more are ready.
+  /// `publishing_ended`: no more segments will be confirmed.
+  bool check_some(millis received_by_ms, bool publishing_ended);
   [[nodiscard]] bool idle() const { return waiting_.empty(); }
 
   /// Overlays that it has seen at a site for the first time since the last call.
-  std::vector<wire::sighting> take_sightings() { return std::exchange(sightings_, {}); }
-  [[nodiscard]] const overlay_cache& shelf() const { return shelf_; }
-  [[nodiscard]] const latency_checker& watch() const { return watch_; }
+  std::vector<wire::overlay_seen> take_overlays_seen() { return std::exchange(overlays_seen_, {}); }
+  [[nodiscard]] const overlay_cache& cache() const { return cache_; }
+  [[nodiscard]] const latency_checker& watch() const { return latency_; }
 
  private:
-  [[nodiscard]] std::optional<flaw> read_box(const player::delivery& got, answer_record& answer) const;
-  void judge_answer(const answer_record& answer);
+  [[nodiscard]] std::optional<violation> read_box(const player::delivery& got,
+                                                  response_record& response) const;
+  void check_response(const response_record& response);
   const descriptor_verdict& verdict_on(cached_overlay& overlay, const wire::segment& published);
-  [[nodiscard]] std::optional<flaw> check_personal(const answer_record& answer,
-                                                   const wire::segment& published) const;
-  void report_sighting(const answer_record& answer);
-  void convict(const answer_record& answer, const flaw& wrong);
+  [[nodiscard]] std::optional<violation> check_personal(const response_record& response,
+                                                        const wire::segment& published) const;
+  void report_overlay(const response_record& response);
+  void report_violation(const response_record& response, const violation& wrong);
 
   const name_table& names_;
   const match_facts& facts_;
   counters& results_;
   std::string match_;
   bool peer_;
-  overlay_cache shelf_;
-  latency_checker watch_;
-  std::deque<answer_record> waiting_;
+  overlay_cache cache_;
+  latency_checker latency_;
+  std::deque<response_record> waiting_;
   absl::flat_hash_map<segment_number, std::uint64_t> feed_seqs_;
-  std::vector<wire::sighting> sightings_;
+  std::vector<wire::overlay_seen> overlays_seen_;
 };
 
 }  // namespace touchline::rehearsal

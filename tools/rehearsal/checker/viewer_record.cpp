@@ -6,7 +6,7 @@
 
 namespace touchline::rehearsal {
 
-std::string preference_history::objection(const preference_state& shown, millis at_ms) const {
+std::string preference_history::violation_reason(const preference_state& shown, millis at_ms) const {
   constexpr millis promised_ms = 4000;
   for (const preference_state& change : confirmed) {
     if (change.version > shown.version && change.confirmed_ms + promised_ms <= at_ms) {

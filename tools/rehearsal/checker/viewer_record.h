@@ -1,4 +1,4 @@
-// What the judge remembers of one viewer, and of one answer until it is judged.
+// What the checker remembers of one viewer, and of one answer until it is checked.
 // Times are Unix ms by the coordinator's clock.
 #pragma once
 
@@ -28,7 +28,7 @@ struct preference_history {
   std::optional<combination> pending;                  // the change that has been sent and not yet confirmed
 
   /// Why a segment may not carry these, if it was requested or published at `at_ms`. Empty if it may.
-  [[nodiscard]] std::string objection(const preference_state& shown, millis at_ms) const;
+  [[nodiscard]] std::string violation_reason(const preference_state& shown, millis at_ms) const;
 };
 
 /// A request that got no segment.
@@ -43,27 +43,27 @@ struct miss {
 struct viewer_record {
   std::string session;
   site_id nearest_site = 0;
-  manner habit = manner::live;
+  behaviour kind = behaviour::live;
   millis join_sent_ms = 0;
   millis joined_ms = 0;
   preference_history preferences;
   std::vector<miss> misses;  // the last few since the last segment
 
-  // As of the last answer that was judged.
+  // As of the last answer that was checked.
   segment_number next = 0;
   node_index node = unknown_node;
-  millis answered_ms = 0;    // 0 before the first
-  millis displaced_ms = 0;   // when a fault last moved it
-  bool catching_up = false;  // since then
-  bool unsettled = false;    // it has had a reason of its own to move
+  millis last_response_ms = 0;  // 0 before the first
+  millis displaced_ms = 0;      // when a fault last moved it
+  bool catching_up = false;     // since then
+  bool unsettled = false;       // it has had a reason of its own to move
   bool hurt = false;
 };
 
-struct answer_record {
+struct response_record {
   viewer_record* who = nullptr;
   segment_number number = 0;
   node_index node = unknown_node;
-  millis asked_ms = 0;
+  millis wanted_ms = 0;
   millis sent_ms = 0;
   millis received_ms = 0;
   std::shared_ptr<cached_overlay> overlay;  // null if the answer has already been found wrong

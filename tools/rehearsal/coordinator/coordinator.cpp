@@ -13,7 +13,7 @@ namespace {
 
 constexpr millis step_period_ms = 100;
 constexpr millis progress_period_ms = 4000;
-constexpr millis publisher_patience_ms = 30'000;
+constexpr millis publisher_timeout_ms = 30'000;
 
 }  // namespace
 
@@ -22,44 +22,44 @@ class coordinator::state {
   state(io::loop& owner, coordinator_options options)
       : loop_(owner),
         options_(std::move(options)),
-        play_(resized(parse_scenario(options_.scenario_text, "the scenario"), options_.changes)),
-        names_(options_.cluster, publishing::generate_catalogue(play_.match)),
+        settings_(resized(parse_scenario(options_.scenario_text, "the scenario"), options_.changes)),
+        names_(options_.cluster, publishing::generate_catalogue(settings_.match)),
         server_(owner, options_.listen, names_.file().operator_token),
         http_(owner, {.tls = options_.tls}),
         matches_(make_matches()),
-        hub_(matches_.front().workers),
+        workers_(matches_.front().workers),
         results_(matches_.front().results),
-        show_(matches_.front().context),
-        stage_(show_),
-        meters_(show_),
+        context_(matches_.front().context),
+        faults_(context_),
+        sampler_(context_),
         step_timer_(owner),
         progress_timer_(owner) {}
 
   [[nodiscard]] std::uint16_t port() const { return server_.port(); }
 
   util::json run() {
-    meters_.scrape();
+    sampler_.scrape();
     step_timer_.every(step_period_ms, [this] { step(); });
     progress_timer_.every(progress_period_ms, [this] { show_progress(); });
     loop_.run();
-    if (hub_.facts().start_ms() == 0) {
+    if (workers_.facts().start_ms() == 0) {
       throw std::runtime_error(failure_);
     }
     for (std::size_t index = 1; index < matches_.size(); ++index) {
-      wire::tally counted;
+      wire::counters_delta counted;
       matches_[index].results.drain(counted);
       results_.allow_more_notes();
       results_.merge(counted);
     }
     show_notes();
-    return make_report({show_, meters_, matches_, stage_.history(), options_.workers, failure_.empty()});
+    return make_report({context_, sampler_, matches_, faults_.history(), options_.workers, failure_.empty()});
   }
 
-  void cut_short(const std::string& why) {
+  void abort(const std::string& why) {
     const bool again = !failure_.empty();
     fail(why);
     if (phase_ == phase::playing) {
-      wind_down();
+      stop_playing();
     } else if (again || phase_ < phase::playing) {
       loop_.stop();
     }
@@ -68,27 +68,27 @@ class coordinator::state {
  private:
   enum class phase : std::uint8_t {
     gathering,
-    lining_up,
+    starting,
     playing,
-    going_off_air,
-    last_answers,
-    emptying,
+    finishing_feed,
+    last_responses,
+    leaving,
     auditing
   };
 
   std::deque<match_run> make_matches() {
     std::deque<match_run> matches;
-    for (std::uint32_t index = 0; index <= play_.other_matches; ++index) {
-      matches.emplace_back(loop_, options_, play_, index, names_, server_, http_);
+    for (std::uint32_t index = 0; index <= settings_.other_matches; ++index) {
+      matches.emplace_back(loop_, options_, settings_, index, names_, server_, http_);
     }
     return matches;
   }
 
   void fail(const std::string& why) {
     failure_ = why;
-    if (hub_.facts().start_ms() != 0) {
-      show_.conditions.push_back(why);
-      show_.say(why);
+    if (workers_.facts().start_ms() != 0) {
+      context_.conditions.push_back(why);
+      context_.print(why);
     }
   }
 
@@ -101,16 +101,16 @@ class coordinator::state {
     const millis waited_ms = loop_.now_ms() - entered_ms_;
     if (phase_ == phase::gathering) {
       gather();
-    } else if (phase_ == phase::lining_up && waited_ms > publisher_patience_ms) {
-      cut_short("no origin took the first segment in 30 s; check that the cluster is healthy");
-    } else if (phase_ == phase::playing && show_.seconds(loop_.wall_ms()) >= play_.duration_s) {
-      wind_down();
-    } else if (phase_ == phase::going_off_air && waited_ms > publisher_patience_ms) {
-      cut_short("publishing failed: the origins did not take the last segments in 30 s");
-      await_last_answers();
-    } else if (phase_ == phase::last_answers && waited_ms > promised_video_ms + step_period_ms) {
-      send_everyone_home();
-    } else if (phase_ == phase::emptying && std::ranges::all_of(matches_, &match_run::workers_finished)) {
+    } else if (phase_ == phase::starting && waited_ms > publisher_timeout_ms) {
+      abort("no origin took the first segment in 30 s; check that the cluster is healthy");
+    } else if (phase_ == phase::playing && context_.seconds(loop_.wall_ms()) >= settings_.duration_s) {
+      stop_playing();
+    } else if (phase_ == phase::finishing_feed && waited_ms > publisher_timeout_ms) {
+      abort("publishing failed: the origins did not take the last segments in 30 s");
+      await_last_responses();
+    } else if (phase_ == phase::last_responses && waited_ms > promised_video_ms + step_period_ms) {
+      dismiss_viewers();
+    } else if (phase_ == phase::leaving && std::ranges::all_of(matches_, &match_run::workers_finished)) {
       audit();
     }
   }
@@ -119,16 +119,16 @@ class coordinator::state {
     const auto ready = [&](const match_run& match) {
       return match.workers.workers_at(wire::ready) == options_.workers;
     };
-    if (!hub_.problem().empty() || hub_.workers_lost() > 0) {
-      cut_short(hub_.problem().empty() ? "a worker went silent before the start" : hub_.problem());
+    if (!workers_.problem().empty() || workers_.workers_lost() > 0) {
+      abort(workers_.problem().empty() ? "a worker went silent before the start" : workers_.problem());
     } else if (std::ranges::all_of(matches_, ready) &&
                loop_.wall_ms() >= options_.start_at_ms - lead_in_ms - publishing_delay_ms(0)) {
-      enter(phase::lining_up);
+      enter(phase::starting);
       for (std::size_t index = 0; index < matches_.size(); ++index) {
         loop_.after(publishing_delay_ms(index), [this, &match = matches_[index]] {
           match.feed.emplace(
-              match.context, [this] { kick_off(); },
-              [this, &match](const std::string& error) { off_air(match, error); });
+              match.context, [this] { start_playing(); },
+              [this, &match](const std::string& error) { feed_ended(match, error); });
         });
       }
     }
@@ -140,19 +140,19 @@ class coordinator::state {
     return (count - 1 - static_cast<millis>(index)) * segment_period_ms / count;
   }
 
-  void kick_off() {
-    const auto on_air = [](const match_run& match) { return match.workers.facts().segment_count() > 0; };
-    if (!std::ranges::all_of(matches_, on_air)) {
+  void start_playing() {
+    const auto on_started = [](const match_run& match) { return match.workers.facts().segment_count() > 0; };
+    if (!std::ranges::all_of(matches_, on_started)) {
       return;
     }
     enter(phase::playing);
-    wire::news news;
-    news.set_start_ms(hub_.facts().segment(0)->published_ms() + lead_in_ms);
-    show_.say(fmt::format("match {}: second 0 is at Unix ms {}", show_.match, news.start_ms()));
-    server_.tell(news);
-    stage_.begin(matches_.front().feed.value());
-    loop_.after(std::max<millis>(hub_.facts().start_ms() - loop_.wall_ms(), 0), [this] {
-      meters_.begin();
+    wire::update update;
+    update.set_start_ms(workers_.facts().segment(0)->published_ms() + lead_in_ms);
+    context_.print(fmt::format("match {}: second 0 is at Unix ms {}", context_.match, update.start_ms()));
+    server_.broadcast(update);
+    faults_.begin(matches_.front().feed.value());
+    loop_.after(std::max<millis>(workers_.facts().start_ms() - loop_.wall_ms(), 0), [this] {
+      sampler_.begin();
       for (match_run& match : matches_) {
         if (!options_.peer) {
           match.totals.begin();
@@ -161,48 +161,48 @@ class coordinator::state {
     });
   }
 
-  void wind_down() {
-    enter(phase::going_off_air);
-    stage_.end();
-    meters_.end();
+  void stop_playing() {
+    enter(phase::finishing_feed);
+    faults_.end();
+    sampler_.end();
     for (match_run& match : matches_) {
       match.feed.value().publisher().finish();
     }
   }
 
-  void off_air(match_run& match, const std::string& error) {
-    if (phase_ > phase::going_off_air) {
+  void feed_ended(match_run& match, const std::string& error) {
+    if (phase_ > phase::finishing_feed) {
       return;
     }
-    match.off_air = true;
+    match.feed_ended = true;
     if (!error.empty()) {
-      cut_short("publishing failed: " + error);
+      abort("publishing failed: " + error);
     }
-    if (std::ranges::all_of(matches_, &match_run::off_air)) {
-      await_last_answers();
+    if (std::ranges::all_of(matches_, &match_run::feed_ended)) {
+      await_last_responses();
     }
   }
 
-  void await_last_answers() {
-    enter(phase::last_answers);
-    wire::news news;
-    news.set_off_air(true);
-    server_.tell(news);
+  void await_last_responses() {
+    enter(phase::last_responses);
+    wire::update update;
+    update.set_feed_ended(true);
+    server_.broadcast(update);
   }
 
-  void send_everyone_home() {
-    enter(phase::emptying);
-    meters_.scrape();
-    wire::news news;
-    news.set_finish(true);
-    server_.tell(news);
+  void dismiss_viewers() {
+    enter(phase::leaving);
+    sampler_.scrape();
+    wire::update update;
+    update.set_finish(true);
+    server_.broadcast(update);
   }
 
   void audit() {
     enter(phase::auditing);
-    if (hub_.workers_lost() > 0) {
-      fail(fmt::format("{} workers went silent, so their last records are missing", hub_.workers_lost()));
-    } else if (results_.total(count::answers) == 0 && audience(play_).seats() > 0) {
+    if (workers_.workers_lost() > 0) {
+      fail(fmt::format("{} workers went silent, so their last records are missing", workers_.workers_lost()));
+    } else if (results_.total(count::answers) == 0 && audience(settings_).slots() > 0) {
       fail("no viewer got a segment");
     }
     note_generator_lag();
@@ -217,10 +217,10 @@ class coordinator::state {
   }
 
   void note_generator_lag() {
-    constexpr millis telling_lag_ms = 30;
+    constexpr millis notable_lag_ms = 30;
     const millis lag_ms = results_.total(timing::loop_lag).quantile(0.999).value_or(0);
-    if (lag_ms > telling_lag_ms) {
-      show_.conditions.push_back(
+    if (lag_ms > notable_lag_ms) {
+      context_.conditions.push_back(
           fmt::format("the load generator was short of CPU: its loops were up to {} ms behind, and the waits "
                       "include that",
                       lag_ms));
@@ -237,20 +237,21 @@ class coordinator::state {
 
   void show_progress() {
     if (phase_ == phase::gathering) {
-      show_.say(fmt::format("{} of {} workers are here",
-                            hub_.workers_at(wire::waiting) + hub_.workers_at(wire::ready), options_.workers));
+      context_.print(fmt::format("{} of {} workers are here",
+                                 workers_.workers_at(wire::waiting) + workers_.workers_at(wire::ready),
+                                 options_.workers));
     } else if (phase_ == phase::playing) {
-      show_.say(progress_line());
-    } else if (phase_ >= phase::emptying) {
-      show_.say(phase_ == phase::emptying ? "viewers are leaving"
-                                          : "waiting for the last impressions to be counted");
+      context_.print(progress_line());
+    } else if (phase_ >= phase::leaving) {
+      context_.print(phase_ == phase::leaving ? "viewers are leaving"
+                                              : "waiting for the last impressions to be counted");
     }
     show_notes();
   }
 
   [[nodiscard]] std::string progress_line() const {
-    const segment_number judged = hub_.facts().segment_count() - 1;
-    const histogram waits = results_.span(timing::headline, judged - std::min(judged, 2U), judged);
+    const segment_number checked = workers_.facts().segment_count() - 1;
+    const histogram waits = results_.span(timing::headline, checked - std::min(checked, 2U), checked);
     const auto shown = [&](double share) {
       const std::optional<millis> wait_ms = waits.quantile(share);
       return wait_ms ? std::to_string(*wait_ms) : "-";
@@ -259,21 +260,21 @@ class coordinator::state {
     return fmt::format(
         "{:6.1f} s {:8} viewers  wait p50 {:>4} p99 {:>4} max {:>4} ms  plain {}  refused {}  moved {}  "
         "counted {}  violations {}",
-        show_.seconds(loop_.wall_ms()), server_.audience().viewers, shown(0.5), shown(0.99), shown(1),
+        context_.seconds(loop_.wall_ms()), server_.audience().viewers, shown(0.5), shown(0.99), shown(1),
         results_.total(count::plain), results_.total(count::joins_refused), results_.total(count::moves),
         totals == nullptr ? 0 : totals->total, results_.violations());
   }
 
   void show_notes() {
-    constexpr std::size_t most_notes = 200;
+    constexpr std::size_t max_notes = 200;
     constexpr millis notes_period_ms = 20'000;
     for (; notes_shown_ < results_.notes().size(); ++notes_shown_) {
       const counters::note& note = results_.notes()[notes_shown_];
       const auto kind = static_cast<std::size_t>(note.about);
-      show_.say(fmt::format("  {} {}: {}", kind < violation_kinds ? "VIOLATION" : "note",
-                            topic_names.at(kind), note.text));
+      context_.print(fmt::format("  {} {}: {}", kind < violation_kinds ? "VIOLATION" : "note",
+                                 topic_names.at(kind), note.text));
     }
-    if (notes_shown_ < most_notes && loop_.now_ms() - notes_allowed_ms_ > notes_period_ms) {
+    if (notes_shown_ < max_notes && loop_.now_ms() - notes_allowed_ms_ > notes_period_ms) {
       notes_allowed_ms_ = loop_.now_ms();
       results_.allow_more_notes();
     }
@@ -281,17 +282,17 @@ class coordinator::state {
 
   io::loop& loop_;
   coordinator_options options_;
-  scenario play_;
+  scenario settings_;
   name_table names_;
   worker_server server_;
   http::http_client http_;
   std::deque<match_run> matches_;
   // Of the first match, which has the happenings and sets the clock.
-  worker_registry& hub_;
+  worker_registry& workers_;
   counters& results_;
-  coordinator_context& show_;
-  fault_scheduler stage_;
-  resource_sampler meters_;
+  coordinator_context& context_;
+  fault_scheduler faults_;
+  resource_sampler sampler_;
   util::timer step_timer_;
   util::timer progress_timer_;
   phase phase_ = phase::gathering;
@@ -315,8 +316,8 @@ util::json coordinator::run() {
   return state_->run();
 }
 
-void coordinator::cut_short(const std::string& why) {
-  state_->cut_short(why);
+void coordinator::abort(const std::string& why) {
+  state_->abort(why);
 }
 
 }  // namespace touchline::rehearsal

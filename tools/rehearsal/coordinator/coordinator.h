@@ -28,7 +28,7 @@ struct coordinator_options {
   millis start_at_ms = 0;  // Unix time of second 0; 0 for as soon as it can
   std::shared_ptr<io::tls_client> tls;
   std::vector<std::string> conditions;
-  std::function<void(const std::string& line)> say;
+  std::function<void(const std::string& line)> print;
 };
 
 class coordinator {
@@ -41,8 +41,8 @@ class coordinator {
   [[nodiscard]] std::uint16_t port() const;
   /// Runs the loop to the end and returns the report. Throws if the rehearsal could not start.
   util::json run();
-  /// Ends the play early, and still reports. A second call stops waiting for anything.
-  void cut_short(const std::string& why);
+  /// Ends the run early, and still reports. A second call stops waiting for anything.
+  void abort(const std::string& why);
 
  private:
   class state;

@@ -17,7 +17,7 @@ namespace touchline::rehearsal {
 
 struct coordinator_context {
   io::loop& loop;
-  const scenario& play;
+  const scenario& settings;
   const name_table& names;
   std::string match;
   worker_registry& workers;  // of this match
@@ -26,7 +26,7 @@ struct coordinator_context {
   http::http_client_options connections;
   http::http_client& http;
   local::local_cluster* own_cluster;  // null if someone else started it
-  std::function<void(const std::string& line)> say;
+  std::function<void(const std::string& line)> print;
   /// What was not as the scenario says, or could not be measured.
   std::vector<std::string> conditions;
 

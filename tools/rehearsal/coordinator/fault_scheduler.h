@@ -1,6 +1,6 @@
 // Makes the scenario's happenings happen, on time. Workers hear of a fault before it is applied, so that they
 // can tell whom it displaced. On a cluster that it did not start, it announces each fault ahead for someone
-// else to apply, and has it judged all the same.
+// else to apply, and has it checked all the same.
 #pragma once
 
 #include <memory>
@@ -15,7 +15,7 @@
 namespace touchline::rehearsal {
 
 /// A happening as it turned out.
-struct happened {
+struct happening_record {
   action what = action::kill;
   std::string target;
   double at_s = 0;
@@ -27,18 +27,18 @@ struct happened {
 class fault_scheduler {
  public:
   /// Throws if a happening cannot be applied on this host.
-  explicit fault_scheduler(coordinator_context& show);
+  explicit fault_scheduler(coordinator_context& context);
 
-  /// Once the start has been told.
+  /// Once the start has been broadcast.
   void begin(match_publisher& feed);
   /// Nothing more happens, and what is in force stays.
   void end() { ended_ = true; }
-  [[nodiscard]] std::vector<happened> history() const;
+  [[nodiscard]] std::vector<happening_record> history() const;
 
  private:
   struct progress {
-    std::optional<victims> hit;
-    wire::fault told;
+    std::optional<target_nodes> hit;
+    wire::fault message;
     faults::fault_injector::fault_id applied = 0;
     bool in_force = false;
     bool begun = false;
@@ -47,21 +47,21 @@ class fault_scheduler {
   void at(double at_s, std::function<void()> task);
   [[nodiscard]] bool from_outside(const happening& what) const;
   [[nodiscard]] bool running(node_index node) const;
-  victims& aim_at(std::uint32_t index, std::optional<std::size_t> leader = std::nullopt);
+  target_nodes& choose_target(std::uint32_t index, std::optional<std::size_t> leader = std::nullopt);
   void remember_disks(std::uint32_t index);
   void announce(std::uint32_t index);
   void start(std::uint32_t index);
-  void strike(std::uint32_t index);
+  void apply(std::uint32_t index);
   void undo(std::uint32_t index);
-  void tell_fault(std::uint32_t index);
-  void cue(std::uint32_t index, bool undo);
-  void drain(const victims& hit, std::string_view verb);
+  void broadcast_fault(std::uint32_t index);
+  void broadcast_action(std::uint32_t index, bool undo);
+  void drain(const target_nodes& hit, std::string_view verb);
   void operate(const std::string& target, std::size_t attempt);
   [[nodiscard]] combination unused_combination() const;
   [[nodiscard]] std::vector<std::string> names_of(const std::vector<node_index>& nodes) const;
   faults::fault_injector::callback note_problem(std::uint32_t index);
 
-  coordinator_context& show_;
+  coordinator_context& context_;
   match_publisher* feed_ = nullptr;
   std::unique_ptr<faults::fault_injector> faults_;  // null on someone else's cluster
   targets targets_;

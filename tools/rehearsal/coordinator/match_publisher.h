@@ -13,21 +13,22 @@ namespace touchline::rehearsal {
 
 class match_publisher {
  public:
-  /// `on_air` runs when the first segment is confirmed, and `off_air` last, with an error or empty text.
-  match_publisher(coordinator_context& show, std::function<void()> on_air,
-                  std::function<void(const std::string&)> off_air);
+  /// `on_started` runs when the first segment is confirmed, and `feed_ended` last, with an error or empty
+  /// text.
+  match_publisher(coordinator_context& context, std::function<void()> on_started,
+                  std::function<void(const std::string&)> feed_ended);
 
   publishing::publisher& publisher() { return publisher_; }
   void score_goal() { events_.add_goal(); }
 
  private:
-  publishing::publisher_observer observer(std::function<void(const std::string&)> off_air);
+  publishing::publisher_observer observer(std::function<void(const std::string&)> feed_ended);
   void segment_sending(segment_number number, millis own_time_ms, bool backlog);
   void segment_confirmed(segment_number number);
   void events_sending(std::span<const overlay::event> events);
 
-  coordinator_context& show_;
-  std::function<void()> on_air_;
+  coordinator_context& context_;
+  std::function<void()> on_started_;
   feed_log log_;
   publishing::synthetic_video video_;
   publishing::match_generator events_;

@@ -37,12 +37,12 @@ match_run::match_run(io::loop& owner, const coordinator_options& options, const 
     : settings(match_of(whole, index)),
       plan(make_plan(options, whole, index)),
       workers(owner, options.workers, plan, names, results),
-      context{owner,       settings,
-              names,       plan.match(),
-              workers,     server,
-              results,     {.tls = options.tls},
-              http,        options.own_cluster,
-              options.say, options.conditions},
+      context{owner,         settings,
+              names,         plan.match(),
+              workers,       server,
+              results,       {.tls = options.tls},
+              http,          options.own_cluster,
+              options.print, options.conditions},
       totals(context, options.many_hosts ? many_hosts_slack_ms : 0) {
   server.add(workers);
 }

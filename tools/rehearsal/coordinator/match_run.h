@@ -27,7 +27,7 @@ struct match_run {
   coordinator_context context;
   totals_poller totals;
   std::optional<match_publisher> feed;
-  bool off_air = false;
+  bool feed_ended = false;
 };
 
 }  // namespace touchline::rehearsal

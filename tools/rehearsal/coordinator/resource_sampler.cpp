@@ -33,10 +33,11 @@ void resource_sampler::growth::take(node_index node, std::optional<double> value
 
 void resource_sampler::scrape() {
   read_own_cluster();
-  for (node_index node = 0; node < show_.names.file().nodes.size(); ++node) {
-    if (show_.names.file().nodes[node].role != ctl::process_role::etcd) {
-      show_.operate("GET", node, "/metrics",
-                    [this, node](const http::client_response& answer) { take_metrics(node, answer.body); });
+  for (node_index node = 0; node < context_.names.file().nodes.size(); ++node) {
+    if (context_.names.file().nodes[node].role != ctl::process_role::etcd) {
+      context_.operate("GET", node, "/metrics", [this, node](const http::client_response& response) {
+        take_metrics(node, response.body);
+      });
     }
   }
 }
@@ -46,7 +47,7 @@ void resource_sampler::take_metrics(node_index node, std::string_view text) {
   if (const auto admitted = read_metric(text, "touchline_capacity")) {
     capacities_[node] = static_cast<std::uint32_t>(*admitted);
   }
-  if (show_.own_cluster == nullptr && timer_.pending()) {
+  if (context_.own_cluster == nullptr && timer_.pending()) {
     cpu_s_.take(node, read_metric(text, "process_cpu_seconds_total"));
     rss_mib_[node] = read_metric(text, "process_resident_memory_bytes").value_or(0) / (1 << 20);
   }
@@ -54,19 +55,19 @@ void resource_sampler::take_metrics(node_index node, std::string_view text) {
 
 std::uint32_t resource_sampler::capacity(node_index node) const {
   const auto found = capacities_.find(node);
-  return found == capacities_.end() ? show_.play.network.capacity : found->second;
+  return found == capacities_.end() ? context_.settings.network.capacity : found->second;
 }
 
 void resource_sampler::read_own_cluster() {
-  if (show_.own_cluster != nullptr && timer_.pending()) {
-    const local::resource_use use = show_.own_cluster->usage();
+  if (context_.own_cluster != nullptr && timer_.pending()) {
+    const local::resource_use use = context_.own_cluster->usage();
     cpu_s_.take(0, use.cpu_s);
     rss_mib_[0] = use.rss_mib;
   }
 }
 
 void resource_sampler::begin() {
-  take_moment();
+  take_sample();
 }
 
 void resource_sampler::end() {
@@ -74,12 +75,13 @@ void resource_sampler::end() {
   timer_.stop();
 }
 
-void resource_sampler::take_moment() {
-  const millis next_ms = show_.workers.facts().start_ms() + 1000 * static_cast<millis>(moments_.size() + 1);
-  timer_.once(std::max<millis>(next_ms - show_.loop.wall_ms(), 0), [this] { take_moment(); });
+void resource_sampler::take_sample() {
+  const millis next_ms =
+      context_.workers.facts().start_ms() + 1000 * static_cast<millis>(samples_.size() + 1);
+  timer_.once(std::max<millis>(next_ms - context_.loop.wall_ms(), 0), [this] { take_sample(); });
   // Even seconds fall between two bursts.
-  const std::size_t scrape_period_s = show_.names.edges().size() <= 100 ? 2 : 10;
-  if (moments_.size() % scrape_period_s == 0) {
+  const std::size_t scrape_period_s = context_.names.edges().size() <= 100 ? 2 : 10;
+  if (samples_.size() % scrape_period_s == 0) {
     scrape();
   }
   double rss_mib = 0;
@@ -90,23 +92,23 @@ void resource_sampler::take_moment() {
     peak_rss_mib_ = rss_mib;
   }
 
-  audience_now now = show_.all_workers.audience();
-  moment& taken = moments_.emplace_back(
-      moment{.viewers = now.viewers,
-             .by_site = std::move(now.by_site),
-             .fullest_machine = std::ranges::max(now.by_node),
-             .server_cpu_s = cpu_s_.sum,
-             .generator_cpu_s = now.cpu_s + static_cast<double>(std::clock()) / CLOCKS_PER_SEC});
-  for (site_id site = 0; site < show_.names.site_count(); ++site) {
+  audience_now now = context_.all_workers.audience();
+  second_sample& taken = samples_.emplace_back(
+      second_sample{.viewers = now.viewers,
+                    .by_site = std::move(now.by_site),
+                    .fullest_machine = std::ranges::max(now.by_node),
+                    .server_cpu_s = cpu_s_.sum,
+                    .generator_cpu_s = now.cpu_s + static_cast<double>(std::clock()) / CLOCKS_PER_SEC});
+  for (site_id site = 0; site < context_.names.site_count(); ++site) {
     double places = 0;
     double free_places = 0;
-    for (const node_index node : show_.names.machines(site)) {
+    for (const node_index node : context_.names.machines(site)) {
       const std::uint32_t admitted = capacity(node);
       taken.machines_over_capacity += now.by_node[node] > admitted ? 1 : 0;
       places += admitted;
-      free_places += show_.healthy(node) ? admitted - std::min(admitted, now.by_node[node]) : 0;
+      free_places += context_.healthy(node) ? admitted - std::min(admitted, now.by_node[node]) : 0;
     }
-    taken.most_room = std::max(taken.most_room, free_places / std::max(places, 1.0));
+    taken.max_free_share = std::max(taken.max_free_share, free_places / std::max(places, 1.0));
   }
 }
 

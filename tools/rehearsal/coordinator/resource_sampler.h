@@ -11,13 +11,13 @@
 
 namespace touchline::rehearsal {
 
-struct moment {
+struct second_sample {
   std::uint64_t viewers = 0;
   std::vector<std::uint32_t> by_site;
   std::uint32_t fullest_machine = 0;
   std::uint32_t machines_over_capacity = 0;
-  /// Seats that are free in the healthy machines of the site with the most, as a share of all its seats.
-  double most_room = 0;
+  /// Places that are free in the healthy machines of the site with the most, as a share of all its places.
+  double max_free_share = 0;
   std::optional<double> server_cpu_s;
   double generator_cpu_s = 0;
 };
@@ -27,15 +27,15 @@ std::optional<double> read_metric(std::string_view text, std::string_view name);
 
 class resource_sampler {
  public:
-  explicit resource_sampler(coordinator_context& show) : show_(show), timer_(show.loop) {}
+  explicit resource_sampler(coordinator_context& context) : context_(context), timer_(context.loop) {}
 
   /// Reads every node's metrics. The first reading is the zero.
   void scrape();
-  /// Takes a moment each second from now on.
+  /// Takes a sample each second from now on.
   void begin();
   void end();
 
-  [[nodiscard]] const std::vector<moment>& moments() const { return moments_; }
+  [[nodiscard]] const std::vector<second_sample>& samples() const { return samples_; }
   /// Viewers that this edge says it admits, or the scenario's figure if it has not said.
   [[nodiscard]] std::uint32_t capacity(node_index node) const;
   [[nodiscard]] std::optional<double> composites() const { return composites_.sum; }
@@ -50,13 +50,13 @@ class resource_sampler {
     void take(node_index node, std::optional<double> value);
   };
 
-  void take_moment();
+  void take_sample();
   void read_own_cluster();
   void take_metrics(node_index node, std::string_view text);
 
-  coordinator_context& show_;
+  coordinator_context& context_;
   util::timer timer_;
-  std::vector<moment> moments_;
+  std::vector<second_sample> samples_;
   growth composites_;
   growth cpu_s_;
   std::map<node_index, std::uint32_t> capacities_;

@@ -22,19 +22,19 @@ std::vector<node_index> targets::running_among(const std::vector<node_index>& no
 
 std::optional<site_id> targets::choose_site(const happening& what, rng& own,
                                             const std::vector<std::uint32_t>& viewers_by_node) const {
-  if (what.target == aim::numbered_site) {
+  if (what.target == target_kind::numbered_site) {
     return what.number % names_.site_count();
   }
-  std::vector<site_id> sites = names_.by_nearness(what.target == aim::neighbour_site ? last_hit_ : 0);
+  std::vector<site_id> sites = names_.by_nearness(what.target == target_kind::neighbour_site ? last_hit_ : 0);
   std::erase_if(sites, [&](site_id site) {
     return running_among(names_.machines(site)).empty() ||
-           (what.target == aim::neighbour_site && site == last_hit_);
+           (what.target == target_kind::neighbour_site && site == last_hit_);
   });
   if (sites.empty()) {
     return std::nullopt;
   }
-  if (what.target == aim::neighbour_site || what.target == aim::random_site) {
-    return sites[what.target == aim::random_site ? own.below(sites.size()) : 0];
+  if (what.target == target_kind::neighbour_site || what.target == target_kind::random_site) {
+    return sites[what.target == target_kind::random_site ? own.below(sites.size()) : 0];
   }
   return std::ranges::max(sites, {}, [&](site_id site) {
     std::uint64_t viewers = 0;
@@ -45,8 +45,9 @@ std::optional<site_id> targets::choose_site(const happening& what, rng& own,
   });
 }
 
-victims targets::choose(const happening& what, rng own, const std::vector<std::uint32_t>& viewers_by_node,
-                        std::optional<std::size_t> leader) {
+target_nodes targets::choose(const happening& what, rng own,
+                             const std::vector<std::uint32_t>& viewers_by_node,
+                             std::optional<std::size_t> leader) {
   const auto busiest = [&](std::vector<node_index> nodes, std::size_t count) {
     std::ranges::sort(nodes, std::greater(),
                       [&](node_index node) { return std::pair(viewers_by_node[node], node); });
@@ -54,17 +55,17 @@ victims targets::choose(const happening& what, rng own, const std::vector<std::u
     return nodes;
   };
   switch (what.target) {
-    case aim::random_machine:
+    case target_kind::random_machine:
       return machines(one_of(running_among(names_.edges()), own));
-    case aim::busiest_machine:
+    case target_kind::busiest_machine:
       return machines(busiest(running_among(names_.edges()), 1));
-    case aim::all_sites:
+    case target_kind::all_sites:
       return {.label = "every site", .nodes = running_among(names_.edges())};
-    case aim::random_origin:
+    case target_kind::random_origin:
       return origin_machines(one_of(running_among(names_.origins()), own));
-    case aim::leader_origin:
-      return leader ? origin_machines({names_.origins().at(*leader)}) : victims{};
-    case aim::all_origins:
+    case target_kind::leader_origin:
+      return leader ? origin_machines({names_.origins().at(*leader)}) : target_nodes{};
+    case target_kind::all_origins:
       return origin_machines(names_.origins());
     default:
       break;
@@ -73,7 +74,7 @@ victims targets::choose(const happening& what, rng own, const std::vector<std::u
   if (!site) {
     return {};
   }
-  if (what.target == aim::some_machines) {
+  if (what.target == target_kind::some_machines) {
     return machines(busiest(running_among(names_.machines(*site)), what.number));
   }
   last_hit_ = *site;
@@ -83,8 +84,8 @@ victims targets::choose(const happening& what, rng own, const std::vector<std::u
           .whole_site = true};
 }
 
-victims targets::machines(std::vector<node_index> nodes) const {
-  victims chosen{.label = nodes.size() == 1 ? "machine" : "machines", .nodes = std::move(nodes)};
+target_nodes targets::machines(std::vector<node_index> nodes) const {
+  target_nodes chosen{.label = nodes.size() == 1 ? "machine" : "machines", .nodes = std::move(nodes)};
   for (const node_index node : chosen.nodes) {
     chosen.label += fmt::format(" {}", names_.name(node));
     chosen.site = names_.site_of(node).value_or(0);
@@ -92,7 +93,7 @@ victims targets::machines(std::vector<node_index> nodes) const {
   return chosen;
 }
 
-victims targets::origin_machines(const std::vector<node_index>& origins) const {
+target_nodes targets::origin_machines(const std::vector<node_index>& origins) const {
   const ctl::cluster_file& file = names_.file();
   std::vector<node_index> nodes;
   for (const node_index origin : origins) {
@@ -102,7 +103,7 @@ victims targets::origin_machines(const std::vector<node_index>& origins) const {
       nodes.push_back(static_cast<node_index>(&file.node(name) - file.nodes.data()));
     }
   }
-  victims chosen = machines(std::move(nodes));
+  target_nodes chosen = machines(std::move(nodes));
   chosen.label.replace(0, chosen.label.find(' '), "origin");
   return chosen;
 }

@@ -12,7 +12,7 @@
 
 namespace touchline::rehearsal {
 
-struct victims {
+struct target_nodes {
   std::string label;  // "site s3", "machine s0-m1"...
   std::vector<node_index> nodes;
   site_id site = 0;  // of the first edge
@@ -26,15 +26,15 @@ class targets {
 
   /// No nodes if nothing that fits is running. `leader` is the index of the origin machine with etcd's
   /// leader.
-  victims choose(const happening& what, rng own, const std::vector<std::uint32_t>& viewers_by_node,
-                 std::optional<std::size_t> leader = std::nullopt);
+  target_nodes choose(const happening& what, rng own, const std::vector<std::uint32_t>& viewers_by_node,
+                      std::optional<std::size_t> leader = std::nullopt);
 
  private:
   [[nodiscard]] std::vector<node_index> running_among(const std::vector<node_index>& nodes) const;
   [[nodiscard]] std::optional<site_id> choose_site(const happening& what, rng& own,
                                                    const std::vector<std::uint32_t>& viewers_by_node) const;
-  [[nodiscard]] victims machines(std::vector<node_index> nodes) const;
-  [[nodiscard]] victims origin_machines(const std::vector<node_index>& origins) const;
+  [[nodiscard]] target_nodes machines(std::vector<node_index> nodes) const;
+  [[nodiscard]] target_nodes origin_machines(const std::vector<node_index>& origins) const;
 
   const name_table& names_;
   std::function<bool(node_index)> running_;

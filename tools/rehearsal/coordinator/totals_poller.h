@@ -12,10 +12,10 @@ namespace touchline::rehearsal {
 
 class totals_poller {
  public:
-  totals_poller(coordinator_context& show, millis clock_slack_ms);
+  totals_poller(coordinator_context& context, millis clock_slack_ms);
 
   void begin();
-  /// Call it once every viewer has left. It waits for totals that are complete as of then, and judges them.
+  /// Call it once every viewer has left. It waits for totals that are complete as of then, and checks them.
   void conclude(std::function<void()> done);
   [[nodiscard]] const impression_audit& audit() const { return audit_; }
 
@@ -25,14 +25,14 @@ class totals_poller {
   void check_sessions();
   void check_session(std::size_t index, int attempt);
 
-  coordinator_context& show_;
+  coordinator_context& context_;
   millis slack_ms_;
   impression_audit audit_;
-  rng dice_;
+  rng rng_;
   util::timer timer_;
   std::function<void()> done_;
   millis all_left_ms_ = 0;
-  std::size_t sessions_asked_ = 0;
+  std::size_t sessions_requested_ = 0;
   bool concluded_ = false;
 };
 

@@ -15,12 +15,12 @@ worker_registry::worker_registry(io::loop& owner, std::size_t workers, wire::pla
       results_(results),
       overlays_(names, results) {}
 
-void worker_registry::tell(wire::news news) {
-  facts_.learn(news);
-  news_.push_back(std::move(news));
+void worker_registry::broadcast(wire::update update) {
+  facts_.apply(update);
+  updates_.push_back(std::move(update));
 }
 
-void worker_registry::answer(wire::report& report, wire::reply& reply) {
+void worker_registry::handle_report(wire::report& report, wire::reply& reply) {
   if (!members_.contains(report.worker()) && (members_.size() == expected_ || report.serial() > 1)) {
     reply.set_refusal(
         fmt::format("this worker is not one of the coordinator's {}; check --workers", expected_));
@@ -28,16 +28,16 @@ void worker_registry::answer(wire::report& report, wire::reply& reply) {
   }
   const auto [entry, added] = members_.try_emplace(report.worker());
   member& from = entry->second;
-  from.heard_ms = loop_.now_ms();
-  for (std::size_t i = report.news_seen(); i < news_.size(); ++i) {
-    *reply.add_news() = news_[i];
+  from.last_report_ms = loop_.now_ms();
+  for (std::size_t i = report.updates_seen(); i < updates_.size(); ++i) {
+    *reply.add_update() = updates_[i];
   }
   if (report.serial() > from.latest.serial()) {
-    add_up(report, reply);
+    merge_report(report, reply);
     from.latest = std::move(report);
   }
   if (added && members_.size() == expected_) {
-    share_out();
+    assign_viewers();
   }
   reply.set_refusal(problem_);
   if (members_.size() == expected_ && from.latest.stage() == wire::waiting) {
@@ -45,21 +45,21 @@ void worker_registry::answer(wire::report& report, wire::reply& reply) {
   }
 }
 
-void worker_registry::add_up(wire::report& report, wire::reply& reply) {
-  results_.merge(report.tally());
-  for (const wire::sighting& seen : report.sightings()) {
+void worker_registry::merge_report(wire::report& report, wire::reply& reply) {
+  results_.merge(report.counters_delta());
+  for (const wire::overlay_seen& seen : report.overlays_seen()) {
     if (overlays_.enter(seen,
                         static_cast<std::uint32_t>(reply.proofs_to_check_size()) < report.proofs_wanted())) {
       *reply.add_proofs_to_check() = seen;
     }
   }
   sessions_.insert(sessions_.end(), report.sessions().begin(), report.sessions().end());
-  report.clear_tally();
-  report.clear_sightings();
+  report.clear_counters_delta();
+  report.clear_overlays_seen();
   report.clear_sessions();
 }
 
-void worker_registry::share_out() {
+void worker_registry::assign_viewers() {
   std::uint32_t number = 0;
   for (auto& [id, each] : members_) {
     each.plan = plan_;
@@ -91,9 +91,10 @@ std::size_t worker_registry::workers_at(wire::stage stage) const {
 }
 
 std::size_t worker_registry::workers_lost() const {
-  constexpr millis patience_ms = 35'000;
+  constexpr millis timeout_ms = 35'000;
   return static_cast<std::size_t>(std::ranges::count_if(members_, [&](const auto& entry) {
-    return entry.second.latest.stage() != wire::done && loop_.now_ms() - entry.second.heard_ms > patience_ms;
+    return entry.second.latest.stage() != wire::done &&
+           loop_.now_ms() - entry.second.last_report_ms > timeout_ms;
   }));
 }
 

@@ -1,4 +1,4 @@
-// The workers of one match: splits its audience among them, passes on the news, and adds up what they send.
+// The workers of one match: splits its audience among them, passes on updates, and adds up what they send.
 // A report that is repeated counts once.
 #pragma once
 
@@ -28,9 +28,9 @@ class worker_registry {
   worker_registry(io::loop& owner, std::size_t workers, wire::plan plan, const name_table& names,
                   counters& results);
 
-  void answer(wire::report& report, wire::reply& reply);
-  void tell(wire::news news);
-  /// All that has been told.
+  void handle_report(wire::report& report, wire::reply& reply);
+  void broadcast(wire::update update);
+  /// All that has been broadcast.
   [[nodiscard]] const match_facts& facts() const { return facts_; }
 
   [[nodiscard]] std::size_t expected() const { return expected_; }
@@ -47,11 +47,11 @@ class worker_registry {
   struct member {
     wire::report latest;  // without what has been added up
     wire::plan plan;
-    millis heard_ms = 0;
+    millis last_report_ms = 0;
   };
 
-  void add_up(wire::report& report, wire::reply& reply);
-  void share_out();
+  void merge_report(wire::report& report, wire::reply& reply);
+  void assign_viewers();
 
   io::loop& loop_;
   std::size_t expected_;
@@ -60,7 +60,7 @@ class worker_registry {
   counters& results_;
   overlay_register overlays_;
   match_facts facts_;
-  std::vector<wire::news> news_;
+  std::vector<wire::update> updates_;
   std::map<std::uint64_t, member> members_;
   std::vector<wire::session_record> sessions_;
   std::string problem_;

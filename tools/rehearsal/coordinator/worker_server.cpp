@@ -26,15 +26,15 @@ void worker_server::serve(const http::request& request, http::response_handle re
   if (report.version() != wire_version || report.match_index() >= matches_.size()) {
     reply.set_refusal("the coordinator is another release of touchline; use the same one everywhere");
   } else {
-    matches_[report.match_index()]->answer(report, reply);
+    matches_[report.match_index()]->handle_report(report, reply);
   }
   response.respond(
       {.content_type = "application/octet-stream", .body = outgoing_.seal(reply.SerializeAsString())});
 }
 
-void worker_server::tell(const wire::news& news) {
+void worker_server::broadcast(const wire::update& update) {
   for (worker_registry* match : matches_) {
-    match->tell(news);
+    match->broadcast(update);
   }
 }
 

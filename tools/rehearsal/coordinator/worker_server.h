@@ -19,7 +19,7 @@ class worker_server {
   void add(worker_registry& match) { matches_.push_back(&match); }
 
   /// To the workers of every match.
-  void tell(const wire::news& news);
+  void broadcast(const wire::update& update);
   /// Of all matches together.
   [[nodiscard]] audience_now audience() const;
 

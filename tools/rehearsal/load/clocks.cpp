@@ -24,9 +24,9 @@ void clocks::follow(node_index node) {
 
 void clocks::probe(node_index node, int times) {
   http_.send(names_.url(node), {.target = "/healthz", .timeout_ms = 2000},
-             [this, node, times, sent_ms = loop_.wall_ms()](const http::client_response& answer) {
+             [this, node, times, sent_ms = loop_.wall_ms()](const http::client_response& response) {
                if (millis theirs_ms = 0;
-                   absl::SimpleAtoi(std::string(answer.header("Touchline-Cluster-Time")), &theirs_ms)) {
+                   absl::SimpleAtoi(std::string(response.header("Touchline-Cluster-Time")), &theirs_ms)) {
                  servers_[node].sample(sent_ms, theirs_ms, loop_.wall_ms());
                  if (times > 1) {
                    probe(node, times - 1);

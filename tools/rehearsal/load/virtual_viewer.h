@@ -1,4 +1,4 @@
-// One person in the audience: a viewer with habits, which hands all that it sees to the judge.
+// One member of the audience: a player with a seeded behaviour, which hands all that it sees to the checker.
 #pragma once
 
 #include <absl/container/inlined_vector.h>
@@ -13,15 +13,15 @@
 
 namespace touchline::rehearsal {
 
-/// What a worker's spectators share. All of it outlives them.
+/// What a worker's virtual viewers share. All of it outlives them.
 struct viewer_context {
-  const scenario& play;
-  const audience& people;
+  const scenario& settings;
+  const audience& population;
   const name_table& names;
   const match_facts& facts;
   player::viewer_group& group;
   clocks& time;
-  response_checker& referee;
+  response_checker& checker;
   counters& results;
   bool peer = false;
   bool site_distances = false;
@@ -55,38 +55,48 @@ class virtual_viewer final : private player::viewer_observer {
     segment_number last = 0;
     std::uint16_t sponsor = 0;
   };
-  enum stream : std::uint8_t { tastes, changes, stalls, doors, repeats, stay, farewell, devices, member_id };
+  enum stream : std::uint8_t {
+    first_choices,
+    changes,
+    stalls,
+    join_origins,
+    repeats,
+    stay,
+    departure,
+    devices,
+    member_id
+  };
 
-  std::string door(unsigned attempt) override;
+  std::string join_origin(unsigned attempt) override;
   millis round_trip_ms(std::string_view origin) override;
   void join_began() override;
   void joined(std::string_view session, std::string_view origin, segment_number next) override;
   void join_failed(int status, std::string_view detail) override;
-  void delivered(const player::delivery& answer) override;
+  void delivered(const player::delivery& response) override;
   void undelivered(segment_number number, int status, std::string_view origin) override;
   void listed(const player::playlist_span& span, millis sent_ms, std::string_view origin) override;
   void acknowledged(segment_number number, std::string_view sponsor) override;
   void confirmed(segment_number number) override;
-  void confirmed_unasked(segment_number number) override;
+  void confirmed_unacknowledged(segment_number number) override;
   void write_refused(int status, std::string_view detail) override;
-  void connecting() override { ground_.results.add(count::connections); }
+  void connecting() override { context_.results.add(count::connections); }
   void hedged(std::string_view origin) override;
   void told_to_stay(std::string_view origin) override { note_miss(origin, miss::told_to_stay); }
   void false_alarm() override {
-    ground_.results.add(count::false_alarms, ground_.facts.second(ground_.time.now_ms()));
+    context_.results.add(count::false_alarms, context_.facts.second(context_.time.now_ms()));
   }
 
-  static manner draw_manner(const viewer_context& shared, rng own);
+  static behaviour draw_behaviour(const viewer_context& shared, rng own);
   void plan_change(std::uint32_t nth);
   void plan_stall(std::uint32_t nth);
   void send_change();
   void change_confirmed(combination choice, std::uint64_t version, millis sent_ms);
   [[nodiscard]] std::string peer_path(combination choice) const;
   void note_miss(std::string_view origin, int status);
-  void complain(topic about, std::string_view origin, std::string_view what);
+  void report_finding(topic about, std::string_view origin, std::string_view what);
 
-  viewer_context& ground_;
-  rng dice_;
+  viewer_context& context_;
+  rng rng_;
   viewer_record record_;
   player::viewer viewer_;
   util::timer join_timer_;

@@ -9,8 +9,8 @@ namespace touchline::rehearsal {
 namespace {
 
 constexpr millis report_period_ms = 250;
-constexpr millis first_contact_patience_ms = 600'000;
-constexpr millis patience_ms = 30'000;
+constexpr millis first_contact_timeout_ms = 600'000;
+constexpr millis timeout_ms = 30'000;
 
 }  // namespace
 
@@ -23,9 +23,9 @@ class worker::match_worker {
         done_(std::move(done)),
         outgoing_(options_.cluster.operator_token, message_cipher::direction::to_coordinator),
         incoming_(options_.cluster.operator_token, message_cipher::direction::to_worker),
-        line_(loop_, options_.coordinator),
+        connection_(loop_, options_.coordinator),
         timer_(loop_),
-        give_up_ms_(loop_.now_ms() + first_contact_patience_ms),
+        give_up_ms_(loop_.now_ms() + first_contact_timeout_ms),
         match_index_(match_index) {
     timer_.once(0, [this] { report(); });
   }
@@ -37,12 +37,12 @@ class worker::match_worker {
     next.set_worker(id_);
     next.set_match_index(match_index_);
     next.set_serial(++serial_);
-    next.set_news_seen(news_seen_);
-    if (!shift_) {
+    next.set_updates_seen(updates_seen_);
+    if (!run_) {
       next.mutable_machines()->Assign(options_.machines.begin(), options_.machines.end());
     }
-    if (shift_) {
-      shift_->fill(next);
+    if (run_) {
+      run_->fill(next);
     }
     last_report_ = next.stage() == wire::done;
     unanswered_ = outgoing_.seal(next.SerializeAsString());
@@ -50,43 +50,43 @@ class worker::match_worker {
   }
 
   void send() {
-    line_.send({.verb = "POST", .target = exchange_path, .body = unanswered_},
-               [this, sent_ms = loop_.wall_ms()](const http::client_response& answer) {
-                 answered(answer, sent_ms);
-               });
+    connection_.send({.verb = "POST", .target = exchange_path, .body = unanswered_},
+                     [this, sent_ms = loop_.wall_ms()](const http::client_response& response) {
+                       answered(response, sent_ms);
+                     });
   }
 
-  void answered(const http::client_response& answer, millis sent_ms) {
+  void answered(const http::client_response& response, millis sent_ms) {
     const millis received_ms = loop_.wall_ms();
-    const std::optional<std::string> opened = incoming_.open(answer.body);
+    const std::optional<std::string> opened = incoming_.open(response.body);
     if (wire::reply reply;
         opened && reply.ParseFromString(*opened) && reply.worker() == id_ && reply.serial() == serial_) {
       coordinator_clock_.sample(sent_ms, reply.now_ms(), received_ms);
-      give_up_ms_ = loop_.now_ms() + patience_ms;
-      hear(reply);
-    } else if (answer.status == 401) {
+      give_up_ms_ = loop_.now_ms() + timeout_ms;
+      handle_reply(reply);
+    } else if (response.status == 401) {
       done_("the coordinator has another cluster's keys; give both the same cluster file");
     } else if (loop_.now_ms() > give_up_ms_) {
-      done_(fmt::format("no coordinator answers at {}: {}", options_.coordinator, answer.error));
+      done_(fmt::format("no coordinator answers at {}: {}", options_.coordinator, response.error));
     } else {
       timer_.once(report_period_ms, [this] { send(); });
     }
   }
 
-  void hear(const wire::reply& reply) {
+  void handle_reply(const wire::reply& reply) {
     if (!reply.refusal().empty() || last_report_) {
       done_(reply.refusal());
       return;
     }
-    if (!shift_ && reply.has_plan()) {
-      shift_ = std::make_unique<worker_run>(loop_, options_, reply.plan(), coordinator_clock_);
+    if (!run_ && reply.has_plan()) {
+      run_ = std::make_unique<worker_run>(loop_, options_, reply.plan(), coordinator_clock_);
       while (parent_.matches_.size() <= reply.plan().other_matches()) {
         parent_.start(static_cast<std::uint32_t>(parent_.matches_.size()));
       }
     }
-    if (shift_) {
-      shift_->hear(reply);
-      news_seen_ += static_cast<std::uint32_t>(reply.news_size());
+    if (run_) {
+      run_->handle_reply(reply);
+      updates_seen_ += static_cast<std::uint32_t>(reply.update_size());
     }
     timer_.once(report_period_ms, [this] { report(); });
   }
@@ -97,14 +97,14 @@ class worker::match_worker {
   std::function<void(const std::string&)> done_;
   message_cipher outgoing_;
   message_cipher incoming_;
-  http::http_connection line_;
+  http::http_connection connection_;
   util::timer timer_;
   clock_offset coordinator_clock_;
-  std::unique_ptr<worker_run> shift_;
+  std::unique_ptr<worker_run> run_;
   std::string unanswered_;
   std::uint64_t id_ = util::random_u64();
   std::uint64_t serial_ = 0;
-  std::uint32_t news_seen_ = 0;
+  std::uint32_t updates_seen_ = 0;
   millis give_up_ms_;
   std::uint32_t match_index_;
   bool last_report_ = false;

@@ -1,4 +1,4 @@
-// What a worker does once it has its plan: plays its viewers, judges their answers between bursts, and times
+// What a worker does once it has its plan: plays its viewers, checks their answers between bursts, and times
 // its own loop, so that a report can tell when the load generator was the bottleneck.
 #pragma once
 
@@ -13,34 +13,34 @@ class worker_run {
   worker_run(io::loop& owner, const worker_options& options, const wire::plan& plan,
              const clock_offset& coordinator);
 
-  void hear(const wire::reply& reply);
+  void handle_reply(const wire::reply& reply);
   /// Adds everything since the last report.
   void fill(wire::report& report);
 
  private:
   void tick();
-  void judge_some();
+  void check_some();
   [[nodiscard]] bool finished() const;
 
   io::loop& loop_;
-  scenario play_;
+  scenario settings_;
   name_table names_;
-  audience people_;
+  audience population_;
   match_facts facts_;
   counters results_;
   player::viewer_group group_;
   clocks time_;
-  response_checker referee_;
+  response_checker checker_;
   proof_checker proofs_;
-  viewer_context ground_;
-  viewer_pool stand_;
+  viewer_context context_;
+  viewer_pool pool_;
   std::vector<site_id> sites_;
   util::timer tick_timer_;
-  util::timer judge_timer_;
+  util::timer check_timer_;
   millis ticked_ms_;
-  millis told_until_ms_ = 0;  // the news is complete up to here
-  millis finish_ms_ = 0;      // when it was told to finish
-  bool emptied_ = false;
+  millis updated_until_ms_ = 0;  // the updates are complete up to here
+  millis finish_ms_ = 0;         // when it was told to finish
+  bool removed_ = false;
 };
 
 }  // namespace touchline::rehearsal

@@ -5,13 +5,13 @@
 namespace touchline::rehearsal {
 
 bool counters::wants_note(topic about) {
-  constexpr unsigned notes_a_topic = 4;
+  constexpr unsigned notes_per_topic = 4;
   unsigned& noted = noted_.at(static_cast<std::size_t>(about));
-  noted = std::min(noted + 1, notes_a_topic + 1);
-  return noted <= notes_a_topic;
+  noted = std::min(noted + 1, notes_per_topic + 1);
+  return noted <= notes_per_topic;
 }
 
-void counters::drain(wire::tally& out) {
+void counters::drain(wire::counters_delta& out) {
   for (std::uint32_t kind = 0; kind < counts_.size(); ++kind) {
     wire::series& series = *out.add_counts();
     series.set_kind(kind);
@@ -36,7 +36,7 @@ void counters::drain(wire::tally& out) {
   *this = counters();
 }
 
-void counters::merge(const wire::tally& more) {
+void counters::merge(const wire::counters_delta& more) {
   for (const wire::series& series : more.counts()) {
     for (int i = 0;
          series.kind() < counts_.size() && i < std::min(series.buckets_size(), series.counts_size()); ++i) {

@@ -15,7 +15,7 @@
 namespace touchline::rehearsal {
 
 namespace wire {
-class tally;
+class counters_delta;
 }
 
 /// The six kinds of violation, and then what is worth telling but breaks no promise.
@@ -41,25 +41,25 @@ constexpr millis tick_ms = 100;
 
 /// Each has an index, which is 0 unless it says otherwise.
 enum class count : std::uint8_t {
-  findings,         // by topic
-  answers,          // by second
-  plain,            // by second
-  unsure,           // plain answers without preferences
-  due,              // by segment
-  on_time,          // by segment
-  joins,            // by second
-  joins_refused,    // by second
-  undelivered,      // by HTTP status, 0 for none
-  failures,         // by second: requests that got neither a segment nor a 204
-  moves,            // by second
-  displaced,        // viewers
-  changes,          // of preferences, confirmed
-  acknowledged,     // by sponsor
-  acknowledged_at,  // by tick
-  confirmed_at,     // by tick
-  connections,      // that viewers opened for segments and joins
-  hedges,           // by second: requests to a fallback while the first was still open
-  false_alarms,     // by second: hedged requests that the viewer's own machine answered after all
+  findings,             // by topic
+  answers,              // by second
+  plain,                // by second
+  without_preferences,  // plain answers without preferences
+  due,                  // by segment
+  on_time,              // by segment
+  joins,                // by second
+  joins_refused,        // by second
+  undelivered,          // by HTTP status, 0 for none
+  failures,             // by second: requests that got neither a segment nor a 204
+  moves,                // by second
+  displaced,            // viewers
+  changes,              // of preferences, confirmed
+  acknowledged,         // by sponsor
+  acknowledged_at,      // by tick
+  confirmed_at,         // by tick
+  connections,          // that viewers opened for segments and joins
+  hedges,               // by second: requests to a fallback while the first was still open
+  false_alarms,         // by second: hedged requests that the viewer's own machine answered after all
   proofs_checked,
   kinds,
 };
@@ -103,8 +103,8 @@ class counters {
   }
 
   /// Moves everything into `out`.
-  void drain(wire::tally& out);
-  void merge(const wire::tally& more);
+  void drain(wire::counters_delta& out);
+  void merge(const wire::counters_delta& more);
 
   [[nodiscard]] const counts& of(count what) const { return counts_.at(static_cast<std::size_t>(what)); }
   [[nodiscard]] const timings& of(timing what) const { return timings_.at(static_cast<std::size_t>(what)); }

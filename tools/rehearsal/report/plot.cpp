@@ -15,14 +15,14 @@ constexpr double left = 48;
 constexpr double right = width - 14;
 constexpr double top = 30;
 constexpr double bottom = height - 22;
-constexpr std::size_t most_in_legend = 12;
+constexpr std::size_t max_in_legend = 12;
 
 /// 1, 2 or 5 times a power of ten, cutting the span into at most about this many parts.
 double tick_step(double span, double parts) {
   const double power = std::pow(10, std::floor(std::log10(span / parts)));
-  const double least = span / parts / power;
+  const double min = span / parts / power;
   for (const double factor : {1, 2, 5}) {
-    if (least <= factor) {
+    if (min <= factor) {
       return factor * power;
     }
   }
@@ -44,14 +44,14 @@ std::string colour(std::size_t line) {
 class frame {
  public:
   frame(const plot& chart, double duration_s) : duration_s_(duration_s) {
-    double most = std::max(chart.limit.value_or(0), 1.0);
+    double max = std::max(chart.limit.value_or(0), 1.0);
     for (const plot_line& line : chart.lines) {
       for (const std::optional<double>& value : line.values) {
-        most = std::max(most, value.value_or(0));
+        max = std::max(max, value.value_or(0));
       }
     }
-    step_ = tick_step(most, 5);
-    steps_ = static_cast<int>(std::ceil(most / step_));
+    step_ = tick_step(max, 5);
+    steps_ = static_cast<int>(std::ceil(max / step_));
   }
 
   [[nodiscard]] double x(double at_s) const {
@@ -121,7 +121,7 @@ std::string draw(const plot& chart, const std::vector<plot_band>& bands, double 
     const std::string name = escape_html(chart.lines[i].name);
     svg += fmt::format(R"(<path class="line" stroke="{}" d="{}"><title>{}</title></path>)", colour(i),
                        area.path(chart.lines[i]), name);
-    if (chart.lines.size() <= most_in_legend) {
+    if (chart.lines.size() <= max_in_legend) {
       legend += fmt::format(R"(<span><b style="color:{}">━</b> {}</span>)", colour(i), name);
     }
   }

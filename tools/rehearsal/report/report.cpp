@@ -59,7 +59,7 @@ json series(std::size_t length, Each value_at) {
 }
 
 template <class Each>
-std::uint64_t sum_over_matches(const evidence& from, Each value_of) {
+std::uint64_t sum_over_matches(const report_inputs& from, Each value_of) {
   std::uint64_t sum = 0;
   for (const match_run& match : from.matches) {
     sum += value_of(match);
@@ -67,12 +67,12 @@ std::uint64_t sum_over_matches(const evidence& from, Each value_of) {
   return sum;
 }
 
-json capacity(const evidence& from) {
+json capacity(const report_inputs& from) {
   std::uint32_t largest_machine = 0;
   std::uint64_t largest_site = 0;
-  for (site_id site = 0; site < from.show.names.site_count(); ++site) {
+  for (site_id site = 0; site < from.context.names.site_count(); ++site) {
     std::uint64_t of_site = 0;
-    for (const node_index node : from.show.names.machines(site)) {
+    for (const node_index node : from.context.names.machines(site)) {
       largest_machine = std::max(largest_machine, from.sampled.capacity(node));
       of_site += from.sampled.capacity(node);
     }
@@ -81,25 +81,25 @@ json capacity(const evidence& from) {
   return {{"machine", largest_machine}, {"site", largest_site}};
 }
 
-json by_second(const evidence& from) {
-  const std::vector<moment>& moments = from.sampled.moments();
-  const counters& results = from.show.results;
+json by_second(const report_inputs& from) {
+  const std::vector<second_sample>& samples = from.sampled.samples();
+  const counters& results = from.context.results;
   const auto sampled = [&](auto member) {
-    return series(moments.size(), [&](std::uint32_t second) { return moments[second].*member; });
+    return series(samples.size(), [&](std::uint32_t second) { return samples[second].*member; });
   };
   const auto counted = [&](count what) {
-    return series(moments.size(), [&](std::uint32_t second) { return results.at(what, second); });
+    return series(samples.size(), [&](std::uint32_t second) { return results.at(what, second); });
   };
   json sites = json::object();
-  for (site_id site = 0; site < from.show.names.site_count(); ++site) {
-    sites[from.show.names.site_name(site)] =
-        series(moments.size(), [&](std::uint32_t second) { return moments[second].by_site[site]; });
+  for (site_id site = 0; site < from.context.names.site_count(); ++site) {
+    sites[from.context.names.site_name(site)] =
+        series(samples.size(), [&](std::uint32_t second) { return samples[second].by_site[site]; });
   }
   return {
-      {"viewers", sampled(&moment::viewers)},
+      {"viewers", sampled(&second_sample::viewers)},
       {"viewers_by_site", std::move(sites)},
-      {"fullest_machine", sampled(&moment::fullest_machine)},
-      {"machines_over_capacity", sampled(&moment::machines_over_capacity)},
+      {"fullest_machine", sampled(&second_sample::fullest_machine)},
+      {"machines_over_capacity", sampled(&second_sample::machines_over_capacity)},
       {"answers", counted(count::answers)},
       {"plain", counted(count::plain)},
       {"joins", counted(count::joins)},
@@ -109,32 +109,33 @@ json by_second(const evidence& from) {
       {"hedges", counted(count::hedges)},
       {"false_alarms", counted(count::false_alarms)},
       {"totals_lag_ms",
-       series(moments.size(),
+       series(samples.size(),
               [&](std::uint32_t second) { return quantile_at(results, timing::totals_lag, second, 1); })},
-      {"first_segment_p99_ms", series(moments.size(),
+      {"first_segment_p99_ms", series(samples.size(),
                                       [&](std::uint32_t second) {
                                         return quantile_at(results, timing::first_segment, second, 0.99);
                                       })},
       {"server_cpu_s",
-       series(moments.size(), [&](std::uint32_t second) { return rounded(moments[second].server_cpu_s); })},
-      {"generator_cpu_s", series(moments.size(), [&](std::uint32_t second) {
-         return rounded(moments[second].generator_cpu_s);
+       series(samples.size(), [&](std::uint32_t second) { return rounded(samples[second].server_cpu_s); })},
+      {"generator_cpu_s", series(samples.size(), [&](std::uint32_t second) {
+         return rounded(samples[second].generator_cpu_s);
        })}};
 }
 
-json by_segment(const evidence& from) {
-  const match_facts& facts = from.show.workers.facts();
-  const counters& results = from.show.results;
+json by_segment(const report_inputs& from) {
+  const match_facts& facts = from.context.workers.facts();
+  const counters& results = from.context.results;
   const auto timed = [&](timing what, double share_of) {
     return series(facts.segment_count(),
                   [&](std::uint32_t n) { return quantile_at(results, what, n, share_of); });
   };
   return {
-      {"at_s", series(facts.segment_count(),
-                      [&](std::uint32_t n) { return from.show.seconds(facts.segment(n)->published_ms()); })},
+      {"at_s",
+       series(facts.segment_count(),
+              [&](std::uint32_t n) { return from.context.seconds(facts.segment(n)->published_ms()); })},
       {"due", series(facts.segment_count(), [&](std::uint32_t n) { return results.at(count::due, n); })},
       {"combinations", series(facts.segment_count(),
-                              [&](std::uint32_t n) { return from.show.workers.overlays().servings(n); })},
+                              [&](std::uint32_t n) { return from.context.workers.overlays().servings(n); })},
       {"publish_ms", timed(timing::publish, 1)},
       {"generator_lag_max_ms", timed(timing::loop_lag, 1)},
       {"displaced_p50_ms", timed(timing::displaced, 0.5)},
@@ -144,49 +145,50 @@ json by_segment(const evidence& from) {
       {"wait_max_ms", timed(timing::headline, 1)}};
 }
 
-/// Seats whose viewers left without a word stay taken for 30 s, and counts are a second old, so only room
+/// Places whose viewers left silently stay taken for 30 s, and counts are a second old, so only room
 /// that is ample and has lasted counts as room.
-std::uint64_t joins_refused_with_room(const evidence& from) {
+std::uint64_t joins_refused_with_room(const report_inputs& from) {
   constexpr double ample_share = 0.05;
-  const std::vector<moment>& moments = from.sampled.moments();
+  const std::vector<second_sample>& samples = from.sampled.samples();
   std::uint64_t refused = 0;
-  for (std::uint32_t second = 0; second + 2 < moments.size(); ++second) {
-    const bool room = std::min(moments[second].most_room, moments[second + 2].most_room) > ample_share;
-    refused += room ? from.show.results.at(count::joins_refused, second) : 0;
+  for (std::uint32_t second = 0; second + 2 < samples.size(); ++second) {
+    const bool room =
+        std::min(samples[second].max_free_share, samples[second + 2].max_free_share) > ample_share;
+    refused += room ? from.context.results.at(count::joins_refused, second) : 0;
   }
   return refused;
 }
 
-json happenings(const evidence& from) {
+json happenings(const report_inputs& from) {
   constexpr double settled_s = 10;
-  const std::vector<moment>& moments = from.sampled.moments();
+  const std::vector<second_sample>& samples = from.sampled.samples();
   json all = json::array();
-  for (const happened& each : from.history) {
+  for (const happening_record& each : from.history) {
     json& entry = all.emplace_back(json{{"do", name_of(each.what)},
                                         {"target", each.target},
                                         {"at_s", rounded(each.at_s)},
                                         {"until_s", rounded(each.until_s)},
                                         {"from_outside", each.from_outside}});
-    // A moment shows the answers of about a second before it.
+    // A sample shows the answers of about a second before it.
     const auto later = static_cast<std::size_t>(std::ceil(each.at_s + settled_s)) + 1;
-    if (hits_machines(each.what) && later < moments.size()) {
-      entry["fullest_machine_after_10_s"] = moments[later].fullest_machine;
-      entry["machines_over_capacity_after_10_s"] = moments[later].machines_over_capacity;
+    if (hits_machines(each.what) && later < samples.size()) {
+      entry["fullest_machine_after_10_s"] = samples[later].fullest_machine;
+      entry["machines_over_capacity_after_10_s"] = samples[later].machines_over_capacity;
     }
   }
   return all;
 }
 
-json generator(const evidence& from) {
-  const std::vector<moment>& moments = from.sampled.moments();
-  const audience_now last = from.show.workers.audience();
-  const std::uint64_t checked = from.show.results.total(count::proofs_checked);
+json generator(const report_inputs& from) {
+  const std::vector<second_sample>& samples = from.sampled.samples();
+  const audience_now last = from.context.workers.audience();
+  const std::uint64_t checked = from.context.results.total(count::proofs_checked);
   const std::uint64_t overlays =
       sum_over_matches(from, [](const match_run& match) { return match.workers.overlays().overlays(); });
   return {{"workers", from.workers},
           {"cpu_s",
-           rounded(moments.empty() ? 0 : moments.back().generator_cpu_s - moments.front().generator_cpu_s)},
-          {"loop_lag_ms", percentiles(from.show.results.total(timing::loop_lag))},
+           rounded(samples.empty() ? 0 : samples.back().generator_cpu_s - samples.front().generator_cpu_s)},
+          {"loop_lag_ms", percentiles(from.context.results.total(timing::loop_lag))},
           {"distinct_overlays", overlays},
           {"proofs_checked", checked},
           {"proofs_checked_share", rounded(share(checked, overlays))},
@@ -219,7 +221,7 @@ json other_answers(const counters& results) {
   return counts;
 }
 
-json impressions(const evidence& from) {
+json impressions(const report_inputs& from) {
   std::optional<std::uint64_t> counted = 0;
   millis lag_max_ms = 0;
   std::size_t sessions_checked = 0;
@@ -230,8 +232,8 @@ json impressions(const evidence& from) {
     lag_max_ms = std::max(lag_max_ms, audit.lag_max_ms());
     sessions_checked += audit.sessions_checked();
   }
-  return {{"acknowledged", from.show.results.total(count::acknowledged)},
-          {"confirmed", from.show.results.total(count::confirmed_at)},
+  return {{"acknowledged", from.context.results.total(count::acknowledged)},
+          {"confirmed", from.context.results.total(count::confirmed_at)},
           {"counted", or_null(counted)},
           {"lag_max_s", static_cast<double>(lag_max_ms) / 1000},
           {"sessions_checked", sessions_checked}};
@@ -248,9 +250,9 @@ std::optional<millis> worst_window_p99_ms(const counters& results, segment_numbe
   return worst;
 }
 
-json make_report(const evidence& from) {
-  const counters& results = from.show.results;
-  const std::vector<moment>& moments = from.sampled.moments();
+json make_report(const report_inputs& from) {
+  const counters& results = from.context.results;
+  const std::vector<second_sample>& samples = from.sampled.samples();
   const auto timed = [&](timing what) { return percentiles(results.total(what)); };
   const std::uint64_t due = results.total(count::due);
   const auto servings = static_cast<double>(
@@ -258,12 +260,12 @@ json make_report(const evidence& from) {
   const std::optional<double> composites = from.sampled.composites();
   return {
       {"format", 1},
-      {"scenario", scenario_json(from.show.play)},
-      {"match", from.show.match},
+      {"scenario", scenario_json(from.context.settings)},
+      {"match", from.context.match},
       {"complete", from.complete},
-      {"start_ms", from.show.workers.facts().start_ms()},
+      {"start_ms", from.context.workers.facts().start_ms()},
       {"worst_window_p99_ms",
-       or_null(worst_window_p99_ms(results, from.show.workers.facts().segment_count()))},
+       or_null(worst_window_p99_ms(results, from.context.workers.facts().segment_count()))},
       {"wait_ms", timed(timing::site)},
       {"worst_site_p99_ms", or_null(worst_site_p99_ms(results))},
       {"from_publish_p99_ms", timed(timing::from_publish)["p99"]},
@@ -276,7 +278,7 @@ json make_report(const evidence& from) {
       {"plain_share", share(results.total(count::plain), results.total(count::answers))},
       {"joins_refused", results.total(count::joins_refused)},
       {"joins_refused_with_room", joins_refused_with_room(from)},
-      {"peak_viewers", moments.empty() ? 0 : std::ranges::max(moments, {}, &moment::viewers).viewers},
+      {"peak_viewers", samples.empty() ? 0 : std::ranges::max(samples, {}, &second_sample::viewers).viewers},
       {"capacity", capacity(from)},
       {"impressions", impressions(from)},
       {"composites_per_combination",
@@ -286,7 +288,7 @@ json make_report(const evidence& from) {
       {"violations", violations(results)},
       {"answers", results.total(count::answers)},
       {"plain_answers", results.total(count::plain)},
-      {"answers_without_preferences", results.total(count::unsure)},
+      {"answers_without_preferences", results.total(count::without_preferences)},
       {"other_answers", other_answers(results)},
       {"moves", results.total(count::moves)},
       {"connections", results.total(count::connections)},
@@ -300,7 +302,7 @@ json make_report(const evidence& from) {
       {"join_ms", timed(timing::join)},
       {"preference_change_ms", timed(timing::change)},
       {"generator", generator(from)},
-      {"conditions", from.show.conditions},
+      {"conditions", from.context.conditions},
       {"happenings", happenings(from)},
       {"findings", findings(results)},
       {"by_second", by_second(from)},

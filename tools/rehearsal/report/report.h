@@ -12,11 +12,11 @@
 
 namespace touchline::rehearsal {
 
-struct evidence {
-  const coordinator_context& show;  // the first match's, with the others' counts merged into it
+struct report_inputs {
+  const coordinator_context& context;  // the first match's, with the others' counts merged into it
   const resource_sampler& sampled;
   const std::deque<match_run>& matches;
-  std::vector<happened> history;
+  std::vector<happening_record> history;
   std::size_t workers = 0;
   bool complete = true;  // false if it was cut short, or a worker's records are missing
 };
@@ -25,6 +25,6 @@ struct evidence {
 /// arrived.
 std::optional<millis> worst_window_p99_ms(const counters& results, segment_number segments);
 
-util::json make_report(const evidence& from);
+util::json make_report(const report_inputs& from);
 
 }  // namespace touchline::rehearsal

@@ -160,8 +160,8 @@ std::string broken_promises(const json& violations) {
 std::string report_page(const json& report) {
   constexpr std::array verdicts = {"every promise kept", "not every promise was kept",
                                    "it did not run to its end"};
-  const json& play = report["scenario"];
-  const auto duration_s = play["duration_s"].get<double>();
+  const json& settings = report["scenario"];
+  const auto duration_s = settings["duration_s"].get<double>();
   const int status = exit_status(report);
   std::string figures;
   for (const plot& chart : plots(report)) {
@@ -178,12 +178,12 @@ std::string report_page(const json& report) {
 {happenings}{findings}
 <section><h2>All figures</h2><pre>{summary}</pre></section></html>
 )",
-      fmt::arg("name", escape_html(play["name"].get<std::string>())),
+      fmt::arg("name", escape_html(settings["name"].get<std::string>())),
       fmt::arg("style", embedded::report_style()[0].bytes), fmt::arg("mood", status == 0 ? "good" : "bad"),
       fmt::arg("verdict", verdicts.at(static_cast<std::size_t>(status))),
-      fmt::arg("sites", util::dump(play["network"]["sites"])),
-      fmt::arg("machines", util::dump(play["network"]["machines_per_site"])),
-      fmt::arg("duration_s", duration_s), fmt::arg("seed", util::dump(play["seed"])),
+      fmt::arg("sites", util::dump(settings["network"]["sites"])),
+      fmt::arg("machines", util::dump(settings["network"]["machines_per_site"])),
+      fmt::arg("duration_s", duration_s), fmt::arg("seed", util::dump(settings["seed"])),
       fmt::arg("broken", broken_promises(report["violations"])), fmt::arg("tiles", tiles(report)),
       fmt::arg("figures", figures),
       fmt::arg("happenings", list("Happenings", report["happenings"], happening_in_words)),

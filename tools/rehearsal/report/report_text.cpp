@@ -29,7 +29,7 @@ std::string in_words(const util::json& value) {
 
 util::json happening_json(const happening& each) {
   util::json entry = {{"at_s", each.at_s}, {"do", name_of(each.what)}};
-  if (each.target != aim::none) {
+  if (each.target != target_kind::none) {
     entry["target"] = target_name(each);
   }
   if (each.for_s) {
@@ -49,10 +49,10 @@ util::json happening_json(const happening& each) {
 
 }  // namespace
 
-util::json scenario_json(const scenario& play) {
-  const auto& [name, seed, duration_s, network, match, other_matches, people, happenings] = play;
+util::json scenario_json(const scenario& settings) {
+  const auto& [name, seed, duration_s, network, match, other_matches, population, happenings] = settings;
   util::json curve = util::json::array();
-  for (const audience_point& point : people.viewers) {
+  for (const audience_point& point : population.viewers) {
     curve.push_back({point.at_s, point.viewers});
   }
   util::json list = util::json::array();
@@ -64,7 +64,7 @@ util::json scenario_json(const scenario& play) {
            {{"sites", network.sites},
             {"machines_per_site", network.machines_per_site},
             {"capacity", network.capacity},
-            {"rtt_ms", {network.least_rtt_ms, network.most_rtt_ms}},
+            {"rtt_ms", {network.min_rtt_ms, network.max_rtt_ms}},
             {"viewer_rtt_ms", network.viewer_rtt_ms},
             {"link_mbit_s", network.link_mbit_s},
             {"https", network.https}}},
@@ -82,15 +82,15 @@ util::json scenario_json(const scenario& play) {
             {"feed_lead_ms", match.feed_lead_ms}}},
           {"audience",
            {{"viewers", curve},
-            {"site_skew", people.site_skew},
-            {"choice_skew", people.choice_skew},
-            {"local_taste", people.local_taste},
-            {"changes_per_hour", people.changes_per_hour},
-            {"other_device_share", people.other_device_share},
-            {"leaves_per_hour", people.leaves_per_hour},
-            {"playlist_share", people.playlist_share},
-            {"slow_share", people.slow_share},
-            {"repeat_ack_share", people.repeat_ack_share}}},
+            {"site_skew", population.site_skew},
+            {"choice_skew", population.choice_skew},
+            {"local_taste", population.local_taste},
+            {"changes_per_hour", population.changes_per_hour},
+            {"other_device_share", population.other_device_share},
+            {"leaves_per_hour", population.leaves_per_hour},
+            {"playlist_share", population.playlist_share},
+            {"slow_share", population.slow_share},
+            {"repeat_ack_share", population.repeat_ack_share}}},
           {"happening", list}};
 }
 

@@ -9,7 +9,7 @@
 namespace touchline::rehearsal {
 
 /// Every setting, under the scenario file's names.
-util::json scenario_json(const scenario& play);
+util::json scenario_json(const scenario& settings);
 
 std::string report_summary(const util::json& report);
 /// One HTML file that needs nothing else.

@@ -5,7 +5,7 @@
 namespace touchline::rehearsal {
 namespace {
 
-enum stream : std::uint8_t { seat_sites, occupants, favourites };
+enum stream : std::uint8_t { slot_sites, occupants, favourites };
 
 double curve_at(const std::vector<audience_point>& curve, double at_s) {
   const auto next = std::ranges::upper_bound(curve, at_s, {}, &audience_point::at_s);
@@ -18,54 +18,56 @@ double curve_at(const std::vector<audience_point>& curve, double at_s) {
 
 }  // namespace
 
-audience::audience(const scenario& play)
-    : play_(play),
-      seeded_(play.seed),
-      sites_(play.network.sites, play.audience.site_skew),
-      languages_(play.match.languages, play.audience.choice_skew),
-      stats_(play.match.stats, play.audience.choice_skew),
-      sponsors_(play.match.sponsors, play.audience.choice_skew) {}
+audience::audience(const scenario& settings)
+    : settings_(settings),
+      seeded_(settings.seed),
+      sites_(settings.network.sites, settings.audience.site_skew),
+      languages_(settings.match.languages, settings.audience.choice_skew),
+      stats_(settings.match.stats, settings.audience.choice_skew),
+      sponsors_(settings.match.sponsors, settings.audience.choice_skew) {}
 
-std::uint64_t audience::seats_taken(double at_s) const {
-  constexpr double opening_s = 5;
-  const double still_outside = curve_at(play_.audience.viewers, 0) * std::max(0.0, 1 - at_s / opening_s);
-  return static_cast<std::uint64_t>(std::max(0.0, curve_at(play_.audience.viewers, at_s) - still_outside));
-}
-
-std::uint64_t audience::seats() const {
+std::uint64_t audience::slots_taken(double at_s) const {
+  constexpr double ramp_s = 5;
+  const double not_yet_joined = curve_at(settings_.audience.viewers, 0) * std::max(0.0, 1 - at_s / ramp_s);
   return static_cast<std::uint64_t>(
-      std::ranges::max(play_.audience.viewers, {}, &audience_point::viewers).viewers);
+      std::max(0.0, curve_at(settings_.audience.viewers, at_s) - not_yet_joined));
 }
 
-site_id audience::site_of(std::uint64_t seat) const {
-  rng own = seeded_.fork(seat_sites).fork(seat);
+std::uint64_t audience::slots() const {
+  return static_cast<std::uint64_t>(
+      std::ranges::max(settings_.audience.viewers, {}, &audience_point::viewers).viewers);
+}
+
+site_id audience::site_of(std::uint64_t slot) const {
+  rng own = seeded_.fork(slot_sites).fork(slot);
   return sites_.draw(own);
 }
 
-rng audience::occupant(std::uint64_t seat, std::uint32_t nth) const {
-  return seeded_.fork(occupants).fork(seat).fork(nth);
+rng audience::occupant(std::uint64_t slot, std::uint32_t nth) const {
+  return seeded_.fork(occupants).fork(slot).fork(nth);
 }
 
-manner audience::draw_manner(rng& from) const {
+behaviour audience::draw_behaviour(rng& from) const {
   const double drawn = from.unit();
-  if (drawn < play_.audience.playlist_share) {
-    return manner::stock;
+  if (drawn < settings_.audience.playlist_share) {
+    return behaviour::stock;
   }
-  return drawn < play_.audience.playlist_share + play_.audience.slow_share ? manner::slow : manner::live;
+  return drawn < settings_.audience.playlist_share + settings_.audience.slow_share ? behaviour::slow
+                                                                                   : behaviour::live;
 }
 
 combination audience::draw_choice(rng& from, site_id site) const {
   combination choice{languages_.draw(from), stats_.draw(from), sponsors_.draw(from)};
-  if (from.chance(play_.audience.local_taste)) {
+  if (from.chance(settings_.audience.local_taste)) {
     choice.language =
-        static_cast<std::uint16_t>(seeded_.fork(favourites).fork(site).below(play_.match.languages));
+        static_cast<std::uint16_t>(seeded_.fork(favourites).fork(site).below(settings_.match.languages));
   }
   return choice;
 }
 
 combination audience::draw_uniform_choice(rng& from) const {
   const auto any = [&](std::size_t count) { return static_cast<std::uint16_t>(from.below(count)); };
-  return {any(play_.match.languages), any(play_.match.stats), any(play_.match.sponsors)};
+  return {any(settings_.match.languages), any(settings_.match.stats), any(settings_.match.sponsors)};
 }
 
 }  // namespace touchline::rehearsal

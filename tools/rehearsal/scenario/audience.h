@@ -1,5 +1,5 @@
-// Who watches, as a pure function of the scenario. The audience is a row of seats: seat i is taken while the
-// curve is above i. A seat's site and its occupants' tastes do not depend on how seats are split among
+// Who watches, as a pure function of the scenario. The audience is a row of slots: slot i is taken while the
+// curve is above i. A slot's site and its occupants' choices do not depend on how slots are split among
 // workers.
 #pragma once
 
@@ -11,26 +11,26 @@
 
 namespace touchline::rehearsal {
 
-enum class manner : std::uint8_t { live, stock, slow };
+enum class behaviour : std::uint8_t { live, stock, slow };
 
 class audience {
  public:
-  explicit audience(const scenario& play);
+  explicit audience(const scenario& settings);
 
   /// Those present at second 0 arrive over the first five seconds.
-  [[nodiscard]] std::uint64_t seats_taken(double at_s) const;
+  [[nodiscard]] std::uint64_t slots_taken(double at_s) const;
   /// The curve's peak. Crowds sit beyond it.
-  [[nodiscard]] std::uint64_t seats() const;
-  [[nodiscard]] site_id site_of(std::uint64_t seat) const;
-  /// All that is random about a seat's nth occupant.
-  [[nodiscard]] rng occupant(std::uint64_t seat, std::uint32_t nth) const;
+  [[nodiscard]] std::uint64_t slots() const;
+  [[nodiscard]] site_id site_of(std::uint64_t slot) const;
+  /// All that is random about a slot's nth occupant.
+  [[nodiscard]] rng occupant(std::uint64_t slot, std::uint32_t nth) const;
 
-  manner draw_manner(rng& from) const;
+  behaviour draw_behaviour(rng& from) const;
   combination draw_choice(rng& from, site_id site) const;
   combination draw_uniform_choice(rng& from) const;
 
  private:
-  const scenario& play_;
+  const scenario& settings_;
   rng seeded_;
   zipf sites_;
   zipf languages_;

@@ -21,8 +21,8 @@ class rng {
   /// In [0, 1).
   double unit() { return static_cast<double>(below(steps)) / steps; }
   bool chance(double share) { return unit() < share; }
-  millis between(millis least_ms, millis most_ms) {
-    return least_ms + static_cast<millis>(below(static_cast<std::uint64_t>(most_ms - least_ms + 1)));
+  millis between(millis min_ms, millis max_ms) {
+    return min_ms + static_cast<millis>(below(static_cast<std::uint64_t>(max_ms - min_ms + 1)));
   }
   /// The time to the next of events that come at random at this rate. At most a year.
   millis gap_ms(double per_hour) {

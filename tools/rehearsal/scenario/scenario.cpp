@@ -7,36 +7,36 @@
 
 namespace touchline::rehearsal {
 
-scenario resized(scenario play, const resizing& to) {
-  const network_settings was = play.network;
-  network_settings& now = play.network;
+scenario resized(scenario settings, const resizing& to) {
+  const network_settings was = settings.network;
+  network_settings& now = settings.network;
   const double density = to.density.value_or(1);
   now.sites = to.sites.value_or(was.sites);
   now.machines_per_site = to.machines.value_or(was.machines_per_site);
   now.capacity = to.capacity.value_or(static_cast<std::uint32_t>(std::ceil(was.capacity * density)));
   const double more_viewers = density * now.sites * now.machines_per_site / was.sites / was.machines_per_site;
-  const double longer = to.duration_s.value_or(play.duration_s) / play.duration_s;
+  const double longer = to.duration_s.value_or(settings.duration_s) / settings.duration_s;
 
-  play.duration_s = to.duration_s.value_or(play.duration_s);
-  play.seed = play.match.seed = to.seed.value_or(play.seed);
-  play.match.cost = to.cost.value_or(play.match.cost);
-  for (audience_point& point : play.audience.viewers) {
+  settings.duration_s = to.duration_s.value_or(settings.duration_s);
+  settings.seed = settings.match.seed = to.seed.value_or(settings.seed);
+  settings.match.cost = to.cost.value_or(settings.match.cost);
+  for (audience_point& point : settings.audience.viewers) {
     point.at_s *= longer;
     point.viewers = std::round(point.viewers * more_viewers);
   }
-  for (happening& each : play.happenings) {
+  for (happening& each : settings.happenings) {
     each.at_s *= longer;
     each.viewers = std::round(each.viewers * more_viewers);
     if (each.for_s) {
       *each.for_s *= longer;
     }
-    if (each.target == aim::some_machines) {
+    if (each.target == target_kind::some_machines) {
       each.number = (each.number * now.machines_per_site + was.machines_per_site - 1) / was.machines_per_site;
-    } else if (each.target == aim::numbered_site) {
+    } else if (each.target == target_kind::numbered_site) {
       each.number %= now.sites;
     }
   }
-  return play;
+  return settings;
 }
 
 scenario match_of(scenario whole, std::uint32_t index) {

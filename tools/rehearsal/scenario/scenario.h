@@ -15,8 +15,8 @@ struct network_settings {
   std::uint32_t sites = 0;
   std::uint32_t machines_per_site = 0;
   std::uint32_t capacity = 0;
-  double least_rtt_ms = 10;
-  double most_rtt_ms = 80;
+  double min_rtt_ms = 10;
+  double max_rtt_ms = 80;
   double viewer_rtt_ms = 0;  // to the nearest site
   double link_mbit_s = 0;    // what one edge can send; 0 for no limit
   bool https = false;
@@ -64,7 +64,7 @@ constexpr bool hits_machines(action what) {
   return what <= action::drain;
 }
 
-enum class aim : std::uint8_t {
+enum class target_kind : std::uint8_t {
   none,
   busiest_site,
   random_site,
@@ -83,7 +83,7 @@ struct happening {
   double at_s = 0;
   std::optional<double> for_s;
   action what = action::kill;
-  aim target = aim::none;
+  target_kind target = target_kind::none;
   std::uint32_t number = 0;  // of site:N and machines:K
   double share = 0;
   double by_s = 0;
@@ -118,7 +118,7 @@ struct resizing {
   std::optional<std::uint64_t> seed;
 };
 
-scenario resized(scenario play, const resizing& to);
+scenario resized(scenario settings, const resizing& to);
 
 /// Index 0 is the scenario itself. Each other match has a fiftieth of its audience, another seed, and no
 /// happenings of its own.

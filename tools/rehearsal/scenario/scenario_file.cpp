@@ -13,24 +13,24 @@
 namespace touchline::rehearsal {
 namespace {
 
-constexpr double most_viewers = 1e8;
-constexpr double longest_s = 86400;
+constexpr double max_viewers = 1e8;
+constexpr double max_seconds = 86400;
 constexpr double max_clock_step_s = 1e9;
 
 constexpr std::array<std::string_view, 16> action_names = {
     "kill",  "wipe", "rollback", "pause", "isolate",   "cut",   "slow",        "clock",
     "drain", "goal", "scatter",  "herd",  "reconnect", "crowd", "stall_video", "stall_events"};
 
-constexpr std::array<std::pair<std::string_view, aim>, 9> named_targets = {{
-    {"site:busiest", aim::busiest_site},
-    {"site:random", aim::random_site},
-    {"site:neighbour", aim::neighbour_site},
-    {"site:all", aim::all_sites},
-    {"machine:random", aim::random_machine},
-    {"machine:busiest", aim::busiest_machine},
-    {"origin:random", aim::random_origin},
-    {"origin:leader", aim::leader_origin},
-    {"origin:all", aim::all_origins},
+constexpr std::array<std::pair<std::string_view, target_kind>, 9> named_targets = {{
+    {"site:busiest", target_kind::busiest_site},
+    {"site:random", target_kind::random_site},
+    {"site:neighbour", target_kind::neighbour_site},
+    {"site:all", target_kind::all_sites},
+    {"machine:random", target_kind::random_machine},
+    {"machine:busiest", target_kind::busiest_machine},
+    {"origin:random", target_kind::random_origin},
+    {"origin:leader", target_kind::leader_origin},
+    {"origin:all", target_kind::all_origins},
 }};
 
 [[noreturn]] void refuse(const toml::source_region& where, std::string_view why) {
@@ -39,13 +39,13 @@ constexpr std::array<std::pair<std::string_view, aim>, 9> named_targets = {{
 }
 
 template <class Number>
-Number number_in(const toml::node& node, std::string_view key, double least, double most) {
+Number number_in(const toml::node& node, std::string_view key, double min, double max) {
   const std::optional<double> value = node.is_number() ? node.value<double>() : std::nullopt;
   constexpr bool whole = std::is_integral_v<Number>;
-  if (!value || std::isnan(*value) || *value < least || *value > most ||
+  if (!value || std::isnan(*value) || *value < min || *value > max ||
       (whole && *value != std::floor(*value))) {
     refuse(node.source(), fmt::format("`{}` must be a {}number from {} to {}, without quotes", key,
-                                      whole ? "whole " : "", least, most));
+                                      whole ? "whole " : "", min, max));
   }
   return static_cast<Number>(*value);
 }
@@ -93,24 +93,24 @@ class section {
     value = (*table_)[key].value_or(value);
   }
   template <class Number>
-  void required(std::string_view key, Number& value, double least, double most) const {
-    value = number_in<Number>(at(key), key, least, most);
+  void required(std::string_view key, Number& value, double min, double max) const {
+    value = number_in<Number>(at(key), key, min, max);
   }
   template <class Number>
-  void optional(std::string_view key, Number& value, double least, double most) const {
+  void optional(std::string_view key, Number& value, double min, double max) const {
     if (find(key) != nullptr) {
-      required(key, value, least, most);
+      required(key, value, min, max);
     }
   }
   template <class Number>
-  void range(std::string_view key, Number& low, Number& high, double least, double most) const {
+  void range(std::string_view key, Number& low, Number& high, double min, double max) const {
     const toml::node* node = find(key);
     if (node != nullptr && node->is_array()) {
       const toml::array& both = pair_at(*node, key, "[least, most]");
-      low = number_in<Number>(both[0], key, least, most);
-      high = number_in<Number>(both[1], key, static_cast<double>(low), most);
+      low = number_in<Number>(both[0], key, min, max);
+      high = number_in<Number>(both[1], key, static_cast<double>(low), max);
     } else if (node != nullptr) {
-      low = high = number_in<Number>(*node, key, least, most);
+      low = high = number_in<Number>(*node, key, min, max);
     }
   }
 
@@ -125,8 +125,8 @@ void read_network(const toml::node& node, network_settings& network) {
       {"sites", "machines_per_site", "capacity", "rtt_ms", "viewer_rtt_ms", "link_mbit_s", "https"});
   table.required("sites", network.sites, 1, 1000);
   table.required("machines_per_site", network.machines_per_site, 1, 1000);
-  table.required("capacity", network.capacity, 1, most_viewers);
-  table.range("rtt_ms", network.least_rtt_ms, network.most_rtt_ms, 0, 10000);
+  table.required("capacity", network.capacity, 1, max_viewers);
+  table.range("rtt_ms", network.min_rtt_ms, network.max_rtt_ms, 0, 10000);
   table.optional("viewer_rtt_ms", network.viewer_rtt_ms, 0, 10000);
   table.optional("link_mbit_s", network.link_mbit_s, 0, 1e6);
   table.flag("https", network.https);
@@ -159,8 +159,8 @@ std::vector<audience_point> read_curve(const toml::node& node) {
   for (const toml::node& each : *node.as_array()) {
     const toml::array& point = pair_at(each, "viewers", form);
     const double earliest_s = curve.empty() ? 0 : curve.back().at_s;
-    curve.push_back({.at_s = number_in<double>(point[0], "second", earliest_s, longest_s),
-                     .viewers = number_in<double>(point[1], "viewers", 0, most_viewers)});
+    curve.push_back({.at_s = number_in<double>(point[0], "second", earliest_s, max_seconds),
+                     .viewers = number_in<double>(point[1], "viewers", 0, max_viewers)});
   }
   return curve;
 }
@@ -185,14 +185,15 @@ void read_audience(const toml::node& node, audience_settings& audience) {
 void read_target(const section& table, const network_settings& network, happening& each) {
   const std::string text = table.text("target");
   const toml::source_region& where = table.at("target").source();
-  const auto* named = std::ranges::find(named_targets, text, &std::pair<std::string_view, aim>::first);
+  const auto* named =
+      std::ranges::find(named_targets, text, &std::pair<std::string_view, target_kind>::first);
   const bool numbered = absl::SimpleAtoi(text.substr(text.find(':') + 1), &each.number);
   if (named != named_targets.end()) {
     each.target = named->second;
   } else if (numbered && text.starts_with("site:")) {
-    each.target = aim::numbered_site;
+    each.target = target_kind::numbered_site;
   } else if (numbered && text.starts_with("machines:")) {
-    each.target = aim::some_machines;
+    each.target = target_kind::some_machines;
     if (each.number == 0 || each.number > network.machines_per_site) {
       refuse(where, fmt::format("machines:K needs K from 1 to {}", network.machines_per_site));
     }
@@ -204,10 +205,11 @@ void read_target(const section& table, const network_settings& network, happenin
                     "origin:all",
                     text));
   }
-  if (each.target == aim::all_sites && each.what == action::crowd) {
+  if (each.target == target_kind::all_sites && each.what == action::crowd) {
     refuse(where, "a crowd joins at one site; to grow the audience everywhere, change `viewers`");
   }
-  if (each.target >= aim::random_origin && (each.what == action::crowd || each.what == action::drain)) {
+  if (each.target >= target_kind::random_origin &&
+      (each.what == action::crowd || each.what == action::drain)) {
     refuse(where,
            fmt::format("{} needs a site or machines as its target, not an origin", name_of(each.what)));
   }
@@ -224,26 +226,26 @@ action read_action(const toml::node& node) {
   return static_cast<action>(found - action_names.begin());
 }
 
-happening read_happening(const toml::node& node, const scenario& play) {
+happening read_happening(const toml::node& node, const scenario& settings) {
   happening each{.what = read_action(node)};
   const bool instant = each.what >= action::goal && each.what <= action::reconnect;
-  const bool aimed = hits_machines(each.what) || each.what == action::crowd;
+  const bool has_target = hits_machines(each.what) || each.what == action::crowd;
   const bool shared = instant || each.what == action::slow;
   std::vector<std::string_view> keys = {"at_s", "do"};
   for (const auto& [key, taken] :
-       {std::pair{"for_s", !instant}, std::pair{"target", aimed}, std::pair{"share", shared},
+       {std::pair{"for_s", !instant}, std::pair{"target", has_target}, std::pair{"share", shared},
         std::pair{"viewers", each.what == action::crowd}, std::pair{"by_s", each.what == action::clock}}) {
     if (taken) {
       keys.emplace_back(key);
     }
   }
   const section table(node, fmt::format("the happening {}", name_of(each.what)), keys);
-  table.required("at_s", each.at_s, 0, play.duration_s);
+  table.required("at_s", each.at_s, 0, settings.duration_s);
   if (table.find("for_s") != nullptr) {
-    table.required("for_s", each.for_s.emplace(), 0, longest_s);
+    table.required("for_s", each.for_s.emplace(), 0, max_seconds);
   }
-  if (aimed) {
-    read_target(table, play.network, each);
+  if (has_target) {
+    read_target(table, settings.network, each);
   }
   if (shared) {
     table.required("share", each.share, 0, 1);
@@ -252,7 +254,7 @@ happening read_happening(const toml::node& node, const scenario& play) {
     table.required("by_s", each.by_s, -max_clock_step_s, max_clock_step_s);
   }
   if (each.what == action::crowd) {
-    table.required("viewers", each.viewers, 0, most_viewers);
+    table.required("viewers", each.viewers, 0, max_viewers);
   }
   return each;
 }
@@ -260,27 +262,27 @@ happening read_happening(const toml::node& node, const scenario& play) {
 scenario read_scenario(const toml::table& file) {
   const section top(file, "a scenario",
                     {"name", "seed", "duration_s", "network", "match", "audience", "happening"});
-  scenario play{.name = top.text("name")};
+  scenario settings{.name = top.text("name")};
   const toml::node& seed = top.at("seed");
   if (!seed.is_integer() || seed.as_integer()->get() < 0) {
     refuse(seed.source(), "`seed` must be a whole number, 0 or more, without quotes");
   }
-  play.seed = play.match.seed = static_cast<std::uint64_t>(seed.as_integer()->get());
-  top.required("duration_s", play.duration_s, 1, longest_s);
-  read_network(top.at("network"), play.network);
-  read_audience(top.at("audience"), play.audience);
+  settings.seed = settings.match.seed = static_cast<std::uint64_t>(seed.as_integer()->get());
+  top.required("duration_s", settings.duration_s, 1, max_seconds);
+  read_network(top.at("network"), settings.network);
+  read_audience(top.at("audience"), settings.audience);
   if (const toml::node* match = top.find("match")) {
-    read_match(*match, play.match, play.other_matches);
+    read_match(*match, settings.match, settings.other_matches);
   }
   if (const toml::node* list = top.find("happening")) {
     if (!list->is_array()) {
       refuse(list->source(), "write each happening under [[happening]], with two pairs of brackets");
     }
     for (const toml::node& each : *list->as_array()) {
-      play.happenings.push_back(read_happening(each, play));
+      settings.happenings.push_back(read_happening(each, settings));
     }
   }
-  return play;
+  return settings;
 }
 
 }  // namespace
@@ -291,10 +293,11 @@ std::string_view name_of(action what) {
 
 std::string target_name(const happening& what) {
   const auto* named =
-      std::ranges::find(named_targets, what.target, &std::pair<std::string_view, aim>::second);
+      std::ranges::find(named_targets, what.target, &std::pair<std::string_view, target_kind>::second);
   return named != named_targets.end()
              ? std::string(named->first)
-             : fmt::format("{}:{}", what.target == aim::numbered_site ? "site" : "machines", what.number);
+             : fmt::format("{}:{}", what.target == target_kind::numbered_site ? "site" : "machines",
+                           what.number);
 }
 
 scenario parse_scenario(std::string_view text, const std::string& source) {

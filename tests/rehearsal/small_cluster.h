@@ -36,19 +36,19 @@ inline model::catalogue small_catalogue() {
 }
 
 inline void tell_start(match_facts& facts, millis start_ms = kick_off_ms) {
-  wire::news news;
-  news.set_start_ms(start_ms);
-  facts.learn(news);
+  wire::update update;
+  update.set_start_ms(start_ms);
+  facts.apply(update);
 }
 
-inline void tell_fault(match_facts& facts, node_index node, millis from_ms, bool origins_lost = false) {
-  wire::news news;
-  news.mutable_fault()->set_id(node);
-  news.mutable_fault()->add_nodes(node);
-  news.mutable_fault()->set_from_ms(from_ms);
-  news.mutable_fault()->set_applied_ms(from_ms);
-  news.mutable_fault()->set_origins_lost(origins_lost);
-  facts.learn(news);
+inline void broadcast_fault(match_facts& facts, node_index node, millis from_ms, bool origins_lost = false) {
+  wire::update update;
+  update.mutable_fault()->set_id(node);
+  update.mutable_fault()->add_nodes(node);
+  update.mutable_fault()->set_from_ms(from_ms);
+  update.mutable_fault()->set_applied_ms(from_ms);
+  update.mutable_fault()->set_origins_lost(origins_lost);
+  facts.apply(update);
 }
 
 /// "events 1", or "none": which promises were found broken, and how often.
