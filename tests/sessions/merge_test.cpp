@@ -39,7 +39,7 @@ partition partition_of(const std::vector<fact>& facts) {
   partition made;
   for (const fact& each : facts) {
     std::string records;
-    pack(records, each.key, record{each.chosen, {each.seen}, each.control});
+    pack(records, each.key, record{each.chosen, {each.seen}, control_ref(each.control)});
     made.merge(records);
   }
   return made;

@@ -46,7 +46,7 @@ class admission : public std::enable_shared_from_this<admission> {
   using step = void (admission::*)();
 
   [[nodiscard]] wire::batch batch_with(member_sessions update) const {
-    wire::batch batch = batch_of(request_.match, address_, {.control = {.member = std::move(update)}});
+    wire::batch batch = batch_of(request_.match, address_, {.control = control_ref({.member = std::move(update)})});
     batch.set_query(wire::whole_records);
     return batch;
   }
@@ -58,7 +58,7 @@ class admission : public std::enable_shared_from_this<admission> {
                  {.on_answer =
                       [self](const wire::answer& answer) {
                         if (record_reader reader(answer.records()); reader.next()) {
-                          self->seen_.merge(reader.value().control.member);
+                          self->seen_.merge(reader.value().control->member);
                         }
                       },
                   .on_read =

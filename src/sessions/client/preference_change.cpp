@@ -27,11 +27,11 @@ class preference_change : public std::enable_shared_from_this<preference_change>
   void reserve(std::uint64_t version) {
     version_ = version;
     granted_in_time_ = false;
-    record update{.control = {.reserved_version = version}};
+    session_control reservation{.reserved_version = version};
     if (request_.attempt) {
-      update.control.attempts = {{request_.attempt->sender, request_.attempt->number, request_id_, version}};
+      reservation.attempts = {{request_.attempt->sender, request_.attempt->number, request_id_, version}};
     }
-    wire::batch batch = batch_of(session_.match, session_.session, update);
+    wire::batch batch = batch_of(session_.match, session_.session, {.control = control_ref(std::move(reservation))});
     batch.set_query(wire::reservation);
     batch.set_flush(wire::flush_now);
     const auto self = shared_from_this();

@@ -74,7 +74,7 @@ void session_client::record(const session_claims& session, const std::vector<imp
 
 void session_client::end(match_id match, session_id session, segment_number from,
                          std::function<void(std::optional<end_result>)> done) {
-  wire::batch batch = batch_of(match, session, {.control = {.ended_from = from}});
+  wire::batch batch = batch_of(match, session, {.control = control_ref({.ended_from = from})});
   batch.set_query(wire::whole_records);
   batch.set_flush(wire::flush_soon);
   const auto pending = std::make_shared<pending_end>(std::move(done));

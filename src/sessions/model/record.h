@@ -46,11 +46,11 @@ using run_list = absl::InlinedVector<run, 1>;
 struct record {
   preferences chosen;  // all zero until the first change: version 0 is in the session's claims
   run_list runs;
-  session_control control;
+  control_ref control;
 
   [[nodiscard]] bool empty() const { return chosen.version == 0 && runs.empty() && control.empty(); }
   [[nodiscard]] std::uint64_t highest_version() const {
-    return std::max(chosen.version, control.reserved_version);
+    return std::max(chosen.version, control->reserved_version);
   }
   bool operator==(const record&) const = default;
 };

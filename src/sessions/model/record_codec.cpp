@@ -57,7 +57,7 @@ void pack(std::string& out, const session_key& key, const preferences& chosen, s
 void pack(std::string& out, const session_key& key, const record& whole) {
   pack_key(out, key);
   if (!whole.control.empty()) {
-    pack_control(out, whole.control);
+    pack_control(out, *whole.control);
   }
   pack_body(out, whole.chosen, whole.runs);
 }
@@ -92,8 +92,12 @@ bool record_reader::read_control() {
   }
   int length = 0;
   std::string encoded;
-  return input_.ReadVarintSizeAsInt(&length) && input_.ReadString(&encoded, length) &&
-         decode(encoded, value_.control) && input_.ReadVarint64(&version);
+  session_control control;
+  if (!input_.ReadVarintSizeAsInt(&length) || !input_.ReadString(&encoded, length) || !decode(encoded, control)) {
+    return false;
+  }
+  value_.control = control_ref(std::move(control));
+  return input_.ReadVarint64(&version);
 }
 
 bool record_reader::read_preferences() {

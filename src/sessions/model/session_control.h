@@ -4,6 +4,7 @@
 
 #include <cstdint>
 #include <limits>
+#include <memory>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -41,6 +42,30 @@ struct session_control {
   /// Another request has used this attempt's number or a higher one.
   [[nodiscard]] bool supersedes(const last_attempt& attempt) const;
   bool operator==(const session_control&) const = default;
+};
+
+/// A session_control kept on the heap. Rounds merge millions of records and need only a session's end from it,
+/// so this keeps records small.
+class control_ref {
+ public:
+  control_ref() = default;
+  explicit control_ref(session_control value)
+      : ended_from_(value.ended_from),
+        value_(value.empty() ? nullptr : std::make_shared<const session_control>(std::move(value))) {}
+
+  [[nodiscard]] bool empty() const { return !value_; }
+  [[nodiscard]] segment_number ended_from() const { return ended_from_; }
+  [[nodiscard]] bool ended() const { return ended_from_ != never_ended; }
+  const session_control& operator*() const {
+    static const session_control none;
+    return value_ ? *value_ : none;
+  }
+  const session_control* operator->() const { return &**this; }
+  bool operator==(const control_ref& other) const { return **this == *other; }
+
+ private:
+  segment_number ended_from_ = never_ended;
+  std::shared_ptr<const session_control> value_;
 };
 
 /// Commutative and idempotent, and associative up to `max_senders`. Past that, copies still converge.

@@ -45,7 +45,7 @@ void add_update(wire::answer& answer, std::uint32_t index, const record& held,
 
 /// The segment from which the runs are refused, if that leaves out any that are not held already.
 std::optional<segment_number> refusal_of(const run_list& given, const record& held, bool receipts_closed) {
-  const segment_number from = receipts_closed ? 0 : held.control.ended_from;
+  const segment_number from = receipts_closed ? 0 : held.control.ended_from();
   if (given.empty() || given.back().last < from ||
       united(held.runs, given) == united(held.runs, runs_before(given, from))) {
     return std::nullopt;
@@ -96,25 +96,25 @@ std::optional<wire::conflict> partition::conflict_with(std::string_view records)
   if (!held) {
     return std::nullopt;
   }
-  const session_control& wanted = reader.value().control;
+  const session_control& wanted = *reader.value().control;
   wire::conflict conflict;
   conflict.set_highest_version(held->highest_version());
-  conflict.set_superseded(!wanted.attempts.empty() && held->control.supersedes(wanted.attempts.front()));
+  conflict.set_superseded(!wanted.attempts.empty() && held->control->supersedes(wanted.attempts.front()));
   conflict.set_session_ended(held->control.ended());
   const bool taken = wanted.reserved_version <= held->highest_version();
   return taken || conflict.superseded() || conflict.session_ended() ? std::optional(conflict) : std::nullopt;
 }
 
-bool partition::merge_control(const session_key& key, session_control& held, const session_control& given) {
+bool partition::merge_control(const session_key& key, control_ref& held, const control_ref& given) {
   if (given.empty()) {
     return false;
   }
-  session_control both = merged(held, given);
-  if (both == held) {
+  session_control both = merged(*held, *given);
+ if (both == *held) {
     return false;
   }
-  digests_[bucket_of(key)] += digest_of(key, both) - digest_of(key, held);
-  held = std::move(both);
+  digests_[bucket_of(key)] += digest_of(key, both) - digest_of(key, *held);
+ held = control_ref(std::move(both));
   return true;
 }
 

@@ -55,7 +55,7 @@ class partition {
   void count_stretches(wire::answer& out) const;
 
  private:
-  bool merge_control(const session_key& key, session_control& held, const session_control& given);
+  bool merge_control(const session_key& key, control_ref& held, const control_ref& given);
   bool merge_preferences(const session_key& key, preferences& held, const preferences& given);
   bool merge_runs(const session_key& key, run_list& held, const run_list& given);
   /// `sign` is 1 for a run that enters the partition, and -1 for one that leaves it.
