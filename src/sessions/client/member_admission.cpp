@@ -46,7 +46,8 @@ class admission : public std::enable_shared_from_this<admission> {
   using step = void (admission::*)();
 
   [[nodiscard]] wire::batch batch_with(member_sessions update) const {
-    wire::batch batch = batch_of(request_.match, address_, {.control = control_ref({.member = std::move(update)})});
+    wire::batch batch =
+        batch_of(request_.match, address_, {.control = control_ref({.member = std::move(update)})});
     batch.set_query(wire::whole_records);
     return batch;
   }

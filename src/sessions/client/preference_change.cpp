@@ -31,7 +31,8 @@ class preference_change : public std::enable_shared_from_this<preference_change>
     if (request_.attempt) {
       reservation.attempts = {{request_.attempt->sender, request_.attempt->number, request_id_, version}};
     }
-    wire::batch batch = batch_of(session_.match, session_.session, {.control = control_ref(std::move(reservation))});
+    wire::batch batch =
+        batch_of(session_.match, session_.session, {.control = control_ref(std::move(reservation))});
     batch.set_query(wire::reservation);
     batch.set_flush(wire::flush_now);
     const auto self = shared_from_this();

@@ -93,7 +93,8 @@ bool record_reader::read_control() {
   int length = 0;
   std::string encoded;
   session_control control;
-  if (!input_.ReadVarintSizeAsInt(&length) || !input_.ReadString(&encoded, length) || !decode(encoded, control)) {
+  if (!input_.ReadVarintSizeAsInt(&length) || !input_.ReadString(&encoded, length) ||
+      !decode(encoded, control)) {
     return false;
   }
   value_.control = control_ref(std::move(control));

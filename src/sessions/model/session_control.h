@@ -44,8 +44,8 @@ struct session_control {
   bool operator==(const session_control&) const = default;
 };
 
-/// A session_control kept on the heap. Rounds merge millions of records and need only a session's end from it,
-/// so this keeps records small.
+/// A session_control kept on the heap. Rounds merge millions of records and need only a session's end from
+/// it, so this keeps records small.
 class control_ref {
  public:
   control_ref() = default;

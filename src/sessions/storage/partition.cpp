@@ -110,11 +110,11 @@ bool partition::merge_control(const session_key& key, control_ref& held, const c
     return false;
   }
   session_control both = merged(*held, *given);
- if (both == *held) {
+  if (both == *held) {
     return false;
   }
   digests_[bucket_of(key)] += digest_of(key, both) - digest_of(key, *held);
- held = control_ref(std::move(both));
+  held = control_ref(std::move(both));
   return true;
 }
 
