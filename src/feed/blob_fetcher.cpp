@@ -1,7 +1,6 @@
 #include "feed/blob_fetcher.h"
 
 #include "util/log.h"
-#include "util/metrics.h"
 
 namespace touchline::feed {
 namespace {
@@ -31,7 +30,7 @@ rpc::call_options blob_fetcher::call_for(const std::string& hash) const {
   packet.mutable_wanted()->set_hash(hash);
   return {.on = rpc::channel::feed,
           .request = packet.SerializeAsString(),
-          .peers = [this] { return beats_.suppliers(); },
+          .peers = [this] { return beats_.upstreams(); },
           .retry_ms = retry_ms,
           .timeout_ms = timeout_ms,
           .expected_reply_bytes = last_base_bytes_};
@@ -39,8 +38,7 @@ rpc::call_options blob_fetcher::call_for(const std::string& hash) const {
 
 void blob_fetcher::give_up(const std::string& hash) {
   log::warn("no site peer or origin supplied a base segment");
-  util::counter("touchline_base_fetch_failures_total", "Base segments that nobody supplied in time.")
-      .Increment();
+  failures_.Increment();
   arrived(hash, nullptr);
 }
 

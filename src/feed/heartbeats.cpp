@@ -54,7 +54,7 @@ bool heartbeats::alive(node_id site_peer) const {
   return site_peer == view_.self() || site_peers_.within(site_peer, alive_ms);
 }
 
-std::vector<node_id> heartbeats::suppliers() const {
+std::vector<node_id> heartbeats::upstreams() const {
   std::vector<node_id> nodes = relay_selector_.relays();
   std::erase(nodes, view_.self());
   if (duty_ != duty::none && !upstream_selector_.upstreams().empty()) {

@@ -47,7 +47,7 @@ class heartbeats {
   [[nodiscard]] bool cut_off() const { return !current() && clock_.now_ms() > in_touch_until_ms(); }
   [[nodiscard]] bool alive(node_id site_peer) const;
   /// Whom to ask for a base, best first.
-  [[nodiscard]] std::vector<node_id> suppliers() const;
+  [[nodiscard]] std::vector<node_id> upstreams() const;
   /// Relays of other sites that take their segments from here.
   [[nodiscard]] std::vector<node_id> downstream_relays() const { return subscribers_.wanting_updates(); }
 

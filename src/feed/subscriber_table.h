@@ -1,4 +1,4 @@
-// The nodes that have asked this one for heartbeats, and how to tell each the time in its own clock.
+// The nodes that subscribe to this one's heartbeats, and how to tell each the time in its own clock.
 //
 // A heartbeat can sit in a socket buffer for a minute, or go round between sites, so its arrival proves
 // nothing. Instead it says when an origin vouched for it, by the receiver's clock. A pulse sent at the

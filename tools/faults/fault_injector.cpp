@@ -38,7 +38,7 @@ struct active_fault {
   util::timer timer;
   bool freezing = false;
   bool in_force = false;
-  std::function<void()> early_undo;  // asked for before it was in force
+  std::function<void()> early_undo;  // requested before it was in force
 };
 
 }  // namespace
@@ -133,7 +133,7 @@ struct fault_injector::state {
     }
   }
 
-  [[nodiscard]] std::string leak_in(const fault& what) const {
+  [[nodiscard]] std::string limitation_of(const fault& what) const {
     const bool hits_etcd = std::ranges::any_of(what.nodes, [this](const std::string& name) {
       return nodes.file().node(name).role == ctl::process_role::etcd;
     });
@@ -218,11 +218,11 @@ fault_injector::fault_id fault_injector::apply(const fault& what, callback done)
   }
   const fault_id id = ++state_->last_id;
   active_fault& each = state_->active.try_emplace(id, what, state_->loop).first->second;
-  const callback in_force = [&each, leak = state_->leak_in(each.what),
+  const callback in_force = [&each, limitation = state_->limitation_of(each.what),
                              done = std::move(done)](const auto& problem) {
     each.in_force = true;
     const std::function<void()> undo_now = std::move(each.early_undo);
-    done(problem.empty() ? leak : problem);
+    done(problem.empty() ? limitation : problem);
     if (undo_now) {
       undo_now();
     }
