@@ -38,7 +38,8 @@ class blob_fetcher {
   const heartbeats& beats_;
   std::map<std::string, pending_fetch> fetches_;
   std::size_t last_base_bytes_ = 0;  // the best guess at the size of the next
-  prometheus::Counter& failures_ = util::counter("touchline_base_fetch_failures_total", "Base segments that nobody supplied in time.");
+  prometheus::Counter& failures_ =
+      util::counter("touchline_base_fetch_failures_total", "Base segments that nobody supplied in time.");
 };
 
 }  // namespace touchline::feed
