@@ -13,13 +13,3 @@ endfunction()
 
 # A losing design of placement, chosen by the environment variable PLACEMENT_DESIGN.
 touchline_variant(touchline_rival rival_edges.cpp placement_rivals)
-
-# Late against plain: the product, with another limit on how long a viewer waits for a composite.
-function(touchline_patience name patience_ms)
-  set(original ${CMAKE_SOURCE_DIR}/src/render/source_cache.cpp)
-  add_custom_command(OUTPUT ${name}.cpp DEPENDS ${original} VERBATIM
-    COMMAND sed -E "s/(millis (live|least|catch_up)_patience_ms =) [0-9]+/\\1 ${patience_ms}/" ${original} > ${name}.cpp)
-  touchline_variant(${name} ${name}.cpp)
-endfunction()
-touchline_patience(touchline_never_late 280)
-touchline_patience(touchline_never_plain 60000)

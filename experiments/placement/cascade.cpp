@@ -44,21 +44,20 @@ class cascade {
 
   void report() {
     const auto& seen = audience_.seen;
-    std::size_t most_peers = 0;
+    std::size_t max_peers = 0;
     for (node_id id = 0; id < sites_.count(); ++id) {
-      most_peers = std::max(most_peers, sites_.world[id].contacted.size());
+      max_peers = std::max(max_peers, sites_.world[id].contacted.size());
     }
     fmt::print(
-        "design={} seed={} full_burst_ms={} fullest_10s_after_faults={} most_sites_over={} "
+        "design={} seed={} full_burst_ms={} fullest_10s_after_faults={} max_sites_over={} "
         "bystanders_hurt={} "
         "late_share={:.5f} timeouts_at_healthy={} displaced_max_ms={} moves={} joins_refused={} "
         "slowest_join_ms={} "
-        "away_at_end={} most_peers={}\n",
+        "away_at_end={} max_peers={}\n",
         chosen_.design, sites_.layout.seed, sites_.layout.full_burst_ms, fmt::join(fullest_, ","),
-        most_sites_over_, seen.bystanders_hurt,
-        static_cast<double>(seen.late) / static_cast<double>(seen.due), seen.timeouts_at_healthy_machines,
-        seen.displaced_longest_wait_ms, seen.moves, seen.joins_refused, seen.slowest_join_ms,
-        audience_.away_from_home(), most_peers);
+        max_sites_over_, seen.bystanders_hurt, static_cast<double>(seen.late) / static_cast<double>(seen.due),
+        seen.timeouts_at_healthy_machines, seen.displaced_longest_wait_ms, seen.moves, seen.joins_refused,
+        seen.slowest_join_ms, audience_.away_from_home(), max_peers);
     if (!chosen_.loads_file.empty()) {
       fmt::output_file(chosen_.loads_file).print("{}", loads_);
     }
@@ -111,8 +110,8 @@ class cascade {
     }
     const std::uint32_t site_capacity = sites_.layout.capacity * sites_.layout.machines;
     if (second >= isolate_s + 10 && (second < kill_s || second >= kill_s + 10)) {
-      most_sites_over_ = std::max(
-          most_sites_over_, std::ranges::count_if(loads, [&](auto load) { return load > site_capacity; }));
+      max_sites_over_ = std::max(
+          max_sites_over_, std::ranges::count_if(loads, [&](auto load) { return load > site_capacity; }));
     }
   }
 
@@ -121,7 +120,7 @@ class cascade {
   testing::simulated_audience audience_{sites_};
   site_id silent_ = 0;
   std::vector<std::uint32_t> fullest_;
-  std::ptrdiff_t most_sites_over_ = 0;
+  std::ptrdiff_t max_sites_over_ = 0;
   std::string loads_;
 };
 
@@ -142,7 +141,7 @@ int run(int argc, char** argv) {
   app.add_option("--loads", chosen.loads_file, "Writes CSV: the second, then each site's viewers");
   CLI11_PARSE(app, argc, argv);
   if (chosen.design != "touchline") {
-    chosen.layout.make_director = std::bind_front(make_rival, designs().at(chosen.design));
+    chosen.layout.make_placement_service = std::bind_front(make_rival, designs().at(chosen.design));
   }
   cascade match(chosen);
   match.play();

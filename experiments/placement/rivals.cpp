@@ -27,15 +27,16 @@ std::map<site_id, site_id> ring_of(const cluster::cluster_map& map) {
 class rival final : public placement::placement_service {
  public:
   rival(design which, util::scheduler& clock, rpc::transport& peers, cluster::map_view& map,
-        cluster::gossip& notes, placement::viewer_host& machine, const placement::options& chosen)
+        cluster::gossip& notes, cluster::peer_health& health, placement::viewer_host& machine,
+        const placement::options& chosen)
       : which_(which),
         map_(map),
         machine_(machine),
-        door_(clock, map, machine,
-              which == design::ring || which == design::scatter ? no_bound : chosen.capacity),
-        hints_(clock, map, notes, door_),
-        places_(clock, peers, map, machine, door_, hints_),
-        routes_(clock, peers, map, hints_),
+        admission_(clock, map, machine,
+                   which == design::ring || which == design::scatter ? no_bound : chosen.capacity),
+        loads_(clock, map, notes, admission_),
+        search_(clock, peers, map, health, machine, admission_, loads_),
+        failover_(clock, health, map, loads_),
         random_(chosen.seed + map.self()) {}
 
   void join(match_id match, combination choice,
@@ -45,7 +46,7 @@ class rival final : public placement::placement_service {
         .choice = choice,
         .joining = true,
         .key = random_()};
-    places_.find(joiner, {{need::seat}, {need::any_seat}}, {}, std::move(done));
+    search_.find(joiner, {{need::slot}, {need::any_slot}}, {}, std::move(done));
   }
 
   void leave(const session_id& session) override { machine_.vacate(session); }
@@ -63,14 +64,15 @@ class rival final : public placement::placement_service {
     return urls;
   }
 
-  std::optional<node_id> turn_away(const session_claims& session) override {
-    if (which_ != design::ring_bounded || machine_.seated() < capacity()) {
+  std::optional<node_id> redirect_unplaced(const session_claims& session,
+                                           std::optional<site_id> /*avoids*/) override {
+    if (which_ != design::ring_bounded || machine_.viewer_count() < capacity()) {
       return std::nullopt;
     }
     // The walk ends where it began.
     for (node_id next = successor(map_.self()); map_.node(next).site() != session.nearest_site;
          next = successor(next)) {
-      if (!hints_.site_missing(map_.node(next).site())) {
+      if (!loads_.site_missing(map_.node(next).site())) {
         return next;
       }
     }
@@ -78,27 +80,27 @@ class rival final : public placement::placement_service {
   }
 
   std::optional<node_id> alternative(const session_claims& session) override {
-    return routes_.next_keeper(session.session);
+    return failover_.next_replica(session.session);
   }
-  [[nodiscard]] std::uint32_t capacity() const override { return door_.bounds().capacity(); }
+  [[nodiscard]] std::uint32_t capacity() const override { return admission_.bounds().capacity(); }
   [[nodiscard]] std::uint32_t bound() const override { return capacity(); }
 
  private:
   /// The machine in the same place of the next site.
   [[nodiscard]] node_id successor(node_id machine) const {
     const site_id site = map_.node(machine).site();
-    const auto& mates = map_.machines_of(site);
+    const auto& peers = map_.machines_of(site);
     const auto& next = map_.machines_of(next_site_.at(site));
-    return next[(std::ranges::find(mates, machine) - mates.begin()) % next.size()];
+    return next[(std::ranges::find(peers, machine) - peers.begin()) % next.size()];
   }
 
   design which_;
   const cluster::map_view& map_;
   placement::viewer_host& machine_;
-  placement::admission_controller door_;
-  placement::load_table hints_;
-  placement::placement_search places_;
-  placement::failover_policy routes_;
+  placement::admission_controller admission_;
+  placement::load_table loads_;
+  placement::placement_search search_;
+  placement::failover_policy failover_;
   std::mt19937_64 random_;
   std::map<site_id, site_id> next_site_ = ring_of(map_.map());
 };
@@ -107,10 +109,10 @@ class rival final : public placement::placement_service {
 
 std::unique_ptr<placement::placement_service> make_rival(design which, util::scheduler& clock,
                                                          rpc::transport& peers, cluster::map_view& map,
-                                                         cluster::gossip& notes,
+                                                         cluster::gossip& notes, cluster::peer_health& health,
                                                          placement::viewer_host& machine,
                                                          placement::options chosen) {
-  return std::make_unique<rival>(which, clock, peers, map, notes, machine, chosen);
+  return std::make_unique<rival>(which, clock, peers, map, notes, health, machine, chosen);
 }
 
 }  // namespace touchline::experiments

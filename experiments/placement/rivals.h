@@ -25,7 +25,7 @@ inline std::map<std::string, design> designs() {
 
 std::unique_ptr<placement::placement_service> make_rival(design which, util::scheduler& clock,
                                                          rpc::transport& peers, cluster::map_view& map,
-                                                         cluster::gossip& notes,
+                                                         cluster::gossip& notes, cluster::peer_health& health,
                                                          placement::viewer_host& machine,
                                                          placement::options chosen);
 

@@ -2,84 +2,102 @@
 
 #include <algorithm>
 
-#include "util/prefetch.h"
-
 namespace touchline::edge {
-namespace {
 
-constexpr millis slice_ms = 2;
-// Viewers ask again as soon as they are answered. Those requests can wait for this much of the burst.
-constexpr millis writes_first_for_ms = 350;
-
-}  // namespace
+delivery_queue::delivery_queue(util::scheduler& clock, viewer_link& link, load_meter& load, writer& to)
+    : clock_(clock),
+      link_(link),
+      load_(load),
+      writer_(to),
+      urgent_timer_(clock, util::priority::writes),
+      behind_timer_(clock, util::priority::upkeep) {}
 
 void delivery_queue::burst_began() {
   // A burst of another match must not keep requests unread for longer.
-  if (!deferring_ || first_for_ms() == 0) {
-    burst_began_ms_ = clock_.now_ms();
+  if (clock_.now_ms() >= defer_until_ms_) {
+    defer_until_ms_ = clock_.now_ms() + answer_within_ms;
   }
-  put_writes_first();
+  defer_reading();
 }
 
-millis delivery_queue::first_for_ms() const {
-  return std::max<millis>(burst_began_ms_ + writes_first_for_ms - clock_.now_ms(), 0);
+void delivery_queue::defer_reading() {
+  if (!has_work(lane::displaced) && !writer_.in_burst()) {
+    defer_until_ms_ = 0;
+  }
+  link_.defer_reading(std::max<millis>(defer_until_ms_ - clock_.now_ms(), 0));
 }
 
-void delivery_queue::put_writes_first() {
-  const millis defer_ms = busy() ? first_for_ms() : 0;
-  deferring_ = defer_ms > 0;
-  server_.defer_reading(defer_ms);
-  // Only while nothing is read, or a client could keep up a supply of writes and so stop the compositing.
-  assembler_.give_way(deferring_ && !residents_.empty() && !server_.saturated());
-}
-
-void delivery_queue::add(render::delivery ready) {
+void delivery_queue::add(combination requested, render::delivery ready) {
   const auto shared = std::make_shared<const render::delivery>(std::move(ready));
-  for (const held_requests::name request : shared->waiters) {
-    residents_.push_back({request, shared});
+  for (const util::wait_id request : shared->waiters) {
+    queue(lane::resident).push_back({request, requested, shared});
   }
-  if (!timer_.pending()) {
-    timer_.once(0, [this] { write_slice(); });
+  wake();
+}
+
+void delivery_queue::add_expired(util::wait_id request) {
+  queue(lane::expired).push_back({request});
+  wake();
+}
+
+bool delivery_queue::has_work(lane last) const {
+  return !std::all_of(lanes_.begin(), lanes_.begin() + static_cast<int>(last) + 1,
+                      [](const auto& each) { return each.empty(); });
+}
+
+void delivery_queue::wake() {
+  if (!urgent_timer_.pending()) {
+    counted_until_ms_ = clock_.running_ms();
+    held_back_ = false;
+    urgent_timer_.once(0, [this] { write_urgent(); });
   }
 }
 
-void delivery_queue::write_slice() {
-  const millis began_ms = clock_.now_ms();
-  millis now_ms = began_ms;
-  while (writing() && now_ms - began_ms < slice_ms && !server_.saturated()) {
-    write_next(residents_.empty() ? displaced_ : residents_);
-    now_ms = clock_.now_ms();
+void delivery_queue::write_urgent() {
+  if (held_back_) {
+    load_.held_back(clock_.running_ms() - std::exchange(counted_until_ms_, clock_.running_ms()));
   }
-  meter_.spent_writing(now_ms - began_ms);
-  put_writes_first();
-  if (writing()) {
-    timer_.once(server_.saturated() ? 1 : 0, [this] { write_slice(); });
+  const millis from_ms = counted_until_ms_;
+  const std::uint32_t written = write_slice(lane::resident, lane::expired);
+  counted_until_ms_ = clock_.running_ms();
+  load_.wrote(written, counted_until_ms_ - from_ms);
+  held_back_ = link_.saturated();
+  defer_reading();
+  if (has_work(lane::expired)) {
+    urgent_timer_.once(held_back_ ? 1 : 0, [this] { write_urgent(); });
   }
-}
-
-void delivery_queue::write_next(std::deque<outgoing>& queue) {
-  outgoing next = std::move(queue.front());
-  queue.pop_front();
-  look_ahead(queue);
-  const held_request* held = held_.find(next.request);
-  if (held != nullptr && held->viewer->place.displaced && &queue == &residents_) {
-    displaced_.push_back(std::move(next));
-  } else if (held != nullptr) {
-    write_(next.request, *next.ready);
+  if (!queue(lane::behind).empty() && !behind_timer_.pending()) {
+    behind_timer_.once(0, [this] { write_behind(); });
   }
 }
 
-// A viewer's request, seat, connection and lease were last touched 2 s ago, and each leads to the next. One
-// step of that chain is fetched for each of the next three viewers while the kernel sends to this one.
-void delivery_queue::look_ahead(const std::deque<outgoing>& queue) {
-  if (queue.size() < 3) {
-    return;
+void delivery_queue::write_behind() {
+  write_slice(lane::behind, lane::behind);
+  if (!queue(lane::behind).empty()) {
+    behind_timer_.once(link_.saturated() ? 1 : 0, [this] { write_behind(); });
   }
-  held_.prefetch(queue[2].request);
-  if (const held_request* held = held_.find(queue[1].request)) {
-    util::prefetch(*held->viewer);
-    held->reply.prefetch();
+}
+
+std::uint32_t delivery_queue::write_slice(lane first, lane last) {
+  const millis until_ms = clock_.now_ms() + (util::priority_arbiter::slice_us / 1000);
+  std::uint32_t written = 0;
+  for (lane from = first; from <= last; from = static_cast<lane>(static_cast<int>(from) + 1)) {
+    while (!queue(from).empty()) {
+      if (clock_.now_ms() >= until_ms || link_.saturated()) {
+        return written;
+      }
+      item next = std::move(queue(from).front());
+      queue(from).pop_front();
+      // A request is sorted into its lane only now, when its memory is about to be touched anyway.
+      const std::optional<lane> proper = writer_.lane_of(next.request);
+      if (proper && from == lane::resident && *proper != from) {
+        queue(*proper).push_back(std::move(next));
+      } else if (proper) {
+        written += writer_.write(next) ? 1 : 0;
+      }
+    }
   }
+  return written;
 }
 
 }  // namespace touchline::edge

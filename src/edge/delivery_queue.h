@@ -1,61 +1,70 @@
-// Works through the composites that are ready, in short slices, so that heartbeats and other composites keep
-// moving during a burst. Displaced viewers go last, so that their arrival makes nobody else late.
+// Responses that are ready, written in short slices so that heartbeats and composites keep moving in a burst.
+// Viewers ask again as soon as they are answered, and those requests are left unread until the burst is out.
 #pragma once
 
+#include <array>
 #include <deque>
 #include <functional>
 #include <memory>
 
-#include "edge/delivery_stats.h"
-#include "edge/held_requests.h"
+#include "edge/load_meter.h"
 #include "render/render_cache.h"
+#include "util/wait_list.h"
 
 namespace touchline::edge {
 
 class delivery_queue {
  public:
-  using write_one = std::function<void(held_requests::name, const render::delivery&)>;
-
-  delivery_queue(util::scheduler& clock, http::http_server& server, render::render_cache& assembler,
-                 held_requests& held, delivery_stats& meter, write_one write)
-      : clock_(clock),
-        server_(server),
-        assembler_(assembler),
-        held_(held),
-        meter_(meter),
-        write_(std::move(write)),
-        timer_(clock) {}
-
-  void burst_began();
-  void add(render::delivery ready);
-  /// Answers are being written, or the burst is young and more are about to be.
-  [[nodiscard]] bool busy() const { return writing() || (assembler_.in_burst() && first_for_ms() > 0); }
-
- private:
-  struct outgoing {
-    held_requests::name request = held_requests::none;
-    std::shared_ptr<const render::delivery> ready;
+  /// In the order in which they are written.
+  enum class lane : std::uint8_t {
+    resident,
+    displaced,  // after the residents, so that their arrival makes nobody else late
+    expired,    // `wait` has run out; a segment that is ready is a better use of a write
+    behind,     // already late at an overloaded machine, so it gets only what time is left over
+  };
+  struct item {
+    util::wait_id request = 0;
+    combination requested;                          // what it was waiting for
+    std::shared_ptr<const render::delivery> ready;  // null in the lane `expired`
   };
 
-  [[nodiscard]] bool writing() const { return !residents_.empty() || !displaced_.empty(); }
-  /// How much longer this burst's writes go before other work.
-  [[nodiscard]] millis first_for_ms() const;
-  void put_writes_first();
-  void write_slice();
-  void write_next(std::deque<outgoing>& queue);
-  void look_ahead(const std::deque<outgoing>& queue);
+  class writer {
+   public:
+    virtual ~writer() = default;
+    /// Nothing if the request has been answered.
+    virtual std::optional<lane> lane_of(util::wait_id request) = 0;
+    /// False if it sent nothing, since the request must wait for something else first.
+    virtual bool write(const item& next) = 0;
+    /// More responses will be ready soon.
+    [[nodiscard]] virtual bool in_burst() const = 0;
+  };
+
+  delivery_queue(util::scheduler& clock, viewer_link& link, load_meter& load, writer& to);
+
+  void burst_began();
+  void add(combination requested, render::delivery ready);
+  void add_expired(util::wait_id request);
+
+ private:
+  std::deque<item>& queue(lane which) { return lanes_.at(static_cast<std::size_t>(which)); }
+  [[nodiscard]] bool has_work(lane last) const;
+  void wake();
+  void write_urgent();
+  void write_behind();
+  /// Returns how many it wrote.
+  std::uint32_t write_slice(lane first, lane last);
+  void defer_reading();
 
   util::scheduler& clock_;
-  http::http_server& server_;
-  render::render_cache& assembler_;
-  held_requests& held_;
-  delivery_stats& meter_;
-  write_one write_;
-  std::deque<outgoing> residents_;
-  std::deque<outgoing> displaced_;
-  util::timer timer_;
-  millis burst_began_ms_ = 0;
-  bool deferring_ = false;
+  viewer_link& link_;
+  load_meter& load_;
+  writer& writer_;
+  std::array<std::deque<item>, 4> lanes_;
+  util::timer urgent_timer_;
+  util::timer behind_timer_;
+  millis counted_until_ms_ = 0;  // on the clock that leaves out stalls
+  bool held_back_ = false;
+  millis defer_until_ms_ = 0;
 };
 
 }  // namespace touchline::edge

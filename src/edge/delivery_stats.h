@@ -1,37 +1,39 @@
-// Counts what viewers were sent and how late, for placement, the metrics and the log.
+// Counts what viewers were sent, and how late, for the metrics and the log.
 #pragma once
 
 #include <cmath>
-#include <cstdint>
 #include <functional>
+#include <optional>
 
-#include "placement/placement_service.h"
 #include "util/metrics.h"
+#include "util/scheduler.h"
 
 namespace touchline::edge {
 
 class delivery_stats {
  public:
   /// `on_wait` hears the wait of every request that was held until its segment came.
-  explicit delivery_stats(std::function<void(millis)> on_wait);
+  delivery_stats(util::scheduler& clock, std::function<void(millis)> on_wait);
 
-  /// `wait_ms` is negative for a viewer who asked after the segment had come.
-  void sent(bool plain, millis wait_ms);
-  void spent_writing(millis write_ms) { running_.write_ms += write_ms; }
-  /// Closes the period that began at the last call.
-  void roll(std::uint32_t combinations, millis compose_ms);
+  /// There is no wait for a viewer who asked after the segment had come.
+  void sent(bool plain, std::optional<millis> wait_ms);
 
-  [[nodiscard]] const placement::pressure& last() const { return last_; }
   [[nodiscard]] std::uint64_t segments_sent() const { return std::llround(own_.Value() + plain_.Value()); }
   [[nodiscard]] std::uint64_t plain_sent() const { return std::llround(plain_.Value()); }
 
  private:
+  struct period {
+    std::uint32_t sent = 0;
+    std::uint32_t plain = 0;
+    std::uint32_t late = 0;
+    millis worst_ms = 0;
+  };
+
+  void log_period();
+
   std::function<void(millis)> on_wait_;
-  placement::pressure last_;
-  placement::pressure running_;
-  std::uint32_t sent_ = 0;
-  std::uint32_t sent_plain_ = 0;
-  std::uint32_t sent_late_ = 0;
+  period running_;
+  util::timer log_timer_;
   prometheus::Counter& own_;
   prometheus::Counter& plain_;
   prometheus::Counter& late_;

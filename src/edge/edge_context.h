@@ -4,13 +4,15 @@
 #include "auth/credentials.h"
 #include "cluster/cluster_clock.h"
 #include "cluster/map_view.h"
-#include "edge/addresses.h"
+#include "cluster/peer_health.h"
+#include "edge/session_urls.h"
 #include "edge/viewer_table.h"
 #include "feed/follower.h"
+#include "feed/outage_monitor.h"
 #include "model/types.h"
 #include "placement/placement_service.h"
 #include "sessions/session_store.h"
-#include "util/scheduler.h"
+#include "util/condition_waiters.h"
 
 namespace touchline::edge {
 
@@ -18,12 +20,16 @@ struct edge_context {
   util::scheduler& clock;
   const cluster::map_view& view;
   feed::follower& feed;
+  const feed::outage_monitor& outage;
+  /// Notified whenever a match changes, or the feed is lost or regained.
+  util::condition_waiters& feed_waiters;
+  cluster::peer_health& health;
   sessions::session_store& sessions;
   const cluster::cluster_clock& time;
-  placement::placement_service& director;
+  placement::placement_service& placement;
   const auth::credentials& signer;
-  const addresses& where;
-  viewer_table& seated;
+  const session_urls& urls;
+  viewer_table& viewers;
 };
 
 /// A request under a session's URL whose token has been checked.

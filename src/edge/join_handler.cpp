@@ -65,18 +65,22 @@ void join_handler::join(const feed::match& match, const auth::member& member, st
   for (const std::string& name : member.sponsors.value_or(std::vector<std::string>())) {
     join.claims.sponsors.add(name);
   }
-  if (edge_.feed.current()) {
-    place(join);
-    return;
-  }
   // Only a current node knows the newest segment. One that has missed a heartbeat is given time for the next.
-  edge_.clock.after(heartbeat_allowance_ms, [this, join] {
-    if (edge_.feed.current()) {
-      place(join);
-    } else {
-      refuse_not_current(join.reply);
-    }
-  });
+  edge_.feed_waiters.wait([this] { return edge_.feed.current(); }, heartbeat_allowance_ms,
+                          [this, join] {
+                            if (edge_.feed.current()) {
+                              place(join);
+                            } else {
+                              refer_elsewhere(join.reply,
+                                              "This machine has lost the feed or is catching up.");
+                            }
+                          });
+}
+
+void join_handler::refer_elsewhere(const http::response_handle& reply, std::string_view cause) {
+  refused_.Increment();
+  reply.problem_with(503, fmt::format("{} Join at one of `edges`, or try again.", cause),
+                     {{"edges", edge_.urls.other_edges(util::random_u64())}}, "Retry-After: 1\r\n");
 }
 
 void join_handler::place(const pending_join& join) {
@@ -86,22 +90,22 @@ void join_handler::place(const pending_join& join) {
     refuse_too_many(join.reply);
     return;
   }
-  edge_.director.join(join.claims.match, join.claims.first_choice,
-                      [this, join = join](std::optional<placement::placed> place) mutable {
-                        if (place && edge_.view.knows(place->machine)) {
-                          join.claims.session = place->session.session;
-                          join.claims.nearest_site = place->session.nearest_site;
-                          join.machine = place->machine;
-                          admit(join);
-                          return;
-                        }
-                        count_out(join.claims.member);
-                        refused_.Increment();
-                        join.reply.problem(
-                            503,
-                            "No site has room for another viewer. Try again after the time in Retry-After.",
-                            fmt::format("Retry-After: {}\r\n", edge_.director.retry_after_s()));
-                      });
+  edge_.placement.join(join.claims.match, join.claims.first_choice,
+                       [this, join = join](std::optional<placement::placed> place) mutable {
+                         if (place && edge_.view.knows(place->machine)) {
+                           join.claims.session = place->session.session;
+                           join.claims.nearest_site = place->session.nearest_site;
+                           join.machine = place->machine;
+                           admit(join);
+                           return;
+                         }
+                         count_out(join.claims.member);
+                         refused_.Increment();
+                         join.reply.problem(
+                             503,
+                             "No site has room for another viewer. Try again after the time in Retry-After.",
+                             fmt::format("Retry-After: {}\r\n", edge_.placement.retry_after_s()));
+                       });
 }
 
 void join_handler::admit(const pending_join& join) {
@@ -130,7 +134,7 @@ void join_handler::conclude(pending_join join, const sessions::admission_result&
   count_out(join.claims.member);
   for (const session_id& ended : result.ended) {
     ended_.Increment();
-    edge_.director.leave(ended);
+    edge_.placement.leave(ended);
   }
   const feed::match* match = edge_.feed.find(join.claims.match);
   if (result.status == sessions::admission_status::admitted && match != nullptr) {
@@ -138,13 +142,11 @@ void join_handler::conclude(pending_join join, const sessions::admission_result&
     welcome(join, *match);
     return;
   }
-  edge_.director.leave(join.claims.session);
+  edge_.placement.leave(join.claims.session);
   if (result.status == sessions::admission_status::too_many) {
     refuse_too_many(join.reply);
   } else {
-    refused_.Increment();
-    join.reply.problem(503, "Too few of the replicas that count this member's sessions answered. Try again.",
-                       "Retry-After: 1\r\n");
+    refer_elsewhere(join.reply, "Too few of the replicas that count this member's sessions answered.");
   }
 }
 
@@ -164,13 +166,15 @@ void join_handler::refuse_too_many(const http::response_handle& reply) {
 
 void join_handler::welcome(const pending_join& join, const feed::match& match) {
   joined_.Increment();
-  const auto urls = edge_.where.urls(join.claims, edge_.director.route(join.claims, join.machine));
+  const std::vector<node_id> route = edge_.placement.route(join.claims, join.machine);
+  const auto urls = edge_.urls.on(join.claims, route);
   join.reply.json(
       201,
-      fmt::format(R"({{"session":"{}","next_segment":{},"urls":{},"playlist":{},"preferences":{}}})",
-                  util::to_text(join.claims.session), newest(match), util::dump(urls),
-                  util::dump(urls.at(0) + "/master.m3u8"),
-                  preferences_json(match, {0, join.claims.first_choice})),
+      fmt::format(
+          R"({{"session":"{}","next_segment":{},"urls":{},"sites":{},"playlist":{},"preferences":{}}})",
+          util::to_text(join.claims.session), newest(match), util::dump(urls),
+          util::dump(edge_.urls.sites_of(route)), util::dump(urls.at(0) + "/master.m3u8"),
+          preferences_json(match, {0, join.claims.first_choice})),
       http::no_store);
 }
 

@@ -35,6 +35,7 @@ class join_handler {
     node_id machine = 0;
   };
 
+  void refer_elsewhere(const http::response_handle& reply, std::string_view cause);
   void place(const pending_join& join);
   void admit(const pending_join& join);
   void conclude(pending_join join, const sessions::admission_result& result);

@@ -3,9 +3,11 @@
 #include <sys/resource.h>
 
 #include "admin/status.h"
+#include "edge/delivery_core.h"
 #include "edge/router.h"
-#include "edge/venue.h"
 #include "feed/edge_feed.h"
+#include "render/metadata_compositor.h"
+#include "render/thread_executor.h"
 #include "sessions/edge_sessions.h"
 #include "util/bytes.h"
 #include "util/log.h"
@@ -34,7 +36,7 @@ http::http_server_options server_options(const cluster::node_settings& settings)
           .ticket_secret = util::hmac_sha256(settings.secrets.session_keys.at(0), "TLS tickets")};
 }
 
-class node {
+class node final : viewer_link {
  public:
   explicit node(const cluster::node_context& context)
       : server_(context.loop, server_options(context.settings),
@@ -42,35 +44,37 @@ class node {
                   router_.handle(request, reply);
                 }),
         feed_(feed::make_edge_feed(context)),
-        ledger_(sessions::make_edge_sessions(context, *feed_,
-                                             [this](match_id id) {
-                                               const feed::match* match = feed_->find(id);
-                                               return match != nullptr ? &match->info : nullptr;
-                                             })),
+        session_store_(sessions::make_edge_sessions(context, *feed_,
+                                                    [this](match_id id) {
+                                                      const feed::match* match = feed_->find(id);
+                                                      return match != nullptr ? &match->info : nullptr;
+                                                    })),
         signer_(context.settings.secrets.session_keys),
-        addresses_(context.view, signer_),
-        seats_(context.loop, *ledger_),
-        venue_(context.loop, *feed_, seats_, meter_.last(), segments_),
-        director_(placement::make_director(
-            context.loop, context.peers, context.view, *feed_, venue_,
-            {context.settings.capacity, context.settings.cores, file_limit(), util::random_u64()})),
-        services_{context.loop, context.view, *feed_,     *ledger_, context.time,
-                  *director_,   signer_,      addresses_, seats_},
         status_(context.loop, *feed_, [this] { return figures(); }),
-        compositors_(context.loop, context.settings.threads, "composite"),
-        segments_(services_,
-                  {context.loop, context.peers, context.view, *feed_, *feed_,
-                   [this](auto job, auto done) { compositors_.run(std::move(job), std::move(done)); },
-                   context.settings.threads, context.settings.cores},
-                  meter_, server_),
-        playlists_(services_),
-        joins_(services_, context.settings.sign_in.max_sessions),
-        sessions_(services_),
+        compositing_threads_(context.loop, context.settings.threads, "composite"),
+        core_({.clock = context.loop,
+               .peers = context.peers,
+               .view = context.view,
+               .gossip = *feed_,
+               .feed = *feed_,
+               .outage = *feed_,
+               .sessions = *session_store_,
+               .time = context.time,
+               .signer = signer_,
+               .link = *this,
+               .compositor = compositor_,
+               .run = render::thread_executor(compositing_threads_),
+               .threads = context.settings.threads,
+               .placement = {context.settings.capacity, context.settings.cores, file_limit(),
+                             util::random_u64()},
+               .on_wait = [this](millis wait_ms) { status_.record_wait(wait_ms); }}),
+        playlists_(edge_),
+        joins_(edge_, context.settings.sign_in.max_sessions),
+        sessions_(edge_),
         sign_in_(context),
-        operations_(context.settings.secrets, sign_in_, ledger_->impressions(), facts(context.time)),
-        router_(services_, sign_in_, {segments_, playlists_, joins_, sessions_, operations_}) {
+        operations_(context.settings.secrets, sign_in_, session_store_->impressions(), facts(context.time)),
+        router_(edge_, sign_in_, {core_.segments(), playlists_, joins_, sessions_, operations_}) {
     feed_->watch([this](const feed::match& match) {
-      segments_.match_changed(match);
       playlists_.match_changed(match);
       if (!match.seals.empty()) {
         feed_lag_ms_ = match.seals.back()->arrived_ms - match.seals.back()->sealed.sealed_ms();
@@ -79,10 +83,14 @@ class node {
   }
 
  private:
+  void defer_reading(millis for_ms) override { server_.defer_reading(for_ms); }
+  [[nodiscard]] bool saturated() const override { return server_.saturated(); }
+  [[nodiscard]] http::drain_stats drain() const override { return server_.drain(); }
+
   admin::node_facts facts(const cluster::cluster_clock& time) {
     return {.problem =
                 [this] {
-                  return feed_->current() && ledger_->ready()
+                  return feed_->current() && session_store_->ready()
                              ? ""
                              : "This node is catching up or has lost the feed. Use another, or wait.";
                 },
@@ -99,15 +107,14 @@ class node {
   }
 
   [[nodiscard]] admin::edge_figures figures() const {
-    auto guests = seats_.by_nearest_site();
-    std::erase_if(guests, [this](const auto& each) {
-      return each.first == services_.view.own_site() || each.second == 0;
-    });
-    return {.viewers = seats_.count(),
-            .capacity = director_->capacity(),
+    auto guests = edge_.viewers.by_nearest_site();
+    std::erase_if(
+        guests, [this](const auto& each) { return each.first == edge_.view.own_site() || each.second == 0; });
+    return {.viewers = edge_.viewers.count(),
+            .capacity = edge_.placement.capacity(),
             .guests = std::move(guests),
-            .segments_sent = meter_.segments_sent(),
-            .plain_sent = meter_.plain_sent(),
+            .segments_sent = core_.stats().segments_sent(),
+            .plain_sent = core_.stats().plain_sent(),
             .joins = joins_.joins(),
             .joins_refused = joins_.joins_refused(),
             .current = feed_->current(),
@@ -116,19 +123,15 @@ class node {
   }
 
   millis feed_lag_ms_ = 0;
-  http::http_server server_;  // first, so that it outlives every exchange
+  http::http_server server_;  // first, so that it outlives every response handle
   std::unique_ptr<feed::edge_feed> feed_;
-  std::unique_ptr<sessions::edge_sessions> ledger_;
+  std::unique_ptr<sessions::edge_sessions> session_store_;
   auth::credentials signer_;
-  addresses addresses_;
-  viewer_table seats_;
-  delivery_stats meter_{[this](millis wait_ms) { status_.record_wait(wait_ms); }};
-  venue venue_;
-  std::unique_ptr<placement::placement_service> director_;
-  edge_context services_;
   admin::edge_status status_;
-  io::workers compositors_;
-  segment_handler segments_;
+  render::metadata_compositor compositor_;
+  io::workers compositing_threads_;
+  delivery_core core_;
+  const edge_context& edge_ = core_.context();
   playlist_handler playlists_;
   join_handler joins_;
   session_routes sessions_;

@@ -11,8 +11,6 @@ namespace touchline::edge {
 namespace {
 
 constexpr std::string_view playlist_type = "application/vnd.apple.mpegurl";
-// Stock players are seconds behind the live edge, so they need not hear of a segment during its burst.
-constexpr millis poll_period_ms = 100;
 constexpr std::size_t max_blocked = 50'000;
 
 bool satisfied(const feed::match& match, std::uint64_t until_segment) {
@@ -22,7 +20,7 @@ bool satisfied(const feed::match& match, std::uint64_t until_segment) {
 }  // namespace
 
 void playlist_handler::mark_stock_player(const session_request& request) const {
-  viewer_slot* viewer = edge_.seated.find(request.session.session);
+  viewer_slot* viewer = edge_.viewers.find(request.session.session);
   // A player that remembers redirects says so.
   if (viewer != nullptr && !request.http.parameter("movable")) {
     viewer->uses_playlist = true;
@@ -33,8 +31,7 @@ void playlist_handler::mark_stock_player(const session_request& request) const {
 
 void playlist_handler::master(const session_request& request) {
   mark_stock_player(request);
-  const auto urls =
-      edge_.where.urls(request.session, edge_.director.route(request.session, edge_.view.self()));
+  const auto urls = edge_.urls.on(request.session, edge_.placement.route(request.session, edge_.view.self()));
   request.reply.respond({.content_type = playlist_type,
                          .headers = http::no_store,
                          .body = overlay::master_playlist(request.match, urls)});
@@ -43,23 +40,33 @@ void playlist_handler::master(const session_request& request) {
 void playlist_handler::live(const session_request& request) {
   mark_stock_player(request);
   const auto wanted = admin::parse_number(request.http.parameter("_HLS_msn").value_or("0"));
-  if (!edge_.feed.current()) {  // its playlist could be behind one that the player has seen elsewhere
+  const feed::match& match = request.match;
+  if (edge_.outage.cut_off()) {  // its playlist could be behind one that the player has seen elsewhere
     refuse_not_current(request.reply);
-  } else if (wanted && satisfied(request.match, *wanted)) {
-    send(request.reply, request.match);
-  } else if (!wanted || *wanted > newest(request.match) + 2) {
-    request.reply.problem(400,
-                          fmt::format("'_HLS_msn' must be a segment number at most two past the newest, {}.",
-                                      newest(request.match)));
-  } else if (blocked_.size() >= max_blocked) {
-    request.reply.problem(503, "Too many playlist requests are waiting here. Ask the next URL.");
-  } else {
-    blocked_.push_back(
-        {request.reply, &request.match, *wanted, edge_.clock.now_ms() + default_hold_ms(request.match)});
-    if (!timer_.pending()) {
-      timer_.once(poll_period_ms, [this] { poll_blocked(); });
-    }
+    return;
   }
+  if (!wanted || (!satisfied(match, *wanted) && *wanted > newest(match) + 2)) {
+    request.reply.problem(
+        400,
+        fmt::format("'_HLS_msn' must be a segment number at most two past the newest, {}.", newest(match)));
+    return;
+  }
+  if (!satisfied(match, *wanted) && edge_.feed_waiters.size() >= max_blocked) {
+    request.reply.problem(503, "Too many playlist requests are waiting here. Ask the next URL.");
+    return;
+  }
+  edge_.feed_waiters.wait(
+      [this, &match, wanted] { return satisfied(match, *wanted) || edge_.outage.cut_off(); },
+      default_hold_ms(match),
+      [this, &match, wanted, reply = request.reply] {
+        if (satisfied(match, *wanted)) {
+          send(reply, match);
+        } else if (edge_.outage.cut_off()) {
+          refuse_not_current(reply);
+        } else {
+          reply.problem(503, "That segment has not come yet. Ask again.", "Retry-After: 1\r\n");
+        }
+      });
 }
 
 void playlist_handler::init(const session_request& request) {
@@ -104,25 +111,6 @@ void playlist_handler::send(const http::response_handle& reply, const feed::matc
       fmt::format("{}Touchline-Node: {}\r\nTouchline-Site: {}\r\n", http::no_store, self.name(),
                   edge_.view.map().sites(static_cast<int>(self.site())).name());
   reply.respond({.content_type = playlist_type, .headers = headers, .tail = text});
-}
-
-void playlist_handler::poll_blocked() {
-  const millis now_ms = edge_.clock.now_ms();
-  const bool current = edge_.feed.current();
-  for (const blocked& each : std::exchange(blocked_, {})) {
-    if (satisfied(*each.match, each.until_segment)) {
-      send(each.reply, *each.match);
-    } else if (!current) {
-      refuse_not_current(each.reply);
-    } else if (now_ms >= each.deadline_ms) {
-      each.reply.problem(503, "That segment has not come yet. Ask again.", "Retry-After: 1\r\n");
-    } else if (each.reply.open()) {
-      blocked_.push_back(each);
-    }
-  }
-  if (!blocked_.empty()) {
-    timer_.once(poll_period_ms, [this] { poll_blocked(); });
-  }
 }
 
 }  // namespace touchline::edge

@@ -3,8 +3,6 @@
 
 #include <absl/container/flat_hash_map.h>
 
-#include <deque>
-
 #include "edge/edge_context.h"
 #include "model/types.h"
 
@@ -12,7 +10,7 @@ namespace touchline::edge {
 
 class playlist_handler {
  public:
-  explicit playlist_handler(const edge_context& edge) : edge_(edge), timer_(edge.clock) {}
+  explicit playlist_handler(const edge_context& edge) : edge_(edge) {}
 
   void master(const session_request& request);
   void live(const session_request& request);
@@ -20,22 +18,12 @@ class playlist_handler {
   void match_changed(const feed::match& match);
 
  private:
-  struct blocked {
-    http::response_handle reply;
-    const feed::match* match = nullptr;
-    std::uint64_t until_segment = 0;
-    millis deadline_ms = 0;
-  };
-
   void mark_stock_player(const session_request& request) const;
   void send(const http::response_handle& reply, const feed::match& match);
-  void poll_blocked();
 
   edge_context edge_;
   /// Every viewer of a match gets the same text.
   absl::flat_hash_map<match_id, shared_bytes> playlists_;
-  std::deque<blocked> blocked_;
-  util::timer timer_;
 };
 
 }  // namespace touchline::edge

@@ -71,7 +71,7 @@ void put_preferences(const edge_context& edge, const session_request& request) {
                        [&edge, session = request.session.session, answer = answer_with_preferences(request)](
                            const sessions::preferences_result& result) {
                          // If the viewer is served here, its very next segment can show the change.
-                         if (const viewer_slot* viewer = edge.seated.find(session)) {
+                         if (const viewer_slot* viewer = edge.viewers.find(session)) {
                            edge.sessions.refresh(viewer->lease, [](bool /*renewed*/) {});
                          }
                          answer(result);

@@ -29,6 +29,12 @@ std::string preferences_json(const feed::match& match, const sessions::preferenc
   return text;
 }
 
+response_builder::response_builder(const edge_context& edge)
+    : signer_(edge.signer),
+      sessions_(edge.sessions),
+      common_headers_(fmt::format("{}Touchline-Site: {}\r\n", http::no_store,
+                                  edge.urls.sites_of({edge.view.self()}).at(0))) {}
+
 http::response response_builder::segment(const viewer_slot& viewer, const feed::match& match,
                                          const feed::held_seal& held,
                                          const std::optional<sessions::preferences>& chosen,
@@ -57,7 +63,7 @@ http::response response_builder::segment(const viewer_slot& viewer, const feed::
   box_.clear();
   overlay::append_viewer_box(box_, held.sealed, json_);
 
-  headers_ = http::no_store;
+  headers_ = common_headers_;
   headers_ += "Touchline-Arrived: ";
   append_number(headers_, held.arrived_ms);
   headers_ += "\r\n";
@@ -66,7 +72,7 @@ http::response response_builder::segment(const viewer_slot& viewer, const feed::
 }
 
 http::response response_builder::nothing_yet(const viewer_slot& viewer) {
-  headers_ = http::no_store;
+  headers_ = common_headers_;
   append_confirmed(viewer);
   return {.status = 204, .headers = headers_};
 }

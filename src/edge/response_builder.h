@@ -15,8 +15,7 @@ std::string preferences_json(const feed::match& match, const sessions::preferenc
 
 class response_builder {
  public:
-  response_builder(const auth::credentials& signer, sessions::session_store& sessions)
-      : signer_(signer), sessions_(sessions) {}
+  explicit response_builder(const edge_context& edge);
 
   /// `chosen` is empty only in a plain segment. The answer's views last until the next call.
   http::response segment(const viewer_slot& viewer, const feed::match& match, const feed::held_seal& held,
@@ -34,6 +33,7 @@ class response_builder {
   std::pair<match_id, combination> described_;
   std::string choice_members_;
   std::vector<segment_number> confirmed_;
+  std::string common_headers_;
   std::string json_;
   std::string box_;
   std::string headers_;

@@ -62,18 +62,15 @@ void router::handle(const http::request& request, http::response_handle reply) {
 
 void router::with_match(std::string_view name, http::response_handle reply,
                         std::function<void(const feed::match&)> found) {
-  if (const feed::match* match = edge_.feed.find(name)) {
-    found(*match);
-    return;
-  }
-  edge_.clock.after(new_match_allowance_ms,
-                    [this, name = std::string(name), reply, found = std::move(found)] {
-                      if (const feed::match* match = edge_.feed.find(name)) {
-                        found(*match);
-                      } else {
-                        refuse_unknown_match(edge_.feed, reply);
-                      }
-                    });
+  const auto find = [this, name = std::string(name)] { return edge_.feed.find(name); };
+  edge_.feed_waiters.wait([find] { return find() != nullptr; }, new_match_allowance_ms,
+                          [this, find, reply, found = std::move(found)] {
+                            if (const feed::match* match = find()) {
+                              found(*match);
+                            } else {
+                              refuse_unknown_match(edge_.feed, reply);
+                            }
+                          });
 }
 
 void router::join(const http::request& request, std::string_view match, http::response_handle reply) {

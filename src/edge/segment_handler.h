@@ -1,58 +1,86 @@
-// GET {n}.m4s: parks each request with all that can be done ahead, and answers the moment its composite is
-// ready.
+// GET {n}.m4s, once its token has been checked. Each step is one function:
 //
-// A segment is written only under a lease checked at that instant, for the combination that the lease names.
+//   get -> admit -> await_lease -> await_object -> send
+//                        ^______________|____________|    if the lease has lapsed or the preferences changed
+//
+// A request usually comes before its segment does, and does all it can ahead, so that only `send` is left for
+// the burst. At any step its `wait` can run out (on_deadline), or the feed can be lost (feed_changed).
+//
+// Invariant: a segment is written only under a lease checked at that instant, in the variant that the lease
+// names. The one exception is a plain segment with no preferences, when no machine can reach the replicas.
 #pragma once
 
+#include <absl/container/flat_hash_map.h>
+
 #include "edge/delivery_queue.h"
-#include "edge/held_requests.h"
+#include "edge/delivery_stats.h"
 #include "edge/response_builder.h"
-#include "model/types.h"
-#include "render/render_cache.h"
+#include "edge/segment_admission.h"
+#include "edge/segment_request.h"
 
 namespace touchline::edge {
 
-class segment_handler final : render::delivery_sink {
+class segment_handler final : render::delivery_sink, delivery_queue::writer {
  public:
-  segment_handler(const edge_context& edge, const render::render_context& around, delivery_stats& meter,
-                  http::http_server& server);
+  segment_handler(const edge_context& edge, const render::render_context& rendering, viewer_link& link,
+                  load_meter& load, delivery_stats& stats);
 
-  void get(const session_request& asked, std::uint64_t number);
+  void get(const session_request& request, std::uint64_t number);
   void match_changed(const feed::match& match);
+  void feed_changed();
   /// Redirects the held request of a viewer who is being moved, instead of waiting for its next one.
-  void hurry_move(viewer_slot& viewer);
-  [[nodiscard]] const render::render_cache& assembler() const { return assembler_; }
+  void redirect_now(viewer_slot& viewer);
+
+  [[nodiscard]] const render::render_cache& cache() const { return cache_; }
 
  private:
-  using name = held_requests::name;
+  using id = util::wait_id;
+  using step = segment_request::step;
 
-  [[nodiscard]] bool waiting(name request) const override { return held_.live(request); }
-  void deliver(render::delivery ready) override { burst_.add(std::move(ready)); }
+  void acknowledge(const session_request& request, const viewer_slot* viewer);
+  void hold(const session_request& request, viewer_slot& viewer, segment_number number, millis wait_ms,
+            bool has_wait);
+  void advance(id which);
+  void await_lease(id which);
+  void await_object(id which);
+  void send(id which, const render::delivery& ready);
+  void finish(id which);
 
-  viewer_slot* admit(const session_request& asked, bool at_live_edge, segment_number number);
-  void acknowledge(const session_request& asked, const viewer_slot* viewer);
-  void ask(name request);
-  void renew_lease(name request);
-  void without_lease(name request);
-  void write(name request, const render::delivery& ready);
-  void expire(name request);
-  void turn_away_the_waiting();
+  void on_deadline(id which);
+  void on_lease_timeout(id which);
+  void on_wait_over(id which);
+  void on_session_changed(sessions::lease_id lease);
+  /// Answers every request for a segment that does not exist with `refuse`, if that returns true.
+  void refuse_early(absl::FunctionRef<bool(const segment_request&)> refuse);
+
+  // For the cache.
+  [[nodiscard]] bool waiting(id which) const override { return held_.parked(which); }
+  void deliver(const render::object_key& key, render::delivery ready) override;
+  [[nodiscard]] millis time_to_answer_ms() const override;
+  [[nodiscard]] bool overloaded() const override { return load_.overloaded(); }
+  // For the delivery queue.
+  std::optional<delivery_queue::lane> lane_of(id which) override;
+  bool write(const delivery_queue::item& next) override;
+  [[nodiscard]] bool in_burst() const override { return cache_.in_burst(); }
+
   /// Since its segment reached the site.
-  [[nodiscard]] millis age_ms(const held_request& held) const;
-  void finish(name request);
+  [[nodiscard]] millis age_ms(const segment_request& request) const;
 
   edge_context edge_;
-  delivery_stats& meter_;
-  render::render_cache assembler_;
-  held_requests held_;
-  response_builder writer_;
-  delivery_queue burst_;
-  util::timer feed_check_;
-  millis checked_ms_ = 0;
-  /// Just after a freeze the held requests are late already, and their segments' ages are not to be trusted.
-  millis waking_until_ms_ = 0;
-  bool feed_was_lost_ = false;
+  load_meter& load_;
+  delivery_stats& stats_;
+  segment_admission admission_;
+  util::wait_list<segment_request> held_;
+  /// How many of those are for each segment that does not exist yet, and their sum.
+  absl::flat_hash_map<std::pair<match_id, segment_number>, std::uint32_t> early_;
+  std::size_t early_count_ = 0;
+  render::render_cache cache_;
+  response_builder responses_;
+  delivery_queue queue_;
   millis started_ms_;
+  prometheus::Counter& placed_elsewhere_ = sent_on_counter("placement");
+  prometheus::Counter& without_lease_ = sent_on_counter("no_lease");
+  prometheus::Counter& cut_off_ = sent_on_counter("not_current");
 };
 
 }  // namespace touchline::edge

@@ -73,7 +73,7 @@ void session_routes::leave(const session_request& asked) {
     refuse_unconfirmed(asked.reply, sessions::outcome::too_late);
     return;
   }
-  edge_.director.leave(asked.session.session);
+  edge_.placement.leave(asked.session.session);
   edge_.sessions.depart(asked.session);
   asked.reply.respond({.status = 204});
 }

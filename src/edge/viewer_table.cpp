@@ -15,7 +15,7 @@ viewer_table::viewer_table(util::scheduler& clock, sessions::session_store& sess
       sessions_(sessions),
       sweep_(clock),
       viewers_(util::gauge("touchline_viewers", "Viewers who hold a place on this machine.")) {
-  sweep_.every(sweep_every_ms, [this] { free_the_silent(); });
+  sweep_.every(sweep_every_ms, [this] { release_silent(); });
 }
 
 viewer_slot* viewer_table::find(const session_id& session) {
@@ -39,16 +39,20 @@ viewer_slot& viewer_table::take(const session_claims& session, bool just_joined)
   by_lease_.resize(std::max<std::size_t>(by_lease_.size(), taken.lease + 1));
   by_lease_[taken.lease] = &taken;
   ++by_nearest_site_[session.nearest_site];
+  ++by_shard_[session.session.shard];
   viewers_.Set(count());
   return taken;
 }
 
-void viewer_table::give_up(viewer_slot& held) {
+void viewer_table::release(viewer_slot& held) {
   if (!std::exchange(held.taken, false)) {
     return;
   }
   by_session_.erase(held.place.session.session);
   --by_nearest_site_[held.place.session.nearest_site];
+  if (const shard_id shard = held.place.session.session.shard; --by_shard_[shard] == 0) {
+    by_shard_.erase(shard);
+  }
   viewers_.Set(count());
   recycle_if_done(held);
 }
@@ -74,11 +78,11 @@ void viewer_table::for_each(const std::function<bool(const placement::viewer_slo
   }
 }
 
-void viewer_table::free_the_silent() {
+void viewer_table::release_silent() {
   const millis since_ms = clock_.now_ms() - silence_ms;
   for (viewer_slot& each : all_) {
     if (each.taken && each.heard_ms <= since_ms) {
-      give_up(each);
+      release(each);
     }
   }
 }

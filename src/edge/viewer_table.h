@@ -1,5 +1,5 @@
-// The viewers whom this machine serves. A seat holds a place against capacity and a lease on the preferences.
-// Losing one loses nothing: the session lives with its keepers, and a viewer who returns gets a new seat.
+// The viewers whom this machine serves. A slot holds a place against capacity and a lease on the preferences.
+// Losing one loses nothing: the session lives with its replicas, and a viewer who returns gets a new slot.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
@@ -22,16 +22,19 @@ struct viewer_slot {
   placement::viewer_slot place;
   std::array<char, 32> session_text{};
   sessions::lease_id lease = 0;
-  std::uint16_t requests = 0;  // being held; a seat that is given up lasts until they are answered
+  std::uint16_t requests = 0;  // being held; a slot that is released lasts until they are answered
   bool taken = false;
-  bool has_come = false;  // until then it is only a reservation
+  bool connected = false;  // until then it is only a reservation
   bool uses_playlist = false;
-  bool unsure = false;  // its keepers could not be reached when last asked
+  bool quorum_lost = false;    // its replicas could not be reached when last asked
+  bool told_to_retry = false;  // its last answer was a 204 for a segment that existed
+  node_id came_from = 0;       // if it is displaced
   std::optional<node_id> moving_to;
   millis heard_ms = 0;
-  millis unleased_since_ms = 0;  // 0 unless a segment is waiting for its lease
-  /// Each composite made for this viewer alone pushes this later. Far ahead of now, the viewer is greedy.
-  millis work_paid_until_ms = 0;
+  millis lease_wanted_ms = 0;  // 0 unless a segment is waiting for its lease
+  /// Each composite made for this viewer alone pushes this later. Far ahead of now, the viewer is over its
+  /// quota.
+  millis quota_used_until_ms = 0;
   std::uint64_t newest_request = 0;
 };
 
@@ -39,24 +42,26 @@ class viewer_table {
  public:
   viewer_table(util::scheduler& clock, sessions::session_store& sessions);
 
-  /// A seat's address is stable until it has been given up and has no requests.
+  /// A slot's address is stable until it has been released and has no requests.
   viewer_slot* find(const session_id& session);
   viewer_slot* find_by_lease(sessions::lease_id lease) {
     return lease < by_lease_.size() ? by_lease_[lease] : nullptr;
   }
   /// The session must not have one.
   viewer_slot& take(const session_claims& session, bool just_joined);
-  void give_up(viewer_slot& held);
+  void release(viewer_slot& held);
   void request_ended(viewer_slot& held);
 
   [[nodiscard]] std::uint32_t count() const { return by_session_.size(); }
   void for_each(const std::function<bool(const placement::viewer_slot&)>& visit) const;
-  /// How many are seated, by the site that got their join.
+  /// How many there are, by the site that got their join.
   [[nodiscard]] const std::map<site_id, std::uint32_t>& by_nearest_site() const { return by_nearest_site_; }
+
+  [[nodiscard]] const std::map<shard_id, std::uint32_t>& by_shard() const { return by_shard_; }
 
  private:
   void recycle_if_done(viewer_slot& held);
-  void free_the_silent();
+  void release_silent();
 
   util::scheduler& clock_;
   sessions::session_store& sessions_;
@@ -65,6 +70,7 @@ class viewer_table {
   absl::flat_hash_map<session_id, viewer_slot*> by_session_;
   std::vector<viewer_slot*> by_lease_;
   std::map<site_id, std::uint32_t> by_nearest_site_;
+  std::map<shard_id, std::uint32_t> by_shard_;  // none is 0
   util::timer sweep_;
   prometheus::Gauge& viewers_;
 };

@@ -4,6 +4,7 @@
 #include <csignal>
 
 #include "main/command.h"
+#include "model/tunables.h"
 
 namespace {
 
@@ -36,6 +37,9 @@ int main(int argc, char** argv) {
   try {
     if (sodium_init() < 0 || std::signal(SIGPIPE, SIG_IGN) == SIG_ERR) {
       throw std::runtime_error("the process could not be set up");
+    }
+    if (const char* assignments = secure_getenv("TOUCHLINE_TUNABLES")) {
+      touchline::util::set_tunables(assignments);
     }
     return run(argc, argv);
   } catch (const std::exception& error) {

@@ -1,12 +1,11 @@
 // How many viewers a machine can really serve. The capacity setting is a guess, so it is corrected by what
-// the last few bursts cost, in two steps:
+// the last few windows of time cost, for all matches together, in two steps:
 //
 //   bound  what it can serve on time. Above it, viewers go elsewhere if anywhere is better, but none is
-//   refused:
-//          lateness that comes from compositing is relieved by plain segments, not by empty seats.
-//   limit  what it can write to within a second. Plain segments do not help with that, so joins stop here.
+//          refused: lateness that comes from compositing is relieved by plain segments.
+//   limit  what its loop can write and its link can carry. Plain helps with neither, so joins stop here.
 //
-// Invariant: bound <= limit <= capacity. One or two bad bursts, as after a pause, change nothing.
+// Invariant: bound <= limit <= capacity. One or two bad windows, as after a pause, change nothing.
 #pragma once
 
 #include <cstdint>
@@ -23,23 +22,24 @@ class adaptive_limit {
  public:
   explicit adaptive_limit(std::uint32_t capacity) : capacity_(capacity), limit_(capacity), bound_(capacity) {}
 
-  /// Once a segment period. The same figures twice running mean that there was no burst in between.
-  void observe(const pressure& burst, std::uint32_t viewers);
+  /// Once a segment period. Joins may fill `link_share` of the link.
+  void observe(const pressure& window, std::uint32_t viewers, double link_share = 1);
 
   [[nodiscard]] std::uint32_t capacity() const { return capacity_; }
   [[nodiscard]] std::uint32_t limit() const { return limit_; }
   [[nodiscard]] std::uint32_t bound() const { return bound_; }
-  /// Every one of the last few bursts was very late.
+  /// Every one of the last few windows was late.
   [[nodiscard]] bool running_late() const { return running_late_; }
-  /// Every one of them ended with time in hand.
+  /// Every one of them had time in hand.
   [[nodiscard]] bool at_ease() const { return at_ease_; }
 
  private:
-  /// What one burst says that the machine can serve.
-  struct verdict {
+  /// The viewers that one window says the machine can serve.
+  struct estimate {
     millis late_ms = 0;
     double on_time = 0;
     double written = 0;
+    double carried = 0;
   };
 
   [[nodiscard]] std::uint32_t within_range(double viewers) const;
@@ -49,9 +49,8 @@ class adaptive_limit {
   std::uint32_t bound_;
   bool running_late_ = false;
   bool at_ease_ = true;
-  pressure last_;
   std::uint32_t last_viewers_ = 0;
-  std::deque<verdict> recent_;
+  std::deque<estimate> recent_;
 };
 
 }  // namespace touchline::placement

@@ -1,5 +1,6 @@
 #include "placement/admission_controller.h"
 
+#include "model/tunables.h"
 #include "util/bytes.h"
 #include "util/log.h"
 #include "util/metrics.h"
@@ -7,13 +8,11 @@
 namespace touchline::placement {
 namespace {
 
-/// An empty machine takes this long to fill with viewers who did not have to move.
-constexpr double refill_s = 30;
 /// A viewer who is moved comes with its next request. One that does not had already gone.
 constexpr millis move_within_ms = 4 * segment_period_ms;
 
-token_bucket optional_move_allowance(std::uint32_t capacity, millis now_ms) {
-  const double per_second = std::max(1.0, capacity / refill_s);
+util::token_bucket optional_move_allowance(std::uint32_t capacity, millis now_ms) {
+  const double per_second = std::max(1.0, capacity * 1000.0 / static_cast<double>(tune::dwell_ms()));
   return {per_second, 2 * per_second, now_ms};
 }
 
@@ -55,24 +54,27 @@ std::optional<session_id> admission_controller::admit(const admission_request& v
   } else {
     movers_.push_back({session.session, clock_.now_ms() + move_within_ms});
   }
-  machine_.reserve(session, viewer.choice, viewer.joining);
+  machine_.reserve({.session = session, .choice = viewer.choice, .avoids = viewer.avoids}, viewer.joining);
   return session.session;
 }
 
 load admission_controller::own_load() const {
-  const std::uint32_t viewers = machine_.seated();
+  const std::uint32_t viewers = machine_.viewer_count();
   if (map_.node(map_.self()).state() != cluster::active || home_shards_.empty()) {
     return {.viewers = viewers};
   }
   const auto under = [viewers](std::uint32_t most) { return most - std::min(most, viewers); };
-  const std::uint32_t seats = under(bounds_.limit());
+  const std::uint32_t slots = under(bounds_.limit());
   const std::uint32_t bound = bounds_.bound();
+  if (machine_.overloaded()) {
+    return {.viewers = viewers, .bound = bound, .machines = 1};
+  }
   if (!machine_.serving()) {
-    return {.viewers = viewers, .bound = bound, .room = {0, 0, 0, seats}};
+    return {.viewers = viewers, .bound = bound, .room = {0, 0, 0, slots}};
   }
   const std::uint32_t welcome = bounds_.at_ease() ? optional_moves_.available(clock_.now_ms()) : 0;
   const std::uint32_t roomy = std::min(under(roomy_below(bound)), welcome);
-  return {.viewers = viewers, .bound = bound, .machines = 1, .room = {roomy, under(bound), seats, seats}};
+  return {.viewers = viewers, .bound = bound, .machines = 1, .room = {roomy, under(bound), slots, slots}};
 }
 
 void admission_controller::find_home_shards() {
@@ -92,15 +94,24 @@ void admission_controller::release_no_shows() {
 
 void admission_controller::measure() {
   const std::uint32_t before = bounds_.bound();
-  const pressure burst = machine_.measured();
-  bounds_.observe(burst, machine_.seated());
+  const pressure window = machine_.take_window();
+  bounds_.observe(window, machine_.viewer_count(), link_share());
   bound_gauge().Set(bounds_.bound());
   if (bounds_.bound() < before) {
     log::warn("running late, so the load bound falls",
-              {{"bound", bounds_.bound()}, {"join_limit", bounds_.limit()}, {"late_ms", burst.late_ms}});
+              {{"bound", bounds_.bound()}, {"join_limit", bounds_.limit()}, {"late_ms", window.late_ms}});
   } else if (bounds_.bound() > before && bounds_.bound() == bounds_.capacity()) {
     log::info("the load bound is back at capacity", {{"bound", bounds_.bound()}});
   }
+}
+
+/// Plain segments save no bytes, so the viewers of the sites that may be lost must fit on the links that
+/// remain.
+double admission_controller::link_share() const {
+  const auto sites = static_cast<double>(map_.map().sites_size());
+  const auto machines = static_cast<double>(map_.machines_of(map_.own_site()).size()) * sites;
+  const double lost = sites >= 5 ? 2 / sites : 1 / (sites >= 3 ? sites : std::max(machines, 1.0));
+  return tune::max_link_fill() * (lost < 1 ? 1 - lost : 1);
 }
 
 session_id admission_controller::new_session() {

@@ -11,7 +11,7 @@
 #include "placement/adaptive_limit.h"
 #include "placement/load.h"
 #include "placement/placement_service.h"
-#include "placement/token_bucket.h"
+#include "util/token_bucket.h"
 
 namespace touchline::placement {
 
@@ -21,7 +21,8 @@ struct admission_request {
   combination choice;
   bool joining = false;
   std::uint64_t key = 0;         // orders the sites, and for a mover the machines
-  std::optional<node_id> maker;  // of a joiner's combination: there its composite need not travel
+  std::optional<node_id> owner;  // of a joiner's combination: there its composite need not travel
+  std::optional<site_id> avoids;
 };
 
 class admission_controller {
@@ -45,13 +46,14 @@ class admission_controller {
   void release_no_shows();
   void find_home_shards();
   void measure();
+  [[nodiscard]] double link_share() const;
   [[nodiscard]] session_id new_session();
 
   util::scheduler& clock_;
   const cluster::map_view& map_;
   viewer_host& machine_;
   adaptive_limit bounds_;
-  token_bucket optional_moves_;
+  util::token_bucket optional_moves_;
   std::vector<shard_id> home_shards_;
   std::deque<expected> movers_;
   std::size_t joins_ = 0;

@@ -4,6 +4,7 @@
 
 #include <tuple>
 
+#include "model/tunables.h"
 #include "placement/failover_policy.h"
 #include "placement/placement.pb.h"
 #include "placement/rendezvous_hash.h"
@@ -12,12 +13,9 @@ namespace touchline::placement {
 namespace {
 
 constexpr double doubts_per_second = 16;
-constexpr double most_doubts = 64;
-/// A peer that has been silent for less than this may only be in the middle of a burst.
-constexpr millis longest_busy_ms = 700;
-constexpr millis probe_period_ms = 1000;
-/// When this many gates in a row are silent, the site is taken to be.
-constexpr int most_silent_gates = 2;
+constexpr double max_doubts = 64;
+/// When this many gateways in a row are silent, the site is taken to be.
+constexpr int max_silent_gateways = 2;
 
 /// Remembers the candidate with the lowest rank.
 template <class Rank>
@@ -35,12 +33,14 @@ struct lowest {
 }  // namespace
 
 candidate_picker::candidate_picker(util::scheduler& clock, rpc::transport& peers,
-                                   const cluster::map_view& map, const load_table& hints)
+                                   const cluster::map_view& map, cluster::peer_health& health,
+                                   const load_table& loads)
     : clock_(clock),
       peers_(peers),
       map_(map),
-      hints_(hints),
-      doubts_(doubts_per_second, most_doubts, clock.now_ms()) {}
+      loads_(loads),
+      health_(health),
+      doubts_(doubts_per_second, max_doubts, clock.now_ms()) {}
 
 std::optional<node_id> candidate_picker::next(const admission_request& viewer, pass current, scope& left) {
   if (current.doubts_hints && doubts_.available(clock_.now_ms()) == 0) {
@@ -48,11 +48,11 @@ std::optional<node_id> candidate_picker::next(const admission_request& viewer, p
   }
   while (const auto site = next_site(viewer, current, left)) {
     const bool own = *site == map_.own_site();
-    const auto chosen = own ? next_mate(viewer, current, left) : gate_of(*site, current.wanted);
+    const auto chosen = own ? next_site_peer(viewer, current, left) : gateway_of(*site, current.wanted);
     if (own && chosen) {
-      left.asked_mates.push_back(*chosen);
+      left.tried_machines.push_back(*chosen);
     } else {
-      left.asked_sites.push_back(*site);
+      left.tried_sites.push_back(*site);
     }
     if (chosen) {
       if (current.doubts_hints) {
@@ -64,16 +64,12 @@ std::optional<node_id> candidate_picker::next(const admission_request& viewer, p
   return std::nullopt;
 }
 
-void candidate_picker::overdue(node_id peer) {
-  silent_.try_emplace(peer, silence{.since_ms = clock_.now_ms()});
-}
-
 std::optional<site_id> candidate_picker::next_site(const admission_request& viewer, pass current,
                                                    const scope& left) {
   const auto open = [&](site_id site) {
-    return !absl::c_linear_search(left.asked_sites, site) &&
+    return !absl::c_linear_search(left.tried_sites, site) && site != viewer.avoids &&
            (site == map_.own_site() || current.doubts_hints ||
-            hints_.site_may_have_room(site, current.wanted));
+            loads_.site_may_have_room(site, current.wanted));
   };
   const auto site_count = static_cast<site_id>(map_.map().sites_size());
   const site_id nearest =
@@ -85,36 +81,35 @@ std::optional<site_id> candidate_picker::next_site(const admission_request& view
   for (site_id site = 0; site < site_count && !left.only_site; ++site) {
     if (open(site)) {
       best.offer(site, site_rank(viewer.key, site, cluster::round_trip_ms(map_.map(), nearest, site)));
-    } else if (current.wanted == need::any_seat && site != map_.own_site() && hints_.site_missing(site)) {
+    } else if (current.wanted == need::any_slot && site != map_.own_site() && loads_.site_missing(site)) {
       // It may have lost only the origins, in which case its answer makes it a candidate for later viewers.
-      if (const auto gate = gate_of(site, current.wanted)) {
-        overdue(*gate);
-        probe(*gate);
+      if (const auto gateway = gateway_of(site, current.wanted)) {
+        request_load(*gateway);
       }
     }
   }
   return best.id;
 }
 
-std::optional<node_id> candidate_picker::next_mate(const admission_request& viewer, pass current,
-                                                   const scope& left) {
+std::optional<node_id> candidate_picker::next_site_peer(const admission_request& viewer, pass current,
+                                                        const scope& left) {
   const auto home = current.wanted == need::roomy ? awaiting_home(viewer) : std::nullopt;
-  const load site = hints_.of_own_site();
-  // Joiners whom their maker cannot take stay together, so that their composite travels to few machines.
-  // They fill those below the mean, which leaves the rest of a fair share to each maker's own.
+  const load site = loads_.of_own_site();
+  // Joiners whom their owner cannot take stay together, so that their composite travels to few machines.
+  // They fill those below the mean, which leaves the rest of a fair share to each owner's own.
   const std::uint64_t key = viewer.joining ? viewer.choice.packed() : viewer.key;
   lowest<std::tuple<bool, bool, bool, double>> best;
-  for (const node_id mate : map_.machines_of(map_.own_site())) {
-    const load hint = hints_.of_mate(mate);
+  for (const node_id peer : map_.machines_of(map_.own_site())) {
+    const load hint = loads_.of_peer(peer);
     const bool hopeful = current.doubts_hints
-                             ? mate != map_.self() && map_.node(mate).state() == cluster::active
+                             ? peer != map_.self() && map_.node(peer).state() == cluster::active
                              : hint.room_for(current.wanted) > 0;
-    if (hopeful && home.value_or(mate) == mate && !absl::c_linear_search(left.asked_mates, mate) &&
-        answers(mate, current.wanted)) {
+    if (hopeful && home.value_or(peer) == peer && !absl::c_linear_search(left.tried_machines, peer) &&
+        answers(peer, current.wanted)) {
       const bool over_share = hint.viewers >= fair_share(site.viewers, hint.bound, site.bound);
       const bool over_mean = viewer.joining && std::uint64_t{hint.viewers} * site.bound >
                                                    std::uint64_t{site.viewers} * hint.bound;
-      best.offer(mate, {over_share, !suits(mate, viewer), over_mean, machine_rank(key, mate, hint.bound)});
+      best.offer(peer, {over_share, !suits(peer, viewer), over_mean, machine_rank(key, peer, hint.bound)});
     }
   }
   return best.id;
@@ -127,58 +122,55 @@ std::optional<node_id> candidate_picker::awaiting_home(const admission_request& 
     return std::nullopt;
   }
   const node_id home = shard->home();
-  const load hint = hints_.of_mate(home);
+  const load hint = loads_.of_peer(home);
   return hint.machines > 0 && hint.viewers < roomy_below(hint.bound) ? std::optional(home) : std::nullopt;
 }
 
 bool candidate_picker::suits(node_id machine, const admission_request& viewer) const {
   if (viewer.joining) {
-    return viewer.maker == machine;
+    return viewer.owner == machine;
   }
   const cluster::shard_entry* shard = shard_of(map_, viewer.session.session);
   return shard != nullptr && absl::c_linear_search(shard->keepers(), machine);
 }
 
-std::optional<node_id> candidate_picker::gate_of(site_id site, need wanted) {
+std::optional<node_id> candidate_picker::gateway_of(site_id site, need wanted) const {
   const std::vector<node_id>& machines = map_.machines_of(site);
-  int silent_gates = 0;
-  for (std::size_t step = 0; step < machines.size() && silent_gates < most_silent_gates; ++step) {
-    const node_id gate = machines[(map_.self() + step) % machines.size()];
-    if (map_.node(gate).state() != cluster::active) {
+  int silent_gateways = 0;
+  for (std::size_t step = 0; step < machines.size() && silent_gateways < max_silent_gateways; ++step) {
+    const node_id gateway = machines[(map_.self() + step) % machines.size()];
+    if (map_.node(gateway).state() != cluster::active) {
       continue;
     }
-    if (answers(gate, wanted)) {
-      return gate;
+    if (answers(gateway, wanted)) {
+      return gateway;
     }
-    // A site that still reports has a live gate somewhere.
-    silent_gates += hints_.site_reports(site) ? 0 : 1;
+    // A site that still reports has a live gateway somewhere.
+    silent_gateways += loads_.site_reports(site) ? 0 : 1;
   }
   return std::nullopt;
 }
 
-bool candidate_picker::answers(node_id peer, need wanted) {
+bool candidate_picker::answers(node_id peer, need wanted) const {
   if (peer == map_.self()) {
     return true;
   }
-  const bool refuses = peers_.unreachable(peer);
-  if (refuses) {
-    overdue(peer);
+  if (peers_.unreachable(peer)) {
+    health_.missed(peer);  // so that it is probed
+    return false;
   }
-  const auto found = silent_.find(peer);
-  if (found == silent_.end()) {
-    return true;
-  }
-  probe(peer);
-  return !refuses && wanted >= need::seat && clock_.now_ms() - found->second.since_ms < longest_busy_ms;
+  // A new suspect may only be in the middle of a burst, so it is still asked when the need is great.
+  const auto suspected_ms = health_.suspected_ms(peer);
+  return !suspected_ms || (wanted >= need::slot && *suspected_ms < tune::max_peer_timeout_ms());
 }
 
-void candidate_picker::probe(node_id peer) {
-  millis& due_ms = silent_[peer].probe_due_ms;
-  if (clock_.now_ms() >= due_ms) {
-    due_ms = clock_.now_ms() + probe_period_ms;
-    wire::envelope question;
-    question.set_wants_load(true);
-    peers_.send_message(peer, rpc::channel::placement, question);
+void candidate_picker::request_load(node_id peer) {
+  millis& requested_ms = load_requested_ms_[peer];
+  if (clock_.now_ms() - requested_ms >= 2 * tune::probe_every_ms()) {
+    requested_ms = clock_.now_ms();
+    wire::envelope request;
+    request.set_wants_load(true);
+    peers_.send_message(peer, rpc::channel::placement, request);
   }
 }
 

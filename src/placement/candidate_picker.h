@@ -2,8 +2,8 @@
 // their fair share, the one that suits the viewer or else the first in its order. It steers round peers that
 // have stopped answering.
 //
-// Another site is asked through one of its machines, the gate, which searches that site. So a machine needs
-// one connection for each site that it spills to, and knows single machines' loads only in its own.
+// Another site is asked through one of its machines, the gateway, which searches that site. So a machine
+// needs one connection for each site that it spills to, and knows single machines' loads only in its own.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
@@ -26,42 +26,35 @@ struct pass {
 /// Where a search may still look.
 struct scope {
   std::optional<site_id> only_site;
-  absl::InlinedVector<node_id, 4> asked_mates;
-  absl::InlinedVector<site_id, 4> asked_sites;
+  absl::InlinedVector<node_id, 4> tried_machines;
+  absl::InlinedVector<site_id, 4> tried_sites;
 };
 
 class candidate_picker {
  public:
   candidate_picker(util::scheduler& clock, rpc::transport& peers, const cluster::map_view& map,
-                   const load_table& hints);
+                   cluster::peer_health& health, const load_table& loads);
 
-  /// This machine, a mate or a gate, which is then struck from `left`. Nothing ends the pass.
+  /// This machine, a peer or a gateway, which is then struck from `left`. Nothing ends the pass.
   std::optional<node_id> next(const admission_request& viewer, pass current, scope& left);
 
-  void heard_from(node_id peer) { silent_.erase(peer); }
-  void overdue(node_id peer);
-
  private:
-  struct silence {
-    millis since_ms = 0;
-    millis probe_due_ms = 0;
-  };
-
   std::optional<site_id> next_site(const admission_request& viewer, pass current, const scope& left);
-  std::optional<node_id> next_mate(const admission_request& viewer, pass current, const scope& left);
+  std::optional<node_id> next_site_peer(const admission_request& viewer, pass current, const scope& left);
   [[nodiscard]] std::optional<node_id> awaiting_home(const admission_request& viewer) const;
   /// It makes a joiner's combination, or keeps a mover's session.
   [[nodiscard]] bool suits(node_id machine, const admission_request& viewer) const;
-  std::optional<node_id> gate_of(site_id site, need wanted);
-  bool answers(node_id peer, need wanted);
-  void probe(node_id peer);
+  [[nodiscard]] std::optional<node_id> gateway_of(site_id site, need wanted) const;
+  [[nodiscard]] bool answers(node_id peer, need wanted) const;
+  void request_load(node_id peer);
 
   util::scheduler& clock_;
   rpc::transport& peers_;
   const cluster::map_view& map_;
-  const load_table& hints_;
-  absl::flat_hash_map<node_id, silence> silent_;
-  token_bucket doubts_;
+  const load_table& loads_;
+  cluster::peer_health& health_;
+  absl::flat_hash_map<node_id, millis> load_requested_ms_;
+  util::token_bucket doubts_;
 };
 
 }  // namespace touchline::placement

@@ -8,11 +8,11 @@
 namespace touchline::placement {
 namespace {
 
-constexpr std::size_t most_remembered = 100'000;
+constexpr std::size_t max_remembered = 100'000;
 constexpr millis forget_period_ms = 10'000;
 /// A stock player forgets redirects, and rightly comes back for a playlist and a segment or two at a time.
-constexpr int most_sent_on = 3;
-constexpr millis sent_on_span_ms = 500;
+constexpr int max_redirects = 3;
+constexpr millis redirect_span_ms = 500;
 constexpr millis wrap_span_ms = 10'000;
 
 bool in_service(const cluster::map_view& map, node_id machine) {
@@ -34,18 +34,18 @@ std::vector<node_id> route_of(const cluster::map_view& map, const session_id& se
     return route;
   }
   std::ranges::copy_if(shard->keepers(), std::back_inserter(route),
-                       [&](node_id keeper) { return keeper != machine; });
+                       [&](node_id replica) { return replica != machine; });
   const site_id site = map.node(machine).site();
-  std::ranges::sort(route.begin() + 1, route.end(), {}, [&](node_id keeper) {
-    return std::tuple(!in_service(map, keeper), map.node(keeper).site() == site,
-                      std::ranges::find(shard->keepers(), keeper));
+  std::ranges::sort(route.begin() + 1, route.end(), {}, [&](node_id replica) {
+    return std::tuple(!in_service(map, replica), map.node(replica).site() == site,
+                      std::ranges::find(shard->keepers(), replica));
   });
   return route;
 }
 
-failover_policy::failover_policy(util::scheduler& clock, const rpc::transport& peers,
-                                 const cluster::map_view& map, const load_table& hints)
-    : clock_(clock), peers_(peers), map_(map), hints_(hints), forgetter_(clock) {
+failover_policy::failover_policy(util::scheduler& clock, const cluster::peer_health& health,
+                                 const cluster::map_view& map, const load_table& loads)
+    : clock_(clock), health_(health), map_(map), loads_(loads), forgetter_(clock) {
   forgetter_.every(forget_period_ms, [this] {
     absl::erase_if(
         recent_, [now_ms = clock_.now_ms()](const auto& entry) { return entry.second.forget_ms <= now_ms; });
@@ -54,9 +54,9 @@ failover_policy::failover_policy(util::scheduler& clock, const rpc::transport& p
 }
 
 std::optional<node_id> failover_policy::successor(const session_id& session) const {
-  for (const node_id keeper : route_of(map_, session, map_.self())) {
-    if (works(keeper)) {
-      return keeper;
+  for (const node_id replica : route_of(map_, session, map_.self())) {
+    if (works(replica)) {
+      return replica;
     }
   }
   std::optional<node_id> best;
@@ -70,25 +70,27 @@ std::optional<node_id> failover_policy::successor(const session_id& session) con
   return best;
 }
 
-std::optional<node_id> failover_policy::overflow(const session_id& session) const {
+std::optional<node_id> failover_policy::overflow(const session_id& session,
+                                                 std::optional<site_id> avoids) const {
   std::vector<node_id> open;
-  std::ranges::copy_if(map_.machines_of(map_.own_site()), std::back_inserter(open), [this](node_id mate) {
-    return works(mate) && hints_.of_mate(mate).room_for(need::seat) > 0;
+  std::ranges::copy_if(map_.machines_of(map_.own_site()), std::back_inserter(open), [this](node_id peer) {
+    return works(peer) && loads_.of_peer(peer).room_for(need::slot) > 0;
   });
   if (!open.empty()) {
     return std::ranges::min(open, {},
-                            [&](node_id mate) { return machine_rank(session.random_low, mate, 1); });
+                            [&](node_id peer) { return machine_rank(session.random_low, peer, 1); });
   }
-  for (const node_id keeper : route_of(map_, session, map_.self())) {
-    const site_id site = map_.node(keeper).site();
-    if (site != map_.own_site() && works(keeper) && hints_.site_may_have_room(site, need::seat)) {
-      return keeper;
+  for (const node_id replica : route_of(map_, session, map_.self())) {
+    const site_id site = map_.node(replica).site();
+    if (site != map_.own_site() && site != avoids && works(replica) &&
+        loads_.site_may_have_room(site, need::slot)) {
+      return replica;
     }
   }
   return std::nullopt;
 }
 
-std::optional<node_id> failover_policy::next_keeper(const session_id& session) {
+std::optional<node_id> failover_policy::next_replica(const session_id& session) {
   const cluster::shard_entry* shard = shard_of(map_, session);
   if (shard == nullptr) {
     return successor(session);
@@ -96,39 +98,39 @@ std::optional<node_id> failover_policy::next_keeper(const session_id& session) {
   std::vector<node_id> others(shard->keepers().begin(), shard->keepers().end());
   const auto own = std::ranges::find(others, map_.self());
   const auto ahead = own == others.end() ? others.begin() : own + 1;
-  // Going forward in the keepers' order cannot loop.
-  if (const auto next = std::find_if(ahead, others.end(), [this](node_id keeper) { return works(keeper); });
+  // Going forward in the replicas' order cannot loop.
+  if (const auto next = std::find_if(ahead, others.end(), [this](node_id replica) { return works(replica); });
       next != others.end()) {
     return *next;
   }
   // Going back can, and so can trying one that only this machine may be cut off from: do either once.
   std::rotate(others.begin(), ahead, others.end());
   std::erase_if(others,
-                [this](node_id keeper) { return keeper == map_.self() || !in_service(map_, keeper); });
+                [this](node_id replica) { return replica == map_.self() || !in_service(map_, replica); });
   if (others.empty() || !count_redirect(session, 1, wrap_span_ms)) {
     return std::nullopt;
   }
-  return std::ranges::min(others, {}, [this](node_id keeper) { return !works(keeper); });
+  return std::ranges::min(others, {}, [this](node_id replica) { return !works(replica); });
 }
 
-bool failover_policy::may_send_on(const session_id& session) {
-  return count_redirect(session, most_sent_on, sent_on_span_ms);
+bool failover_policy::may_redirect(const session_id& session) {
+  return count_redirect(session, max_redirects, redirect_span_ms);
 }
 
 bool failover_policy::works(node_id machine) const {
-  return machine != map_.self() && in_service(map_, machine) && !peers_.unreachable(machine) &&
-         (map_.node(machine).site() == map_.own_site() || !hints_.site_missing(map_.node(machine).site()));
+  return machine != map_.self() && health_.in_service(machine) &&
+         (map_.node(machine).site() == map_.own_site() || !loads_.site_missing(map_.node(machine).site()));
 }
 
-bool failover_policy::count_redirect(const session_id& session, int most, millis span_ms) {
-  if (recent_.size() >= most_remembered) {
+bool failover_policy::count_redirect(const session_id& session, int limit, millis span_ms) {
+  if (recent_.size() >= max_remembered) {
     recent_.clear();
   }
   redirects& lately = recent_[session];
   if (lately.forget_ms <= clock_.now_ms()) {
     lately = {.count = 0, .forget_ms = clock_.now_ms() + span_ms};
   }
-  return ++lately.count <= most;
+  return ++lately.count <= limit;
 }
 
 }  // namespace touchline::placement

@@ -1,5 +1,5 @@
 // Where a viewer goes when there is no time to search: its fallbacks, and the redirects of a machine that
-// cannot keep it. These follow the session's keepers, which hold its state already.
+// cannot keep it. These follow the session's replicas, which hold its state already.
 //
 // Invariant: no viewer is redirected round in a circle for long. Machines' maps can disagree, so each one
 // remembers whom it has lately sent on, and serves a viewer who keeps coming back.
@@ -18,26 +18,27 @@ namespace touchline::placement {
 /// Null if this map is too old to have the session's shard.
 const cluster::shard_entry* shard_of(const cluster::map_view& map, const session_id& session);
 
-/// The machine, then the session's other keepers: those in other sites first, and those out of service last.
+/// The machine, then the session's other replicas: those in other sites first, and those out of service last.
 std::vector<node_id> route_of(const cluster::map_view& map, const session_id& session, node_id machine);
 
 class failover_policy {
  public:
-  failover_policy(util::scheduler& clock, const rpc::transport& peers, const cluster::map_view& map,
-                  const load_table& hints);
+  failover_policy(util::scheduler& clock, const cluster::peer_health& health, const cluster::map_view& map,
+                  const load_table& loads);
 
   /// For a viewer of a machine that is out of service: a working machine, the same one each time.
   [[nodiscard]] std::optional<node_id> successor(const session_id& session) const;
-  /// For a viewer who turns up at a machine whose reserve is used up: somewhere that has seats.
-  [[nodiscard]] std::optional<node_id> overflow(const session_id& session) const;
-  /// For a viewer whom this machine cannot serve rightly: the next keeper.
-  std::optional<node_id> next_keeper(const session_id& session);
+  /// For a viewer who turns up at a machine whose reserve is used up: somewhere that has slots.
+  [[nodiscard]] std::optional<node_id> overflow(const session_id& session,
+                                                std::optional<site_id> avoids) const;
+  /// For a viewer whom this machine cannot serve rightly: the next replica.
+  std::optional<node_id> next_replica(const session_id& session);
 
   /// Another machine that is in service and not known to be down.
   [[nodiscard]] bool works(node_id machine) const;
 
   /// Counts a redirect of a viewer who has no place here. False if it has been coming straight back.
-  bool may_send_on(const session_id& session);
+  bool may_redirect(const session_id& session);
 
  private:
   struct redirects {
@@ -48,9 +49,9 @@ class failover_policy {
   bool count_redirect(const session_id& session, int most, millis span_ms);
 
   util::scheduler& clock_;
-  const rpc::transport& peers_;
+  const cluster::peer_health& health_;
   const cluster::map_view& map_;
-  const load_table& hints_;
+  const load_table& loads_;
   absl::flat_hash_map<session_id, redirects> recent_;
   util::timer forgetter_;
 };

@@ -23,17 +23,18 @@ load& load::operator+=(const load& other) {
 }
 
 wire::load to_wire(const load& known) {
-  wire::load told;
-  told.set_viewers(known.viewers);
-  told.set_bound(known.bound);
-  told.set_machines(known.machines);
-  told.mutable_room()->Add(known.room.begin(), known.room.end());
-  return told;
+  wire::load message;
+  message.set_viewers(known.viewers);
+  message.set_bound(known.bound);
+  message.set_machines(known.machines);
+  message.mutable_room()->Add(known.room.begin(), known.room.end());
+  return message;
 }
 
-load from_wire(const wire::load& told) {
-  load known{.viewers = told.viewers(), .bound = told.bound(), .machines = told.machines()};
-  std::copy_n(told.room().begin(), std::min<std::size_t>(told.room_size(), need_count), known.room.begin());
+load from_wire(const wire::load& message) {
+  load known{.viewers = message.viewers(), .bound = message.bound(), .machines = message.machines()};
+  std::copy_n(message.room().begin(), std::min<std::size_t>(message.room_size(), need_count),
+              known.room.begin());
   return known;
 }
 

@@ -1,5 +1,5 @@
 // How full a machine or a site is. "Has room" depends on who asks: a viewer drifting home can wait for
-// plenty, while a join that would otherwise be refused takes any seat at all.
+// plenty, while a join that would otherwise be refused takes any slot at all.
 #pragma once
 
 #include <array>
@@ -15,8 +15,8 @@ class load;
 enum class need : std::uint8_t {
   roomy = 0,     // for an optional move: well under the bound, on time lately, and within a rate
   on_time = 1,   // under the bound, as corrected by lateness
-  seat = 2,      // under the capacity, on a machine that has the feed
-  any_seat = 3,  // under the capacity
+  slot = 2,      // under the capacity, on a machine that has the feed
+  any_slot = 3,  // under the capacity
 };
 constexpr std::size_t need_count = 4;
 
@@ -30,9 +30,9 @@ struct load {
   [[nodiscard]] std::uint32_t room_for(need wanted) const {
     return room.at(static_cast<std::size_t>(wanted));
   }
-  /// It has seats, but is too late to fill them.
+  /// It has slots, but is too late to fill them.
   [[nodiscard]] bool full_by_lateness() const {
-    return room_for(need::on_time) == 0 && room_for(need::seat) > 0;
+    return room_for(need::on_time) == 0 && room_for(need::slot) > 0;
   }
   /// Counts a viewer who has been sent there, ahead of the next report.
   void expect_one();
@@ -41,6 +41,6 @@ struct load {
 };
 
 wire::load to_wire(const load& known);
-load from_wire(const wire::load& told);
+load from_wire(const wire::load& message);
 
 }  // namespace touchline::placement

@@ -14,9 +14,9 @@ load_aggregator::load_aggregator(util::scheduler& clock, const cluster::map_view
                                  cluster::broadcaster& board)
     : clock_(clock), map_(map), board_(board), announcer_(clock) {
   board.on_report(cluster::topic::placement, [this](node_id from, std::string_view bytes) {
-    wire::load told;
-    if (map_.knows(from) && told.ParseFromArray(bytes.data(), static_cast<int>(bytes.size()))) {
-      reports_[map_.node(from).site()] = {from_wire(told), clock_.now_ms()};
+    wire::load message;
+    if (map_.knows(from) && message.ParseFromArray(bytes.data(), static_cast<int>(bytes.size()))) {
+      reports_[map_.node(from).site()] = {from_wire(message), clock_.now_ms()};
     }
   });
   announcer_.every(announce_period_ms, [this] { announce(); });
@@ -33,7 +33,7 @@ void load_aggregator::announce() {
   for (const auto& [site, latest] : reports_) {
     wire::site_load& entry = *bulletin.add_sites();
     entry.set_site(site);
-    *entry.mutable_load() = to_wire(latest.told);
+    *entry.mutable_load() = to_wire(latest.message);
   }
   board_.announce(cluster::topic::placement, bulletin.SerializeAsString());
 }

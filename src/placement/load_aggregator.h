@@ -18,7 +18,7 @@ class load_aggregator {
 
  private:
   struct report {
-    load told;
+    load message;
     millis heard_ms = 0;
   };
 

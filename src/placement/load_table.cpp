@@ -1,5 +1,6 @@
 #include "placement/load_table.h"
 
+#include "model/tunables.h"
 #include "placement/placement.pb.h"
 
 namespace touchline::placement {
@@ -16,28 +17,25 @@ constexpr millis bulletin_life_ms = 1500;
 constexpr millis note_age_ms = 400;
 constexpr millis bulletin_age_ms = 1000;
 
-constexpr millis calm_after_loss_ms = 35'000;
-constexpr millis calm_after_return_ms = 15'000;
-
 std::optional<load> parse_load(std::string_view bytes) {
-  wire::load told;
-  if (!told.ParseFromArray(bytes.data(), static_cast<int>(bytes.size()))) {
+  wire::load message;
+  if (!message.ParseFromArray(bytes.data(), static_cast<int>(bytes.size()))) {
     return std::nullopt;
   }
-  return from_wire(told);
+  return from_wire(message);
 }
 
 }  // namespace
 
 load_table::load_table(util::scheduler& clock, const cluster::map_view& map, cluster::gossip& notes,
-                       const admission_controller& door)
-    : clock_(clock), map_(map), notes_(notes), door_(door), publisher_(clock) {
+                       const admission_controller& admission)
+    : clock_(clock), map_(map), notes_(notes), admission_(admission), publisher_(clock) {
   notes.on_site_note(cluster::topic::placement, [this](node_id from, std::string_view bytes) {
-    const auto told = parse_load(bytes);
-    hint& mate = mates_[from];
-    // In a surge the note would undo what later answers have said, and the mate would be overfilled.
-    if (told && (told->viewers >= mate.known.viewers || !within(mate.answered_ms, note_age_ms))) {
-      mate.known = *told;
+    const auto message = parse_load(bytes);
+    hint& peer = site_peers_[from];
+    // In a surge the note would undo what later answers have said, and the peer would be overfilled.
+    if (message && (message->viewers >= peer.known.viewers || !within(peer.answered_ms, note_age_ms))) {
+      peer.known = *message;
     }
   });
   notes.on_bulletin(cluster::topic::placement,
@@ -45,20 +43,20 @@ load_table::load_table(util::scheduler& clock, const cluster::map_view& map, clu
   publisher_.every(round_ms, [this] { publish(); });
 }
 
-load load_table::of_mate(node_id mate) const {
-  if (mate == map_.self()) {
-    return door_.own_load();
+load load_table::of_peer(node_id peer) const {
+  if (peer == map_.self()) {
+    return admission_.own_load();
   }
-  const auto found = mates_.find(mate);
+  const auto found = site_peers_.find(peer);
   const bool usable =
-      found != mates_.end() && map_.node(mate).state() == cluster::active && notes_.alive(mate);
+      found != site_peers_.end() && map_.node(peer).state() == cluster::active && notes_.alive(peer);
   return usable ? found->second.known : load{};
 }
 
 load load_table::of_own_site() const {
   load sum;
-  for (const node_id mate : map_.machines_of(map_.own_site())) {
-    sum += of_mate(mate);
+  for (const node_id peer : map_.machines_of(map_.own_site())) {
+    sum += of_peer(peer);
   }
   return sum;
 }
@@ -79,20 +77,20 @@ bool load_table::network_calm() {
   return within(bulletin_ms_, bulletin_life_ms) && clock_.now_ms() >= unsettled_until_ms_;
 }
 
-void load_table::told_by(node_id peer, const load& told) {
+void load_table::reported_by(node_id peer, const load& message) {
   const site_id site = map_.node(peer).site();
-  hint& about = site == map_.own_site() ? mates_[peer] : sites_[site];
-  about.known = told;
+  hint& about = site == map_.own_site() ? site_peers_[peer] : sites_[site];
+  about.known = message;
   about.heard_ms = about.answered_ms = clock_.now_ms();
 }
 
 void load_table::expect_one(node_id peer) {
   const site_id site = map_.node(peer).site();
-  (site == map_.own_site() ? mates_[peer] : sites_[site]).known.expect_one();
+  (site == map_.own_site() ? site_peers_[peer] : sites_[site]).known.expect_one();
 }
 
 void load_table::publish() {
-  const load own = door_.own_load();
+  const load own = admission_.own_load();
   if (own != published_ || rounds_ % rounds_per_repeat == 0) {
     published_ = own;
     notes_.tell_site(cluster::topic::placement, to_wire(own).SerializeAsString());
@@ -104,12 +102,12 @@ void load_table::publish() {
 }
 
 bool load_table::reports_for_site() const {
-  // A machine that has just started has not heard from its mates yet, and would report them gone.
+  // A machine that has just started has not heard from its site peers yet, and would report them gone.
   if (rounds_ <= rounds_per_repeat) {
     return false;
   }
-  const auto ahead = std::ranges::count_if(map_.machines_of(map_.own_site()), [this](node_id mate) {
-    return mate < map_.self() && of_mate(mate).machines > 0;
+  const auto ahead = std::ranges::count_if(map_.machines_of(map_.own_site()), [this](node_id peer) {
+    return peer < map_.self() && of_peer(peer).machines > 0;
   });
   return ahead < reporters_per_site;
 }
@@ -137,7 +135,8 @@ void load_table::watch_for_faults() {
       machines = of_own_site().machines;
     }
     if (machines != about.machines) {
-      const millis wait_ms = machines < about.machines ? calm_after_loss_ms : calm_after_return_ms;
+      const millis wait_ms =
+          machines < about.machines ? tune::dwell_ms() + (2 * hint_life_ms) : tune::dwell_ms() / 2;
       unsettled_until_ms_ = std::max(unsettled_until_ms_, clock_.now_ms() + wait_ms);
       about.machines = machines;
     }

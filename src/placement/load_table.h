@@ -1,4 +1,4 @@
-// What this machine believes about the load of its site-mates and of other sites. It comes from gossip, from
+// What this machine believes about the load of its site peer and of other sites. It comes from gossip, from
 // the origins' bulletins and from answers to its own requests. All of it is stale, and only shortens
 // searches.
 #pragma once
@@ -16,10 +16,10 @@ class load_table {
  public:
   /// Also starts telling others about this machine.
   load_table(util::scheduler& clock, const cluster::map_view& map, cluster::gossip& notes,
-             const admission_controller& door);
+             const admission_controller& admission);
 
-  /// Exact for this machine. Empty for a mate that is dead or out of service.
-  [[nodiscard]] load of_mate(node_id mate) const;
+  /// Exact for this machine. Empty for a peer that is dead or out of service.
+  [[nodiscard]] load of_peer(node_id peer) const;
   [[nodiscard]] load of_own_site() const;
   /// With no word of a site, as when the origins are down, it is worth asking.
   [[nodiscard]] bool site_may_have_room(site_id site, need wanted) const;
@@ -29,9 +29,9 @@ class load_table {
   /// No machine anywhere has gone or come back lately, as far as this one can see. Call it every second.
   bool network_calm();
 
-  /// From a mate, its own load; from any other machine, its site's.
-  void told_by(node_id peer, const load& told);
-  /// A viewer is being offered to that mate, or to that machine's site.
+  /// From a peer, its own load; from any other machine, its site's.
+  void reported_by(node_id peer, const load& message);
+  /// A viewer is being offered to that peer, or to that machine's site.
   void expect_one(node_id peer);
 
  private:
@@ -52,8 +52,8 @@ class load_table {
   util::scheduler& clock_;
   const cluster::map_view& map_;
   cluster::gossip& notes_;
-  const admission_controller& door_;
-  absl::flat_hash_map<node_id, hint> mates_;
+  const admission_controller& admission_;
+  absl::flat_hash_map<node_id, hint> site_peers_;
   absl::flat_hash_map<site_id, hint> sites_;
   std::optional<millis> bulletin_ms_;
   millis unsettled_until_ms_ = 0;

@@ -2,6 +2,7 @@
 
 #include <cmath>
 
+#include "model/tunables.h"
 #include "placement/placement.pb.h"
 #include "util/bytes.h"
 #include "util/metrics.h"
@@ -9,13 +10,10 @@
 namespace touchline::placement {
 namespace {
 
-constexpr std::size_t most_searches = 16'384;
-constexpr int most_sites_asked = 16;
+constexpr std::size_t max_searches = 16'384;
+constexpr int max_sites_tried = 16;
 /// Doubting goes no further than this, so that refusals do not connect every machine to every site.
-constexpr int most_sites_doubted = 8;
-constexpr millis mate_patience_ms = 80;
-constexpr millis gate_patience_ms = 120;  // on top of the round trip
-constexpr millis search_deadline_ms = 1500;
+constexpr int max_sites_doubted = 8;
 
 void write(const session_id& session, wire::session& out) {
   out.set_shard(session.shard);
@@ -23,8 +21,8 @@ void write(const session_id& session, wire::session& out) {
   out.set_random_low(session.random_low);
 }
 
-session_id read(const wire::session& told) {
-  return {told.shard(), told.random_high(), told.random_low()};
+session_id read(const wire::session& message) {
+  return {message.shard(), message.random_high(), message.random_low()};
 }
 
 void write(const admission_request& viewer, wire::ask& out) {
@@ -36,28 +34,33 @@ void write(const admission_request& viewer, wire::ask& out) {
   out.set_first_choice(viewer.session.first_choice.packed());
   out.set_choice(viewer.choice.packed());
   out.set_key(viewer.key);
+  if (viewer.avoids) {
+    out.set_avoids(*viewer.avoids);
+  }
 }
 
-admission_request read(const wire::ask& told) {
-  return {.session = {read(told.moving()), told.match(), told.nearest_site(),
-                      combination::unpack(told.first_choice())},
-          .choice = combination::unpack(told.choice()),
-          .joining = !told.has_moving(),
-          .key = told.key()};
+admission_request read(const wire::ask& message) {
+  return {.session = {read(message.moving()), message.match(), message.nearest_site(),
+                      combination::unpack(message.first_choice())},
+          .choice = combination::unpack(message.choice()),
+          .joining = !message.has_moving(),
+          .key = message.key(),
+          .avoids = message.has_avoids() ? std::optional(message.avoids()) : std::nullopt};
 }
 
 }  // namespace
 
 placement_search::placement_search(util::scheduler& clock, rpc::transport& peers,
-                                   const cluster::map_view& map, viewer_host& machine,
-                                   admission_controller& door, load_table& hints)
+                                   const cluster::map_view& map, cluster::peer_health& health,
+                                   viewer_host& machine, admission_controller& admission, load_table& loads)
     : clock_(clock),
       peers_(peers),
       map_(map),
+      health_(health),
       machine_(machine),
-      door_(door),
-      hints_(hints),
-      chooser_(clock, peers, map, hints),
+      admission_(admission),
+      loads_(loads),
+      picker_(clock, peers, map, health, loads),
       next_id_(util::random_u64()) {  // so that an answer from before a restart matches nothing
   peers.listen_for<wire::envelope>(
       rpc::channel::placement,
@@ -65,7 +68,7 @@ placement_search::placement_search(util::scheduler& clock, rpc::transport& peers
 }
 
 void placement_search::find(const admission_request& viewer, plan passes, const scope& where, on_found done) {
-  if (searches_.size() >= most_searches) {
+  if (searches_.size() >= max_searches) {
     done(std::nullopt);
     return;
   }
@@ -76,7 +79,7 @@ void placement_search::find(const admission_request& viewer, plan passes, const 
   active.left = where;
   active.whole = where;
   active.done = std::move(done);
-  active.deadline_ms = clock_.now_ms() + search_deadline_ms;
+  active.deadline_ms = clock_.now_ms() + tune::search_deadline_ms();
   advance(id);
 }
 
@@ -100,7 +103,7 @@ void placement_search::advance(std::uint64_t id) {
       ask(id, active, *peer);
       return;
     }
-    if (const auto session = door_.admit(active.viewer, active.passes.front().wanted)) {
+    if (const auto session = admission_.admit(active.viewer, active.passes.front().wanted)) {
       active.viewer.session.session = *session;
       finish(id, placed{active.viewer.session, *peer});
       return;
@@ -110,8 +113,8 @@ void placement_search::advance(std::uint64_t id) {
     finish(id, std::nullopt);
     return;
   }
-  active.patience.once(std::max<millis>(0, active.deadline_ms - clock_.now_ms()),
-                       [this, id] { finish(id, std::nullopt); });
+  active.timeout.once(std::max<millis>(0, active.deadline_ms - clock_.now_ms()),
+                      [this, id] { finish(id, std::nullopt); });
 }
 
 std::optional<node_id> placement_search::next_candidate(search& active) {
@@ -119,11 +122,11 @@ std::optional<node_id> placement_search::next_candidate(search& active) {
     const pass current = active.passes.front();
     // Out of hops or of time, a search still looks in its own site, which costs next to nothing.
     if (current.own_site_only ||
-        active.sites_asked >= (current.doubts_hints ? most_sites_doubted : most_sites_asked) ||
+        active.sites_tried >= (current.doubts_hints ? max_sites_doubted : max_sites_tried) ||
         clock_.now_ms() >= active.deadline_ms) {
       active.left.only_site = active.whole.only_site.value_or(map_.own_site());
     }
-    if (const auto peer = chooser_.next(active.viewer, current, active.left)) {
+    if (const auto peer = picker_.next(active.viewer, current, active.left)) {
       return peer;
     }
     active.passes.erase(active.passes.begin());
@@ -133,26 +136,24 @@ std::optional<node_id> placement_search::next_candidate(search& active) {
 }
 
 void placement_search::ask(std::uint64_t id, search& active, node_id peer) {
-  static auto& asks =
-      util::counter("touchline_placement_asks_total", "Requests to another machine for a place.");
-  asks.Increment();
+  requests_.Increment();
   wire::envelope message;
   write(active.viewer, *message.mutable_ask());
   message.mutable_ask()->set_search(id);
   message.mutable_ask()->set_need(static_cast<std::uint32_t>(active.passes.front().wanted));
   peers_.send_message(peer, rpc::channel::placement, message);
-  hints_.expect_one(peer);
+  loads_.expect_one(peer);
 
-  millis patience_ms = mate_patience_ms;
-  if (!is_mate(peer)) {
-    ++active.sites_asked;
-    patience_ms = gate_patience_ms +
+  millis timeout_ms = tune::search_hedge_ms();
+  if (!is_site_peer(peer)) {
+    ++active.sites_tried;
+    timeout_ms += (timeout_ms / 2) +
                   std::lround(cluster::round_trip_ms(map_.map(), map_.own_site(), map_.node(peer).site()));
   }
   ++active.unanswered;
   active.awaited = peer;
-  active.patience.once(patience_ms, [this, id, peer] {
-    chooser_.overdue(peer);
+  active.timeout.once(timeout_ms, [this, id, peer] {
+    health_.missed(peer);
     advance(id);
   });
 }
@@ -167,14 +168,14 @@ void placement_search::receive(node_id from, const wire::envelope& message) {
   if (!map_.knows(from)) {
     return;
   }
-  chooser_.heard_from(from);
+  health_.heard(from);
   if (message.has_load()) {
-    hints_.told_by(from, from_wire(message.load()));
+    loads_.reported_by(from, from_wire(message.load()));
   }
   if (message.has_ask()) {
-    asked(from, message.ask());
+    on_request(from, message.ask());
   } else if (message.has_answer()) {
-    answered(from, message.answer());
+    on_answer(from, message.answer());
   } else if (message.has_release()) {
     machine_.release(read(message.release()));
   } else if (message.has_left()) {
@@ -185,7 +186,7 @@ void placement_search::receive(node_id from, const wire::envelope& message) {
   }
 }
 
-void placement_search::asked(node_id from, const wire::ask& request) {
+void placement_search::on_request(node_id from, const wire::ask& request) {
   const auto wanted = static_cast<need>(std::min<std::size_t>(request.need(), need_count - 1));
   admission_request viewer = read(request);
   auto answer = [this, from, id = request.search()](std::optional<placed> result) {
@@ -197,13 +198,13 @@ void placement_search::asked(node_id from, const wire::ask& request) {
     }
     reply(from, message);
   };
-  if (!is_mate(from)) {
+  if (!is_site_peer(from)) {
     plan passes{{wanted}};
-    if (wanted == need::any_seat) {
+    if (wanted == need::any_slot) {
       passes.push_back({wanted, true});
     }
     find(viewer, std::move(passes), {.only_site = map_.own_site()}, answer);
-  } else if (const auto session = door_.admit(viewer, wanted)) {
+  } else if (const auto session = admission_.admit(viewer, wanted)) {
     viewer.session.session = *session;
     answer(placed{viewer.session, map_.self()});
   } else {
@@ -211,7 +212,7 @@ void placement_search::asked(node_id from, const wire::ask& request) {
   }
 }
 
-void placement_search::answered(node_id from, const wire::answer& reply) {
+void placement_search::on_answer(node_id from, const wire::answer& reply) {
   const auto found = searches_.find(reply.search());
   if (reply.has_granted() && found != searches_.end() && map_.knows(reply.machine())) {
     session_claims session = found->second.viewer.session;
@@ -231,7 +232,7 @@ void placement_search::answered(node_id from, const wire::answer& reply) {
 }
 
 void placement_search::reply(node_id to, wire::envelope& message) {
-  *message.mutable_load() = to_wire(is_mate(to) ? door_.own_load() : hints_.of_own_site());
+  *message.mutable_load() = to_wire(is_site_peer(to) ? admission_.own_load() : loads_.of_own_site());
   peers_.send_message(to, rpc::channel::placement, message);
 }
 

@@ -12,6 +12,7 @@
 
 #include "model/types.h"
 #include "placement/candidate_picker.h"
+#include "util/metrics.h"
 
 namespace touchline::placement {
 
@@ -28,7 +29,8 @@ class placement_search {
   using on_found = std::function<void(std::optional<placed>)>;
 
   placement_search(util::scheduler& clock, rpc::transport& peers, const cluster::map_view& map,
-                   viewer_host& machine, admission_controller& door, load_table& hints);
+                   cluster::peer_health& health, viewer_host& machine, admission_controller& admission,
+                   load_table& loads);
 
   /// `done` may run before this returns.
   void find(const admission_request& viewer, plan passes, const scope& where, on_found done);
@@ -38,7 +40,7 @@ class placement_search {
 
  private:
   struct search {
-    explicit search(util::scheduler& clock) : patience(clock) {}
+    explicit search(util::scheduler& clock) : timeout(clock) {}
 
     admission_request viewer;
     plan passes;  // those that remain
@@ -46,10 +48,10 @@ class placement_search {
     scope left;
     on_found done;
     millis deadline_ms = 0;
-    int sites_asked = 0;
+    int sites_tried = 0;
     int unanswered = 0;
     std::optional<node_id> awaited;
-    util::timer patience;
+    util::timer timeout;
   };
 
   void advance(std::uint64_t id);
@@ -58,20 +60,23 @@ class placement_search {
   void finish(std::uint64_t id, std::optional<placed> result);
 
   void receive(node_id from, const wire::envelope& message);
-  void asked(node_id from, const wire::ask& request);
-  void answered(node_id from, const wire::answer& reply);
+  void on_request(node_id from, const wire::ask& request);
+  void on_answer(node_id from, const wire::answer& reply);
   void reply(node_id to, wire::envelope& message);
-  [[nodiscard]] bool is_mate(node_id peer) const { return map_.node(peer).site() == map_.own_site(); }
+  [[nodiscard]] bool is_site_peer(node_id peer) const { return map_.node(peer).site() == map_.own_site(); }
 
   util::scheduler& clock_;
   rpc::transport& peers_;
   const cluster::map_view& map_;
+  cluster::peer_health& health_;
   viewer_host& machine_;
-  admission_controller& door_;
-  load_table& hints_;
-  candidate_picker chooser_;
+  admission_controller& admission_;
+  load_table& loads_;
+  candidate_picker picker_;
   absl::node_hash_map<std::uint64_t, search> searches_;
   std::uint64_t next_id_;
+  prometheus::Counter& requests_ =
+      util::counter("touchline_placement_asks_total", "Requests to another machine for a place.");
 };
 
 }  // namespace touchline::placement

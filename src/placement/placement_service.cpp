@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <random>
 
+#include "model/tunables.h"
 #include "placement/rebalancer.h"
 #include "util/log.h"
 #include "util/metrics.h"
@@ -10,43 +11,42 @@
 namespace touchline::placement {
 namespace {
 
-constexpr int least_retry_s = 2;
-constexpr int least_retry_spread_s = 6;
-constexpr int most_retry_spread_s = 28;
+constexpr int min_retry_s = 2;
+constexpr int min_retry_spread_s = 6;
+constexpr int max_retry_spread_s = 28;
 /// The spread widens by a second for this many refusals a second, so a bigger crowd comes back no faster.
 constexpr int refusals_per_spread_s = 10;
-/// Displaced viewers may fill a machine to this many times its capacity before they are sent on.
-constexpr std::uint64_t reserve_factor = 2;
 
 prometheus::Counter& joins_counter(const char* outcome) {
   return util::counter("touchline_joins_total", "Joins that this machine received.", {{"outcome", outcome}});
 }
 
-/// A join leaves a site that has seats only if that site is very late, and then only for one that is at ease.
+/// A join leaves a site that has slots only if that site is very late, and then only for one that is at ease.
 plan join_plan(const load& own_site) {
   const pass first = own_site.full_by_lateness() ? pass{.wanted = need::roomy}
                                                  : pass{.wanted = need::on_time, .own_site_only = true};
   return {first,
-          {.wanted = need::seat, .own_site_only = true},
+          {.wanted = need::slot, .own_site_only = true},
           {.wanted = need::on_time},
-          {.wanted = need::seat},
-          {.wanted = need::any_seat},
-          {.wanted = need::any_seat, .doubts_hints = true}};
+          {.wanted = need::slot},
+          {.wanted = need::any_slot},
+          {.wanted = need::any_slot, .doubts_hints = true}};
 }
 
-class bounded_director final : public placement_service {
+class bounded_placement final : public placement_service {
  public:
-  bounded_director(util::scheduler& clock, rpc::transport& peers, cluster::map_view& map,
-                   cluster::gossip& notes, viewer_host& machine, const options& chosen)
+  bounded_placement(util::scheduler& clock, rpc::transport& peers, cluster::map_view& map,
+                    cluster::gossip& notes, cluster::peer_health& health, viewer_host& machine,
+                    const options& chosen)
       : clock_(clock),
         map_(map),
         machine_(machine),
-        door_(clock, map, machine,
-              chosen.capacity != 0 ? chosen.capacity : safe_capacity(chosen.cores, chosen.file_limit)),
-        hints_(clock, map, notes, door_),
-        places_(clock, peers, map, machine, door_, hints_),
-        routes_(clock, peers, map, hints_),
-        mover_(clock, map, machine, door_, hints_, places_, routes_),
+        admission_(clock, map, machine,
+                   chosen.capacity != 0 ? chosen.capacity : safe_capacity(chosen.cores, chosen.file_limit)),
+        loads_(clock, map, notes, admission_),
+        search_(clock, peers, map, health, machine, admission_, loads_),
+        failover_(clock, health, map, loads_),
+        rebalancer_(clock, map, machine, admission_, loads_, search_, failover_),
         random_(chosen.seed + map.self()) {}
 
   void join(match_id match, combination choice, std::function<void(std::optional<placed>)> done) override {
@@ -55,8 +55,8 @@ class bounded_director final : public placement_service {
         .choice = choice,
         .joining = true,
         .key = random_(),
-        .maker = machine_.maker_of(match, choice)};
-    places_.find(joiner, join_plan(hints_.of_own_site()), {},
+        .owner = machine_.owner_of(match, choice)};
+    search_.find(joiner, join_plan(loads_.of_own_site()), {},
                  [this, done = std::move(done)](std::optional<placed> found) {
                    count_join(found);
                    done(found);
@@ -65,33 +65,34 @@ class bounded_director final : public placement_service {
 
   int retry_after_s() override {
     const int spread_s = std::clamp(std::max(refusals_, refusals_before_) / refusals_per_spread_s,
-                                    least_retry_spread_s, most_retry_spread_s);
-    return least_retry_s + std::uniform_int_distribution(0, spread_s)(random_);
+                                    min_retry_spread_s, max_retry_spread_s);
+    return min_retry_s + std::uniform_int_distribution(0, spread_s)(random_);
   }
 
   [[nodiscard]] std::vector<node_id> route(const session_claims& session, node_id machine) const override {
     return route_of(map_, session.session, machine);
   }
 
-  std::optional<node_id> turn_away(const session_claims& session) override {
+  std::optional<node_id> redirect_unplaced(const session_claims& session,
+                                           std::optional<site_id> avoids) override {
     const cluster::node_state state = map_.node(map_.self()).state();
     std::optional<node_id> to;
     if (state == cluster::draining || state == cluster::removed) {
-      to = routes_.successor(session.session);
-    } else if (machine_.seated() >= reserve_factor * door_.bounds().limit()) {
-      to = routes_.overflow(session.session);
+      to = failover_.successor(session.session);
+    } else if (machine_.viewer_count() >= tune::reserve_factor() * admission_.bounds().limit()) {
+      to = failover_.overflow(session.session, avoids);
     }
-    if (to && routes_.may_send_on(session.session)) {
-      log::info("sending on a viewer who turned up", {{"to", map_.node(*to).name()}});
+    if (to && failover_.may_redirect(session.session)) {
+      log::info("redirecting a displaced viewer", {{"to", map_.node(*to).name()}});
       return to;
     }
     displaced_.Increment();
-    mover_.turned_up(session.session);
+    rebalancer_.displaced_arrived(session.session);
     return std::nullopt;
   }
 
   std::optional<node_id> alternative(const session_claims& session) override {
-    return routes_.next_keeper(session.session);
+    return failover_.next_replica(session.session);
   }
 
   void leave(const session_id& session) override {
@@ -99,15 +100,15 @@ class bounded_director final : public placement_service {
     if (machine_.vacate(session) && shard != nullptr && shard->home() == map_.self()) {
       return;
     }
-    for (const node_id keeper : route_of(map_, session, map_.self())) {
-      if (keeper != map_.self()) {
-        places_.tell_left(session, keeper);
+    for (const node_id replica : route_of(map_, session, map_.self())) {
+      if (replica != map_.self()) {
+        search_.tell_left(session, replica);
       }
     }
   }
 
-  [[nodiscard]] std::uint32_t capacity() const override { return door_.bounds().capacity(); }
-  [[nodiscard]] std::uint32_t bound() const override { return door_.bounds().bound(); }
+  [[nodiscard]] std::uint32_t capacity() const override { return admission_.bounds().capacity(); }
+  [[nodiscard]] std::uint32_t bound() const override { return admission_.bounds().bound(); }
 
  private:
   void count_join(const std::optional<placed>& found) {
@@ -136,11 +137,11 @@ class bounded_director final : public placement_service {
   util::scheduler& clock_;
   const cluster::map_view& map_;
   viewer_host& machine_;
-  admission_controller door_;
-  load_table hints_;
-  placement_search places_;
-  failover_policy routes_;
-  rebalancer mover_;
+  admission_controller admission_;
+  load_table loads_;
+  placement_search search_;
+  failover_policy failover_;
+  rebalancer rebalancer_;
   std::mt19937_64 random_;
 
   millis refusal_second_ = -1;
@@ -156,10 +157,11 @@ class bounded_director final : public placement_service {
 
 }  // namespace
 
-std::unique_ptr<placement_service> make_director(util::scheduler& clock, rpc::transport& peers,
-                                                 cluster::map_view& map, cluster::gossip& notes,
-                                                 viewer_host& machine, options chosen) {
-  return std::make_unique<bounded_director>(clock, peers, map, notes, machine, chosen);
+std::unique_ptr<placement_service> make_placement_service(util::scheduler& clock, rpc::transport& peers,
+                                                          cluster::map_view& map, cluster::gossip& notes,
+                                                          cluster::peer_health& health, viewer_host& machine,
+                                                          options chosen) {
+  return std::make_unique<bounded_placement>(clock, peers, map, notes, health, machine, chosen);
 }
 
 }  // namespace touchline::placement

@@ -8,6 +8,7 @@
 
 #include "cluster/gossip.h"
 #include "cluster/map_view.h"
+#include "cluster/peer_health.h"
 #include "model/types.h"
 #include "rpc/transport.h"
 #include "util/scheduler.h"
@@ -21,38 +22,42 @@ struct viewer_slot {
   millis since_ms = 0;     // monotonic
   bool displaced = false;  // turned up with no place reserved
   bool movable = false;    // asks at the live edge and stays where a redirect points; a stock player does not
+  std::optional<site_id> avoids;  // a healthy site that it could not hear
 };
 
-/// How this machine coped with its last burst. The director does the smoothing.
+/// How this machine coped in one window of time, for all matches together.
 struct pressure {
   std::uint32_t combinations = 0;  // distinct among its viewers
-  millis write_ms = 0;             // spent writing the last burst
-  millis compose_ms = 0;           // spent compositing it, over the threads that did
-  millis late_ms = 0;              // from the last base arriving to the last viewer answered
-  double plain_share = 0;
-  bool operator==(const pressure&) const = default;
+  millis write_ms = 0;             // spent writing
+  millis compose_ms = 0;           // spent compositing, over the threads that did
+  millis late_ms = 0;              // from a base arriving to the slowest 1% having their segment
+  millis link_ms = 0;              // for the link to carry what was written
+  std::uint64_t bytes = 0;
 };
 
-/// The machine that a director places viewers on.
+/// The machine that viewers are placed on.
 class viewer_host {
  public:
   virtual ~viewer_host() = default;
 
   /// Exact, reservations included.
-  [[nodiscard]] virtual std::uint32_t seated() const = 0;
+  [[nodiscard]] virtual std::uint32_t viewer_count() const = 0;
   /// Whether it has the feed and could serve a new viewer.
   [[nodiscard]] virtual bool serving() const = 0;
-  [[nodiscard]] virtual pressure measured() const = 0;
-  /// The machine of this site that makes that combination, if it is known.
-  [[nodiscard]] virtual std::optional<node_id> maker_of(match_id /*match*/, combination /*choice*/) const {
+  /// Its loop cannot keep up at this moment, so it takes nobody new.
+  [[nodiscard]] virtual bool overloaded() const { return false; }
+  /// Since the last call.
+  virtual pressure take_window() = 0;
+  /// The machine of this site that renders that combination, if it is known.
+  [[nodiscard]] virtual std::optional<node_id> owner_of(match_id /*match*/, combination /*choice*/) const {
     return std::nullopt;
   }
-  /// Visits the seats, reservations included, that are not already being moved,
+  /// Visits the slots, reservations included, that are not already being moved,
   /// until the visitor returns false.
-  virtual void for_each_seat(const std::function<bool(const viewer_slot&)>& visit) const = 0;
+  virtual void for_each_slot(const std::function<bool(const viewer_slot&)>& visit) const = 0;
 
   /// Holds a place for a viewer who is about to come: from a join, or moved from another machine.
-  virtual void reserve(const session_claims& session, combination choice, bool just_joined) = 0;
+  virtual void reserve(const viewer_slot& viewer, bool just_joined) = 0;
   /// The viewer's next request between segments gets a redirect, and its place here is freed. So does the one
   /// that a displaced viewer has waiting, so that it is gone before the next burst.
   virtual void move(const session_id& session, node_id to) = 0;
@@ -74,7 +79,7 @@ class placement_service {
  public:
   virtual ~placement_service() = default;
 
-  /// Finds a machine with room, which makes the ticket and reserves the place. Nothing if there is none.
+  /// Finds a machine with room, which makes the session and reserves the place. Nothing if there is none.
   /// `done` may run before this returns.
   virtual void join(match_id match, combination choice, std::function<void(std::optional<placed>)> done) = 0;
   /// For a refused join, spread out so that the refused do not come back together.
@@ -83,12 +88,13 @@ class placement_service {
   /// The machine, then fallbacks in the order to try.
   [[nodiscard]] virtual std::vector<node_id> route(const session_claims& session, node_id machine) const = 0;
 
-  /// A viewer has turned up with no place. Nothing means serve it here; else send it on to that machine.
-  virtual std::optional<node_id> turn_away(const session_claims& session) = 0;
+  /// A viewer has turned up with no place. Nothing means serve it here; else redirect it to that machine.
+  virtual std::optional<node_id> redirect_unplaced(const session_claims& session,
+                                                   std::optional<site_id> avoids) = 0;
   /// Where to send a viewer whom this machine cannot serve rightly just now, if anywhere.
   virtual std::optional<node_id> alternative(const session_claims& session) = 0;
 
-  /// Frees the viewer's place here and, unless that was its first place, at its session's keepers.
+  /// Frees the viewer's place here and, unless that was its first place, at its session's replicas.
   virtual void leave(const session_id& session) = 0;
 
   [[nodiscard]] virtual std::uint32_t capacity() const = 0;
@@ -104,8 +110,9 @@ struct options {
 };
 
 /// Listens on the placement channel and topic. The arguments must outlive it.
-std::unique_ptr<placement_service> make_director(util::scheduler& clock, rpc::transport& peers,
-                                                 cluster::map_view& map, cluster::gossip& notes,
-                                                 viewer_host& machine, options chosen);
+std::unique_ptr<placement_service> make_placement_service(util::scheduler& clock, rpc::transport& peers,
+                                                          cluster::map_view& map, cluster::gossip& notes,
+                                                          cluster::peer_health& health, viewer_host& machine,
+                                                          options chosen);
 
 }  // namespace touchline::placement

@@ -22,15 +22,15 @@ namespace touchline::placement {
 class rebalancer {
  public:
   rebalancer(util::scheduler& clock, const cluster::map_view& map, viewer_host& machine,
-             const admission_controller& door, load_table& hints, placement_search& places,
-             const failover_policy& routes);
+             const admission_controller& admission, load_table& loads, placement_search& search,
+             const failover_policy& failover);
 
   /// A viewer with no place is being served here.
-  void turned_up(const session_id& session);
+  void displaced_arrived(const session_id& session);
 
  private:
   enum class reason : std::uint8_t { drain, displaced, late, homeward };
-  using seat_filter = std::function<bool(const viewer_slot&)>;
+  using slot_filter = std::function<bool(const viewer_slot&)>;
 
   struct arrival {
     session_id session;
@@ -40,14 +40,15 @@ class rebalancer {
   void tick();
   void release_old_places();
   void drain();
-  void rehouse_displaced();
+  void relocate_displaced();
   void shed();
-  void drift_home();
-  [[nodiscard]] bool may_drift(const viewer_slot& viewer, bool over_share) const;
+  void return_home();
+  [[nodiscard]] bool may_return(const viewer_slot& viewer, bool over_share) const;
+  [[nodiscard]] std::optional<site_id> avoided(const viewer_slot& viewer) const;
   [[nodiscard]] bool has_dwelt(const viewer_slot& viewer) const;
 
   /// Both leave out viewers who are being moved or searched for.
-  [[nodiscard]] std::vector<viewer_slot> seats_where(const seat_filter& wanted) const;
+  [[nodiscard]] std::vector<viewer_slot> slots_where(const slot_filter& wanted) const;
   [[nodiscard]] std::size_t staying_over(std::uint32_t bound) const;
 
   /// False if the search failed at once, as the next would.
@@ -57,16 +58,17 @@ class rebalancer {
   util::scheduler& clock_;
   const cluster::map_view& map_;
   viewer_host& machine_;
-  const admission_controller& door_;
-  load_table& hints_;
-  placement_search& places_;
-  const failover_policy& routes_;
+  const admission_controller& admission_;
+  load_table& loads_;
+  placement_search& search_;
+  const failover_policy& failover_;
   absl::flat_hash_set<session_id> searching_;
   std::deque<arrival> arrivals_;
   bool has_displaced_ = false;
   std::uint64_t ticks_ = 0;
   util::timer ticker_;
   util::timer wave_;
+  std::vector<prometheus::Counter*> moves_;  // by reason
 };
 
 }  // namespace touchline::placement

@@ -1,11 +1,12 @@
-// Which machine of a site makes which combination. Machines that disagree only waste work.
+// Which machine of a site renders which variant. Machines that disagree only waste work.
 //
-// The catalogue is finite, so it is dealt out like cards: each run of consecutive combinations goes one to
-// each place in the deck. That bounds every maker's load without anyone knowing the demand. The cards of a
-// maker that cannot be used go to the others by rendezvous hashing, and no other card moves.
+// The catalogue is finite, so each run of consecutive combinations is assigned one to each entry of the
+// roster. That bounds every machine's load without anyone knowing the demand. The variants of a machine that
+// cannot be used go to the others by rendezvous hashing, and no other variant moves.
 #pragma once
 
-#include <functional>
+#include <absl/functional/function_ref.h>
+
 #include <vector>
 
 #include "model/match.pb.h"
@@ -14,10 +15,10 @@
 namespace touchline::render {
 
 /// A machine appears once for each share of the work that it takes.
-using deck = std::vector<node_id>;
+using roster = std::vector<node_id>;
 
-/// At least one machine of the deck must be usable.
-node_id maker_of(combination choice, const model::catalogue& choices, const deck& machines,
-                 const std::function<bool(node_id)>& usable);
+/// At least one machine of the roster must be usable.
+node_id owner_of(combination variant, const model::catalogue& choices, const roster& machines,
+                 absl::FunctionRef<bool(node_id)> usable);
 
 }  // namespace touchline::render

@@ -1,66 +1,45 @@
 #include "render/render_cache.h"
 
 #include <algorithm>
-#include <bit>
 
 #include "util/log.h"
 
 namespace touchline::render {
-namespace {
 
-// Long enough for the requests that follow a burst to be ordered together.
-constexpr millis order_ahead_every_ms = 500;
-constexpr millis review_every_ms = 25;
-// A maker is covered after this much silence. On a host so busy that this machine is itself kept off its
-// core, silence means less, and covering would only add work, so patience grows with those hiccups.
-constexpr millis least_patience_ms = 150;
-constexpr millis most_patience_ms = 700;
-constexpr double patience_per_hiccup = 8;
-constexpr double hiccup_decay = 0.8;  // each segment
-constexpr double slow_beside_ours = 5;
-// A machine makes for itself what a slow maker or a slow link keeps from it, once it has been idle for this
-// share of the wait. It does not where it shares its core, since the work would be taken from that maker.
-constexpr double idle_share_to_take_back = 0.25;
-constexpr double most_stretch_to_take_back = 2;
-// A composite with fewer viewers is dropped once they have it. Its maker keeps a copy for latecomers.
-constexpr std::size_t viewers_worth_keeping = 8;
-
-}  // namespace
-
-render_cache::render_cache(const render_context& around, delivery_sink& viewers)
-    : clock_(around.clock),
-      peers_(around.peers),
-      self_(around.view.self()),
-      threads_a_core_(around.threads / around.cores),
+render_cache::render_cache(const render_context& context, delivery_sink& viewers)
+    : clock_(context.clock),
+      self_(context.view.self()),
+      view_(context.view),
+      health_(context.health),
+      feed_(context.feed),
+      compositor_(context.compositor),
+      threads_a_core_(context.threads / context.cores),
       viewers_(viewers),
-      shelf_(around.clock, around.feed),
-      makers_(around.clock, around.peers, around.view, around.gossip, around.threads),
-      maker_(around.clock, around.peers, self_, shelf_, around.run, around.threads,
-             [this](const composite_key& key, const shared_bytes& bytes) { settle(key, bytes); }),
-      order_timer_(around.clock),
-      review_timer_(around.clock) {
-  peers_.listen_for<wire::control>(
-      rpc::channel::assembly,
-      [this](node_id from, const wire::control& message) { on_control(from, message); });
-  peers_.listen_for<wire::composite>(
-      rpc::channel::assembly_bulk, [this](node_id from, wire::composite& made) {
-        makers_.heard(from);
-        settle({{made.match(), made.segment()}, combination::unpack(made.combination())},
-               share(std::move(*made.mutable_whole())));
-      });
-}
+      store_(context.clock, context.feed),
+      scheduler_(context.clock, context.run, context.threads,
+                 [this](const object_key& key, buffer_chain body) { on_rendered(key, std::move(body)); }),
+      owners_(context.clock, context.view, context.gossip, context.health, context.threads,
+              [this] { return slowdown(); }),
+      channel_(context.clock, context.peers, *this),
+      hedging_(context.clock),
+      route_ahead_timer_(context.clock),
+      route_now_timer_(context.clock),
+      review_timer_(context.clock) {}
 
-bool render_cache::want(const composite_key& key, waiter who, bool greedy) {
-  demand& segment = demands_[key.segment];
-  const auto [entry, is_new] = segment.needs.try_emplace(key.choice);
-  need& wanted = entry->second;
-  const bool exists = shelf_.exists(key.segment);
-  if (exists && wanted.bytes) {
-    viewers_.deliver({{who}, key.choice, wanted.bytes});
+bool render_cache::get(const object_key& key, waiter who, bool over_quota) {
+  source& from = open_source(key.source);
+  const auto [entry, is_new] = from.objects.try_emplace(key.variant);
+  object& wanted = entry->second;
+  if (from.arrived() && !wanted.body.empty()) {
+    viewers_.deliver(key, {{who}, key.variant, wanted.body});
     return false;
   }
-  if (exists && wanted.settled) {
-    deliver_plain(key.segment, {{who}, key.choice});
+  if (from.arrived() && !wanted.awaited() && !wanted.given_up) {
+    wanted.due = deadline_of(*feed_.find(key.source.match), key.source.sequence, clock_.now_ms());
+  }
+  if (wanted.given_up || from.now == source::state::unavailable ||
+      (wanted.due.kind == urgency::old && viewers_.overloaded())) {
+    deliver_plain(key, from, {who});
     return false;
   }
   // While the encoder is late, the same viewers ask again and again.
@@ -72,263 +51,272 @@ bool render_cache::want(const composite_key& key, waiter who, bool greedy) {
     wanted.waiters.reserve(wanted.waiters.size() * 2);
   }
   wanted.waiters.push_back(who);
-  wanted.viewers += greedy ? 0 : 1;
-  if (is_new && exists) {
-    wanted.plain_at_ms = shelf_.plain_at_ms(key.segment);
+  wanted.viewers += over_quota ? 0 : 1;
+  // Once the source has arrived its jobs are queued, and a count matters only if it is the first.
+  if (wanted.body.empty() && (!from.arrived() || wanted.viewers_reported == 0)) {
+    route_later(from, key.variant, wanted);
   }
-  // Once the segment exists its jobs are queued, and a count matters only if it lifts one out of `spare`.
-  if (is_new || (wanted.viewers > wanted.told && (!exists || wanted.told == 0))) {
-    list(segment, key.choice, wanted, exists);
-  }
+  from.open = true;
   return is_new;
 }
 
-void render_cache::want_plain(const composite_key& key, waiter who) {
-  deliver_plain(key.segment, {{who}, key.choice});
+void render_cache::get_plain(const object_key& key, waiter who) {
+  deliver_plain(key, open_source(key.source), {who});
 }
 
-bool render_cache::match_changed(const feed::match& match) {
-  const bool grew = shelf_.note(match);
-  for (auto next = demands_.begin(); next != demands_.end();) {
-    auto& [segment, asked] = *next;
-    const bool past = shelf_.past(segment, 1);
-    if (past) {
-      absl::erase_if(asked.needs,
-                     [](const auto& each) { return each.second.settled && each.second.waiters.empty(); });
+void render_cache::give_up(const object_key& key) {
+  object* wanted = store_.find(key);
+  if (wanted == nullptr || !wanted->body.empty()) {
+    return;
+  }
+  leave_burst(*wanted);
+  if (const auto upstream = std::exchange(wanted->upstream, std::nullopt)) {
+    channel_.cancel(*upstream, key);
+  }
+  // It stands for the live edge. A viewer who is behind, or one who was over quota, may have better luck.
+  wanted->given_up = wanted->due.kind == urgency::live && wanted->viewers > 0;
+  wanted->viewers = wanted->viewers_reported = 0;
+  deliver_plain(key, *store_.find(key.source), std::move(wanted->waiters));
+  wanted->waiters.clear();
+  cancel_if_unwanted(*wanted);
+}
+
+std::optional<node_id> render_cache::owner_of(match_id match, combination variant) const {
+  const feed::match* known = feed_.find(match);
+  return known != nullptr ? std::optional(owners_.choose(variant, known->info.choices())) : std::nullopt;
+}
+
+void render_cache::match_changed(const feed::match& match) {
+  const match_id id = match.info.id();
+  auto& sources = store_.sources();
+  for (auto next = sources.lower_bound({id}); next != sources.end() && next->first.match == id; ++next) {
+    auto& [key, from] = *next;
+    if (!from.arrived() && key.sequence < match.next()) {
+      source_arrived(key, from, match);
+    } else if (from.arrived() && from.open) {
+      tighten_deadlines(key, from, match);
     }
-    next = past && (asked.needs.empty() || !shelf_.exists(segment)) ? demands_.erase(next) : std::next(next);
   }
-  if (grew) {
-    worst_hiccup_ms_ *= hiccup_decay;
-    const auto newest = demands_.find({match.info.id(), match.next() - 1});
-    combinations_ = newest == demands_.end() ? 0 : newest->second.needs.size();
+  if (match.info.ended_ms() != 0) {
+    absl::erase_if(source_bytes_, [id](const auto& each) { return each.first.first == id; });
   }
-  place_orders();
-  maker_.match_changed(match.info.id());
   review();
-  return grew;
 }
 
-void render_cache::on_control(node_id from, const wire::control& message) {
-  if (message.has_ordered()) {
-    maker_.take(from, message.ordered());
-    return;
+source& render_cache::open_source(const source_key& key) {
+  source& from = store_.use(key);
+  const feed::match& match = *feed_.find(key.match);
+  if (from.now == source::state::unavailable || (!from.arrived() && key.sequence < match.next())) {
+    source_arrived(key, from, match);
+    review_soon();
   }
-  if (message.has_too_slow()) {
-    makers_.take_complaint(from, message.too_slow().for_ms());
-    return;
-  }
-  if (message.has_unable()) {
-    makers_.found_silent(from);
-    place_orders();
-    review();  // now, before anything else from that maker makes it seem usable again
-    return;
-  }
-  makers_.heard(from);
-  const wire::refusal& refusal = message.refused();
-  for (const std::uint64_t choice : refusal.combinations()) {
-    refused_by_mate({{refusal.match(), refusal.segment()}, combination::unpack(choice)});
-  }
-  if (maker_.bench().idle() && message.working().stretch() > slow_beside_ours * own_stretch()) {
-    makers_.found_slow(from);
-  }
+  return from;
 }
 
-double render_cache::own_stretch() const {
-  // On shared cores, a machine that finished first was lucky, and is no measure of the others.
-  return std::max(maker_.bench().stretch(), threads_a_core_);
-}
-
-void render_cache::refused_by_mate(const composite_key& key) {
-  // An older segment is refused when its maker's own queue is long, which says nothing of this machine's.
-  const auto segment = demands_.find(key.segment);
-  if (segment != demands_.end() && shelf_.exists(key.segment) && shelf_.behind(key.segment) > 0 &&
-      !shelf_.in_backlog(key.segment)) {
-    const auto entry = segment->second.needs.find(key.choice);
-    if (entry != segment->second.needs.end() && entry->second.viewers > 0) {
-      order_again(segment->second, key.choice, entry->second, self_);
-      return;
+void render_cache::source_arrived(const source_key& key, source& from, const feed::match& match) {
+  from.now = source::state::preparing;
+  from.used_ms = clock_.now_ms();
+  const deadline due = deadline_of(match, key.sequence, clock_.now_ms());
+  for (auto& [variant, wanted] : from.objects) {
+    wanted.due = due;
+    wanted.requested_ms = clock_.running_ms();
+    if (!wanted.body.empty()) {  // the owner had the source before this machine did
+      viewers_.deliver({key, variant}, {wanted.waiters, variant, wanted.body});
+      wanted.waiters.clear();
+    } else if (!wanted.waiters.empty() && !std::exchange(wanted.in_burst, true)) {
+      ++burst_objects_;
+      ++burst_objects_total_;
     }
   }
-  settle(key, nullptr);
+  const auto held = match.find(key.sequence);
+  shared_bytes base = held ? feed_.held(held->sealed.base_hash()) : nullptr;
+  if (base || !held) {
+    prepare(key, match, std::move(base));
+    return;
+  }
+  feed_.fetch(held->sealed.base_hash(),
+              [this, key, &match](shared_bytes fetched) { prepare(key, match, std::move(fetched)); });
 }
 
-void render_cache::order_again(demand& segment, combination choice, need& wanted,
-                               std::optional<node_id> from) {
-  wanted.ordered_from = from;
-  wanted.told = 0;
-  list(segment, choice, wanted, true);
+void render_cache::prepare(const source_key& key, const feed::match& match, shared_bytes base) {
+  source& from = *store_.find(key);
+  const auto held = match.find(key.sequence);
+  try {
+    if (base && held) {
+      source_bytes_[{key.match, key.track}] = base->size();
+      store_.charge(from, base->size());
+      from.prepared = compositor_.prepare(key, match.info, held->sealed, std::move(base));
+    }
+  } catch (const std::exception& failure) {
+    log::error("a segment could not be prepared", {{"segment", key.sequence}, {"cause", failure.what()}});
+  }
+  from.now = from.prepared ? source::state::prepared : source::state::unavailable;
+  for (const auto& [variant, who] : std::exchange(from.plain_waiters, {})) {
+    deliver_plain({key, variant}, from, {who});
+  }
+  std::vector<node_id> disappointed;
+  for (auto& [variant, wanted] : from.objects) {
+    if (wanted.render_here && from.prepared) {
+      render_here({key, variant}, from, wanted);
+    } else if (std::exchange(wanted.render_here, false)) {
+      disappointed.insert(disappointed.end(), wanted.peers.begin(), wanted.peers.end());
+      wanted.peers.clear();
+      leave_burst(wanted);
+      viewers_.deliver({key, variant}, {wanted.waiters});
+      wanted.waiters.clear();
+    }
+  }
+  std::ranges::sort(disappointed);
+  std::ranges::for_each(disappointed.begin(), std::ranges::unique(disappointed).begin(),
+                        [this](node_id peer) { channel_.send_unavailable(peer); });
+  if (!route_now_timer_.pending()) {
+    route_now_timer_.once(0, [this] { route(); });
+  }
 }
 
-void render_cache::settle(const composite_key& key, const shared_bytes& bytes) {
-  const auto segment = demands_.find(key.segment);
-  if (segment == demands_.end()) {
-    return;
+void render_cache::tighten_deadlines(const source_key& key, source& from, const feed::match& match) {
+  const millis at_ms = deadline_of(match, key.sequence, clock_.now_ms()).at_ms;
+  for (auto& [variant, wanted] : from.objects) {
+    if (wanted.awaited() && at_ms < wanted.due.at_ms) {
+      wanted.due.at_ms = at_ms;
+      if (wanted.job) {
+        render_here({key, variant}, from, wanted);
+      }
+    }
   }
-  auto& needs = segment->second.needs;
-  const auto entry = needs.find(key.choice);
-  if (entry == needs.end() || entry->second.bytes) {
-    return;
+}
+
+void render_cache::route_later(source& from, combination variant, object& wanted) {
+  if (!std::exchange(wanted.needs_routing, true)) {
+    from.unrouted.push_back(variant);
   }
-  need& wanted = entry->second;
-  delivery ready{std::exchange(wanted.waiters, {}), key.choice, bytes};
-  wanted.settled = true;
-  burst_needs_ -= std::exchange(wanted.in_burst, false) && burst_needs_ > 0 ? 1 : 0;
-  wanted.bytes = bytes;
-  // The maker may have had the base before this machine did. Then the answer waits here for the seal.
-  if (!shelf_.exists(key.segment)) {
-    wanted.waiters = std::move(ready.waiters);
-    return;
+  util::timer& timer = from.arrived() ? route_now_timer_ : route_ahead_timer_;
+  if (!timer.pending()) {
+    timer.once(from.arrived() ? 0 : tune::request_ahead_every_ms(), [this] { route(); });
   }
-  // A refusal stands for the live segment, so that asking again does not start the wait again.
-  const bool keep = bytes ? ready.waiters.size() >= viewers_worth_keeping || ready.waiters.empty()
-                          : wanted.viewers > 0 && shelf_.behind(key.segment) == 0;
-  if (!keep) {
-    needs.erase(entry);
+}
+
+void render_cache::route() {
+  route_now_timer_.stop();
+  for (auto& [key, from] : store_.sources()) {
+    for (const combination variant : std::exchange(from.unrouted, {})) {
+      const auto entry = from.objects.find(variant);
+      if (entry != from.objects.end() && std::exchange(entry->second.needs_routing, false) &&
+          entry->second.body.empty() && !entry->second.waiters.empty()) {
+        route({key, variant}, from, entry->second);
+      }
+    }
   }
-  if (bytes) {
-    viewers_.deliver(std::move(ready));
+  channel_.flush();
+  scheduler_.dispatch();
+  review_soon();
+}
+
+void render_cache::route(const object_key& key, source& from, object& wanted) {
+  if (!wanted.upstream && (!wanted.render_here || !owners_.usable(self_))) {
+    const node_id owner =
+        worth_sharing(key.source) ? owner_of(key.source.match, key.variant).value_or(self_) : self_;
+    wanted.upstream = owner == self_ ? std::nullopt : std::optional(owner);
+    wanted.requested_ms = clock_.running_ms();
+  }
+  if (wanted.upstream) {
+    const millis budget_ms = from.arrived() ? std::max<millis>(wanted.due.at_ms - clock_.now_ms(), 1) : 0;
+    channel_.request(*wanted.upstream, key,
+                     wanted.viewers - std::min(wanted.viewers, wanted.viewers_reported), budget_ms);
   } else {
-    deliver_plain(key.segment, std::move(ready));
+    render_here(key, from, wanted);
+  }
+  wanted.viewers_reported = wanted.viewers;
+}
+
+/// Queues its job, or moves the job to the place that its viewers and deadline now give it.
+void render_cache::render_here(const object_key& key, const source& from, object& wanted) {
+  wanted.render_here = true;
+  if (from.prepared && (!wanted.job || scheduler_.cancel(*wanted.job))) {
+    const deadline due{wanted.due.at_ms - tune::transfer_ms(), wanted.due.kind};
+    wanted.job = scheduler_.submit({key, from.prepared}, due, wanted.viewers + wanted.peer_viewers);
   }
 }
 
-void render_cache::deliver_plain(segment_key segment, delivery to) {
-  shelf_.plain(segment, [this, to = std::move(to)](shared_bytes bytes) mutable {
-    to.bytes = std::move(bytes);
-    to.plain = true;
-    viewers_.deliver(std::move(to));
-  });
-}
-
-void render_cache::list(demand& segment, combination choice, need& wanted, bool exists) {
-  if (!std::exchange(wanted.listed, true)) {
-    segment.unordered.push_back(choice);
+void render_cache::on_rendered(const object_key& key, buffer_chain body) {
+  object* wanted = store_.find(key);
+  if (wanted == nullptr || !wanted->body.empty()) {
+    return;
   }
-  if (exists ? !std::exchange(ordering_now_, true) : !order_timer_.pending()) {
-    order_timer_.once(exists ? 0 : order_ahead_every_ms, [this] { place_orders(); });
+  wanted->job.reset();
+  if (!body.empty()) {
+    hedging_.count_work();
+    complete(key, *wanted, std::move(body), true);
+    return;
   }
-}
-
-void render_cache::place_orders() {
-  order_timer_.stop();
-  ordering_now_ = false;
-  const millis now_ms = clock_.now_ms();
-  std::map<std::pair<node_id, segment_key>, wire::control> orders;
-  for (auto& [segment, asked] : demands_) {
-    for (const combination choice : std::exchange(asked.unordered, {})) {
-      const auto entry = asked.needs.find(choice);
-      if (entry == asked.needs.end() || !std::exchange(entry->second.listed, false) ||
-          entry->second.settled) {
-        continue;
-      }
-      need& wanted = entry->second;
-      if (!wanted.ordered_from) {
-        wanted.ordered_from = makers_.choose(choice, shelf_.match(segment.match)->info.choices());
-        wanted.ordered_ms = now_ms;
-      }
-      wire::order& order = *orders[{*wanted.ordered_from, segment}].mutable_ordered();
-      order.set_match(segment.match);
-      order.set_segment(segment.number);
-      order.add_combinations(choice.packed());
-      order.add_viewers(wanted.viewers - std::min(wanted.viewers, wanted.told));
-      wanted.told = wanted.viewers;
-    }
+  for (const node_id peer : wanted->peers) {
+    channel_.refuse(peer, key);
   }
-  for (const auto& [to, message] : orders) {
-    if (to.first == self_) {
-      maker_.take(self_, message.ordered());
-    } else {
-      peers_.send_message(to.first, rpc::channel::assembly, message);
-    }
-  }
-  if (!review_timer_.pending()) {
-    reviewed_ms_ = now_ms;
-    review_timer_.once(review_every_ms, [this] { review(); });
+  wanted->peers.clear();
+  wanted->peer_viewers = 0;
+  wanted->render_here = false;
+  if (!wanted->upstream) {
+    give_up(key);
   }
 }
 
-millis render_cache::note_own_hiccups(millis now_ms) {
-  // Silence means nothing if it was this machine that was not running.
-  const millis hiccup_ms = now_ms - std::exchange(reviewed_ms_, now_ms) - review_every_ms;
-  if (hiccup_ms > 2 * review_every_ms) {
-    listening_since_ms_ = now_ms;
+void render_cache::complete(const object_key& key, object& wanted, buffer_chain body, bool rendered_here) {
+  source& from = *store_.find(key.source);
+  channel_.send_object(wanted.peers, key, body);
+  leave_burst(wanted);
+  if (wanted.job) {
+    scheduler_.cancel(*wanted.job);
   }
-  worst_hiccup_ms_ = std::max(worst_hiccup_ms_, static_cast<double>(std::min(hiccup_ms, most_patience_ms)));
-  return std::clamp(static_cast<millis>(patience_per_hiccup * worst_hiccup_ms_), least_patience_ms,
-                    most_patience_ms);
-}
-
-bool render_cache::must_order_again(const need& wanted, millis silent_since_ms,
-                                    absl::flat_hash_map<node_id, bool>& usable) {
-  const node_id from = wanted.ordered_from.value_or(self_);
-  if (from != self_ &&
-      std::max({wanted.ordered_ms, makers_.heard_ms(from), listening_since_ms_}) < silent_since_ms) {
-    makers_.found_silent(from);
-    usable[from] = false;
+  if (wanted.upstream && rendered_here) {
+    channel_.cancel(*wanted.upstream, key);
   }
-  const auto [known, is_new] = usable.try_emplace(from);
-  if (is_new) {
-    known->second = makers_.usable(from);
+  auto waiters = std::move(wanted.waiters);
+  if (!from.arrived()) {
+    store_.charge(from, size_of(body));
+    wanted = {.body = std::move(body), .waiters = std::move(waiters)};
+    return;
   }
-  return !known->second;
-}
-
-bool render_cache::worth_taking_back(const need& wanted, millis now_ms, millis patience_ms) const {
-  const millis waited_ms = now_ms - std::max(wanted.ordered_ms, listening_since_ms_);
-  return wanted.viewers > 0 && wanted.ordered_from != self_ && waited_ms > patience_ms &&
-         static_cast<double>(now_ms - worked_ms_) >=
-             idle_share_to_take_back * static_cast<double>(waited_ms) &&
-         own_stretch() < most_stretch_to_take_back && makers_.usable(self_);
-}
-
-void render_cache::review() {
-  const millis now_ms = clock_.now_ms();
-  const millis patience_ms = note_own_hiccups(now_ms);
-  worked_ms_ = maker_.bench().idle() ? worked_ms_ : now_ms;
-  std::vector<std::pair<composite_key, shared_bytes>> finished;
-  absl::flat_hash_map<node_id, bool> usable;
-  bool open = false;
-  for (auto& [segment, asked] : demands_) {
-    if (!shelf_.exists(segment)) {
-      continue;
-    }
-    const millis plain_at_ms = shelf_.plain_at_ms(segment);
-    for (auto& [choice, wanted] : asked.needs) {
-      if (wanted.plain_at_ms == 0) {  // ordered ahead, and the segment has just come
-        wanted.plain_at_ms = plain_at_ms;
-        wanted.ordered_ms = now_ms;
-        wanted.in_burst = true;
-        ++burst_needs_;
-      }
-      wanted.plain_at_ms = std::min(wanted.plain_at_ms, plain_at_ms);  // it may have become a backlog's first
-      open = open || !wanted.settled;
-      if (wanted.settled ? !wanted.waiters.empty() : now_ms >= wanted.plain_at_ms) {
-        finished.emplace_back(composite_key{segment, choice}, std::exchange(wanted.bytes, nullptr));
-      } else if (!wanted.settled && must_order_again(wanted, now_ms - patience_ms, usable)) {
-        order_again(asked, choice, wanted, std::nullopt);
-      } else if (!wanted.settled && worth_taking_back(wanted, now_ms, patience_ms)) {
-        log::info("making late composites here as well");
-        util::counter("touchline_composites_taken_back_total",
-                      "Composites made here because their maker's were late.")
-            .Increment();
-        order_again(asked, choice, wanted, self_);
-      }
-    }
-  }
-  for (const auto& [key, bytes] : finished) {
-    settle(key, bytes);
-  }
-  if (open) {
-    review_timer_.once(review_every_ms, [this] { review(); });
+  // Its owner keeps a copy for latecomers, so another is worth its memory only if many watch it here.
+  if (rendered_here || waiters.size() >= tune::viewers_to_keep_copy()) {
+    store_.charge(from, size_of(body));
+    wanted = {.body = body};
   } else {
-    burst_needs_ = 0;
+    from.objects.erase(key.variant);
+  }
+  if (!waiters.empty()) {
+    viewers_.deliver(key, {std::move(waiters), key.variant, std::move(body)});
   }
 }
 
-std::optional<node_id> render_cache::maker_of(match_id match, combination choice) const {
-  const feed::match* known = shelf_.match(match);
-  return known != nullptr ? std::optional(makers_.choose(choice, known->info.choices())) : std::nullopt;
+void render_cache::deliver_plain(const object_key& key, source& from,
+                                 absl::InlinedVector<waiter, 2> waiters) {
+  if (from.now == source::state::preparing) {
+    for (const waiter who : waiters) {
+      from.plain_waiters.emplace_back(key.variant, who);
+    }
+    return;
+  }
+  try {
+    if (from.plain.empty() && from.prepared && !waiters.empty()) {
+      from.plain = from.prepared->plain();
+      store_.charge(from, size_of(from.plain));
+    }
+  } catch (const std::exception& failure) {
+    log::error("a plain segment could not be made", {{"cause", failure.what()}});
+  }
+  viewers_.deliver(key, {std::move(waiters), std::nullopt, from.plain});
+}
+
+void render_cache::leave_burst(object& wanted) {
+  burst_objects_ -= std::exchange(wanted.in_burst, false) ? 1 : 0;
+}
+
+void render_cache::cancel_if_unwanted(object& wanted) {
+  if (!wanted.awaited() && (!wanted.job || scheduler_.abandon(*wanted.job))) {
+    wanted.job.reset();
+    wanted.render_here = false;
+    wanted.peer_viewers = 0;
+  }
 }
 
 }  // namespace touchline::render

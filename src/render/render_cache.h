@@ -1,36 +1,39 @@
-// The asking side: turns held requests into orders, and hands each composite to all who wait for it.
+// Coalesces the requests of this machine's viewers and of its site peers, and gets each object once: from the
+// peer that owns its variant, or from this machine's scheduler.
 //
-// Whoever waits for a segment that exists is answered by its deadline: with the composite, else plain.
-// Demand is ordered ahead, so nothing but the result crosses the site once the base has arrived.
+// Invariants:
+// - Once a source has arrived, each of its waiters is answered by the object's deadline: with the object,
+//   else with the plain segment.
+// - A peer's request is rendered here and never passed on, so requests cannot go round in a circle. It is
+//   answered with the object, a refusal or "unavailable", and with progress reports until then.
+// - Requests are sent ahead, so nothing but the result crosses the site once the source has arrived.
 #pragma once
 
-#include <absl/container/flat_hash_map.h>
-#include <absl/container/inlined_vector.h>
+#include <absl/container/flat_hash_set.h>
 
-#include <map>
-
-#include "model/types.h"
-#include "render/peer_health.h"
-#include "render/render_server.h"
+#include "render/hedge_policy.h"
+#include "render/object_store.h"
+#include "render/owner_table.h"
+#include "render/peer_channel.h"
 
 namespace touchline::render {
 
-/// The caller's name for one held request.
-using waiter = std::uint64_t;
-
 struct delivery {
   absl::InlinedVector<waiter, 2> waiters;
-  combination choice;
-  shared_bytes bytes;  // null if not even the base could be had
-  bool plain = false;
+  std::optional<combination> variant;  // nothing for the plain segment
+  buffer_chain body;                   // empty if not even the source could be had
 };
 
 class delivery_sink {
  public:
   virtual ~delivery_sink() = default;
   [[nodiscard]] virtual bool waiting(waiter who) const = 0;
-  /// Must not call the assembler before it returns.
-  virtual void deliver(delivery ready) = 0;
+  /// Must not call the cache before it returns.
+  virtual void deliver(const object_key& key, delivery ready) = 0;
+  /// How long it would take to answer everyone who waits for a segment that exists.
+  [[nodiscard]] virtual millis time_to_answer_ms() const = 0;
+  /// While it is, old segments are not rendered.
+  [[nodiscard]] virtual bool overloaded() const = 0;
 };
 
 struct render_context {
@@ -38,87 +41,91 @@ struct render_context {
   rpc::transport& peers;
   cluster::map_view& view;
   cluster::gossip& gossip;
+  cluster::peer_health& health;
   feed::follower& feed;
-  offload run;
+  render::compositor& compositor;
+  executor run;
   std::uint32_t threads = 1;
   double cores = threads;  // its share of the host's, which is less where edges outnumber them
 };
 
-class render_cache {
+class render_cache final : peer_channel::receiver {
  public:
-  render_cache(const render_context& around, delivery_sink& viewers);
+  render_cache(const render_context& context, delivery_sink& viewers);
 
-  /// True if nobody here had asked for this composite, so that the waiter is the cause of work.
-  /// A `greedy` waiter's composite is made only when there is time to spare.
-  bool want(const composite_key& key, waiter who, bool greedy);
-  /// The segment must exist.
-  void want_plain(const composite_key& key, waiter who);
-  /// True if the match has a new segment.
-  bool match_changed(const feed::match& match);
+  /// True if nobody here had asked for this object, so that the waiter is the cause of work.
+  /// For a waiter who is `over_quota` it is rendered only when there is time to spare.
+  bool get(const object_key& key, waiter who, bool over_quota);
+  /// The source must have arrived.
+  void get_plain(const object_key& key, waiter who);
+  /// Gives this machine's waiters the plain segment now, and cancels the work that only they wanted.
+  void give_up(const object_key& key);
+  void match_changed(const feed::match& match);
 
-  /// Composites that were ordered ahead of the newest segment are still to come.
-  [[nodiscard]] bool in_burst() const { return burst_needs_ > 0; }
-  [[nodiscard]] const source_cache& segments() const { return shelf_; }
+  /// Objects that viewers were waiting for when their source arrived are still to come.
+  [[nodiscard]] bool in_burst() const { return burst_objects_ > 0; }
+  /// Since the start: how many such objects there have been, and the time spent rendering.
+  [[nodiscard]] std::uint64_t burst_objects_total() const { return burst_objects_total_; }
+  [[nodiscard]] double busy_ms() const { return scheduler_.busy_ms(); }
   /// Nothing for a match that is not known here.
-  [[nodiscard]] std::optional<node_id> maker_of(match_id match, combination choice) const;
-  /// A write serves a viewer far sooner than a rare composite does, so a lone thread waits for writes.
-  void give_way(bool to_writes) { maker_.bench().give_way(to_writes); }
-  millis take_compose_ms() { return maker_.bench().take_busy_ms(); }
-  /// Distinct combinations that were waited for when the newest segment came.
-  [[nodiscard]] std::uint32_t combinations() const { return combinations_; }
+  [[nodiscard]] std::optional<node_id> owner_of(match_id match, combination variant) const;
 
  private:
-  struct need {
-    absl::InlinedVector<waiter, 2> waiters;
-    std::uint32_t viewers = 0;  // waiters who are not greedy
-    std::uint32_t told = 0;     // of those, how many the maker knows of
-    std::optional<node_id> ordered_from;
-    bool listed = false;  // in `unordered`
-    bool in_burst = false;
-    millis ordered_ms = 0;
-    millis plain_at_ms = 0;  // 0 until the segment exists
-    bool settled = false;    // `bytes` is the answer, or plain if that is null
-    shared_bytes bytes;
-  };
-  struct demand {
-    absl::flat_hash_map<combination, need> needs;
-    std::vector<combination> unordered;
-  };
+  // render_cache.cpp: sources, and this machine's viewers.
+  source& open_source(const source_key& key);
+  void source_arrived(const source_key& key, source& from, const feed::match& match);
+  void prepare(const source_key& key, const feed::match& match, shared_bytes base);
+  void tighten_deadlines(const source_key& key, source& from, const feed::match& match);
+  void route_later(source& from, combination variant, object& wanted);
+  void route();
+  void route(const object_key& key, source& from, object& wanted);
+  void render_here(const object_key& key, const source& from, object& wanted);
+  void on_rendered(const object_key& key, buffer_chain body);
+  void complete(const object_key& key, object& wanted, buffer_chain body, bool rendered_here);
+  void deliver_plain(const object_key& key, source& from, absl::InlinedVector<waiter, 2> waiters);
+  void leave_burst(object& wanted);
+  void cancel_if_unwanted(object& wanted);
 
-  void on_control(node_id from, const wire::control& message);
-  [[nodiscard]] double own_stretch() const;
-  void refused_by_mate(const composite_key& key);
-  /// From that maker, or else from whichever is now the combination's.
-  void order_again(demand& segment, combination choice, need& wanted, std::optional<node_id> from);
-  void settle(const composite_key& key, const shared_bytes& bytes);
-  void deliver_plain(segment_key segment, delivery to);
-  void list(demand& segment, combination choice, need& wanted, bool exists);
-  void place_orders();
+  // render_cache_peers.cpp: serving site peers, and watching over what has been asked of them.
+  void on_batch(node_id from, const source_key& key, const wire::batch& batch) override;
+  void on_request(node_id from, const source_key& key, const wire::batch& batch);
+  void on_refusal(node_id from, const object_key& key);
+  void on_object(node_id from, const object_key& key, buffer_chain body) override;
+  void on_progress(node_id from, double slowdown) override;
+  void on_unavailable(node_id from) override;
+  [[nodiscard]] bool worth_sharing(const source_key& key) const;
+  [[nodiscard]] double slowdown() const { return std::max(scheduler_.slowdown(), threads_a_core_); }
+  void review_soon();
   void review();
-  /// Returns how long a maker may be silent.
-  millis note_own_hiccups(millis now_ms);
-  bool must_order_again(const need& wanted, millis silent_since_ms,
-                        absl::flat_hash_map<node_id, bool>& usable);
-  [[nodiscard]] bool worth_taking_back(const need& wanted, millis now_ms, millis patience_ms) const;
+  bool renderer_is_down(const object& wanted);
+  void fail_over(const object_key& key, source& from, object& wanted);
+  void report_progress(const absl::flat_hash_set<node_id>& owed);
+  void hedge(std::vector<std::pair<std::uint32_t, object_key>> late);
 
   util::scheduler& clock_;
-  rpc::transport& peers_;
   node_id self_;
+  const cluster::map_view& view_;
+  cluster::peer_health& health_;
+  feed::follower& feed_;
+  compositor& compositor_;
   double threads_a_core_;
   delivery_sink& viewers_;
-  source_cache shelf_;
-  peer_health makers_;
-  render_server maker_;
-  std::map<segment_key, demand> demands_;
-  std::uint32_t combinations_ = 0;
-  std::uint32_t burst_needs_ = 0;
-  util::timer order_timer_;
-  bool ordering_now_ = false;
+
+  object_store store_;
+  render_scheduler scheduler_;
+  owner_table owners_;
+  peer_channel channel_;
+  hedge_policy hedging_;
+  /// The size of each track's last source, which predicts that of its objects.
+  absl::flat_hash_map<std::pair<match_id, std::uint16_t>, std::size_t> source_bytes_;
+
+  std::uint32_t burst_objects_ = 0;
+  std::uint64_t burst_objects_total_ = 0;
+  util::timer route_ahead_timer_;
+  util::timer route_now_timer_;
   util::timer review_timer_;
-  millis reviewed_ms_ = 0;
-  millis worked_ms_ = 0;  // the last review that found this machine compositing
-  millis listening_since_ms_ = 0;
-  double worst_hiccup_ms_ = 0;
+  millis progress_sent_ms_ = 0;
+  prometheus::Counter& silent_peers_ = failover_counter("silent");
 };
 
 }  // namespace touchline::render

@@ -1,199 +1,208 @@
 #include "render/render_scheduler.h"
 
 #include <algorithm>
-#include <ctime>
-#include <limits>
+
+#include "model/tunables.h"
+#include "util/log.h"
 
 namespace touchline::render {
 namespace {
 
-constexpr double batch_us = 3000;
-constexpr std::size_t most_in_batch = 64;
-constexpr std::uint32_t batches_a_thread = 2;  // one running and one waiting, so a thread never idles
-constexpr double rest_after_spare_work = 4;
-// Short beside a segment, so that whoever is behind gains ground with every answer.
-constexpr double most_catch_up_us = 250'000;
-constexpr double least_freeze_us = 2e6;  // such a delay says nothing about how slow the work is
-constexpr double estimate_rises_by = 0.2;
-constexpr double estimate_sinks_by = 0.05;
-// A process's first composite loads the library, and takes many times as long as the rest.
-constexpr std::uint32_t batches_before_trust = 3;
-
-double thread_cpu_us() {
-  timespec now{};
-  static_cast<void>(clock_gettime(CLOCK_THREAD_CPUTIME_ID, &now));
-  return static_cast<double>(now.tv_sec) * 1e6 + static_cast<double>(now.tv_nsec) / 1e3;
-}
+constexpr std::size_t max_batch_jobs = 64;
+constexpr std::size_t batches_a_thread = 2;  // one running and one waiting, so that a thread never idles
+// The least of these is believed: a process's first composite loads a library, and any one can be
+// interrupted.
+constexpr std::size_t cost_sample_count = 3;
+constexpr std::size_t max_refusals_remembered = 100'000;
 
 }  // namespace
 
 struct render_scheduler::batch {
-  std::vector<job> jobs;  // all of one match
+  std::vector<job> jobs;  // of one track
   urgency kind = urgency::live;
-  millis queued_ms = 0;
-  std::vector<shared_bytes> made;
-  double cpu_us = 0;
+  double planned_ms = 0;
+  std::vector<buffer_chain> results;
 };
 
-render_scheduler::render_scheduler(util::scheduler& clock, offload run, std::uint32_t threads,
+render_scheduler::render_scheduler(util::scheduler& clock, executor run, std::uint32_t threads,
                                    result_handler on_result)
     : clock_(clock),
       run_(std::move(run)),
       threads_(threads),
       on_result_(std::move(on_result)),
-      spare_timer_(clock),
-      made_(
-          util::counter("touchline_composites_total", "Composites made on this machine, plain ones apart.")),
-      catch_up_refused_(
-          util::counter("touchline_catch_up_refused_total",
-                        "Composites of older segments given up because too many were waiting.")) {}
+      start_timer_(clock, util::priority::compositing) {}
 
-render_scheduler::rank render_scheduler::add(job work, urgency kind, std::int64_t worth) {
-  const rank place{kind, kind == urgency::backlog ? work.deadline_ms : 0, -worth, ++arrivals_};
+render_scheduler::rank render_scheduler::submit(job work, deadline due, std::uint32_t viewers) {
+  const auto refused = refusals_.find({work.key.source.match, work.key.variant});
+  const std::int64_t weight =
+      viewers * (tune::refusals_to_double() + (refused == refusals_.end() ? 0 : refused->second));
+  const rank place{viewers == 0 ? urgency::spare : due.kind, due.at_ms, -weight, ++serial_};
   queue_.emplace(place, std::move(work));
-  catch_up_jobs_ += kind == urgency::catch_up ? 1 : 0;
   return place;
 }
 
-render_scheduler::job render_scheduler::take_out(std::map<rank, job>::iterator entry) {
-  catch_up_jobs_ -= entry->first.kind == urgency::catch_up ? 1 : 0;
-  return std::move(queue_.extract(entry).mapped());
+void render_scheduler::dispatch() {
+  refuse_what_cannot_finish();
+  if (running_.empty() || threads_ > 1) {
+    start_batches();
+  }
 }
 
-bool render_scheduler::withdraw(const rank& place) {
-  const auto entry = queue_.find(place);
-  if (entry == queue_.end()) {
+double render_scheduler::cost_ms(const source_key& source) const {
+  const auto found = costs_.find({source.match, source.track});
+  // An estimate expires, or one that refuses every job could never be corrected.
+  const bool known = found != costs_.end() && found->second.cpu_ms.size() == cost_sample_count &&
+                     clock_.now_ms() - found->second.measured_ms < tune::estimate_life_ms();
+  return known ? std::ranges::min(found->second.cpu_ms) : 0;
+}
+
+double render_scheduler::slowdown() const {
+  const millis uncounted_ms = clock_.running_ms() - counted_until_ms_;
+  if (running_.empty() && uncounted_ms >= tune::estimate_life_ms()) {
+    return 1;
+  }
+  // A batch that has not come back is evidence too. A short burst is little evidence either way.
+  const double overdue_ms =
+      running_.empty() ? 0 : std::max(0.0, static_cast<double>(uncounted_ms) - running_.front()->planned_ms);
+  const auto prior_ms = static_cast<double>(tune::slowdown_prior_ms());
+  return std::max(1.0, (elapsed_ms_ + overdue_ms + prior_ms) / (cpu_ms_ + prior_ms));
+}
+
+void render_scheduler::refuse_what_cannot_finish() {
+  const auto now_ms = static_cast<double>(clock_.now_ms());
+  const double old_limit_ms = static_cast<double>(tune::old_work_ms()) * threads_ / slowdown();
+  double ahead_ms = 0;
+  double old_ms = 0;
+  std::vector<std::pair<rank, object_key>> refused;
+  for (const auto& [place, work] : queue_) {
+    const double cost = cost_ms(work.key.source);
+    const bool old = place.kind == urgency::old;
+    const bool in_time = now_ms + (ahead_ms / threads_) + cost <= static_cast<double>(place.deadline_ms);
+    if (in_time && (!old || old_ms <= old_limit_ms)) {
+      ahead_ms += cost;
+      old_ms += old ? cost : 0;
+    } else {
+      refused.emplace_back(place, work.key);
+    }
+  }
+  for (const auto& [place, key] : refused) {
+    refuse(place, key);
+  }
+}
+
+bool render_scheduler::abandon(const rank& place) {
+  const auto queued = queue_.find(place);
+  if (queued == queue_.end()) {
     return false;
   }
-  take_out(entry);
+  if (place.kind == urgency::live) {
+    if (refusals_.size() >= max_refusals_remembered) {
+      refusals_.clear();
+    }
+    ++refusals_[{queued->second.key.source.match, queued->second.key.variant}];
+  }
+  queue_.erase(queued);
   return true;
 }
 
-void render_scheduler::limit_catch_up() {
-  constexpr rank after_catch_up{urgency::backlog, 0, std::numeric_limits<std::int64_t>::min()};
-  while (catch_up_jobs_ > 1) {
-    const auto last = std::prev(queue_.lower_bound(after_catch_up));
-    const double each_us = cpu_us_each(last->second.key.segment.match) * stretch() / threads_;
-    if (static_cast<double>(catch_up_jobs_) * each_us <= most_catch_up_us) {
-      return;
-    }
-    catch_up_refused_.Increment();
-    on_result_(take_out(last).key, nullptr);
-  }
+void render_scheduler::refuse(const rank& place, const object_key& key) {
+  abandon(place);
+  old_refused_.Increment(place.kind == urgency::old ? 1 : 0);
+  on_result_(key, {});
 }
 
-double render_scheduler::cpu_us_each(match_id match) const {
-  const auto measured = costs_.find(match);
-  return measured == costs_.end() || measured->second.batches < batches_before_trust
-             ? 0
-             : measured->second.cpu_us;
-}
-
-void render_scheduler::shed() {
-  const auto now_ms = static_cast<double>(clock_.now_ms());
-  double ahead_us = 0;
-  for (auto next = queue_.begin(); next != queue_.end();) {
-    const job& work = next->second;
-    const double cost_us = cpu_us_each(work.key.segment.match);
-    if (now_ms + (ahead_us / threads_ + cost_us) / 1000 <= static_cast<double>(work.deadline_ms)) {
-      ahead_us += cost_us;
-      ++next;
-    } else {
-      on_result_(take_out(next++).key, nullptr);
-    }
-  }
-  if (idle()) {
-    // Nothing will be measured, so let the estimates sink until a job is tried again.
-    for (auto& [match, measured] : costs_) {
-      measured.cpu_us *= 1 - estimate_sinks_by;
-    }
-  }
-}
-
-std::vector<render_scheduler::job> render_scheduler::next_jobs(urgency& kind) {
-  const millis now_ms = clock_.now_ms();
-  std::vector<job> jobs;
-  double planned_us = 0;
-  while (!queue_.empty() && planned_us < batch_us && jobs.size() < most_in_batch) {
-    const auto& [place, work] = *queue_.begin();
-    const match_id match = work.key.segment.match;
-    if (!jobs.empty() && (place.kind != kind || match != jobs.front().key.segment.match)) {
-      break;
-    }
-    if (place.kind == urgency::spare && (running_ > 0 || now_ms < spare_from_ms_)) {
-      spare_timer_.once(std::max<millis>(spare_from_ms_ - now_ms, 1), [this] { pump(); });
-      break;
-    }
-    kind = place.kind;
-    const double cost_us = cpu_us_each(match);
-    job taken = take_out(queue_.begin());
-    if (now_ms + static_cast<millis>(cost_us / 1000) > taken.deadline_ms) {
-      on_result_(taken.key, nullptr);
-    } else {
-      planned_us += cost_us == 0 ? batch_us : cost_us;
-      jobs.push_back(std::move(taken));
-    }
-  }
-  return jobs;
-}
-
-void render_scheduler::give_way(bool yielding) {
-  if (std::exchange(giving_way_, yielding && threads_ == 1) && !giving_way_) {
-    pump();
-  }
-}
-
-void render_scheduler::pump() {
-  while (!giving_way_ && running_ < threads_ * batches_a_thread) {
-    auto work = std::make_shared<batch>();
-    work->jobs = next_jobs(work->kind);
+void render_scheduler::start_batches() {
+  while (running_.size() < threads_ * batches_a_thread) {
+    const std::shared_ptr<batch> work = next_batch();
     if (work->jobs.empty()) {
       return;
     }
-    work->queued_ms = clock_.now_ms();
-    ++running_;
+    if (running_.empty()) {
+      if (clock_.running_ms() - counted_until_ms_ > on_time_ms) {
+        elapsed_ms_ = cpu_ms_ = 0;  // a new burst
+      }
+      counted_until_ms_ = clock_.running_ms();
+    }
+    running_.push_back(work);
     run_(
         [work] {
-          const double before_us = thread_cpu_us();
           for (const job& each : work->jobs) {
-            work->made.push_back(share(each.composer->composite(each.key.choice)));
+            try {
+              work->results.push_back(each.source->render(each.key.variant));
+            } catch (const std::exception& failure) {
+              log::error("a composite failed, so its viewers get plain", {{"cause", failure.what()}});
+              work->results.emplace_back();
+            }
           }
-          work->cpu_us = thread_cpu_us() - before_us;
         },
-        [this, work] { finish(*work); });
+        [this, work](double cpu_ms) { finish(work, cpu_ms); });
   }
 }
 
-void render_scheduler::finish(const batch& done) {
+std::shared_ptr<render_scheduler::batch> render_scheduler::next_batch() {
   const millis now_ms = clock_.now_ms();
-  const auto count = static_cast<double>(done.jobs.size());
-  const auto wall_us = static_cast<double>(now_ms - std::max(done.queued_ms, last_finish_ms_)) * 1000;
-  if (resting_) {
-    spell_wall_us_ = spell_cpu_us_ = 0;
+  auto next = std::make_shared<batch>();
+  while (!queue_.empty() && next->planned_ms < tune::batch_ms() && next->jobs.size() < max_batch_jobs) {
+    const auto [place, work] = *queue_.begin();
+    if (!next->jobs.empty() && (place.kind != next->kind || work.source != next->jobs.front().source)) {
+      break;
+    }
+    if (place.kind == urgency::spare && (!running_.empty() || now_ms < spare_from_ms_)) {
+      start_timer_.once(std::max<millis>(spare_from_ms_ - now_ms, 1), [this] { start_batches(); });
+      break;
+    }
+    const double cost = cost_ms(work.key.source);
+    if (now_ms + static_cast<millis>(cost) > place.deadline_ms) {
+      refuse(place, work.key);
+      continue;
+    }
+    queue_.erase(queue_.begin());
+    next->kind = place.kind;
+    next->planned_ms += cost == 0 ? tune::batch_ms() : cost;
+    next->jobs.push_back(work);
   }
-  const bool was_frozen = wall_us > done.cpu_us + least_freeze_us;
-  spell_wall_us_ += was_frozen ? done.cpu_us : wall_us * std::min(running_, threads_);
-  spell_cpu_us_ += done.cpu_us;
-  last_finish_ms_ = now_ms;
-  --running_;
-  resting_ = idle();
-  busy_us_ += done.cpu_us;
-  made_.Increment(count);
-  cost& measured = costs_[done.jobs.front().key.segment.match];
-  const double each_us = done.cpu_us / count;
-  const double raised_us = measured.cpu_us + estimate_rises_by * (each_us - measured.cpu_us);
-  measured.cpu_us = measured.batches++ == 0 ? each_us : std::min(each_us, raised_us);
-  if (done.kind == urgency::spare) {
-    spare_from_ms_ = now_ms + 1 + static_cast<millis>(done.cpu_us * rest_after_spare_work / 1000);
-  }
-  pump();
-  for (std::size_t index = 0; index < done.jobs.size(); ++index) {
-    on_result_(done.jobs[index].key, done.made[index]);
-  }
+  return next;
 }
 
-millis render_scheduler::take_busy_ms() {
-  return static_cast<millis>(std::exchange(busy_us_, 0) / threads_ / 1000);
+void render_scheduler::finish(const std::shared_ptr<batch>& done, double cpu_ms) {
+  measure(*done, cpu_ms);
+  std::erase(running_, done);
+  if (done->kind == urgency::spare) {
+    spare_from_ms_ = clock_.now_ms() + 1 + static_cast<millis>(cpu_ms / tune::spare_share() - cpu_ms);
+  }
+  // A write serves a viewer far sooner than a composite does, so a lone thread lets the loop's writes go
+  // first.
+  if (threads_ > 1) {
+    start_batches();
+  }
+  for (std::size_t index = 0; index < done->jobs.size(); ++index) {
+    const object_key& key = done->jobs[index].key;
+    (done->results[index].empty() ? failed_ : rendered_).Increment();
+    refusals_.erase({key.source.match, key.variant});
+    on_result_(key, std::move(done->results[index]));
+  }
+  start_timer_.once(0, [this] { start_batches(); });
+}
+
+void render_scheduler::measure(const batch& done, double cpu_ms) {
+  const millis running_ms = clock_.running_ms();
+  const auto threads_at_work = static_cast<double>(std::min<std::size_t>(running_.size(), threads_));
+  elapsed_ms_ +=
+      static_cast<double>(running_ms - std::exchange(counted_until_ms_, running_ms)) * threads_at_work;
+  cpu_ms_ += cpu_ms;
+  busy_ms_ += cpu_ms / threads_;
+
+  const millis now_ms = clock_.now_ms();
+  absl::erase_if(costs_, [now_ms](const auto& each) {
+    return now_ms - each.second.measured_ms >= tune::estimate_life_ms();
+  });
+  const source_key& source = done.jobs.front().key.source;
+  cost_samples& samples = costs_[{source.match, source.track}];
+  samples.measured_ms = now_ms;
+  samples.cpu_ms.push_back(cpu_ms / static_cast<double>(done.jobs.size()));
+  if (samples.cpu_ms.size() > cost_sample_count) {
+    samples.cpu_ms.pop_front();
+  }
 }
 
 }  // namespace touchline::render

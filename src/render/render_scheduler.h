@@ -1,103 +1,101 @@
-// Spends the compositing threads on the jobs that serve most viewers, and gives up those that cannot be on
-// time. The queue lives on the loop. Threads get a few milliseconds of work at a time, so a new segment never
-// waits behind old ones, and results come back in batches that are cheap to send.
+// Spends the compositing threads: by urgency, then earliest deadline, then most viewers. What cannot finish
+// in time is refused at once. The queue lives on the loop, and threads get a few milliseconds of work at a
+// time, so a new segment never waits behind old ones.
 #pragma once
 
+#include <absl/container/btree_map.h>
 #include <absl/container/flat_hash_map.h>
 
-#include <algorithm>
+#include <deque>
 #include <functional>
-#include <map>
 #include <vector>
 
-#include "model/types.h"
-#include "render/source_cache.h"
+#include "render/compositor.h"
+#include "render/deadline.h"
 #include "util/metrics.h"
+#include "util/scheduler.h"
 
 namespace touchline::render {
 
-/// Runs `job` on another thread, then `done` on the loop.
-using offload = std::function<void(std::function<void()> job, std::function<void()> done)>;
-
-enum class urgency : std::uint8_t {
-  live,      // the newest segment, if it came alone
-  catch_up,  // an older one, of which only a little work is ever queued
-  backlog,   // one of several that came together, oldest first, as its viewers will ask for them
-  spare,     // for a session that has had more than its share: at most a fifth of one thread
-};
+/// Runs `work` on another thread, then `done` on the loop with the processor time that it took.
+using executor = std::function<void(std::function<void()> work, std::function<void(double cpu_ms)> done)>;
 
 class render_scheduler {
  public:
   struct job {
-    composite_key key;
-    source_cache::composer_ptr composer;
-    millis deadline_ms = 0;
+    object_key key;
+    std::shared_ptr<const prepared_source> source;
   };
-  /// The lowest goes first.
+  /// A job's place in the queue. The lowest goes first.
   struct rank {
     urgency kind = urgency::live;
-    millis due_ms = 0;  // within a backlog
-    std::int64_t minus_worth = 0;
-    std::uint64_t arrival = 0;
+    millis deadline_ms = 0;
+    std::int64_t minus_weight = 0;
+    std::uint64_t serial = 0;
     auto operator<=>(const rank&) const = default;
   };
-  /// The bytes are null for a job that was given up.
-  using result_handler = std::function<void(const composite_key&, const shared_bytes&)>;
+  /// The chain is empty for a job that was refused or that failed.
+  using result_handler = std::function<void(const object_key&, buffer_chain)>;
 
-  render_scheduler(util::scheduler& clock, offload run, std::uint32_t threads, result_handler on_result);
+  render_scheduler(util::scheduler& clock, executor run, std::uint32_t threads, result_handler on_result);
 
-  /// Queues the job. Nothing starts before pump().
-  rank add(job work, urgency kind, std::int64_t worth);
-  /// Takes a job back. False if it has started.
-  bool withdraw(const rank& place);
-  /// Gives up at once what would miss its deadline even with the threads to itself.
-  void shed();
-  /// Gives up the least watched jobs for older segments, beyond the few that can be done promptly. Viewers
-  /// who are behind share few composites, so without this they could stay behind for as long as they watch.
-  void limit_catch_up();
-  void pump();
-  /// While true, a lone thread starts no more work, leaving its core to the loop. Several carry on.
-  void give_way(bool yielding);
+  /// Nothing starts, and nothing is refused, before dispatch().
+  rank submit(job work, deadline due, std::uint32_t viewers);
+  /// False if the job has started, in which case its result still comes.
+  bool cancel(const rank& place) { return queue_.erase(place) > 0; }
+  /// The same, for a job whose viewers have stopped waiting. It counts as refused.
+  bool abandon(const rank& place);
+  void dispatch();
 
-  [[nodiscard]] bool idle() const { return queue_.empty() && running_ == 0; }
-  /// Clock time over processor time in the current or the last spell of work: 1 on a core of its own.
-  [[nodiscard]] double stretch() const {
-    return spell_cpu_us_ == 0 ? 1 : std::max(1.0, spell_wall_us_ / spell_cpu_us_);
-  }
-  /// Processor time since the last call, divided by the threads.
-  millis take_busy_ms();
+  [[nodiscard]] bool idle() const { return queue_.empty() && running_.empty(); }
+  /// Processor time for one object of that source's track. It errs low, and is 0 until it has been measured.
+  [[nodiscard]] double cost_ms(const source_key& source) const;
+  /// Elapsed time over processor time in the current or the last burst: 1 on cores of its own.
+  [[nodiscard]] double slowdown() const;
+  /// Processor time since the start, divided by the threads.
+  [[nodiscard]] double busy_ms() const { return busy_ms_; }
 
  private:
   struct batch;
-  struct cost {
-    double cpu_us = 0;  // leans low: it decides what is given up
-    std::uint32_t batches = 0;
+  struct cost_samples {
+    std::deque<double> cpu_ms;
+    millis measured_ms = 0;
   };
+  using track_key = std::pair<match_id, std::uint16_t>;
 
-  [[nodiscard]] double cpu_us_each(match_id match) const;
-  job take_out(std::map<rank, job>::iterator entry);
-  std::vector<job> next_jobs(urgency& kind);
-  void finish(const batch& done);
+  void refuse_what_cannot_finish();
+  void refuse(const rank& place, const object_key& key);
+  void start_batches();
+  std::shared_ptr<batch> next_batch();
+  void finish(const std::shared_ptr<batch>& done, double cpu_ms);
+  void measure(const batch& done, double cpu_ms);
 
   util::scheduler& clock_;
-  offload run_;
+  executor run_;
   std::uint32_t threads_;
   result_handler on_result_;
-  std::map<rank, job> queue_;
-  std::size_t catch_up_jobs_ = 0;  // in the queue
-  std::uint64_t arrivals_ = 0;
-  std::uint32_t running_ = 0;
-  absl::flat_hash_map<match_id, cost> costs_;
-  double spell_wall_us_ = 0;
-  double spell_cpu_us_ = 0;
-  bool resting_ = true;
-  bool giving_way_ = false;
-  double busy_us_ = 0;
-  millis last_finish_ms_ = 0;
+  absl::btree_map<rank, job> queue_;
+  std::uint64_t serial_ = 0;
+  std::vector<std::shared_ptr<batch>> running_;
+  util::timer start_timer_;
   millis spare_from_ms_ = 0;
-  util::timer spare_timer_;
-  prometheus::Counter& made_;
-  prometheus::Counter& catch_up_refused_;
+
+  absl::flat_hash_map<track_key, cost_samples> costs_;
+  /// How many segments in a row each variant has been refused for. Each adds to its weight.
+  absl::flat_hash_map<std::pair<match_id, combination>, std::uint32_t> refusals_;
+  // The current or last burst, on the clock that leaves out stalls.
+  double elapsed_ms_ = 0;
+  double cpu_ms_ = 0;
+  millis counted_until_ms_ = 0;
+  double busy_ms_ = 0;
+
+  prometheus::Counter& rendered_ =
+      util::counter("touchline_composites_total", "Composites made on this machine, plain ones apart.");
+  prometheus::Counter& failed_ =
+      util::counter("touchline_composites_failed_total", "Composites that the compositor could not make.");
+  prometheus::Counter& old_refused_ =
+      util::counter("touchline_catch_up_refused_total",
+                    "Composites of older segments given up because too many were waiting.");
 };
 
 }  // namespace touchline::render

@@ -16,11 +16,11 @@ TEST_P(joins, stay_in_their_own_site_and_spread_evenly) {
   EXPECT_LE(day.fullest_machine(), 400 * 1.04);
 }
 
-TEST_P(joins, mostly_go_to_the_maker_of_their_combination) {
+TEST_P(joins, mostly_go_to_the_owner_of_their_combination) {
   match_day day({.sites = 1, .machines = 5, .capacity = 500, .seed = GetParam()});
   day.fill(400);
   const auto at_maker = std::ranges::count_if(day.audience.viewers, [&](const auto& who) {
-    return who.at == day.sites[0].maker_of(1, who.session.first_choice);
+    return who.at == day.sites[0].owner_of(1, who.session.first_choice);
   });
   EXPECT_GT(at_maker, 1500);  // of 2,000; chance would give 400
 }
@@ -44,7 +44,7 @@ TEST_P(joins, fill_every_seat_through_one_site_and_then_are_refused) {
   day.run_s(4);
   EXPECT_EQ(day.audience.seen.joins_refused, 50);
   for (node_id id = 0; id < day.sites.count(); ++id) {
-    EXPECT_EQ(day.sites[id].seated(), 20);
+    EXPECT_EQ(day.sites[id].viewer_count(), 20);
   }
 }
 
@@ -78,7 +78,7 @@ TEST_P(joins, load_machines_in_proportion_to_their_size) {
   day.audience.join(0, 3500, 4000);
   day.run_s(6);
   for (node_id id = 0; id < 3; ++id) {
-    EXPECT_NEAR(day.sites[id].seated(), 500 << id, 0.08 * (500 << id));
+    EXPECT_NEAR(day.sites[id].viewer_count(), 500 << id, 0.08 * (500 << id));
   }
 }
 
@@ -123,7 +123,7 @@ TEST_P(joins, avoid_a_machine_that_lacks_the_feed_while_others_have_room) {
   day.sites[1].has_feed = false;
   day.audience.join(0, 400, 2000);
   day.run_s(4);
-  EXPECT_EQ(day.sites[1].seated(), 0);
+  EXPECT_EQ(day.sites[1].viewer_count(), 0);
   EXPECT_EQ(day.served(), 400);
 }
 
@@ -162,7 +162,7 @@ TEST(refusals, cost_almost_no_messages_and_spread_the_retries) {
   EXPECT_LT(day.messages() - before, 5000);
   std::set<int> delays;
   for (int refusal = 0; refusal < 1000; ++refusal) {
-    delays.insert(day.sites[0].director->retry_after_s());
+    delays.insert(day.sites[0].service->retry_after_s());
   }
   EXPECT_GE(*delays.begin(), 2);
   EXPECT_LE(*delays.rbegin(), 30);

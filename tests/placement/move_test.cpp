@@ -70,7 +70,7 @@ TEST_P(moves, give_a_restarted_machine_of_a_lone_site_its_share_back) {
   day.run_s(20);
   day.sites.start(2);
   day.run_s(90);
-  EXPECT_GE(day.sites[2].seated(), 170);
+  EXPECT_GE(day.sites[2].viewer_count(), 170);
   EXPECT_LE(day.most_moves(), 2);
 }
 
@@ -105,7 +105,7 @@ TEST_P(moves, empty_a_drained_machine_into_the_reserve_when_all_is_full) {
   day.fill(100);
   day.sites.set_state({4}, cluster::draining);
   day.run_s(6);
-  EXPECT_EQ(day.sites[4].seated(), 0);
+  EXPECT_EQ(day.sites[4].viewer_count(), 0);
   EXPECT_EQ(day.served(), 1200);
 }
 
@@ -125,8 +125,8 @@ TEST_P(moves, relieve_a_slow_site_gradually_and_without_bouncing) {
   EXPECT_GT(day.sites.seated_at(0), 1500);
   day.audience.join(0, 100, 1000);
   day.run_s(120);
-  EXPECT_LT(day.sites.seated_at(0), 1130);  // a burst of 600 ms
-  EXPECT_GT(day.sites.seated_at(0), 800);
+  EXPECT_LT(day.sites.seated_at(0), 563);  // a burst of 300 ms
+  EXPECT_GT(day.sites.seated_at(0), 400);
   EXPECT_LE(day.most_moves(), 1);
 
   for (const node_id id : day.sites.machines_of(0)) {
@@ -142,7 +142,7 @@ TEST_P(moves, relieve_one_slow_machine_inside_its_site) {
   day.run_s(30);
   slow_down(day.sites[1], 16);
   day.run_s(60);
-  EXPECT_LT(day.sites[1].seated(), 380);
+  EXPECT_LT(day.sites[1].viewer_count(), 380);
   EXPECT_EQ(day.audience.away_from_home(), 0);
 }
 
@@ -217,7 +217,7 @@ TEST(redirects, end_when_two_machines_each_think_only_itself_drained) {
   }
   int hops = 0;
   for (std::optional<node_id> at = 0; at && hops < 100; ++hops) {
-    at = day.sites[*at].director->turn_away(day.audience.viewers.front().session);
+    at = day.sites[*at].service->redirect_unplaced(day.audience.viewers.front().session, std::nullopt);
   }
   EXPECT_GT(hops, 1);
   EXPECT_LE(hops, 7);
@@ -230,7 +230,7 @@ TEST(redirects, try_every_keeper_and_then_end_when_none_can_serve) {
   std::vector<node_id> visited;
   for (std::optional<node_id> at = who.at; at && visited.size() < 100;) {
     visited.push_back(*at);
-    at = day.sites[*at].director->alternative(who.session);
+    at = day.sites[*at].service->alternative(who.session);
   }
   ASSERT_LE(visited.size(), 10);
   visited.resize(5);
@@ -242,7 +242,7 @@ TEST(routes, put_keepers_that_are_out_of_service_last) {
   day.fill(1);
   const auto& who = day.audience.viewers.front();
   day.sites.set_state({who.urls[1]}, cluster::dead);
-  EXPECT_EQ(day.sites[0].director->route(who.session, who.at),
+  EXPECT_EQ(day.sites[0].service->route(who.session, who.at),
             (std::vector{who.urls[0], who.urls[2], who.urls[3], who.urls[4], who.urls[1]}));
 }
 

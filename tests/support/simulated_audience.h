@@ -89,23 +89,23 @@ class simulated_audience {
       entry = (entry + 1) % sites_.count();
     }
     const combination choice{.language = static_cast<std::uint16_t>(world_.random() % 20)};
-    placement::placement_service& director = *sites_[entry].director;
-    director.join(1, choice,
-                  [=, this, &director, sent_ms = world_.now_ms()](std::optional<placement::placed> got) {
-                    seen.slowest_join_ms = std::max(seen.slowest_join_ms, world_.now_ms() - sent_ms);
-                    if (got) {
-                      viewers.push_back({.number = viewers.size(),
-                                         .session = got->session,
-                                         .urls = director.route(got->session, got->machine),
-                                         .at = got->machine});
-                      return;
-                    }
-                    ++seen.joins_refused;
-                    if (persist) {
-                      world_.at(world_.now_ms() + (millis{1000} * director.retry_after_s()),
-                                [=, this] { try_join(site, true); });
-                    }
-                  });
+    placement::placement_service& service = *sites_[entry].service;
+    service.join(1, choice,
+                 [=, this, &service, sent_ms = world_.now_ms()](std::optional<placement::placed> got) {
+                   seen.slowest_join_ms = std::max(seen.slowest_join_ms, world_.now_ms() - sent_ms);
+                   if (got) {
+                     viewers.push_back({.number = viewers.size(),
+                                        .session = got->session,
+                                        .urls = service.route(got->session, got->machine),
+                                        .at = got->machine});
+                     return;
+                   }
+                   ++seen.joins_refused;
+                   if (persist) {
+                     world_.at(world_.now_ms() + (millis{1000} * service.retry_after_s()),
+                               [=, this] { try_join(site, true); });
+                   }
+                 });
   }
 
   void burst() {
@@ -152,12 +152,12 @@ class simulated_audience {
       simulated_machine& machine = sites_[who.at];
       simulated_machine::place* held = machine.find(who.session.session);
       if (held == nullptr) {
-        if (const auto to = machine.director->turn_away(who.session)) {
+        if (const auto to = machine.service->redirect_unplaced(who.session, std::nullopt)) {
           redirect(who, *to);
           who.detour_ms += connect_ms(who);
           continue;
         }
-        machine.reserve(who.session, who.session.first_choice, false);
+        machine.reserve({.session = who.session, .choice = who.session.first_choice}, false);
         held = machine.find(who.session.session);
         held->seat.displaced = true;
         machine.redirect_now = [this](std::size_t number, node_id to) { hurry(viewers[number], to); };

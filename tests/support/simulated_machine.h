@@ -24,22 +24,23 @@ class simulated_machine final : public placement::viewer_host {
   simulated_machine(util::scheduler& clock, node_id self, const cluster::cluster_map& map)
       : view(self, map), clock_(clock) {}
 
-  [[nodiscard]] std::uint32_t seated() const override { return places.size(); }
+  [[nodiscard]] std::uint32_t viewer_count() const override { return places.size(); }
   [[nodiscard]] bool serving() const override { return has_feed; }
-  [[nodiscard]] placement::pressure measured() const override { return last_burst_; }
-  [[nodiscard]] std::optional<node_id> maker_of(match_id /*match*/, combination choice) const override {
+  placement::pressure take_window() override { return std::exchange(last_burst_, {}); }
+  [[nodiscard]] std::optional<node_id> owner_of(match_id /*match*/, combination choice) const override {
     const std::vector<node_id>& mates = view.machines_of(view.own_site());
     return mates[choice.language % mates.size()];
   }
-  void for_each_seat(const std::function<bool(const placement::viewer_slot&)>& visit) const override {
+  void for_each_slot(const std::function<bool(const placement::viewer_slot&)>& visit) const override {
     for (const auto& [session, held] : places) {
       if (!held.moved_to && !visit(held.seat)) {
         return;
       }
     }
   }
-  void reserve(const session_claims& session, combination choice, bool /*just_joined*/) override {
-    places[session.session] = {.seat = {.session = session, .choice = choice, .since_ms = clock_.now_ms()}};
+  void reserve(const placement::viewer_slot& viewer, bool /*just_joined*/) override {
+    place& held = places[viewer.session.session] = {.seat = viewer};
+    held.seat.since_ms = clock_.now_ms();
   }
   void move(const session_id& session, node_id to) override {
     if (place* held = find(session)) {
@@ -80,8 +81,7 @@ class simulated_machine final : public placement::viewer_host {
   /// Once every viewer at the live edge has been queued.
   void end_burst() {
     const millis spent_ms = std::max<millis>(0, static_cast<millis>(busy_until_ms_) - clock_.now_ms());
-    // The count differs every time, as real figures do.
-    last_burst_ = {.combinations = 1 + (++bursts_ % 2), .write_ms = spent_ms, .late_ms = spent_ms};
+    last_burst_ = {.combinations = 1, .write_ms = spent_ms, .late_ms = spent_ms};
     absl::erase_if(places, [this](const auto& entry) {
       return clock_.now_ms() - std::max(entry.second.asked_ms, entry.second.seat.since_ms) >= 30'000;
     });
@@ -89,7 +89,8 @@ class simulated_machine final : public placement::viewer_host {
 
   cluster::map_view view;
   absl::flat_hash_map<session_id, place> places;
-  std::unique_ptr<placement::placement_service> director;
+  std::optional<cluster::peer_health> health;
+  std::unique_ptr<placement::placement_service> service;
   std::function<void(std::size_t viewer, node_id to)> redirect_now;
   bool has_feed = true;
   bool silent_when_behind = true;  // false for one that is slow at compositing, and still answers 204
@@ -98,7 +99,6 @@ class simulated_machine final : public placement::viewer_host {
  private:
   util::scheduler& clock_;
   double busy_until_ms_ = 0;
-  std::uint32_t bursts_ = 0;
   placement::pressure last_burst_;
 };
 

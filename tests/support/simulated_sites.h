@@ -1,5 +1,6 @@
-// Sites of machines that run real directors, and an origin that runs the real load board, in a fake_world.
-// Gossip is faked at about its real delays. Edges are numbered site by site, and the origin comes last.
+// Sites of machines that run the real placement, and an origin that runs the real load board, in a
+// fake_world. Gossip is faked at about its real delays. Edges are numbered site by site, and the origin comes
+// last.
 #pragma once
 
 #include <cmath>
@@ -18,7 +19,8 @@ struct site_layout {
   double full_burst_ms = 100;  // for a machine at that capacity
   std::uint64_t seed = 1;
   std::function<std::uint32_t(node_id)> capacity_of;  // for machines of different sizes
-  std::function<decltype(placement::make_director)> make_director = placement::make_director;
+  std::function<decltype(placement::make_placement_service)> make_placement_service =
+      placement::make_placement_service;
 };
 
 class simulated_sites {
@@ -52,7 +54,7 @@ class simulated_sites {
   std::uint32_t seated_at(site_id site) {
     std::uint32_t sum = 0;
     for (const node_id id : machines_of(site)) {
-      sum += (*this)[id].seated();
+      sum += (*this)[id].viewer_count();
     }
     return sum;
   }
@@ -64,8 +66,10 @@ class simulated_sites {
     simulated_machine& machine = *machines_[id];
     machine.ms_per_write = layout.full_burst_ms / layout.capacity;
     const std::uint32_t capacity = layout.capacity_of ? layout.capacity_of(id) : layout.capacity;
-    machine.director = layout.make_director(world[id], world[id], machine.view, ports_[id], machine,
-                                            {.capacity = capacity, .seed = layout.seed * 1'000'003});
+    machine.health.emplace(world[id], world[id], machine.view, ports_[id]);
+    machine.service =
+        layout.make_placement_service(world[id], world[id], machine.view, ports_[id], *machine.health,
+                                      machine, {.capacity = capacity, .seed = layout.seed * 1'000'003});
   }
   void kill(node_id id) {
     world[id].kill();

@@ -34,7 +34,7 @@ bool viewer_pool::owns(std::uint64_t slot_number, site_id site) const {
   }
   const combination choice =
       virtual_viewer::first_choice(context_, site, context_.population.occupant(slot_number, 0));
-  const wire::part& part = parts_.at(render::maker_of(
+  const wire::part& part = parts_.at(render::owner_of(
       choice, context_.names.catalogue(), context_.names.machines(site), [](node_id) { return true; }));
   return part.of() > 0 && slot_number % part.of() == part.rank();
 }

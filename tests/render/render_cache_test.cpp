@@ -6,7 +6,7 @@ namespace touchline::render {
 namespace {
 
 // Dear enough that a batch holds one composite, so that batch_ms is the time that each takes.
-constexpr std::uint32_t dear = 40'000;
+constexpr double dear = 12;
 
 void ask_for_many(fake_machine& machine, segment_number number, int combinations) {
   for (int index = 0; index < combinations; ++index) {
@@ -19,12 +19,11 @@ void expect_all_own(const fake_machine& machine, std::size_t count, millis by_ms
   for (const auto& [who, answer] : machine.answers) {
     EXPECT_FALSE(answer.plain);
     EXPECT_LE(answer.at_ms, by_ms);
-    EXPECT_NE(answer.bytes->find("\"sponsor" + std::to_string(answer.choice.sponsor) + '"'),
-              std::string::npos);
+    EXPECT_EQ(*answer.body.at(0), testing::fake_compositor::label(answer.number, answer.choice));
   }
 }
 
-TEST(assembler, a_combination_is_made_once_for_the_whole_site) {
+TEST(render_cache, a_combination_is_made_once_for_the_whole_site) {
   fake_site site(5);
   for (fake_machine& machine : site.machines) {
     ask_for_many(machine, 0, 100);
@@ -39,7 +38,7 @@ TEST(assembler, a_combination_is_made_once_for_the_whole_site) {
   }
 }
 
-TEST(assembler, a_stock_player_three_behind_is_served_from_the_makers_copy) {
+TEST(render_cache, a_stock_player_three_behind_is_served_from_the_owners_copy) {
   fake_site site(3);
   site.machines[0].ask(0, nth(7));
   for (int segment = 0; segment < 4; ++segment) {
@@ -53,7 +52,7 @@ TEST(assembler, a_stock_player_three_behind_is_served_from_the_makers_copy) {
   expect_all_own(site.machines[1], 1, site.world.now_ms());
 }
 
-TEST(assembler, a_frozen_maker_is_covered_before_anyone_is_late) {
+TEST(render_cache, a_frozen_owner_is_covered_before_anyone_is_late) {
   fake_site site(4);
   ask_for_many(site.machines[0], 0, 100);
   site.world.run_for(1000);
@@ -63,7 +62,7 @@ TEST(assembler, a_frozen_maker_is_covered_before_anyone_is_late) {
   expect_all_own(site.machines[0], 100, arrived_ms + 250);
 }
 
-TEST(assembler, orders_with_a_maker_that_died_are_placed_again_at_once) {
+TEST(render_cache, orders_with_a_owner_that_died_are_placed_again_at_once) {
   fake_site site(4);
   ask_for_many(site.machines[0], 0, 100);
   site.world.run_for(1000);
@@ -73,7 +72,7 @@ TEST(assembler, orders_with_a_maker_that_died_are_placed_again_at_once) {
   expect_all_own(site.machines[0], 100, arrived_ms + 40);
 }
 
-TEST(assembler, a_crawling_maker_is_covered) {
+TEST(render_cache, a_crawling_owner_is_covered) {
   fake_site site(3, dear);
   for (fake_machine& machine : site.machines) {
     machine.batch_ms = 5;
@@ -86,7 +85,7 @@ TEST(assembler, a_crawling_maker_is_covered) {
   expect_all_own(site.machines[0], 30, arrived_ms + 600);
 }
 
-TEST(assembler, an_idle_machine_makes_for_itself_what_a_somewhat_slow_maker_still_owes) {
+TEST(render_cache, an_idle_machine_makes_for_itself_what_a_somewhat_slow_owner_still_owes) {
   fake_site site(3, dear);
   site.machines[1].batch_ms = 35;
   ask_for_many(site.machines[0], 0, 30);
@@ -96,7 +95,7 @@ TEST(assembler, an_idle_machine_makes_for_itself_what_a_somewhat_slow_maker_stil
   expect_all_own(site.machines[0], 30, arrived_ms + 250);
 }
 
-TEST(assembler, on_shared_cores_a_somewhat_slow_makers_work_is_not_done_twice) {
+TEST(render_cache, on_shared_cores_a_somewhat_slow_owners_work_is_not_done_twice) {
   fake_site site(3, dear, 0.125);
   site.machines[1].batch_ms = 35;
   ask_for_many(site.machines[0], 0, 30);
@@ -108,22 +107,8 @@ TEST(assembler, on_shared_cores_a_somewhat_slow_makers_work_is_not_done_twice) {
   EXPECT_EQ(composites_made() - before, 30);
 }
 
-TEST(assembler, no_composite_starts_while_writes_go_first_and_all_follow_afterwards) {
-  fake_site site(1);
-  fake_machine& machine = site.machines[0];
-  ask_for_many(machine, 0, 30);
-  site.world.run_for(1000);
-  machine.give_way(true);
-  const millis arrived_ms = site.publish();
-  site.world.run_for(100);
-  EXPECT_TRUE(machine.answers.empty());
-  machine.give_way(false);
-  site.world.run_for(100);
-  expect_all_own(machine, 30, arrived_ms + 150);
-}
-
-TEST(assembler, a_crawling_machine_has_its_own_viewers_composites_made_by_its_site_mates) {
-  fake_site site(3, dear / 4);  // under a sanitizer too, 400 ms must be many times a composite's real cost
+TEST(render_cache, a_crawling_machine_has_its_own_viewers_composites_made_by_its_site_peers) {
+  fake_site site(3, dear / 4);
   for (fake_machine& machine : site.machines) {
     machine.batch_ms = 5;
     ask_for_many(machine, 0, 30);
@@ -135,7 +120,7 @@ TEST(assembler, a_crawling_machine_has_its_own_viewers_composites_made_by_its_si
   expect_all_own(site.machines[1], 30, arrived_ms + 700);
 }
 
-TEST(assembler, a_composite_that_outruns_the_base_waits_for_it) {
+TEST(render_cache, a_composite_that_outruns_the_base_waits_for_it) {
   fake_site site(2);
   ask_for_many(site.machines[0], 0, 10);
   site.world.run_for(1000);
@@ -147,7 +132,7 @@ TEST(assembler, a_composite_that_outruns_the_base_waits_for_it) {
   expect_all_own(site.machines[0], 10, site.world.now_ms());
 }
 
-TEST(assembler, overload_gives_plain_to_the_rarest_in_time_and_takes_turns_among_them) {
+TEST(render_cache, overload_gives_plain_to_the_rarest_in_time_and_takes_turns_among_them) {
   fake_site site(1, dear);
   fake_machine& machine = site.machines[0];
   machine.batch_ms = 200;
@@ -171,7 +156,7 @@ TEST(assembler, overload_gives_plain_to_the_rarest_in_time_and_takes_turns_among
   EXPECT_EQ(served.size(), 16);
 }
 
-TEST(assembler, video_goes_on_when_one_composite_takes_longer_than_a_segment) {
+TEST(render_cache, video_goes_on_when_one_composite_takes_longer_than_a_segment) {
   fake_site site(2);
   for (fake_machine& machine : site.machines) {
     machine.batch_ms = 5000;
@@ -185,13 +170,13 @@ TEST(assembler, video_goes_on_when_one_composite_takes_longer_than_a_segment) {
   }
 }
 
-TEST(assembler, the_live_edge_goes_before_catching_up_and_that_before_the_greedy) {
+TEST(render_cache, the_live_edge_goes_before_catching_up_and_that_before_the_over_quota) {
   fake_site site(1, dear);
   fake_machine& machine = site.machines[0];
   machine.batch_ms = 10;
   site.publish();
-  site.world.run_for(segment_period_ms);
-  const waiter greedy = machine.ask(1, nth(50), true);
+  site.world.run_for(promised_ms + 1);
+  const waiter over_quota = machine.ask(1, nth(50), true);
   const waiter live = machine.ask(1, nth(51));
   ask_for_many(machine, 0, 10);
   const waiter behind = machine.ask(0, nth(52));
@@ -201,11 +186,11 @@ TEST(assembler, the_live_edge_goes_before_catching_up_and_that_before_the_greedy
   EXPECT_LE(machine.answers.at(live).at_ms, machine.answers.at(behind).at_ms + 20);
   for (const auto& [who, answer] : machine.answers) {
     EXPECT_FALSE(answer.plain);
-    EXPECT_LE(answer.at_ms, machine.answers.at(greedy).at_ms);
+    EXPECT_LE(answer.at_ms, machine.answers.at(over_quota).at_ms);
   }
 }
 
-TEST(assembler, a_backlog_reaches_its_end_within_two_seconds) {
+TEST(render_cache, a_backlog_reaches_its_end_within_two_seconds) {
   fake_site site(1);
   fake_machine& machine = site.machines[0];
   machine.batch_ms = 5000;
@@ -220,7 +205,7 @@ TEST(assembler, a_backlog_reaches_its_end_within_two_seconds) {
   EXPECT_LT(site.world.now_ms() - arrived_ms, 2000);
 }
 
-TEST(assembler, a_backlog_whose_work_fits_in_two_seconds_gives_nobody_plain) {
+TEST(render_cache, a_backlog_whose_work_fits_in_two_seconds_gives_nobody_plain) {
   constexpr int combinations = 60;
   constexpr segment_number segments = 5;
   fake_site site(1, dear / 4);
@@ -246,7 +231,7 @@ TEST(assembler, a_backlog_whose_work_fits_in_two_seconds_gives_nobody_plain) {
   expect_all_own(machine, std::size_t{2} * combinations * segments, site.world.now_ms());
 }
 
-TEST(assembler, work_on_a_backlogs_first_segment_stops_when_its_viewers_have_had_plain) {
+TEST(render_cache, work_on_a_backlogs_first_segment_stops_when_its_viewers_have_had_plain) {
   fake_site site(1, dear / 4);
   fake_machine& machine = site.machines[0];
   machine.batch_ms = 20;
@@ -263,7 +248,7 @@ TEST(assembler, work_on_a_backlogs_first_segment_stops_when_its_viewers_have_had
   EXPECT_FALSE(machine.answers.at(next).plain);
 }
 
-TEST(assembler, one_who_reaches_the_end_of_a_backlog_at_the_last_moment_is_not_held_past_the_promise) {
+TEST(render_cache, one_who_reaches_the_end_of_a_backlog_at_the_last_moment_is_not_held_past_the_promise) {
   fake_site site(1);
   fake_machine& machine = site.machines[0];
   machine.batch_ms = 5000;
@@ -280,7 +265,7 @@ TEST(assembler, one_who_reaches_the_end_of_a_backlog_at_the_last_moment_is_not_h
   EXPECT_LT(machine.answers.at(after_the_next_came).at_ms - arrived_ms, 2250);
 }
 
-TEST(assembler, a_crowd_that_is_behind_gets_plain_at_once_but_for_the_most_watched) {
+TEST(render_cache, a_crowd_that_is_behind_gets_plain_at_once_but_for_the_most_watched) {
   fake_site site(1, dear);
   fake_machine& machine = site.machines[0];
   machine.batch_ms = 80;
@@ -300,8 +285,8 @@ TEST(assembler, a_crowd_that_is_behind_gets_plain_at_once_but_for_the_most_watch
   EXPECT_LT(machine.answers.at(popular).at_ms - asked_ms, 300);
 }
 
-TEST(assembler, what_a_slow_maker_refuses_of_an_older_segment_is_made_by_the_machine_that_wants_it) {
-  fake_site site(2, dear / 10);  // cheap enough for the other machine under a sanitizer too
+TEST(render_cache, what_a_slow_owner_refuses_of_an_older_segment_is_made_by_the_machine_that_wants_it) {
+  fake_site site(2, dear / 10);
   site.machines[1].batch_ms = 200;
   ask_for_many(site.machines[1], 0, 30);
   for (int segment = 0; segment < 3; ++segment) {
@@ -313,8 +298,8 @@ TEST(assembler, what_a_slow_maker_refuses_of_an_older_segment_is_made_by_the_mac
   expect_all_own(site.machines[0], 12, site.world.now_ms());
 }
 
-TEST(assembler, a_machine_that_froze_while_compositing_does_not_take_itself_for_slow) {
-  fake_site site(1, 3000);
+TEST(render_cache, a_machine_that_froze_while_compositing_does_not_take_itself_for_slow) {
+  fake_site site(1, 0.9);
   fake_machine& machine = site.machines[0];
   site.publish();
   ask_for_many(machine, 0, 30);
@@ -334,16 +319,16 @@ TEST(assembler, a_machine_that_froze_while_compositing_does_not_take_itself_for_
   expect_all_own(machine, 5, site.world.now_ms());
 }
 
-TEST(assembler, a_maker_without_the_base_is_covered) {
+TEST(render_cache, a_owner_without_the_base_is_covered) {
   fake_site site(3);
-  site.machines[1].has_base = false;
+  site.machines[1].feed.base = nullptr;
   ask_for_many(site.machines[0], 0, 30);
   const millis arrived_ms = site.publish();
   site.world.run_for(1000);
   expect_all_own(site.machines[0], 30, arrived_ms + 250);
 }
 
-TEST(assembler, an_order_that_a_restarted_maker_dropped_is_placed_again_while_its_other_work_flows) {
+TEST(render_cache, an_order_that_a_restarted_owner_dropped_is_placed_again_while_its_other_work_flows) {
   fake_site site(2);
   constexpr segment_number newest = 19;
   for (segment_number number = 0; number <= newest; ++number) {
@@ -366,13 +351,87 @@ TEST(assembler, an_order_that_a_restarted_maker_dropped_is_placed_again_while_it
   }
 }
 
-TEST(assembler, says_so_when_the_base_cannot_be_had) {
+TEST(render_cache, says_so_when_the_base_cannot_be_had) {
   fake_site site(1);
-  site.machines[0].has_base = false;
+  site.machines[0].feed.base = nullptr;
   site.publish();
   const waiter who = site.machines[0].ask(0, nth(0));
   site.world.run_for(10);
-  EXPECT_EQ(site.machines[0].answers.at(who).bytes, nullptr);
+  EXPECT_TRUE(site.machines[0].answers.at(who).body.empty());
+}
+
+TEST(render_cache, a_compositor_that_fails_costs_one_overlay) {
+  fake_site site(3);
+  for (fake_machine& machine : site.machines) {
+    machine.compositor.failing = {nth(3), nth(4), nth(5)};
+  }
+  ask_for_many(site.machines[0], 0, 30);
+  site.world.run_for(1000);
+  site.publish();
+  site.world.run_for(50);
+  ASSERT_EQ(site.machines[0].answers.size(), 30);
+  for (const auto& [who, answer] : site.machines[0].answers) {
+    EXPECT_EQ(answer.plain, site.machines[0].compositor.failing.contains(answer.choice));
+  }
+}
+
+TEST(render_cache, ended_matches_give_their_memory_back_and_never_crowd_out_a_live_one) {
+  fake_site site(1);
+  fake_machine& machine = site.machines[0];
+  machine.feed.base = share(std::string(1 << 20, 'x'));
+  for (match_id match = 2; match <= 6; ++match) {
+    machine.feed.publish(match);
+    for (int index = 0; index < 120; ++index) {
+      machine.ask(0, nth(index), false, match);
+    }
+    site.world.run_for(1000);
+    machine.feed.end(match);
+    EXPECT_LE(util::gauge("touchline_cache_bytes", "").Value(), tune::cache_mib() << 20);
+  }
+  site.publish();
+  const double before = composites_made();
+  for (int repeat = 0; repeat < 5; ++repeat) {
+    machine.ask(0, nth(1));
+    site.world.run_for(100);
+  }
+  EXPECT_EQ(composites_made() - before, 1);
+  site.world.run_for(20'000);
+  EXPECT_EQ(util::gauge("touchline_cache_bytes", "").Value(), 0);
+}
+
+TEST(render_cache, a_large_composite_is_rendered_again_and_not_sent) {
+  fake_site site(3, 0.5);
+  for (fake_machine& machine : site.machines) {
+    machine.feed.base = share(std::string(500'000, 'x'));
+  }
+  for (segment_number number = 0; number < 3; ++number) {
+    site.machines[0].answers.clear();
+    site.world[1].bytes_sent = 0;
+    ask_for_many(site.machines[0], number, 30);
+    site.world.run_for(1000);
+    site.publish();
+    site.world.run_for(1000);
+  }
+  expect_all_own(site.machines[0], 30, site.world.now_ms());
+  EXPECT_LT(site.world[1].bytes_sent, 500'000);
+}
+
+TEST(render_cache, when_every_machine_is_slow_little_is_rendered_twice) {
+  fake_site site(10, 3);
+  for (node_id id = 0; id < 10; ++id) {
+    site.machines[id].batch_ms = 6 + (2 * id);
+  }
+  const double before = composites_made();
+  for (segment_number number = 0; number < 10; ++number) {
+    for (fake_machine& machine : site.machines) {
+      ask_for_many(machine, number, 400);
+    }
+    site.world.run_for(600);
+    site.publish();
+    site.world.run_for(1400);
+  }
+  EXPECT_LT(composites_made() - before, 10 * 400 * 1.1);
+  expect_all_own(site.machines[0], 4000, site.world.now_ms());
 }
 
 }  // namespace

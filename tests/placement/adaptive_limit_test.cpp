@@ -7,7 +7,6 @@ namespace {
 
 void observe(adaptive_limit& bounds, int bursts, pressure burst, std::uint32_t viewers) {
   for (int each = 0; each < bursts; ++each) {
-    ++burst.combinations;
     bounds.observe(burst, viewers);
   }
 }
@@ -22,7 +21,7 @@ TEST(safe_capacity, follows_the_cores_until_files_run_short) {
   EXPECT_EQ(safe_capacity(0, 0), 1);
 }
 
-TEST(load_bound, ignores_two_bad_bursts) {
+TEST(adaptive_limit, ignores_two_bad_bursts) {
   adaptive_limit bounds(1500);
   observe(bounds, 5, {.write_ms = 20, .late_ms = 50}, 1200);
   observe(bounds, 2, {.write_ms = 5000, .late_ms = 5000}, 1200);
@@ -30,15 +29,14 @@ TEST(load_bound, ignores_two_bad_bursts) {
   EXPECT_EQ(bounds.limit(), 1500);
 }
 
-TEST(load_bound, ignores_a_bad_burst_that_was_the_last_of_its_match) {
+TEST(adaptive_limit, ignores_a_bad_burst_that_was_the_last_of_its_match) {
   adaptive_limit bounds(1500);
-  for (int period = 0; period < 10; ++period) {
-    bounds.observe({.write_ms = 5000, .late_ms = 5000}, 1200);
-  }
+  observe(bounds, 1, {.write_ms = 5000, .late_ms = 5000}, 1200);
+  observe(bounds, 9, {}, 1200);
   EXPECT_EQ(bounds.bound(), 1500);
 }
 
-TEST(load_bound, falls_under_compositing_overload_but_refuses_nobody) {
+TEST(adaptive_limit, falls_under_compositing_overload_but_refuses_nobody) {
   adaptive_limit bounds(1500);
   observe(bounds, 10, {.combinations = 900, .write_ms = 20, .compose_ms = 1500, .late_ms = 1600}, 1200);
   EXPECT_TRUE(bounds.running_late());
@@ -46,22 +44,38 @@ TEST(load_bound, falls_under_compositing_overload_but_refuses_nobody) {
   EXPECT_EQ(bounds.limit(), 1500);
 }
 
-TEST(load_bound, falls_further_when_viewers_share_their_combinations) {
+TEST(adaptive_limit, falls_further_when_viewers_share_their_combinations) {
   adaptive_limit shared(1500);
   adaptive_limit distinct(1500);
-  observe(shared, 5, {.combinations = 50, .write_ms = 20, .compose_ms = 590, .late_ms = 610}, 1200);
-  observe(distinct, 5, {.combinations = 1190, .write_ms = 20, .compose_ms = 590, .late_ms = 610}, 1200);
+  observe(shared, 5, {.combinations = 50, .write_ms = 20, .compose_ms = 290, .late_ms = 310}, 1200);
+  observe(distinct, 5, {.combinations = 1190, .write_ms = 20, .compose_ms = 290, .late_ms = 310}, 1200);
   EXPECT_LT(shared.bound(), distinct.bound());
 }
 
-TEST(load_bound, stops_joins_short_of_a_capacity_that_is_far_too_high) {
+TEST(adaptive_limit, stops_joins_short_of_a_capacity_that_is_far_too_high) {
   adaptive_limit bounds(1'000'000);
   observe(bounds, 5, {.write_ms = 800, .late_ms = 820}, 20'000);
   EXPECT_EQ(bounds.limit(), 25'000);
   EXPECT_LT(bounds.bound(), 20'000);
 }
 
-TEST(load_bound, recovers_gradually) {
+TEST(adaptive_limit, stops_joins_where_the_link_has_room_left_for_lost_sites) {
+  adaptive_limit bounds(1800);
+  for (int window = 0; window < 5; ++window) {
+    bounds.observe({.link_ms = 1000, .bytes = 50'000'000}, 100, 0.6);
+  }
+  EXPECT_EQ(bounds.limit(), 120);
+}
+
+TEST(adaptive_limit, does_not_take_a_few_slow_viewers_for_a_slow_link) {
+  adaptive_limit bounds(1800);
+  for (int window = 0; window < 5; ++window) {
+    bounds.observe({.link_ms = 1900, .bytes = 1'000'000}, 2, 0.6);
+  }
+  EXPECT_GE(bounds.limit(), 30);
+}
+
+TEST(adaptive_limit, recovers_gradually) {
   adaptive_limit bounds(1500);
   observe(bounds, 10, {.write_ms = 700, .late_ms = 700}, 600);
   const std::uint32_t lowest = bounds.bound();

@@ -8,7 +8,7 @@
 namespace touchline::render {
 namespace {
 
-std::map<combination, node_id> deal_all(const deck& machines, node_id without = 999) {
+std::map<combination, node_id> deal_all(const roster& machines, node_id without = 999) {
   model::catalogue choices;
   std::map<combination, node_id> dealt;
   for (int index = 0; index < 20; ++index) {
@@ -22,7 +22,7 @@ std::map<combination, node_id> deal_all(const deck& machines, node_id without = 
     const combination choice{static_cast<std::uint16_t>(card / 240),
                              static_cast<std::uint16_t>(card / 20 % 12),
                              static_cast<std::uint16_t>(card % 20)};
-    dealt[choice] = maker_of(choice, choices, machines, [without](node_id each) { return each != without; });
+    dealt[choice] = owner_of(choice, choices, machines, [without](node_id each) { return each != without; });
   }
   return dealt;
 }
@@ -35,13 +35,13 @@ std::map<node_id, int> loads(const std::map<combination, node_id>& dealt) {
   return counts;
 }
 
-deck of_size(std::size_t size) {
-  deck machines(size);
+roster of_size(std::size_t size) {
+  roster machines(size);
   std::iota(machines.begin(), machines.end(), 0);
   return machines;
 }
 
-TEST(deal, no_maker_has_more_than_one_card_over_another) {
+TEST(ownership, no_maker_has_more_than_one_card_over_another) {
   for (std::size_t size = 1; size <= 30; ++size) {
     for (const auto& [maker, count] : loads(deal_all(of_size(size)))) {
       EXPECT_NEAR(count, 4800.0 / static_cast<double>(size), 1);
@@ -49,11 +49,11 @@ TEST(deal, no_maker_has_more_than_one_card_over_another) {
   }
 }
 
-TEST(deal, a_bigger_machine_takes_its_share) {
+TEST(ownership, a_bigger_machine_takes_its_share) {
   EXPECT_EQ(loads(deal_all({0, 1, 1, 1})), (std::map<node_id, int>{{0, 1200}, {1, 3600}}));
 }
 
-TEST(deal, losing_a_maker_moves_only_its_cards_and_spreads_them) {
+TEST(ownership, losing_a_maker_moves_only_its_cards_and_spreads_them) {
   const auto before = deal_all(of_size(25));
   const auto after = deal_all(of_size(25), 7);
   for (const auto& [choice, maker] : before) {

@@ -11,13 +11,19 @@
 
 namespace touchline::edge {
 
-class addresses {
+class session_urls {
  public:
-  addresses(const cluster::map_view& view, const auth::credentials& signer) : view_(view), signer_(signer) {}
+  session_urls(const cluster::map_view& view, const auth::credentials& signer)
+      : view_(view), signer_(signer) {}
 
   /// One for each of these machines that the map knows.
-  [[nodiscard]] std::vector<std::string> urls(const session_claims& session,
-                                              const std::vector<node_id>& machines) const;
+  [[nodiscard]] std::vector<std::string> on(const session_claims& session,
+                                            const std::vector<node_id>& machines) const;
+  /// Their sites' names, in the same order.
+  [[nodiscard]] std::vector<std::string> sites_of(const std::vector<node_id>& machines) const;
+  /// The addresses of a few other machines that a joiner could try, in the nearest other sites if there are
+  /// any.
+  [[nodiscard]] std::vector<std::string> other_edges(std::uint64_t random) const;
   /// 307 to `resource` and `query` under the session's URL on that machine, which must be known.
   void redirect(const http::response_handle& reply, const session_claims& session, node_id to,
                 std::string_view resource, std::string_view query) const;

@@ -1,0 +1,106 @@
+#include "cluster/peer_health.h"
+
+#include <algorithm>
+
+#include "model/tunables.h"
+
+namespace touchline::cluster {
+namespace {
+
+// The messages of the health channel. Part of the wire format.
+constexpr std::string_view keepalive = "k";
+constexpr std::string_view ping = "?";
+constexpr std::string_view pong = "!";
+
+}  // namespace
+
+peer_health::peer_health(util::scheduler& clock, rpc::transport& peers, const map_view& view,
+                         const gossip& site)
+    : clock_(clock), peers_(peers), view_(view), site_(site), ticker_(clock), ticked_ms_(clock.now_ms()) {
+  peers_.listen(rpc::channel::health, [this](node_id from, std::string_view bytes) { receive(from, bytes); });
+  ticker_.once(tune::keepalive_every_ms(), [this] { tick(); });
+}
+
+void peer_health::heard(node_id peer) {
+  suspects_.erase(peer);
+}
+
+void peer_health::missed(node_id peer) {
+  suspects_.try_emplace(peer, suspect{.since_ms = clock_.running_ms()});
+}
+
+bool peer_health::in_service(node_id peer) const {
+  return view_.node(peer).state() == active && !peers_.unreachable(peer);
+}
+
+bool peer_health::responsive(node_id peer) const {
+  return in_service(peer) && !suspects_.contains(peer) &&
+         (view_.node(peer).site() != view_.own_site() || site_.alive(peer));
+}
+
+std::optional<millis> peer_health::suspected_ms(node_id peer) const {
+  const auto found = suspects_.find(peer);
+  return found == suspects_.end() ? std::nullopt
+                                  : std::optional(clock_.running_ms() - found->second.since_ms);
+}
+
+std::optional<millis> peer_health::last_keepalive_ms(node_id peer) const {
+  const auto found = keepalives_.find(peer);
+  return found == keepalives_.end() ? std::nullopt : std::optional(found->second.last_ms);
+}
+
+millis peer_health::keepalives_unbroken_ms(node_id peer) const {
+  const auto found = keepalives_.find(peer);
+  const millis running_ms = clock_.running_ms();
+  const bool unbroken = found != keepalives_.end() && in_service(peer) &&
+                        running_ms - found->second.last_ms <= tune::max_peer_timeout_ms();
+  return unbroken ? running_ms - found->second.first_ms : 0;
+}
+
+millis peer_health::timeout_ms() const {
+  return std::max(
+      tune::peer_timeout_ms(),
+      std::min(static_cast<millis>(own_lag_ms_ * tune::timeout_per_lag()), tune::max_peer_timeout_ms()));
+}
+
+void peer_health::tick() {
+  const millis now_ms = clock_.now_ms();
+  const millis period_ms = tune::keepalive_every_ms();
+  const millis lag_ms =
+      std::min(now_ms - std::exchange(ticked_ms_, now_ms) - period_ms, tune::peer_timeout_ms());
+  const double fading = 1 - (static_cast<double>(period_ms) / static_cast<double>(tune::estimate_life_ms()));
+  own_lag_ms_ = std::max(own_lag_ms_ * fading, static_cast<double>(lag_ms));
+  ticker_.once(period_ms, [this] { tick(); });
+
+  for (const node_id fallback : fallbacks_) {
+    if (in_service(fallback) && !peers_.congested(fallback, rpc::channel::health)) {
+      peers_.send(fallback, rpc::channel::health, keepalive);
+    }
+  }
+  absl::erase_if(suspects_, [this](const auto& each) { return view_.node(each.first).state() == removed; });
+  for (auto& [peer, known] : suspects_) {
+    if (now_ms - known.probed_ms >= tune::probe_every_ms()) {
+      known.probed_ms = now_ms;
+      peers_.send(peer, rpc::channel::health, ping);
+    }
+  }
+}
+
+void peer_health::receive(node_id from, std::string_view message) {
+  if (!view_.knows(from)) {
+    return;
+  }
+  heard(from);
+  if (message == ping) {
+    peers_.send(from, rpc::channel::health, pong);
+  } else if (message == keepalive) {
+    const millis running_ms = clock_.running_ms();
+    const keepalive_run run{running_ms - keepalives_unbroken_ms(from), running_ms};
+    keepalives_[from] = run;
+    if (on_keepalive_) {
+      on_keepalive_(from);
+    }
+  }
+}
+
+}  // namespace touchline::cluster

@@ -1,0 +1,70 @@
+// This machine's one opinion of which other machines are alive, for compositing, placement and failover.
+//
+// A peer whose answer is overdue is a suspect until it is heard again, and is probed until then. A machine
+// also sends keepalives to its viewers' fallbacks, so that they can tell a slow machine from a dead one.
+// Silence is measured on the clock that leaves out stalls: it means nothing if this machine was not running.
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <functional>
+#include <optional>
+#include <vector>
+
+#include "cluster/gossip.h"
+#include "cluster/map_view.h"
+#include "rpc/transport.h"
+#include "util/scheduler.h"
+
+namespace touchline::cluster {
+
+class peer_health {
+ public:
+  peer_health(util::scheduler& clock, rpc::transport& peers, const map_view& view, const gossip& site);
+
+  void heard(node_id peer);
+  void missed(node_id peer);
+
+  /// The map has it in service, and it takes connections.
+  [[nodiscard]] bool in_service(node_id peer) const;
+  /// Also not a suspect and, if it is of this site, in the site's gossip.
+  [[nodiscard]] bool responsive(node_id peer) const;
+  /// How long it has been a suspect, if it is one.
+  [[nodiscard]] std::optional<millis> suspected_ms(node_id peer) const;
+  /// When its last keepalive came, on the clock that leaves out stalls. Nothing if none ever has.
+  [[nodiscard]] std::optional<millis> last_keepalive_ms(node_id peer) const;
+  /// For how long it has been in service with its keepalives coming.
+  [[nodiscard]] millis keepalives_unbroken_ms(node_id peer) const;
+  /// The silence that makes a site peer a suspect. It grows when this machine's own timers run late, since
+  /// its peers are then likely to be waiting for a core too.
+  [[nodiscard]] millis timeout_ms() const;
+
+  void send_keepalives_to(std::vector<node_id> fallbacks) { fallbacks_ = std::move(fallbacks); }
+  void on_keepalive(std::function<void(node_id)> handler) { on_keepalive_ = std::move(handler); }
+
+ private:
+  void tick();
+  void receive(node_id from, std::string_view message);
+
+  util::scheduler& clock_;
+  rpc::transport& peers_;
+  const map_view& view_;
+  const gossip& site_;
+  struct suspect {
+    millis since_ms = 0;
+    millis probed_ms = 0;
+  };
+  absl::flat_hash_map<node_id, suspect> suspects_;
+  struct keepalive_run {
+    millis first_ms = 0;
+    millis last_ms = 0;
+  };
+  absl::flat_hash_map<node_id, keepalive_run> keepalives_;
+  std::vector<node_id> fallbacks_;
+  std::function<void(node_id)> on_keepalive_;
+  util::timer ticker_;
+  millis ticked_ms_;
+  double own_lag_ms_ = 0;  // the worst of the last few seconds
+};
+
+}  // namespace touchline::cluster

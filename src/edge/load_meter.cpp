@@ -1,0 +1,77 @@
+#include "edge/load_meter.h"
+
+#include <numeric>
+
+#include "util/log.h"
+
+namespace touchline::edge {
+namespace {
+
+constexpr double responses_remembered = 1000;
+
+}  // namespace
+
+load_meter::load_meter(util::scheduler& clock, const viewer_link& link, const viewer_table& viewers)
+    : clock_(clock), link_(link), viewers_(viewers) {}
+
+void load_meter::wrote(std::uint32_t responses, millis elapsed_ms) {
+  write_ms_ += elapsed_ms;
+  recent_responses_ += responses;
+  recent_write_ms_ += static_cast<double>(elapsed_ms);
+  if (recent_responses_ > responses_remembered) {
+    recent_write_ms_ *= responses_remembered / recent_responses_;
+    recent_responses_ = responses_remembered;
+  }
+}
+
+void load_meter::request_read(millis age_ms) {
+  // Requests that waited through a freeze say nothing about the load.
+  if (age_ms > tune::overload_lag_ms() &&
+      age_ms - clock_.lag_ms(util::priority::peers) > tune::overload_lag_ms()) {
+    reads_lag_until_ms_ = clock_.now_ms() + segment_period_ms;
+  }
+}
+
+void load_meter::segment_sent(millis wait_ms) {
+  ++waits_.at(static_cast<std::size_t>(std::min(wait_ms, promised_ms) / bucket_ms));
+}
+
+millis load_meter::time_to_write_ms(std::size_t responses) const {
+  return static_cast<millis>(static_cast<double>(responses) * recent_write_ms_ / recent_responses_);
+}
+
+bool load_meter::overloaded() const {
+  return time_to_write_ms(viewers_.count()) > tune::overload_write_ms() ||
+         (reads_lag_until_ms_ != 0 && clock_.now_ms() < reads_lag_until_ms_);
+}
+
+millis load_meter::slowest_percent_ms() const {
+  std::uint32_t forgiven = std::reduce(waits_.begin(), waits_.end()) / 100;
+  std::size_t bucket = waits_.size() - 1;
+  for (; bucket > 0 && waits_.at(bucket) <= forgiven; --bucket) {
+    forgiven -= waits_.at(bucket);
+  }
+  return static_cast<millis>(bucket) * bucket_ms;
+}
+
+placement::pressure load_meter::take_window() {
+  const http::drain_stats drain = link_.drain();
+  const placement::pressure window{
+      .write_ms = std::exchange(write_ms_, 0),
+      .late_ms = slowest_percent_ms(),
+      .link_ms = std::exchange(held_back_ms_, 0) + drain.median_ms,
+      .bytes = drain.total_bytes - std::exchange(bytes_before_, drain.total_bytes)};
+  waits_ = {};
+  if (window.bytes == 0) {
+    recent_write_ms_ /= 2;  // or a machine that is sent nothing would stay overloaded
+  }
+  overloaded_gauge_.Set(overloaded() ? 1 : 0);
+  drain_gauge_.Set(static_cast<double>(drain.median_ms) / 1000);
+  if (overloaded()) {
+    log::warn("overloaded: taking no joins, and sending plain sooner",
+              {{"viewers", viewers_.count()}, {"write_ms", time_to_write_ms(viewers_.count())}});
+  }
+  return window;
+}
+
+}  // namespace touchline::edge

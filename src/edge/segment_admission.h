@@ -1,0 +1,42 @@
+// The step `admit` of a segment request: whether this machine serves the viewer, redirects it, or tells it to
+// stay where it is.
+//
+// Slow must not look dead. A player that is tired of waiting asks a fallback with `hedge=1` and keeps its
+// first request open. While the fallback still gets keepalives from that machine it answers "stay", which
+// costs no slot, lease or composite. `hedge=2` means that the player cannot reach that machine, and is always
+// served.
+#pragma once
+
+#include "edge/edge_context.h"
+
+namespace touchline::edge {
+
+class segment_admission {
+ public:
+  explicit segment_admission(const edge_context& edge);
+
+  /// True if the request is a hedge that is not to be served yet. It is then answered "stay" at that
+  /// machine's next keepalive, or handed to `retry` if none comes.
+  bool hold_hedge(const session_request& request, std::function<void(const session_request&)> retry);
+  /// The viewer's slot, which is made if need be. Null if the viewer has been redirected.
+  viewer_slot* admit(const session_request& request, segment_number number);
+
+  /// Answers 307, and frees the viewer's slot if it has one.
+  void redirect(const http::response_handle& reply, const session_claims& session, node_id to,
+                segment_number number, std::string_view query);
+
+ private:
+  /// Where the player says that it was waiting, or else the session's first machine.
+  [[nodiscard]] node_id previous_machine(const session_request& request) const;
+
+  edge_context edge_;
+  util::condition_waiters hedges_;
+  prometheus::Counter& stayed_;
+  prometheus::Counter& taken_over_;
+  prometheus::Counter& placed_elsewhere_;
+};
+
+/// Segment requests that were redirected or refused for another machine to take.
+prometheus::Counter& sent_on_counter(const char* why);
+
+}  // namespace touchline::edge

@@ -1,0 +1,33 @@
+// One GET {n}.m4s that has been admitted and not yet answered.
+#pragma once
+
+#include "edge/viewer_table.h"
+#include "feed/follower.h"
+#include "http/response_handle.h"
+#include "render/object_key.h"
+
+namespace touchline::edge {
+
+struct segment_request {
+  enum class step : std::uint8_t {
+    await_lease,   // the segment exists, and the viewer's preferences are being confirmed
+    await_object,  // the cache has it as a waiter
+    send,          // its response is ready, and waits for an overloaded machine to have time
+  };
+
+  http::response_handle reply;
+  viewer_slot* viewer = nullptr;
+  const feed::match* match = nullptr;
+  millis wait_ends_ms = 0;
+  segment_number number = 0;
+  combination variant;  // what it waits for
+  step now = step::await_object;
+  bool has_wait = false;
+  bool early = false;     // it came before the segment did
+  std::uint8_t hops = 0;  // times that machines have redirected it for want of a lease
+
+  [[nodiscard]] bool segment_exists() const { return number < match->next(); }
+  [[nodiscard]] render::object_key key() const { return {{match->info.id(), number}, variant}; }
+};
+
+}  // namespace touchline::edge

@@ -1,0 +1,54 @@
+#include "edge/session_urls.h"
+
+#include <fmt/format.h>
+
+namespace touchline::edge {
+
+std::vector<std::string> session_urls::on(const session_claims& session,
+                                          const std::vector<node_id>& machines) const {
+  const std::string token = signer_.token_for(session);
+  std::vector<std::string> found;
+  for (const node_id machine : machines) {
+    if (view_.knows(machine)) {
+      found.push_back(fmt::format("{}/v1/s/{}", view_.node(machine).public_url(), token));
+    }
+  }
+  return found;
+}
+
+std::vector<std::string> session_urls::sites_of(const std::vector<node_id>& machines) const {
+  std::vector<std::string> names;
+  for (const node_id machine : machines) {
+    if (view_.knows(machine)) {
+      names.push_back(view_.map().sites(static_cast<int>(view_.node(machine).site())).name());
+    }
+  }
+  return names;
+}
+
+std::vector<std::string> session_urls::other_edges(std::uint64_t random) const {
+  constexpr std::size_t enough = 3;  // two sites may be down as well
+  std::vector<site_id> sites = cluster::sites_near(view_.map(), view_.own_site());
+  sites.push_back(view_.own_site());
+  std::vector<std::string> found;
+  for (const site_id site : sites) {
+    std::vector<node_id> machines = view_.machines_of(site);
+    std::erase_if(machines, [this](node_id each) {
+      return each == view_.self() || view_.node(each).state() != cluster::active;
+    });
+    if (!machines.empty() && found.size() < enough) {
+      found.push_back(view_.node(machines[random % machines.size()]).public_url());
+    }
+  }
+  return found;
+}
+
+void session_urls::redirect(const http::response_handle& reply, const session_claims& session, node_id to,
+                            std::string_view resource, std::string_view query) const {
+  // The query came through the HTTP parser, so it holds no control character.
+  const std::string location = fmt::format("Location: {}/{}{}{}\r\n{}", on(session, {to}).at(0), resource,
+                                           query.empty() ? "" : "?", query, http::no_store);
+  reply.respond({.status = 307, .headers = location});
+}
+
+}  // namespace touchline::edge

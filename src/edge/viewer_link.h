@@ -1,0 +1,18 @@
+// The viewers' connections taken together, as the delivery path steers and measures them.
+#pragma once
+
+#include "http/http_server.h"
+
+namespace touchline::edge {
+
+/// Each function is that of http::http_server.
+class viewer_link {
+ public:
+  virtual ~viewer_link() = default;
+
+  virtual void defer_reading(millis for_ms) = 0;
+  [[nodiscard]] virtual bool saturated() const = 0;
+  [[nodiscard]] virtual http::drain_stats drain() const = 0;
+};
+
+}  // namespace touchline::edge

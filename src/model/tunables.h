@@ -1,0 +1,160 @@
+// Every number that decides what an edge does under load. Limits that only bound memory stay with their
+// queues.
+#pragma once
+
+#include <cstddef>
+
+#include "model/types.h"
+#include "util/tunable.h"
+
+namespace touchline {
+
+/// From a base reaching a site to its viewers having it.
+constexpr millis on_time_ms = 300;
+/// Video is never more than 2 s later than that.
+constexpr millis promised_ms = on_time_ms + 2000;
+/// A live node begins its answer within this much of the end of a request's `wait`.
+constexpr millis answer_within_ms = 350;
+
+namespace tune {
+
+using duration = util::tunable<millis>;
+using ratio = util::tunable<double>;
+using count = util::tunable<std::uint32_t>;
+
+// Deadlines.
+inline duration render_deadline_ms({"render_deadline_ms", promised_ms - 500, "ms", 100, 60'000,
+                                    "A live segment goes out plain this long after its base arrived. The "
+                                    "rest of the promise is for the network."});
+inline duration backlog_step_ms(
+    {"backlog_step_ms", 250, "ms", 0, 1000,
+     "What each later segment of a backlog takes off that deadline, since viewers fetch them in turn."});
+inline duration min_render_ms(
+    {"min_render_ms", on_time_ms / 2.0, "ms", 60, 2000,
+     "The least that a composite is waited for, by a viewer who asks near its deadline."});
+inline duration old_render_ms({"old_render_ms", segment_period_ms / 2.0, "ms", 60, 60'000,
+                               "The wait for an old segment's composite. Under a period, so that a viewer "
+                               "who is behind gains ground."});
+inline duration old_work_ms({"old_work_ms", 250, "ms", 0, 2000,
+                             "Work on old segments that may be queued. They share few composites, so a crowd "
+                             "could stay behind for good."});
+inline duration transfer_ms(
+    {"transfer_ms", 50, "ms", 0, 500,
+     "Rendering stops this long before a deadline, to leave time for crossing the site."});
+inline duration wait_grace_ms({"wait_grace_ms", answer_within_ms - 100, "ms", 0, answer_within_ms,
+                               "A segment that exists is waited for this long past `wait`, since a 204 costs "
+                               "as much and serves nobody."});
+inline duration lease_timeout_ms(
+    {"lease_timeout_ms", 400, "ms", 50, 2000,
+     "A viewer whose replicas have not answered in this time is redirected, or else gets plain."});
+
+// The scheduler and the cache.
+inline ratio batch_ms({"batch_ms", 3, "ms", 0.1, 100,
+                       "Work handed to a compositing thread at once. More is cheaper to hand over, and holds "
+                       "up what comes next."});
+inline count refusals_to_double({"refusals_to_double", 16, "segments", 1, 1000,
+                                 "A combination refused this often in a row counts double, so that the same "
+                                 "viewers do not always get plain."});
+inline ratio spare_share({"spare_share", 0.2, "of a thread", 0.01, 1,
+                          "For sessions over their quota, which is two new composites a segment."});
+inline duration request_ahead_every_ms({"request_ahead_every_ms", segment_period_ms / 4.0, "ms", 0, 2000,
+                                        "Requests for a segment that is still to come are gathered for this "
+                                        "long before they go to their owners."});
+inline duration review_every_ms({"review_every_ms", 25, "ms", 1, 200,
+                                 "How often deadlines and late peers are looked at during a burst."});
+inline util::tunable<std::size_t> cache_mib(
+    {"cache_mib", 256, "MiB", 1, 65'536, "Composites and their sources. The least recently used go first."});
+inline duration cache_age_ms(
+    {"cache_age_ms", 6 * segment_period_ms, "ms", 1000, 300'000,
+     "An unused segment's composites are kept this long. Stock players run three to five segments behind."});
+inline count viewers_to_keep_copy(
+    {"viewers_to_keep_copy", 8, "viewers", 1, 1'000'000,
+     "A peer's composite with fewer viewers here is dropped once they have it."});
+inline ratio sharing_mbit_s({"sharing_mbit_s", 1000, "Mbit/s", 1, 1e9,
+                             "A composite is rendered on every machine that wants it if sending it at this "
+                             "speed would take longer."});
+inline ratio min_sharing_ms(
+    {"min_sharing_ms", 0.2, "ms", 0, 100,
+     "One that would be sent in less than this is always shared, whatever it costs to render."});
+
+// Peers.
+inline duration peer_timeout_ms({"peer_timeout_ms", on_time_ms / 2.0, "ms", 30, 2000,
+                                 "A site peer that owes composites and is silent for this long is a suspect; "
+                                 "one that is late is hedged."});
+inline ratio timeout_per_lag(
+    {"timeout_per_lag", 8, "times", 0, 100,
+     "That timeout is at least this many times the lateness of this machine's own timers."});
+inline duration max_peer_timeout_ms(
+    {"max_peer_timeout_ms", 700, "ms", 30, 5000,
+     "The most that it grows to, and the longest that a silent peer is taken to be merely busy."});
+inline duration probe_every_ms({"probe_every_ms", 500, "ms", 100, 10'000, "How often a suspect is probed."});
+inline duration keepalive_every_ms({"keepalive_every_ms", 100, "ms", 10, 1000,
+                                    "How often a machine tells its viewers' fallbacks that it is alive."});
+inline duration takeover_after_ms(
+    {"takeover_after_ms", 250, "ms", 50, 2000,
+     "A fallback tells a hedging viewer to stay until it has had no keepalive for this long."});
+inline ratio hedge_share({"hedge_share", 0.1, "of all work", 0, 1,
+                          "The budget for rendering a late peer's work again."});
+inline ratio hedge_burst({"hedge_burst", 100, "composites", 0, 100'000,
+                          "How much of that budget can be saved up."});
+inline ratio max_slowdown_to_hedge({"max_slowdown_to_hedge", 2, "times", 1, 100,
+                                    "A machine this slow shares its cores, and a hedge would take them from "
+                                    "the peer that it is waiting for."});
+inline ratio outlier_ratio(
+    {"outlier_ratio", 4, "times", 1.5, 1000,
+     "A machine this much slower than its site's median is ejected from compositing."});
+inline ratio max_ejected_share({"max_ejected_share", 0.1, "of a site", 0, 0.5,
+                                "The most that are ejected at once, but at least one."});
+inline duration slowdown_prior_ms(
+    {"slowdown_prior_ms", 20, "ms", 1, 1000,
+     "Added to both elapsed and processor time, so that one interruption of a short burst ejects nobody."});
+inline duration estimate_life_ms(
+    {"estimate_life_ms", 5 * segment_period_ms, "ms", 1000, 600'000,
+     "How long a measured cost, slowdown or lag is believed. An ejected machine is then tried again."});
+
+// Overload.
+inline duration overload_write_ms(
+    {"overload_write_ms", answer_within_ms, "ms", 50, 2000,
+     "A machine that needs longer than this to write to all its viewers is overloaded."});
+inline duration overload_lag_ms({"overload_lag_ms", 2 * answer_within_ms, "ms", 100, 5000,
+                                 "So is one that leaves requests unread for this long."});
+inline duration retry_round_ms({"retry_round_ms", 100, "ms", 0, 2000,
+                                "When a `wait` ends, the viewer gets plain and not 204 if answering all who "
+                                "still wait would take longer."});
+inline ratio viewers_per_core({"viewers_per_core", 4000, "viewers", 100, 1e6,
+                               "The capacity of a machine that has no such setting."});
+inline duration late_above_ms(
+    {"late_above_ms", on_time_ms, "ms", 50, 2000,
+     "Three windows this late lower the load bound. It aims at 5/6 of this, rises again under 2/3, and a "
+     "machine under half takes others' viewers."});
+inline duration max_write_ms({"max_write_ms", segment_period_ms / 2.0, "ms", 100, 2000,
+                              "The join limit is the viewers that can be written to in this time."});
+inline ratio max_link_fill(
+    {"max_link_fill", 0.9, "of the link", 0.1, 1,
+     "Joins stop where the link would be this full once the sites that may be lost have been."});
+inline ratio min_link_mbit_s(
+    {"min_link_mbit_s", 100, "Mbit/s", 0.1, 1e6,
+     "Slower than this, sockets are taken to be draining at their viewers' speed, and not at the link's."});
+
+// Placement.
+inline duration search_hedge_ms({"search_hedge_ms", 80, "ms", 10, 1000,
+                                 "After this the next machine is asked for a place as well. Another site "
+                                 "gets half as long again, and its round trip."});
+inline duration search_deadline_ms({"search_deadline_ms", 1500, "ms", 100, 10'000,
+                                    "The longest search for a place."});
+inline ratio reserve_factor(
+    {"reserve_factor", 2, "times", 1, 10,
+     "Displaced viewers may fill a machine to this many times its join limit before they are redirected."});
+inline duration dwell_ms(
+    {"dwell_ms", 30'000, "ms", 2000, 600'000,
+     "A viewer stays this long between optional moves, none goes home this soon after a fault, and an empty "
+     "machine takes this long to fill with them."});
+inline ratio shed_share(
+    {"shed_share", 0.02, "of viewers a second", 0, 1,
+     "The rate at which a late machine gives viewers up. Twice this share of its capacity may go home."});
+inline duration avoid_site_ms(
+    {"avoid_site_ms", 900'000, "ms", 0, 86'400'000,
+     "A viewer who could not hear a healthy site is not sent back there for this long."});
+
+}  // namespace tune
+}  // namespace touchline

@@ -1,0 +1,37 @@
+// How a source becomes the bytes that viewers get. The cache and the scheduler know nothing else about media.
+#pragma once
+
+#include <absl/container/inlined_vector.h>
+
+#include <memory>
+
+#include "model/match.pb.h"
+#include "render/object_key.h"
+
+namespace touchline::render {
+
+/// An object's bytes, in order. A buffer may be part of many objects.
+using buffer_chain = absl::InlinedVector<shared_bytes, 1>;
+
+/// Both calls throw if they fail, which costs that one object.
+class prepared_source {
+ public:
+  virtual ~prepared_source() = default;
+
+  /// The expensive call. It runs on compositing threads, several at once.
+  [[nodiscard]] virtual buffer_chain render(combination variant) const = 0;
+  /// What is sent when there is no time for that. It runs on the loop, once.
+  [[nodiscard]] virtual buffer_chain plain() const = 0;
+};
+
+class compositor {
+ public:
+  virtual ~compositor() = default;
+
+  /// Does the work that all of a source's variants share. Throws if it cannot.
+  virtual std::shared_ptr<const prepared_source> prepare(const source_key& key,
+                                                         const model::match_info& match,
+                                                         const model::seal& sealed, shared_bytes base) = 0;
+};
+
+}  // namespace touchline::render

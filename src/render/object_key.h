@@ -1,0 +1,27 @@
+// Names whatever a viewer can fetch.
+#pragma once
+
+#include <compare>
+
+#include "model/types.h"
+
+namespace touchline::render {
+
+/// What the encoder made, and what every variant is rendered from.
+struct source_key {
+  match_id match = 0;
+  segment_number sequence = 0;
+  std::uint16_t track = 0;
+  std::uint16_t part = 0;
+
+  auto operator<=>(const source_key&) const = default;
+};
+
+struct object_key {
+  source_key source;
+  combination variant;  // only the choices that affect the track; the others are 0
+
+  auto operator<=>(const object_key&) const = default;
+};
+
+}  // namespace touchline::render

@@ -1,0 +1,86 @@
+// The cache's table: sources, their objects, and the bytes that both hold. It evicts by age and by bytes,
+// and never what somebody is waiting for.
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <map>
+#include <optional>
+
+#include "render/render_scheduler.h"
+
+namespace touchline::render {
+
+/// The caller's name for one held request.
+using waiter = std::uint64_t;
+
+struct object {
+  buffer_chain body;  // empty until it is ready
+  deadline due;       // unset until its source has arrived
+
+  // Who waits for it.
+  absl::InlinedVector<waiter, 2> waiters;
+  absl::InlinedVector<node_id, 4> peers;
+  std::uint32_t viewers = 0;  // the waiters who are within their quota
+  std::uint32_t peer_viewers = 0;
+
+  // Where it is coming from. A hedged object comes from both.
+  std::optional<node_id> upstream;
+  std::uint32_t viewers_reported = 0;  // to the upstream
+  millis requested_ms = 0;             // on the clock that leaves out stalls
+  bool render_here = false;
+  std::optional<render_scheduler::rank> job;
+
+  bool needs_routing = false;
+  bool in_burst = false;  // viewers were waiting for it when its source arrived
+  bool given_up = false;  // this machine's viewers get plain
+
+  [[nodiscard]] bool awaited() const { return !waiters.empty() || !peers.empty(); }
+};
+
+struct source {
+  enum class state : std::uint8_t { expected, preparing, prepared, unavailable };
+
+  state now = state::expected;
+  std::shared_ptr<const prepared_source> prepared;
+  buffer_chain plain;
+  absl::flat_hash_map<combination, object> objects;
+  std::vector<combination> unrouted;
+  std::vector<std::pair<combination, waiter>> plain_waiters;  // until it is prepared
+  bool open = false;  // somebody may be waiting for one of its objects
+  millis used_ms = 0;
+  std::size_t bytes = 0;
+
+  [[nodiscard]] bool arrived() const { return now != state::expected; }
+};
+
+class object_store {
+ public:
+  object_store(util::scheduler& clock, const feed::follower& feed);
+
+  /// Makes it if need be. Its address lasts until the loop's next turn, at least.
+  source& use(const source_key& key);
+  source* find(const source_key& key);
+  object* find(const object_key& key);
+  std::map<source_key, source>& sources() { return sources_; }
+
+  /// Counts bytes that the source now holds.
+  void charge(source& holder, std::size_t bytes);
+
+ private:
+  void evict();
+  [[nodiscard]] bool expired(const source_key& key, const source& held) const;
+
+  util::scheduler& clock_;
+  const feed::follower& feed_;
+  std::map<source_key, source> sources_;
+  std::size_t bytes_ = 0;
+  util::timer age_timer_;
+  util::timer size_timer_;
+  prometheus::Gauge& bytes_gauge_ =
+      util::gauge("touchline_cache_bytes", "Memory held by composites and their sources.");
+};
+
+std::size_t size_of(const buffer_chain& chain);
+
+}  // namespace touchline::render

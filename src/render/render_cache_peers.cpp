@@ -1,0 +1,226 @@
+#include <absl/container/flat_hash_set.h>
+
+#include <algorithm>
+
+#include "overlay/catalogue.h"
+#include "render/render_cache.h"
+#include "util/log.h"
+
+namespace touchline::render {
+namespace {
+
+// A peer may be this many segments ahead of this machine before its requests are turned down.
+constexpr segment_number max_segments_ahead = 8;
+
+}  // namespace
+
+void render_cache::on_batch(node_id from, const source_key& key, const wire::batch& batch) {
+  health_.heard(from);
+  for (const std::uint64_t variant : batch.cancelled()) {
+    if (object* wanted = store_.find({key, combination::unpack(variant)})) {
+      wanted->peers.erase(std::ranges::remove(wanted->peers, from).begin(), wanted->peers.end());
+      cancel_if_unwanted(*wanted);
+    }
+  }
+  for (const std::uint64_t variant : batch.refused()) {
+    on_refusal(from, {key, combination::unpack(variant)});
+  }
+  if (!batch.requested().empty()) {
+    on_request(from, key, batch);
+  }
+  if (!route_now_timer_.pending()) {
+    route_now_timer_.once(0, [this] { route(); });
+  }
+}
+
+void render_cache::on_request(node_id from, const source_key& key, const wire::batch& batch) {
+  const feed::match* match = feed_.find(key.match);
+  if (match == nullptr || key.sequence > match->next() + max_segments_ahead ||
+      batch.viewers_size() != batch.requested_size()) {
+    channel_.send_unavailable(from);
+    return;
+  }
+  source& held = open_source(key);
+  if (held.now == source::state::unavailable) {
+    channel_.send_unavailable(from);
+    return;
+  }
+  deadline due = deadline_of(*match, key.sequence, clock_.now_ms());
+  due.at_ms = batch.budget_ms() != 0 ? clock_.now_ms() + batch.budget_ms() : due.at_ms;
+  for (int index = 0; index < batch.requested_size(); ++index) {
+    const object_key named{key, combination::unpack(batch.requested(index))};
+    if (!overlay::in_catalogue(match->info.choices(), named.variant)) {
+      channel_.refuse(from, named);
+      continue;
+    }
+    object& wanted = held.objects[named.variant];
+    if (!wanted.body.empty()) {
+      channel_.send_object({&from, 1}, named, wanted.body);
+      continue;
+    }
+    if (held.arrived() && !wanted.awaited()) {
+      wanted.due = due;
+    }
+    if (std::ranges::find(wanted.peers, from) == wanted.peers.end()) {
+      wanted.peers.push_back(from);
+    }
+    wanted.peer_viewers += batch.viewers(index);
+    held.open = true;
+    render_here(named, held, wanted);
+  }
+}
+
+/// The peer's queue is too long, which says nothing of this machine's.
+void render_cache::on_refusal(node_id from, const object_key& key) {
+  object* wanted = store_.find(key);
+  if (wanted == nullptr || wanted->upstream != from) {
+    return;
+  }
+  wanted->upstream.reset();
+  const source& held = *store_.find(key.source);
+  const bool worth_trying = wanted->viewers > 0 && !viewers_.overloaded();
+  if (wanted->render_here || !held.arrived() || (worth_trying && hedging_.allow())) {
+    render_here(key, held, *wanted);
+  } else {
+    give_up(key);
+  }
+}
+
+void render_cache::on_object(node_id from, const object_key& key, buffer_chain body) {
+  health_.heard(from);
+  object* wanted = store_.find(key);
+  if (wanted != nullptr && wanted->body.empty()) {
+    complete(key, *wanted, std::move(body), false);
+  }
+}
+
+void render_cache::on_progress(node_id from, double slowdown) {
+  health_.heard(from);
+  owners_.report_slowdown(from, slowdown);
+}
+
+void render_cache::on_unavailable(node_id from) {
+  health_.missed(from);
+  for (auto& [key, held] : store_.sources()) {
+    for (auto& [variant, wanted] : held.objects) {
+      if (wanted.upstream == from) {
+        fail_over({key, variant}, held, wanted);
+      }
+    }
+  }
+  route();  // now, before anything else from that peer makes it seem usable again
+}
+
+/// An object crosses a link only when that is cheaper than rendering it again.
+bool render_cache::worth_sharing(const source_key& key) const {
+  const auto bytes = source_bytes_.find({key.match, key.track});
+  const double render_ms = scheduler_.cost_ms(key);
+  return bytes == source_bytes_.end() || !owners_.usable(self_) ||
+         static_cast<double>(bytes->second) * 8 / (tune::sharing_mbit_s() * 1000) <=
+             std::max(render_ms, tune::min_sharing_ms());
+}
+
+void render_cache::review_soon() {
+  if (!review_timer_.pending()) {
+    review_timer_.once(tune::review_every_ms(), [this] { review(); });
+  }
+}
+
+/// Looks at every object that somebody waits for, for as long as there are any.
+void render_cache::review() {
+  const millis plain_by_ms = clock_.now_ms() + viewers_.time_to_answer_ms();
+  std::vector<object_key> overdue;
+  std::vector<std::pair<std::uint32_t, object_key>> late;
+  absl::flat_hash_set<node_id> owed;
+  bool open = false;
+  for (auto& [key, from] : store_.sources()) {
+    if (!from.arrived() || !std::exchange(from.open, false)) {
+      continue;
+    }
+    for (auto& [variant, wanted] : from.objects) {
+      from.open = from.open || wanted.awaited();
+      owed.insert(wanted.peers.begin(), wanted.peers.end());
+      if (wanted.waiters.empty()) {
+        continue;
+      }
+      if (plain_by_ms >= wanted.due.at_ms) {
+        overdue.push_back({key, variant});
+      } else if (renderer_is_down(wanted)) {
+        fail_over({key, variant}, from, wanted);
+      } else if (wanted.upstream && !wanted.render_here && wanted.viewers > 0 &&
+                 clock_.running_ms() - wanted.requested_ms > health_.timeout_ms()) {
+        late.push_back({wanted.viewers, {key, variant}});
+      }
+    }
+    open = open || from.open;
+  }
+  for (const object_key& key : overdue) {
+    give_up(key);
+  }
+  hedge(std::move(late));
+  report_progress(owed);
+  review_timer_.stop();
+  if (route_now_timer_.pending()) {
+    route();
+  } else if (open) {
+    review_soon();
+  }
+}
+
+bool render_cache::renderer_is_down(const object& wanted) {
+  if (!wanted.upstream) {
+    return wanted.job && !owners_.usable(self_);
+  }
+  const node_id peer = *wanted.upstream;
+  const millis silent_ms = clock_.running_ms() - std::max(wanted.requested_ms, channel_.heard_ms(peer));
+  if (silent_ms > health_.timeout_ms() && owners_.usable(peer)) {
+    log::warn("a site peer is silent, so its composites are requested elsewhere",
+              {{"machine", view_.node(peer).name()}});
+    silent_peers_.Increment();
+    health_.missed(peer);
+  }
+  return !owners_.usable(peer);
+}
+
+void render_cache::fail_over(const object_key& key, source& from, object& wanted) {
+  if (const auto upstream = std::exchange(wanted.upstream, std::nullopt)) {
+    channel_.cancel(*upstream, key);
+  } else if (wanted.peers.empty() && scheduler_.cancel(*wanted.job)) {
+    wanted.job.reset();
+    wanted.render_here = false;
+  }
+  wanted.viewers_reported = 0;
+  route_later(from, key.variant, wanted);
+}
+
+/// Owners render the most watched first, so this machine starts from the other end. It does so only with
+/// cores of its own and nothing else to do: on shared cores the time would be taken from those owners.
+void render_cache::hedge(std::vector<std::pair<std::uint32_t, object_key>> late) {
+  if (late.empty() || !scheduler_.idle() || slowdown() >= tune::max_slowdown_to_hedge() ||
+      viewers_.overloaded()) {
+    return;
+  }
+  std::ranges::sort(late);
+  double planned_ms = 0;
+  for (const auto& [viewers, key] : late) {
+    if (planned_ms > static_cast<double>(tune::review_every_ms()) || !hedging_.allow()) {
+      break;
+    }
+    planned_ms += scheduler_.cost_ms(key.source);
+    render_here(key, *store_.find(key.source), *store_.find(key));
+  }
+  scheduler_.dispatch();
+}
+
+void render_cache::report_progress(const absl::flat_hash_set<node_id>& owed) {
+  if (clock_.now_ms() - progress_sent_ms_ < tune::peer_timeout_ms() / 3) {
+    return;
+  }
+  progress_sent_ms_ = clock_.now_ms();
+  owners_.report_slowdown(self_, slowdown());
+  for (const node_id peer : owed) {
+    channel_.send_progress(peer, slowdown());
+  }
+}
+
+}  // namespace touchline::render

@@ -1,0 +1,145 @@
+// A feed that is filled by hand, and a compositor whose cost is injected, for the delivery path's
+// simulations.
+#pragma once
+
+#include <fmt/format.h>
+
+#include <map>
+#include <set>
+
+#include "cluster/gossip.h"
+#include "feed/follower.h"
+#include "feed/outage_monitor.h"
+#include "render/render_scheduler.h"
+#include "support/fake_world.h"
+
+namespace touchline::testing {
+
+/// Every match has 20 languages, 20 sponsors and one stats layer.
+class fake_feed final : public feed::follower, public feed::outage_monitor {
+ public:
+  explicit fake_feed(util::scheduler& clock) : clock_(clock) {}
+
+  feed::match& match(match_id id) {
+    feed::match& found = matches_[id];
+    if (found.info.id() == 0) {
+      found.info.set_id(id);
+      found.info.set_name("match" + std::to_string(id));
+      model::catalogue& choices = *found.info.mutable_choices();
+      choices.add_stats("none");
+      for (int index = 0; index < 20; ++index) {
+        choices.add_languages("en-" + std::to_string(100 + index));
+        choices.add_sponsors("sponsor" + std::to_string(index));
+      }
+    }
+    return found;
+  }
+
+  void publish(match_id id) {
+    auto held = std::make_shared<feed::held_seal>();
+    held->sealed.set_match(id);
+    held->sealed.set_number(match(id).next());
+    held->sealed.set_duration_ms(segment_period_ms);
+    held->sealed.set_timescale(1000);
+    held->arrived_local_ms = clock_.now_ms();
+    match(id).seals.push_back(held);
+    changed(id);
+  }
+  void end(match_id id) {
+    match(id).info.set_ended_ms(1);
+    match(id).info.set_segment_count(match(id).next());
+    changed(id);
+  }
+  void set_state(bool current, bool cut_off) {
+    current_ = current;
+    cut_off_ = cut_off;
+    for (const auto& watcher : feed_watchers_) {
+      watcher();
+    }
+  }
+
+  shared_bytes base = share("base");  // null if it cannot be had
+
+  [[nodiscard]] bool current() const override { return current_; }
+  [[nodiscard]] bool cut_off() const override { return cut_off_; }
+  [[nodiscard]] const feed::match* find(match_id id) const override {
+    return matches_.contains(id) ? &matches_.at(id) : nullptr;
+  }
+  [[nodiscard]] const feed::match* find(std::string_view /*name*/) const override { return nullptr; }
+  [[nodiscard]] shared_bytes held(std::string_view /*hash*/) const override { return base; }
+  void fetch(std::string_view /*hash*/, std::function<void(shared_bytes)> done) override { done(base); }
+  void watch(std::function<void(const feed::match&)> on_change) override { watchers_.push_back(on_change); }
+  void watch_feed(std::function<void()> on_change) override { feed_watchers_.push_back(on_change); }
+
+ private:
+  void changed(match_id id) {
+    for (const auto& watcher : watchers_) {
+      watcher(match(id));
+    }
+  }
+
+  util::scheduler& clock_;
+  std::map<match_id, feed::match> matches_;
+  bool current_ = true;
+  bool cut_off_ = false;
+  std::vector<std::function<void(const feed::match&)>> watchers_;
+  std::vector<std::function<void()>> feed_watchers_;
+};
+
+/// An object is a line that names it, then the base.
+class fake_compositor final : public render::compositor {
+ public:
+  static std::string label(segment_number number, combination variant) {
+    return fmt::format("{} in {} for {}", number, variant.language, variant.sponsor);
+  }
+
+  std::shared_ptr<const render::prepared_source> prepare(const render::source_key& key,
+                                                         const model::match_info& /*match*/,
+                                                         const model::seal& /*sealed*/,
+                                                         shared_bytes base) override {
+    return std::make_shared<source>(*this, key.sequence, std::move(base));
+  }
+
+  /// One thread. `elapsed_ms` turns a batch's processor time into the time that it takes.
+  render::executor thread(fake_world::node& host, std::function<double(double cpu_ms)> elapsed_ms) {
+    return [this, &host, elapsed_ms = std::move(elapsed_ms)](const std::function<void()>& work,
+                                                             std::function<void(double)> done) {
+      const std::uint64_t before = rendered;
+      work();
+      const double cpu_ms = static_cast<double>(rendered - before) * cost_ms;
+      free_ms_ = std::max(free_ms_, static_cast<double>(host.now_ms())) + elapsed_ms(cpu_ms);
+      host.after(std::lround(free_ms_) - host.now_ms(), [cpu_ms, done = std::move(done)] { done(cpu_ms); });
+    };
+  }
+
+  double cost_ms = 0.005;
+  std::set<combination> failing;
+  std::uint64_t rendered = 0;
+
+ private:
+  struct source final : render::prepared_source {
+    source(fake_compositor& by, segment_number sequence, shared_bytes bytes)
+        : owner(by), number(sequence), base(std::move(bytes)) {}
+
+    [[nodiscard]] render::buffer_chain render(combination variant) const override {
+      ++owner.rendered;
+      if (owner.failing.contains(variant)) {
+        throw std::runtime_error("planted");
+      }
+      return {share(label(number, variant)), base};
+    }
+    [[nodiscard]] render::buffer_chain plain() const override { return {share("plain"), base}; }
+
+    fake_compositor& owner;
+    segment_number number;
+    shared_bytes base;
+  };
+
+  double free_ms_ = 0;
+};
+
+inline combination nth(int index) {
+  return {static_cast<std::uint16_t>(index / 20), 0, static_cast<std::uint16_t>(index % 20)};
+}
+
+}  // namespace touchline::testing
