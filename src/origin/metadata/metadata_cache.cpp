@@ -13,6 +13,7 @@ constexpr millis retry_ms = 50;
 /// Bounds on one read. etcd walks all of a range's keys whatever the limit, so the range is bounded too.
 constexpr std::uint64_t indexes_a_read = 1024;
 constexpr std::int64_t records_a_read = 256;
+constexpr std::size_t ranges_a_read = 100;
 /// Only an origin that cannot reach etcd gathers this many.
 constexpr std::size_t max_known_writes = 4096;
 
@@ -217,6 +218,7 @@ void metadata_cache::absorb(const key_value& entry) {
 void metadata_cache::settle() {
   bool all_seals = true;
   std::vector<match_id> changed;
+  std::vector<match_id> lacking_seals;
   for (const match_id id : std::exchange(unsettled_, {})) {
     match_metadata& copy = matches_.at(id);
     if (copy.show()) {
@@ -224,7 +226,10 @@ void metadata_cache::settle() {
     }
     if (!copy.has_all_seals()) {
       all_seals = false;
-      fill(id, gap::seals);
+      unsettled_.insert(id);
+      if (filling_.emplace(id, gap::seals).second) {
+        lacking_seals.push_back(id);
+      }
     }
     if (!copy.has_all_batches()) {
       fill(id, gap::batches);
@@ -233,11 +238,33 @@ void metadata_cache::settle() {
       fill(id, gap::batch_blob);
     }
   }
+  fill_seals(lacking_seals);
   vouched_ms_ = all_seals ? polled_ms_ : vouched_ms_;
   for (const match_id id : changed) {
     std::ranges::for_each(watchers_, [id](const auto& on_change) { on_change(id); });
   }
   std::ranges::for_each(on_progress_, [](const auto& handler) { handler(); });
+}
+
+/// A restart lacks the seals of every match, so those with few share a read.
+void metadata_cache::fill_seals(std::span<const match_id> ids) {
+  while (!ids.empty()) {
+    transaction work;
+    std::vector<match_id> group;
+    for (std::int64_t seals = 0; !ids.empty() && group.size() < ranges_a_read && seals < records_a_read;
+         ids = ids.subspan(1)) {
+      const match_metadata& match = matches_.at(group.emplace_back(ids.front()));
+      seals += match.video().next() - match.seals_held_to();
+      work.reads.push_back(next_records(ids.front(), gap::seals));
+    }
+    run(work, [this, group](const outcome& result) {
+      const bool gained = std::ranges::any_of(result.reads, [](const auto& range) { return !range.empty(); });
+      clock_.after(gained ? 0 : retry_ms, [this, group] {
+        std::ranges::for_each(group, [this](match_id id) { filling_.erase({id, gap::seals}); });
+        settle();
+      });
+    });
+  }
 }
 
 void metadata_cache::fill(match_id id, gap lacking) {

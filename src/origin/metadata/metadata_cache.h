@@ -8,6 +8,7 @@
 #include <map>
 #include <optional>
 #include <set>
+#include <span>
 #include <string>
 #include <vector>
 
@@ -65,6 +66,7 @@ class metadata_cache final : public feed::source {
   void on_news(const news& told);
   void absorb(const key_value& entry);
   void settle();
+  void fill_seals(std::span<const match_id> ids);
   void fill(match_id id, gap lacking);
   [[nodiscard]] key_range next_records(match_id id, gap lacking);
 
