@@ -64,7 +64,7 @@ def _check_video(viewers: list[Viewer], camera: Camera, stamps: list[int]) -> li
     filmed_ms = [camera.filmed_ms(number) for number in frames[:: 2000 // FRAME_MS]]
     errors_ms = [overlay["time"] - filmed for overlay, filmed in zip(first.overlays, filmed_ms, strict=True)]
     print(f"own times are {min(errors_ms):.0f} to {max(errors_ms):.0f} ms after the picture")
-    if max(map(abs, errors_ms)) > _TOLERANCE_MS:
+    if max(max(errors_ms), -min(errors_ms)) > _TOLERANCE_MS:
         faults.append("own times do not follow the picture")
     for viewer in viewers:
         for overlay, filmed in zip(viewer.overlays, filmed_ms):

@@ -26,7 +26,7 @@ def now_ms() -> int:
     return time.time_ns() // 1_000_000
 
 
-def until(attempt: Callable[[], Result], good: Callable[[Result], Any] = bool, timeout_s: int = 40) -> Result:
+def until(attempt: Callable[[], Result], good: Callable[[Any], Any] = bool, timeout_s: int = 40) -> Result:
     deadline = time.monotonic() + timeout_s
     while not good(result := attempt()):
         if time.monotonic() > deadline:

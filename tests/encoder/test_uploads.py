@@ -1,4 +1,4 @@
-"""Real ffmpeg, and its files in awkward orders, against a running cluster. TOUCHLINE_PROGRAM names the program."""
+"""Real ffmpeg, and its files in awkward orders, against a cluster of the program in TOUCHLINE_PROGRAM."""
 import functools
 import os
 import re
@@ -14,14 +14,13 @@ from independent import segment
 from .camera import CODECS, FROM_CAMERA, Camera, frame_numbers, hls_output
 from .rig import Response, Rig, frozen, now_ms, until
 
-rig: Rig
 
-
-def setUpModule() -> None:
-    global rig
+@functools.cache
+def shared_rig() -> Rig:
     options = ("--sites=1", "--machines=3", "--threads=1")
     rig = Rig(Path(os.environ["TOUCHLINE_PROGRAM"]), *options, port=int(os.environ.get("TOUCHLINE_PORT", 0)))
     unittest.addModuleCleanup(rig.close)
+    return rig
 
 
 @functools.cache
@@ -36,15 +35,16 @@ def encoded(
 
 class Case(unittest.TestCase):
     def setUp(self) -> None:
-        self.match, self.token = rig.create_match(), rig.cluster.publisher_token
-        self.session = rig.join(self.match, rig.cluster.edges[0])["urls"][0]
+        self.rig = shared_rig()
+        self.match, self.token = self.rig.create_match(), self.rig.cluster.publisher_token
+        self.session = self.rig.join(self.match, self.rig.cluster.edges[0])["urls"][0]
 
     def url(self, path: str = "", origin: int = 0) -> str:
-        return rig.cluster.origins[origin].url + self.match + path
+        return self.rig.cluster.origins[origin].url + self.match + path
 
     def put(self, path: str, body: bytes, origin: int = 0, time_ms: int = 0) -> Response:
         headers = {"Touchline-Time": str(time_ms or now_ms())}
-        return rig.request("PUT", self.url(path, origin), body, self.token, headers)
+        return self.rig.request("PUT", self.url(path, origin), body, self.token, headers)
 
     def upload(self, *names: str, size: str = "64x36", origin: int = 0) -> None:
         for name in names:
@@ -59,11 +59,11 @@ class Case(unittest.TestCase):
 
         def get(path: str) -> bytes:
             return until(
-                lambda: rig.request("GET", f"{self.session}/{path}"), lambda got: got.status == 200
+                lambda: self.rig.request("GET", f"{self.session}/{path}"), lambda got: got.status == 200
             ).body
 
         until(lambda: len(segment.listed_numbers(get("live.m3u8").decode())) >= count, timeout_s=20)
-        rig.request("POST", self.url("/end"), b"", self.token)
+        self.rig.request("POST", self.url("/end"), b"", self.token)
         self.playlist = until(lambda: get("live.m3u8").decode(), lambda text: "ENDLIST" in text)
         self.inits, init = [], b""
         for uri, _ in re.findall(r'MAP:URI="(.*)"|(\d+)\.m4s', self.playlist):
@@ -92,10 +92,10 @@ class Case(unittest.TestCase):
 class LateWrites(Case):
     def replay_an_init(self, init_path: str, segment_paths: list[str], client_waits: bool) -> None:
         small, large = encoded(), encoded("128x72")
-        with closing(rig.connect(self.url())) as connection:
+        with closing(self.rig.connect(self.url())) as connection:
             connection.connect()
-            with frozen(rig.cluster.origins[0]):
-                rig.send(connection, "PUT", self.url(init_path), small["init.mp4"], self.token)
+            with frozen(self.rig.cluster.origins[0]):
+                self.rig.send(connection, "PUT", self.url(init_path), small["init.mp4"], self.token)
                 time.sleep(0.6)
                 if not client_waits:
                     connection.close()
@@ -118,28 +118,30 @@ class LateWrites(Case):
 
     def test_an_init_that_names_an_earlier_segment(self) -> None:
         self.put("/segments/0", b"video")
-        late = rig.request("PUT", self.url("/init"), b"init", self.token, {"Touchline-Segment": "0"})
+        late = self.rig.request("PUT", self.url("/init"), b"init", self.token, {"Touchline-Segment": "0"})
         self.assertEqual((late.status, late.json().get("expected")), (409, 1))
 
     def test_a_segment_stamped_an_hour_ahead_blocks_nothing(self) -> None:
-        self.assertEqual(self.put("/segments/0", b"a", time_ms=now_ms() // 1000).status, 422)
         self.assertEqual(self.put("/segments/0", b"a").status, 201)
         self.assertEqual(self.put("/segments/1", b"b", time_ms=now_ms() + 3_600_000).status, 422)
         self.assertEqual(self.put("/segments/1", b"b").status, 201)
+
+    def test_an_own_time_in_seconds_is_refused(self) -> None:
+        self.assertEqual(self.put("/segments/0", b"a", time_ms=now_ms() // 1000).status, 422)
 
 
 class Delivery(Case):
     def test_https_to_a_slow_origin_loses_nothing(self) -> None:
         camera = self.encoder(self.url(), 20, speed=5)
         while camera.is_alive():
-            with frozen(rig.cluster.origins[0]):
+            with frozen(self.rig.cluster.origins[0]):
                 time.sleep(0.2)
             time.sleep(0.005)
         self.expect_every_frame(camera)
 
     def test_nginx_and_three_origins_lose_nothing(self) -> None:
-        camera = self.encoder(rig.proxy_url + self.match, 20, speed=5)
-        with frozen(rig.cluster.origins[2]):
+        camera = self.encoder(self.rig.proxy_url + self.match, 20, speed=5)
+        with frozen(self.rig.cluster.origins[2]):
             camera.join()
             time.sleep(2)
         self.expect_every_frame(camera)
@@ -181,8 +183,8 @@ class OwnTimes(Case):
         self.assertEqual(times_ms, list(range(times_ms[0], times_ms[0] + 8000, 2000)))
 
     def test_the_operator_corrects_the_delay(self) -> None:
-        def correct(body: object, token: str = rig.cluster.operator_token) -> int:
-            return rig.request("PUT", self.url("/delay"), body, token).status
+        def correct(body: object, token: str = self.rig.cluster.operator_token) -> int:
+            return self.rig.request("PUT", self.url("/delay"), body, token).status
 
         self.assertEqual([correct({"delay_ms": 1}, self.token), correct({"delay": 1})], [401, 400])
         self.assertEqual(correct({"delay_ms": 60_000}), 200)
@@ -192,7 +194,7 @@ class OwnTimes(Case):
 
 class Refusals(Case):
     def ladder(self, streams: str, playlist: str, cause: str) -> None:
-        refused = rig.count('touchline_publish_requests_total{route="encoder",status="422"}')
+        refused = self.rig.count('touchline_publish_requests_total{route="encoder",status="422"}')
         output = hls_output(self.url(), self.token).replace("live.m3u8", playlist)
         maps = "-map 0:v -map 0:v -s:v:1 640x360 -map 1:a -map 1:a" if "v:1" in streams else ""
         command = f"ffmpeg -v error {FROM_CAMERA} -t 8 {maps} {CODECS} -var_stream_map '{streams}' {output}"
@@ -201,9 +203,9 @@ class Refusals(Case):
         self.assertEqual((len(segments), len(set(self.inits))), (4, 1))
         self.assertEqual(len(frame_numbers(self.inits[0] + b"".join(each.base for each in segments))), 200)
         self.assertGreater(
-            rig.count('touchline_publish_requests_total{route="encoder",status="422"}'), refused
+            self.rig.count('touchline_publish_requests_total{route="encoder",status="422"}'), refused
         )
-        self.assertRegex(rig.origin_logs(), f"{self.match}/.*{cause}")
+        self.assertRegex(self.rig.origin_logs(), f"{self.match}/.*{cause}")
 
     def test_a_second_rendition(self) -> None:
         self.ladder("v:0,a:0 v:1,a:1", "stream_%v.m3u8", "second rendition")
@@ -241,8 +243,8 @@ class Refusals(Case):
 
     def test_a_wrong_url_is_logged_and_counted(self) -> None:
         metric = 'touchline_publish_requests_total{route="encoder",status="404"}'
-        before = rig.count(metric)
+        before = self.rig.count(metric)
         for path in ("/live0.m4s", "-typo/hls/720p/live0.m4s"):
             self.assertEqual(self.put(path, encoded()["live0.m4s"]).status, 404)
-            self.assertIn(self.match + path, rig.origin_logs())
-        self.assertEqual(rig.count(metric), before + 2)
+            self.assertIn(self.match + path, self.rig.origin_logs())
+        self.assertEqual(self.rig.count(metric), before + 2)
