@@ -34,11 +34,11 @@ class node {
         disk_reader_(context.loop, 1, "disk-reader"),
         video_worker_(context.loop, 1, "sealer"),
         event_worker_(context.loop, 1, "event-parser"),
-        scout_worker_(context.loop, 1, "event-scout"),
+        checkpoint_worker_(context.loop, 1, "checkpointer"),
         etcd_(context, change_store),
         publishing_(context.loop, context.time, context.peers, context.view, etcd_, context.settings.data_dir,
                     {onto(disk_writer_), onto(disk_reader_), onto(video_worker_), onto(event_worker_),
-                     onto(scout_worker_)}),
+                     onto(checkpoint_worker_)}),
         shipper_(context, publishing_.feed()),
         ledger_(sessions::make_origin_sessions(context, shipper_)),
         finalizer_(context.loop, publishing_.feed(), publishing_.requests(), *ledger_),
@@ -91,7 +91,7 @@ class node {
 
   void with_match(const std::string& name, const http::response_handle& reply, const match_user& use) {
     publish_queue& requests = publishing_.requests();
-    requests.submit(look_up_match(requests, name), [this, name, reply, use](const verdict& result) {
+    requests.submit(look_up_match(requests, name), [this, name, reply, use](const publish_result& result) {
       if (result.status == 200) {
         use(publishing_.feed().match(name)->video().info());
       } else {
@@ -134,7 +134,7 @@ class node {
   io::workers disk_reader_;
   io::workers video_worker_;
   io::workers event_worker_;
-  io::workers scout_worker_;
+  io::workers checkpoint_worker_;
   etcd_store etcd_;
   publishing publishing_;
   feed::feed_publisher shipper_;

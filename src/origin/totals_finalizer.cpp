@@ -52,8 +52,8 @@ void totals_finalizer::check_matches() {
     const std::optional<sessions::totals> counted = sessions_.impressions().totals_of(id);
     if (!storing_ && counted && sessions::totals_settled(head.info(), counted->complete_as_of_ms)) {
       storing_ = true;
-      requests_.submit({std::make_shared<finalization>(requests_.parts(), head.info(), *counted)},
-                       [this](const verdict& /*result*/) { storing_ = false; });
+      requests_.submit({std::make_shared<finalization>(requests_.context(), head.info(), *counted)},
+                       [this](const publish_result& /*result*/) { storing_ = false; });
     }
   }
 }

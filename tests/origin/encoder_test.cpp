@@ -120,7 +120,9 @@ class Encoder : public ::testing::Test {
       EXPECT_NEAR(own_time_ms(number), first_ms + step_ms * (number - first), 250) << "segment " << number;
     }
   }
-  verdict answer_to(const std::string& label) { return answers.at(label)->value_or(verdict{0}); }
+  publish_result answer_to(const std::string& label) {
+    return answers.at(label)->value_or(publish_result{0});
+  }
 
   three_origins rig;
   millis began_ms = rig.wall_ms();

@@ -41,7 +41,7 @@ TEST(Durability, OneOriginAloneConfirmsNoSegment) {
   rig.kill(1);
   EXPECT_EQ(rig.put(0, 0, 1000).status, 201);
   rig.kill(2);
-  const verdict refused = rig.put(0, 1, 2000, "more");
+  const publish_result refused = rig.put(0, 1, 2000, "more");
   EXPECT_EQ(refused.status, 503);
   EXPECT_THAT(refused.text, HasSubstr("origin2: no answer"));
   EXPECT_EQ(rig.feed(0).heads().front().next, 1U);
@@ -53,7 +53,7 @@ TEST(Durability, ADiskThatRefusesCountsForNothingAndIsHealedLater) {
   EXPECT_EQ(rig.put(0, 0, 1000, picture(0)).status, 201);
   EXPECT_TRUE(fs::exists(rig.file_of(1, picture(0))) && fs::exists(rig.file_of(2, picture(0))));
   break_disk(rig, 1);
-  const verdict refused = rig.put(0, 1, 2000, picture(1));
+  const publish_result refused = rig.put(0, 1, 2000, picture(1));
   EXPECT_EQ(refused.status, 503);
   EXPECT_THAT(refused.text, HasSubstr("origin1: Not a directory"));
 
@@ -116,7 +116,7 @@ TEST(Currency, OutlastsAnElectionButNotAnOutage) {
 TEST(Currency, AfterAFreezeWaitsForWhatItMissed) {
   for (millis phase_ms = 0; phase_ms < 100; ++phase_ms) {  // some freeze with an answer on its way
     three_origins rig;
-    rig.drop_news();
+    rig.drop_commit_notices();
     rig.world.run_for(phase_ms);
     rig.world[2].pause();
     rig.world.run_for(lease_ms);
@@ -172,7 +172,7 @@ TEST(Retention, AnEndedMatchShrinksToOneSegmentAfterAnHour) {
     rig.machines.at(id).time->set(rig.world[id].wall_ms());
   }
   rig.world.run_for(100'000);
-  EXPECT_EQ(rig.stored.keys.size(), 3U);  // two heads and a page of prints
+  EXPECT_EQ(rig.stored.keys.size(), 3U);  // two heads and a page of fingerprints
   EXPECT_EQ(files_at(rig, 1), 0);
   EXPECT_EQ(rig.put(1, 0, kickoff_ms, picture(0)).status, 200);
   EXPECT_EQ(rig.post(1, note(1401, 0)).status, 409);

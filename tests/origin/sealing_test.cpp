@@ -10,7 +10,7 @@ using ::testing::HasSubstr;
 
 TEST(Matches, AreCreatedOnceWhicheverOriginIsAsked) {
   three_origins rig;
-  rig.drop_news();
+  rig.drop_commit_notices();
   EXPECT_EQ(rig.create(1, "semi").status, 201);
   EXPECT_EQ(rig.create(2, "semi").status, 200);
   EXPECT_EQ(rig.create(0, "semi", 2).status, 409);
@@ -18,11 +18,11 @@ TEST(Matches, AreCreatedOnceWhicheverOriginIsAsked) {
 
 TEST(Matches, CreatedAtOnceGetDifferentIds) {
   three_origins rig;
-  const std::array asked{rig.send(0, create_match(rig.at(0), "a", {})),
-                         rig.send(1, create_match(rig.at(1), "b", {})),
-                         rig.send(2, create_match(rig.at(2), "a", {}))};
-  EXPECT_EQ(rig.await(asked[1]).status, 201);
-  EXPECT_EQ(rig.await(asked[0]).status + rig.await(asked[2]).status, 201 + 200);
+  const std::array requests{rig.send(0, create_match(rig.at(0), "a", {})),
+                            rig.send(1, create_match(rig.at(1), "b", {})),
+                            rig.send(2, create_match(rig.at(2), "a", {}))};
+  EXPECT_EQ(rig.await(requests[1]).status, 201);
+  EXPECT_EQ(rig.await(requests[0]).status + rig.await(requests[2]).status, 201 + 200);
   rig.world.run_for(200);
   EXPECT_EQ(rig.feed(0).heads().size(), 3U);
 }
@@ -41,7 +41,7 @@ TEST(Sealing, TakesOneWriteAndIsKnownEverywhereAtOnce) {
 
 TEST(Sealing, AnOriginThatIsBehindRefusesNothingOnOldKnowledge) {
   three_origins rig;
-  rig.drop_news();
+  rig.drop_commit_notices();
   for (segment_number number = 0; number < 9; ++number) {
     EXPECT_EQ(rig.put(number % 3, number, 1000 + number).status, 201);
     EXPECT_EQ(rig.post((number + 1) % 3, note(number + 1, 0)).status, 200);
@@ -52,7 +52,7 @@ TEST(Sealing, AnOriginThatIsBehindRefusesNothingOnOldKnowledge) {
 TEST(Sealing, CoversAnEventThatThisOriginHasNotHeardOf) {
   three_origins rig;
   rig.world.run_for(200);
-  rig.drop_news();
+  rig.drop_commit_notices();
   ASSERT_EQ(rig.post(1, note(1, 100) + note(2, 1000) + note(3, 1001) + note(4, 5)).status, 200);
   ASSERT_EQ(rig.feed(0).match("final")->stored_through(), 0U);
   EXPECT_EQ(rig.put(0, 0, 1000).status, 201);
@@ -77,7 +77,7 @@ TEST(Sealing, OfTwoRivalsOneWins) {
   const auto first = rig.send(0, put_segment(rig.at(0), "final", 0, 1000, "one"));
   const auto second = rig.send(1, put_segment(rig.at(1), "final", 0, 1000, "two"));
   EXPECT_EQ(rig.await(first).status + rig.await(second).status, 201 + 409);
-  rig.world.run_for(1);  // the news is on its way
+  rig.world.run_for(1);  // the commit notice is on its way
   EXPECT_EQ(rig.read(2, rig.seal(2, 0).base_hash()), rig.await(first).status == 201 ? "one" : "two");
 }
 
@@ -94,7 +94,7 @@ TEST(Sealing, KnowsItsOwnWriteWhenATransactionRunsTwice) {
 TEST(Sealing, WithoutEtcdConfirmsNothingAndSaysWhy) {
   three_origins rig;
   rig.etcd(0).reachable = false;
-  const verdict refused = rig.put(0, 0, 1000);
+  const publish_result refused = rig.put(0, 0, 1000);
   EXPECT_EQ(refused.status, 503);
   EXPECT_THAT(refused.text, HasSubstr("etcd"));
   EXPECT_EQ(rig.put(0, 5, 1000).status, 503);
@@ -126,7 +126,7 @@ TEST(Events, ALargeBatchIsStoredWholeOutsideEtcdAndOutlivesItsOrigin) {
   EXPECT_EQ(rig.seal(0, 0).feed_seq(), 3000U);
 }
 
-TEST(Events, FoldedAheadGiveTheSameFiguresAsFoldedInOrder) {
+TEST(Events, AppliedAheadGiveTheSameFiguresAsAppliedInOrder) {
   three_origins rig;
   std::string lines;
   for (std::uint64_t seq = 1; seq <= 5000; ++seq) {
@@ -136,7 +136,7 @@ TEST(Events, FoldedAheadGiveTheSameFiguresAsFoldedInOrder) {
   }
   rig.post(0, lines);
   rig.world.run_for(200);
-  EXPECT_EQ(rig.at(1).parts().ahead.nearest(*rig.feed(1).match("final"), 5000).feed_seq, 4096U);
+  EXPECT_EQ(rig.at(1).context().checkpoints.nearest(*rig.feed(1).match("final"), 5000).feed_seq, 4096U);
   const auto events = overlay::parse_events(lines).events;
   overlay::match_tracker model;
   segment_number number = 0;
@@ -159,7 +159,7 @@ TEST(Events, ABatchMayOverlapTheFeedAndRepeatItself) {
   EXPECT_EQ(rig.post(2, "").text, R"({"stored_through":5})");
 }
 
-TEST(Desk, RefusesWhatItCannotQueue) {
+TEST(PublishQueue, RefusesWhatItCannotQueue) {
   three_origins rig;
   rig.etcd(0).reachable = false;
   for (std::uint64_t seq = 1; seq <= 1024; ++seq) {

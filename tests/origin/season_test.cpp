@@ -40,7 +40,7 @@ TEST(Season, ADeletedMatchsNameStartsAfreshEvenAtAnOriginThatWasNotTold) {
   const millis kickoff_ms = rig.wall_ms();
   ASSERT_EQ(rig.put(2, 0, kickoff_ms).status, 201);
   ASSERT_EQ(rig.end(2).status, 200);
-  rig.drop_news();
+  rig.drop_commit_notices();
   ASSERT_EQ(remove(rig, 0, true), 204);
   ASSERT_EQ(rig.create(0, "final").status, 201);
   EXPECT_EQ(rig.put(2, 0, kickoff_ms).status, 201) << "the same bytes, but no repeat";

@@ -32,7 +32,7 @@ inline std::string notes(std::uint64_t first, std::uint64_t last, millis time_ms
 
 class three_origins {
  public:
-  using pending = std::shared_ptr<std::optional<verdict>>;
+  using pending = std::shared_ptr<std::optional<publish_result>>;
   static constexpr match_id first_match = 1;
 
   struct machine {
@@ -101,26 +101,28 @@ class three_origins {
   millis wall_ms() { return world[0].wall_ms(); }
 
   pending send(node_id id, submission job) {
-    auto result = std::make_shared<std::optional<verdict>>();
-    at(id).submit(std::move(job), [result](const verdict& given) { *result = given; });
+    auto result = std::make_shared<std::optional<publish_result>>();
+    at(id).submit(std::move(job), [result](const publish_result& given) { *result = given; });
     return result;
   }
-  verdict await(const pending& result) {
+  publish_result await(const pending& result) {
     world.run_until([&] { return result->has_value(); }, 40'000);
-    return result->value_or(verdict{0, "no answer"});
+    return result->value_or(publish_result{0, "no answer"});
   }
-  verdict ask(node_id id, submission job) { return await(send(id, std::move(job))); }
+  publish_result ask(node_id id, submission job) { return await(send(id, std::move(job))); }
 
-  verdict create(node_id id, const std::string& name, std::uint32_t cost = 1) {
+  publish_result create(node_id id, const std::string& name, std::uint32_t cost = 1) {
     model::catalogue choices;
     choices.set_cost(cost);
     return ask(id, create_match(at(id), name, choices));
   }
-  verdict put(node_id id, std::uint64_t number, millis time_ms, const std::string& bytes = "video") {
+  publish_result put(node_id id, std::uint64_t number, millis time_ms, const std::string& bytes = "video") {
     return ask(id, put_segment(at(id), "final", number, time_ms, bytes));
   }
-  verdict post(node_id id, const std::string& lines) { return ask(id, post_events(at(id), "final", lines)); }
-  verdict end(node_id id) { return ask(id, end_match(at(id), "final")); }
+  publish_result post(node_id id, const std::string& lines) {
+    return ask(id, post_events(at(id), "final", lines));
+  }
+  publish_result end(node_id id) { return ask(id, end_match(at(id), "final")); }
 
   model::seal seal(node_id id, segment_number number) {
     const auto found = feed(id).find(first_match, number);
@@ -135,7 +137,7 @@ class three_origins {
   }
 
   /// Origins then learn of each other's writes only from etcd.
-  void drop_news() {
+  void drop_commit_notices() {
     world.filter = [](node_id, node_id, rpc::channel on, std::string_view) {
       return on != rpc::channel::origin;
     };

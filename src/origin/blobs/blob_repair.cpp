@@ -2,7 +2,6 @@
 
 #include "util/bytes.h"
 #include "util/log.h"
-#include "util/metrics.h"
 
 namespace touchline::origin {
 namespace {
@@ -13,27 +12,25 @@ constexpr std::size_t max_in_flight = 4;
 
 }  // namespace
 
-blob_repair::blob_repair(util::scheduler& clock, local_blob_store& shelf, replicated_blob_store& store,
-                         census wanted)
-    : shelf_(shelf), store_(store), wanted_(std::move(wanted)), next_step_(clock) {
+blob_repair::blob_repair(util::scheduler& clock, local_blob_store& local_store, replicated_blob_store& store,
+                         needed_blobs_query wanted)
+    : local_store_(local_store), store_(store), wanted_(std::move(wanted)), next_step_(clock) {
   next_step_.once(0, [this] { sweep(); });
 }
 
 void blob_repair::sweep() {
-  static auto& missing =
-      util::gauge("touchline_origin_missing_files", "Needed segments that are not on this origin's disk");
   const auto wanted = wanted_();
   if (!wanted) {
     next_step_.once(swept_once_ ? sweep_period_ms : first_sweep_retry_ms, [this] { sweep(); });
     return;
   }
-  shelf_.prune(*wanted);
+  local_store_.prune(*wanted);
   for (const std::string& hash : *wanted) {
-    if (!shelf_.on_disk(hash)) {
+    if (!local_store_.on_disk(hash)) {
       to_fetch_.push_back(hash);
     }
   }
-  missing.Set(static_cast<double>(to_fetch_.size()));
+  missing_files_.Set(static_cast<double>(to_fetch_.size()));
   fetch_more();
 }
 
@@ -51,18 +48,16 @@ void blob_repair::fetch_more() {
 }
 
 void blob_repair::on_read(const std::string& hash, const shared_bytes& bytes) {
-  static auto& repaired = util::counter("touchline_origin_repairs_total",
-                                        "Segments that this origin lacked and has stored again");
   if (!bytes) {
     log::warn("no origin in reach has a needed segment", {{"hash", util::to_hex(hash)}});
   }
-  if (!bytes || shelf_.on_disk(hash)) {
+  if (!bytes || local_store_.on_disk(hash)) {
     one_done();
     return;
   }
-  shelf_.write({hash, bytes}, [this](const std::string& error) {
+  local_store_.write({hash, bytes}, [this](const std::string& error) {
     if (error.empty()) {
-      repaired.Increment();
+      repairs_.Increment();
     } else {
       to_fetch_.clear();  // the disk would refuse these too
     }

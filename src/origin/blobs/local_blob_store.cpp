@@ -5,7 +5,6 @@
 #include "util/bytes.h"
 #include "util/files.h"
 #include "util/log.h"
-#include "util/metrics.h"
 
 namespace touchline::origin {
 namespace {
@@ -83,13 +82,11 @@ void local_blob_store::write(const blob& item, write_callback done) {
 }
 
 void local_blob_store::on_written(const blob& item, const std::string& error) {
-  static auto& failures =
-      util::counter("touchline_origin_disk_failures_total", "Segments that this origin's disk did not take");
   writing_bytes_ -= item.bytes->size();
   if (error.empty()) {
-    files_[item.hash] = {.written_ms = clock_.now_ms(), .sound = true};
+    files_[item.hash] = {.written_ms = clock_.now_ms(), .valid = true};
   } else {
-    failures.Increment();
+    disk_failures_.Increment();
     log::error("the disk did not take a segment", {{"folder", folder_.string()}, {"cause", error}});
   }
   const auto waiters = writing_.extract(item.hash);
@@ -101,7 +98,7 @@ void local_blob_store::on_written(const blob& item, const std::string& error) {
 void local_blob_store::read(const std::string& hash, read_callback done) {
   const auto cached = cache_.find(hash);
   const auto stored = files_.find(hash);
-  const bool unchecked = stored != files_.end() && !stored->second.sound;
+  const bool unchecked = stored != files_.end() && !stored->second.valid;
   if (stored == files_.end() || (cached != cache_.end() && !unchecked)) {
     done(cached == cache_.end() ? nullptr : cached->second);
     return;
@@ -109,12 +106,10 @@ void local_blob_store::read(const std::string& hash, read_callback done) {
   compute(
       reader_, [path = path_of(hash), hash] { return read_checked(path, hash); },
       [this, hash, done = std::move(done)](const shared_bytes& bytes) {
-        static auto& damaged =
-            util::counter("touchline_origin_damaged_files_total", "Stored segments that failed their hash");
         if (const auto still = files_.find(hash); still != files_.end()) {
-          still->second.sound = bytes != nullptr;
+          still->second.valid = bytes != nullptr;
           if (!bytes) {
-            damaged.Increment();
+            damaged_files_.Increment();
             log::warn("a stored segment is damaged, and will be fetched again",
                       {{"file", path_of(hash).string()}});
           }
@@ -136,11 +131,10 @@ void local_blob_store::remember(const blob& item) {
 
 bool local_blob_store::on_disk(const std::string& hash) const {
   const auto stored = files_.find(hash);
-  return stored != files_.end() && stored->second.sound;
+  return stored != files_.end() && stored->second.valid;
 }
 
 void local_blob_store::prune(const std::set<std::string>& wanted) {
-  static auto& held = util::gauge("touchline_origin_files", "Segments on this origin's disk");
   const millis spare_after_ms = clock_.now_ms() - unsealed_grace_ms;
   std::erase_if(files_, [&](const auto& entry) {
     const auto& [hash, stored] = entry;
@@ -155,7 +149,7 @@ void local_blob_store::prune(const std::set<std::string>& wanted) {
         [] {});
     return true;
   });
-  held.Set(static_cast<double>(files_.size()));
+  file_count_.Set(static_cast<double>(files_.size()));
 }
 
 }  // namespace touchline::origin

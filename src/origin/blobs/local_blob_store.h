@@ -11,6 +11,7 @@
 #include <vector>
 
 #include "origin/offload.h"
+#include "util/metrics.h"
 #include "util/scheduler.h"
 
 namespace touchline::origin {
@@ -31,7 +32,7 @@ class local_blob_store {
   local_blob_store(util::scheduler& clock, std::filesystem::path folder, offload writer, offload reader);
 
   void write(const blob& item, write_callback done);
-  /// Null if there is no sound copy. `done` may run before this returns.
+  /// Null if there is no intact copy. `done` may run before this returns.
   void read(const std::string& hash, read_callback done);
   /// In memory only.
   void remember(const blob& item);
@@ -43,7 +44,7 @@ class local_blob_store {
  private:
   struct file {
     millis written_ms = 0;
-    bool sound = false;
+    bool valid = false;
   };
 
   [[nodiscard]] std::filesystem::path path_of(const std::string& hash) const;
@@ -60,6 +61,11 @@ class local_blob_store {
   std::map<std::string, shared_bytes> cache_;
   std::deque<std::string> cache_order_;  // oldest first
   std::size_t cache_bytes_ = 0;
+  prometheus::Counter& disk_failures_ =
+      util::counter("touchline_origin_disk_failures_total", "Segments that this origin's disk did not take");
+  prometheus::Counter& damaged_files_ =
+      util::counter("touchline_origin_damaged_files_total", "Stored segments that failed their hash");
+  prometheus::Gauge& file_count_ = util::gauge("touchline_origin_files", "Segments on this origin's disk");
 };
 
 }  // namespace touchline::origin

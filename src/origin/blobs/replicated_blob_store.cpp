@@ -17,11 +17,11 @@ constexpr millis read_timeout_ms = 1000;
 }  // namespace
 
 replicated_blob_store::replicated_blob_store(util::scheduler& clock, rpc::transport& peers,
-                                             const cluster::map_view& view, local_blob_store& shelf)
+                                             const cluster::map_view& view, local_blob_store& local_store)
     : clock_(clock),
       peers_(peers),
       view_(view),
-      shelf_(shelf),
+      local_store_(local_store),
       writes_(util::random_u64()),
       reads_(util::random_u64()) {
   peers_.listen_for<blob_message>(bulk,
@@ -59,11 +59,11 @@ void replicated_blob_store::secure(const blob& item, local_blob_store::write_cal
   write.call.emplace(clock_, peers_,
                      call_for(request, write_timeout_ms + time_to_move_ms(item.bytes->size())),
                      [this, id = id] { end_write(id); });
-  shelf_.write(item, [this, id = id](const std::string& error) { on_kept(id, view_.self(), error); });
+  local_store_.write(item, [this, id = id](const std::string& error) { on_kept(id, view_.self(), error); });
 }
 
 void replicated_blob_store::read(const std::string& hash, local_blob_store::read_callback done) {
-  shelf_.read(hash, [this, hash, done = std::move(done)](const shared_bytes& own) {
+  local_store_.read(hash, [this, hash, done = std::move(done)](const shared_bytes& own) {
     if (own || other_origins().empty()) {
       done(own);
     } else {
@@ -91,15 +91,15 @@ void replicated_blob_store::on_message(node_id from, blob_message& message) {
     case blob_message::keep:
       reply.set_type(blob_message::kept);
       last_blob_bytes_ = message.content().size();
-      shelf_.write(blob::of(std::move(*message.mutable_content())),
-                   [this, from, reply](const std::string& error) mutable {
-                     reply.set_error(error);
-                     peers_.send_message(from, bulk, reply);
-                   });
+      local_store_.write(blob::of(std::move(*message.mutable_content())),
+                         [this, from, reply](const std::string& error) mutable {
+                           reply.set_error(error);
+                           peers_.send_message(from, bulk, reply);
+                         });
       break;
     case blob_message::want:
       reply.set_type(blob_message::found);
-      shelf_.read(message.hash(), [this, from, reply](const shared_bytes& bytes) mutable {
+      local_store_.read(message.hash(), [this, from, reply](const shared_bytes& bytes) mutable {
         if (!peers_.congested(from, bulk)) {  // it will retry
           reply.set_content(bytes ? *bytes : "");
           peers_.send_message(from, bulk, reply);
@@ -141,7 +141,7 @@ void replicated_blob_store::on_found(std::uint64_t id, node_id from, std::string
   }
   const blob item = blob::of(std::move(content));
   if (item.hash == read->hash) {
-    shelf_.remember(item);
+    local_store_.remember(item);
     reads_.take(id)->done(item.bytes);
   } else if (std::ranges::all_of(read->call->outstanding(),
                                  [this](node_id other) { return peers_.unreachable(other); })) {

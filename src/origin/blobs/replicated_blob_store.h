@@ -21,7 +21,7 @@ constexpr millis time_to_move_ms(std::size_t bytes) {
 class replicated_blob_store {
  public:
   replicated_blob_store(util::scheduler& clock, rpc::transport& peers, const cluster::map_view& view,
-                        local_blob_store& shelf);
+                        local_blob_store& local_store);
 
   /// `done` gets an empty error once the bytes are safe, and never runs before this returns.
   void secure(const blob& item, local_blob_store::write_callback done);
@@ -54,7 +54,7 @@ class replicated_blob_store {
   util::scheduler& clock_;
   rpc::transport& peers_;
   const cluster::map_view& view_;
-  local_blob_store& shelf_;
+  local_blob_store& local_store_;
   rpc::call_table<pending_write> writes_;
   rpc::call_table<pending_read> reads_;
   std::size_t last_blob_bytes_ = 0;  // the best guess at the size of one that is read

@@ -28,7 +28,7 @@ prometheus::Counter& drops(const char* cause) {
                        "Segments uploaded under hls/ that viewers do not get", {{"cause", cause}});
 }
 
-verdict refusal(drop_cause cause) {
+publish_result refusal(drop_cause cause) {
   switch (cause) {
     case drop_cause::standby:
       return {409,
@@ -66,14 +66,16 @@ class encoder_request : public sealing {
   virtual void update(const match_metadata& match) = 0;
 
   [[nodiscard]] millis arrived_ms() const { return cluster_time_ms() - age_ms(); }
-  [[nodiscard]] verdict accepted(int status) const { return {status, util::dump({{"match", match_name()}})}; }
+  [[nodiscard]] publish_result accepted(int status) const {
+    return {status, util::dump({{"match", match_name()}})};
+  }
 
   dropped_segments settle(video_head& head) const {
     return encoder::settle(*head.mutable_encoders(), cluster_time_ms());
   }
 
   void save(const match_metadata& match, video_head head, const dropped_segments& dropped,
-            const verdict& result) {
+            const publish_result& result) {
     sign(head, result);
     commit(match.id(), replace_head(match, head), result, [this, dropped] { report(dropped); });
   }
@@ -101,7 +103,7 @@ class encoder_request : public sealing {
     }
   }
 
-  void sign(video_head& head, const verdict& result) {
+  void sign(video_head& head, const publish_result& result) {
     outcome_ = result;
     head.mutable_encoders()->add_requests(signature());
     encoder::keep_last(*head.mutable_encoders()->mutable_requests(), remembered_requests);
@@ -117,13 +119,15 @@ class encoder_request : public sealing {
     }
   }
 
-  verdict outcome_;  // of its latest write, whose answer may be lost
+  publish_result outcome_;  // of its latest write, whose answer may be lost
 };
 
 class init_upload final : public encoder_request {
  public:
-  init_upload(const publishing_context& parts, std::string name, std::string path, std::string bytes)
-      : encoder_request(parts, std::move(name)), path_(std::move(path)), init_(blob::of(std::move(bytes))) {}
+  init_upload(const publishing_context& context, std::string name, std::string path, std::string bytes)
+      : encoder_request(context, std::move(name)),
+        path_(std::move(path)),
+        init_(blob::of(std::move(bytes))) {}
 
  private:
   void update(const match_metadata& match) override {
@@ -154,14 +158,14 @@ class init_upload final : public encoder_request {
 
 class segment_upload final : public encoder_request {
  public:
-  segment_upload(const publishing_context& parts, std::string name, std::string path,
+  segment_upload(const publishing_context& context, std::string name, std::string path,
                  std::optional<millis> delay_ms, std::string bytes)
-      : encoder_request(parts, std::move(name)),
+      : encoder_request(context, std::move(name)),
         base_(blob::of(std::move(bytes))),
         segment_(encoder::describe_segment(base_.hash, *base_.bytes)) {
     segment_.set_id(signature());
     segment_.set_path(std::move(path));
-    segment_.set_origin(parts.view.self());
+    segment_.set_origin(context.view.self());
     if (delay_ms) {
       segment_.set_delay_ms(*delay_ms);
     }
@@ -199,7 +203,7 @@ class segment_upload final : public encoder_request {
     }
   }
 
-  [[nodiscard]] verdict outcome_of_staging(const encoder_state& state) const {
+  [[nodiscard]] publish_result outcome_of_staging(const encoder_state& state) const {
     const auto own = std::ranges::find(state.staged(), signature(), &staged_segment::id);
     const encoder_run* original = own->duplicate() ? encoder::run_with(state, segment_) : nullptr;
     if (original == nullptr) {
@@ -230,9 +234,9 @@ class segment_upload final : public encoder_request {
 /// Its end does not end the match: a stopped encoder writes one too, and may be started again.
 class playlist_upload final : public encoder_request {
  public:
-  playlist_upload(const publishing_context& parts, std::string name, std::string path,
+  playlist_upload(const publishing_context& context, std::string name, std::string path,
                   media::hls_playlist playlist)
-      : encoder_request(parts, std::move(name)), path_(std::move(path)), playlist_(std::move(playlist)) {}
+      : encoder_request(context, std::move(name)), path_(std::move(path)), playlist_(std::move(playlist)) {}
 
  private:
   void update(const match_metadata& match) override {
@@ -252,8 +256,8 @@ class playlist_upload final : public encoder_request {
 
 class delay_correction final : public encoder_request {
  public:
-  delay_correction(const publishing_context& parts, std::string name, millis delay_ms)
-      : encoder_request(parts, std::move(name)), delay_ms_(delay_ms) {}
+  delay_correction(const publishing_context& context, std::string name, millis delay_ms)
+      : encoder_request(context, std::move(name)), delay_ms_(delay_ms) {}
 
  private:
   void update(const match_metadata& match) override {
@@ -271,8 +275,8 @@ class delay_correction final : public encoder_request {
 
 class staged_sealing final : public encoder_request {
  public:
-  staged_sealing(const publishing_context& parts, std::string name, std::uint64_t id)
-      : encoder_request(parts, std::move(name)), id_(id) {}
+  staged_sealing(const publishing_context& context, std::string name, std::uint64_t id)
+      : encoder_request(context, std::move(name)), id_(id) {}
 
  private:
   void update(const match_metadata& match) override {
@@ -290,14 +294,14 @@ class staged_sealing final : public encoder_request {
 
 submission upload_init(const publish_queue& at, std::string name, std::string path, std::string bytes) {
   const std::size_t size = bytes.size();
-  return {std::make_shared<init_upload>(at.parts(), std::move(name), std::move(path), std::move(bytes)),
+  return {std::make_shared<init_upload>(at.context(), std::move(name), std::move(path), std::move(bytes)),
           lane::video, size, encoder_timeout_ms};
 }
 
 submission upload_segment(const publish_queue& at, std::string name, std::string path,
                           std::optional<millis> delay_ms, std::string bytes) {
   const std::size_t size = bytes.size();
-  return {std::make_shared<segment_upload>(at.parts(), std::move(name), std::move(path), delay_ms,
+  return {std::make_shared<segment_upload>(at.context(), std::move(name), std::move(path), delay_ms,
                                            std::move(bytes)),
           lane::video, size, encoder_timeout_ms};
 }
@@ -305,16 +309,16 @@ submission upload_segment(const publish_queue& at, std::string name, std::string
 submission upload_playlist(const publish_queue& at, std::string name, std::string path,
                            media::hls_playlist playlist) {
   return {
-      std::make_shared<playlist_upload>(at.parts(), std::move(name), std::move(path), std::move(playlist)),
+      std::make_shared<playlist_upload>(at.context(), std::move(name), std::move(path), std::move(playlist)),
       lane::video, 0, encoder_timeout_ms};
 }
 
 submission correct_delay(const publish_queue& at, std::string name, millis delay_ms) {
-  return {std::make_shared<delay_correction>(at.parts(), std::move(name), delay_ms)};
+  return {std::make_shared<delay_correction>(at.context(), std::move(name), delay_ms)};
 }
 
 submission seal_staged(const publish_queue& at, std::string name, std::uint64_t staged_id) {
-  return {std::make_shared<staged_sealing>(at.parts(), std::move(name), staged_id), lane::staged};
+  return {std::make_shared<staged_sealing>(at.context(), std::move(name), staged_id), lane::staged};
 }
 
 void register_encoder_metrics() {

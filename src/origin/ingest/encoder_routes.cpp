@@ -22,7 +22,7 @@ bool is_under_hls(const admin::path_parts& path) {
   return path.size() >= 5 && path[0] == "v1" && path[1] == "matches" && path[3] == "hls";
 }
 
-verdict not_fmp4(std::string_view what) {
+publish_result not_fmp4(std::string_view what) {
   return {422,
           fmt::format("This is {}, and segments must be fMP4. Give ffmpeg -hls_segment_type fmp4.", what)};
 }
@@ -32,7 +32,7 @@ parsed_request read_segment(const publish_queue& at, const http::request& reques
   const std::string_view header = request.header("Touchline-Delay");
   const auto delay_ms = admin::parse_number(header);
   if (!header.empty() && (!delay_ms || *delay_ms > max_delay_ms)) {
-    return verdict{400, "Touchline-Delay is a number of milliseconds, up to 600000."};
+    return publish_result{400, "Touchline-Delay is a number of milliseconds, up to 600000."};
   }
   return upload_segment(at, std::move(match), std::move(file),
                         delay_ms ? std::optional(static_cast<millis>(*delay_ms)) : std::nullopt,
@@ -51,7 +51,7 @@ bool is_encoder_request(const http::request& request, const admin::path_parts& p
 parsed_request read_encoder_request(const publish_queue& at, const http::request& request,
                                     const admin::path_parts& path) {
   if (!is_under_hls(path) || request.verb == http::method::get) {
-    return verdict{
+    return publish_result{
         404, "An encoder uploads with PUT, to /v1/matches/{match}/hls/live.m3u8. Viewers watch at an edge."};
   }
   std::string match(path[2]);
@@ -60,7 +60,8 @@ parsed_request read_encoder_request(const publish_queue& at, const http::request
     return look_up_match(at, std::move(match));
   }
   if (file.size() > encoder::max_path_bytes) {
-    return verdict{400, fmt::format("A file's path under hls/ has up to {} bytes.", encoder::max_path_bytes)};
+    return publish_result{
+        400, fmt::format("A file's path under hls/ has up to {} bytes.", encoder::max_path_bytes)};
   }
   const container kind = media::identify(request.body);
   if (kind == container::fmp4_init) {
@@ -75,8 +76,8 @@ parsed_request read_encoder_request(const publish_queue& at, const http::request
   }
   media::hls_playlist playlist = media::read_playlist(request.body);
   if (playlist.renditions > 1) {
-    return verdict{422, fmt::format("This master playlist lists {} renditions. {}", playlist.renditions,
-                                    one_rendition_only)};
+    return publish_result{422, fmt::format("This master playlist lists {} renditions. {}",
+                                           playlist.renditions, one_rendition_only)};
   }
   return upload_playlist(at, std::move(match), std::move(file), std::move(playlist));
 }
@@ -86,22 +87,23 @@ parsed_request read_delay_request(const publish_queue& at, const http::request& 
   const util::json body = util::parse_json(request.body).value_or(nullptr);
   if (body.size() != 1 || !body.contains("delay_ms") || !body["delay_ms"].is_number_unsigned() ||
       body["delay_ms"].get<std::uint64_t>() > max_delay_ms) {
-    return verdict{400, R"(Send {"delay_ms": N}: the time from the camera to an origin, from 0 to 600000.)"};
+    return publish_result{
+        400, R"(Send {"delay_ms": N}: the time from the camera to an origin, from 0 to 600000.)"};
   }
   return correct_delay(at, std::string(path[2]), body["delay_ms"].get<millis>());
 }
 
-std::optional<verdict> refuse_container(container kind) {
+std::optional<publish_result> refuse_container(container kind) {
   switch (kind) {
     case container::fmp4_with_absolute_offsets:
-      return verdict{
+      return publish_result{
           422,
           "This segment has a base_data_offset, which points into a whole file, so players could not "
           "find its samples. Give ffmpeg -movflags +default_base_moof, or use its HLS muxer."};
     case container::truncated_mp4:
-      return verdict{422, "This fMP4 file is cut short. Check the encoder, and the path from it."};
+      return publish_result{422, "This fMP4 file is cut short. Check the encoder, and the path from it."};
     case container::whole_mp4:
-      return verdict{
+      return publish_result{
           422,
           "This is a whole MP4 file. Send the initialisation segment and each media segment as files of "
           "their own: give ffmpeg -f hls -hls_segment_type fmp4, without single_file."};
@@ -110,9 +112,9 @@ std::optional<verdict> refuse_container(container kind) {
     case container::matroska:
       return not_fmp4("WebM or Matroska");
     case container::webvtt:
-      return verdict{422, "This is WebVTT, and a match takes no subtitle files. Give ffmpeg -sn."};
+      return publish_result{422, "This is WebVTT, and a match takes no subtitle files. Give ffmpeg -sn."};
     case container::gzip:
-      return verdict{422, "This is gzip. Send it uncompressed, or with Content-Encoding: gzip."};
+      return publish_result{422, "This is gzip. Send it uncompressed, or with Content-Encoding: gzip."};
     default:
       return std::nullopt;
   }

@@ -14,7 +14,7 @@
 namespace touchline::origin {
 
 /// Work for the queue, or the answer itself.
-using parsed_request = std::variant<submission, verdict>;
+using parsed_request = std::variant<submission, publish_result>;
 
 /// Under a match's hls/ folder, or plainly meant to be.
 bool is_encoder_request(const http::request& request, const admin::path_parts& path);
@@ -25,6 +25,6 @@ parsed_request read_delay_request(const publish_queue& at, const http::request& 
                                   const admin::path_parts& path);
 
 /// Why players could not decode a segment in this container. Nothing for fMP4, and for unknown bytes.
-std::optional<verdict> refuse_container(media::container kind);
+std::optional<publish_result> refuse_container(media::container kind);
 
 }  // namespace touchline::origin

@@ -16,14 +16,14 @@ constexpr std::size_t max_body_on_loop_bytes = std::size_t{8} << 10;
 /// Of events that no segment shows yet. A whole match of tracking is about half of it.
 constexpr std::size_t max_backlog_bytes = std::size_t{256} << 20;
 
-verdict stored(std::uint64_t through) {
+publish_result stored(std::uint64_t through) {
   return {200, fmt::format(R"({{"stored_through":{}}})", through)};
 }
 
 class event_post final : public operation {
  public:
-  event_post(const publishing_context& parts, std::string name, std::string body, millis min_time_ms)
-      : operation(parts, std::move(name)), body_(share(std::move(body))), min_time_ms_(min_time_ms) {}
+  event_post(const publishing_context& context, std::string name, std::string body, millis min_time_ms)
+      : operation(context, std::move(name)), body_(share(std::move(body))), min_time_ms_(min_time_ms) {}
 
  private:
   void step(const match_metadata& match) override {
@@ -46,7 +46,7 @@ class event_post final : public operation {
       return true;
     }
     compute(
-        parts().event_worker, [body] { return overlay::parse_events(*body); },
+        context().event_worker, [body] { return overlay::parse_events(*body); },
         then([this](overlay::event_batch parsed) { parsed_ = std::move(parsed); }));
     return false;
   }
@@ -79,39 +79,40 @@ class event_post final : public operation {
       return match.batch_with(line.seq).at(line.seq).canonical() == line.canonical;
     }
     const std::string* page =
-        page_of_prints(record::event_prints, match.id(), (line.seq - 1) / events_a_page);
+        fingerprint_page(record::event_fingerprints, match.id(), (line.seq - 1) / events_a_page);
     if (page == nullptr) {
       return std::nullopt;
     }
-    return print_at(*page, (line.seq - 1) % events_a_page) == event_print(line.canonical);
+    return fingerprint_at(*page, (line.seq - 1) % events_a_page) == event_fingerprint(line.canonical);
   }
 
-  static verdict taken(const match_metadata& match, std::uint64_t seq) {
+  static publish_result taken(const match_metadata& match, std::uint64_t seq) {
     return {409, fmt::format("Another event has seq {}. Nothing was stored: go on from `expected`.", seq),
             match.stored_through() + 1};
   }
 
   /// Collects the lines that are new, or says why the batch is refused.
-  std::optional<verdict> collect(const match_metadata& match, event_list& fresh) const {
+  std::optional<publish_result> collect(const match_metadata& match, event_list& fresh) const {
     const std::uint64_t first = match.stored_through() + 1;
     const millis now_ms = cluster_time_ms();
     for (const overlay::event& line : parsed_.events) {
       const std::uint64_t next = first + static_cast<std::uint64_t>(fresh.events_size());
       if (line.seq > next) {
-        return verdict{409,
-                       fmt::format("Event {} is missing before event {}. Nothing was stored: send the events "
-                                   "from `expected` on.",
-                                   next, line.seq),
-                       first};
+        return publish_result{
+            409,
+            fmt::format("Event {} is missing before event {}. Nothing was stored: send the events "
+                        "from `expected` on.",
+                        next, line.seq),
+            first};
       }
       if (line.seq == next && line.time_ms > now_ms + max_lead_ms) {
-        return verdict{422,
-                       fmt::format("Event {} is stamped {} ms ahead of the origins' clock, and the limit is "
-                                   "{}. Nothing was stored: use Unix milliseconds, and check both clocks.",
-                                   line.seq, line.time_ms - now_ms, max_lead_ms)};
+        return publish_result{
+            422, fmt::format("Event {} is stamped {} ms ahead of the origins' clock, and the limit is "
+                             "{}. Nothing was stored: use Unix milliseconds, and check both clocks.",
+                             line.seq, line.time_ms - now_ms, max_lead_ms)};
       }
       if (line.seq == next && line.time_ms < min_time_ms_) {
-        return verdict{
+        return publish_result{
             422, fmt::format(
                      "Event {} is stamped {}, which is not a time in Unix milliseconds. Nothing was stored.",
                      line.seq, line.time_ms)};
@@ -174,7 +175,7 @@ class event_post final : public operation {
 submission post_events(const publish_queue& at, std::string name, std::string json_lines,
                        millis min_time_ms) {
   const std::size_t size = json_lines.size();
-  return {std::make_shared<event_post>(at.parts(), std::move(name), std::move(json_lines), min_time_ms),
+  return {std::make_shared<event_post>(at.context(), std::move(name), std::move(json_lines), min_time_ms),
           lane::events, size};
 }
 

@@ -28,7 +28,7 @@ class listing final : public operation {
 
   void step_without_match() override {
     util::json matches = util::json::array();
-    for (const auto& [id, match] : parts().feed.matches()) {
+    for (const auto& [id, match] : context().feed.matches()) {
       if (match.exists() && !match.video().info().deleted()) {
         matches.push_back(describe(match.video()));
       }
@@ -69,7 +69,7 @@ class deletion final : public operation {
     tombstone.set_next(match.video().next());
     transaction work = retire(match, std::move(tombstone));
     work.erases.push_back(
-        range_of(record::segment_prints, match.id(), 0, std::numeric_limits<std::uint64_t>::max()));
+        range_of(record::segment_fingerprints, match.id(), 0, std::numeric_limits<std::uint64_t>::max()));
     return work;
   }
 
@@ -80,11 +80,11 @@ class deletion final : public operation {
 }  // namespace
 
 submission list_matches(const publish_queue& at) {
-  return {std::make_shared<listing>(at.parts()), lane::lookup};
+  return {std::make_shared<listing>(at.context()), lane::lookup};
 }
 
 submission delete_match(const publish_queue& at, std::string name, bool force) {
-  return {std::make_shared<deletion>(at.parts(), std::move(name), force)};
+  return {std::make_shared<deletion>(at.context(), std::move(name), force)};
 }
 
 }  // namespace touchline::origin

@@ -17,8 +17,8 @@ std::string describe(const std::string& name) {
 
 class creation final : public operation {
  public:
-  creation(const publishing_context& parts, std::string name, model::catalogue choices)
-      : operation(parts, std::move(name)), choices_(std::move(choices)) {}
+  creation(const publishing_context& context, std::string name, model::catalogue choices)
+      : operation(context, std::move(name)), choices_(std::move(choices)) {}
 
  private:
   void step(const match_metadata& match) override {
@@ -31,13 +31,13 @@ class creation final : public operation {
 
   /// Ids are taken in order, and all below the free one have other names or are deleted: so names are unique.
   void step_without_match() override {
-    const match_id id = parts().feed.free_id();
+    const match_id id = context().feed.free_id();
     video_head head;
     head.set_format(stored_format);
     head.set_created_by(signature());
     head.mutable_info()->set_id(id);
     head.mutable_info()->set_name(match_name());
-    head.mutable_info()->set_shard_count(static_cast<std::uint32_t>(parts().view.map().shards_size()));
+    head.mutable_info()->set_shard_count(static_cast<std::uint32_t>(context().view.map().shards_size()));
     *head.mutable_info()->mutable_choices() = choices_;
     const std::string key = key_of(record::video_head, id);
     commit(id, {.conditions = {{key, 0}}, .puts = {{key, head.SerializeAsString()}}},
@@ -55,7 +55,7 @@ class lookup final : public operation {
   void step(const match_metadata& /*match*/) override { answer({200, describe(match_name())}); }
   /// Totals stay readable while etcd is down.
   [[nodiscard]] bool may_have_been_deleted(const match_metadata& match) const override {
-    return parts().feed.current() && operation::may_have_been_deleted(match);
+    return context().feed.current() && operation::may_have_been_deleted(match);
   }
 };
 
@@ -66,7 +66,7 @@ class ending final : public operation {
  private:
   void step(const match_metadata& match) override {
     video_head head = match.video();
-    const verdict ended{200, util::dump({{"match", match_name()}, {"segments", head.next()}})};
+    const publish_result ended{200, util::dump({{"match", match_name()}, {"segments", head.next()}})};
     if (head.info().ended_ms() != 0) {
       answer(ended);
       return;
@@ -97,9 +97,9 @@ class retirement final : public operation {
 
 class init_change final : public operation {
  public:
-  init_change(const publishing_context& parts, std::string name, std::string bytes,
+  init_change(const publishing_context& context, std::string name, std::string bytes,
               std::optional<std::uint64_t> for_segment)
-      : operation(parts, std::move(name)), init_(blob::of(std::move(bytes))), for_segment_(for_segment) {}
+      : operation(context, std::move(name)), init_(blob::of(std::move(bytes))), for_segment_(for_segment) {}
 
  private:
   void step(const match_metadata& match) override {
@@ -127,27 +127,27 @@ class init_change final : public operation {
 }  // namespace
 
 submission create_match(const publish_queue& at, std::string name, model::catalogue choices) {
-  return {std::make_shared<creation>(at.parts(), std::move(name), std::move(choices))};
+  return {std::make_shared<creation>(at.context(), std::move(name), std::move(choices))};
 }
 
 submission look_up_match(const publish_queue& at, std::string name) {
-  return {std::make_shared<lookup>(at.parts(), std::move(name)), lane::lookup};
+  return {std::make_shared<lookup>(at.context(), std::move(name)), lane::lookup};
 }
 
 submission end_match(const publish_queue& at, std::string name) {
-  submission job{std::make_shared<ending>(at.parts(), std::move(name))};
-  job.patience_ms += max_drain_ms;
+  submission job{std::make_shared<ending>(at.context(), std::move(name))};
+  job.timeout_ms += max_drain_ms;
   return job;
 }
 
 submission retire_match(const publish_queue& at, std::string name) {
-  return {std::make_shared<retirement>(at.parts(), std::move(name))};
+  return {std::make_shared<retirement>(at.context(), std::move(name))};
 }
 
 submission put_init(const publish_queue& at, std::string name, std::string bytes,
                     std::optional<std::uint64_t> for_segment) {
   const std::size_t size = bytes.size();
-  return {std::make_shared<init_change>(at.parts(), std::move(name), std::move(bytes), for_segment),
+  return {std::make_shared<init_change>(at.context(), std::move(name), std::move(bytes), for_segment),
           lane::video, size};
 }
 

@@ -13,20 +13,20 @@ constexpr millis publisher_timeout_ms = 500;
 
 }  // namespace
 
-operation::operation(const publishing_context& parts, std::string match_name)
-    : parts_(parts),
+operation::operation(const publishing_context& context, std::string match_name)
+    : context_(context),
       match_name_(std::move(match_name)),
       signature_(util::random_u64()),
-      pause_(parts.clock),
-      deadline_(parts.clock) {}
+      pause_(context.clock),
+      deadline_(context.clock) {}
 
-void operation::begin(request_source source, millis patience_ms, std::function<void()> wake, callback done) {
+void operation::begin(request_source source, millis timeout_ms, std::function<void()> wake, callback done) {
   source_ = std::move(source);
   wake_ = std::move(wake);
   done_ = std::move(done);
-  deadline_.once(patience_ms, [this] {
+  deadline_.once(timeout_ms, [this] {
     answer({503, fmt::format("The request is not confirmed: {}. Repeat it, here or at another origin.",
-                             obstacle_)});
+                             timeout_cause_)});
   });
 }
 
@@ -34,9 +34,9 @@ void operation::advance() {
   if (busy_ || pause_.pending() || answered()) {
     return;
   }
-  if (!parts_.time.now_ms()) {
-    obstacle_ = "this origin has not learnt the time from the others";
-  } else if (const match_metadata* match = parts_.feed.match(match_name_); match == nullptr) {
+  if (!context_.time.now_ms()) {
+    timeout_cause_ = "this origin has not learnt the time from the others";
+  } else if (const match_metadata* match = context_.feed.match(match_name_); match == nullptr) {
     step_without_match();
   } else if (!fresh_ && may_have_been_deleted(*match)) {
     refresh();
@@ -46,20 +46,20 @@ void operation::advance() {
 }
 
 bool operation::may_have_been_deleted(const match_metadata& match) const {
-  return match.video().info().ended_ms() != 0 || !parts_.feed.current();
+  return match.video().info().ended_ms() != 0 || !context_.feed.current();
 }
 
 void operation::step_without_match() {
   answer_if_fresh({404, "There is no such match. Create it with PUT /v1/matches/{match}."});
 }
 
-void operation::answer(const verdict& result) {
+void operation::answer(const publish_result& result) {
   deadline_.stop();
   wake_();
   std::exchange(done_, nullptr)(result);
 }
 
-void operation::answer_if_fresh(const verdict& result) {
+void operation::answer_if_fresh(const publish_result& result) {
   if (fresh_) {
     answer(result);
   } else {
@@ -68,13 +68,13 @@ void operation::answer_if_fresh(const verdict& result) {
 }
 
 void operation::refresh() {
-  obstacle_ = "etcd has not answered";
-  parts_.feed.refresh({}, then([this](const outcome& read) { note(read); }));
+  timeout_cause_ = "etcd has not answered";
+  context_.feed.refresh({}, then([this](const outcome& read) { note(read); }));
 }
 
-void operation::commit(match_id id, transaction work, verdict if_held, std::function<void()> on_held) {
-  obstacle_ = "etcd has not answered";
-  parts_.feed.commit(
+void operation::commit(match_id id, transaction work, publish_result if_held, std::function<void()> on_held) {
+  timeout_cause_ = "etcd has not answered";
+  context_.feed.commit(
       id, std::move(work),
       then([this, id, if_held = std::move(if_held), on_held = std::move(on_held)](const outcome& result) {
         note(result);
@@ -84,7 +84,7 @@ void operation::commit(match_id id, transaction work, verdict if_held, std::func
           }
           answer(if_held);
         } else if (result.answered() && !events_at_conflict_) {
-          events_at_conflict_ = parts_.feed.matches().at(id).stored_through();
+          events_at_conflict_ = context_.feed.matches().at(id).stored_through();
         }
       }));
 }
@@ -106,8 +106,8 @@ bool operation::secure(const blob& item) {
   if (secured_hash_ == item.hash) {
     return true;
   }
-  obstacle_ = "two origins have not flushed the bytes";
-  parts_.blobs.secure(
+  timeout_cause_ = "two origins have not flushed the bytes";
+  context_.blobs.secure(
       item, then([this, hash = item.hash](const std::string& error) {
         if (error.empty()) {
           secured_hash_ = hash;
@@ -120,25 +120,25 @@ bool operation::secure(const blob& item) {
   return false;
 }
 
-const std::string* operation::page_of_prints(record kind, match_id id, std::uint64_t page) {
+const std::string* operation::fingerprint_page(record kind, match_id id, std::uint64_t page) {
   const std::string key = key_of(kind, id, page);
   if (const auto found = pages_.find(key); found != pages_.end()) {
     return &found->second;
   }
-  obstacle_ = "etcd has not answered";
-  parts_.feed.refresh({{.first = key}}, then([this, key](const outcome& read) {
-                        note(read);
-                        if (read.answered()) {
-                          pages_[key] = read.reads.front().empty() ? "" : read.reads.front().front().value;
-                        }
-                      }));
+  timeout_cause_ = "etcd has not answered";
+  context_.feed.refresh({{.first = key}}, then([this, key](const outcome& read) {
+                          note(read);
+                          if (read.answered()) {
+                            pages_[key] = read.reads.front().empty() ? "" : read.reads.front().front().value;
+                          }
+                        }));
   return nullptr;
 }
 
 void operation::note(const outcome& result) {
   if (result.answered()) {
     fresh_ = true;
-    obstacle_ = "this origin is catching up";
+    timeout_cause_ = "this origin is catching up";
   } else {
     pause_.once(retry_pause_ms, wake_);
   }

@@ -1,9 +1,10 @@
 // One publishing request on its way to an answer. Any origin may be writing to the same match, so a request
-// never plans ahead: step() looks at the mirror as it is now, and either answers or starts the one thing that
-// it lacks, after which it runs again from the top. A lost race or a lost answer is then no special case.
+// never plans ahead: step() looks at the metadata cache as it is now, and either answers or starts the one
+// thing that it lacks, after which it runs again from the top. A lost race or a lost answer is then no
+// special case.
 //
-// The mirror may be behind. What it holds is true until the match is deleted, so a repeat can be confirmed
-// from it, but nothing may be refused on it until etcd has been heard since the request came.
+// The metadata cache may be behind. What it holds is true until the match is deleted, so a repeat can be
+// confirmed from it, but nothing may be refused on it until etcd has been heard since the request came.
 #pragma once
 
 #include <cstdint>
@@ -22,7 +23,7 @@
 
 namespace touchline::origin {
 
-struct verdict {
+struct publish_result {
   int status = 200;
   std::string text;  // JSON below 400; otherwise the cause and the mend
   std::optional<std::uint64_t> expected;
@@ -34,7 +35,7 @@ struct publishing_context {
   const cluster::map_view& view;
   metadata_cache& feed;
   replicated_blob_store& blobs;
-  const event_checkpointer& ahead;
+  const event_checkpointer& checkpoints;
   offload video_worker;
   offload event_worker;
 };
@@ -47,31 +48,31 @@ struct request_source {
 
 class operation : public std::enable_shared_from_this<operation> {
  public:
-  using callback = std::function<void(const verdict&)>;
+  using callback = std::function<void(const publish_result&)>;
 
-  operation(const publishing_context& parts, std::string match_name);
+  operation(const publishing_context& context, std::string match_name);
   operation(const operation&) = delete;
   operation& operator=(const operation&) = delete;
   virtual ~operation() = default;
 
-  /// `wake` asks for advance() to be called soon. After `patience_ms` the answer is 503.
-  void begin(request_source source, millis patience_ms, std::function<void()> wake, callback done);
+  /// `wake` asks for advance() to be called soon. After `timeout_ms` the answer is 503.
+  void begin(request_source source, millis timeout_ms, std::function<void()> wake, callback done);
   /// Does nothing while it waits for something that it started.
   void advance();
   [[nodiscard]] bool answered() const { return !done_; }
   [[nodiscard]] const std::string& match_name() const { return match_name_; }
 
  protected:
-  /// To return without doing any of the things below is to wait for the mirror to gain something.
+  /// To return without doing any of the things below is to wait for the metadata cache to gain something.
   virtual void step(const match_metadata& match) = 0;
   virtual void step_without_match();
   /// If so, etcd is read before the first step.
   [[nodiscard]] virtual bool may_have_been_deleted(const match_metadata& match) const;
 
-  void answer(const verdict& result);
-  /// Answers if the mirror is known to be fresh, and otherwise makes it so.
-  void answer_if_fresh(const verdict& result);
-  void commit(match_id id, transaction work, verdict if_held, std::function<void()> on_held = {});
+  void answer(const publish_result& result);
+  /// Answers if the metadata cache is known to be fresh, and otherwise makes it so.
+  void answer_if_fresh(const publish_result& result);
+  void commit(match_id id, transaction work, publish_result if_held, std::function<void()> on_held = {});
   /// For a write that does not say what it follows. Its sender gives up on this origin after a while, and may
   /// then have written something newer elsewhere. So it is refused if its client has gone, or if the video
   /// head is not one that it saw before then.
@@ -79,7 +80,7 @@ class operation : public std::enable_shared_from_this<operation> {
   /// True if the bytes are already safe. Otherwise it starts to make them so.
   bool secure(const blob& item);
   /// The page, or null if it is being read.
-  const std::string* page_of_prints(record kind, match_id id, std::uint64_t page);
+  const std::string* fingerprint_page(record kind, match_id id, std::uint64_t page);
 
   /// Wraps the callback of something that step() starts. It is dropped if the request has been answered.
   template <class Handler>
@@ -94,10 +95,10 @@ class operation : public std::enable_shared_from_this<operation> {
     };
   }
 
-  [[nodiscard]] const publishing_context& parts() const { return parts_; }
+  [[nodiscard]] const publishing_context& context() const { return context_; }
   /// No step runs until it is known.
-  [[nodiscard]] millis cluster_time_ms() const { return parts_.time.now_ms().value_or(0); }
-  [[nodiscard]] millis age_ms() const { return parts_.clock.now_ms() - source_.arrived_ms; }
+  [[nodiscard]] millis cluster_time_ms() const { return context_.time.now_ms().value_or(0); }
+  [[nodiscard]] millis age_ms() const { return context_.clock.now_ms() - source_.arrived_ms; }
   /// Marks this request's writes.
   [[nodiscard]] std::uint64_t signature() const { return signature_; }
   /// The events that were stored when this request's first write lost. It needs to cover no later ones.
@@ -107,7 +108,7 @@ class operation : public std::enable_shared_from_this<operation> {
   void refresh();
   void note(const outcome& result);
 
-  const publishing_context& parts_;
+  const publishing_context& context_;
   std::string match_name_;
   std::uint64_t signature_;
   request_source source_;
@@ -119,7 +120,7 @@ class operation : public std::enable_shared_from_this<operation> {
   std::optional<std::uint64_t> events_at_conflict_;
   std::string secured_hash_;
   std::map<std::string, std::string> pages_;
-  std::string obstacle_ = "this origin is waiting for earlier requests, or catching up";
+  std::string timeout_cause_ = "this origin is waiting for earlier requests, or catching up";
   util::timer pause_;
   util::timer deadline_;
 };

@@ -9,8 +9,9 @@ constexpr std::size_t max_waiting_bytes = std::size_t{256} << 20;
 
 }  // namespace
 
-publish_queue::publish_queue(publishing_context parts) : parts_(std::move(parts)), waker_(parts_.clock) {
-  parts_.feed.on_progress([this] { wake(); });
+publish_queue::publish_queue(publishing_context context)
+    : context_(std::move(context)), waker_(context_.clock) {
+  context_.feed.on_progress([this] { wake(); });
 }
 
 void publish_queue::submit(submission job, operation::callback done) {
@@ -22,8 +23,8 @@ void publish_queue::submit(submission job, operation::callback done) {
   ++waiting.requests;
   waiting.bytes += job.bytes;
   job.request->begin(
-      job.source.value_or(request_source{parts_.clock.now_ms()}),
-      job.patience_ms + time_to_move_ms(job.bytes), [this] { wake(); }, std::move(done));
+      job.source.value_or(request_source{context_.clock.now_ms()}),
+      job.timeout_ms + time_to_move_ms(job.bytes), [this] { wake(); }, std::move(done));
   auto& queue = lanes_[{job.request->match_name(), job.queue}];
   queue.push_back(std::move(job));
   queue.front().request->advance();

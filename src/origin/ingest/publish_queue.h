@@ -18,15 +18,15 @@ struct submission {
   std::shared_ptr<operation> request;
   lane queue = lane::video;
   std::size_t bytes = 0;                 // that it holds in memory
-  millis patience_ms = 3000;             // and more for a large one: see time_to_move_ms()
+  millis timeout_ms = 3000;              // and more for a large one: see time_to_move_ms()
   std::optional<request_source> source;  // if it came from outside
 };
 
 class publish_queue {
  public:
-  explicit publish_queue(publishing_context parts);
+  explicit publish_queue(publishing_context context);
 
-  [[nodiscard]] const publishing_context& parts() const { return parts_; }
+  [[nodiscard]] const publishing_context& context() const { return context_; }
   /// `done` runs once, and may do so before this returns.
   void submit(submission job, operation::callback done);
 
@@ -39,7 +39,7 @@ class publish_queue {
   void wake();
   void advance_all();
 
-  publishing_context parts_;
+  publishing_context context_;
   std::map<std::pair<std::string, lane>, std::deque<submission>> lanes_;
   std::map<lane, load> loads_;
   util::timer waker_;

@@ -18,7 +18,7 @@ struct publishing_workers {
   offload disk_reader;
   offload video;
   offload events;
-  offload scouting;
+  offload checkpoints;
 };
 
 class publishing {
@@ -27,23 +27,23 @@ class publishing {
              const cluster::map_view& view, etcd& store, const std::filesystem::path& data_dir,
              const publishing_workers& workers);
 
-  [[nodiscard]] metadata_cache& feed() { return mirror_; }
-  [[nodiscard]] publish_queue& requests() { return desk_; }
+  [[nodiscard]] metadata_cache& feed() { return metadata_; }
+  [[nodiscard]] publish_queue& requests() { return queue_; }
   /// It knows the feed as it is now, and has checked or fetched its own copy of every segment.
-  [[nodiscard]] bool healthy() const { return mirror_.current() && repair_.swept_once(); }
+  [[nodiscard]] bool healthy() const { return metadata_.current() && repair_.swept_once(); }
 
  private:
-  void tidy();
+  void retire_ended_matches();
 
   const cluster::cluster_clock& time_;
-  local_blob_store shelf_;
+  local_blob_store local_store_;
   replicated_blob_store blobs_;
-  metadata_cache mirror_;
+  metadata_cache metadata_;
   blob_repair repair_;
-  event_checkpointer scout_;
-  publish_queue desk_;
+  event_checkpointer checkpointer_;
+  publish_queue queue_;
   staged_sealer staged_sealer_;
-  util::timer tidier_;
+  util::timer retirement_timer_;
 };
 
 }  // namespace touchline::origin

@@ -1,4 +1,4 @@
-// Everything that can be asked of the desk.
+// The requests that the publish queue runs.
 #pragma once
 
 #include <cstdint>
@@ -11,10 +11,10 @@
 namespace touchline::origin {
 
 submission create_match(const publish_queue& at, std::string name, model::catalogue choices);
-/// 200 once the match is in the mirror.
+/// 200 once the match is in the metadata cache.
 submission look_up_match(const publish_queue& at, std::string name);
 submission end_match(const publish_queue& at, std::string name);
-/// Erases all but the heads and the prints of the segments. The match must have ended.
+/// Erases all but the heads and the fingerprints of the segments. The match must have ended.
 submission retire_match(const publish_queue& at, std::string name);
 
 /// A new event stamped before `min_time_ms` gets 422.

@@ -39,11 +39,12 @@ bool valid_name(std::string_view name) {
 
 parsed_request read_match(const publish_queue& at, const http::request& request, const path_parts& path) {
   if (!valid_name(path[2])) {
-    return verdict{400, "A match's name is up to 64 letters, digits, '-', '_' and '.', with no '.' first."};
+    return publish_result{400,
+                          "A match's name is up to 64 letters, digits, '-', '_' and '.', with no '.' first."};
   }
   auto parsed = overlay::parse_catalogue(request.body);
   if (!parsed.error.empty()) {
-    return verdict{400, parsed.error};
+    return publish_result{400, parsed.error};
   }
   return create_match(at, match_of(path), std::move(parsed.choices));
 }
@@ -52,17 +53,17 @@ parsed_request read_segment(const publish_queue& at, const http::request& reques
   const auto number = admin::parse_number(path[4]);
   const auto time_ms = admin::parse_number(request.header("Touchline-Time"));
   if (!number) {
-    return verdict{400, "A segment's number is a whole number, counted from 0."};
+    return publish_result{400, "A segment's number is a whole number, counted from 0."};
   }
   if (!time_ms || !std::in_range<millis>(*time_ms)) {
-    return verdict{400,
-                   "Give the time of the segment's first frame, in Unix milliseconds, as Touchline-Time."};
+    return publish_result{
+        400, "Give the time of the segment's first frame, in Unix milliseconds, as Touchline-Time."};
   }
   if (request.body.empty()) {
-    return verdict{400, "The body is empty. Send the segment's bytes."};
+    return publish_result{400, "The body is empty. Send the segment's bytes."};
   }
   if (std::cmp_less(*time_ms, overlay::min_unix_ms)) {
-    return verdict{422, "Touchline-Time is too small to be in Unix milliseconds. Is it in seconds?"};
+    return publish_result{422, "Touchline-Time is too small to be in Unix milliseconds. Is it in seconds?"};
   }
   if (auto refusal = refuse_container(media::identify(request.body))) {
     return *refusal;
@@ -74,10 +75,10 @@ parsed_request read_init(const publish_queue& at, const http::request& request, 
   const std::string_view header = request.header("Touchline-Segment");
   const auto for_segment = admin::parse_number(header);
   if (!header.empty() && !for_segment) {
-    return verdict{400, "Touchline-Segment is the number of the first segment that this init is for."};
+    return publish_result{400, "Touchline-Segment is the number of the first segment that this init is for."};
   }
   if (request.body.empty()) {
-    return verdict{400, "The body is empty. Send the initialisation segment's bytes."};
+    return publish_result{400, "The body is empty. Send the initialisation segment's bytes."};
   }
   if (auto refusal = refuse_container(media::identify(request.body))) {
     return *refusal;
@@ -107,7 +108,7 @@ parsed_request read_listing(const publish_queue& at, const http::request& /*requ
 parsed_request read_deletion(const publish_queue& at, const http::request& request, const path_parts& path) {
   const std::string force = request.parameter("force").value_or("false");
   if (force != "true" && force != "false") {
-    return verdict{400, "`force` is true or false."};
+    return publish_result{400, "`force` is true or false."};
   }
   return delete_match(at, match_of(path), force == "true");
 }
@@ -232,9 +233,9 @@ bool publishing_routes::handle(const http::request& request, const http::respons
   if (wanted == nullptr || !authorise(secrets_, *wanted, request, reply)) {
     return wanted != nullptr;
   }
-  const util::scheduler& clock = queue_.parts().clock;
+  const util::scheduler& clock = queue_.context().clock;
   const auto respond = [wanted, reply, &clock, began_ms = clock.now_ms(),
-                        target = std::string(request.path)](const verdict& result) {
+                        target = std::string(request.path)](const publish_result& result) {
     record_answer(*wanted, target, result.status, result.text);
     if (result.status < 400) {
       confirmation_times(*wanted).Observe(static_cast<double>(clock.now_ms() - began_ms) / 1000);
@@ -251,7 +252,7 @@ bool publishing_routes::handle(const http::request& request, const http::respons
     job->source = {reply.open() ? arrived_ms : clock.now_ms(), [reply] { return reply.client_gone(); }};
     queue_.submit(std::move(*job), respond);
   } else {
-    respond(std::get<verdict>(parsed));
+    respond(std::get<publish_result>(parsed));
   }
   return true;
 }

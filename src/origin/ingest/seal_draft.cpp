@@ -15,14 +15,14 @@ namespace {
 constexpr millis kept_ms = feed::retention_ms + 10'000;
 constexpr segment_number max_kept_seals = 4096;
 
-model::seal make_seal(const video_head& head, const seal_facts& facts, const event_applier::result& folded) {
-  const placing& place = facts.segment.place;
+model::seal make_seal(const video_head& head, const seal_facts& facts, const event_applier::result& applied) {
+  const segment_position& place = facts.segment.place;
   model::seal sealed;
   sealed.set_match(head.info().id());
   sealed.set_number(head.next());
   sealed.set_time_ms(place.time_ms);
-  sealed.set_feed_seq(folded.feed_seq);
-  sealed.set_figures(folded.figures);
+  sealed.set_feed_seq(applied.feed_seq);
+  sealed.set_figures(applied.figures);
   sealed.set_base_hash(facts.segment.hash);
   sealed.set_init_hash(head.init().hash());
   sealed.set_discontinuities(head.previous().discontinuities() + (place.break_cause.empty() ? 0 : 1));
@@ -43,7 +43,7 @@ model::seal make_seal(const video_head& head, const seal_facts& facts, const eve
   return sealed;
 }
 
-previous_segment as_previous(const model::seal& sealed, const placing& place) {
+previous_segment as_previous(const model::seal& sealed, const segment_position& place) {
   previous_segment previous;
   previous.set_time_ms(sealed.time_ms());
   previous.set_feed_seq(sealed.feed_seq());
@@ -76,10 +76,11 @@ segment_number first_kept(const match_metadata& match, const model::seal& newest
 
 void expire_segments(const match_metadata& match, const model::seal& newest, video_head& head,
                      transaction& work) {
-  head.mutable_open_segment_page()->append(segment_print(newest.base_hash(), newest.time_ms()));
+  head.mutable_open_segment_page()->append(segment_fingerprint(newest.base_hash(), newest.time_ms()));
   if (head.next() % segments_a_page == 0) {
-    work.puts.emplace_back(key_of(record::segment_prints, match.id(), newest.number() / segments_a_page),
-                           head.open_segment_page());
+    work.puts.emplace_back(
+        key_of(record::segment_fingerprints, match.id(), newest.number() / segments_a_page),
+        head.open_segment_page());
     head.clear_open_segment_page();
   }
   if (const segment_number first = first_kept(match, newest); first > head.first()) {
@@ -88,18 +89,19 @@ void expire_segments(const match_metadata& match, const model::seal& newest, vid
   }
 }
 
-void expire_events(const match_metadata& match, const event_applier::result& folded, video_head& head,
+void expire_events(const match_metadata& match, const event_applier::result& applied, video_head& head,
                    transaction& work) {
-  if (folded.event_pages.empty()) {
+  if (applied.event_pages.empty()) {
     return;
   }
-  for (const std::string& page : folded.event_pages) {
-    work.puts.emplace_back(key_of(record::event_prints, match.id(), head.printed_events() / events_a_page),
-                           page);
-    head.set_printed_events(head.printed_events() + events_a_page);
+  for (const std::string& page : applied.event_pages) {
+    work.puts.emplace_back(
+        key_of(record::event_fingerprints, match.id(), head.fingerprinted_events() / events_a_page), page);
+    head.set_fingerprinted_events(head.fingerprinted_events() + events_a_page);
   }
-  const batch& boundary = match.batch_with(head.printed_events());
-  const std::uint64_t dropped = boundary.last == head.printed_events() ? boundary.last : boundary.first - 1;
+  const batch& boundary = match.batch_with(head.fingerprinted_events());
+  const std::uint64_t dropped =
+      boundary.last == head.fingerprinted_events() ? boundary.last : boundary.first - 1;
   if (dropped > head.dropped_events()) {
     work.erases.push_back(range_of(record::batch, match.id(), head.dropped_events() + 1, dropped + 1));
     head.set_dropped_events(dropped);
@@ -109,18 +111,18 @@ void expire_events(const match_metadata& match, const event_applier::result& fol
 }  // namespace
 
 transaction seal_next(const match_metadata& match, video_head head, const seal_facts& facts,
-                      const event_applier::result& folded) {
+                      const event_applier::result& applied) {
   stored_seal stored;
   stored.set_sealed_by(facts.signature);
-  const model::seal& sealed = *stored.mutable_sealed() = make_seal(head, facts, folded);
+  const model::seal& sealed = *stored.mutable_sealed() = make_seal(head, facts, applied);
 
   head.set_next(sealed.number() + 1);
-  head.set_snapshot(folded.snapshot);
+  head.set_snapshot(applied.snapshot);
   *head.mutable_previous() = as_previous(sealed, facts.segment.place);
 
   transaction work{.puts = {{key_of(record::seal, match.id(), sealed.number()), stored.SerializeAsString()}}};
   expire_segments(match, sealed, head, work);
-  expire_events(match, folded, head, work);
+  expire_events(match, applied, head, work);
   return replace_head(match, head, std::move(work));
 }
 
@@ -150,7 +152,7 @@ transaction retire(const match_metadata& match, video_head head) {
   transaction work = replace_head(match, head);
   work.conditions.push_back({events_key, match.events_at()});
   work.puts.emplace_back(events_key, events.SerializeAsString());
-  for (const record kind : {record::seal, record::batch, record::event_prints}) {
+  for (const record kind : {record::seal, record::batch, record::event_fingerprints}) {
     work.erases.push_back(range_of(kind, match.id(), 0, std::numeric_limits<std::uint64_t>::max()));
   }
   return work;

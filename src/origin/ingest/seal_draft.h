@@ -13,7 +13,7 @@ namespace touchline::origin {
 struct segment_facts {
   std::string hash;
   std::size_t bytes = 0;
-  placing place;
+  segment_position place;
 };
 
 struct seal_facts {
@@ -24,14 +24,14 @@ struct seal_facts {
 };
 
 /// Seals the match's next segment. `head` is its video head, with any other changes that go with the seal,
-/// and `folded` must have been made from it.
+/// and `applied` must have been made from it.
 transaction seal_next(const match_metadata& match, video_head head, const seal_facts& facts,
-                      const event_applier::result& folded);
+                      const event_applier::result& applied);
 
 /// Holds only if the video head has not changed since the copy saw it.
 transaction replace_head(const match_metadata& match, const video_head& head, transaction along_with = {});
 
-/// Stores `head` as retired, and erases all of an ended match's records but the prints of its segments.
+/// Stores `head` as retired, and erases all of an ended match's records but the fingerprints of its segments.
 transaction retire(const match_metadata& match, video_head head);
 bool is_retired(const video_head& head);
 

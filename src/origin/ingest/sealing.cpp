@@ -20,11 +20,11 @@ void report_discontinuity(const std::string& match, segment_number number, std::
 
 }  // namespace
 
-verdict sealed(int status, std::uint64_t number) {
+publish_result sealed(int status, std::uint64_t number) {
   return {status, fmt::format(R"({{"segment":{}}})", number)};
 }
 
-verdict match_has_ended(const match_metadata& match) {
+publish_result match_has_ended(const match_metadata& match) {
   return {409, "The match has ended. Publish to a new match.", match.video().next()};
 }
 
@@ -60,7 +60,7 @@ void sealing::seal(const match_metadata& match, video_head head, const segment_f
     if (match.video_at() != from) {
       return;
     }
-    if (!applied.sound) {
+    if (!applied.valid) {
       answer({500, "This release cannot read the match's stored state. Run the release that wrote it."});
       return;
     }
@@ -70,8 +70,8 @@ void sealing::seal(const match_metadata& match, video_head head, const segment_f
     }
     commit(match.id(), std::move(work), sealed(201, head.next()), on_held);
   };
-  compute(parts().video_worker,
-          event_applier::for_seal(match, parts().ahead.nearest(match, feed_seq), feed_seq),
+  compute(context().video_worker,
+          event_applier::for_seal(match, context().checkpoints.nearest(match, feed_seq), feed_seq),
           then(std::move(write)));
 }
 

@@ -12,8 +12,8 @@
 
 namespace touchline::origin {
 
-verdict sealed(int status, std::uint64_t number);
-verdict match_has_ended(const match_metadata& match);
+publish_result sealed(int status, std::uint64_t number);
+publish_result match_has_ended(const match_metadata& match);
 
 class sealing : public operation {
  public:

@@ -13,9 +13,9 @@ constexpr millis max_lead_ms = 10'000;
 
 class published_segment final : public sealing {
  public:
-  published_segment(const publishing_context& parts, std::string name, std::uint64_t number, millis time_ms,
+  published_segment(const publishing_context& context, std::string name, std::uint64_t number, millis time_ms,
                     std::string bytes)
-      : sealing(parts, std::move(name)),
+      : sealing(context, std::move(name)),
         base_(blob::of(std::move(bytes))),
         number_(number),
         time_ms_(time_ms) {}
@@ -51,11 +51,11 @@ class published_segment final : public sealing {
     const std::uint64_t page_number = number_ / segments_a_page;
     const std::string* page = page_number == head.next() / segments_a_page
                                   ? &head.open_segment_page()
-                                  : page_of_prints(record::segment_prints, match.id(), page_number);
+                                  : fingerprint_page(record::segment_fingerprints, match.id(), page_number);
     if (page == nullptr) {
       return;
     }
-    if (print_at(*page, number_ % segments_a_page) != segment_print(base_.hash, time_ms_)) {
+    if (fingerprint_at(*page, number_ % segments_a_page) != segment_fingerprint(base_.hash, time_ms_)) {
       answer_if_fresh({409,
                        fmt::format("Segment {} is stored with other bytes or another Touchline-Time, and "
                                    "cannot change. Go on from `expected`.",
@@ -77,8 +77,9 @@ class published_segment final : public sealing {
 submission put_segment(const publish_queue& at, std::string name, std::uint64_t number, millis time_ms,
                        std::string bytes) {
   const std::size_t size = bytes.size();
-  return {std::make_shared<published_segment>(at.parts(), std::move(name), number, time_ms, std::move(bytes)),
-          lane::video, size};
+  return {
+      std::make_shared<published_segment>(at.context(), std::move(name), number, time_ms, std::move(bytes)),
+      lane::video, size};
 }
 
 }  // namespace touchline::origin

@@ -37,7 +37,7 @@ class sponsor_change final : public operation {
     }
   }
 
-  [[nodiscard]] verdict done(int status) const {
+  [[nodiscard]] publish_result done(int status) const {
     return {status, status == 204 ? "" : util::dump({{"match", match_name()}, {"sponsor", sponsor_}})};
   }
 
@@ -66,7 +66,7 @@ submission change_sponsor(const publish_queue& at, std::string match, std::strin
                    : overlay::withdraw_sponsor(choices, sponsor);
   };
   return {
-      std::make_shared<sponsor_change>(at.parts(), std::move(match), std::move(sponsor), std::move(edit))};
+      std::make_shared<sponsor_change>(at.context(), std::move(match), std::move(sponsor), std::move(edit))};
 }
 
 submission change_logo(const publish_queue& at, std::string match, std::string sponsor,
@@ -79,8 +79,8 @@ submission change_logo(const publish_queue& at, std::string match, std::string s
   catalogue_edit edit = [sponsor, checked, hash = logo ? logo->hash : ""](model::catalogue& choices) {
     return checked.error.empty() ? overlay::set_logo(choices, sponsor, hash) : checked;
   };
-  return {std::make_shared<sponsor_change>(at.parts(), std::move(match), std::move(sponsor), std::move(edit),
-                                           std::move(logo))};
+  return {std::make_shared<sponsor_change>(at.context(), std::move(match), std::move(sponsor),
+                                           std::move(edit), std::move(logo))};
 }
 
 }  // namespace touchline::origin

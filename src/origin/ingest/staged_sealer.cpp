@@ -15,12 +15,12 @@ constexpr millis takeover_ms = 200;
 }  // namespace
 
 staged_sealer::staged_sealer(publish_queue& requests)
-    : requests_(requests), next_check_(requests.parts().clock) {
-  requests_.parts().feed.watch([this](match_id id) { on_change(id); });
+    : requests_(requests), next_check_(requests.context().clock) {
+  requests_.context().feed.watch([this](match_id id) { on_change(id); });
 }
 
 void staged_sealer::on_change(match_id id) {
-  const video_head& head = requests_.parts().feed.matches().at(id).video();
+  const video_head& head = requests_.context().feed.matches().at(id).video();
   if (const encoder_status status = encoder_status_of(head); status.present) {
     util::gauge("touchline_encoder_lag_seconds",
                 "How much later than at their quickest an encoder's segments arrive",
@@ -34,7 +34,7 @@ void staged_sealer::on_change(match_id id) {
 }
 
 void staged_sealer::check_all() {
-  const auto& matches = requests_.parts().feed.matches();
+  const auto& matches = requests_.context().feed.matches();
   std::erase_if(watched_, [&matches](const auto& entry) {
     const auto match = matches.find(entry.first);
     return !entry.second.sealing &&
@@ -51,7 +51,7 @@ void staged_sealer::check_all() {
 }
 
 void staged_sealer::check(const match_metadata& match, watched_match& watched) {
-  const publishing_context& context = requests_.parts();
+  const publishing_context& context = requests_.context();
   const std::optional<millis> now_ms = context.time.now_ms();
   if (!now_ms) {
     return;
@@ -69,7 +69,7 @@ void staged_sealer::check(const match_metadata& match, watched_match& watched) {
       context.clock.now_ms() - watched.due_since_ms >= takeover_ms) {
     watched.sealing = true;
     requests_.submit(seal_staged(requests_, match.video().info().name(), watched.due_id),
-                     [&watched](const verdict&) { watched.sealing = false; });
+                     [&watched](const publish_result&) { watched.sealing = false; });
   }
 }
 

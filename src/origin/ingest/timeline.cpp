@@ -43,7 +43,7 @@ void set_init(video_head& head, const std::string& hash, const media::init_info&
   init.set_default_sample_duration(info.default_sample_duration);
 }
 
-placing place_published(const video_head& head, std::string_view bytes, millis time_ms) {
+segment_position place_published(const video_head& head, std::string_view bytes, millis time_ms) {
   const auto timing =
       media::read_segment(bytes, {.track_id = head.init().track_id(),
                                   .timescale = head.init().timescale(),
@@ -51,7 +51,7 @@ placing place_published(const video_head& head, std::string_view bytes, millis t
   return {.time_ms = time_ms, .timing = timing, .break_cause = media_break(head, timing)};
 }
 
-placing place_uploaded(const video_head& head, const encoder::due_segment& due) {
+segment_position place_uploaded(const video_head& head, const encoder::due_segment& due) {
   if (head.next() == 0) {
     return {.time_ms = due.own_time_ms, .timing = due.timing};
   }

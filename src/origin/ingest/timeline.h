@@ -12,7 +12,7 @@
 
 namespace touchline::origin {
 
-struct placing {
+struct segment_position {
   millis time_ms = 0;
   std::optional<media::segment_timing> timing;  // if the segment and its init are fMP4
   std::string_view break_cause;                 // empty if it carries on
@@ -22,8 +22,8 @@ struct placing {
 void set_init(video_head& head, const std::string& hash, const media::init_info& info);
 
 /// For a publisher that gives the own time.
-placing place_published(const video_head& head, std::string_view bytes, millis time_ms);
+segment_position place_published(const video_head& head, std::string_view bytes, millis time_ms);
 /// For an encoder that does not. Its init must be in force.
-placing place_uploaded(const video_head& head, const encoder::due_segment& due);
+segment_position place_uploaded(const video_head& head, const encoder::due_segment& due);
 
 }  // namespace touchline::origin

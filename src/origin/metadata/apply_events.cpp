@@ -8,7 +8,7 @@
 namespace touchline::origin {
 namespace {
 
-/// Keeps a seal's transaction small when it ends a long backlog. Later seals print the rest.
+/// Keeps a seal's transaction small when it ends a long backlog. Later seals fingerprint the rest.
 constexpr std::uint64_t max_event_pages_a_seal = 8;
 
 template <class Visitor>
@@ -40,15 +40,16 @@ event_applier::event_applier(const match_metadata& match, event_checkpoint from,
     : from_(std::move(from)),
       feed_seq_(feed_seq),
       sealed_feed_seq_(match.video().previous().feed_seq()),
-      to_fold_(match.batches_with(from_.feed_seq + 1, feed_seq)) {}
+      to_apply_(match.batches_with(from_.feed_seq + 1, feed_seq)) {}
 
 event_applier event_applier::for_seal(const match_metadata& match, event_checkpoint from,
                                       std::uint64_t feed_seq) {
   event_applier job(match, std::move(from), feed_seq);
-  job.printed_ = match.video().printed_events();
-  const std::uint64_t pages = std::min((feed_seq - job.printed_) / events_a_page, max_event_pages_a_seal);
-  job.print_through_ = job.printed_ + pages * events_a_page;
-  job.to_print_ = match.batches_with(job.printed_ + 1, job.print_through_);
+  job.fingerprinted_ = match.video().fingerprinted_events();
+  const std::uint64_t pages =
+      std::min((feed_seq - job.fingerprinted_) / events_a_page, max_event_pages_a_seal);
+  job.fingerprint_through_ = job.fingerprinted_ + pages * events_a_page;
+  job.to_fingerprint_ = match.batches_with(job.fingerprinted_ + 1, job.fingerprint_through_);
   return job;
 }
 
@@ -58,18 +59,20 @@ event_applier::result event_applier::operator()() const {
   if (!state) {
     return {};
   }
-  for_each_event(to_fold_, from_.feed_seq + 1, feed_seq_, [&](std::uint64_t seq, const stored_event& event) {
+  for_each_event(to_apply_, from_.feed_seq + 1, feed_seq_, [&](std::uint64_t seq, const stored_event& event) {
     state->apply({seq, event.time_ms(), event.canonical()});
   });
-  result folded{.sound = true,
-                .feed_seq = feed_seq_,
-                .snapshot = state->snapshot(),
-                .figures = state->figures(sealed_feed_seq_)};
-  folded.event_pages.resize((print_through_ - printed_) / events_a_page);
-  for_each_event(to_print_, printed_ + 1, print_through_, [&](std::uint64_t seq, const stored_event& event) {
-    folded.event_pages[(seq - printed_ - 1) / events_a_page] += event_print(event.canonical());
-  });
-  return folded;
+  result applied{.valid = true,
+                 .feed_seq = feed_seq_,
+                 .snapshot = state->snapshot(),
+                 .figures = state->figures(sealed_feed_seq_)};
+  applied.event_pages.resize((fingerprint_through_ - fingerprinted_) / events_a_page);
+  for_each_event(to_fingerprint_, fingerprinted_ + 1, fingerprint_through_,
+                 [&](std::uint64_t seq, const stored_event& event) {
+                   applied.event_pages[(seq - fingerprinted_ - 1) / events_a_page] +=
+                       event_fingerprint(event.canonical());
+                 });
+  return applied;
 }
 
 }  // namespace touchline::origin

@@ -23,16 +23,16 @@ struct event_checkpoint {
 class event_applier {
  public:
   struct result {
-    bool sound = false;  // the snapshot could be read
+    bool valid = false;  // the snapshot could be read
     std::uint64_t feed_seq = 0;
     std::string snapshot;
     std::string figures;
-    std::vector<std::string> event_pages;  // those that follow the head's printed_events
+    std::vector<std::string> event_pages;  // those that follow the head's fingerprinted_events
   };
 
-  /// Folds the loaded events after `from`, which is at or after the newest seal, up to `feed_seq`.
+  /// Applies the loaded events after `from`, which is at or after the newest seal, up to `feed_seq`.
   event_applier(const match_metadata& match, event_checkpoint from, std::uint64_t feed_seq);
-  /// Also prints the pages of events that a seal of this prefix may put away.
+  /// Also fingerprints the pages of events that a seal of this prefix may erase.
   static event_applier for_seal(const match_metadata& match, event_checkpoint from, std::uint64_t feed_seq);
 
   result operator()() const;
@@ -41,10 +41,10 @@ class event_applier {
   event_checkpoint from_;
   std::uint64_t feed_seq_;
   std::uint64_t sealed_feed_seq_;
-  std::vector<batch> to_fold_;
-  std::uint64_t printed_ = 0;
-  std::uint64_t print_through_ = 0;
-  std::vector<batch> to_print_;
+  std::vector<batch> to_apply_;
+  std::uint64_t fingerprinted_ = 0;
+  std::uint64_t fingerprint_through_ = 0;
+  std::vector<batch> to_fingerprint_;
 };
 
 }  // namespace touchline::origin

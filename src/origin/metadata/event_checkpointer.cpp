@@ -3,7 +3,7 @@
 namespace touchline::origin {
 namespace {
 
-constexpr std::uint64_t events_between_waypoints = 1024;
+constexpr std::uint64_t events_between_checkpoints = 1024;
 
 }  // namespace
 
@@ -27,18 +27,18 @@ void event_checkpointer::look_ahead() {
     const std::uint64_t sealed = match.video().previous().feed_seq();
     snapshots_.erase(snapshots_.lower_bound({id, 0}),
                      snapshots_.upper_bound({id, wanted ? sealed : match.loaded_through()}));
-    if (busy_ || !wanted || match.loaded_through() < sealed + events_between_waypoints) {
+    if (busy_ || !wanted || match.loaded_through() < sealed + events_between_checkpoints) {
       continue;
     }
     event_checkpoint from = nearest(match, match.loaded_through());
-    if (const std::uint64_t target = from.feed_seq + events_between_waypoints;
+    if (const std::uint64_t target = from.feed_seq + events_between_checkpoints;
         target <= match.loaded_through()) {
       busy_ = true;
       compute(worker_, event_applier(match, std::move(from), target),
-              [this, id = id](event_applier::result folded) {
+              [this, id = id](event_applier::result applied) {
                 busy_ = false;
-                if (folded.sound) {
-                  snapshots_[{id, folded.feed_seq}] = std::move(folded.snapshot);
+                if (applied.valid) {
+                  snapshots_[{id, applied.feed_seq}] = std::move(applied.snapshot);
                   look_ahead();
                 }
               });

@@ -1,5 +1,5 @@
 // When events run far ahead of their video, the segment that at last shows them would wait while they are all
-// folded. So they are folded ahead, in the background, leaving waypoints from which any prefix is near.
+// applied. So they are applied ahead, in the background, leaving checkpoints from which any prefix is near.
 // A feed that keeps pace with its video never needs one.
 #pragma once
 

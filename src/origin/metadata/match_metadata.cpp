@@ -5,23 +5,23 @@
 namespace touchline::origin {
 
 bool match_metadata::absorb(const record_key& key, const key_value& entry) {
-  bool sound = true;
+  bool valid = true;
   if (key.kind == record::video_head && entry.modified > video_at_) {
-    sound = absorb_video_head(entry);
+    valid = absorb_video_head(entry);
   } else if (key.kind == record::event_head && entry.modified > events_at_) {
-    sound = events_.ParseFromString(entry.value);
-    events_at_ = sound ? entry.modified : events_at_;
+    valid = events_.ParseFromString(entry.value);
+    events_at_ = valid ? entry.modified : events_at_;
   } else if (key.kind == record::seal && key.index >= seals_held_to_) {
     auto parsed = std::make_shared<stored_seal>();
-    sound = parsed->ParseFromString(entry.value);
-    if (sound) {
+    valid = parsed->ParseFromString(entry.value);
+    if (valid) {
       seals_.emplace(static_cast<segment_number>(key.index), std::move(parsed));
     }
   } else if (key.kind == record::batch && key.index > loaded_through_ && !batches_.contains(key.index)) {
-    sound = absorb_batch(key.index, entry.value);
+    valid = absorb_batch(key.index, entry.value);
   }
   advance();
-  return sound;
+  return valid;
 }
 
 bool match_metadata::absorb_video_head(const key_value& entry) {
@@ -86,16 +86,16 @@ void match_metadata::advance() {
   }
 }
 
-bool match_metadata::show() {
-  if (shown_at_ == video_at_ || !has_all_seals()) {
+bool match_metadata::update_complete_head() {
+  if (complete_head_at_ == video_at_ || !has_all_seals()) {
     return false;
   }
-  shown_at_ = video_at_;
-  shown_ = {.info = video_.info(),
-            .first = video_.first(),
-            .next = video_.next(),
-            .init_hash = video_.init().hash(),
-            .init_revision = video_.init().count()};
+  complete_head_at_ = video_at_;
+  complete_head_ = {.info = video_.info(),
+                    .first = video_.first(),
+                    .next = video_.next(),
+                    .init_hash = video_.init().hash(),
+                    .init_revision = video_.init().count()};
   seals_.erase(seals_.begin(), seals_.lower_bound(video_.first()));
   return true;
 }

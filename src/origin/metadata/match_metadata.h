@@ -51,9 +51,9 @@ class match_metadata {
   [[nodiscard]] bool has_all_seals() const { return seals_held_to_ >= video_.next(); }
   [[nodiscard]] std::shared_ptr<const stored_seal> seal(segment_number number) const;
   /// The newest head whose seals are all held.
-  [[nodiscard]] const std::optional<feed::match_head>& shown() const { return shown_; }
-  /// Brings shown() up to date, and says whether it changed.
-  bool show();
+  [[nodiscard]] const std::optional<feed::match_head>& complete_head() const { return complete_head_; }
+  /// Brings complete_head() up to date, and says whether it changed.
+  bool update_complete_head();
 
   /// Every batch from video().dropped_events() + 1 to here is known, though its blob may be missing.
   [[nodiscard]] std::uint64_t recorded_through() const { return recorded_through_; }
@@ -81,8 +81,8 @@ class match_metadata {
   revision events_at_ = 0;
   std::map<segment_number, std::shared_ptr<const stored_seal>> seals_;
   segment_number seals_held_to_ = 0;
-  std::optional<feed::match_head> shown_;
-  revision shown_at_ = 0;
+  std::optional<feed::match_head> complete_head_;
+  revision complete_head_at_ = 0;
   std::map<std::uint64_t, batch> batches_;            // by first
   std::map<std::uint64_t, std::string> list_hashes_;  // of those that are blobs
   std::uint64_t recorded_through_ = 0;

@@ -22,19 +22,19 @@ constexpr std::size_t max_known_writes = 4096;
 metadata_cache::metadata_cache(util::scheduler& clock, rpc::transport& peers, const cluster::map_view& view,
                                etcd& store, replicated_blob_store& blobs)
     : clock_(clock), peers_(peers), view_(view), store_(store), blobs_(blobs), next_poll_(clock) {
-  peers_.listen_for<news>(rpc::channel::origin, [this](node_id, const news& told) { on_news(told); });
+  peers_.listen_for<commit_notice>(rpc::channel::origin, [this](node_id, const commit_notice& notice) { on_commit_notice(notice); });
   poll();
 }
 
 bool metadata_cache::current() const {
-  return !unreadable_ && vouched_ms_ && clock_.now_ms() - *vouched_ms_ < lease_ms;
+  return !unreadable_ && complete_poll_ms_ && clock_.now_ms() - *complete_poll_ms_ < lease_ms;
 }
 
 std::vector<feed::match_head> metadata_cache::heads() const {
   std::vector<feed::match_head> all;
   for (const auto& [id, copy] : matches_) {
-    if (const auto& shown = copy.shown()) {
-      all.push_back(*shown);
+    if (const auto& head = copy.complete_head()) {
+      all.push_back(*head);
     }
   }
   return all;
@@ -42,7 +42,7 @@ std::vector<feed::match_head> metadata_cache::heads() const {
 
 std::optional<feed::match_head> metadata_cache::head(match_id match) const {
   const auto copy = matches_.find(match);
-  return copy == matches_.end() ? std::nullopt : copy->second.shown();
+  return copy == matches_.end() ? std::nullopt : copy->second.complete_head();
 }
 
 std::shared_ptr<const model::seal> metadata_cache::find(match_id match, segment_number number) const {
@@ -50,8 +50,8 @@ std::shared_ptr<const model::seal> metadata_cache::find(match_id match, segment_
   if (copy == matches_.end()) {
     return nullptr;
   }
-  const auto& shown = copy->second.shown();
-  const auto stored = shown && number < shown->next ? copy->second.seal(number) : nullptr;
+  const auto& head = copy->second.complete_head();
+  const auto stored = head && number < head->next ? copy->second.seal(number) : nullptr;
   return stored ? std::shared_ptr<const model::seal>(stored, &stored->sealed()) : nullptr;
 }
 
@@ -95,7 +95,7 @@ void metadata_cache::commit(match_id id, transaction work, etcd::callback done) 
                             next_records(id, gap::batches)};
   run(work, [this, work, done = std::move(done)](outcome result) {
     if (result.held) {
-      tell_others(work, result.at);
+      broadcast_commit(work, result.at);
       for (const auto& [key, value] : work.puts) {
         absorb({key, value, result.at});
         note_write(result.at);
@@ -157,7 +157,7 @@ void metadata_cache::poll() {
 }
 
 void metadata_cache::on_polled(millis sent_ms, const outcome& result) {
-  static auto& shown = util::gauge("touchline_origin_current", "1 while this origin vouches for the feed");
+  static auto& current_gauge = util::gauge("touchline_origin_current", "1 while this origin has just read the feed from etcd");
   if (result.answered()) {
     polled_ms_ = sent_ms;
     settle();
@@ -168,20 +168,20 @@ void metadata_cache::on_polled(millis sent_ms, const outcome& result) {
     log::info("the origin is current");
   }
   was_current_ = current();
-  shown.Set(was_current_ ? 1 : 0);
+  current_gauge.Set(was_current_ ? 1 : 0);
   const millis period_ms = result.answered() ? poll_period_ms : retry_ms;
   next_poll_.once(std::max<millis>(0, sent_ms + period_ms - clock_.now_ms()), [this] { poll(); });
 }
 
-void metadata_cache::tell_others(const transaction& work, revision at) {
-  news told;
-  told.set_revision(at);
+void metadata_cache::broadcast_commit(const transaction& work, revision at) {
+  commit_notice notice;
+  notice.set_revision(at);
   for (const auto& [key, value] : work.puts) {
-    auto& entry = *told.add_entries();
+    auto& entry = *notice.add_entries();
     entry.set_key(key);
     entry.set_value(value);
   }
-  const std::string bytes = told.SerializeAsString();
+  const std::string bytes = notice.SerializeAsString();
   for (const node_id other : view_.origins()) {
     if (other != view_.self()) {
       peers_.send(other, rpc::channel::origin, bytes);
@@ -189,11 +189,11 @@ void metadata_cache::tell_others(const transaction& work, revision at) {
   }
 }
 
-void metadata_cache::on_news(const news& told) {
-  newest_ = std::max(newest_, told.revision());
-  for (const auto& entry : told.entries()) {
-    absorb({entry.key(), entry.value(), told.revision()});
-    note_write(told.revision());
+void metadata_cache::on_commit_notice(const commit_notice& notice) {
+  newest_ = std::max(newest_, notice.revision());
+  for (const auto& entry : notice.entries()) {
+    absorb({entry.key(), entry.value(), notice.revision()});
+    note_write(notice.revision());
   }
   settle();
 }
@@ -221,7 +221,7 @@ void metadata_cache::settle() {
   std::vector<match_id> lacking_seals;
   for (const match_id id : std::exchange(unsettled_, {})) {
     match_metadata& copy = matches_.at(id);
-    if (copy.show()) {
+    if (copy.update_complete_head()) {
       changed.push_back(id);
     }
     if (!copy.has_all_seals()) {
@@ -239,7 +239,7 @@ void metadata_cache::settle() {
     }
   }
   fill_seals(lacking_seals);
-  vouched_ms_ = all_seals ? polled_ms_ : vouched_ms_;
+  complete_poll_ms_ = all_seals ? polled_ms_ : complete_poll_ms_;
   for (const match_id id : changed) {
     std::ranges::for_each(watchers_, [id](const auto& on_change) { on_change(id); });
   }

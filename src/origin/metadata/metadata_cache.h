@@ -22,7 +22,8 @@
 
 namespace touchline::origin {
 
-/// How long a read vouches for the heads, counted from when it was sent. It outlasts an etcd election.
+/// How long a read of the heads keeps this origin current, counted from when it was sent. It outlasts an etcd
+/// election.
 constexpr millis lease_ms = 1000;
 
 class metadata_cache final : public feed::source {
@@ -62,8 +63,8 @@ class metadata_cache final : public feed::source {
   void run(const transaction& work, etcd::callback done);
   [[nodiscard]] bool knows_every_write_to(revision last) const;
   void note_write(revision at);
-  void tell_others(const transaction& work, revision at);
-  void on_news(const news& told);
+  void broadcast_commit(const transaction& work, revision at);
+  void on_commit_notice(const commit_notice& notice);
   void absorb(const key_value& entry);
   void settle();
   void fill_seals(std::span<const match_id> ids);
@@ -85,7 +86,7 @@ class metadata_cache final : public feed::source {
   std::set<revision> known_writes_;     // later ones, that have been absorbed whole
   bool expects_unknown_writes_ = true;  // the last read found some, as every read of a shared etcd may
   std::optional<millis> polled_ms_;
-  std::optional<millis> vouched_ms_;  // the last poll all of whose seals are held
+  std::optional<millis> complete_poll_ms_;  // the last poll all of whose seals are held
   bool unreadable_ = false;
   bool was_current_ = false;
 

@@ -18,10 +18,10 @@ constexpr std::uint32_t stored_format = 1;
 enum class record : std::uint8_t {
   video_head,
   event_head,
-  seal,            // by number
-  batch,           // by first `seq`
-  segment_prints,  // by page
-  event_prints,    // by page
+  seal,                  // by number
+  batch,                 // by first `seq`
+  segment_fingerprints,  // by page
+  event_fingerprints,    // by page
 };
 
 struct record_key {
