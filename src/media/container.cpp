@@ -6,11 +6,11 @@
 namespace touchline::media {
 namespace {
 
-/// Three packets, of which the first begins a table.
+/// Three packets, each with the sync byte 0x47 ('G'), of which the first begins a table (0x40, '@').
 bool is_mpeg_ts(std::string_view bytes) {
   constexpr std::size_t packet_bytes = 188;
-  return bytes.size() > 2 * packet_bytes && bytes.starts_with("\x47\x40") && bytes[packet_bytes] == '\x47' &&
-         bytes[2 * packet_bytes] == '\x47';
+  return bytes.size() > 2 * packet_bytes && bytes.starts_with("G@") && bytes[packet_bytes] == 'G' &&
+         bytes[2 * packet_bytes] == 'G';
 }
 
 container identify_mp4(std::string_view bytes) {

@@ -98,7 +98,7 @@ class Encoder : public ::testing::Test {
     for (segment_number number = 0; number < head().next(); ++number) {
       const model::seal sealed = rig.seal(0, number);
       const bool broken = number > 0 && sealed.discontinuities() != rig.seal(0, number - 1).discontinuities();
-      text += (number == 0 ? "" : broken ? " | " : " ") + label_of(sealed);
+      text += fmt::format("{}{}{}", number == 0 ? "" : " ", broken ? "| " : "", label_of(sealed));
     }
     return text;
   }

@@ -47,6 +47,13 @@ bool may_start(const encoder_run& run, const run_queue& queue, millis now_ms) {
          queue.count >= max_start_hold_segments;
 }
 
+std::string_view cause_of_start(const encoder_run& run) {
+  if (run.after_jump()) {
+    return "timestamps_jumped";
+  }
+  return run.joined_midway() ? "encoder_switched" : "encoder_restarted";
+}
+
 }  // namespace
 
 std::optional<due_segment> take_due_segment(encoder_state& state, millis now_ms) {
@@ -60,9 +67,7 @@ std::optional<due_segment> take_due_segment(encoder_state& state, millis now_ms)
     if (!may_start(*run, queue, now_ms)) {
       return std::nullopt;
     }
-    due.break_cause = run->after_jump()      ? "timestamps_jumped"
-                      : run->joined_midway() ? "encoder_switched"
-                                             : "encoder_restarted";
+    due.break_cause = cause_of_start(*run);
   } else if (!adjoins(run->sealed(), queue.span)) {
     const bool none_missing = due.segment.first_sequence() == run->sealed_sequence() + 1;
     if (!none_missing && now_ms - queue.waiting_since_ms < reorder_window_ms) {

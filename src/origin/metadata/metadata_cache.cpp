@@ -22,7 +22,8 @@ constexpr std::size_t max_known_writes = 4096;
 metadata_cache::metadata_cache(util::scheduler& clock, rpc::transport& peers, const cluster::map_view& view,
                                etcd& store, replicated_blob_store& blobs)
     : clock_(clock), peers_(peers), view_(view), store_(store), blobs_(blobs), next_poll_(clock) {
-  peers_.listen_for<commit_notice>(rpc::channel::origin, [this](node_id, const commit_notice& notice) { on_commit_notice(notice); });
+  peers_.listen_for<commit_notice>(
+      rpc::channel::origin, [this](node_id, const commit_notice& notice) { on_commit_notice(notice); });
   poll();
 }
 
@@ -157,7 +158,8 @@ void metadata_cache::poll() {
 }
 
 void metadata_cache::on_polled(millis sent_ms, const outcome& result) {
-  static auto& current_gauge = util::gauge("touchline_origin_current", "1 while this origin has just read the feed from etcd");
+  static auto& current_gauge =
+      util::gauge("touchline_origin_current", "1 while this origin has just read the feed from etcd");
   if (result.answered()) {
     polled_ms_ = sent_ms;
     settle();
