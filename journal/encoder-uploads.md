@@ -73,7 +73,9 @@ The obvious setting is not enough. Presumably nginx still sends a stateful ticke
 
 ## The run under faults
 
-`cd tests && python3 -m encoder ../build/release/touchline --seconds 600`, on a shared and busy host: RESULT
+`cd tests && python3 -m encoder ../build/release/touchline --seconds 600`, once on 7195d18, on a shared and busy host.
+Twelve viewers each got all 15,000 frames in 300 segments, with no discontinuity. Own times were -3 to +78 ms from the
+picture, no goal was early, and each origin counted 3,600 of 3,600 impressions.
 
 ## Room for parts and tracks
 

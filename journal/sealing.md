@@ -13,6 +13,8 @@ cover every event that was confirmed before its PUT began, and must never wait f
 | One log for events and seals, with one compare-and-set | 1, or no bound | An origin with a busy event feed always knows the head first, and wins every race against video. Not built. |
 | Two heads; the seal is conditional on both, and drops the event condition after one conflict | 1, at most 2 | Chosen. The failed transaction is itself a linearizable read made after the PUT began, so it names all that the seal must cover. |
 
+Uploads from an encoder pass through a staging step first: see [encoder-uploads.md](encoder-uploads.md).
+
 If a stored event is already too late for the segment, nothing after it can matter, and the event condition is left out
 from the start. That is the usual case, since the feed leads the video.
 
