@@ -16,10 +16,10 @@ constexpr std::uint64_t max_version_step = 16;
 
 class preference_change : public std::enable_shared_from_this<preference_change> {
  public:
-  preference_change(const change_context& context, const session_claims& session, change_request request,
+  preference_change(const change_context& context, session_claims session, change_request request,
                     preferences_callback done)
       : context_(context),
-        session_(session),
+        session_(std::move(session)),
         request_(std::move(request)),
         request_id_(context.random() | 1U),
         done_(std::move(done)) {}
