@@ -68,7 +68,9 @@ void routes::handle(const http::request& request, http::response_handle reply) {
   const bool of_match = path.size() >= 3 && path[0] == "v1" && path[1] == "matches";
   const bool of_impressions = of_match && (path.size() == 4 || path.size() == 5) && path[3] == "impressions";
   const auto page = path.size() == 2 && path[0] == "ui" ? find_asset(path[1]) : std::nullopt;
-  if (request.verb != http::method::get) {
+  if (request.verb == http::method::del && of_match && path.size() == 5 && path[3] == "sessions") {
+    revoke(request, path, reply);
+  } else if (request.verb != http::method::get) {
     reply.problem(
         404,
         "This node has no such route for that method. Publishers talk to origins, and viewers to edges.");
@@ -118,6 +120,27 @@ void routes::catalogue(const http::request& request, const path_parts& path, htt
     members_.authorise(request.bearer(), path[2], reply,
                        [serve](const auth::member& /*member*/) { serve(); });
   }
+}
+
+void routes::revoke(const http::request& request, const path_parts& path,
+                    const http::response_handle& reply) {
+  const std::optional<session_id> session = util::parse_session(path[4]);
+  if (!authorise(request, reply, secrets_.operator_token, "operator")) {
+    return;
+  }
+  if (!session) {
+    reply.problem(400, "That is not a session. Use the 32 hex digits that the join gave as 'session'.");
+    return;
+  }
+  node_.with_match(path[2], reply, [this, reply, session](const model::match_info& match) {
+    accounts_.revoke(match.id(), *session, [reply](bool stored) {
+      if (stored) {
+        reply.json(200, R"({"revoked":true})");
+      } else {
+        reply.problem(503, "Too few of that session's replicas answered. Check its id, and try again.");
+      }
+    });
+  });
 }
 
 void routes::impressions(const http::request& request, const path_parts& path,

@@ -54,6 +54,7 @@ class routes {
  private:
   void logo(const http::request& request, const path_parts& path, const http::response_handle& reply);
   void catalogue(const http::request& request, const path_parts& path, http::response_handle reply);
+  void revoke(const http::request& request, const path_parts& path, const http::response_handle& reply);
   void impressions(const http::request& request, const path_parts& path, const http::response_handle& reply);
 
   const cluster::keys& secrets_;

@@ -161,12 +161,11 @@ check read_list(const json& claims, const char* name, allow_list& into) {
 }
 
 std::variant<member, token_fault> read_member(const json& claims, const token_rules& rules) {
-  const json subject = field(claims, "sub");
-  if (!(subject.is_string() || subject.is_number_integer()) || subject == "") {
+  const std::optional<member_id> id = member_named_in(claims, rules.cluster_id);
+  if (!id) {
     return fault("The member token has no 'sub'. It must be the member's id, as text.");
   }
-  member found{.id = member_id_of(rules.cluster_id,
-                                  subject.is_string() ? subject.get<std::string>() : util::dump(subject))};
+  member found{.id = *id};
   for (const auto& [name, list] : {std::pair("matches", &found.matches), {"sponsors", &found.sponsors}}) {
     if (const check failed = read_list(claims, name, *list)) {
       return *failed;
@@ -204,8 +203,14 @@ std::variant<member, token_fault> read_member_token(std::string_view token, cons
   return read_member(parsed->claims, rules);
 }
 
-member_id member_id_of(std::string_view cluster_id, std::string_view subject) {
-  const std::string digest = util::hmac_sha256(cluster_id, subject);
+std::optional<member_id> member_named_in(const json& claims, std::string_view cluster_id) {
+  const json subject = claims.is_object() ? field(claims, "sub") : json();
+  const std::string number = subject.is_number_integer() ? util::dump(subject) : "";
+  const std::string text = subject.is_string() ? subject.get<std::string>() : number;
+  if (text.empty()) {
+    return std::nullopt;
+  }
+  const std::string digest = util::hmac_sha256(cluster_id, text);
   return boost::endian::load_big_u64(reinterpret_cast<const unsigned char*>(digest.data())) | 1U;
 }
 

@@ -12,6 +12,7 @@
 #include "auth/public_keys.h"
 #include "cluster/config/settings.h"
 #include "model/types.h"
+#include "util/json.h"
 
 namespace touchline::auth {
 
@@ -41,7 +42,8 @@ struct token_fault {
 
 std::variant<member, token_fault> read_member_token(std::string_view token, const token_rules& rules);
 
-/// Never 0. It differs from cluster to cluster, so a session's URL does not tell an outsider who holds it.
-member_id member_id_of(std::string_view cluster_id, std::string_view subject);
+/// From their `sub`, if they have one. Never 0. It differs from cluster to cluster, so a session's URL does
+/// not tell an outsider who holds it.
+std::optional<member_id> member_named_in(const util::json& claims, std::string_view cluster_id);
 
 }  // namespace touchline::auth

@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include "cluster/revocations.h"
+
 namespace touchline::auth {
 namespace {
 
@@ -11,6 +13,10 @@ void refuse_for_now(const http::response_handle& reply, std::string_view cause) 
 }
 
 }  // namespace
+
+void refuse_revoked(const http::response_handle& reply) {
+  reply.problem(403, "The operator has revoked this member's access. Contact the service.");
+}
 
 sign_in::sign_in(const cluster::node_context& node) : node_(node) {
   if (!node.settings.sign_in.jwks_url.empty()) {
@@ -30,7 +36,9 @@ void sign_in::check(std::string_view token, std::string_view match, const http::
       read_member_token(token, {settings.sign_in, settings.owner.cluster_id, settings.secrets.member_secrets,
                                 provider_ ? provider_->keys() : std::span<const public_key>(), *now_ms});
   if (const auto* found = std::get_if<member>(&result)) {
-    if (allows(found->matches, match)) {
+    if (cluster::is_revoked(node_.view.map(), found->id)) {
+      refuse_revoked(reply);
+    } else if (allows(found->matches, match)) {
       allowed(*found);
     } else {
       reply.problem(403, "The member token does not allow this match. Choose one that its 'matches' lists.");

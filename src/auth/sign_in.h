@@ -11,6 +11,8 @@
 
 namespace touchline::auth {
 
+void refuse_revoked(const http::response_handle& reply);
+
 class sign_in {
  public:
   using on_member = std::function<void(const member&)>;

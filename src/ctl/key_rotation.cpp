@@ -56,11 +56,14 @@ class rotation {
 
  private:
   void require_step_is_next() const {
-    const auto [next, name] = state_.is_null()          ? std::pair(rotation_step::start, "start")
-                              : state_.contains("next") ? std::pair(rotation_step::switch_over, "switch")
-                                                        : std::pair(rotation_step::finish, "finish");
-    if (request_.step != next) {
-      throw std::runtime_error(fmt::format("the next step for {} is '{}'", request_.secret, name));
+    std::pair next(rotation_step::start, "start");
+    if (state_.contains("next")) {
+      next = {rotation_step::switch_over, "switch"};
+    } else if (state_.contains("previous")) {
+      next = {rotation_step::finish, "finish"};
+    }
+    if (request_.step != next.first) {
+      throw std::runtime_error(fmt::format("the next step for {} is '{}'", request_.secret, next.second));
     }
   }
 

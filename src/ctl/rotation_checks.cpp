@@ -20,9 +20,7 @@ constexpr int attempts = 4;
 constexpr std::size_t max_names_shown = 10;
 
 std::vector<std::string> serving_nodes(const cluster_file& cluster) {
-  cluster_file origins = cluster;  // only they answer for the map
-  std::erase_if(origins.nodes, [](const node_record& node) { return node.role != process_role::origin; });
-  const util::json map = ask_cluster(origins, "GET", "/v1/cluster");
+  const util::json map = ask_cluster(origins_of(cluster), "GET", "/v1/cluster");
   std::vector<std::string> names;
   for (const util::json& node : map.at("nodes")) {
     if (node.at("state") != "removed") {

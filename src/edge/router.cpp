@@ -1,6 +1,7 @@
 #include "edge/router.h"
 
 #include "admin/numbers.h"
+#include "cluster/revocations.h"
 #include "edge/availability.h"
 #include "sessions/model/receipt_window.h"
 
@@ -91,6 +92,11 @@ void router::of_session(const http::request& request, std::string_view rest, htt
   const auto session = edge_.signer.read_token(token);
   if (!session) {
     reply.problem(401, "This cluster did not issue that session URL. Join again.", challenge);
+    return;
+  }
+  if (cluster::is_revoked(edge_.view.map(), session->member)) {
+    edge_.placement.leave(session->session);
+    auth::refuse_revoked(reply);
     return;
   }
   // The token proves that the match and the shard exist, so if they are not known here this node is behind.

@@ -3,6 +3,7 @@
 #include "ctl/cluster_file.h"
 #include "main/cluster_option.h"
 #include "main/command.h"
+#include "util/bytes.h"
 
 namespace touchline::cli {
 namespace {
@@ -10,7 +11,7 @@ namespace {
 struct token_options {
   std::filesystem::path cluster;
   std::string kind = "member";
-  std::string subject = "guest";
+  std::string subject = "guest-" + util::to_hex(util::random_bytes(8));
   millis minutes = 360;
 };
 
@@ -30,7 +31,7 @@ action declare(CLI::App& app) {
   add_cluster_option(app, options->cluster);
   app.add_option("kind", options->kind, "Whose token (member)")
       ->check(CLI::IsMember({"member", "monitor", "operator", "publisher"}));
-  app.add_option("--subject", options->subject, "The member's id (guest)");
+  app.add_option("--subject", options->subject, "The member's id (a new one)");
   app.add_option("--minutes", options->minutes, "How long a member's token lasts (360)")
       ->check(CLI::Range(1, 525600));
   app.footer(R"(Examples:

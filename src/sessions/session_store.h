@@ -173,6 +173,10 @@ class accounts {
                            std::function<void(std::optional<session_page>)> done) = 0;
   virtual void runs_of(match_id match, session_id session,
                        std::function<void(std::optional<std::vector<impression_run>>)> done) = 0;
+
+  /// Ends the session, and refuses every receipt that it has not had counted. False if no majority stored
+  /// that.
+  virtual void revoke(match_id match, session_id session, std::function<void(bool)> done) = 0;
 };
 
 }  // namespace touchline::sessions

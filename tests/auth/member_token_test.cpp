@@ -105,8 +105,8 @@ TEST_F(MemberToken, AWrongSignatureOrShapeIsRefusedWithItsCause) {
 TEST_F(MemberToken, ItNamesTheMemberAndWhatTheyMayWatch) {
   const auto limited = std::get<member>(
       read(hs256_token(claims_with({{"matches", "final"}, {"sponsors", json::array()}}), secret)));
-  EXPECT_EQ(limited.id, member_id_of("cluster", "ana"));
-  EXPECT_NE(limited.id, member_id_of("cluster", "bo"));
+  EXPECT_EQ(limited.id, member_named_in({{"sub", "ana"}}, "cluster"));
+  EXPECT_NE(limited.id, member_named_in({{"sub", "bo"}}, "cluster"));
   EXPECT_TRUE(allows(limited.matches, "final"));
   EXPECT_FALSE(allows(limited.matches, "semi"));
   EXPECT_FALSE(allows(limited.sponsors, "aurora"));

@@ -43,7 +43,7 @@ TEST(Keys, EveryTokenAndKeyRotatesWithNoRefusedViewer) {
   }
   const ctl::cluster_file after = ctl::read_cluster_file(cluster.dir());
   const auto statuses = [&](const ctl::cluster_file& tokens) {
-    const std::string origin = cluster.url("origin1");
+    const std::string& origin = cluster.url("origin1");
     return std::vector{http("POST", cluster.url("s2-m0") + "/v1/matches/final/sessions",
                             ctl::mint_member_token(tokens.member_secret, "ana"), usual_choice)
                            .status,

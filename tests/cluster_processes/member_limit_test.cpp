@@ -38,11 +38,7 @@ class MemberLimit : public ::testing::Test {
   }
   /// Empty if the segment has none.
   static std::string receipt(const std::string& session, segment_number number) {
-    const std::string body = get(session, number).body;
-    constexpr std::string_view marker = R"("receipt":")";
-    const std::size_t found = body.find(marker);
-    const std::string rest = found == std::string::npos ? "" : body.substr(found + marker.size());
-    return rest.substr(0, rest.find('"'));
+    return receipt_in(get(session, number).body);
   }
   static int acknowledge(const std::string& session, const std::string& receipt) {
     return http("POST", session + "/acks", "", util::dump({{"receipts", {receipt}}})).status;
@@ -87,9 +83,9 @@ TEST_F(MemberLimit, JoiningAgainAndAgainEarnsEachRecentSegmentFiveTimes) {
 }
 
 TEST_F(MemberLimit, JoinsAtEverySiteAtOnceHoldFiveSlotsAndOnlyThoseEarn) {
-  std::vector<std::future<std::string>> joins;
-  for (std::size_t turn = 0; turn < 45; ++turn) {
-    joins.push_back(std::async(std::launch::async, [this, turn] { return join(turn); }));
+  std::vector<std::future<std::string>> joins(45);
+  for (std::size_t turn = 0; turn < joins.size(); ++turn) {
+    joins[turn] = std::async(std::launch::async, [this, turn] { return join(turn); });
   }
   std::ranges::for_each(joins, &std::future<std::string>::wait);
   EXPECT_TRUE(eventually([&] { return viewers() <= 5; }, 10000));

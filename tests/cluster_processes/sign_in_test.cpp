@@ -54,6 +54,48 @@ TEST(SignIn, ATokenLimitsMatchesAndSponsorsAndAMonitorOnlyReads) {
   EXPECT_EQ(join_with(cluster, monitor).status, 401);
 }
 
+TEST(SignIn, AnOperatorRevokesASessionOrAMemberAndWhatWasCountedStays) {
+  running_cluster cluster(3, 1);
+  cluster.create_match("final");
+  cluster.publish_segment("final", 0, "video");
+  const std::string token = hs256_token(claims_with({{"sub", "auth0|ana/é"}}), cluster.file().member_secret);
+  const json bystander = cluster.join("s0-m0", "final");
+  const json first = join_with(cluster, token).json();
+  const json second = join_with(cluster, token).json();
+  const auto status_of = [](const json& joined, std::size_t url = 0) {
+    return http("GET", joined.at("urls").at(url).get<std::string>() + "/0.m4s").status;
+  };
+  const auto revoke = [&](std::vector<std::string> words) {
+    words.insert(words.begin(), {"revoke", "--cluster", cluster.dir()});
+    return run_program(words).status;
+  };
+  const std::string first_url = first.at("urls").at(0);
+  const std::string receipts =
+      util::dump({{"receipts", {receipt_in(http("GET", first_url + "/0.m4s").body)}}});
+  ASSERT_EQ(http("POST", first_url + "/acks", "", receipts).status, 200);
+
+  const std::string id = first.at("session");
+  EXPECT_EQ(
+      http("DELETE", cluster.url("s1-m0") + "/v1/matches/final/sessions/" + id, cluster.file().monitor_token)
+          .status,
+      401);
+  ASSERT_EQ(revoke({"--session", id}), 0);
+  EXPECT_TRUE(eventually([&] { return status_of(first) == 403; }));
+  EXPECT_EQ(status_of(first, 1), 403);
+  EXPECT_EQ(status_of(second), 200);
+  EXPECT_EQ(cluster.operate("s1-m0", "/v1/matches/final/impressions/" + id).json().at("runs").size(), 1U);
+
+  ASSERT_EQ(revoke({"--member", "auth0|ana/é"}), 0);
+  EXPECT_TRUE(eventually([&] { return status_of(second) == 403 && status_of(second, 2) == 403; }));
+  cluster.restart("s0-m0");
+  cluster.wait_until_healthy();
+  EXPECT_THAT(join_with(cluster, token).body, HasSubstr("revoked"));
+  EXPECT_EQ(status_of(bystander), 200);
+
+  ASSERT_EQ(revoke({"--member", "auth0|ana/é", "--undo"}), 0);
+  EXPECT_TRUE(eventually([&] { return join_with(cluster, token).status == 201; }));
+}
+
 TEST(SignIn, AProvidersKeysRotateAndOutliveAnOutageAndARestart) {
   const scratch_folder provider;
   const auto keys_file = provider.path() / "jwks.json";

@@ -3,8 +3,6 @@
 
 #include <sys/resource.h>
 
-#include <regex>
-
 #include "support/live_match.h"
 #include "util/files.h"
 
@@ -34,10 +32,7 @@ class watched_match {
 
   [[nodiscard]] std::string url_at(const std::string& edge) const { return cluster.url(edge) + path_; }
   [[nodiscard]] const std::string& receipt(segment_number number) const { return receipts_.at(number); }
-  static std::string receipt_in(const answer& got) {
-    std::smatch found;
-    return std::regex_search(got.body, found, std::regex(R"re("receipt":"([^"]+)")re")) ? found.str(1) : "";
-  }
+  static std::string receipt_in(const answer& got) { return testing::receipt_in(got.body); }
   [[nodiscard]] answer ask(const std::string& edge, std::string_view verb, const std::string& resource,
                            std::string_view body = {}) const {
     return http(verb, cluster.url(edge) + path_ + resource, {}, body);

@@ -69,6 +69,14 @@ inline answer http(std::string_view verb, const std::string& url, std::string_vi
   return got;
 }
 
+/// Empty if the segment has none.
+inline std::string receipt_in(std::string_view segment) {
+  constexpr std::string_view marker = R"("receipt":")";
+  const std::size_t found = segment.find(marker);
+  const std::string_view rest = found == std::string::npos ? "" : segment.substr(found + marker.size());
+  return std::string(rest.substr(0, rest.find('"')));
+}
+
 constexpr std::string_view small_catalogue =
     R"({"languages":["en","es"],"stats":["none","score","radar"],"sponsors":["aurora","kestrel"],"cost":10})";
 constexpr std::string_view usual_choice = R"({"language":"en","stats":"score","sponsor":"aurora"})";

@@ -4,6 +4,7 @@
 
 #include "admin/numbers.h"
 #include "admin/routes.h"
+#include "auth/member_token.h"
 #include "cluster/map_json.h"
 #include "origin/controller/cluster_controller.h"
 
@@ -51,12 +52,16 @@ class map_authority::state {
       describe(reply);
     } else if (request.verb == http::method::put && path == "/roster") {
       take_roster(request, reply);
+    } else if (request.verb == http::method::post &&
+               (path == "/members/revoke" || path == "/members/restore")) {
+      revise_member(request, path == "/members/revoke", reply);
     } else if (cluster_controller::edit command = parse_command(path);
                command && request.verb == http::method::post) {
       submit(std::move(command), request, reply);
     } else {
       reply.problem(404,
-                    "There is no such route. Use GET /v1/cluster, PUT /v1/cluster/roster, or POST "
+                    "There is no such route. Use GET /v1/cluster, PUT /v1/cluster/roster, POST "
+                    "/v1/cluster/members/{revoke|restore}, or POST "
                     "/v1/cluster/{machines|sites}/NAME/{drain|undrain|remove}.");
     }
   }
@@ -91,6 +96,20 @@ class map_authority::state {
     submit(
         [roster = std::move(*roster)](cluster::cluster_map& map, std::uint64_t follows) {
           return apply_roster(map, roster, follows);
+        },
+        request, reply);
+  }
+
+  void revise_member(const http::request& request, bool revoked, const http::response_handle& reply) {
+    const std::optional<member_id> member = auth::member_named_in(
+        util::parse_json(request.body).value_or(nullptr), node_.settings.owner.cluster_id);
+    if (!member) {
+      reply.problem(400, R"(The body must name the member as their tokens do: {"sub": "alice"}.)");
+      return;
+    }
+    submit(
+        [member, revoked](cluster::cluster_map& map, std::uint64_t follows) {
+          return apply_revocation(map, *member, revoked, follows);
         },
         request, reply);
   }

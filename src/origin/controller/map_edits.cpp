@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "cluster/map_check.h"
+#include "cluster/revocations.h"
 #include "sessions/origin_sessions.h"
 
 namespace touchline::origin {
@@ -122,6 +123,20 @@ std::optional<map_refusal> apply_roster(cluster::cluster_map& map, const cluster
   map = std::move(next);
   map.set_roster_epoch(map.epoch() + 1);
   return std::nullopt;
+}
+
+std::optional<map_refusal> apply_revocation(cluster::cluster_map& map, member_id member, bool revoked,
+                                            std::uint64_t follows) {
+  switch (cluster::set_revoked(map, member, revoked, follows)) {
+    case cluster::revocation_result::superseded:
+      return map_refusal{409, "A later request has named this member. Repeat this one if it still stands."};
+    case cluster::revocation_result::list_full:
+      return map_refusal{409, fmt::format("{} members are revoked already. Restore those whose tokens have "
+                                          "expired, and whom the sign-in now refuses.",
+                                          cluster::max_revocations)};
+    default:
+      return std::nullopt;
+  }
 }
 
 std::optional<map_refusal> extend(cluster::cluster_map& map, const cluster::cluster_map& roster) {

@@ -8,7 +8,7 @@
 #include <string_view>
 
 #include "cluster/map.pb.h"
-#include "util/types.h"
+#include "model/types.h"
 
 namespace touchline::origin {
 
@@ -24,11 +24,13 @@ enum class map_scope : std::uint8_t { machine, site };
 enum class map_command : std::uint8_t { drain, undrain, remove };
 
 /// `follows` is the newest epoch that the operator knew of. If a later command has named the same machines,
-/// or a later roster has been sent, these two change nothing: 409, unless there was nothing to change.
+/// or a later roster has been sent, these change nothing: 409, unless there was nothing to change.
 std::optional<map_refusal> apply_command(cluster::cluster_map& map, map_command command, map_scope scope,
                                          std::string_view name, std::uint64_t follows);
 std::optional<map_refusal> apply_roster(cluster::cluster_map& map, const cluster::cluster_map& roster,
                                         std::uint64_t follows);
+std::optional<map_refusal> apply_revocation(cluster::cluster_map& map, member_id member, bool revoked,
+                                            std::uint64_t follows);
 
 /// Appends the roster's further sites and nodes. A new machine counts as dead until it is heard of, so that
 /// nothing is handed to it too soon.

@@ -23,6 +23,12 @@ void accounts_reader::runs_of(match_id match, session_id session,
   session_client(quorum_).runs_of(match, session, std::move(done));
 }
 
+void accounts_reader::revoke(match_id match, session_id session, std::function<void(bool)> done) {
+  session_client(quorum_).end(
+      match, session, 0,
+      [done = std::move(done)](const std::optional<end_result>& result) { done(result.has_value()); });
+}
+
 void accounts_reader::stretches_of(match_id match, std::function<void(std::optional<stretch_table>)> done) {
   // Before the first map, shard 0 is asked in vain, which is the right answer.
   survey_stretches(quorum_, std::max(1, view_.map().shards_size()), match, std::move(done));
