@@ -42,6 +42,7 @@ touchline_library(src/admin auth feed overlay sessions)
 touchline_library(src/edge admin placement render)
 touchline_library(src/origin admin placement)
 touchline_library(src/ctl cluster)
+touchline_library(src/backup ctl origin)
 
 # What tries the server out or breaks it. None of it is in the program that faces the internet.
 touchline_library(tools/player http media model PkgConfig::simdjson)
@@ -53,7 +54,7 @@ touchline_library(tools/rehearsal faults player publishing render)
 add_library(command_line OBJECT src/main/main.cpp)
 target_link_libraries(command_line PUBLIC touchline_util)
 target_compile_definitions(command_line PRIVATE TOUCHLINE_VERSION="${PROJECT_VERSION}")
-touchline_program(touchline src/main edge origin ctl)
+touchline_program(touchline src/main backup edge origin ctl)
 touchline_program(touchline-tools tools/main rehearsal)
 add_dependencies(touchline touchline-tools)
 

@@ -5,7 +5,6 @@
 #include <optional>
 #include <vector>
 
-#include "util/bytes.h"
 #include "util/files.h"
 #include "util/log.h"
 
@@ -20,6 +19,11 @@ constexpr const char* set_aside = "set-aside";
 
 std::string label_of(const data_owner& owner) {
   return owner.cluster_id + "." + store_text(owner.store);
+}
+
+/// For data that must never come back by itself.
+std::string unclaimable_label() {
+  return label_of({"unknown", random_store_id()});
 }
 
 std::optional<std::string> find_label(const fs::path& folder, std::string_view mark) {
@@ -55,8 +59,7 @@ void move_data(const fs::path& from, const fs::path& to) {
 void finish_move(const fs::path& folder, const std::string& next) {
   if (const std::optional<std::string> previous = find_label(folder, owner_mark)) {
     const bool has_store = !previous->ends_with(store_text(no_store));
-    const fs::path destination =
-        folder / set_aside / (has_store ? *previous : "unknown." + store_text(util::random_u64()));
+    const fs::path destination = folder / set_aside / (has_store ? *previous : unclaimable_label());
     log::warn("data of another cluster or store is set aside", {{"folder", destination.string()}});
     move_data(folder, destination);
     fs::remove(folder / (owner_mark + *previous));
@@ -106,6 +109,11 @@ void reassign_data_folder(const fs::path& folder, const data_owner& next) {
   } else {
     change_owner(folder, next);
   }
+}
+
+bool has_held(const fs::path& folder, const data_owner& owner) {
+  return fs::exists(folder / (owner_mark + label_of(owner))) ||
+         fs::exists(folder / set_aside / label_of(owner));
 }
 
 }  // namespace touchline::cluster

@@ -16,4 +16,7 @@ data_owner open_data_folder(const std::filesystem::path& folder, const std::stri
 /// Gives an opened folder to another store. None of its files may be open. Throws.
 void reassign_data_folder(const std::filesystem::path& folder, const data_owner& next);
 
+/// Whether the folder is this owner's, or has some of its data set aside.
+bool has_held(const std::filesystem::path& folder, const data_owner& owner);
+
 }  // namespace touchline::cluster

@@ -3,6 +3,7 @@
 #include <sys/resource.h>
 
 #include "admin/status.h"
+#include "edge/backup_routes.h"
 #include "edge/delivery_core.h"
 #include "edge/router.h"
 #include "feed/edge_feed.h"
@@ -41,7 +42,9 @@ class node final : viewer_link {
   explicit node(const cluster::node_context& context)
       : server_(context.loop, server_options(context.settings),
                 [this](const http::request& request, http::response_handle reply) {
-                  router_.handle(request, reply);
+                  if (!backups_.handle(request, reply)) {
+                    router_.handle(request, reply);
+                  }
                 }),
         feed_(feed::make_edge_feed(context)),
         session_store_(sessions::make_edge_sessions(context, *feed_,
@@ -71,6 +74,7 @@ class node final : viewer_link {
         playlists_(edge_),
         joins_(edge_, context.settings.sign_in.max_sessions),
         sessions_(edge_),
+        backups_(context, *session_store_),
         sign_in_(context),
         operations_(context.settings.secrets, sign_in_, session_store_->impressions(), facts(context.time)),
         router_(edge_, sign_in_, {core_.segments(), playlists_, joins_, sessions_, operations_}) {
@@ -135,6 +139,7 @@ class node final : viewer_link {
   playlist_handler playlists_;
   join_handler joins_;
   session_routes sessions_;
+  backup_routes backups_;
   auth::sign_in sign_in_;
   admin::routes operations_;
   router router_;

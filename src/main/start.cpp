@@ -1,55 +1,34 @@
-#include <fmt/format.h>
-#include <unistd.h>
 
-#include <array>
-#include <climits>
 #include <fstream>
 #include <set>
 
 #include "ctl/child_process.h"
-#include "ctl/cluster_layout.h"
 #include "ctl/stop_request.h"
 #include "main/command.h"
+#include "main/host_options.h"
 #include "util/log.h"
 
 namespace touchline::cli {
 namespace {
 
 constexpr millis restart_period_ms = 1000;
-constexpr millis stop_patience_ms = 5000;
+constexpr millis stop_timeout_ms = 5000;
 
 struct start_options {
-  std::filesystem::path settings = "/etc/touchline/touchline.toml";
-  std::string host;
+  host_options here;
   std::vector<std::string> only;
-  std::filesystem::path data_dir;
   std::filesystem::path log_dir;
   bool no_restart = false;
 };
 
-std::string own_host_name() {
-  std::array<char, HOST_NAME_MAX + 1> name{};
-  gethostname(name.data(), name.size() - 1);
-  return name.data();
-}
-
 std::vector<ctl::node_record> nodes_to_run(const start_options& options) {
-  const std::string host = options.host.empty() ? own_host_name() : options.host;
-  std::vector<ctl::node_record> nodes =
-      ctl::describe(cluster::read_settings_file(options.settings), ctl::server_program(), options.data_dir)
-          .nodes;
-  const std::string example = nodes.front().host;
-  if (std::erase_if(nodes, [&](const auto& node) { return node.host != host; }); nodes.empty()) {
-    throw std::runtime_error(
-        fmt::format("{} puts no node on '{}'; give --host as it is written there, such as {}",
-                    options.settings.string(), host, example));
-  }
+  std::vector<ctl::node_record> nodes = options.here.nodes();
   const std::set<std::string> only(options.only.begin(), options.only.end());
   std::erase_if(nodes, [&](const auto& node) {
     return !only.empty() && !only.contains(node.name) && !only.contains(node.site);
   });
   if (nodes.empty()) {
-    throw std::runtime_error(fmt::format("--only names no node or site on {}", host));
+    throw std::runtime_error("--only names no node or site on this host");
   }
   return nodes;
 }
@@ -86,17 +65,14 @@ int run(const start_options& options) {
       remaining.push_back(child.get());
     }
   }
-  ctl::stop_together(remaining, stop_patience_ms);
+  ctl::stop_together(remaining, stop_timeout_ms);
   return 0;
 }
 
 action declare(CLI::App& app) {
   auto options = std::make_shared<start_options>();
-  app.add_option("--settings", options->settings, "From 'touchline init' (/etc/touchline/touchline.toml)");
-  app.add_option("--host", options->host, "This host, as the settings name it (its host name)")
-      ->envname("TOUCHLINE_HOST");
+  options->here.declare(app);
   app.add_option("--only", options->only, "Only these nodes or sites")->delimiter(',');
-  app.add_option("--data-dir", options->data_dir, "Replaces the settings' data_dir");
   app.add_option("--log-dir", options->log_dir, "One log a node here, in place of standard error");
   app.add_flag("--no-restart", options->no_restart, "Leave a node dead if it ends");
   app.footer(

@@ -3,6 +3,7 @@
 #include "admin/origin_status.h"
 #include "admin/routes.h"
 #include "feed/feed_publisher.h"
+#include "origin/backup_routes.h"
 #include "origin/controller/map_authority.h"
 #include "origin/encoder/status.h"
 #include "origin/etcd/etcd_store.h"
@@ -47,6 +48,7 @@ class node {
         status_(context.loop, context.time, context.view, shipper_, status_facts()),
         map_(context, etcd_, shipper_, [this](cluster::cluster_map& next) { return ledger_->revise(next); }),
         publishing_routes_(context.settings.secrets, publishing_.requests()),
+        backups_(context.settings, etcd_, publishing_.feed()),
         sign_in_(context),
         operator_routes_(context.settings.secrets, sign_in_, ledger_->impressions(), facts()),
         server_(
@@ -64,7 +66,8 @@ class node {
   using match_user = std::function<void(const model::match_info&)>;
 
   void handle(const http::request& request, const http::response_handle& reply) {
-    if (!publishing_routes_.handle(request, reply) && !map_.handle(request, reply)) {
+    if (!publishing_routes_.handle(request, reply) && !map_.handle(request, reply) &&
+        !backups_.handle(request, reply)) {
       operator_routes_.handle(request, reply);
     }
   }
@@ -145,6 +148,7 @@ class node {
   admin::origin_status status_;
   map_authority map_;
   publishing_routes publishing_routes_;
+  backup_routes backups_;
   auth::sign_in sign_in_;
   admin::routes operator_routes_;
   http::http_server server_;

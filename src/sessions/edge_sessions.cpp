@@ -85,6 +85,9 @@ class edge_sessions_impl final : public edge_sessions {
   void depart(const session_claims& session) override { announce_departure(quorum_, session); }
 
   accounts& impressions() override { return accounts_; }
+  void copy_disk(std::filesystem::path file, std::function<void(const store::outcome&)> done) override {
+    disk_->copy_to(std::move(file), std::move(done));
+  }
 
  private:
   session_context context_;

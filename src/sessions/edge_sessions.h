@@ -16,6 +16,8 @@ namespace touchline::sessions {
 class edge_sessions : public session_store {
  public:
   virtual accounts& impressions() = 0;
+  /// For a backup. The copy holds every write that this machine has confirmed.
+  virtual void copy_disk(std::filesystem::path file, std::function<void(const store::outcome&)> done) = 0;
 
   /// The network can rely on this machine: every shard that it keeps has recovered and counts toward a
   /// majority, and none is short of replicas for want of it.

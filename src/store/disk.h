@@ -3,6 +3,7 @@
 #pragma once
 
 #include <cstdint>
+#include <filesystem>
 #include <functional>
 #include <string>
 #include <vector>
@@ -46,6 +47,8 @@ class disk {
   /// process began and never flushed: the next good commit makes it as durable as the rest.
   virtual void read(std::string prefix, fetch wanted,
                     std::function<void(const outcome&, std::vector<item>)> done) = 0;
+  /// Writes everything to a new file, which a real disk can be opened on. Later operations wait meanwhile.
+  virtual void copy_to(std::filesystem::path file, std::function<void(const outcome&)> done) = 0;
 };
 
 }  // namespace touchline::store

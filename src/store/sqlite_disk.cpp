@@ -37,7 +37,26 @@ class sqlite_disk final : public disk {
         [result, done = std::move(done)] { done(result->first, std::move(result->second)); });
   }
 
+  void copy_to(fs::path file, std::function<void(const outcome&)> done) override {
+    auto result = std::make_shared<outcome>();
+    worker_.run([this, result, file = std::move(file)] { *result = attempt_copy(file); },
+                [result, done = std::move(done)] { done(*result); });
+  }
+
  private:
+  /// Repairs nothing: the owner of the data must hear of any damage, from an operation of its own.
+  outcome attempt_copy(const fs::path& file) {
+    try {
+      if (!file_) {
+        return {health::failed, path_.string() + " is not open"};
+      }
+      file_->copy_to(file);
+      return {};
+    } catch (const std::runtime_error& error) {
+      return {health::failed, error.what()};
+    }
+  }
+
   outcome attempt(const std::function<void()>& operation) {
     try {
       if (!file_) {

@@ -103,6 +103,13 @@ std::vector<item> sqlite_file::read(std::string_view prefix, fetch wanted) {
   return items;
 }
 
+void sqlite_file::copy_to(const std::filesystem::path& path) {
+  std::filesystem::remove(path);
+  const statement copy = prepare("VACUUM INTO ?1");
+  check(sqlite3_bind_text(copy.get(), 1, path.c_str(), -1, SQLITE_STATIC));
+  step(copy);
+}
+
 void sqlite_file::salvage_into(sqlite_file& fresh) {
   fresh.execute("BEGIN");
   // A broken page ends a scan, so one is made from each end.

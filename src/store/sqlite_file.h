@@ -28,6 +28,8 @@ class sqlite_file {
   /// After a failure, close the file: that is what undoes the part already applied.
   void commit(std::span<const edit> edits);
   std::vector<item> read(std::string_view prefix, fetch wanted);
+  /// Replaces the file at `path`.
+  void copy_to(const std::filesystem::path& path);
   /// Copies whatever is still intact, and never fails on account of this file.
   void salvage_into(sqlite_file& fresh);
 

@@ -74,6 +74,10 @@ class fake_disk final : public store::disk {
     });
   }
 
+  void copy_to(std::filesystem::path /*file*/, std::function<void(const store::outcome&)> done) override {
+    node_.after(1, [done] { done({store::health::failed, "a simulated disk has no files"}); });
+  }
+
  private:
   static constexpr millis backup_period_ms = 4000;
 

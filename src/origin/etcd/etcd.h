@@ -41,6 +41,7 @@ struct key_range {
   std::string end;
   std::int64_t limit = 0;       // reads only; 0 is no limit
   revision modified_after = 0;  // reads only: leaves out keys that have not been written since
+  revision as_of = 0;           // reads only: an earlier revision to read at, until it is compacted
 
   /// `prefix` must not be empty or end in the byte 0xff.
   static key_range under(const std::string& prefix) {

@@ -37,6 +37,7 @@ etcd_store::etcd_store(const cluster::node_context& node, cluster::store_change 
     : store_id_{store_id_key(node.settings.owner), cluster::store_text(node.settings.owner.store)},
       prefix_(store_prefix(node.settings.owner)),
       root_(node.loop, node.settings.etcd, client_options(node.settings)),
+      loader_(node.loop, root_, node.settings.owner, node.settings.data_dir / keys_to_load),
       locator_(node.loop, root_, node.settings.owner, !node.settings.etcd_members.empty(),
                std::move(on_change)),
       space_(node.loop, node.settings, client_options(node.settings)) {}
@@ -50,7 +51,9 @@ void etcd_store::run(const transaction& work, callback done) {
       const std::vector<key_value> found = std::move(result.reads.back());
       result.reads.pop_back();
       if (found.empty() || found.front().value != store_id_.value) {
-        locator_.locate();
+        if (!loader_.loading()) {
+          locator_.locate();
+        }
         result = {.error = "etcd does not hold this origin's store"};
       }
     }
@@ -62,6 +65,9 @@ void etcd_store::run(const transaction& work, callback done) {
 }
 
 std::string etcd_store::problem() const {
+  if (loader_.loading()) {
+    return loader_.problem();
+  }
   return locator_.problem().empty() ? space_.problem() : locator_.problem();
 }
 

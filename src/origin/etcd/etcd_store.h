@@ -7,6 +7,7 @@
 #include "cluster/node_context.h"
 #include "origin/etcd/etcd_gateway.h"
 #include "origin/etcd/space_monitor.h"
+#include "origin/etcd/store_loader.h"
 #include "origin/etcd/store_locator.h"
 
 namespace touchline::origin {
@@ -24,6 +25,7 @@ class etcd_store final : public etcd {
   required_value store_id_;
   std::string prefix_;
   etcd_gateway root_;
+  store_loader loader_;
   store_locator locator_;
   space_monitor space_;
 };

@@ -22,6 +22,7 @@ void append_reads(json& operations, const std::vector<key_range>& reads, const s
   for (const key_range& range : reads) {
     json read = encode_span(range, prefix);
     read["limit"] = range.limit;
+    read["revision"] = range.as_of;
     read["min_mod_revision"] = range.modified_after == 0 ? 0 : range.modified_after + 1;
     operations.push_back({{"request_range", std::move(read)}});
   }

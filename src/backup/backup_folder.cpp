@@ -1,0 +1,55 @@
+#include "backup/backup_folder.h"
+
+#include <fmt/format.h>
+
+#include "util/bytes.h"
+#include "util/files.h"
+#include "util/json.h"
+
+namespace touchline::backup {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr int format_version = 1;
+constexpr const char* manifest_name = "manifest.json";
+
+std::string checksum_of(const fs::path& file) {
+  return util::to_hex(util::sha256(util::read_file(file)));
+}
+
+}  // namespace
+
+void backup_folder::write_manifest(const cluster::data_owner& restored) const {
+  nlohmann::json files;
+  for (const fs::directory_entry& entry : fs::recursive_directory_iterator(path)) {
+    if (entry.is_regular_file()) {
+      files[entry.path().lexically_relative(path)] = checksum_of(entry);
+    }
+  }
+  const nlohmann::json manifest{{"version", format_version},
+                                {"cluster_id", restored.cluster_id},
+                                {"restored_store", cluster::store_text(restored.store)},
+                                {"files", std::move(files)}};
+  util::write_file(path / manifest_name, manifest.dump(2) + "\n");
+}
+
+cluster::data_owner backup_folder::verify() const {
+  if (!fs::exists(path / manifest_name)) {
+    throw std::runtime_error(
+        fmt::format("{} is not a finished backup: it has no {}", path.string(), manifest_name));
+  }
+  const nlohmann::json manifest = nlohmann::json::parse(util::read_file(path / manifest_name));
+  if (manifest.at("version") != format_version) {
+    throw std::runtime_error("a later release made this backup; restore it with that release");
+  }
+  for (const auto& [name, checksum] : manifest.at("files").items()) {
+    if (checksum != checksum_of(path / name)) {
+      throw std::runtime_error(fmt::format("{} is damaged; copy the backup again", (path / name).string()));
+    }
+  }
+  return {manifest.at("cluster_id"),
+          std::stoull(manifest.at("restored_store").get<std::string>(), nullptr, 16)};
+}
+
+}  // namespace touchline::backup

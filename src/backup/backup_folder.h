@@ -1,0 +1,30 @@
+// What a backup's folder holds. The manifest is written last, so a folder that has one is complete.
+//
+//   manifest.json   the cluster's id, a seed for the ids of restored stores, and each file's SHA-256
+//   keys.json       the store's keys in etcd: matches, seals, events, final totals and the cluster map
+//   blobs/HASH      the segments, logos and large batches of events that those refer to
+//   edges/NAME.db   each edge's session replicas
+#pragma once
+
+#include <filesystem>
+#include <string>
+
+#include "cluster/data_owner.h"
+
+namespace touchline::backup {
+
+struct backup_folder {
+  std::filesystem::path path;
+
+  [[nodiscard]] std::filesystem::path keys() const { return path / "keys.json"; }
+  [[nodiscard]] std::filesystem::path blobs() const { return path / "blobs"; }
+  [[nodiscard]] std::filesystem::path edges() const { return path / "edges"; }
+  [[nodiscard]] std::filesystem::path edge(const std::string& name) const { return edges() / (name + ".db"); }
+
+  /// Lists every file that is there now. Throws.
+  void write_manifest(const cluster::data_owner& restored) const;
+  /// Gives that owner, having checked every file. Throws, naming the cause.
+  [[nodiscard]] cluster::data_owner verify() const;
+};
+
+}  // namespace touchline::backup

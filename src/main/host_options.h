@@ -1,0 +1,48 @@
+// The options of the commands that act on the nodes of the host where they run.
+#pragma once
+
+#include <fmt/format.h>
+#include <unistd.h>
+
+#include <CLI/CLI.hpp>
+#include <array>
+#include <climits>
+
+#include "ctl/child_process.h"
+#include "ctl/cluster_layout.h"
+
+namespace touchline::cli {
+
+struct host_options {
+  std::filesystem::path settings = "/etc/touchline/touchline.toml";
+  std::string host;
+  std::filesystem::path data_dir;
+
+  void declare(CLI::App& app) {
+    app.add_option("--settings", settings, "From 'touchline init' (/etc/touchline/touchline.toml)");
+    app.add_option("--host", host, "This host, as the settings name it (its host name)")
+        ->envname("TOUCHLINE_HOST");
+    app.add_option("--data-dir", data_dir, "Replaces the settings' data_dir");
+  }
+
+  /// Throws if there are none. Without --host, a cluster that is all on loopback is all on this host.
+  [[nodiscard]] std::vector<ctl::node_record> nodes() const {
+    std::vector<ctl::node_record> found =
+        ctl::describe(cluster::read_settings_file(settings), ctl::server_program(), data_dir).nodes;
+    if (host.empty() && std::ranges::all_of(found, cluster::is_loopback, &ctl::node_record::host)) {
+      return found;
+    }
+    std::array<char, HOST_NAME_MAX + 1> own_name{};
+    gethostname(own_name.data(), own_name.size() - 1);
+    const std::string wanted = host.empty() ? own_name.data() : host;
+    const std::string example = found.front().host;
+    if (std::erase_if(found, [&](const auto& node) { return node.host != wanted; }); found.empty()) {
+      throw std::runtime_error(
+          fmt::format("{} puts no node on '{}'; give --host as it is written there, such as {}",
+                      settings.string(), wanted, example));
+    }
+    return found;
+  }
+};
+
+}  // namespace touchline::cli

@@ -1,0 +1,28 @@
+// An origin's part in a backup: the store's keys as of one revision of etcd, a page at a time, and its blobs.
+#pragma once
+
+#include "cluster/config/settings.h"
+#include "feed/source.h"
+#include "http/http_server.h"
+#include "origin/etcd/etcd.h"
+
+namespace touchline::origin {
+
+class backup_routes {
+ public:
+  backup_routes(const cluster::node_settings& settings, etcd& store, feed::source& blobs)
+      : settings_(settings), store_(store), blobs_(blobs) {}
+
+  /// Answers GET /v1/backup/keys/FOLDER and /v1/backup/blobs/HASH. False if the path is not under /v1/backup.
+  bool handle(const http::request& request, const http::response_handle& reply);
+
+ private:
+  void send_keys(std::string_view folder, const http::request& request, const http::response_handle& reply);
+  void send_blob(std::string_view hash, const http::response_handle& reply);
+
+  const cluster::node_settings& settings_;
+  etcd& store_;
+  feed::source& blobs_;
+};
+
+}  // namespace touchline::origin
