@@ -64,9 +64,8 @@ def storm(address: tuple[str, int], count: int) -> None:
     done.set()
     watcher.join()
     print(f"{answered} of {count} hellos answered or dropped in {took_s:.1f} s")
-    print(
-        f"the connected client waited: median {statistics.median(waits_ms):.0f} ms, most {max(waits_ms):.0f} ms"
-    )
+    median_ms = statistics.median(waits_ms)
+    print(f"the connected client waited: median {median_ms:.0f} ms, longest {max(waits_ms):.0f} ms")
 
 
 def main(program: str, handshakes: str = "12000", port: str = "8100") -> None:
@@ -81,9 +80,8 @@ def main(program: str, handshakes: str = "12000", port: str = "8100") -> None:
                 description = Path("run/cluster.json")
                 while not description.exists() and cluster.poll() is None:
                     time.sleep(0.2)
-                edge = next(
-                    node for node in json.loads(description.read_text())["nodes"] if node["role"] == "edge"
-                )
+                nodes = json.loads(description.read_text())["nodes"]
+                edge = next(node for node in nodes if node["role"] == "edge")
                 os.sched_setaffinity(edge["pid"], {max(os.sched_getaffinity(0))})
                 storm(("127.0.0.1", int(edge["url"].rsplit(":", 1)[1])), int(handshakes))
             finally:
