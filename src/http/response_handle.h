@@ -37,8 +37,6 @@ class response_handle {
   /// Whether a response, or more of a streamed one, would still be sent.
   [[nodiscard]] bool open() const;
 
-  void prefetch() const {}
-
   /// When the request began to reach this host, on the scheduler's now_ms(). Time in the accept queue, in a
   /// frozen or starved process's socket and in a delayed TLS handshake all counts, and the wall clock plays
   /// no part. The first call may cost a system call: make it in the handler. It is 0 if not open.

@@ -121,7 +121,11 @@ TEST_F(Https, AViewerWhoIsWatchingGoesBeforeHandshakesThatCameFirst) {
   ASSERT_EQ(ask(watching, {.target = "/a"}).status, 200);
   std::deque<tls_client> newcomers;
   for (int i = 0; i < 100; ++i) {
-    newcomers.emplace_back(events, address).send_hello();
+    newcomers.emplace_back(events, address);
+  }
+  ASSERT_TRUE(tls_client(events, address).get());  // so all have been accepted
+  for (auto& newcomer : newcomers) {
+    newcomer.send_hello();
   }
   watching.send({.target = "/v1/hold"}, [](const client_response&) {});
   while (held.empty()) {
