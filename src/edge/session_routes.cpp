@@ -17,33 +17,34 @@ constexpr std::size_t max_posted_receipts = 1000;
 
 }  // namespace
 
-void session_routes::put_preferences(const session_request& asked) {
-  edge::put_preferences(edge_, asked);
+void session_routes::put_preferences(const session_request& request) {
+  edge::put_preferences(edge_, request);
 }
 
-void session_routes::get_preferences(const session_request& asked) {
-  edge::get_preferences(edge_, asked);
+void session_routes::get_preferences(const session_request& request) {
+  edge::get_preferences(edge_, request);
 }
 
-void session_routes::post_acks(const session_request& asked) {
-  const auto body = util::parse_json(asked.http.body);
+void session_routes::post_acks(const session_request& request) {
+  const auto body = util::parse_json(request.http.body);
   const util::json receipts =
       body && body->is_object() ? body->value("receipts", util::json()) : util::json();
   if (!receipts.is_array() || !std::ranges::all_of(receipts, &util::json::is_string)) {
-    asked.reply.problem(400, R"(The body is not a list of receipts. Send {"receipts": ["…"]}.)");
+    request.reply.problem(400, R"(The body is not a list of receipts. Send {"receipts": ["…"]}.)");
     return;
   }
   if (receipts.size() > max_posted_receipts) {
-    asked.reply.problem(
+    request.reply.problem(
         413, fmt::format("There are too many receipts. Send at most {} at a time.", max_posted_receipts));
     return;
   }
   std::vector<sessions::impression> seen;
   std::set<segment_number> numbers;
   for (const util::json& receipt : receipts) {
-    const auto read = edge_.signer.read_receipt(asked.session.session, receipt.get_ref<const std::string&>());
+    const auto read =
+        edge_.signer.read_receipt(request.session.session, receipt.get_ref<const std::string&>());
     if (!read) {
-      asked.reply.problem(
+      request.reply.problem(
           403, fmt::format("Receipt {} of the list was not issued to this session, so none was counted. "
                            "Send the others without it.",
                            seen.size() + 1));
@@ -54,11 +55,11 @@ void session_routes::post_acks(const session_request& asked) {
   }
   const std::string confirmation = util::dump({{"acked", numbers}});
   if (seen.empty()) {
-    asked.reply.json(200, confirmation);
+    request.reply.json(200, confirmation);
     return;
   }
-  edge_.sessions.record(asked.session, std::move(seen),
-                        [reply = asked.reply, confirmation](sessions::outcome status) {
+  edge_.sessions.record(request.session, std::move(seen),
+                        [reply = request.reply, confirmation](sessions::outcome status) {
                           if (status == sessions::outcome::confirmed) {
                             reply.json(200, confirmation);
                           } else {
@@ -67,15 +68,15 @@ void session_routes::post_acks(const session_request& asked) {
                         });
 }
 
-void session_routes::leave(const session_request& asked) {
+void session_routes::leave(const session_request& request) {
   // The viewer may have come back since a late one was sent.
-  if (asked.reply.age_ms() > sessions::unnumbered_write_deadline_ms) {
-    refuse_unconfirmed(asked.reply, sessions::outcome::too_late);
+  if (request.reply.age_ms() > sessions::unnumbered_write_deadline_ms) {
+    refuse_unconfirmed(request.reply, sessions::outcome::too_late);
     return;
   }
-  edge_.placement.leave(asked.session.session);
-  edge_.sessions.depart(asked.session);
-  asked.reply.respond({.status = 204});
+  edge_.placement.leave(request.session.session);
+  edge_.sessions.depart(request.session);
+  request.reply.respond({.status = 204});
 }
 
 }  // namespace touchline::edge

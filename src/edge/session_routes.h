@@ -10,10 +10,10 @@ class session_routes {
  public:
   explicit session_routes(const edge_context& edge) : edge_(edge) {}
 
-  void put_preferences(const session_request& asked);
-  void get_preferences(const session_request& asked);
-  void post_acks(const session_request& asked);
-  void leave(const session_request& asked);
+  void put_preferences(const session_request& request);
+  void get_preferences(const session_request& request);
+  void post_acks(const session_request& request);
+  void leave(const session_request& request);
 
  private:
   edge_context edge_;
