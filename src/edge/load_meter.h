@@ -47,13 +47,12 @@ class load_meter {
 
   millis write_ms_ = 0;
   millis held_back_ms_ = 0;
+  millis busy_before_ms_ = 0;
   std::uint64_t bytes_before_ = 0;
   std::array<std::uint32_t, (promised_ms / bucket_ms) + 1> waits_{};
 
   prometheus::Gauge& overloaded_gauge_ =
       util::gauge("touchline_overloaded", "1 while the loop can afford only plain segments and no joins.");
-  prometheus::Gauge& drain_gauge_ =
-      util::gauge("touchline_drain_seconds", "The median time for a viewer's host to take a whole segment.");
 };
 
 }  // namespace touchline::edge

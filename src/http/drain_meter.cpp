@@ -21,12 +21,15 @@ void drain_meter::handed_off(const server_connection& connection, std::uint64_t 
   }
   pending_.push_back({&connection, serial, clock_.running_ms(), std::exchange(skipped_, 0)});
   if (!poll_timer_.pending()) {
+    polled_ms_ = clock_.running_ms();
     poll_timer_.every(poll_period_ms, [this] { poll(); });
   }
 }
 
 void drain_meter::poll() {
   const millis now_ms = clock_.running_ms();
+  const millis elapsed_ms = now_ms - std::exchange(polled_ms_, now_ms);
+  busy_ms_ += pending_.size() > std::min(finished_.size(), samples_per_burst) / 20 ? elapsed_ms : 0;
   kernel_bytes_ = 0;
   std::erase_if(pending_, [&](const pending_sample& sample) {
     const std::optional<std::size_t> in_kernel = sample.connection->bytes_in_flight(sample.serial);
@@ -53,17 +56,23 @@ drain_stats drain_meter::stats() const {
       times_ms.push_back(sample.took_ms);
     }
   }
+  // A burst that has only just been written would otherwise look quick.
+  std::ranges::sort(times_ms);
+  const millis usual_ms = times_ms.empty() ? 0 : times_ms[times_ms.size() / 2];
   for (const pending_sample& sample : pending_) {
-    times_ms.push_back(now_ms - sample.began_ms);
+    if (now_ms - sample.began_ms >= usual_ms) {
+      times_ms.push_back(now_ms - sample.began_ms);
+    }
   }
   if (times_ms.empty()) {
-    return {};
+    return {.busy_ms = busy_ms_};
   }
   std::ranges::sort(times_ms);
   return {.median_ms = times_ms[times_ms.size() / 2],
           .p90_ms = times_ms[times_ms.size() * 9 / 10],
           .samples = times_ms.size(),
-          .unsent_bytes = kernel_bytes_};
+          .unsent_bytes = kernel_bytes_,
+          .busy_ms = busy_ms_};
 }
 
 }  // namespace touchline::http

@@ -40,6 +40,8 @@ class drain_meter {
   std::vector<pending_sample> pending_;
   std::deque<finished_sample> finished_;  // oldest first
   std::size_t kernel_bytes_ = 0;
+  millis busy_ms_ = 0;
+  millis polled_ms_ = 0;
   util::timer poll_timer_;
 };
 

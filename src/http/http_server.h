@@ -31,7 +31,8 @@ class body_sink {
 /// How well clients keep up with responses that have shared buffers, from a sample of them.
 struct drain_stats {
   /// From a response's hand-off until the client's host has acknowledged all of it, over the last 2 s. One
-  /// that is still under way counts with its time so far. An idle link gives a round trip and up to 60 ms.
+  /// that is still under way counts once it has taken longer than most. An idle link gives a round trip and
+  /// up to 60 ms.
   millis median_ms = 0;
   millis p90_ms = 0;
   std::size_t samples = 0;
@@ -41,6 +42,8 @@ struct drain_stats {
   std::size_t blocked_connections = 0;
   /// All responses with a body that were handed off since the server started.
   std::uint64_t total_bytes = 0;
+  /// Since the server started: the time for which more than a few stragglers have been under way.
+  millis busy_ms = 0;
 };
 
 struct http_server_options {

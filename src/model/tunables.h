@@ -32,9 +32,9 @@ inline duration backlog_step_ms(
 inline duration min_render_ms(
     {"min_render_ms", on_time_ms / 2.0, "ms", 60, 2000,
      "The least that a composite is waited for, by a viewer who asks near its deadline."});
-inline duration old_render_ms({"old_render_ms", segment_period_ms / 2.0, "ms", 60, 60'000,
-                               "The wait for an old segment's composite. Under a period, so that a viewer "
-                               "who is behind gains ground."});
+inline duration old_render_ms(
+    {"old_render_ms", segment_period_ms / 4.0, "ms", 60, 60'000,
+     "The wait for an old segment's composite. A viewer who is behind must gain ground, and not give up."});
 inline duration old_work_ms({"old_work_ms", 250, "ms", 0, 2000,
                              "Work on old segments that may be queued. They share few composites, so a crowd "
                              "could stay behind for good."});

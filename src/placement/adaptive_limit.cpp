@@ -62,6 +62,13 @@ void adaptive_limit::observe(const pressure& window, std::uint32_t viewers, doub
   const std::uint32_t served = std::max(viewers, before);
   recent_.push_back({window.late_ms, viewers_on_time(window, served), viewers_written(window, served),
                      viewers_carried(window, std::max(1.0, (viewers + before) / 2.0), link_share)});
+  // A link's speed is steady, so one window is enough to go by.
+  double carried = 0;
+  for (const estimate& each : recent_) {
+    carried = each.carried == unlimited ? carried : std::max({carried, each.carried, 1.0});
+  }
+  link_limit_ = carried < capacity_ ? static_cast<std::uint32_t>(carried) : 0;
+  viewers_carried_ = std::min(viewers, before);
   if (recent_.size() <= windows_remembered) {
     return;
   }
@@ -80,9 +87,15 @@ void adaptive_limit::observe(const pressure& window, std::uint32_t viewers, doub
     bound_ = std::max(bound_, within_range(std::min(predicted, bound_ * steepest_rise)));
   }
   limit_ = within_range(std::ranges::max(recent_, {}, &estimate::written).written);
-  const double carried = std::ranges::max(recent_, {}, &estimate::carried).carried;
-  limit_ = static_cast<std::uint32_t>(std::clamp<double>(carried, 1, limit_));
   bound_ = std::min(bound_, limit_);
+}
+
+std::uint32_t adaptive_limit::limit() const {
+  if (link_limit_ != 0) {
+    return std::min(limit_, link_limit_);
+  }
+  return assumed_link_limit_ == 0 ? limit_
+                                  : std::min(limit_, std::max(assumed_link_limit_, 2 * viewers_carried_));
 }
 
 std::uint32_t adaptive_limit::within_range(double viewers) const {

@@ -8,6 +8,7 @@
 // Invariant: bound <= limit <= capacity. One or two bad windows, as after a pause, change nothing.
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 #include <deque>
 
@@ -26,8 +27,13 @@ class adaptive_limit {
   void observe(const pressure& window, std::uint32_t viewers, double link_share = 1);
 
   [[nodiscard]] std::uint32_t capacity() const { return capacity_; }
-  [[nodiscard]] std::uint32_t limit() const { return limit_; }
-  [[nodiscard]] std::uint32_t bound() const { return bound_; }
+  [[nodiscard]] std::uint32_t limit() const;
+  [[nodiscard]] std::uint32_t bound() const { return std::min(bound_, limit()); }
+  /// The viewers that its link has been measured to carry. 0 if it has not been full enough to tell.
+  [[nodiscard]] std::uint32_t link_limit() const { return link_limit_; }
+  /// What other machines have measured, or 0. Without a figure of its own, this one starts from theirs and
+  /// at most doubles its viewers in a window: or a machine that comes back empty would take a whole crowd.
+  void assume_link_limit(std::uint32_t viewers) { assumed_link_limit_ = viewers; }
   /// Every one of the last few windows was late.
   [[nodiscard]] bool running_late() const { return running_late_; }
   /// Every one of them had time in hand.
@@ -47,6 +53,9 @@ class adaptive_limit {
   std::uint32_t capacity_;
   std::uint32_t limit_;
   std::uint32_t bound_;
+  std::uint32_t link_limit_ = 0;
+  std::uint32_t assumed_link_limit_ = 0;
+  std::uint32_t viewers_carried_ = 0;  // throughout the last window
   bool running_late_ = false;
   bool at_ease_ = true;
   std::uint32_t last_viewers_ = 0;

@@ -74,7 +74,11 @@ load admission_controller::own_load() const {
   }
   const std::uint32_t welcome = bounds_.at_ease() ? optional_moves_.available(clock_.now_ms()) : 0;
   const std::uint32_t roomy = std::min(under(roomy_below(bound)), welcome);
-  return {.viewers = viewers, .bound = bound, .machines = 1, .room = {roomy, under(bound), slots, slots}};
+  return {.viewers = viewers,
+          .bound = bound,
+          .machines = 1,
+          .link_limit = bounds_.link_limit(),
+          .room = {roomy, under(bound), slots, slots}};
 }
 
 void admission_controller::find_home_shards() {

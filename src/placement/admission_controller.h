@@ -36,6 +36,7 @@ class admission_controller {
 
   [[nodiscard]] load own_load() const;
   [[nodiscard]] const adaptive_limit& bounds() const { return bounds_; }
+  void assume_link_limit(std::uint32_t viewers) { bounds_.assume_link_limit(viewers); }
 
  private:
   struct expected {

@@ -28,7 +28,7 @@ std::optional<load> parse_load(std::string_view bytes) {
 }  // namespace
 
 load_table::load_table(util::scheduler& clock, const cluster::map_view& map, cluster::gossip& notes,
-                       const admission_controller& admission)
+                       admission_controller& admission)
     : clock_(clock), map_(map), notes_(notes), admission_(admission), publisher_(clock) {
   notes.on_site_note(cluster::topic::placement, [this](node_id from, std::string_view bytes) {
     const auto message = parse_load(bytes);
@@ -90,6 +90,13 @@ void load_table::expect_one(node_id peer) {
 }
 
 void load_table::publish() {
+  std::uint32_t link_limit = of_own_site().link_limit;
+  for (const auto& [site, about] : sites_) {
+    link_limit =
+        lower_link_limit(link_limit, within(about.heard_ms, hint_life_ms) ? about.known.link_limit : 0);
+  }
+  admission_.assume_link_limit(link_limit);
+
   const load own = admission_.own_load();
   if (own != published_ || rounds_ % rounds_per_repeat == 0) {
     published_ = own;

@@ -16,7 +16,7 @@ class load_table {
  public:
   /// Also starts telling others about this machine.
   load_table(util::scheduler& clock, const cluster::map_view& map, cluster::gossip& notes,
-             const admission_controller& admission);
+             admission_controller& admission);
 
   /// Exact for this machine. Empty for a peer that is dead or out of service.
   [[nodiscard]] load of_peer(node_id peer) const;
@@ -52,7 +52,7 @@ class load_table {
   util::scheduler& clock_;
   const cluster::map_view& map_;
   cluster::gossip& notes_;
-  const admission_controller& admission_;
+  admission_controller& admission_;
   absl::flat_hash_map<node_id, hint> site_peers_;
   absl::flat_hash_map<site_id, hint> sites_;
   std::optional<millis> bulletin_ms_;

@@ -138,7 +138,9 @@ class simulated_edge final : public cluster::gossip, public edge::viewer_link {
   }
   [[nodiscard]] bool saturated() const override { return false; }
   [[nodiscard]] http::drain_stats drain() const override {
-    return {.median_ms = drain_ms_, .total_bytes = total_bytes_};
+    return {.median_ms = drain_ms_,
+            .total_bytes = total_bytes_,
+            .busy_ms = std::lround(static_cast<double>(total_bytes_) * 8 / (costs.link_mbit_s * 1000))};
   }
 
   void tell_site(cluster::topic about, std::string bytes) override {

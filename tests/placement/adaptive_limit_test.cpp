@@ -75,6 +75,15 @@ TEST(adaptive_limit, does_not_take_a_few_slow_viewers_for_a_slow_link) {
   EXPECT_GE(bounds.limit(), 30);
 }
 
+TEST(adaptive_limit, starts_from_what_others_links_carry_until_its_own_shows_more) {
+  adaptive_limit bounds(1800);
+  observe(bounds, 5, {}, 0);
+  bounds.assume_link_limit(110);
+  EXPECT_EQ(bounds.limit(), 110);
+  observe(bounds, 2, {.link_ms = 60, .bytes = 55'000'000}, 110);
+  EXPECT_EQ(bounds.limit(), 220);
+}
+
 TEST(adaptive_limit, recovers_gradually) {
   adaptive_limit bounds(1500);
   observe(bounds, 10, {.write_ms = 700, .late_ms = 700}, 600);
