@@ -11,7 +11,8 @@ function(independent_test name)
                        TIMEOUT 600 ENVIRONMENT TOUCHLINE_PROGRAM=$<TARGET_FILE:touchline>)
 endfunction()
 
-independent_test(judge unittest independent.selftest.test_judge)
+independent_test(judge unittest independent.selftest.test_judge independent.selftest.test_order
+                 independent.selftest.test_limits)
 independent_test(conformance unittest independent.conformance.test_publishing
                  independent.conformance.test_watching independent.conformance.test_counting)
 independent_test(up unittest independent.conformance.test_up)

@@ -11,13 +11,13 @@ from pathlib import Path
 from . import record
 from .cluster import Cluster
 from .faults import launch
-from .faults.cases import CASES
+from .faults.cases import CASES, SUITES
 from .faults.driver import Driver
 from .faults.machines import Machines
 from .faults.network import Network
 from .judge import verdict
 from .judge.history import History
-from .recorder import recording
+from .recorder import activities, recording
 
 
 def judge(options: argparse.Namespace) -> bool:
@@ -34,7 +34,7 @@ def record_only(options: argparse.Namespace) -> bool:
             options.out,
             options.seed,
             options.viewers,
-            lambda day: asyncio.sleep(options.seconds),
+            lambda day: activities.all_for(day, options.seconds),
         )
     )
     return True
@@ -52,13 +52,15 @@ def run(options: argparse.Namespace) -> bool:
         f"--sites={options.sites}",
         f"--machines={options.machines}",
         f"--capacity={options.viewers}",
-        f"--port={launch.free_ports()}",
+        f"--port={options.port or launch.free_ports()}",
     ):
         cluster = Cluster(folder)
     for edge, offset in zip(cluster.edges, ("+2h", "-2h") if options.faketime else ()):
         preload = f"LD_PRELOAD={options.faketime}"
         edge.argv = ["env", preload, f"FAKETIME={offset}", "FAKETIME_DONT_FAKE_MONOTONIC=1", *edge.argv]
     machines = Machines(cluster, folder, Network(cluster) if options.partitions else None)
+    if options.faketime:
+        machines.give_own_clocks([cluster.origins[0], *cluster.edges[2:4]], options.faketime)
     options.records = [folder / "record.jsonl.gz"]
     try:
         machines.start(cluster.nodes)
@@ -74,7 +76,8 @@ def run(options: argparse.Namespace) -> bool:
 async def _record_faults(options: argparse.Namespace, cluster: Cluster, machines: Machines) -> None:
     async def break_things(day: recording.MatchDay) -> None:
         driver = Driver(day, machines)
-        cases = options.cases + ["random_fault"] * options.random
+        cases = [case.__name__ for case in SUITES[options.suite]] if options.cases is None else options.cases
+        cases += ["random_fault"] * options.random
         for case in driver.dice.sample(cases, len(cases)):
             await CASES[case](driver)
         for name in machines.crashed():
@@ -103,17 +106,18 @@ def _parser() -> argparse.ArgumentParser:
     command.add_argument("program", type=Path)
     command.add_argument("--sites", type=int, default=6)
     command.add_argument("--machines", type=int, default=2)
+    command.add_argument("--port", type=int, help="the first of the cluster's ports; by default free ones")
+    command.add_argument("--suite", choices=SUITES, default="sites")
     command.add_argument(
         "--cases",
         nargs="*",
         choices=CASES,
-        default=list(CASES),
         metavar="CASE",
-        help=f"by default all of: {', '.join(CASES)}",
+        help=f"instead of a suite, some of: {', '.join(CASES)}",
     )
     command.add_argument("--random", type=int, default=0, help="how many more faults to draw from the seed")
     command.add_argument("--partitions", action="store_true", help="as root, under `unshare --net`")
-    command.add_argument("--faketime", metavar="LIBRARY", help="libfaketimeMT.so.1, to set two clocks wrong")
+    command.add_argument("--faketime", metavar="LIBRARY", help="libfaketimeMT.so.1, to set clocks wrong")
     command.add_argument("--keep", action="store_true", help="keep the record and the logs of a pass too")
 
     command = commands.add_parser("record", parents=[load], help="record a cluster that others break")

@@ -23,7 +23,8 @@ class _Connection:
 
 
 class Client:
-    def __init__(self, actor: str, role: str, sink: Sink, trust: ssl.SSLContext) -> None:
+    def __init__(self, actor: str, role: str, sink: Sink, trust: ssl.SSLContext, member: str = "") -> None:
+        self._member = member
         self._actor, self._role, self._sink, self._trust = actor, role, sink, trust
         self._idle: dict[str, _Connection] = {}
 
@@ -47,6 +48,7 @@ class Client:
             sent=payload.decode("latin-1"),
             sent_headers=headers or {},
             error="abandoned",
+            member=self._member,
         )
         try:
             async with asyncio.timeout(patience_ms / 1000):

@@ -22,6 +22,10 @@ class Node:
     argv: list[str]
 
     @property
+    def address(self) -> str:
+        return urlsplit(self.url).netloc
+
+    @property
     def port(self) -> int:
         return urlsplit(self.url).port or 0
 

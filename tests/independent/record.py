@@ -35,6 +35,7 @@ class Exchange:
     body: str = ""
     error: str = ""
     connection: int = 0  # Answers on one connection come from one process.
+    member: str = ""  # Whose token a viewer joins with.
 
     @property
     def ok(self) -> bool:
@@ -69,7 +70,9 @@ class Exchange:
 class Spell:
     """A stretch of time in which something was wrong."""
 
-    kind: str  # fault (within the model), outage (beyond it), encoder_stall or busy_host
+    # fault (within the model), outage (beyond it), encoder_stall, busy_host or relief (from starvation).
+    # A wrong_clock or a cut_off is named by the addresses of its nodes.
+    kind: str
     name: str
     began: int
     ended: int

@@ -168,9 +168,10 @@ class Case(unittest.TestCase):
         self.expect(200, "POST", self.at_origin("/end"), b"", self.cluster.publisher_token)
 
     def join(self, choices: Json = CHOICES, status: int = 201, edge: int = 0) -> Json:
-        return self.expect(
-            status, "POST", self.at_edge("/sessions", edge), choices, self.cluster.member_token("ann")
-        ).json()
+        token = self.cluster.member_token(
+            f"member {next(_serials)}"
+        )  # A sixth join by one would end a session.
+        return self.expect(status, "POST", self.at_edge("/sessions", edge), choices, token).json()
 
     def fetch(self, url: str, number: int) -> segment.Segment:
         """The viewer's own overlay, even if a slow host first gives a plain one."""

@@ -7,6 +7,7 @@ from pathlib import Path
 from ..cluster import Cluster
 from ..faults import launch
 from ..faults.machines import is_running
+from ..media import init_segment
 from ..record import now_ms
 from .rig import CHOICES, OTHER_CHOICES, Case, ask_once, program, until
 
@@ -62,7 +63,7 @@ class Up(Case):
             f"{self.cluster.origins[0].url}/v1/matches/final/impressions",
             token=self.cluster.operator_token,
         )
-        init = _init_segment()
+        init = init_segment()
         self.expect(201, "PUT", self.at_origin("/init"), init, self.cluster.publisher_token, also=200)
         self.put_segment(0)
         joined = self.join()
@@ -112,14 +113,3 @@ class Up(Case):
             until(lambda: self.metric("touchline_viewers"), lambda viewers: not any(viewers))
             self.assertLess(now_ms() - heard_ms, 29_000, "only silence freed it")
         self.assertEqual(self.fetch(urls[0], 0).base, b"video 0", "the session can resume")
-
-
-def _init_segment() -> bytes:
-    video = subprocess.run(
-        "ffmpeg -v error -f lavfi -i color=size=64x64 -frames:v 1 -c:v libx264 "
-        "-movflags empty_moov+frag_keyframe -f mp4 -".split(),
-        stdin=subprocess.DEVNULL,
-        capture_output=True,
-        check=True,
-    ).stdout
-    return video[: video.index(b"moof") - 4]

@@ -4,6 +4,7 @@ from typing import Awaitable, Callable
 
 from ..record import Spell, now_ms
 from ..recorder.session import Session
+from . import origin_cases, viewer_cases
 from .driver import NETWORK_FAULTS, PROCESS_FAULTS, Driver, names
 
 _REPAIR_S = 52  # Dead after 20 s, and repaired within 30 s more.
@@ -167,9 +168,8 @@ async def random_fault(driver: Driver) -> None:
         await asyncio.sleep(seconds)
 
 
-CASES: dict[str, Callable[[Driver], Awaitable[None]]] = {
-    case.__name__: case
-    for case in (
+SUITES: dict[str, tuple[Callable[[Driver], Awaitable[None]], ...]] = {
+    "sites": (
         frozen_site_wakes_after_changes_elsewhere,
         dead_sites_receipt_acknowledged_at_two_others,
         site_dies_between_flush_and_answer,
@@ -182,5 +182,8 @@ CASES: dict[str, Callable[[Driver], Awaitable[None]]] = {
         sites_return_as_repair_starts,
         site_loses_the_origins,
         random_fault,
-    )
+    ),
+    "viewers": viewer_cases.CASES,
+    "origins": origin_cases.CASES,
 }
+CASES = {case.__name__: case for suite in SUITES.values() for case in suite}

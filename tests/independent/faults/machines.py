@@ -12,6 +12,8 @@ from ..client import Client
 from ..cluster import Cluster, Node
 from .network import Network
 
+_SLICE_S = 0.1
+
 
 def _state(pid: int) -> str:
     """The kernel's letter for a process, or X once it has gone."""
@@ -28,6 +30,7 @@ def is_running(pid: int) -> bool:
 class Machines:
     def __init__(self, cluster: Cluster, folder: Path, network: Network | None) -> None:
         self.network = network
+        self.own_clocks: list[Node] = []
         self._found_dead: list[str] = []
         self._cluster, self._folder = cluster, folder
         self._children: dict[Node, subprocess.Popen[bytes]] = {}
@@ -60,6 +63,38 @@ class Machines:
 
     def wake(self, nodes: list[Node]) -> None:
         self._signal(nodes, signal.SIGCONT)
+
+    def give_own_clocks(self, nodes: list[Node], library: str) -> None:
+        """From their next start, these nodes' wall clocks follow `set_clock`."""
+        self.own_clocks = nodes
+        for node in nodes:
+            self.set_clock(node, "+0")
+            node.argv = [
+                "env",
+                f"LD_PRELOAD={library}",
+                f"FAKETIME_TIMESTAMP_FILE={self._folder / node.name}.clock",
+                "FAKETIME_CACHE_DURATION=1",
+                "FAKETIME_DONT_FAKE_MONOTONIC=1",
+                *node.argv,
+            ]
+
+    def set_clock(self, node: Node, offset: str) -> None:
+        draft = self._folder / "next.clock"
+        draft.write_text(offset + "\n")
+        draft.replace(self._folder / f"{node.name}.clock")
+
+    async def starve(self, nodes: list[Node], share: float, seconds: float) -> None:
+        for _ in range(int(seconds / _SLICE_S)):
+            self.freeze(nodes)
+            await asyncio.sleep(_SLICE_S * (1 - share))
+            self.wake(nodes)
+            await asyncio.sleep(_SLICE_S * share)
+
+    async def replace_hosts(self, members: list[Node]) -> None:
+        """A new host for an etcd member also lacks the file beside its data folder."""
+        await self.empty_disks(members)
+        for member in members:
+            Path(f"{member.data_dir}.enrolled").unlink()
 
     async def empty_disks(self, nodes: list[Node]) -> None:
         for node in nodes:

@@ -35,6 +35,7 @@ class Match:
     events: dict[int, Stored] = field(default_factory=dict)
     segments: dict[int, Stored] = field(default_factory=dict)
     cost: int = 0
+    sponsors: list[str] = field(default_factory=list)
     created: int = NEVER
     ending: int = NEVER
 
@@ -89,9 +90,13 @@ class History:
         self.matches: dict[str, Match] = {}
         self.viewers: dict[str, Viewer] = {}
         self.malformed: list[Finding] = []
+        self.operating: list[Exchange] = []  # The operator's requests that are about no match.
+        self.joins: dict[tuple[str, str], list[Exchange]] = defaultdict(list)  # By path and member.
         for exchange in self.exchanges:
             if route := _MATCH_PATH.fullmatch(exchange.path):
                 self._add_to_match(exchange, *route.groups())
+            elif exchange.role == "operator":
+                self.operating.append(exchange)
             else:
                 self._add_to_viewer(exchange, self.viewers[exchange.actor])
         for match in self.matches.values():
@@ -101,10 +106,21 @@ class History:
     def during(self, kind: str, began: int, ended: int) -> list[Spell]:
         return [spell for spell in self.spells if spell.kind == kind and spell.touches(began, ended)]
 
+    def rival_joins(self, join: Exchange, by: int) -> list[Exchange]:
+        """The member's other joins of the match that were sent by then, and may have made a session."""
+        return [
+            other
+            for other in self.joins[join.path, join.member or join.actor]
+            if other is not join and other.began <= by and not 400 <= other.status < 500
+        ]
+
     def _add_to_match(self, exchange: Exchange, name: str, route: str) -> None:
         match = self.matches.setdefault(name, Match(name))
         match.requests["segments" if route.startswith("segments/") else route].append(exchange)
+        if route == "sessions":
+            self.joins[exchange.path, exchange.member or exchange.actor].append(exchange)
         if route == "" and exchange.ok:
+            match.sponsors = json.loads(exchange.sent).get("sponsors", [])
             match.cost, match.created = json.loads(exchange.sent)["cost"], min(match.created, exchange.ended)
         elif route == "end":
             match.ending = min(match.ending, exchange.began)

@@ -40,8 +40,8 @@ class Book:
             receipts, confirmed = _receipts_and_confirmations(exchange)
             for delivery in (issued[receipt] for receipt in receipts if receipt in issued):
                 impression = self.impressions.setdefault(delivery.number, Impression(exchange.began))
-                choices = delivery.segment.viewer["preferences"] or {"version": 0, "sponsor": ""}
-                impression.sponsors[choices["version"]] = choices["sponsor"]
+                choices = delivery.segment.viewer["preferences"] or {"version": 0}
+                impression.sponsors[choices["version"]] = delivery.segment.overlay.get("sponsor", "")
                 if delivery.number in confirmed:
                     impression.lowest_confirmed_version = min(
                         impression.lowest_confirmed_version, choices["version"]
@@ -110,7 +110,7 @@ def _judge_totals(readings: list[Exchange], impressions: list[Impression], slack
         highest[reading.connection] = total
 
 
-def _counted(reading: Exchange) -> list[tuple[int, str]]:
+def counted_in(reading: Exchange) -> list[tuple[int, str]]:
     return [
         (number, run["sponsor"])
         for run in reading.json()["runs"]
@@ -119,8 +119,8 @@ def _counted(reading: Exchange) -> list[tuple[int, str]]:
 
 
 def _judge_runs(reading: Exchange, book: Book, closed: bool) -> Iterator[Finding]:
-    counted = dict(_counted(reading))
-    if len(counted) != len(_counted(reading)):
+    counted = dict(counted_in(reading))
+    if len(counted) != len(counted_in(reading)):
         yield Finding("impressions.twice", f"{reading} has runs that overlap: {reading.body}")
     for number, sponsor in counted.items():
         one = book.impressions.get(number)
@@ -148,7 +148,7 @@ def _judge_closing(
     if not closing or not all(last):
         yield Finding("impressions.never_closed", f"{match.name} has no complete reading at the end")
         return
-    counted = Counter(sponsor for [reading] in last for _, sponsor in _counted(reading))
+    counted = Counter(sponsor for [reading] in last for _, sponsor in counted_in(reading))
     for reading in closing:
         if Counter(reading.json()["sponsors"]) != counted:
             yield Finding("impressions.sum", f"{reading} {reading.body}, but the sessions have {counted}")

@@ -3,6 +3,7 @@ import hashlib
 from typing import Callable, Iterator
 
 from ..record import Json
+from . import members
 from .history import Delivery, Finding, History, Match, Stored, Viewer
 
 _INCIDENTS = ("goal", "card", "retract")
@@ -15,12 +16,12 @@ def judge(history: History) -> Iterator[Finding]:
         variants: dict[tuple[int, bytes, str], Delivery] = {}
         for viewer in (viewer for viewer in history.viewers.values() if viewer.match is match):
             for delivery in viewer.deliveries:
-                yield from _judge_copy(viewer, delivery)
+                yield from _judge_copy(history, viewer, delivery)
                 variants[delivery.number, delivery.segment.descriptor, delivery.segment.proof] = delivery
         yield from _judge_variants(match, [variants[key] for key in sorted(variants)])
 
 
-def _judge_copy(viewer: Viewer, delivery: Delivery) -> Iterator[Finding]:
+def _judge_copy(history: History, viewer: Viewer, delivery: Delivery) -> Iterator[Finding]:
     own, overlay, where = delivery.segment.viewer, delivery.segment.overlay, delivery.exchange
     if not own["segment"] == overlay["segment"] == delivery.number:
         yield Finding("sequence.wrong_number", f"{where} holds {own['segment']} and {overlay['segment']}")
@@ -29,7 +30,9 @@ def _judge_copy(viewer: Viewer, delivery: Delivery) -> Iterator[Finding]:
         yield Finding("bytes.base", f"{where} is not the base and time that were confirmed")
     if own["session"] != viewer.session or overlay["match"] != viewer.match.name:
         yield Finding("bytes.someone_elses", f"{where} is for {own['session']} of {overlay['match']}")
-    personal = [own.get("receipt") is not None, *(key in overlay for key in (*CHOICES, "layer"))]
+    personal = [key in overlay for key in (*CHOICES, "layer")]
+    if overlay["plain"] or members.must_earn(history, viewer, delivery.number):
+        personal.append(own.get("receipt") is not None)
     if any(personal) if overlay["plain"] else not all(personal):
         yield Finding("bytes.plain_or_not", f"{where} is neither wholly plain nor wholly personal")
 
@@ -87,13 +90,21 @@ def _judge_figures(prefix: list[Json], earlier_length: int, delivery: Delivery) 
     listed = [{key: value for key, value in event.items() if key != "text"} for event in overlay["events"]]
     needed = incidents[-5:] + [event for event in incidents if event["seq"] > earlier_length]
     seqs = {event["seq"] for event in listed + needed}
-    if listed != [event for event in incidents if event["seq"] in seqs]:
+    if listed != [as_listed(event, standing) for event in incidents if event["seq"] in seqs]:
         yield Finding("events.list", f"{where} lists {listed}; it needs {needed}")
 
     layer = overlay.get("layer", {})
     for key, value in _layer_figures(overlay.get("stats"), prefix, standing).items():
         if layer.get(key) != value:
             yield Finding("events.layer", f"{where} has {key} = {layer.get(key)}, not {value}")
+
+
+def as_listed(event: Json, standing: list[Json]) -> Json:
+    """Its published fields, and the mark of a second yellow card."""
+    yellows = [
+        one for one in standing if one.get("colour") == "yellow" and one["player"] == event.get("player")
+    ]
+    return event | {"second_yellow": True} if event in yellows[1:] else event
 
 
 def _tally(standing: list[Json], kind: str) -> Json:

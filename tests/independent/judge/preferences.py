@@ -3,6 +3,7 @@ import json
 from typing import Iterator
 
 from ..record import Exchange, Json
+from . import late_writes, sponsors
 from .history import Delivery, Finding, History, Viewer
 from .overlays import CHOICES
 
@@ -19,12 +20,28 @@ def _choices(fields: Json) -> tuple[str, ...]:
     return tuple(fields[key] for key in CHOICES)
 
 
+def _outranks(change: Exchange, other: Exchange) -> bool:
+    """Whether one sender numbered both, and `change` higher."""
+    one, two = json.loads(change.sent), json.loads(other.sent)
+    return "sender" in one and one["sender"] == two.get("sender") and one["attempt"] > two["attempt"]
+
+
+def is_outranked(viewer: Viewer, refusal: Exchange) -> bool:
+    changes = viewer.requests("PUT", "/preferences")
+    return (
+        refusal.status == 409
+        and refusal in changes
+        and any(change.began <= refusal.ended and _outranks(change, refusal) for change in changes)
+    )
+
+
 class _Choices:
     def __init__(self, viewer: Viewer) -> None:
         self._viewer = viewer
         changes = viewer.requests("PUT", "/preferences")
         self._confirmed = [(change.ended, change.json()["version"]) for change in changes if change.ok]
         self._asked = [(change.began, _choices(json.loads(change.sent))) for change in changes]
+        self._changes = [viewer.join, *changes]
         self._versions = {0: _choices(json.loads(viewer.join.sent))}
 
     def judge(self) -> Iterator[Finding]:
@@ -36,10 +53,16 @@ class _Choices:
                 yield Finding("preferences.invented", f"{change} confirms other choices: {change.body}")
             if change.json()["version"] <= (floor := self._floor(change.began - 1)):
                 yield Finding("preferences.order", f"{change} got {change.body} after version {floor}")
+            if later := [
+                c for c in self._changes if c.ok and c.ended < change.began and _outranks(c, change)
+            ]:
+                yield Finding("preferences.late_attempt", f"{change} {change.sent} after {later[0].sent}")
         for reading in (reading for reading in viewer.requests("GET", "/preferences") if reading.ok):
             yield from self._judge_meaning(reading, reading.json())
             if reading.json()["version"] < (floor := self._floor(reading.began - 1)):
                 yield Finding("preferences.stale_read", f"{reading} got {reading.body} after version {floor}")
+            else:
+                yield from self._judge_last_chosen(reading, reading.json(), reading.began - 1)
         for delivery in viewer.deliveries:
             yield from self._judge_segment(delivery)
 
@@ -55,6 +78,16 @@ class _Choices:
         if not asked or self._versions.setdefault(shown["version"], choices) != choices:
             yield Finding("preferences.invented", f"{where} has {shown}")
 
+    def _judge_last_chosen(self, where: Exchange, shown: Json, confirmed_by: int) -> Iterator[Finding]:
+        """Whatever their version, the choices must not be ones that the viewer has since replaced."""
+        attempts = [
+            change
+            for change in self._changes
+            if change.began <= where.ended and _choices(json.loads(change.sent)) == _choices(shown)
+        ]
+        if attempts and not late_writes.standing(attempts, self._changes, confirmed_by, _outranks):
+            yield Finding("preferences.not_last_chosen", f"{where} has {shown}, from {attempts[-1]}")
+
     def _judge_segment(self, delivery: Delivery) -> Iterator[Finding]:
         shown, overlay = delivery.segment.viewer["preferences"], delivery.segment.overlay
         where = delivery.exchange
@@ -66,7 +99,11 @@ class _Choices:
             )
             return
         yield from self._judge_meaning(where, shown)
-        if not overlay["plain"] and tuple(map(overlay.get, CHOICES)) != _choices(shown):
+        allowed = [
+            _choices(shown | {"sponsor": sponsor})
+            for sponsor in sponsors.may_stand_for(self._viewer.match, delivery.number, shown["sponsor"])
+        ]
+        if not overlay["plain"] and tuple(map(overlay.get, CHOICES)) not in allowed:
             yield Finding("preferences.not_applied", f"{where} has the overlay of other choices than {shown}")
         base = self._viewer.match.segments.get(delivery.number)
         earliest = max(where.began, base.sent if base else 0)
@@ -78,3 +115,5 @@ class _Choices:
                 f"{where} has {shown}, 4 s after version {floor}",
                 (where.ended - _TRANSIT_MS, where.ended),
             )
+        else:
+            yield from self._judge_last_chosen(where, shown, earliest - _GRACE_MS)

@@ -3,6 +3,7 @@ from typing import Iterator
 
 from ..record import Exchange
 from ..segment import listed_numbers
+from . import members, preferences, sponsors
 from .history import Finding, History, Match, Viewer, number_in
 
 _KEPT_MS = 300_000
@@ -14,12 +15,18 @@ def judge(history: History) -> Iterator[Finding]:
     for match in history.matches.values():
         for route, requests in match.requests.items():
             for request in requests:
-                yield from _judge_match_status(match, route, request)
+                if not members.is_surplus(history, request) and not sponsors.is_withdrawn(match, request):
+                    yield from _judge_match_status(match, route, request)
     for viewer in history.viewers.values():
         yield from _judge_playback(viewer)
         yield from _judge_playlists(viewer)
         for exchange in viewer.exchanges:
-            if exchange.status not in (*_ALWAYS_POSSIBLE, 307) and not _is_gone(viewer.match, exchange):
+            if exchange.status not in (*_ALWAYS_POSSIBLE, 307) and not (
+                _is_gone(viewer.match, exchange)
+                or members.is_ended(history, viewer, exchange)
+                or preferences.is_outranked(viewer, exchange)
+                or sponsors.is_withdrawn(viewer.match, exchange)
+            ):
                 yield Finding("sequence.refused", f"{exchange} {exchange.body}")
 
 

@@ -65,7 +65,10 @@ def _judge_holds(viewer: Viewer) -> Iterator[Finding]:
     """Too soon is a wrong answer and not slowness, so no fault excuses it."""
     for answer in (answer for answer in viewer.requests("GET", ".m4s") if answer.status == 204):
         hold_ms = min(int(answer.parameter("wait") or 0), _LONGEST_HOLD_MS)
-        if answer.ended - answer.began < hold_ms - _ROUNDING_MS:
+        if "touchline-stay" in answer.headers:
+            if answer.parameter("hedge") != "1":
+                yield Finding("answers.stay", f"{answer} sends back a viewer who must be served")
+        elif answer.ended - answer.began < hold_ms - _ROUNDING_MS:
             yield Finding("answers.early_204", f"{answer}, before its {hold_ms} ms had run out")
 
 
@@ -86,6 +89,11 @@ def _judge_match(match: Match) -> Iterator[Finding]:
 def _judge_spell(history: History, spell: Spell) -> Iterator[Finding]:
     if spell.kind in ("no_recovery", "crash"):
         yield Finding(f"nodes.{spell.kind}", spell.name)
+    if spell.kind == "relief":
+        for viewer in history.viewers.values():
+            for plain in (one.exchange for one in viewer.deliveries if one.segment.overlay["plain"]):
+                if spell.touches(plain.began, plain.began):
+                    yield Finding("delay.overlays", f"{plain} is still plain", (plain.began, plain.ended))
     live = (
         [
             exchange

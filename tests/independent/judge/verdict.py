@@ -3,10 +3,23 @@ from collections import Counter, defaultdict
 from dataclasses import dataclass, field
 
 from ..record import Spell
-from . import impressions, overlays, preferences, publishing, sequence, timeliness
+from . import clocks, impressions, joins, late_writes, members, overlays, preferences, publishing
+from . import sequence, sponsors, timeliness
 from .history import NEVER, Finding, History
 
-_RULES = (publishing, overlays, preferences, impressions, sequence, timeliness)
+_RULES = (
+    publishing,
+    overlays,
+    preferences,
+    impressions,
+    sequence,
+    timeliness,
+    late_writes,
+    members,
+    sponsors,
+    clocks,
+    joins,
+)
 _AFTER_OUTAGE_MS = 5000  # The longest that a player backs off, and a little more.
 _AFTER_BUSY_HOST_MS = 4000  # A lease that ran out meanwhile is renewed by then.
 _EXAMPLES = 3

@@ -3,29 +3,38 @@ import asyncio
 import itertools
 
 from ..record import now_ms
+from .hedging import HedgingPlayer
 from .players import LivePlayer, Player, StockPlayer
 from .session import Session
 from .stage import Stage
 
 
 class Audience:
-    def __init__(self, stage: Stage, matches: list[str]) -> None:
+    def __init__(self, stage: Stage) -> None:
         self.watching: list[Player] = []
         self.sessions: list[Session] = []
-        self._stage, self._matches = stage, matches
+        self._stage = stage
 
-    async def watch(self, seats: int) -> None:
-        """Returns when every match has ended and every acknowledgement is confirmed."""
-        await asyncio.gather(*(self._fill(seat) for seat in range(seats)))
+    async def watch(self, seats: int, matches: list[str], name: str = "viewer") -> None:
+        """Returns when every match has ended and every acknowledgement is confirmed.
 
-    async def _fill(self, seat: int) -> None:
+        A fifth as many again hedge their requests and number their changes, as the project's players do.
+        """
+        await asyncio.gather(
+            *(
+                self._fill(seat, name, matches[seat % len(matches)], hedges=seat >= seats)
+                for seat in range(seats + seats // 5)
+            )
+        )
+
+    async def _fill(self, seat: int, name: str, match: str, hedges: bool) -> None:
         for turn in itertools.count():
-            session = Session(self._stage, f"viewer {seat}.{turn}", self._matches[seat % len(self._matches)])
+            session = Session(self._stage, f"{name} {seat}.{turn}", match, numbered=hedges)
             await asyncio.sleep(session.dice.uniform(0, 3))
             await session.join()
             self.sessions.append(session)
             leaves_at = now_ms() + session.dice.uniform(3000, 30_000) if seat % 7 == 0 else float("inf")
-            player = StockPlayer(session) if seat % 11 == 1 else LivePlayer(session)
+            player = (HedgingPlayer if hedges else StockPlayer if seat % 11 == 1 else LivePlayer)(session)
             if await self._play(player, leaves_at):
                 return
 

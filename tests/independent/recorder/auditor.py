@@ -36,7 +36,8 @@ class Auditor:
             await self._read_anywhere(f"{session.match}/impressions/{session.id}")
 
     async def _watch_at(self, node: Node, sessions: list[Session]) -> None:
-        for match in itertools.cycle(self._matches):
+        for turn in itertools.count():
+            match = self._matches[turn % len(self._matches)]  # More can start meanwhile.
             await asyncio.sleep(self._dice.uniform(0.2, 1))
             await self._read(node, f"{match}/impressions")
             if sessions and self._dice.random() < 0.2:

@@ -54,8 +54,7 @@ class LivePlayer(Player):
         session = self.session
         wait_ms = min(max(self._due + 100 - now_ms(), _LEAST_WAIT_MS), SEGMENT_MS + 100)
         acks = ",".join(list(session.unconfirmed.values())[:50])
-        url = f"{session.urls[0]}/{session.next_segment}.m4s?wait={wait_ms}" + (acks and f"&ack={acks}")
-        answer = await self.client.ask("GET", url, patience_ms=wait_ms + _SILENCE_MS)
+        answer = await self._fetch(wait_ms, acks and f"&ack={acks}")
         if answer.ok:
             self._failures = 0
             session.confirm([int(n) for n in answer.headers.get("touchline-acked", "").split(",") if n])
@@ -63,11 +62,18 @@ class LivePlayer(Player):
             self._expect_next(answer)
             self._played(answer)
         elif answer.status == 307:
-            moved = urljoin(url, answer.headers["location"]).split("?")[0].rsplit("/", 1)[0]
-            session.urls = [moved, *(other for other in session.urls if other != moved)]
+            self._move_to(urljoin(answer.url, answer.headers["location"]))
         elif answer.status not in (204, 410):
             await self._fail_over()
         return answer.status != 410
+
+    async def _fetch(self, wait_ms: int, query: str) -> Exchange:
+        url = f"{self.session.urls[0]}/{self.session.next_segment}.m4s?wait={wait_ms}{query}"
+        return await self.client.ask("GET", url, patience_ms=wait_ms + _SILENCE_MS)
+
+    def _move_to(self, segment_url: str) -> None:
+        moved = segment_url.split("?")[0].rsplit("/", 1)[0]
+        self.session.urls = [moved, *(other for other in self.session.urls if other != moved)]
 
     def _expect_next(self, answer: Exchange) -> None:
         with suppress(segment.Malformed, KeyError):

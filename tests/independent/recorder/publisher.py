@@ -21,11 +21,11 @@ CATALOGUE: Json = {
 
 
 class Publisher:
-    def __init__(self, stage: Stage, match: str, event_lag_ms: int) -> None:
+    def __init__(self, stage: Stage, match: str, event_lag_ms: int, phase_ms: int = 0) -> None:
         """With an event lag near 2 s, stamps run level with the video, so events race the seal."""
         self.match = match
         self.stalled_until = 0
-        self._stage, self._event_lag_ms = stage, event_lag_ms
+        self._stage, self._event_lag_ms, self._phase_ms = stage, event_lag_ms, phase_ms
         self._client = stage.client(f"publisher of {match}", "publisher")
         self._dice = stage.dice(f"publisher {event_lag_ms}")
         self._playing = True
@@ -38,13 +38,16 @@ class Publisher:
             "PUT", "", json.dumps(CATALOGUE).encode(), 0, token=self._stage.cluster.operator_token
         )
 
+    async def withdraw(self, sponsor: str) -> None:
+        await self._settle("DELETE", f"/sponsors/{sponsor}", b"", 0, token=self._stage.cluster.operator_token)
+
     async def play(self) -> None:
         await asyncio.gather(self._video(), self._events())
         await self._settle("POST", "/end", b"", 0)
         self._client.close()
 
     async def _video(self) -> None:
-        start = now_ms() // SEGMENT_MS * SEGMENT_MS
+        start = now_ms() // SEGMENT_MS * SEGMENT_MS + self._phase_ms
         stored: list[bytes] = []
         while self._playing:
             number = len(stored)

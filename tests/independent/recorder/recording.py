@@ -23,6 +23,7 @@ class MatchDay:
     stage: Stage
     publishers: list[Publisher]
     audience: Audience
+    matches: list[str]  # Those whose totals are read.
 
 
 async def record(
@@ -34,15 +35,15 @@ async def record(
             stage = Stage(cluster, writer.write, seed, tasks)
             publishers = [Publisher(stage, f"check-{now_ms()}-{lag}", lag) for lag in _EVENT_LAGS_MS]
             matches = [publisher.match for publisher in publishers]
-            audience, auditor = Audience(stage, matches), Auditor(stage, matches)
+            audience, auditor = Audience(stage), Auditor(stage, matches)
             async with asyncio.timeout(_WIND_DOWN_S):
                 await asyncio.gather(*(publisher.create() for publisher in publishers))
             playing = [stage.spawn(publisher.play()) for publisher in publishers]
-            playing.append(stage.spawn(audience.watch(viewers)))
+            playing.append(stage.spawn(audience.watch(viewers, matches)))
             stage.spawn(auditor.watch(audience.sessions))
             stage.spawn(host.watch(writer.write, path.parent))
             await asyncio.sleep(_WARM_UP_S)
-            await meanwhile(MatchDay(stage, publishers, audience))
+            await meanwhile(MatchDay(stage, publishers, audience, matches))
             for publisher in publishers:
                 publisher.finish()
             with suppress(TimeoutError):

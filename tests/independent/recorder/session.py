@@ -1,5 +1,6 @@
 """One viewer's session: the join, preferences, and receipts that wait to be confirmed."""
 import asyncio
+import itertools
 from contextlib import suppress
 from urllib.parse import urlsplit
 
@@ -11,14 +12,16 @@ from .stage import Stage
 
 
 class Session:
-    def __init__(self, stage: Stage, name: str, match: str) -> None:
+    def __init__(self, stage: Stage, name: str, match: str, member: str = "", numbered: bool = False) -> None:
         self.stage, self.name, self.match = stage, name, match
         self.dice = stage.dice(name)
-        self.aside = stage.client(name, "aside")
+        self.member = member or name
+        self.aside = stage.client(name, "aside", self.member)
         self.id = ""
         self.urls: list[str] = []  # The first is where the viewer is now.
         self.next_segment = 0
         self.unconfirmed: dict[int, str] = {}
+        self._numbered, self._attempts = numbered, itertools.count(1)
 
     @property
     def machine(self) -> Node:
@@ -37,25 +40,32 @@ class Session:
         }
 
     async def join(self) -> None:
-        cluster = self.stage.cluster
-        while True:
-            url = f"{self.dice.choice(cluster.edges).url}/v1/matches/{self.match}/sessions"
-            answer = await self.aside.ask("POST", url, self.choices(), cluster.member_token(self.name), 2500)
-            if answer.status == 201:
-                joined = answer.json()
-                self.id, self.urls, self.next_segment = (
-                    joined["session"],
-                    joined["urls"],
-                    joined["next_segment"],
-                )
-                return
+        while not (answer := await self.join_at(self.dice.choice(self.stage.cluster.edges).url)).ok:
             await asyncio.sleep(int(answer.headers.get("retry-after", 1)))
 
-    async def change_preferences(self, url: str) -> None:
+    async def join_at(self, edge_url: str) -> Exchange:
+        url, token = f"{edge_url}/v1/matches/{self.match}/sessions", self.stage.cluster.member_token(
+            self.member
+        )
+        answer = await self.aside.ask("POST", url, self.choices(), token, 2500)
+        if answer.status == 201:
+            joined = answer.json()
+            self.id, self.urls, self.next_segment = joined["session"], joined["urls"], joined["next_segment"]
+        return answer
+
+    def attempt_at(self, choices: Json) -> Json:
+        """The body of the next attempt at a change."""
+        return choices | {"sender": "player", "attempt": next(self._attempts)} if self._numbered else choices
+
+    async def change_preferences(self, url: str, choices: Json = None) -> None:
         """Tries at `url`, and then at two other edges. What stays unconfirmed is left in doubt."""
-        choices = self.choices()
+        choices = choices or self.choices()
         for place in (url, self.any_url(), self.any_url()):
-            if (await self.aside.ask("PUT", f"{place}/preferences", choices, patience_ms=2000)).ok:
+            if (
+                await self.aside.ask(
+                    "PUT", f"{place}/preferences", self.attempt_at(choices), patience_ms=2000
+                )
+            ).ok:
                 return
 
     async def acknowledge(self, url: str, receipts: list[str]) -> None:

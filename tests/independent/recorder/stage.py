@@ -20,8 +20,8 @@ class Stage:
     seed: int
     tasks: asyncio.TaskGroup
 
-    def client(self, actor: str, role: str) -> Client:
-        return Client(actor, role, self.sink, self.cluster.trust)
+    def client(self, actor: str, role: str, member: str = "") -> Client:
+        return Client(actor, role, self.sink, self.cluster.trust, member)
 
     def dice(self, actor: str) -> random.Random:
         return random.Random(f"{self.seed} {actor}")

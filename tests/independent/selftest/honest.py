@@ -44,25 +44,24 @@ def served(
     overlay: Json = None,
     base: bytes = b"",
     rounds: int = 3,
+    without: tuple[str, ...] = (),
 ) -> str:
     """Segment `number` as it should be, but for what the other arguments replace."""
     feed_seq = (0, 1, 1, 3, 3, 3)[number] if feed_seq is None else feed_seq
     version = (7 if number >= 4 else 0) if version is None else version
     choices, score, base = SECOND if version else FIRST, _SCORES[feed_seq], base or b"video %d" % number
-    descriptor = json.dumps(
-        {
-            "match": "cup",
-            "segment": number,
-            "time": 2000 * number,
-            "plain": False,
-            **choices,
-            "feed_seq": feed_seq,
-            "score": score,
-            "events": FEED[:feed_seq],
-            "layer": score | {"cards": _SCORES[0]},
-        }
-        | (overlay or {})
-    ).encode()
+    fields = {
+        "match": "cup",
+        "segment": number,
+        "time": 2000 * number,
+        "plain": False,
+        **choices,
+        "feed_seq": feed_seq,
+        "score": score,
+        "events": FEED[:feed_seq],
+        "layer": score | {"cards": _SCORES[0]},
+    } | (overlay or {})
+    descriptor = json.dumps({key: value for key, value in fields.items() if key not in without}).encode()
     viewer = {
         "session": "ann",
         "segment": number,
@@ -88,7 +87,7 @@ def runs(*spans: tuple[int, int, str]) -> str:
 class Record:
     def __init__(self) -> None:
         self.entries: list[Entry] = []
-        self.add("publisher", "PUT", MATCH, 0, 201, {"cost": 3})
+        self.add("publisher", "PUT", MATCH, 0, 201, {"cost": 3, "sponsors": ["aurora", "kestrel"]})
         self.add(
             "publisher",
             "POST",
@@ -143,10 +142,11 @@ class Record:
         sent: Json = "",
         body: Json = "",
         took: int = 10,
+        actor: str = "ann",
         **more: Any,
     ) -> Exchange:
         sent, body = (part if isinstance(part, str) else json.dumps(part) for part in (sent, body))
-        actor = role if role in ("publisher", "operator") else "ann"
+        actor = role if role in ("publisher", "operator") else actor
         exchange = Exchange(
             actor, role, method, url, began, began + took, sent, status=status, body=body, **more
         )

@@ -11,7 +11,7 @@ from ..record import Spell
 from .honest import FEED, FIRST, MATCH, SECOND, SESSION, Record, runs, served, totals
 
 
-class Planted(unittest.TestCase):
+class Planting(unittest.TestCase):
     def setUp(self) -> None:
         self.record = Record()
 
@@ -28,6 +28,8 @@ class Planted(unittest.TestCase):
     def serves_aside(self, began: int, number: int, body: str, took: int = 10) -> None:
         self.record.add("aside", "GET", f"{SESSION}/{number}.m4s", began, 200, body=body, took=took)
 
+
+class Planted(Planting):
     def test_an_honest_record_passes_also_from_a_file(self) -> None:
         path = Path(self.enterContext(tempfile.TemporaryDirectory())) / "record.jsonl.gz"
         self.record.entries.append(Spell("fault", "a site dies", 3000, 9000))

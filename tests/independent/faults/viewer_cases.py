@@ -1,0 +1,123 @@
+"""Cases about late changes, members, sponsors, and edges that are silent, starved or cut off."""
+import asyncio
+
+from ..record import Spell, now_ms
+from ..recorder import activities
+from ..recorder.session import Session
+from .driver import Driver, names
+
+_RELIEF_S = 10
+
+
+async def change_times_out_at_frozen_site(driver: Driver) -> None:
+    """A is sent there and confirmed elsewhere, and then B. Every second request for A is still open."""
+    site = driver.site()
+
+    async def change_twice(session: Session, stays_open: bool) -> None:
+        first, url = session.choices(), f"{session.urls[0]}/preferences"
+        asking.create_task(
+            session.aside.ask("PUT", url, session.attempt_at(first), "", 20_000 if stays_open else 600)
+        )
+        for pause_s, choices in ((0.7, first), (1.5, session.choices())):
+            await asyncio.sleep(pause_s)
+            await session.change_preferences(
+                session.url_at(session.dice.choice(driver.others(site))), choices
+            )
+
+    sessions = [player.session for player in driver.players_at(site)]
+    async with driver.spell(f"changes time out at {names(site)}"), asyncio.TaskGroup() as asking:
+        async with driver.broken("freeze", site):
+            await asyncio.gather(*(change_twice(one, turn % 2 == 1) for turn, one in enumerate(sessions)))
+        await asyncio.sleep(2)
+        for session in sessions:
+            asking.create_task(session.aside.ask("GET", f"{session.any_url()}/preferences"))
+
+
+async def changes_held_in_a_proxy_while_disks_go(driver: Driver) -> None:
+    sites = driver.neighbours()
+    async with driver.spell(f"a proxy holds changes, and {names(sites)} go"):
+        holding = driver.day.stage.spawn(activities.hold_changes_in_a_proxy(driver.day))
+        await asyncio.sleep(2)
+        async with driver.broken("wipe", sites):
+            await asyncio.sleep(2)
+        await holding
+
+
+async def member_joins_too_often(driver: Driver) -> None:
+    """With every site up, with one silent, and as two lose their disks."""
+    await activities.join_too_often(driver.day)
+    site, sites = driver.site(), driver.neighbours()
+    async with driver.spell(f"a member joins too often without {names(site)}"), driver.broken("freeze", site):
+        await activities.join_too_often(driver.day)
+    async with driver.spell(f"and as {names(sites)} go"):
+        joining = driver.day.stage.spawn(activities.join_too_often(driver.day))
+        await asyncio.sleep(driver.dice.uniform(0.05, 0.5))
+        async with driver.broken("wipe", sites):
+            await asyncio.sleep(1)
+        await joining
+
+
+async def sponsors_withdrawn_while_a_site_is_frozen(driver: Driver) -> None:
+    nodes = driver.site() + driver.origin_machine()
+    async with driver.spell(f"sponsors withdrawn without {names(nodes)}"), driver.broken("freeze", nodes):
+        await activities.withdraw_sponsors(driver.day)
+        await asyncio.sleep(5)
+
+
+async def matches_come_and_go_as_a_site_restarts(driver: Driver) -> None:
+    site = driver.site()
+    async with driver.spell(f"five more matches, and {names(site)} restart"):
+        playing = driver.day.stage.spawn(activities.play_short_matches(driver.day))
+        await asyncio.sleep(5)
+        async with driver.broken("kill", site):
+            await asyncio.sleep(10)
+        await playing
+
+
+async def two_neighbouring_sites_go_silent(driver: Driver) -> None:
+    for how in ("freeze", "isolate") if driver.machines.network else ("freeze",):
+        sites = driver.neighbours()
+        async with driver.spell(f"silent neighbours, {how}: {names(sites)}"), driver.broken(how, sites):
+            await asyncio.sleep(7)
+
+
+async def machines_are_starved(driver: Driver) -> None:
+    """One machine, and then every edge, runs for a tenth of the time."""
+    for nodes in ([driver.dice.choice(driver.cluster.edges)], driver.cluster.edges):
+        async with driver.spell(f"starved: {names(nodes)}"):
+            await driver.machines.starve(nodes, 0.1, 8)
+            relieved = now_ms() + 1000 * _RELIEF_S
+    await asyncio.sleep((relieved + 4000 - now_ms()) / 1000)
+    driver.day.stage.sink(Spell("relief", "overlays must be back", relieved, now_ms()))
+
+
+async def joins_reach_a_cut_off_site(driver: Driver) -> None:
+    if not driver.machines.network:
+        return
+    day, site = driver.day, driver.site()
+    async with driver.spell(f"joins at cut-off {names(site)}"), driver.broken("cut", site):
+        await asyncio.sleep(3)
+        began = now_ms()
+        for turn in range(10):
+            session = Session(day.stage, f"newcomer {began}.{turn}", day.matches[0])
+            answer = await session.join_at(site[turn % len(site)].url)
+            for edge_url in answer.json().get("edges", []) if answer.status == 503 else []:
+                if (await session.join_at(edge_url)).ok:
+                    break
+            if session.id:
+                day.audience.sessions.append(session)
+            session.aside.close()
+            await asyncio.sleep(0.3)
+        day.stage.sink(Spell("cut_off", " ".join(node.address for node in site), began, now_ms()))
+
+
+CASES = (
+    change_times_out_at_frozen_site,
+    changes_held_in_a_proxy_while_disks_go,
+    member_joins_too_often,
+    sponsors_withdrawn_while_a_site_is_frozen,
+    matches_come_and_go_as_a_site_restarts,
+    two_neighbouring_sites_go_silent,
+    machines_are_starved,
+    joins_reach_a_cut_off_site,
+)

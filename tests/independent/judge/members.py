@@ -1,0 +1,73 @@
+"""A member earns in at most five sessions at a time, and nothing from long before a join."""
+from collections import defaultdict
+from typing import Iterator
+
+from ..record import Exchange
+from .history import NEVER, Finding, History, Viewer
+from .impressions import Book, counted_in
+
+_SESSIONS = 5
+_SEGMENTS_BEFORE_JOIN = 5
+_ENDING_MS = 4000  # An ended session loses its place within 3 s.
+
+
+def _is_recent(viewer: Viewer, number: int) -> bool:
+    return bool(number >= viewer.join.json()["next_segment"] - _SEGMENTS_BEFORE_JOIN)
+
+
+def _is_over_limit(history: History, join: Exchange, by: int) -> bool:
+    return len(history.rival_joins(join, by)) >= _SESSIONS
+
+
+def must_earn(history: History, viewer: Viewer, number: int) -> bool:
+    """A session that replaces another does not earn what that one may have."""
+    if _is_over_limit(history, viewer.join, viewer.join.ended):
+        base = viewer.match.segments.get(number - 1)
+        return base is not None and base.sent > viewer.join.ended
+    return _is_recent(viewer, number)
+
+
+def is_surplus(history: History, join: Exchange) -> bool:
+    return join.status == 429 and _is_over_limit(history, join, join.ended)
+
+
+def is_ended(history: History, viewer: Viewer, refusal: Exchange) -> bool:
+    """Only a join that did not come before this session's own can end it."""
+    return (
+        refusal.status == 403
+        and _is_over_limit(history, viewer.join, refusal.ended)
+        and any(join.ended >= viewer.join.began for join in history.rival_joins(viewer.join, refusal.ended))
+    )
+
+
+def judge(history: History) -> Iterator[Finding]:
+    for viewer in history.viewers.values():
+        for delivery in viewer.deliveries:
+            if delivery.segment.viewer.get("receipt") and not _is_recent(viewer, delivery.number):
+                yield Finding("members.old_receipt", f"{delivery.exchange} after {viewer.join.body[:80]}")
+    for (_, member), joins in history.joins.items():
+        viewers = [history.viewers[join.actor] for join in joins if join.status == 201]
+        if len(viewers) > _SESSIONS:
+            yield from _judge_member(member, viewers, max(join.ended for join in joins) + _ENDING_MS)
+
+
+def _judge_member(member: str, viewers: list[Viewer], settled: int) -> Iterator[Finding]:
+    earners: dict[int, set[str]] = defaultdict(set)
+    for viewer in viewers:
+        readings = (one for one in viewer.match.requests[f"impressions/{viewer.session}"] if one.ok)
+        counted = [number for reading in readings for number, _ in counted_in(reading)]
+        confirmed = [number for number, one in Book(viewer).impressions.items() if one.confirmed != NEVER]
+        for number in counted + confirmed:
+            earners[number].add(viewer.session)
+    for number, sessions in earners.items():
+        if len(sessions) > _SESSIONS:
+            yield Finding("members.earns_too_much", f"{member} earned {number} in {len(sessions)} sessions")
+    served = [
+        viewer.join.actor
+        for viewer in viewers
+        if any(
+            one.exchange.began > settled and one.segment.viewer["preferences"] for one in viewer.deliveries
+        )
+    ]
+    if len(served) > _SESSIONS:
+        yield Finding("members.too_many_sessions", f"after {settled}, all of these were served: {served}")
