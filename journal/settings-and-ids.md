@@ -52,8 +52,11 @@ was match 1, as the old one had been: it showed the old impressions, and old ses
 The price is that a node with an empty folder builds its parts twice, before it is healthy. The guard on etcd is one more comparison in each
 transaction; nesting the transaction would have been tidier, but etcd sends a nested read through Raft as if it were a write.
 
-The release a79dc75 wrote no ids. Its store is store 0, which keeps its place in etcd, its session key and its hello, so nothing is rewritten and
-old and new nodes can run side by side. Only a cluster whose keys that release made may claim unlabelled data, and the length of its id shows that.
+The release a79dc75 wrote no ids. Its store is store 0, which keeps its place in etcd and its session key, so nothing is rewritten.
+Only a cluster whose keys that release made may claim unlabelled data, and the length of its id shows that.
+
+`ledger.db` and the saved feed carry the label inside as well, since people copy single files. Blobs need none: they are named by their hashes, and
+only etcd says which of them matter.
 
 What remains: three replaced origin machines look exactly like a first start, and found a new store. The edges then set their data aside.
 

@@ -7,6 +7,7 @@
 #include "io/socket.h"
 #include "origin/etcd/member_disk.h"
 #include "origin/etcd/store_loader.h"
+#include "store/sqlite_file.h"
 #include "util/bytes.h"
 #include "util/files.h"
 
@@ -47,6 +48,7 @@ void restore_node(const backup_folder& from, const cluster::data_owner& owner,
     }
   } else if (fs::exists(from.edge(node.name))) {
     copy_durably(from.edge(node.name), node.data_dir / "ledger.db");
+    store::sqlite_file(node.data_dir / "ledger.db").set_owner(owner.label());
   }
 }
 

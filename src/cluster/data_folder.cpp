@@ -2,7 +2,6 @@
 
 #include <absl/strings/numbers.h>
 
-#include <optional>
 #include <vector>
 
 #include "util/files.h"
@@ -17,23 +16,19 @@ constexpr const char* owner_mark = "owner.";
 constexpr const char* next_owner_mark = "next-owner.";
 constexpr const char* set_aside = "set-aside";
 
-std::string label_of(const data_owner& owner) {
-  return owner.cluster_id + "." + store_text(owner.store);
-}
-
 /// For data that must never come back by itself.
 std::string unclaimable_label() {
-  return label_of({"unknown", random_store_id()});
+  return data_owner{"unknown", random_store_id()}.label();
 }
 
-std::optional<std::string> find_label(const fs::path& folder, std::string_view mark) {
+std::vector<std::string> labels_in(const fs::path& folder, std::string_view mark) {
+  std::vector<std::string> labels;
   for (const fs::directory_entry& entry : fs::directory_iterator(folder)) {
-    if (const std::string name = entry.path().filename();
-        name.starts_with(mark) && !name.ends_with(".draft")) {
-      return name.substr(mark.size());
+    if (const std::string name = entry.path().filename(); name.starts_with(mark) && !name.ends_with(".draft")) {
+      labels.push_back(name.substr(mark.size()));
     }
   }
-  return std::nullopt;
+  return labels;
 }
 
 std::vector<fs::path> data_in(const fs::path& folder) {
@@ -57,12 +52,14 @@ void move_data(const fs::path& from, const fs::path& to) {
 
 /// Each step can be repeated: the old mark goes only when its files have, and the new one comes last.
 void finish_move(const fs::path& folder, const std::string& next) {
-  if (const std::optional<std::string> previous = find_label(folder, owner_mark)) {
-    const bool has_store = !previous->ends_with(store_text(no_store));
-    const fs::path destination = folder / set_aside / (has_store ? *previous : unclaimable_label());
+  if (const std::vector<std::string> previous = labels_in(folder, owner_mark); !previous.empty()) {
+    const bool claimable = previous.size() == 1 && !previous.front().ends_with(store_text(no_store));
+    const fs::path destination = folder / set_aside / (claimable ? previous.front() : unclaimable_label());
     log::warn("data of another cluster or store is set aside", {{"folder", destination.string()}});
     move_data(folder, destination);
-    fs::remove(folder / (owner_mark + *previous));
+    for (const std::string& label : previous) {
+      fs::remove(folder / (owner_mark + label));
+    }
   }
   if (const fs::path returning = folder / set_aside / next; fs::exists(returning)) {
     log::info("data that was set aside is in use again", {{"folder", returning.string()}});
@@ -73,26 +70,26 @@ void finish_move(const fs::path& folder, const std::string& next) {
 }
 
 void change_owner(const fs::path& folder, const data_owner& next) {
-  util::write_file(folder / (next_owner_mark + label_of(next)), "");
-  finish_move(folder, label_of(next));
+  util::write_file(folder / (next_owner_mark + next.label()), "");
+  finish_move(folder, next.label());
 }
 
 }  // namespace
 
 data_owner open_data_folder(const fs::path& folder, const std::string& cluster_id) {
-  if (const std::optional<std::string> next = find_label(folder, next_owner_mark)) {
-    finish_move(folder, *next);
+  for (const std::string& next : labels_in(folder, next_owner_mark)) {
+    finish_move(folder, next);
   }
   data_owner owner{cluster_id};
-  std::optional<std::string> label = find_label(folder, owner_mark);
-  if (!label) {
-    const bool empty = data_in(folder).empty();
-    label = empty || owner.predates_store_ids() ? label_of({cluster_id, empty ? no_store : unnamed_store})
-                                                : label_of({"unknown"});
-    util::write_file(folder / (owner_mark + *label), "");
+  std::vector<std::string> labels = labels_in(folder, owner_mark);
+  if (labels.empty()) {
+    const data_owner writer = owner.predates_store_ids() ? data_owner{cluster_id, unnamed_store} : data_owner{"unknown"};
+    labels.push_back((data_in(folder).empty() ? owner : writer).label());
+    util::write_file(folder / (owner_mark + labels.front()), "");
   }
-  if (!label->starts_with(cluster_id + ".") ||
-      !absl::SimpleHexAtoi(label->substr(cluster_id.size() + 1), &owner.store)) {
+  // Two marks mean that one folder has been copied over another.
+  if (labels.size() > 1 || !labels.front().starts_with(cluster_id + ".") ||
+      !absl::SimpleHexAtoi(labels.front().substr(cluster_id.size() + 1), &owner.store)) {
     owner.store = no_store;
     change_owner(folder, owner);
   }
@@ -101,9 +98,9 @@ data_owner open_data_folder(const fs::path& folder, const std::string& cluster_i
 
 void reassign_data_folder(const fs::path& folder, const data_owner& next) {
   // A node without a store has heard from nobody, so its files hold nothing and can stay.
-  const fs::path storeless = folder / (owner_mark + label_of({next.cluster_id}));
-  if (fs::exists(storeless) && !fs::exists(folder / set_aside / label_of(next))) {
-    const fs::path mark = folder / (owner_mark + label_of(next));
+  const fs::path storeless = folder / (owner_mark + data_owner{next.cluster_id}.label());
+  if (fs::exists(storeless) && !fs::exists(folder / set_aside / next.label())) {
+    const fs::path mark = folder / (owner_mark + next.label());
     fs::rename(storeless, mark);
     util::write_file(mark, "");  // flushes the folder
   } else {
@@ -112,8 +109,8 @@ void reassign_data_folder(const fs::path& folder, const data_owner& next) {
 }
 
 bool has_held(const fs::path& folder, const data_owner& owner) {
-  return fs::exists(folder / (owner_mark + label_of(owner))) ||
-         fs::exists(folder / set_aside / label_of(owner));
+  return fs::exists(folder / (owner_mark + owner.label())) ||
+         fs::exists(folder / set_aside / owner.label());
 }
 
 }  // namespace touchline::cluster

@@ -11,6 +11,10 @@ bool data_owner::predates_store_ids() const {
   return cluster_id.size() == short_id_digits;
 }
 
+std::string data_owner::label() const {
+  return cluster_id + "." + store_text(store);
+}
+
 store_id random_store_id() {
   return 1 + util::random_u64() % (no_store - 1);
 }

@@ -27,6 +27,8 @@ struct data_owner {
 
   /// Whether the cluster's keys were made before stores had ids, so that it may have an unnamed store.
   [[nodiscard]] bool predates_store_ids() const;
+  /// CLUSTER.STORE
+  [[nodiscard]] std::string label() const;
 };
 
 store_id random_store_id();

@@ -27,7 +27,7 @@ struct hello {
   boost::endian::big_uint32_t to = 0;
   boost::endian::big_uint64_t incarnation = 0;  // random for each process
   boost::endian::big_uint64_t serial = 0;       // rises with each hello of that process
-  boost::endian::big_uint64_t store = 0;        // a hello from before stores had ids ends without it
+  boost::endian::big_uint64_t store = 0;
 
   [[nodiscard]] std::string_view bytes() const { return {reinterpret_cast<const char*>(this), sizeof *this}; }
   /// Nothing unless the frame is a hello of this version, meant for `self`.

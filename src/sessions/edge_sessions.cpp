@@ -104,6 +104,14 @@ class edge_sessions_impl final : public edge_sessions {
   util::timer timer_;
 };
 
+store::file_owner claim_of(const cluster::data_owner& owner) {
+  store::file_owner claim{owner.label(), {cluster::data_owner{owner.cluster_id}.label()}};
+  if (owner.store == cluster::unnamed_store) {
+    claim.inherits.insert("");
+  }
+  return claim;
+}
+
 }  // namespace
 
 std::unique_ptr<edge_sessions> make_edge_sessions(const session_context& context, cluster::gossip& gossip,
@@ -119,7 +127,7 @@ std::unique_ptr<edge_sessions> make_edge_sessions(
     return match != nullptr && receipts_closed(*match, time.earliest_ms().value_or(0));
   };
   return make_edge_sessions({node.loop, node.peers, node.view, node.time, util::random_u64(), closed}, gossip,
-                            store::make_sqlite_disk(node.loop, node.settings.data_dir / "ledger.db"));
+                            store::make_sqlite_disk(node.loop, node.settings.data_dir / "ledger.db", claim_of(node.settings.owner)));
 }
 
 }  // namespace touchline::sessions

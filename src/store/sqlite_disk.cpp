@@ -6,6 +6,8 @@
 #include <optional>
 
 #include "store/sqlite_file.h"
+#include "util/bytes.h"
+#include "util/log.h"
 
 namespace touchline::store {
 namespace {
@@ -18,7 +20,7 @@ fs::path with_suffix(fs::path path, std::string_view suffix) {
 
 class sqlite_disk final : public disk {
  public:
-  sqlite_disk(io::loop& owner, fs::path path) : path_(std::move(path)), worker_(owner, 1, "disk") {}
+  sqlite_disk(io::loop& owner, fs::path path, file_owner claim) : path_(std::move(path)), claim_(std::move(claim)), worker_(owner, 1, "disk") {}
 
   void commit(std::vector<edit> edits, std::function<void(const outcome&)> done) override {
     auto result = std::make_shared<outcome>();
@@ -57,11 +59,34 @@ class sqlite_disk final : public disk {
     }
   }
 
+  void open() {
+    fs::create_directories(path_.parent_path());
+    const std::string label = file_.emplace(path_).owner();
+    if (label == claim_.label) {
+      return;
+    }
+    if (!claim_.inherits.contains(label) && !file_->empty()) {
+      file_.reset();
+      const fs::path aside = with_suffix(path_, ".set-aside." + util::to_hex(util::random_bytes(4)));
+      log::warn("data of another cluster or store is set aside", {{"file", aside.string()}});
+      move_to(aside);
+      file_.emplace(path_);
+    }
+    file_->set_owner(claim_.label);
+  }
+
+  void move_to(const fs::path& aside) {
+    fs::rename(path_, aside);
+    fs::remove(with_suffix(aside, "-wal"));
+    if (fs::exists(with_suffix(path_, "-wal"))) {
+      fs::rename(with_suffix(path_, "-wal"), with_suffix(aside, "-wal"));
+    }
+  }
+
   outcome attempt(const std::function<void()>& operation) {
     try {
       if (!file_) {
-        fs::create_directories(path_.parent_path());
-        file_.emplace(path_);
+        open();
       }
       operation();
       return {};
@@ -71,6 +96,7 @@ class sqlite_disk final : public disk {
       return error.corrupt ? outcome{health::damaged, cause + "; " + replace_file()}
                            : outcome{health::failed, cause};
     } catch (const fs::filesystem_error& error) {
+      file_.reset();
       return {health::failed, error.what()};
     }
   }
@@ -79,12 +105,9 @@ class sqlite_disk final : public disk {
   std::string replace_file() {
     const fs::path aside = with_suffix(path_, ".damaged");
     try {
-      fs::rename(path_, aside);
-      fs::remove(with_suffix(aside, "-wal"));
-      if (fs::exists(with_suffix(path_, "-wal"))) {
-        fs::rename(with_suffix(path_, "-wal"), with_suffix(aside, "-wal"));
-      }
+      move_to(aside);
       sqlite_file fresh(path_);
+      fresh.set_owner(claim_.label);
       sqlite_file(aside).salvage_into(fresh);
       return fmt::format("copied what is intact, and kept the file as {}", aside.string());
     } catch (const std::runtime_error& error) {
@@ -93,16 +116,17 @@ class sqlite_disk final : public disk {
   }
 
   fs::path path_;
+  file_owner claim_;
   std::optional<sqlite_file> file_;  // used by the worker alone, which stops first
   io::workers worker_;
 };
 
 }  // namespace
 
-std::unique_ptr<disk> make_sqlite_disk(io::loop& owner, std::filesystem::path file) {
+std::unique_ptr<disk> make_sqlite_disk(io::loop& owner, std::filesystem::path file, file_owner claim) {
   // A limit on file size must fail a write, as a full disk does, and not end the process.
   static_cast<void>(std::signal(SIGXFSZ, SIG_IGN));
-  return std::make_unique<sqlite_disk>(owner, std::move(file));
+  return std::make_unique<sqlite_disk>(owner, std::move(file), std::move(claim));
 }
 
 }  // namespace touchline::store

@@ -4,13 +4,20 @@
 
 #include <filesystem>
 #include <memory>
+#include <set>
 
 #include "io/loop.h"
 #include "store/disk.h"
 
 namespace touchline::store {
 
+/// A file whose data is labelled otherwise is renamed to NAME.set-aside.RANDOM, and a new one is begun.
+struct file_owner {
+  std::string label;
+  std::set<std::string> inherits;  // labels whose files it may take over; an unlabelled file's is empty
+};
+
 /// Never throws: a file that cannot be opened fails each operation, with the cause, until it can.
-std::unique_ptr<disk> make_sqlite_disk(io::loop& owner, std::filesystem::path file);
+std::unique_ptr<disk> make_sqlite_disk(io::loop& owner, std::filesystem::path file, file_owner claim = {});
 
 }  // namespace touchline::store

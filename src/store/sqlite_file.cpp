@@ -103,6 +103,26 @@ std::vector<item> sqlite_file::read(std::string_view prefix, fetch wanted) {
   return items;
 }
 
+std::string sqlite_file::owner() {
+  if (!step(prepare("SELECT 1 FROM sqlite_schema WHERE name = 'owner'"))) {
+    return "";
+  }
+  const statement query = prepare("SELECT label FROM owner");
+  return step(query) ? column(query.get(), 0) : "";
+}
+
+void sqlite_file::set_owner(std::string_view label) {
+  execute("BEGIN; CREATE TABLE IF NOT EXISTS owner (label); DELETE FROM owner");
+  const statement insert = prepare("INSERT INTO owner VALUES (?1)");
+  bind(insert, 1, label);
+  step(insert);
+  execute("COMMIT");
+}
+
+bool sqlite_file::empty() {
+  return !step(prepare("SELECT 1 FROM items LIMIT 1"));
+}
+
 void sqlite_file::copy_to(const std::filesystem::path& path) {
   std::filesystem::remove(path);
   const statement copy = prepare("VACUUM INTO ?1");

@@ -28,6 +28,10 @@ class sqlite_file {
   /// After a failure, close the file: that is what undoes the part already applied.
   void commit(std::span<const edit> edits);
   std::vector<item> read(std::string_view prefix, fetch wanted);
+  /// Whom the data belongs to. Empty if it has not been set.
+  std::string owner();
+  void set_owner(std::string_view label);
+  bool empty();
   /// Replaces the file at `path`.
   void copy_to(const std::filesystem::path& path);
   /// Copies whatever is still intact, and never fails on account of this file.

@@ -56,6 +56,17 @@ TEST_F(data_folder, unlabelled_data_is_adopted_only_by_a_cluster_that_could_have
   EXPECT_EQ(copies_kept(), 1);
 }
 
+TEST_F(data_folder, one_that_another_was_copied_over_is_nobodys) {
+  open_data_folder(dir, ours);
+  reassign_data_folder(dir, {ours, 1});
+  write("of the copy");
+  util::write_file(dir / ("owner." + data_owner{ours, 2}.label()), "");
+  EXPECT_EQ(open_data_folder(dir, ours).store, no_store);
+  reassign_data_folder(dir, {ours, 1});
+  EXPECT_EQ(read(), "nothing");
+  EXPECT_EQ(copies_kept(), 1);
+}
+
 TEST_F(data_folder, a_move_that_a_crash_cut_short_is_finished) {
   open_data_folder(dir, ours);
   reassign_data_folder(dir, {ours, 1});

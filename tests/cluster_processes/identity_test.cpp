@@ -36,6 +36,21 @@ TEST(identity, a_new_cluster_sets_aside_the_data_that_an_old_one_left) {
   expect_no_trace_of(old_session, fresh);
 }
 
+TEST(identity, a_ledger_file_that_is_copied_from_another_cluster_is_set_aside) {
+  running_cluster old(1, 1);
+  earn_an_impression(old);
+  running_cluster fresh(1, 1);
+  old.kill("s0-m0");
+  fresh.kill("s0-m0");
+  for (const char* file : {"/ledger.db", "/ledger.db-wal"}) {
+    fs::rename(old.file().node("s0-m0").data_dir + file, fresh.file().node("s0-m0").data_dir + file);
+  }
+  fresh.restart("s0-m0");
+  fresh.create_match("other");
+  EXPECT_EQ(settled_total(fresh, "s0-m0", "other"), 0);
+  EXPECT_THAT(util::read_file(fresh.log_file("s0-m0")), HasSubstr("ledger.db.set-aside."));
+}
+
 TEST(identity, running_nodes_follow_an_etcd_that_is_founded_again_and_forget_the_old_store) {
   running_cluster cluster(2, 2);
   const std::string old_session = earn_an_impression(cluster);
