@@ -26,7 +26,7 @@ std::string scenario_text(const workload& load, const contender& server, std::si
       load.choice_skew);
 }
 
-std::string fault_in(const util::json& report, std::size_t viewers) {
+std::string why_unusable(const util::json& report, std::size_t viewers) {
   for (const auto& [kind, count] : report.at("violations").items()) {
     if (count != 0) {
       return fmt::format("{} violations of {}", count.dump(), kind);
@@ -80,7 +80,7 @@ trial run_trial(const workload& load, const contender& server, std::size_t viewe
   trial result{server.name, server.tuning, viewers};
   if (std::filesystem::exists(on.path("report.json"))) {
     result.report = util::json::parse(util::read_file(on.path("report.json")));
-    result.fault = fault_in(result.report, viewers);
+    result.fault = why_unusable(result.report, viewers);
     if (const auto& headline = result.report.at("worst_window_p99_ms"); headline.is_number()) {
       result.headline_ms = headline.get<double>();
     }

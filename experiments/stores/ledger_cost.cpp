@@ -40,7 +40,7 @@ std::vector<std::vector<viewer>> seat(sim_cluster& cluster, const workload& load
     const auto shard = static_cast<int>(world.between(0, cluster.map().shards_size() - 1));
     const cluster::shard_entry& entry = cluster.map().shards(shard);
     viewer seated{{.session = {static_cast<shard_id>(shard), 0, world.random()}, .match = 1}};
-    seated.machine = entry.keepers(world.chance(load.displaced_share) ? 1 : 0);
+    seated.machine = entry.replicas(world.chance(load.displaced_share) ? 1 : 0);
     seated.at = cluster[seated.machine].edge.get();
     seated.lease = seated.at->attach(seated.session, true);
     slices[world.between(0, world.chance(load.straggler_share) ? std::ssize(slices) - 1 : 6)].push_back(

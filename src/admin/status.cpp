@@ -95,8 +95,8 @@ edge_status::edge_status(util::scheduler& clock, cluster::gossip& gossip,
                          std::function<edge_figures()> figures)
     : state_(new state{clock, gossip, std::move(figures)}) {
   state_->reporting.every(status_period_ms, [this] { state_->report(); });
-  gossip.on_bulletin(cluster::topic::status,
-                     [this](node_id, std::string_view bytes) { state_->on_snapshot(bytes); });
+  gossip.on_broadcast(cluster::topic::status,
+                      [this](node_id, std::string_view bytes) { state_->on_snapshot(bytes); });
 }
 
 edge_status::~edge_status() = default;

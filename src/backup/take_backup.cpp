@@ -59,12 +59,12 @@ std::string lacking_majority(const cluster::cluster_map& map,
                              const std::map<node_id, std::string>& failures) {
   for (const cluster::shard_entry& shard : map.shards()) {
     std::vector<std::string> missing;
-    for (const node_id replica : shard.keepers()) {
+    for (const node_id replica : shard.replicas()) {
       if (failures.contains(replica)) {
         missing.push_back(failures.at(replica));
       }
     }
-    if (2 * std::ssize(missing) >= shard.keepers_size()) {
+    if (2 * std::ssize(missing) >= shard.replicas_size()) {
       return fmt::format("too few replicas of a shard could be copied:\n  {}", fmt::join(missing, "\n  "));
     }
   }
@@ -121,7 +121,7 @@ class copier {
     std::uint64_t revision = 0;
     for (const char* folder : folders) {
       for (std::string after;;) {
-        const json page = ctl::ask_cluster(
+        const json page = ctl::request_cluster(
             origins_, "GET", fmt::format("/v1/backup/keys/{}?revision={}&after={}", folder, revision, after));
         found.cluster_id = page.at("cluster");
         found.store = page.at("store");
@@ -192,12 +192,12 @@ std::vector<std::string> take_backup(const ctl::cluster_file& cluster, const fs:
   const copier from(cluster, {folder});
   for (int attempt = 1;; ++attempt) {
     std::vector<std::string> left_out;
-    const std::string obstacle = from.attempt(left_out);
-    if (obstacle.empty()) {
+    const std::string blocker = from.attempt(left_out);
+    if (blocker.empty()) {
       return left_out;
     }
     if (attempt == max_attempts) {
-      throw std::runtime_error("no backup was made, because " + obstacle);
+      throw std::runtime_error("no backup was made, because " + blocker);
     }
     std::this_thread::sleep_for(attempt_gap);
   }

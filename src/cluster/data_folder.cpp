@@ -24,7 +24,8 @@ std::string unclaimable_label() {
 std::vector<std::string> labels_in(const fs::path& folder, std::string_view mark) {
   std::vector<std::string> labels;
   for (const fs::directory_entry& entry : fs::directory_iterator(folder)) {
-    if (const std::string name = entry.path().filename(); name.starts_with(mark) && !name.ends_with(".draft")) {
+    if (const std::string name = entry.path().filename();
+        name.starts_with(mark) && !name.ends_with(".draft")) {
       labels.push_back(name.substr(mark.size()));
     }
   }
@@ -83,7 +84,8 @@ data_owner open_data_folder(const fs::path& folder, const std::string& cluster_i
   data_owner owner{cluster_id};
   std::vector<std::string> labels = labels_in(folder, owner_mark);
   if (labels.empty()) {
-    const data_owner writer = owner.predates_store_ids() ? data_owner{cluster_id, unnamed_store} : data_owner{"unknown"};
+    const data_owner writer =
+        owner.predates_store_ids() ? data_owner{cluster_id, unnamed_store} : data_owner{"unknown"};
     labels.push_back((data_in(folder).empty() ? owner : writer).label());
     util::write_file(folder / (owner_mark + labels.front()), "");
   }
@@ -109,8 +111,7 @@ void reassign_data_folder(const fs::path& folder, const data_owner& next) {
 }
 
 bool has_held(const fs::path& folder, const data_owner& owner) {
-  return fs::exists(folder / (owner_mark + owner.label())) ||
-         fs::exists(folder / set_aside / owner.label());
+  return fs::exists(folder / (owner_mark + owner.label())) || fs::exists(folder / set_aside / owner.label());
 }
 
 }  // namespace touchline::cluster

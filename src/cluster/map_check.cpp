@@ -28,7 +28,7 @@ bool move_node(node_entry& node, const node_entry& listed) {
 
 }  // namespace
 
-std::string fault_in(const cluster_map& map, const map_view& view) {
+std::string why_unusable(const cluster_map& map, const map_view& view) {
   const auto known = [&](node_id id) { return id < static_cast<node_id>(map.nodes_size()); };
   if (!known(view.self())) {
     return "this node is not in it; run `touchline add`";
@@ -36,14 +36,14 @@ std::string fault_in(const cluster_map& map, const map_view& view) {
   if (map.nodes(static_cast<int>(view.self())).name() != view.node(view.self()).name()) {
     return "another node has this one's place in it; keep the settings file's nodes in their first order";
   }
-  const bool nodes_sound = std::ranges::all_of(map.nodes(), [&](const node_entry& node) {
+  const bool nodes_valid = std::ranges::all_of(map.nodes(), [&](const node_entry& node) {
     return node.role() == origin || node.site() < static_cast<site_id>(map.sites_size());
   });
-  const bool shards_sound = std::ranges::all_of(map.shards(), [&](const shard_entry& shard) {
-    return known(shard.home()) && std::ranges::all_of(shard.keepers(), known) &&
+  const bool shards_valid = std::ranges::all_of(map.shards(), [&](const shard_entry& shard) {
+    return known(shard.home()) && std::ranges::all_of(shard.replicas(), known) &&
            std::ranges::all_of(shard.successors(), known);
   });
-  return nodes_sound && shards_sound ? "" : "it refers to a site or node that it does not list";
+  return nodes_valid && shards_valid ? "" : "it refers to a site or node that it does not list";
 }
 
 bool set_addresses(cluster_map& map, const cluster_map& roster) {

@@ -8,7 +8,7 @@
 namespace touchline::cluster {
 
 /// Why the node with this view cannot use the map, and the mend. Empty if it can.
-std::string fault_in(const cluster_map& map, const map_view& view);
+std::string why_unusable(const cluster_map& map, const map_view& view);
 
 /// Takes the roster's addresses, for the nodes that are in both. True if any differed.
 bool set_addresses(cluster_map& map, const cluster_map& roster);

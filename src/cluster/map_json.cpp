@@ -10,7 +10,7 @@ namespace {
 std::vector<int> shards_by_node(const cluster_map& map) {
   std::vector<int> counts(map.nodes_size());
   for (const shard_entry& shard : map.shards()) {
-    std::set<std::uint32_t> involved(shard.keepers().begin(), shard.keepers().end());
+    std::set<std::uint32_t> involved(shard.replicas().begin(), shard.replicas().end());
     involved.insert(shard.successors().begin(), shard.successors().end());
     for (const std::uint32_t node : involved) {
       ++counts.at(node);

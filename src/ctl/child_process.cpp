@@ -172,12 +172,12 @@ double child_process::peak_rss_mib() {
   return peak_rss_mib_;
 }
 
-void stop_together(const std::vector<child_process*>& children, millis patience_ms) {
+void stop_together(const std::vector<child_process*>& children, millis timeout_ms) {
   for (child_process* child : children) {
     child->signal(SIGTERM);
     child->signal(SIGCONT);
   }
-  const auto deadline = std::chrono::steady_clock::now() + std::chrono::milliseconds(patience_ms);
+  const auto deadline = std::chrono::steady_clock::now() + std::chrono::milliseconds(timeout_ms);
   for (child_process* child : children) {
     while (child->running() && std::chrono::steady_clock::now() < deadline) {
       std::this_thread::sleep_for(std::chrono::milliseconds(5));

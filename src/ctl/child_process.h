@@ -52,8 +52,8 @@ class child_process {
   double peak_rss_mib_ = 0;
 };
 
-/// Sends SIGTERM to all, and SIGKILL to those that still run after `patience_ms`.
-void stop_together(const std::vector<child_process*>& children, millis patience_ms);
+/// Sends SIGTERM to all, and SIGKILL to those that still run after `timeout_ms`.
+void stop_together(const std::vector<child_process*>& children, millis timeout_ms);
 
 /// The two programs, which are installed in one folder with the one that is running.
 std::filesystem::path server_program();

@@ -31,8 +31,8 @@ void cluster_layout::add_site(const std::string& name, double x, double y) {
 }
 
 void cluster_layout::add_edge(const std::string& site, const std::string& host) {
-  const auto mates = std::ranges::count(file_.nodes, site, &node_section::site);
-  add_node({.name = fmt::format("{}-m{}", site, mates), .site = site, .host = host});
+  const auto site_size = std::ranges::count(file_.nodes, site, &node_section::site);
+  add_node({.name = fmt::format("{}-m{}", site, site_size), .site = site, .host = host});
 }
 
 void cluster_layout::add_origin(const std::string& host) {

@@ -78,7 +78,7 @@ site_plan parse_site_plan(const std::string& text) {
   return site;
 }
 
-std::vector<site_plan> deal_hosts(std::uint32_t sites, const std::vector<std::string>& hosts) {
+std::vector<site_plan> assign_hosts(std::uint32_t sites, const std::vector<std::string>& hosts) {
   std::vector<site_plan> plans;
   for (std::int64_t site = 0; site < sites && !hosts.empty(); ++site) {
     const std::int64_t first = site * std::ssize(hosts) / sites;
@@ -91,7 +91,7 @@ std::vector<site_plan> deal_hosts(std::uint32_t sites, const std::vector<std::st
 void apply_plan(const host_plan& plan, cluster::settings_file& file) {
   cluster_layout nodes(file, plan.first_port, !has_loopback_host(plan));
   const std::vector<point> made_up =
-      scatter_sites(file.sites.size() + plan.sites.size(), plan.seed, plan.least_rtt_ms, plan.most_rtt_ms);
+      scatter_sites(file.sites.size() + plan.sites.size(), plan.seed, plan.min_rtt_ms, plan.max_rtt_ms);
   for (const site_plan& site : plan.sites) {
     if (std::ranges::count(file.sites, site.name, &cluster::site_section::name) == 0) {
       const point place = site.place.value_or(made_up[file.sites.size()]);

@@ -22,16 +22,16 @@ site_plan parse_site_plan(const std::string& text);
 
 /// Sites s0, s1 and so on. Each gets its own run of hosts, or shares one with its neighbours in the list if
 /// there are fewer hosts than sites.
-std::vector<site_plan> deal_hosts(std::uint32_t sites, const std::vector<std::string>& hosts);
+std::vector<site_plan> assign_hosts(std::uint32_t sites, const std::vector<std::string>& hosts);
 
 struct host_plan {
   std::vector<site_plan> sites;
   std::vector<std::string> origins;
-  std::uint32_t machines = 0;  // edges in each site, dealt round its hosts; 0 is one on each
+  std::uint32_t machines = 0;  // edges in each site, spread over its hosts; 0 is one on each
   std::uint16_t first_port = 8100;
   std::uint64_t seed = 1;  // these three place the sites that have no place
-  double least_rtt_ms = 10;
-  double most_rtt_ms = 80;
+  double min_rtt_ms = 10;
+  double max_rtt_ms = 80;
 };
 
 /// Appends to the file. A site that is already there gains machines.

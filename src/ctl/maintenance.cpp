@@ -40,25 +40,25 @@ maintenance::maintenance(cluster_file file, maintenance_limits limits)
       client_(client_options_for(file_)),
       authorisation_(fmt::format("Authorization: Bearer {}\r\n", file_.operator_token)) {}
 
-std::string maintenance::outwait(millis limit_ms, const std::function<std::string()>& obstacle) {
+std::string maintenance::poll_until_clear(millis limit_ms, const std::function<std::string()>& blocker) {
   const auto deadline = std::chrono::steady_clock::now() + std::chrono::milliseconds(limit_ms);
-  std::string found = obstacle();
+  std::string found = blocker();
   while (!found.empty() && std::chrono::steady_clock::now() < deadline) {
     std::this_thread::sleep_for(poll_period);
-    found = obstacle();
+    found = blocker();
   }
   return found;
 }
 
-void maintenance::await(const std::function<std::string()>& obstacle) const {
-  if (const std::string found = outwait(limits_.timeout_ms, obstacle); !found.empty()) {
+void maintenance::await(const std::function<std::string()>& blocker) const {
+  if (const std::string found = poll_until_clear(limits_.timeout_ms, blocker); !found.empty()) {
     throw std::runtime_error(fmt::format("after {} s, {}; see 'touchline status', then run this again",
                                          limits_.timeout_ms / 1000, found));
   }
 }
 
 name_list maintenance::machines(const name_list& names) {
-  const util::json map = ask_cluster(origins_, "GET", "/v1/cluster");
+  const util::json map = request_cluster(origins_, "GET", "/v1/cluster");
   name_list found;
   for (const std::string& name : names) {
     const std::size_t before = found.size();
@@ -77,7 +77,7 @@ name_list maintenance::machines(const name_list& names) {
 }
 
 name_list maintenance::machines_in_state(std::string_view state) {
-  const util::json map = ask_cluster(origins_, "GET", "/v1/cluster");
+  const util::json map = request_cluster(origins_, "GET", "/v1/cluster");
   name_list found;
   for (const util::json& node : map.at("nodes")) {
     if (node.at("role") == "edge" && node.at("state") == state) {
@@ -88,7 +88,7 @@ name_list maintenance::machines_in_state(std::string_view state) {
 }
 
 std::vector<util::json> maintenance::entries(const name_list& machines) {
-  const util::json map = ask_cluster(origins_, "GET", "/v1/cluster");
+  const util::json map = request_cluster(origins_, "GET", "/v1/cluster");
   std::vector<util::json> found;
   std::ranges::copy_if(map.at("nodes"), std::back_inserter(found), [&](const util::json& node) {
     return std::ranges::find(machines, node.at("name").get<std::string>()) != machines.end();
@@ -96,12 +96,12 @@ std::vector<util::json> maintenance::entries(const name_list& machines) {
   return found;
 }
 
-void maintenance::order(const name_list& names, std::string_view what) {
-  const util::json map = ask_cluster(origins_, "GET", "/v1/cluster");
+void maintenance::send_command(const name_list& names, std::string_view what) {
+  const util::json map = request_cluster(origins_, "GET", "/v1/cluster");
   for (const std::string& name : names) {
-    ask_cluster(origins_, "POST",
-                fmt::format("/v1/cluster/{}/{}/{}{}", is_site(map, name) ? "sites" : "machines", name, what,
-                            following(map)));
+    request_cluster(origins_, "POST",
+                    fmt::format("/v1/cluster/{}/{}/{}{}", is_site(map, name) ? "sites" : "machines", name,
+                                what, following(map)));
   }
 }
 
@@ -122,7 +122,7 @@ std::uint64_t maintenance::viewers_at(const util::json& entry) {
 
 std::uint64_t maintenance::drain(const name_list& names) {
   const name_list leaving = machines(names);
-  order(names, "drain");
+  send_command(names, "drain");
   await([&] {
     for (const util::json& entry : entries(leaving)) {
       if (entry.at("shards") != 0) {
@@ -133,7 +133,7 @@ std::uint64_t maintenance::drain(const name_list& names) {
     return std::string();
   });
   std::uint64_t viewers = 0;
-  outwait(limits_.for_viewers_ms, [&] {
+  poll_until_clear(limits_.for_viewers_ms, [&] {
     viewers = 0;
     for (const util::json& entry : entries(leaving)) {
       viewers += viewers_at(entry);
@@ -150,7 +150,7 @@ void maintenance::undrain(const name_list& names) {
       await_healthy(entry.at("name"));
     }
   }
-  order(names, "undrain");
+  send_command(names, "undrain");
   await([&] {
     for (const util::json& entry : entries(returning)) {
       if (entry.at("state") != "active") {
@@ -169,13 +169,14 @@ void maintenance::remove(const name_list& names) {
     }
   }
   drain(in_use);
-  order(names, "remove");
+  send_command(names, "remove");
 }
 
 name_list maintenance::publish(const cluster::cluster_map& roster) {
-  const util::json map = ask_cluster(origins_, "GET", "/v1/cluster");
+  const util::json map = request_cluster(origins_, "GET", "/v1/cluster");
   const std::size_t known = map.at("nodes").size();
-  ask_cluster(origins_, "PUT", "/v1/cluster/roster" + following(map), util::dump(cluster::to_json(roster)));
+  request_cluster(origins_, "PUT", "/v1/cluster/roster" + following(map),
+                  util::dump(cluster::to_json(roster)));
   name_list added;
   for (auto id = static_cast<int>(known); id < roster.nodes_size(); ++id) {
     if (roster.nodes(id).role() == cluster::edge) {

@@ -40,12 +40,12 @@ class maintenance {
   void await_healthy(const std::string& name);
 
  private:
-  void order(const name_list& names, std::string_view what);
+  void send_command(const name_list& names, std::string_view what);
   std::vector<util::json> entries(const name_list& machines);
   std::uint64_t viewers_at(const util::json& entry);
-  /// Polls until `obstacle` gives empty text. Gives the last obstacle if time runs out.
-  static std::string outwait(millis limit_ms, const std::function<std::string()>& obstacle);
-  void await(const std::function<std::string()>& obstacle) const;
+  /// Polls until `blocker` gives empty text. Gives the last blocker if time runs out.
+  static std::string poll_until_clear(millis limit_ms, const std::function<std::string()>& blocker);
+  void await(const std::function<std::string()>& blocker) const;
 
   cluster_file file_;
   cluster_file origins_;  // only they answer for the map

@@ -8,13 +8,13 @@ namespace touchline::ctl {
 namespace {
 
 constexpr millis answer_timeout_ms = 6000;
-constexpr std::size_t most_edges_tried = 3;
+constexpr std::size_t max_edges_tried = 3;
 
 std::vector<std::string> nodes_to_try(const cluster_file& cluster, std::string_view verb) {
   std::vector<std::string> names = cluster.names(process_role::origin);
   std::set<std::string> sites;
   for (const node_record& node : cluster.nodes) {
-    if (verb == "GET" && node.role == process_role::edge && sites.size() < most_edges_tried &&
+    if (verb == "GET" && node.role == process_role::edge && sites.size() < max_edges_tried &&
         sites.insert(node.site).second) {
       names.push_back(node.name);
     }
@@ -33,8 +33,8 @@ cluster_file origins_of(cluster_file file) {
   return file;
 }
 
-util::json ask_cluster(const cluster_file& cluster, std::string_view verb, const std::string& target,
-                       std::string_view body) {
+util::json request_cluster(const cluster_file& cluster, std::string_view verb, const std::string& target,
+                           std::string_view body) {
   const std::string authorization = fmt::format("Authorization: Bearer {}\r\n", cluster.operator_token);
   const http::http_client_options options = client_options_for(cluster);
   std::string failures;

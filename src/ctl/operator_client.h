@@ -18,7 +18,7 @@ cluster_file origins_of(cluster_file file);
 
 /// Tries the origins and then, for a GET, an edge in each of a few sites. Throws with the server's own words
 /// if the request is refused, or with what each node did if none could answer.
-util::json ask_cluster(const cluster_file& cluster, std::string_view verb, const std::string& target,
-                       std::string_view body = {});
+util::json request_cluster(const cluster_file& cluster, std::string_view verb, const std::string& target,
+                           std::string_view body = {});
 
 }  // namespace touchline::ctl

@@ -17,7 +17,7 @@
 namespace touchline::ctl {
 namespace {
 
-constexpr std::chrono::seconds stop_patience{10};
+constexpr std::chrono::seconds stop_timeout{10};
 
 /// A zombie whose threads have all ended has let go of its sockets and locks.
 bool has_gone(pid_t pid) {
@@ -29,7 +29,7 @@ bool has_gone(pid_t pid) {
 
 bool end_with(pid_t pid, int signal) {
   ::kill(pid, signal);
-  const auto deadline = std::chrono::steady_clock::now() + stop_patience;
+  const auto deadline = std::chrono::steady_clock::now() + stop_timeout;
   while (!has_gone(pid) && std::chrono::steady_clock::now() < deadline) {
     std::this_thread::sleep_for(std::chrono::milliseconds(10));
   }

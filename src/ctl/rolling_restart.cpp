@@ -14,7 +14,7 @@ namespace {
 /// Lets publishers and relays find a restarted origin again before the next one goes.
 constexpr std::chrono::seconds settling_time{2};
 
-/// One from each site, then a second from each, so that a wave takes little from any site.
+/// One from each site, then a second from each, so that a batch takes little from any site.
 name_list across_sites(name_list edges, const cluster_file& file) {
   std::map<std::string, int> seen_in_site;
   std::map<std::string, int> place_in_site;
@@ -33,12 +33,12 @@ void rolling_restart::run(maintenance& cluster, const cluster_file& file) const 
     throw std::runtime_error(
         "a rolling restart needs two active edges, so that viewers have somewhere to go");
   }
-  name_list centre = file.names(process_role::etcd);
-  std::ranges::copy(file.names(process_role::origin), std::back_inserter(centre));
-  for (const std::string& name : centre) {
+  name_list origin_nodes = file.names(process_role::etcd);
+  std::ranges::copy(file.names(process_role::origin), std::back_inserter(origin_nodes));
+  for (const std::string& name : origin_nodes) {
     cluster.await_healthy(name);
   }
-  for (const std::string& name : centre) {
+  for (const std::string& name : origin_nodes) {
     report(fmt::format("restarting {}", name));
     restart(name);
     cluster.await_healthy(name);
@@ -48,15 +48,15 @@ void rolling_restart::run(maintenance& cluster, const cluster_file& file) const 
   const std::size_t size =
       std::clamp<std::size_t>(at_once == 0 ? edges.size() / 10 : at_once, 1, edges.size() / 2);
   for (std::span left(edges); !left.empty(); left = left.subspan(std::min(size, left.size()))) {
-    const name_list wave(left.begin(),
-                         left.begin() + static_cast<std::ptrdiff_t>(std::min(size, left.size())));
-    report(fmt::format("draining and restarting {} ({} to go)", fmt::join(wave, " "),
-                       left.size() - wave.size()));
-    if (const std::uint64_t viewers = cluster.drain(wave); viewers > 0) {
+    const name_list batch(left.begin(),
+                          left.begin() + static_cast<std::ptrdiff_t>(std::min(size, left.size())));
+    report(fmt::format("draining and restarting {} ({} to go)", fmt::join(batch, " "),
+                       left.size() - batch.size()));
+    if (const std::uint64_t viewers = cluster.drain(batch); viewers > 0) {
       report(fmt::format("{} viewers would not be moved, and will use their fallbacks", viewers));
     }
-    std::ranges::for_each(wave, restart);
-    cluster.undrain(wave);
+    std::ranges::for_each(batch, restart);
+    cluster.undrain(batch);
   }
   for (const std::string& name : cluster.machines_in_state("draining")) {
     report(fmt::format("{} was left alone: it was already drained ('touchline undrain' puts it back)", name));

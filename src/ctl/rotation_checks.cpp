@@ -20,7 +20,7 @@ constexpr int attempts = 4;
 constexpr std::size_t max_names_shown = 10;
 
 std::vector<std::string> serving_nodes(const cluster_file& cluster) {
-  const util::json map = ask_cluster(origins_of(cluster), "GET", "/v1/cluster");
+  const util::json map = request_cluster(origins_of(cluster), "GET", "/v1/cluster");
   std::vector<std::string> names;
   for (const util::json& node : map.at("nodes")) {
     if (node.at("state") != "removed") {
@@ -94,11 +94,11 @@ void require_tls(const cluster_file& cluster, bool of_etcd, const http::http_cli
 }
 
 std::vector<std::string> open_matches(const cluster_file& cluster) {
-  const util::json status = ask_cluster(cluster, "GET", "/v1/status");
+  const util::json status = request_cluster(cluster, "GET", "/v1/status");
   std::vector<std::string> names;
   for (const util::json& match : status.at("matches")) {
     const std::string name = match.at("name");
-    if (!ask_cluster(cluster, "GET", "/v1/matches/" + name + "/impressions").value("final", false)) {
+    if (!request_cluster(cluster, "GET", "/v1/matches/" + name + "/impressions").value("final", false)) {
       names.push_back(name);
     }
   }

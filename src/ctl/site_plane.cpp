@@ -30,21 +30,21 @@ double unit_random(std::uint64_t seed, std::uint64_t index) {
 
 }  // namespace
 
-std::vector<point> scatter_sites(std::size_t count, std::uint64_t seed, double least_ms, double most_ms) {
+std::vector<point> scatter_sites(std::size_t count, std::uint64_t seed, double min_ms, double max_ms) {
   std::vector<point> points(count);
   std::vector<site_pair> pairs;
   for (std::size_t i = 0; i < count; ++i) {
-    points[i] = {unit_random(seed, 2 * i) * most_ms, unit_random(seed, 2 * i + 1) * most_ms};
+    points[i] = {unit_random(seed, 2 * i) * max_ms, unit_random(seed, 2 * i + 1) * max_ms};
     for (std::size_t j = 0; j < i; ++j) {
       pairs.push_back({&points[i], &points[j]});
     }
   }
-  for (int round = 0; round < rounds && !pairs.empty() && most_ms > 0; ++round) {
+  for (int round = 0; round < rounds && !pairs.empty() && max_ms > 0; ++round) {
     for (const site_pair& pair : pairs) {
-      pair.set_distance(std::clamp(pair.distance(), std::min(least_ms, most_ms), most_ms));
+      pair.set_distance(std::clamp(pair.distance(), std::min(min_ms, max_ms), max_ms));
     }
-    std::ranges::min(pairs, {}, &site_pair::distance).set_distance(least_ms);
-    std::ranges::max(pairs, {}, &site_pair::distance).set_distance(most_ms);
+    std::ranges::min(pairs, {}, &site_pair::distance).set_distance(min_ms);
+    std::ranges::max(pairs, {}, &site_pair::distance).set_distance(max_ms);
   }
   for (point& each : points) {
     each = {std::round(each.x * 100) / 100, std::round(each.y * 100) / 100};

@@ -11,8 +11,8 @@ struct point {
   double y = 0;
 };
 
-/// Random by the seed. The farthest pair is `most_ms` apart, and the nearest about `least_ms` where a plane
+/// Random by the seed. The farthest pair is `max_ms` apart, and the nearest about `min_ms` where a plane
 /// has room for that.
-std::vector<point> scatter_sites(std::size_t count, std::uint64_t seed, double least_ms, double most_ms);
+std::vector<point> scatter_sites(std::size_t count, std::uint64_t seed, double min_ms, double max_ms);
 
 }  // namespace touchline::ctl

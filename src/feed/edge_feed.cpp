@@ -30,7 +30,7 @@ class persistent_subscriber final : public feed_subscriber {
 
   void restore(const wire::update& saved) {
     if (cluster::cluster_map map;
-        map.ParseFromString(saved.map()) && cluster::fault_in(map, node_.view).empty()) {
+        map.ParseFromString(saved.map()) && cluster::why_unusable(map, node_.view).empty()) {
       cluster::readdress(map, node_.settings.roster);
       node_.view.adopt(std::move(map));
     }

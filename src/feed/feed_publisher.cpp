@@ -271,7 +271,7 @@ feed_publisher::feed_publisher(util::scheduler& clock, rpc::transport& peers, cl
 
 feed_publisher::~feed_publisher() = default;
 
-void feed_publisher::on_report(cluster::topic about, cluster::note_handler handler) {
+void feed_publisher::on_report(cluster::topic about, cluster::gossip_handler handler) {
   state_->reports().on(about, std::move(handler));
 }
 

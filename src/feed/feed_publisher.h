@@ -19,7 +19,7 @@ class feed_publisher : public cluster::broadcaster {
                  cluster::cluster_clock& time, source& feed);
   ~feed_publisher() override;
 
-  void on_report(cluster::topic about, cluster::note_handler handler) override;
+  void on_report(cluster::topic about, cluster::gossip_handler handler) override;
   void announce(cluster::topic about, std::string bytes) override;
   /// Reaches the other origins' on_report() handlers.
   void report_to_origins(cluster::topic about, std::string bytes);

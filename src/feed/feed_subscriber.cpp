@@ -50,7 +50,7 @@ void feed_subscriber::tell_site(cluster::topic about, std::string bytes) {
   beats_.tell_site(about, std::move(bytes));
 }
 
-void feed_subscriber::on_site_note(cluster::topic about, cluster::note_handler handler) {
+void feed_subscriber::on_site_message(cluster::topic about, cluster::gossip_handler handler) {
   beats_.site_notes().on(about, std::move(handler));
 }
 
@@ -58,7 +58,7 @@ void feed_subscriber::tell_origins(cluster::topic about, std::string bytes) {
   beats_.tell_origins(about, std::move(bytes));
 }
 
-void feed_subscriber::on_bulletin(cluster::topic about, cluster::note_handler handler) {
+void feed_subscriber::on_broadcast(cluster::topic about, cluster::gossip_handler handler) {
   beats_.bulletins().on(about, std::move(handler));
 }
 

@@ -35,9 +35,9 @@ class feed_subscriber : public edge_feed {
   void watch_feed(std::function<void()> on_change) override { notifier_.watch(std::move(on_change)); }
 
   void tell_site(cluster::topic about, std::string bytes) override;
-  void on_site_note(cluster::topic about, cluster::note_handler handler) override;
+  void on_site_message(cluster::topic about, cluster::gossip_handler handler) override;
   void tell_origins(cluster::topic about, std::string bytes) override;
-  void on_bulletin(cluster::topic about, cluster::note_handler handler) override;
+  void on_broadcast(cluster::topic about, cluster::gossip_handler handler) override;
   [[nodiscard]] bool alive(node_id site_peer) const override { return beats_.alive(site_peer); }
 
  protected:

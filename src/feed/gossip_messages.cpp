@@ -33,7 +33,7 @@ wire::note gossip_writer::write(cluster::topic about, std::string bytes) {
   return note;
 }
 
-void gossip_inbox::on(cluster::topic about, cluster::note_handler handler) {
+void gossip_inbox::on(cluster::topic about, cluster::gossip_handler handler) {
   handlers_[static_cast<std::uint32_t>(about)] = std::move(handler);
 }
 

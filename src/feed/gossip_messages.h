@@ -39,7 +39,7 @@ class gossip_inbox {
  public:
   explicit gossip_inbox(const util::scheduler& clock) : clock_(clock) {}
 
-  void on(cluster::topic about, cluster::note_handler handler);
+  void on(cluster::topic about, cluster::gossip_handler handler);
   /// Runs the topic's handler, unless this note or a later one has just been seen. True if it was new.
   bool deliver(const wire::note& note);
 
@@ -50,7 +50,7 @@ class gossip_inbox {
   };
 
   const util::scheduler& clock_;
-  absl::flat_hash_map<std::uint32_t, cluster::note_handler> handlers_;
+  absl::flat_hash_map<std::uint32_t, cluster::gossip_handler> handlers_;
   absl::flat_hash_map<note_key, seen> latest_;
 };
 

@@ -33,7 +33,7 @@ void adopt_map(cluster::map_view& view, const wire::update& update) {
   }
   cluster::cluster_map map;
   const std::string fault =
-      map.ParseFromString(update.map()) ? cluster::fault_in(map, view) : "it is garbled";
+      map.ParseFromString(update.map()) ? cluster::why_unusable(map, view) : "it is garbled";
   if (fault.empty()) {
     view.adopt(std::move(map));
   } else {

@@ -29,7 +29,7 @@ void warn_if_partial(const util::json& answer) {
 }
 
 void print_totals(const ctl::cluster_file& cluster, const impressions_options& options) {
-  const util::json totals = ctl::ask_cluster(cluster, "GET", target_for(options));
+  const util::json totals = ctl::request_cluster(cluster, "GET", target_for(options));
   warn_if_partial(totals);
   const ctl::table rows = options.by == "stretch" ? ctl::stretch_table(totals) : ctl::sponsor_table(totals);
   if (options.format == "json") {
@@ -50,7 +50,7 @@ void print_totals(const ctl::cluster_file& cluster, const impressions_options& o
 void print_sessions(const ctl::cluster_file& cluster, const impressions_options& options) {
   for (util::json cursor = 0; !cursor.is_null();) {
     const util::json page =
-        ctl::ask_cluster(cluster, "GET", target_for(options) + "&cursor=" + cursor.dump());
+        ctl::request_cluster(cluster, "GET", target_for(options) + "&cursor=" + cursor.dump());
     const bool first_page = cursor == 0;
     if (first_page) {
       warn_if_partial(page);

@@ -27,8 +27,8 @@ struct init_options {
 
 ctl::host_plan complete_plan(const init_options& options) {
   ctl::host_plan plan = options.plan;
-  std::tie(plan.least_rtt_ms, plan.most_rtt_ms) = options.rtt_ms;
-  plan.sites = ctl::deal_hosts(options.numbered_sites, options.hosts);
+  std::tie(plan.min_rtt_ms, plan.max_rtt_ms) = options.rtt_ms;
+  plan.sites = ctl::assign_hosts(options.numbered_sites, options.hosts);
   for (const std::string& text : options.named_sites) {
     plan.sites.push_back(ctl::parse_site_plan(text));
   }

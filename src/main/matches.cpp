@@ -18,7 +18,7 @@ struct matches_options {
 
 int list(const matches_options& options) {
   const util::json answer =
-      ctl::ask_cluster(ctl::origins_of(ctl::read_cluster_file(options.cluster)), "GET", "/v1/matches");
+      ctl::request_cluster(ctl::origins_of(ctl::read_cluster_file(options.cluster)), "GET", "/v1/matches");
   ctl::table rows{{"match", "state", "segments", "totals"}};
   for (const util::json& match : answer.at("matches")) {
     rows.rows.push_back({match.at("match"), match.at("state"), match.at("segments"),
@@ -33,8 +33,8 @@ int list(const matches_options& options) {
 }
 
 int remove(const matches_options& options) {
-  ctl::ask_cluster(ctl::read_cluster_file(options.cluster), "DELETE",
-                   fmt::format("/v1/matches/{}?force={}", options.match, options.force));
+  ctl::request_cluster(ctl::read_cluster_file(options.cluster), "DELETE",
+                       fmt::format("/v1/matches/{}?force={}", options.match, options.force));
   fmt::print("Deleted, with its sessions and impressions: {}\n", options.match);
   return 0;
 }

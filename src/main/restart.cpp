@@ -20,7 +20,7 @@ void restart_locally(const std::filesystem::path& cluster_json, const std::strin
   ctl::write_cluster_file(cluster_json, file);
 }
 
-void insist_all_run_here(ctl::maintenance& cluster, const ctl::cluster_file& file) {
+void require_all_run_here(ctl::maintenance& cluster, const ctl::cluster_file& file) {
   const ctl::name_list active = cluster.machines_in_state("active");
   for (const ctl::node_record& node : file.nodes) {
     const bool restarted = node.role != ctl::process_role::edge || std::ranges::count(active, node.name) > 0;
@@ -37,9 +37,9 @@ int run(const restart_options& options) {
   const ctl::cluster_file file = ctl::read_cluster_file(options.common.cluster);
   ctl::maintenance cluster = options.common.connect();
   if (options.command.empty()) {
-    insist_all_run_here(cluster, file);
+    require_all_run_here(cluster, file);
   }
-  const ctl::rolling_restart roll{
+  const ctl::rolling_restart steps{
       .at_once = options.at_once,
       .restart =
           [&](const std::string& name) {
@@ -50,7 +50,7 @@ int run(const restart_options& options) {
             }
           },
       .report = [](const std::string& line) { fmt::print(stderr, "{}\n", line); }};
-  roll.run(cluster, file);
+  steps.run(cluster, file);
   fmt::print("The restart is complete.\n");
   return 0;
 }

@@ -18,16 +18,16 @@ struct revoke_options {
 int run(const revoke_options& options) {
   const ctl::cluster_file cluster = ctl::origins_of(ctl::read_cluster_file(options.cluster));
   if (options.member.empty()) {
-    ctl::ask_cluster(cluster, "DELETE",
-                     fmt::format("/v1/matches/{}/sessions/{}", options.match, options.session));
+    ctl::request_cluster(cluster, "DELETE",
+                         fmt::format("/v1/matches/{}/sessions/{}", options.match, options.session));
     fmt::print("The session has ended.\n");
     return 0;
   }
-  const util::json map = ctl::ask_cluster(cluster, "GET", "/v1/cluster");
-  ctl::ask_cluster(cluster, "POST",
-                   fmt::format("/v1/cluster/members/{}?after={}", options.undo ? "restore" : "revoke",
-                               map.at("epoch").dump()),
-                   util::dump({{"sub", options.member}}));
+  const util::json map = ctl::request_cluster(cluster, "GET", "/v1/cluster");
+  ctl::request_cluster(cluster, "POST",
+                       fmt::format("/v1/cluster/members/{}?after={}", options.undo ? "restore" : "revoke",
+                                   map.at("epoch").dump()),
+                       util::dump({{"sub", options.member}}));
   fmt::print("{}\n",
              options.undo ? "The member may watch again." : "The member can no longer join or watch.");
   return 0;

@@ -77,7 +77,7 @@ void print_details(const json& status) {
 
 int run(const status_options& options) {
   const ctl::cluster_file cluster = ctl::read_cluster_file(options.cluster);
-  json status = ctl::ask_cluster(cluster, "GET", "/v1/status");
+  json status = ctl::request_cluster(cluster, "GET", "/v1/status");
   const bool origins_healthy = probe_origins(cluster, status);
   if (options.format == "json") {
     fmt::print("{}\n", status.dump(2));

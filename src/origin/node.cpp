@@ -4,7 +4,7 @@
 #include "admin/routes.h"
 #include "feed/feed_publisher.h"
 #include "origin/backup_routes.h"
-#include "origin/controller/map_authority.h"
+#include "origin/controller/cluster_routes.h"
 #include "origin/encoder/status.h"
 #include "origin/etcd/etcd_store.h"
 #include "origin/ingest/publishing.h"
@@ -146,7 +146,7 @@ class node {
   totals_floor floor_;
   placement::load_aggregator loads_;
   admin::origin_status status_;
-  map_authority map_;
+  cluster_routes map_;
   publishing_routes publishing_routes_;
   backup_routes backups_;
   auth::sign_in sign_in_;

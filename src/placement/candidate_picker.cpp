@@ -131,7 +131,7 @@ bool candidate_picker::suits(node_id machine, const admission_request& viewer) c
     return viewer.owner == machine;
   }
   const cluster::shard_entry* shard = shard_of(map_, viewer.session.session);
-  return shard != nullptr && absl::c_linear_search(shard->keepers(), machine);
+  return shard != nullptr && absl::c_linear_search(shard->replicas(), machine);
 }
 
 std::optional<node_id> candidate_picker::gateway_of(site_id site, need wanted) const {

@@ -33,12 +33,12 @@ std::vector<node_id> route_of(const cluster::map_view& map, const session_id& se
   if (shard == nullptr) {
     return route;
   }
-  std::ranges::copy_if(shard->keepers(), std::back_inserter(route),
+  std::ranges::copy_if(shard->replicas(), std::back_inserter(route),
                        [&](node_id replica) { return replica != machine; });
   const site_id site = map.node(machine).site();
   std::ranges::sort(route.begin() + 1, route.end(), {}, [&](node_id replica) {
     return std::tuple(!in_service(map, replica), map.node(replica).site() == site,
-                      std::ranges::find(shard->keepers(), replica));
+                      std::ranges::find(shard->replicas(), replica));
   });
   return route;
 }
@@ -95,7 +95,7 @@ std::optional<node_id> failover_policy::next_replica(const session_id& session) 
   if (shard == nullptr) {
     return successor(session);
   }
-  std::vector<node_id> others(shard->keepers().begin(), shard->keepers().end());
+  std::vector<node_id> others(shard->replicas().begin(), shard->replicas().end());
   const auto own = std::ranges::find(others, map_.self());
   const auto ahead = own == others.end() ? others.begin() : own + 1;
   // Going forward in the replicas' order cannot loop.

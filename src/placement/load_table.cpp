@@ -30,7 +30,7 @@ std::optional<load> parse_load(std::string_view bytes) {
 load_table::load_table(util::scheduler& clock, const cluster::map_view& map, cluster::gossip& notes,
                        admission_controller& admission)
     : clock_(clock), map_(map), notes_(notes), admission_(admission), publisher_(clock) {
-  notes.on_site_note(cluster::topic::placement, [this](node_id from, std::string_view bytes) {
+  notes.on_site_message(cluster::topic::placement, [this](node_id from, std::string_view bytes) {
     const auto message = parse_load(bytes);
     hint& peer = site_peers_[from];
     // In a surge the note would undo what later answers have said, and the peer would be overfilled.
@@ -38,8 +38,8 @@ load_table::load_table(util::scheduler& clock, const cluster::map_view& map, clu
       peer.known = *message;
     }
   });
-  notes.on_bulletin(cluster::topic::placement,
-                    [this](node_id, std::string_view bytes) { read_bulletin(bytes); });
+  notes.on_broadcast(cluster::topic::placement,
+                     [this](node_id, std::string_view bytes) { read_bulletin(bytes); });
   publisher_.every(round_ms, [this] { publish(); });
 }
 

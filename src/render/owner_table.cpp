@@ -31,7 +31,7 @@ owner_table::owner_table(util::scheduler& clock, cluster::map_view& view, cluste
       ejections_(failover_counter("slow")) {
   build_roster();
   view_.watch([this] { build_roster(); });
-  gossip_.on_site_note(cluster::topic::assembly, [this](node_id from, std::string_view bytes) {
+  gossip_.on_site_message(cluster::topic::assembly, [this](node_id from, std::string_view bytes) {
     wire::site_note note;
     if (!note.ParseFromArray(bytes.data(), static_cast<int>(bytes.size()))) {
       return;

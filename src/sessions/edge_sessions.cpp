@@ -127,7 +127,8 @@ std::unique_ptr<edge_sessions> make_edge_sessions(
     return match != nullptr && receipts_closed(*match, time.earliest_ms().value_or(0));
   };
   return make_edge_sessions({node.loop, node.peers, node.view, node.time, util::random_u64(), closed}, gossip,
-                            store::make_sqlite_disk(node.loop, node.settings.data_dir / "ledger.db", claim_of(node.settings.owner)));
+                            store::make_sqlite_disk(node.loop, node.settings.data_dir / "ledger.db",
+                                                    claim_of(node.settings.owner)));
 }
 
 }  // namespace touchline::sessions

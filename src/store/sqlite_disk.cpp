@@ -20,7 +20,8 @@ fs::path with_suffix(fs::path path, std::string_view suffix) {
 
 class sqlite_disk final : public disk {
  public:
-  sqlite_disk(io::loop& owner, fs::path path, file_owner claim) : path_(std::move(path)), claim_(std::move(claim)), worker_(owner, 1, "disk") {}
+  sqlite_disk(io::loop& owner, fs::path path, file_owner claim)
+      : path_(std::move(path)), claim_(std::move(claim)), worker_(owner, 1, "disk") {}
 
   void commit(std::vector<edit> edits, std::function<void(const outcome&)> done) override {
     auto result = std::make_shared<outcome>();

@@ -14,18 +14,18 @@ using util::json;
 /// Both ends of the gossip between edge 0 and an origin.
 struct wire : cluster::gossip, cluster::broadcaster {
   void tell_site(cluster::topic, std::string) override {}
-  void on_site_note(cluster::topic, cluster::note_handler) override {}
+  void on_site_message(cluster::topic, cluster::gossip_handler) override {}
   void tell_origins(cluster::topic, std::string bytes) override {
     if (connected) {
       to_origin(0, bytes);
     }
   }
-  void on_bulletin(cluster::topic, cluster::note_handler) override {}
+  void on_broadcast(cluster::topic, cluster::gossip_handler) override {}
   [[nodiscard]] bool alive(node_id) const override { return true; }
-  void on_report(cluster::topic, cluster::note_handler handler) override { to_origin = std::move(handler); }
+  void on_report(cluster::topic, cluster::gossip_handler handler) override { to_origin = std::move(handler); }
   void announce(cluster::topic, std::string) override { ++announcements; }
 
-  cluster::note_handler to_origin;
+  cluster::gossip_handler to_origin;
   bool connected = true;
   int announcements = 0;
 };

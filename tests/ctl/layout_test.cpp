@@ -32,10 +32,10 @@ TEST(SitePlane, TheSeedDecides) {
 }
 
 TEST(HostPlan, SitesSpreadOverHostsOrShareThem) {
-  const auto spread = deal_hosts(2, {"a", "b", "c", "d", "e"});
+  const auto spread = assign_hosts(2, {"a", "b", "c", "d", "e"});
   EXPECT_THAT(spread[0].hosts, ElementsAre("a", "b"));
   EXPECT_THAT(spread[1].hosts, ElementsAre("c", "d", "e"));
-  const auto shared = deal_hosts(4, {"a", "b"});
+  const auto shared = assign_hosts(4, {"a", "b"});
   EXPECT_THAT(shared[1].hosts, ElementsAre("a"));
   EXPECT_THAT(shared[2].hosts, ElementsAre("b"));
 }
@@ -59,7 +59,7 @@ TEST(HostPlan, NoHostMayHoldAMajorityOfAShardOrOfTheOrigins) {
   const auto accepted = [](std::uint32_t sites, const std::vector<std::string>& hosts,
                            const std::vector<std::string>& origins = {"o1", "o2", "o3"}) {
     cluster::settings_file file;
-    apply_plan({.sites = deal_hosts(sites, hosts), .origins = origins, .machines = 1}, file);
+    apply_plan({.sites = assign_hosts(sites, hosts), .origins = origins, .machines = 1}, file);
     try {
       check_host_spread(file);
       return true;

@@ -152,11 +152,11 @@ class simulated_edge final : public cluster::gossip, public edge::viewer_link {
       }
     }
   }
-  void on_site_note(cluster::topic about, cluster::note_handler handler) override {
+  void on_site_message(cluster::topic about, cluster::gossip_handler handler) override {
     on_note_[about] = handler;
   }
   void tell_origins(cluster::topic, std::string) override {}
-  void on_bulletin(cluster::topic, cluster::note_handler) override {}
+  void on_broadcast(cluster::topic, cluster::gossip_handler) override {}
   [[nodiscard]] bool alive(node_id peer) const override {
     return world_.now_ms() - all_[peer].spoke_ms_ < 1500;
   }
@@ -201,7 +201,7 @@ class simulated_edge final : public cluster::gossip, public edge::viewer_link {
   fake_world& world_;
   std::deque<simulated_edge>& all_;
   cluster::cluster_clock time_;
-  std::map<cluster::topic, cluster::note_handler> on_note_;
+  std::map<cluster::topic, cluster::gossip_handler> on_note_;
   millis spoke_ms_ = 0;
   std::deque<unread_request> unread_;
   util::timer read_timer_;

@@ -106,7 +106,7 @@ class simulated_network {
       cluster::shard_entry& shard = *map.add_shards();
       shard.set_home(id);
       for (node_id step = 0; step < std::min(3U, count); ++step) {
-        shard.add_keepers((id + step * (layout.sites >= 3 ? layout.machines : 1)) % count);
+        shard.add_replicas((id + step * (layout.sites >= 3 ? layout.machines : 1)) % count);
       }
     }
     for (node_id id = 0; id < count; ++id) {

@@ -69,7 +69,7 @@ TEST_P(failover, a_site_without_origins_lives_on_its_neighbours) {
   int reports = 0;
   int bulletins = 0;
   cluster.origin(0).on_report(cluster::topic::status, [&](node_id, std::string_view) { ++reports; });
-  cluster.edge(site[4]).on_bulletin(cluster::topic::status, [&](node_id, std::string_view) { ++bulletins; });
+  cluster.edge(site[4]).on_broadcast(cluster::topic::status, [&](node_id, std::string_view) { ++bulletins; });
   cluster.world.cut(site, cluster.origins);
   expect_unharmed(cluster.edges, 400);
 

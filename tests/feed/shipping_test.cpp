@@ -164,7 +164,7 @@ TEST(shipping, a_base_that_nobody_has_gives_null_within_a_second) {
 
 TEST(shipping, a_new_map_reaches_every_edge) {
   simulated_feed cluster(6, 3);
-  cluster.map.add_shards()->add_keepers(3);
+  cluster.map.add_shards()->add_replicas(3);
   cluster.publish_map();
   cluster.world.run_for(50);
   for (const node_id id : cluster.edges) {
@@ -177,8 +177,8 @@ TEST(gossip, notes_reach_the_site_and_the_origins_once_and_bulletins_come_back) 
   std::map<std::string, int> heard;
   const auto count = [&](node_id /*from*/, std::string_view bytes) { ++heard[std::string(bytes)]; };
   for (const node_id id : cluster.edges) {
-    cluster.edge(id).on_site_note(cluster::topic::status, count);
-    cluster.edge(id).on_bulletin(cluster::topic::status, count);
+    cluster.edge(id).on_site_message(cluster::topic::status, count);
+    cluster.edge(id).on_broadcast(cluster::topic::status, count);
   }
   for (const node_id id : cluster.origins) {
     cluster.origin(id).on_report(cluster::topic::status, count);
@@ -199,7 +199,7 @@ TEST(gossip, notes_reach_the_site_and_the_origins_once_and_bulletins_come_back) 
 TEST(gossip, a_site_hears_one_origin_on_placement_and_another_when_that_one_stops) {
   simulated_feed cluster(2, 5);
   std::map<node_id, int> heard;
-  cluster.edge(cluster.edges[4]).on_bulletin(cluster::topic::placement, [&](node_id from, std::string_view) {
+  cluster.edge(cluster.edges[4]).on_broadcast(cluster::topic::placement, [&](node_id from, std::string_view) {
     ++heard[from];
   });
   const auto announce_five_times = [&](std::optional<node_id> silent) {

@@ -51,7 +51,9 @@ class keeping_the_map : public ::testing::Test {
         [this](node_id edge) {
           return silent_since_ms.contains(edge) ? world.now_ms() - silent_since_ms[edge] : 0;
         },
-        [](cluster_map& next) { return next.shards().empty() && (next.add_shards()->add_keepers(3), true); });
+        [](cluster_map& next) {
+          return next.shards().empty() && (next.add_shards()->add_replicas(3), true);
+        });
   }
   void silence(const std::vector<node_id>& edges) {
     std::ranges::for_each(edges, [&](node_id id) { silent_since_ms[id] = world.now_ms(); });

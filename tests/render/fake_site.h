@@ -44,9 +44,9 @@ class fake_machine final : public cluster::gossip, public delivery_sink {
   millis batch_ms = 1;  // how long the thread takes over a batch, on the simulated clock
 
   void tell_site(cluster::topic, std::string) override {}
-  void on_site_note(cluster::topic, cluster::note_handler) override {}
+  void on_site_message(cluster::topic, cluster::gossip_handler) override {}
   void tell_origins(cluster::topic, std::string) override {}
-  void on_bulletin(cluster::topic, cluster::note_handler) override {}
+  void on_broadcast(cluster::topic, cluster::gossip_handler) override {}
   [[nodiscard]] bool alive(node_id) const override { return true; }
 
   [[nodiscard]] bool waiting(waiter who) const override { return !answers.contains(who); }

@@ -22,7 +22,7 @@ site_id site_of(const cluster_map& map, node_id node) {
 
 std::size_t sites_of(const cluster_map& map, const cluster::shard_entry& entry) {
   std::set<site_id> sites;
-  for (const node_id keeper : entry.keepers()) {
+  for (const node_id keeper : entry.replicas()) {
     sites.insert(site_of(map, keeper));
   }
   return sites.size();
@@ -51,7 +51,7 @@ int settle(cluster_map& map) {
 std::size_t most_peers(const cluster_map& map) {
   std::vector<std::set<node_id>> peers(map.nodes_size());
   for (const cluster::shard_entry& entry : map.shards()) {
-    for (const node_id keeper : entry.keepers()) {
+    for (const node_id keeper : entry.replicas()) {
       peers[entry.home()].insert(keeper);
       peers[keeper].insert(entry.home());
     }
@@ -78,7 +78,7 @@ TEST(Layout, EveryShapeGetsReplicasAsFarApartAsItAllows) {
     EXPECT_GE(map.shards_size(), 4 * map.nodes_size());
     for (const cluster::shard_entry& entry : map.shards()) {
       ASSERT_EQ(members_of(entry).size(), each.keepers) << each.sites << " x " << each.machines;
-      ASSERT_EQ(entry.keepers(0), entry.home());
+      ASSERT_EQ(entry.replicas(0), entry.home());
       ASSERT_EQ(sites_of(map, entry), each.in_sites);
     }
     EXPECT_EQ(settle(map), 0);
@@ -92,8 +92,8 @@ TEST(Layout, ALostSiteFallsEvenlyOnADozenOthers) {
     std::set<node_id> machines;
     for (const cluster::shard_entry& entry : map.shards()) {
       if (site_of(map, entry.home()) == lost) {
-        ++by_site[site_of(map, entry.keepers(1))];
-        EXPECT_TRUE(machines.insert(entry.keepers(1)).second);
+        ++by_site[site_of(map, entry.replicas(1))];
+        EXPECT_TRUE(machines.insert(entry.replicas(1)).second);
       }
     }
     EXPECT_EQ(by_site.size(), 12);
@@ -117,14 +117,14 @@ TEST(Layout, ADeadSiteIsReplacedAndLaterGetsItsShardsBack) {
   for (int shard = 0; shard < map.shards_size(); ++shard) {
     const auto in_dead_site = [&](node_id node) { return site_of(map, node) == 7; };
     ASSERT_EQ(sites_of(map, map.shards(shard)), 5);
-    ASSERT_TRUE(std::ranges::none_of(map.shards(shard).keepers(), in_dead_site));
+    ASSERT_TRUE(std::ranges::none_of(map.shards(shard).replicas(), in_dead_site));
     ASSERT_EQ(map.shards(shard).term() > 1,
-              std::ranges::any_of(before.shards(shard).keepers(), in_dead_site));
+              std::ranges::any_of(before.shards(shard).replicas(), in_dead_site));
   }
   set_site(map, 7, cluster::active);
   EXPECT_GT(settle(map), 10);  // gradually
   for (int shard = 0; shard < map.shards_size(); ++shard) {
-    ASSERT_TRUE(std::ranges::equal(map.shards(shard).keepers(), before.shards(shard).keepers()));
+    ASSERT_TRUE(std::ranges::equal(map.shards(shard).replicas(), before.shards(shard).replicas()));
   }
 }
 
@@ -133,12 +133,12 @@ TEST(Layout, NoMachineKeepsTwiceItsShare) {
     const cluster_map map = planned(sites, machines);
     std::vector<int> kept(map.nodes_size());
     for (const cluster::shard_entry& entry : map.shards()) {
-      for (const node_id keeper : entry.keepers()) {
+      for (const node_id keeper : entry.replicas()) {
         ++kept[keeper];
       }
     }
     EXPECT_LT(std::ranges::max(kept),
-              2 * map.shards_size() * map.shards(0).keepers_size() / map.nodes_size());
+              2 * map.shards_size() * map.shards(0).replicas_size() / map.nodes_size());
   }
 }
 

@@ -16,7 +16,7 @@ void plan_one_shard_each(cluster::cluster_map& map, std::uint32_t edges, std::ui
     cluster::shard_entry& entry = *map.add_shards();
     entry.set_home(home);
     entry.set_term(1);
-    entry.mutable_keepers()->Add(keepers.begin(), keepers.end());
+    entry.mutable_replicas()->Add(keepers.begin(), keepers.end());
   }
 }
 

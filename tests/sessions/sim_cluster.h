@@ -33,11 +33,11 @@ class sim_cluster {
     machine(sim_cluster& owner, node_id id) : owner_(owner), id_(id) {}
 
     void tell_site(cluster::topic, std::string) override {}
-    void on_site_note(cluster::topic, cluster::note_handler) override {}
+    void on_site_message(cluster::topic, cluster::gossip_handler) override {}
     void tell_origins(cluster::topic, std::string bytes) override { owner_.spread(id_, true, bytes); }
-    void on_bulletin(cluster::topic, cluster::note_handler handler) override { hear = std::move(handler); }
+    void on_broadcast(cluster::topic, cluster::gossip_handler handler) override { hear = std::move(handler); }
     [[nodiscard]] bool alive(node_id) const override { return true; }
-    void on_report(cluster::topic, cluster::note_handler handler) override { hear = std::move(handler); }
+    void on_report(cluster::topic, cluster::gossip_handler handler) override { hear = std::move(handler); }
     void announce(cluster::topic, std::string bytes) override { owner_.spread(id_, false, bytes); }
 
     [[nodiscard]] sessions::accounts& accounts() const {
@@ -49,7 +49,7 @@ class sim_cluster {
     std::unique_ptr<cluster::cluster_clock> time;
     std::unique_ptr<sessions::edge_sessions> edge;
     std::unique_ptr<sessions::origin_sessions> origin;
-    cluster::note_handler hear;
+    cluster::gossip_handler hear;
     std::uint64_t life = 0;
     millis heard_ms = 0;
     cluster::node_state wanted_state = cluster::active;  // by the operator

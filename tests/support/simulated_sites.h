@@ -121,11 +121,11 @@ class simulated_sites {
       std::iota(edges.begin(), edges.end(), 0);
       deliver(std::move(edges), &port::on_bulletin_, 200, std::move(bytes));
     }
-    void on_site_note(cluster::topic /*about*/, cluster::note_handler handler) override {
+    void on_site_message(cluster::topic /*about*/, cluster::gossip_handler handler) override {
       on_note_ = handler;
     }
-    void on_report(cluster::topic /*about*/, cluster::note_handler handler) override { on_note_ = handler; }
-    void on_bulletin(cluster::topic /*about*/, cluster::note_handler handler) override {
+    void on_report(cluster::topic /*about*/, cluster::gossip_handler handler) override { on_note_ = handler; }
+    void on_broadcast(cluster::topic /*about*/, cluster::gossip_handler handler) override {
       on_bulletin_ = handler;
     }
     [[nodiscard]] bool alive(node_id mate) const override {
@@ -133,7 +133,7 @@ class simulated_sites {
     }
 
    private:
-    void deliver(std::vector<node_id> to, cluster::note_handler port::* handler, millis delay_ms,
+    void deliver(std::vector<node_id> to, cluster::gossip_handler port::* handler, millis delay_ms,
                  std::string bytes) {
       all_.world.at(
           all_.world.now_ms() + delay_ms, [this, to = std::move(to), handler, bytes = std::move(bytes)] {
@@ -149,8 +149,8 @@ class simulated_sites {
     simulated_sites& all_;
     node_id self_;
     millis spoke_ms_ = 0;
-    cluster::note_handler on_note_;
-    cluster::note_handler on_bulletin_;
+    cluster::gossip_handler on_note_;
+    cluster::gossip_handler on_bulletin_;
   };
 
   void draw_map() {
@@ -176,15 +176,15 @@ class simulated_sites {
   void draw_shard(node_id home) {
     cluster::shard_entry& shard = *map.add_shards();
     shard.set_home(home);
-    shard.add_keepers(home);
+    shard.add_replicas(home);
     std::vector<site_id> near = cluster::sites_near(map, site_of(home));
     near.resize(std::min<std::size_t>(near.size(), 12));
     std::ranges::shuffle(near, world.random);
     for (std::size_t place = 0; place < std::min<std::size_t>(near.size(), 4); ++place) {
-      shard.add_keepers((near[place] * layout.machines) + (world.random() % layout.machines));
+      shard.add_replicas((near[place] * layout.machines) + (world.random() % layout.machines));
     }
     for (node_id step = 1; near.empty() && step < std::min(3U, count()); ++step) {
-      shard.add_keepers((home + step) % count());
+      shard.add_replicas((home + step) % count());
     }
   }
 

@@ -18,8 +18,9 @@
 namespace touchline::local {
 namespace {
 
-constexpr millis stop_patience_ms = 4000;
-constexpr millis etcd_patience_ms = 500;  // its leader waits seconds to hand over to members that have gone
+constexpr millis stop_timeout_ms = 4000;
+constexpr millis etcd_stop_timeout_ms =
+    500;  // its leader waits seconds to hand over to members that have gone
 constexpr gid_t first_machine_group = 61200;
 
 struct node_process {
@@ -29,9 +30,9 @@ struct node_process {
 };
 
 std::string end_of(const std::filesystem::path& log) {
-  constexpr std::size_t most_bytes = 2000;
+  constexpr std::size_t max_bytes = 2000;
   const std::string text = util::read_file(log);
-  return text.size() <= most_bytes ? text : text.substr(text.find('\n', text.size() - most_bytes) + 1);
+  return text.size() <= max_bytes ? text : text.substr(text.find('\n', text.size() - max_bytes) + 1);
 }
 
 }  // namespace
@@ -93,14 +94,14 @@ struct local_cluster::state {
     starting.push_back(name);
   }
 
-  void stop(std::initializer_list<ctl::process_role> roles, millis patience_ms) const {
+  void stop(std::initializer_list<ctl::process_role> roles, millis timeout_ms) const {
     std::vector<ctl::child_process*> children;
     for (const ctl::process_role role : roles) {
       for (const std::string& name : file.names(role)) {
         children.push_back(&child(name));
       }
     }
-    ctl::stop_together(children, patience_ms);
+    ctl::stop_together(children, timeout_ms);
   }
 
   [[noreturn]] void fail(const std::string& name, std::string_view what) const {
@@ -108,7 +109,7 @@ struct local_cluster::state {
     throw std::runtime_error(fmt::format("{} {}. The end of {}:\n{}", name, what, log.string(), end_of(log)));
   }
 
-  void insist_none_exited() const {
+  void require_none_exited() const {
     for (const std::string& name : starting) {
       if (!child(name).running()) {
         fail(name, fmt::format("exited with status {} while starting", child(name).wait()));
@@ -139,11 +140,11 @@ local_cluster::local_cluster(const local_cluster_options& options)
 }
 
 local_cluster::~local_cluster() {
-  state_->stop({ctl::process_role::edge, ctl::process_role::origin}, stop_patience_ms);
-  state_->stop({ctl::process_role::etcd}, etcd_patience_ms);
+  state_->stop({ctl::process_role::edge, ctl::process_role::origin}, stop_timeout_ms);
+  state_->stop({ctl::process_role::etcd}, etcd_stop_timeout_ms);
 }
 
-bool local_cluster::wait_until_healthy(millis timeout_ms, const std::function<bool()>& give_up) {
+bool local_cluster::wait_until_healthy(millis timeout_ms, const std::function<bool()>& cancelled) {
   const auto deadline = std::chrono::steady_clock::now() + std::chrono::milliseconds(timeout_ms);
   const http::http_client_options client = ctl::client_options_for(file());
   for (const ctl::node_record& node : file().nodes) {
@@ -152,8 +153,8 @@ bool local_cluster::wait_until_healthy(millis timeout_ms, const std::function<bo
       if (health.status == 200) {
         break;
       }
-      state_->insist_none_exited();
-      if (give_up && give_up()) {
+      state_->require_none_exited();
+      if (cancelled && cancelled()) {
         return false;
       }
       if (std::chrono::steady_clock::now() > deadline) {
@@ -163,7 +164,7 @@ bool local_cluster::wait_until_healthy(millis timeout_ms, const std::function<bo
       std::this_thread::sleep_for(std::chrono::milliseconds(50));
     }
   }
-  state_->insist_none_exited();
+  state_->require_none_exited();
   state_->starting.clear();
   ctl::write_cluster_file(state_->folder.cluster_json(), file());
   return true;

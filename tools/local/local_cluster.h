@@ -26,8 +26,8 @@ struct local_cluster_options {
   /// cannot collide on ports, and partitions can tell the nodes apart.
   bool own_addresses = false;
   std::uint64_t seed = 1;  // places the sites
-  double least_rtt_ms = 10;
-  double most_rtt_ms = 80;
+  double min_rtt_ms = 10;
+  double max_rtt_ms = 80;
   bool emulate_distance = false;
   bool steppable_clocks = false;  // see stepped_clocks.h
   std::vector<int> cores;         // every node is confined to these, if there are any
@@ -55,8 +55,8 @@ class local_cluster {
   ~local_cluster();
 
   /// Blocks until every running edge and origin is healthy, and then writes cluster.json. Throws, with the
-  /// end of its log, if a node exits or time runs out. Returns false if `give_up` said so first.
-  bool wait_until_healthy(millis timeout_ms = 120000, const std::function<bool()>& give_up = {});
+  /// end of its log, if a node exits or time runs out. Returns false if `cancelled` said so first.
+  bool wait_until_healthy(millis timeout_ms = 120000, const std::function<bool()>& cancelled = {});
 
   /// Its pids follow restarts.
   [[nodiscard]] const ctl::cluster_file& file() const;

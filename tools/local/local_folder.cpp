@@ -48,9 +48,8 @@ cluster::settings_file plan(const local_cluster_options& options, const std::fil
   ctl::cluster_layout nodes(file, options.first_port, false);
   address_source addresses(options.own_addresses);
   const std::uint32_t machines = options.machines == 0 ? default_machines : options.machines;
-  for (const ctl::point& place :
-       ctl::scatter_sites(options.sites == 0 ? default_sites : options.sites, options.seed,
-                          options.least_rtt_ms, options.most_rtt_ms)) {
+  for (const ctl::point& place : ctl::scatter_sites(options.sites == 0 ? default_sites : options.sites,
+                                                    options.seed, options.min_rtt_ms, options.max_rtt_ms)) {
     const std::string site = fmt::format("s{}", file.sites.size());
     nodes.add_site(site, place.x, place.y);
     for (std::uint32_t machine = 0; machine < machines; ++machine) {

@@ -8,33 +8,33 @@
 namespace touchline::cluster {
 namespace {
 
-std::string spelled(const std::string& text) {
+std::string to_toml_value(const std::string& text) {
   std::ostringstream out;
   out << toml::toml_formatter(toml::value(text), toml::format_flags::allow_unicode_strings);
   return out.str();
 }
 
-std::string spelled(process_role role) {
+std::string to_toml_value(process_role role) {
   return fmt::format("\"{}\"", to_text(role));
 }
 
-std::string spelled(const std::vector<std::string>& texts) {
+std::string to_toml_value(const std::vector<std::string>& texts) {
   std::vector<std::string> quoted;
   quoted.reserve(texts.size());
   for (const std::string& each : texts) {
-    quoted.push_back(spelled(each));
+    quoted.push_back(to_toml_value(each));
   }
   return fmt::format("[{}]", fmt::join(quoted, ", "));
 }
 
 template <class Number>
-std::string spelled(const Number& number) {
+std::string to_toml_value(const Number& number) {
   return fmt::to_string(number);
 }
 
 template <class Section>
 std::string value_of(const setting<Section>& declared, const Section& section) {
-  return std::visit([&](auto member) { return spelled(section.*member); }, declared.member);
+  return std::visit([&](auto member) { return to_toml_value(section.*member); }, declared.member);
 }
 
 template <class Section>

@@ -147,7 +147,7 @@ void cluster_controller::take_stored(const outcome& result) {
   const key_value& stored = result.reads.at(0).front();
   cluster::cluster_map map;
   const std::string fault =
-      map.ParseFromString(stored.value) ? cluster::fault_in(map, view_) : "it is garbled";
+      map.ParseFromString(stored.value) ? cluster::why_unusable(map, view_) : "it is corrupt";
   if (!fault.empty()) {
     log::error("the map in etcd cannot be used", {{"cause", fault}});
     stored_at_.reset();

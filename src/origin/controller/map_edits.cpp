@@ -36,8 +36,8 @@ bool leaves_one_active(const cluster::cluster_map& map, const std::vector<int>& 
   return false;
 }
 
-std::optional<map_refusal> objection(const cluster::cluster_map& map, map_command command,
-                                     const std::vector<int>& ids) {
+std::optional<map_refusal> check_safe(const cluster::cluster_map& map, map_command command,
+                                      const std::vector<int>& ids) {
   if (command == map_command::drain && !leaves_one_active(map, ids)) {
     return map_refusal{409, "No active machine would be left. Add or undrain another first."};
   }
@@ -99,7 +99,7 @@ std::optional<map_refusal> apply_command(cluster::cluster_map& map, map_command 
   if (std::ranges::any_of(ids, [&](int id) { return is_overtaken(id) && would_change(id); })) {
     return overtaken();
   }
-  if (std::optional<map_refusal> refusal = objection(map, command, ids)) {
+  if (std::optional<map_refusal> refusal = check_safe(map, command, ids)) {
     return refusal;
   }
   std::erase_if(ids, is_overtaken);

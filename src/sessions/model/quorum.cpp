@@ -10,7 +10,7 @@ auto votes_among(const node_list& voters, const node_set& votes) {
 }  // namespace
 
 node_set members_of(const cluster::shard_entry& entry) {
-  node_set members(entry.keepers().begin(), entry.keepers().end());
+  node_set members(entry.replicas().begin(), entry.replicas().end());
   for (const node_id successor : entry.successors()) {
     include(members, successor);
   }
@@ -18,11 +18,11 @@ node_set members_of(const cluster::shard_entry& entry) {
 }
 
 bool is_member(const cluster::shard_entry& entry, node_id node) {
-  return holds(entry.keepers(), node) || holds(entry.successors(), node);
+  return holds(entry.replicas(), node) || holds(entry.successors(), node);
 }
 
 bool is_voter(const cluster::shard_entry& entry, node_id node) {
-  return holds(entry.keepers(), node) || (entry.joint() && holds(entry.successors(), node));
+  return holds(entry.replicas(), node) || (entry.joint() && holds(entry.successors(), node));
 }
 
 bool is_majority(const node_list& voters, const node_set& votes) {

@@ -40,7 +40,7 @@ bool meets_every_majority(const node_list& voters, const node_set& votes);
 
 template <class Test>
 bool in_each_voter_set(const cluster::shard_entry& entry, Test passes) {
-  return passes(entry.keepers()) && (!entry.joint() || passes(entry.successors()));
+  return passes(entry.replicas()) && (!entry.joint() || passes(entry.successors()));
 }
 
 bool is_write_quorum(const cluster::shard_entry& entry, const node_set& votes);

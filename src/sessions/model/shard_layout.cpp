@@ -163,7 +163,7 @@ void shard_layout::add_machine(node_set& keepers, place where, cluster::node_sta
 
 bool is_awaited(const cluster::cluster_map& map, node_id machine) {
   const auto is_short = [wanted = replica_count(map)](const cluster::shard_entry& entry) {
-    return std::cmp_less(entry.keepers_size(), wanted);
+    return std::cmp_less(entry.replicas_size(), wanted);
   };
   if (std::ranges::none_of(map.shards(), is_short)) {
     return false;
@@ -172,7 +172,7 @@ bool is_awaited(const cluster::cluster_map& map, node_id machine) {
   std::vector<std::size_t> in_site(map.sites_size());
   return std::ranges::any_of(map.shards(), [&](const cluster::shard_entry& entry) {
     const std::size_t ordinal = in_site[map.nodes(static_cast<int>(entry.home())).site()]++;
-    return is_short(entry) && !holds(entry.keepers(), machine) &&
+    return is_short(entry) && !holds(entry.replicas(), machine) &&
            holds(plan.replicas_for(entry.home(), ordinal), machine);
   });
 }

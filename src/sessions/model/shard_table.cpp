@@ -16,7 +16,7 @@ const cluster::shard_entry* shard_table::find(shard_id shard) const {
 
 void shard_table::adopt(shard_id shard, const cluster::shard_entry& entry) {
   const cluster::shard_entry* known = find(shard);
-  if (!entry.keepers().empty() && (!known || entry.term() > known->term())) {
+  if (!entry.replicas().empty() && (!known || entry.term() > known->term())) {
     ahead_of_map_[shard] = entry;
     on_change_(shard);
   }

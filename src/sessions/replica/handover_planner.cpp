@@ -45,7 +45,7 @@ std::vector<node_set> wanted_replicas(cluster::cluster_map& map) {
         cluster::shard_entry& entry = *map.add_shards();
         entry.set_home(home);
         entry.set_term(1);
-        entry.mutable_keepers()->Add(keepers.begin(), keepers.end());
+        entry.mutable_replicas()->Add(keepers.begin(), keepers.end());
         wanted.push_back(keepers);
       }
     }
@@ -70,9 +70,9 @@ class handover_starter {
 
   bool start(cluster::shard_entry& entry, const node_set& wanted, int limit) {
     const auto has_room = [&](node_id node) {
-      return holds(entry.keepers(), node) || copying_[node] < limit;
+      return holds(entry.replicas(), node) || copying_[node] < limit;
     };
-    if (!entry.successors().empty() || wanted.empty() || std::ranges::equal(wanted, entry.keepers()) ||
+    if (!entry.successors().empty() || wanted.empty() || std::ranges::equal(wanted, entry.replicas()) ||
         !std::ranges::all_of(wanted, has_room)) {
       return false;
     }
@@ -84,7 +84,7 @@ class handover_starter {
  private:
   void count(const cluster::shard_entry& entry) {
     for (const node_id successor : entry.successors()) {
-      copying_[successor] += holds(entry.keepers(), successor) ? 0 : 1;
+      copying_[successor] += holds(entry.replicas(), successor) ? 0 : 1;
     }
   }
 
@@ -117,7 +117,7 @@ bool handover_planner::revise(cluster::cluster_map& map, millis now_ms) {
       continue;
     }
     if (!all_running_or_wanted(map, entry.successors(), wanted[shard]) ||
-        std::ranges::equal(wanted[shard], entry.keepers())) {
+        std::ranges::equal(wanted[shard], entry.replicas())) {
       name_successors(entry, {});
       changed = true;
     } else {
@@ -133,11 +133,11 @@ bool handover_planner::revise(cluster::cluster_map& map, millis now_ms) {
     }
   };
   start_where(max_repairs, [&](const auto& entry, const node_set& keepers) {
-    return std::cmp_less(entry.keepers_size(), keepers.size()) ||
-           !all_running_or_wanted(map, entry.keepers(), {});
+    return std::cmp_less(entry.replicas_size(), keepers.size()) ||
+           !all_running_or_wanted(map, entry.replicas(), {});
   });
   start_where(max_rebalances,
-              [](const auto& entry, const auto&) { return !holds(entry.keepers(), entry.home()); });
+              [](const auto& entry, const auto&) { return !holds(entry.replicas(), entry.home()); });
   start_where(max_rebalances, [](const auto&, const auto&) { return true; });
   return changed;
 }
@@ -156,7 +156,7 @@ bool handover_planner::advance(cluster::cluster_map& map, shard_id shard, millis
     return false;
   }
   if (entry.joint()) {
-    *entry.mutable_keepers() = entry.successors();
+    *entry.mutable_replicas() = entry.successors();
     entry.clear_successors();
   }
   entry.set_joint(!entry.joint());

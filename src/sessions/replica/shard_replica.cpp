@@ -34,7 +34,7 @@ void shard_replica::tick() {
   if (!counts_ && now_ms - warned_ms_ >= warn_after_ms) {
     warned_ms_ = now_ms;
     log::warn("a shard cannot recover until more of its replicas are back",
-              {{"shard", shard_}, {"replicas", fmt::format("{}", fmt::join(entry_.keepers(), " "))}});
+              {{"shard", shard_}, {"replicas", fmt::format("{}", fmt::join(entry_.replicas(), " "))}});
   }
 }
 
@@ -102,7 +102,7 @@ void shard_replica::fence() {
 }
 
 void shard_replica::check_copied() {
-  stage_->copied |= meets_every_majority(entry_.keepers(), fetch_->counted());
+  stage_->copied |= meets_every_majority(entry_.replicas(), fetch_->counted());
 }
 
 }  // namespace touchline::sessions

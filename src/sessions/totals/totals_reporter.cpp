@@ -17,7 +17,7 @@ constexpr millis progress_period_ms = 300;
 
 /// The number of replicas, for a node that is none.
 millis rank_of(const cluster::shard_entry& entry, node_id node) {
-  return std::ranges::find(entry.keepers(), node) - entry.keepers().begin();
+  return std::ranges::find(entry.replicas(), node) - entry.replicas().begin();
 }
 
 wire::statement statement_of(const summaries& partitions, millis as_of_ms, std::uint64_t statements_made) {
@@ -46,8 +46,8 @@ totals_reporter::totals_reporter(replica_server& server, const cluster::cluster_
     : server_(server), clock_(server.context().clock), time_(time), gossip_(gossip) {
   server_.on_loss([this](shard_id shard) { shards_.erase(shard); });
   server_.on_reporter([this](shard_id shard, node_id other) { on_other_reporter(shard, other); });
-  gossip_.on_bulletin(cluster::topic::ledger,
-                      [this](node_id, std::string_view bytes) { on_broadcast(bytes); });
+  gossip_.on_broadcast(cluster::topic::ledger,
+                       [this](node_id, std::string_view bytes) { on_broadcast(bytes); });
 }
 
 void totals_reporter::tick() {

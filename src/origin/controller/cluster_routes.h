@@ -1,4 +1,5 @@
-// Keeps the cluster map. It runs on every origin, and etcd's compare-and-set puts their changes in one order.
+// The routes under /v1/cluster, and the controller that they feed. Every origin runs one, and etcd's
+// compare-and-set puts their changes in one order.
 #pragma once
 
 #include <functional>
@@ -12,16 +13,16 @@ namespace touchline::origin {
 
 class etcd;
 
-/// Keeps the node's map_view up to date, so the shipper sends each new epoch on.
-class map_authority {
+/// Keeps the node's map_view up to date, so the feed publisher sends each new epoch on.
+class cluster_routes {
  public:
   /// Edits the shards of a proposed map to suit its nodes, and says whether it changed anything.
   /// The proposal already has the next epoch, and may lose to another origin's.
   using reviser = std::function<bool(cluster::cluster_map& next)>;
 
-  map_authority(const cluster::node_context& node, etcd& store, const feed::feed_publisher& sites,
-                reviser revise);
-  ~map_authority();
+  cluster_routes(const cluster::node_context& node, etcd& store, const feed::feed_publisher& sites,
+                 reviser revise);
+  ~cluster_routes();
 
   /// Answers anything under /v1/cluster, checking the operator token. False if the path is not under it.
   bool handle(const http::request& request, const http::response_handle& reply);

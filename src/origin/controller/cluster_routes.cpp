@@ -1,4 +1,4 @@
-#include "origin/controller/map_authority.h"
+#include "origin/controller/cluster_routes.h"
 
 #include <map>
 
@@ -33,7 +33,7 @@ cluster_controller::edit parse_command(std::string_view path) {
 
 }  // namespace
 
-class map_authority::state {
+class cluster_routes::state {
  public:
   state(const cluster::node_context& node, etcd& store, const feed::feed_publisher& sites, reviser revise)
       : node_(node),
@@ -141,13 +141,13 @@ class map_authority::state {
   cluster_controller controller_;
 };
 
-map_authority::map_authority(const cluster::node_context& node, etcd& store,
-                             const feed::feed_publisher& sites, reviser revise)
+cluster_routes::cluster_routes(const cluster::node_context& node, etcd& store,
+                               const feed::feed_publisher& sites, reviser revise)
     : state_(std::make_unique<state>(node, store, sites, std::move(revise))) {}
 
-map_authority::~map_authority() = default;
+cluster_routes::~cluster_routes() = default;
 
-bool map_authority::handle(const http::request& request, const http::response_handle& reply) {
+bool cluster_routes::handle(const http::request& request, const http::response_handle& reply) {
   if (!request.path.starts_with(root_path)) {
     return false;
   }
