@@ -1,5 +1,5 @@
 // The last map and catalogues, kept on disk so that an edge which restarts with no origin in reach still
-// knows its keepers and matches. All of it can be had again, so a file that is missing or damaged is passed
+// knows its replicas and matches. All of it can be had again, so a file that is missing or damaged is passed
 // over.
 #pragma once
 

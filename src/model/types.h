@@ -36,7 +36,7 @@ struct combination {
   }
 };
 
-/// Names its shard, so the id alone finds the session's keepers. The other 96 bits are random.
+/// Names its shard, so the id alone finds the session's replicas. The other 96 bits are random.
 struct session_id {
   shard_id shard = 0;
   std::uint32_t random_high = 0;

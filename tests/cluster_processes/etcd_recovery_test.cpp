@@ -73,6 +73,13 @@ class etcd_recovery : public ::testing::Test {
       })) << name;
     }
   }
+  void restart_members_with(const char* variable, const char* value) {
+    kill({"etcd0", "etcd1", "etcd2"});
+    ::setenv(variable, value, 1);  // NOLINT(concurrency-mt-unsafe)
+    start({"etcd0", "etcd1", "etcd2"});
+    ::unsetenv(variable);  // NOLINT(concurrency-mt-unsafe)
+    await_members({"etcd0", "etcd1", "etcd2"});
+  }
 
   running_cluster cluster{1, 1};
   millis kickoff_ms = wall_ms();
@@ -150,12 +157,20 @@ TEST_F(etcd_recovery, a_log_of_an_earlier_founding_is_kept_when_its_member_joins
   }));
 }
 
+TEST_F(etcd_recovery, the_members_compact_their_own_history) {
+  await_members({"etcd0"});
+  EXPECT_THAT(util::read_file(fmt::format("/proc/{}/environ", cluster.file().node("etcd0").pid)),
+              HasSubstr("ETCD_AUTO_COMPACTION_RETENTION=30s"));
+  restart_members_with("ETCD_AUTO_COMPACTION_RETENTION", "1s");
+  const std::string first_write = R"({"key":"AA==","revision":2})";
+  EXPECT_TRUE(eventually([&] {
+    return http::fetch(cluster.url("etcd0"), {"POST", "/v3/kv/range", "", first_write}, etcd_client())
+               .body.find("has been compacted") != std::string::npos;
+  }));
+}
+
 TEST_F(etcd_recovery, the_origins_free_their_own_etcd_when_it_is_full) {
-  kill({"etcd0", "etcd1", "etcd2"});
-  ::setenv("ETCD_QUOTA_BACKEND_BYTES", "2000000", 1);  // NOLINT(concurrency-mt-unsafe)
-  start({"etcd0", "etcd1", "etcd2"});
-  ::unsetenv("ETCD_QUOTA_BACKEND_BYTES");  // NOLINT(concurrency-mt-unsafe)
-  await_members({"etcd0", "etcd1", "etcd2"});
+  restart_members_with("ETCD_QUOTA_BACKEND_BYTES", "2000000");
   const util::json history = etcd_put("overwritten", std::string(200'000, 'x'));
   ASSERT_TRUE(eventually(
       [&] { return call_etcd(cluster.url("etcd0"), "/v3/kv/put", history, etcd_client()).is_null(); }));

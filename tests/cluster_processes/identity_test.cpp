@@ -4,6 +4,7 @@
 #include "faults/disks.h"
 #include "support/earn_impression.h"
 #include "support/outside_etcd.h"
+#include "util/files.h"
 
 namespace touchline::testing {
 namespace {

@@ -163,7 +163,7 @@ TEST(Retention, BoundsWhatIsKeptAndStillTellsARepeatFromAConflict) {
   EXPECT_EQ(rig.post(2, note(1, kickoff_ms, "other")).expected, 12'001U);
 }
 
-TEST(Retention, AnEndedMatchShrinksToOneSegmentAfterAnHour) {
+TEST(Retention, AnEndedMatchKeepsNoSegmentAfterAnHour) {
   three_origins rig;
   const millis kickoff_ms = play(rig, 70);
   EXPECT_EQ(rig.end(0).status, 200);

@@ -1,4 +1,4 @@
-// The quorums of a shard. The cluster map calls its present replicas `keepers`, and its next ones
+// The quorums of a shard. The cluster map calls its present replicas `replicas`, and its next ones
 // `successors`. A write needs a majority of the replicas, and a read needs enough of them to meet every
 // majority. In the joint stage of a handover, the same must hold among the successors.
 #pragma once

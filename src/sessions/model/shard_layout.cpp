@@ -100,16 +100,16 @@ std::size_t shard_layout::shards_per_machine(site_id site) const {
 }
 
 node_set shard_layout::replicas_for(node_id home, std::size_t ordinal) const {
-  node_set keepers;
+  node_set replicas;
   if (replica_count_ > 0 && node(home).state() == cluster::active) {
-    keepers.push_back(home);
+    replicas.push_back(home);
   }
   const std::vector<place> places = places_for(home, ordinal);
   const auto add_from_each_site = [&](cluster::node_state state, bool double_up) {
     for (const place& each : places) {
       const auto is_there = [&](node_id keeper) { return node(keeper).site() == each.site; };
-      if (keepers.size() < replica_count_ && (double_up || std::ranges::none_of(keepers, is_there))) {
-        add_machine(keepers, each, state);
+      if (replicas.size() < replica_count_ && (double_up || std::ranges::none_of(replicas, is_there))) {
+        add_machine(replicas, each, state);
       }
     }
   };
@@ -117,10 +117,10 @@ node_set shard_layout::replicas_for(node_id home, std::size_t ordinal) const {
   if (replica_count_ == 5) {
     add_from_each_site(cluster::dead, false);
   }
-  while (keepers.size() < replica_count_) {  // only in a network of fewer than three sites
+  while (replicas.size() < replica_count_) {  // only in a network of fewer than three sites
     add_from_each_site(cluster::active, true);
   }
-  return keepers;
+  return replicas;
 }
 
 /// The shard's own turn among the nearby sites, the turns of the shards that share its replicas, the other
@@ -150,12 +150,12 @@ std::vector<shard_layout::place> shard_layout::places_for(node_id home, std::siz
   return places;
 }
 
-void shard_layout::add_machine(node_set& keepers, place where, cluster::node_state state) const {
+void shard_layout::add_machine(node_set& replicas, place where, cluster::node_state state) const {
   const std::vector<node_id>& machines = machines_[where.site];
   for (std::size_t step = 0; step < machines.size(); ++step) {
     const node_id candidate = machines[(where.start + step) % machines.size()];
-    if (node(candidate).state() == state && !holds(keepers, candidate)) {
-      keepers.push_back(candidate);
+    if (node(candidate).state() == state && !holds(replicas, candidate)) {
+      replicas.push_back(candidate);
       return;
     }
   }
