@@ -109,15 +109,14 @@ void segment_handler::hold(const session_request& request, viewer_slot& viewer, 
   const millis arrived_ms = request.reply.open() ? request.reply.arrived_ms() : now_ms;
   load_.request_read(now_ms - arrived_ms);
   const bool early = number >= request.match.next();
-  const segment_request held{
-      .reply = request.reply,
-      .viewer = &viewer,
-      .match = &request.match,
-      .wait_ends_ms = early ? arrived_ms + wait_ms : std::max(arrived_ms + wait_ms, now_ms),
-      .number = number,
-      .has_wait = has_wait,
-      .early = early,
-      .hops = static_cast<std::uint8_t>(std::min<std::uint64_t>(hops, max_hops))};
+  const segment_request held{.reply = request.reply,
+                             .viewer = &viewer,
+                             .match = &request.match,
+                             .wait_ends_ms = arrived_ms + wait_ms,
+                             .number = number,
+                             .has_wait = has_wait,
+                             .early = early,
+                             .hops = static_cast<std::uint8_t>(std::min<std::uint64_t>(hops, max_hops))};
   if (early) {
     ++early_[{request.match.info.id(), number}];
     ++early_count_;

@@ -208,6 +208,38 @@ TEST_P(delivery, a_204_is_put_off_for_a_segment_that_exists_but_only_as_long_as_
   EXPECT_LT(during.last->first_byte_ms - began_ms, 1130 + answer_within_ms);
 }
 
+TEST_P(delivery, a_request_that_was_read_long_after_its_wait_ended_is_not_put_off_further) {
+  simulated_network& net = start({.machines = 1}, 1);
+  net.set_costs({.render_ms = 1500});
+  net.world.run_for(1010);
+  net.edges[0].host.pause();
+  simulated_connection& connection = request(0, "wait=200");
+  net.world.run_for(1000);
+  net.edges[0].host.resume();
+  net.world.run_for(20);
+  ASSERT_TRUE(connection.last);
+  EXPECT_EQ(connection.last->status, 204);
+}
+
+TEST_P(delivery, a_late_burst_that_was_the_last_of_its_match_does_not_lower_the_bound) {
+  simulated_network& net = start({.machines = 1}, 1000);
+  net.edges[0].costs.write_us = 900;
+  net.run_s(2);
+  net.edges[0].costs.write_us = 9;
+  net.stalled = true;
+  net.run_s(20);
+  EXPECT_EQ(net.edges[0].core.context().placement.bound(), 10'000);
+}
+
+TEST_P(delivery, compositing_waits_while_there_are_responses_to_write) {
+  simulated_network& net = start({.machines = 1}, 3000, {.write_us = 50, .render_ms = 0.5});
+  net.seen = {};
+  const std::uint64_t before = net.edges[0].compositor.rendered;
+  net.world.run_for(1000 + 60);
+  EXPECT_GT(net.seen.own, 600);
+  EXPECT_LT(net.edges[0].compositor.rendered - before, 50);  // unhindered, it would have made 120
+}
+
 TEST_P(delivery, a_hedge_is_told_to_stay_at_no_cost_until_the_viewers_machine_falls_silent) {
   simulated_network& net = start({.sites = 3, .machines = 1}, 1);
   const node_id own = net.viewers.front().at;
