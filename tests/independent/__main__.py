@@ -1,19 +1,21 @@
 """Records what clients send and get back while nodes fail, and judges the record. See PROMISES.md."""
 import argparse
 import asyncio
+import json
 import resource
 import shutil
 import signal
 import sys
 import tempfile
+import time
 from pathlib import Path
 
 from . import record
 from .cluster import Cluster
 from .faults import launch
 from .faults.cases import CASES, SUITES
-from .faults.driver import Driver
-from .faults.machines import Machines
+from .faults.driver import RECOVERY_S, Driver
+from .faults.machines import Machines, until_healthy
 from .faults.network import Network
 from .judge import verdict
 from .judge.history import History
@@ -40,6 +42,18 @@ def record_only(options: argparse.Namespace) -> bool:
     return True
 
 
+def note_fault(options: argparse.Namespace) -> bool:
+    began = record.now_ms()
+    time.sleep(options.seconds)
+    kind = "outage" if options.outage else "fault"
+    try:
+        asyncio.run(asyncio.wait_for(until_healthy(Cluster(options.cluster)), RECOVERY_S))
+    except TimeoutError:
+        kind = "no_recovery"
+    print(json.dumps(vars(record.Spell(kind, options.name, began, record.now_ms()))))
+    return True
+
+
 def run(options: argparse.Namespace) -> bool:
     folder = Path(tempfile.mkdtemp(prefix=f"touchline-check-{options.seed}-"))
     print(f"The record and the logs are in {folder}, which is kept if the check fails.", flush=True)
@@ -58,7 +72,7 @@ def run(options: argparse.Namespace) -> bool:
     for edge, offset in zip(cluster.edges, ("+2h", "-2h") if options.faketime else ()):
         preload = f"LD_PRELOAD={options.faketime}"
         edge.argv = ["env", preload, f"FAKETIME={offset}", "FAKETIME_DONT_FAKE_MONOTONIC=1", *edge.argv]
-    machines = Machines(cluster, folder, Network(cluster) if options.partitions else None)
+    machines = Machines(folder, Network(cluster) if options.partitions else None)
     if options.faketime:
         machines.give_own_clocks([cluster.origins[0], *cluster.edges[2:4]], options.faketime)
     options.records = [folder / "record.jsonl.gz"]
@@ -83,7 +97,7 @@ async def _record_faults(options: argparse.Namespace, cluster: Cluster, machines
         for name in machines.crashed():
             day.stage.sink(record.Spell("crash", f"{name} ended by itself", record.now_ms(), record.now_ms()))
 
-    await asyncio.wait_for(machines.until_healthy(), 120)
+    await asyncio.wait_for(until_healthy(cluster), 120)
     await recording.record(cluster, options.records[0], options.seed, options.viewers, break_things)
 
 
@@ -125,6 +139,15 @@ def _parser() -> argparse.ArgumentParser:
     command.add_argument("cluster", type=Path, help="cluster.json, or its folder")
     command.add_argument("out", type=Path)
     command.add_argument("--seconds", type=int, default=120)
+
+    command = commands.add_parser("note", help="print the line for a fault that others are about to apply")
+    command.set_defaults(command=note_fault)
+    command.add_argument("cluster", type=Path, help="cluster.json, or its folder")
+    command.add_argument("name")
+    command.add_argument(
+        "--seconds", type=int, default=5, help="when to start waiting for every node's health"
+    )
+    command.add_argument("--outage", action="store_true", help="it is beyond the fault model")
 
     command = commands.add_parser("judge", parents=[judging], help="judge a record in one or more files")
     command.set_defaults(command=judge)

@@ -45,11 +45,14 @@ def jwt(claims: Json, secret: str, algorithm: str = "HS256") -> str:
 
 class Cluster:
     def __init__(self, path: Path) -> None:
-        file = json.loads((path / "cluster.json" if path.is_dir() else path).read_text())
+        path = path / "cluster.json" if path.is_dir() else path
+        file = json.loads(path.read_text())
         self.publisher_token: str = file["publisher_token"]
         self.operator_token: str = file["operator_token"]
         self.member_secret: str = file["member_secret"]
-        self.trust = ssl.create_default_context(cafile=file.get("ca_file") or None)
+        self.trust = ssl.create_default_context(
+            cafile=path.parent / file["ca_file"] if file.get("ca_file") else None
+        )
         self.nodes = [
             Node(
                 node["name"],

@@ -9,11 +9,11 @@ from ..cluster import Node
 from ..record import Spell, now_ms
 from ..recorder.players import Player
 from ..recorder.recording import MatchDay
-from .machines import Machines
+from .machines import Machines, until_healthy
 
 PROCESS_FAULTS = ("kill", "freeze", "wipe", "rollback", "corrupt")
 NETWORK_FAULTS = ("cut", "isolate")
-_RECOVERY_S = 90
+RECOVERY_S = 90
 _CALM_S = 3
 
 
@@ -56,8 +56,8 @@ class Driver:
         print(f"{began} {name}", flush=True)
         yield
         with suppress(TimeoutError):
-            async with asyncio.timeout(_RECOVERY_S) as limit:
-                await self.machines.until_healthy()
+            async with asyncio.timeout(RECOVERY_S) as limit:
+                await until_healthy(self.cluster)
         if limit.expired():
             self.day.stage.sink(Spell("no_recovery", name, began, now_ms()))
         self.healthy_at = now_ms()

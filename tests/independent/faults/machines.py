@@ -7,6 +7,7 @@ import signal
 import subprocess
 from contextlib import suppress
 from pathlib import Path
+from urllib.parse import urlsplit
 
 from ..client import Client
 from ..cluster import Cluster, Node
@@ -28,11 +29,11 @@ def is_running(pid: int) -> bool:
 
 
 class Machines:
-    def __init__(self, cluster: Cluster, folder: Path, network: Network | None) -> None:
+    def __init__(self, folder: Path, network: Network | None) -> None:
         self.network = network
         self.own_clocks: list[Node] = []
         self._found_dead: list[str] = []
-        self._cluster, self._folder = cluster, folder
+        self._folder = folder
         self._children: dict[Node, subprocess.Popen[bytes]] = {}
 
     def start(self, nodes: list[Node]) -> None:
@@ -124,17 +125,18 @@ class Machines:
         for node in nodes:
             (self._folder / f"{node.name}.copy").replace(node.data_dir)
 
-    async def until_healthy(self) -> None:
-        """An etcd member has no health route that an outsider may ask, so it only has to listen."""
-        client = Client("fault driver", "operator", lambda entry: None, self._cluster.trust)
-        for node in self._cluster.nodes:
-            while not await (_listens(node) if node.role == "etcd" else _is_healthy(client, node)):
-                await asyncio.sleep(0.2)
-        client.close()
-
     def _signal(self, nodes: list[Node], number: signal.Signals) -> None:
         for node in nodes:
             os.kill(node.pid, number)  # It is a child and not yet reaped, so the pid is still its own.
+
+
+async def until_healthy(cluster: Cluster) -> None:
+    """An etcd member has no health route that an outsider may ask, so it only has to listen."""
+    client = Client("fault driver", "operator", lambda entry: None, cluster.trust)
+    for node in cluster.nodes:
+        while not await (_listens(node) if node.role == "etcd" else _is_healthy(client, node)):
+            await asyncio.sleep(0.2)
+    client.close()
 
 
 async def _is_healthy(client: Client, node: Node) -> bool:
@@ -143,6 +145,6 @@ async def _is_healthy(client: Client, node: Node) -> bool:
 
 async def _listens(node: Node) -> bool:
     with suppress(OSError):
-        (await asyncio.open_connection("127.0.0.1", node.port))[1].close()
+        (await asyncio.open_connection(urlsplit(node.url).hostname, node.port))[1].close()
         return True
     return False

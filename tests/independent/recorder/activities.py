@@ -1,6 +1,7 @@
 """What members and the operator do beside watching. None of it breaks a node, so it suits any cluster."""
 import asyncio
 import itertools
+from contextlib import suppress
 from typing import Awaitable, Callable
 
 from ..record import Json, now_ms
@@ -8,6 +9,7 @@ from .publisher import Publisher
 from .recording import MatchDay
 from .session import Session
 
+_WIND_DOWN_S = 60
 _serials = itertools.count()
 
 
@@ -68,7 +70,9 @@ async def join_too_often(day: MatchDay) -> None:
     member, sessions = f"greedy member {next(_serials)}", []
 
     async def claim(session: Session, numbers: range) -> None:
-        receipts = await asyncio.gather(*(session.fetch_aside(session.urls[0], n) for n in numbers if n >= 0))
+        receipts = await asyncio.gather(
+            *(session.fetch_aside(session.urls[0], n, redirects=5) for n in numbers if n >= 0)
+        )
         if any(receipts):
             await session.acknowledge(session.any_url(), list(filter(None, receipts)))
 
@@ -101,6 +105,7 @@ async def play_short_matches(day: MatchDay) -> None:
         playing = asyncio.gather(publisher.play(), day.audience.watch(10, [name], f"viewer of {name}"))
         await asyncio.sleep(14)
         publisher.finish()
-        await playing
+        with suppress(TimeoutError):  # The judge then says what held them up.
+            await asyncio.wait_for(playing, _WIND_DOWN_S)
 
     await asyncio.gather(*map(play, range(5)))

@@ -5,7 +5,7 @@ from urllib.parse import urlsplit
 from ..client import Client
 from ..record import Entry, Exchange, now_ms
 from .players import LivePlayer
-from .session import Session
+from .session import Session, session_url_of
 
 _GRACE_MS = 100
 _GAP_MS = 300
@@ -51,7 +51,7 @@ class HedgingPlayer(LivePlayer):
                 return first.result()
             for answer in (request.result() for request in done):
                 if "touchline-stay" in answer.headers:
-                    said_stay.append(answer.url.split("?")[0].rsplit("/", 1)[0])
+                    said_stay.append(session_url_of(answer.url))
                 elif answer.status in (200, 204, 307, 410):
                     return answer
             pause_ms, overdue = _GAP_MS, now_ms() >= deadline

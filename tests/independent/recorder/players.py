@@ -7,7 +7,7 @@ from urllib.parse import urljoin
 from .. import segment
 from ..record import Exchange, now_ms
 from .publisher import SEGMENT_MS
-from .session import Session, receipt_in
+from .session import Session, receipt_in, session_url_of
 
 _SILENCE_MS = 500
 _LEAST_WAIT_MS = 200
@@ -72,7 +72,7 @@ class LivePlayer(Player):
         return await self.client.ask("GET", url, patience_ms=wait_ms + _SILENCE_MS)
 
     def _move_to(self, segment_url: str) -> None:
-        moved = segment_url.split("?")[0].rsplit("/", 1)[0]
+        moved = session_url_of(segment_url)
         self.session.urls = [moved, *(other for other in self.session.urls if other != moved)]
 
     def _expect_next(self, answer: Exchange) -> None:

@@ -2,7 +2,7 @@
 import asyncio
 import itertools
 from contextlib import suppress
-from urllib.parse import urlsplit
+from urllib.parse import urljoin, urlsplit
 
 from .. import segment
 from ..cluster import Node
@@ -82,12 +82,18 @@ class Session:
             await self.acknowledge(self.any_url(), list(self.unconfirmed.values()))
             await asyncio.sleep(0.5 if self.unconfirmed else 0)
 
-    async def fetch_aside(self, url: str, number: int, patience_ms: int = 2500) -> str:
+    async def fetch_aside(self, url: str, number: int, patience_ms: int = 2500, redirects: int = 0) -> str:
         """Asks for a segment outside playback, and returns its receipt, if any."""
         wait_ms = min(patience_ms - 500, 25_000)
-        return receipt_in(
-            await self.aside.ask("GET", f"{url}/{number}.m4s?wait={wait_ms}", patience_ms=patience_ms)
-        )
+        answer = await self.aside.ask("GET", f"{url}/{number}.m4s?wait={wait_ms}", patience_ms=patience_ms)
+        if answer.status == 307 and redirects:
+            moved = session_url_of(urljoin(answer.url, answer.headers["location"]))
+            return await self.fetch_aside(moved, number, patience_ms, redirects - 1)
+        return receipt_in(answer)
+
+
+def session_url_of(segment_url: str) -> str:
+    return segment_url.split("?")[0].rsplit("/", 1)[0]
 
 
 def receipt_in(answer: Exchange) -> str:
