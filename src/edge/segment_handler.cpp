@@ -156,7 +156,8 @@ void segment_handler::await_lease(id which) {
   held_.set_deadline(which, edge_.clock.now_ms());
   edge_.sessions.refresh(viewer.lease, [this, which](bool renewed) {
     const segment_request* still = held_.find(which);
-    if (renewed && still != nullptr && still->now == step::await_lease) {
+    if (still != nullptr && still->now == step::await_lease &&
+        (renewed || edge_.sessions.ended(still->viewer->lease))) {
       still->viewer->lease_wanted_ms = 0;
       held_.set_deadline(which, still->wait_ends_ms);
       advance(which);
@@ -226,7 +227,7 @@ void segment_handler::send(id which, const render::delivery& ready) {
     return;
   }
   if (chosen ? !plain && variant_for(request, chosen->choice) != ready.variant
-             : !plain || !viewer.quorum_lost) {
+             : !plain || !viewer.quorum_lost || edge_.sessions.ended(viewer.lease)) {
     held_.set_deadline(which, request.wait_ends_ms);
     advance(which);
     return;
@@ -266,7 +267,7 @@ void segment_handler::on_deadline(id which) {
                     (worth_waiting ? std::max<millis>(tune::wait_grace_ms() - time_to_answer_ms(), 0) : 0);
   if (request.now == step::await_lease) {
     const millis timeout_ms = request.viewer->lease_wanted_ms + tune::lease_timeout_ms();
-    if (edge_.sessions.leased(request.viewer->lease, now_ms)) {
+    if (edge_.sessions.leased(request.viewer->lease, now_ms) || edge_.sessions.ended(request.viewer->lease)) {
       advance(which);
     } else if (now_ms >= timeout_ms || edge_.outage.cut_off()) {
       on_lease_timeout(which);

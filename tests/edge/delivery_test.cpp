@@ -240,6 +240,21 @@ TEST_P(delivery, compositing_waits_while_there_are_responses_to_write) {
   EXPECT_LT(net.edges[0].compositor.rendered - before, 50);  // unhindered, it would have made 120
 }
 
+TEST_P(delivery, every_open_request_of_a_session_that_turns_out_to_have_ended_is_refused) {
+  simulated_network& net = start({.machines = 1}, 1);
+  const simulated_network::viewer& who = net.viewers.front();
+  net.edges[0].sessions.replicas_answer = false;
+  for (segment_number back = 1; back <= 5; ++back) {
+    by_hand.emplace_back().get(net.world, net.edges[0], who.token, who.next - back, "wait=2000");
+  }
+  net.world.run_for(50);
+  net.edges[0].sessions.all_ended = true;
+  net.world.run_for(500);
+  for (const simulated_connection& connection : by_hand) {
+    EXPECT_EQ(connection.last.value().status, 403);
+  }
+}
+
 TEST_P(delivery, a_hedge_is_told_to_stay_at_no_cost_until_the_viewers_machine_falls_silent) {
   simulated_network& net = start({.sites = 3, .machines = 1}, 1);
   const node_id own = net.viewers.front().at;

@@ -31,6 +31,7 @@ class fake_session_store final : public sessions::session_store {
   }
 
   bool replicas_answer = true;
+  bool all_ended = false;
   std::size_t attached = 0;
 
   sessions::lease_id attach(const session_claims& session, bool just_joined) override {
@@ -48,7 +49,7 @@ class fake_session_store final : public sessions::session_store {
   [[nodiscard]] sessions::preferences last_known(sessions::lease_id lease) const override {
     return leases_[lease].known;
   }
-  [[nodiscard]] bool ended(sessions::lease_id) const override { return false; }
+  [[nodiscard]] bool ended(sessions::lease_id) const override { return all_ended; }
   void refresh(sessions::lease_id, std::function<void(bool)> done) override {
     clock_.after(replicas_answer ? round_ms : 400, [this, done = std::move(done)] { done(replicas_answer); });
   }
