@@ -8,6 +8,7 @@ from .impressions import Book, counted_in
 
 _SESSIONS = 5
 _SEGMENTS_BEFORE_JOIN = 5
+_TRANSIT_MS = 300
 _ENDING_MS = 4000  # An ended session loses its place within 3 s.
 
 
@@ -45,10 +46,20 @@ def judge(history: History) -> Iterator[Finding]:
         for delivery in viewer.deliveries:
             if delivery.segment.viewer.get("receipt") and not _is_recent(viewer, delivery.number):
                 yield Finding("members.old_receipt", f"{delivery.exchange} after {viewer.join.body[:80]}")
+        yield from _judge_refusals(viewer)
     for (_, member), joins in history.joins.items():
         viewers = [history.viewers[join.actor] for join in joins if join.status == 201]
         if len(viewers) > _SESSIONS:
             yield from _judge_member(member, viewers, max(join.ended for join in joins) + _ENDING_MS)
+
+
+def _judge_refusals(viewer: Viewer) -> Iterator[Finding]:
+    """A node that has refused a session knows that it has ended, and must not pass its held requests on."""
+    requests = viewer.requests("GET", ".m4s")
+    for refusal in (request for request in requests if request.status == 403):
+        for moved in (one for one in requests if one.status == 307 and one.node == refusal.node):
+            if moved.began <= refusal.ended < moved.ended - _TRANSIT_MS:
+                yield Finding("members.ended_is_moved", f"{moved}, after {refusal}")
 
 
 def _judge_member(member: str, viewers: list[Viewer], settled: int) -> Iterator[Finding]:

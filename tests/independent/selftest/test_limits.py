@@ -57,6 +57,13 @@ class Members(Planting):
             )
             self.finds(*rules)
 
+    def test_a_node_that_knows_a_session_has_ended_does_not_move_it(self) -> None:
+        for began, rules in ((12_000, ()), (12_500, ("members.ended_is_moved",))):
+            self.joins(5)
+            self.record.add("aside", "GET", f"{SESSION}/5.m4s", 12_500, 403)
+            self.record.add("aside", "GET", f"{SESSION}/4.m4s", began, 307, took=400)
+            self.finds(*rules)
+
     def test_at_most_five_sessions_are_served(self) -> None:
         for others, rules in ((4, ()), (5, ("members.too_many_sessions",))):
             for name in self.joins(5)[:others]:
