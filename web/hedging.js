@@ -23,7 +23,7 @@ import { CONNECT_MS, PLAIN_DEADLINE_MS } from "./timeouts.js";
 
 const HEDGE_WAIT_MS = 400;
 /** What a fallback may need to take a viewer over: a lease on the preferences, and a composite. */
-const TAKEOVER_MS = 150;
+const TAKEOVER_MS = 100;
 const MAX_EARLY_HEDGES = 2;
 const RECHECK_MS = 200;
 /** After this long without a byte, past `wait`, a request has failed. */

@@ -13,7 +13,7 @@ constexpr millis connect_ms = 250;
 /// An edge that is only slow has sent plain video by this long after a segment was expected.
 constexpr millis plain_deadline_ms = 1400;
 /// What a fallback may need to take a viewer over: a lease on the preferences, and a composite.
-constexpr millis takeover_ms = 150;
+constexpr millis takeover_ms = 100;
 constexpr millis hedge_wait_ms = 400;
 constexpr millis recheck_ms = 200;
 /// After this long without a byte, past `wait`, a request has failed.
