@@ -3,7 +3,6 @@
 #include <fmt/format.h>
 
 #include <algorithm>
-#include <cstdlib>
 
 namespace touchline::player {
 namespace {
@@ -21,13 +20,6 @@ constexpr millis dead_ms = 10'000;
 constexpr std::size_t max_early_hedges = 2;
 constexpr unsigned max_redirects = 4;
 constexpr double budget_per_segment = 0.1;
-
-/// An experiment. TOUCHLINE_FAILOVER may hold "cold", for no standby connection, and "race", to ask two
-/// fallbacks at once.
-bool design(std::string_view name) {
-  static const char* const chosen = std::getenv("TOUCHLINE_FAILOVER");  // NOLINT(concurrency-mt-unsafe)
-  return chosen != nullptr && std::string_view(chosen).find(name) != std::string_view::npos;
-}
 
 }  // namespace
 
@@ -75,9 +67,7 @@ void hedger::close() {
 
 void hedger::segment_delivered() {
   budget_ = std::min(budget_ + budget_per_segment, max_budget);
-  if (!design("cold")) {
- standby_.segment_delivered();
-}
+  standby_.segment_delivered();
 }
 
 void hedger::wake_at(millis at_ms) {
@@ -129,9 +119,6 @@ void hedger::suspect() {
   } else if (!origin.empty() && stay_at_.empty() && budget_ >= 1 && pending() < max_early_hedges) {
     --budget_;
     wake_at(now_ms + (send(origin, claim::silent) ? timeouts_.grace_ms() + takeover_ms : stall_ms()));
-    if (const std::string second = next_fallback(); design("race") && pending() == 1 && !second.empty()) {
-      send(second, claim::silent);
-    }
   } else {
     wake_at(deadline_ms_);
   }
