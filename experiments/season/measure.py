@@ -53,9 +53,8 @@ def restart(node: Node, etcd: list[Node]) -> None:
         while call(node, "GET", "/healthz") != 200 and time.monotonic() < began + 60:
             time.sleep(0.02)
         own, theirs = cpu_ms([{"pid": process.pid}]), cpu_ms(etcd) - etcd_before
-        print(
-            f"{node['name']} is healthy after {time.monotonic() - began:.1f} s: {own:.0f} ms of CPU, etcd {theirs:.0f}"
-        )
+        took_s = time.monotonic() - began
+        print(f"{node['name']} is healthy after {took_s:.1f} s: {own:.0f} ms of CPU, etcd {theirs:.0f}")
         process.terminate()
 
 
@@ -68,9 +67,8 @@ def measure(cluster: Node, matches: int) -> None:
     time.sleep(2)
     before = cpu_ms(origins), cpu_ms(etcd)
     play(cluster, origins[0], "live", SEALS, 0.1)
-    print(
-        f"CPU a seal: origins {(cpu_ms(origins) - before[0]) / SEALS} ms, etcd {(cpu_ms(etcd) - before[1]) / SEALS} ms"
-    )
+    own, theirs = (cpu_ms(origins) - before[0]) / SEALS, (cpu_ms(etcd) - before[1]) / SEALS
+    print(f"CPU a seal: origins {own} ms, etcd {theirs} ms")
     restart(edges[0], etcd)
     restart(origins[2], etcd)
 

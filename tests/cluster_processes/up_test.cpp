@@ -95,6 +95,17 @@ TEST_F(Up, LeavesADeadNodeDeadAndItsArgvBringsItBackOnAnEmptyDisk) {
   }
 }
 
+TEST(Init, RefusesAHostWithAMajorityAndListensOnIpv6ForIpv6Hosts) {
+  const scratch_folder folder;
+  std::vector<std::string> init{"init", "--dir",      folder.path(), "--origins", "o1,o2,o3",       "--sites",
+                                "5",    "--machines", "1",           "--hosts",   "fd00::1,fd00::2"};
+  EXPECT_THAT(run_program(init).output, HasSubstr("could hold a majority"));
+  EXPECT_TRUE(fs::is_empty(folder.path()));
+  init.emplace_back("--shared-hosts");
+  ASSERT_EQ(run_program(init).status, 0);
+  EXPECT_EQ(cluster::read_settings_file(folder.path() / "touchline.toml").listen, "::");
+}
+
 TEST(Init, ItsHostsEachStartTheirNodesAndStartRestartsOne) {
   const scratch_folder folder;
   const std::string network =

@@ -15,6 +15,7 @@ import time
 import urllib.error
 import urllib.request
 from pathlib import Path
+from typing import Any
 
 CATALOGUE = {
     "languages": ["en", "es"],
@@ -34,12 +35,16 @@ IN_THE_PAST = {
 }
 
 
-def call(verb, url, token=None, body=None, headers=None):
+def call(
+    verb: str, url: str, token: str = "", body: Any = None, headers: dict[str, str] | None = None
+) -> bytes:
     data = body if isinstance(body, bytes) or body is None else json.dumps(body).encode()
     headers = {**(headers or {}), **({"Authorization": f"Bearer {token}"} if token else {})}
     for _ in range(100):
         try:
-            return urllib.request.urlopen(urllib.request.Request(url, data, headers, method=verb)).read()
+            return bytes(
+                urllib.request.urlopen(urllib.request.Request(url, data, headers, method=verb)).read()
+            )
         except urllib.error.HTTPError as error:
             if error.code not in (404, 503):
                 raise
@@ -47,11 +52,11 @@ def call(verb, url, token=None, body=None, headers=None):
     raise TimeoutError(url)
 
 
-def receipt(session, number):
-    return re.search(rb'"receipt":"([^"]+)"', call("GET", f"{session}/{number}.m4s")).group(1).decode()
+def receipt(session: str, number: int) -> str:
+    return str(re.findall(rb'"receipt":"([^"]+)"', call("GET", f"{session}/{number}.m4s"))[0], "ascii")
 
 
-def play(program, folder, match):
+def play(program: str, folder: Path, match: str) -> dict[str, Any]:
     """Two viewers each acknowledge two segments, change sponsor, and acknowledge one more."""
     cluster = json.loads((folder / "cluster.json").read_text())
     urls = {node["name"]: f"{node['url']}/v1/matches/{match}" for node in cluster["nodes"]}
@@ -96,7 +101,7 @@ def play(program, folder, match):
     }
 
 
-def main(program, archive):
+def main(program: str, archive: Path) -> None:
     with tempfile.TemporaryDirectory() as scratch:
         folder = Path(scratch)
         options = "--sites 3 --machines 1 --capacity 100 --threads 1 --no-feed --own-addresses --port 14100"
