@@ -22,7 +22,9 @@ set(CPACK_PACKAGE_DESCRIPTION_SUMMARY "Each viewer's own live match stream, asse
 set(CPACK_DEBIAN_FILE_NAME DEB-DEFAULT)
 set(CPACK_DEBIAN_PACKAGE_SECTION video)
 set(CPACK_DEBIAN_PACKAGE_SHLIBDEPS ON)
-set(CPACK_DEBIAN_PACKAGE_DEPENDS "ca-certificates, passwd")
+# The fonts and the two image loaders are for bands.
+set(CPACK_DEBIAN_PACKAGE_DEPENDS
+    "ca-certificates, passwd, fonts-inter, fonts-noto-core, fonts-noto-cjk, librsvg2-common, webp-pixbuf-loader")
 # Only origin hosts need etcd, and Debian starts a server of its own as it installs it.
 set(CPACK_DEBIAN_PACKAGE_SUGGESTS "etcd-server")
 set(CPACK_DEBIAN_PACKAGE_RECOMMENDS "ffmpeg, nftables")

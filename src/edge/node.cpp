@@ -7,7 +7,7 @@
 #include "edge/delivery_core.h"
 #include "edge/router.h"
 #include "feed/edge_feed.h"
-#include "render/metadata_compositor.h"
+#include "render/match_compositor.h"
 #include "render/thread_executor.h"
 #include "sessions/edge_sessions.h"
 #include "util/bytes.h"
@@ -55,6 +55,7 @@ class node final : viewer_link {
         signer_(context.settings.secrets.session_keys),
         status_(context.loop, *feed_, [this] { return figures(); }),
         compositing_threads_(context.loop, context.settings.threads, "composite"),
+        compositor_(context.loop, *feed_, render::thread_executor(compositing_threads_)),
         core_({.clock = context.loop,
                .peers = context.peers,
                .view = context.view,
@@ -132,8 +133,8 @@ class node final : viewer_link {
   std::unique_ptr<sessions::edge_sessions> session_store_;
   auth::credentials signer_;
   admin::edge_status status_;
-  render::metadata_compositor compositor_;
   io::workers compositing_threads_;
+  render::match_compositor compositor_;
   delivery_core core_;
   const edge_context& edge_ = core_.context();
   playlist_handler playlists_;

@@ -70,9 +70,11 @@ void playlist_handler::live(const session_request& request) {
 }
 
 void playlist_handler::init(const session_request& request) {
-  const auto answer = [reply = request.reply](shared_bytes bytes) {
+  const auto answer = [reply = request.reply, &match = request.match](shared_bytes bytes) {
     if (bytes) {
-      reply.respond({.content_type = "video/mp4", .headers = http::no_store, .tail = std::move(bytes)});
+      reply.respond({.content_type = "video/mp4",
+                     .headers = http::no_store,
+                     .tail = overlay::served_init(match.info.choices(), std::move(bytes))});
     } else {
       reply.problem(
           404,

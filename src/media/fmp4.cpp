@@ -7,6 +7,7 @@
 
 #include "media/boxes.h"
 #include "media/codecs.h"
+#include "media/fragment_flags.h"
 
 namespace touchline::media {
 namespace {
@@ -14,24 +15,8 @@ namespace {
 constexpr std::size_t max_tracks = 32;
 constexpr std::uint64_t longest_segment_s = 3600;
 
-// Flags of `tfhd` and of `trun` (ISO 14496-12, 8.8.7 and 8.8.8).
-constexpr std::uint64_t has_base_offset = 0x1;
-constexpr std::uint64_t has_description_index = 0x2;
-constexpr std::uint64_t has_default_duration = 0x8;
-constexpr std::uint64_t has_default_size = 0x10;
-constexpr std::uint64_t has_default_flags = 0x20;
-constexpr std::uint64_t has_data_offset = 0x1;
-constexpr std::uint64_t has_first_flags = 0x4;
-constexpr std::uint64_t has_durations = 0x100;
-constexpr std::uint64_t has_sizes = 0x200;
-constexpr std::uint64_t has_sample_flags = 0x400;
-constexpr std::uint64_t has_composition_offsets = 0x800;
 /// Of a sample's flags (8.8.3).
 constexpr std::uint64_t is_non_sync = 0x10000;
-
-constexpr std::size_t width_if(std::uint64_t flag, std::size_t width_bytes = 4) {
-  return flag != 0 ? width_bytes : 0;
-}
 
 /// In both `tkhd` and `mdhd` the field that we want follows two dates, whose width depends on the version.
 std::uint32_t field_after_dates(std::string_view content) {

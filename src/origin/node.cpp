@@ -20,6 +20,9 @@ namespace {
 
 constexpr std::size_t max_connections = 4096;
 
+/// The renditions of a ladder arrive together.
+constexpr unsigned verifier_threads = 3;
+
 offload onto(io::workers& thread) {
   return [&thread](std::function<void()> job, std::function<void()> done) {
     thread.run(std::move(job), std::move(done));
@@ -36,10 +39,11 @@ class node {
         video_worker_(context.loop, 1, "sealer"),
         event_worker_(context.loop, 1, "event-parser"),
         checkpoint_worker_(context.loop, 1, "checkpointer"),
+        verifiers_(context.loop, verifier_threads, "verifier"),
         etcd_(context, change_store),
         publishing_(context.loop, context.time, context.peers, context.view, etcd_, context.settings.data_dir,
                     {onto(disk_writer_), onto(disk_reader_), onto(video_worker_), onto(event_worker_),
-                     onto(checkpoint_worker_)}),
+                     onto(checkpoint_worker_), onto(verifiers_)}),
         shipper_(context, publishing_.feed()),
         ledger_(sessions::make_origin_sessions(context, shipper_)),
         finalizer_(context.loop, publishing_.feed(), publishing_.requests(), *ledger_),
@@ -138,6 +142,7 @@ class node {
   io::workers video_worker_;
   io::workers event_worker_;
   io::workers checkpoint_worker_;
+  io::workers verifiers_;
   etcd_store etcd_;
   publishing publishing_;
   feed::feed_publisher shipper_;

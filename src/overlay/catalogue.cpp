@@ -119,6 +119,14 @@ std::string read_players(const json& object, model::catalogue& out) {
   return {};
 }
 
+std::string read_compositor(const json& object, model::catalogue& out) {
+  const json name = object.value("compositor", json("metadata"));
+  out.set_pixels(name == "pixels");
+  return out.pixels() || name == "metadata"
+             ? ""
+             : fmt::format(R"("compositor" is {}, but must be "pixels" or "metadata")", excerpt(name));
+}
+
 /// Once every sponsor is withdrawn they can all be chosen, since a viewer must name one to get plain video.
 name_list open_sponsors(const model::catalogue& choices) {
   name_list names;
@@ -173,14 +181,15 @@ parsed_catalogue parse_catalogue(std::string_view body) {
   std::uint32_t cost = default_cost;
   std::uint32_t max_segment_s = 0;
   std::string error = first_error(
-      {check_keys(*object, "the catalogue",
-                  {"languages", "stats", "sponsors", "cost", "teams", "players", "max_segment_s"}),
+      {check_keys(
+           *object, "the catalogue",
+           {"languages", "stats", "sponsors", "cost", "teams", "players", "max_segment_s", "compositor"}),
        read_list(*object, language_rule, *choices.mutable_languages()),
        read_list(*object, stats_rule, *choices.mutable_stats()),
        read_list(*object, sponsor_rule, *choices.mutable_sponsors()),
        read_count(*object, "cost", "rounds", max_cost, cost),
        read_count(*object, "max_segment_s", "seconds", max_declared_segment_s, max_segment_s),
-       read_teams(*object, choices), read_players(*object, choices)});
+       read_teams(*object, choices), read_players(*object, choices), read_compositor(*object, choices)});
   if (!error.empty()) {
     return {.error = std::move(error)};
   }
@@ -202,6 +211,9 @@ std::string catalogue_json(const model::catalogue& choices) {
   }
   if (choices.max_segment_s() != 0) {
     object["max_segment_s"] = choices.max_segment_s();
+  }
+  if (choices.pixels()) {
+    object["compositor"] = "pixels";
   }
   return util::dump(object);
 }

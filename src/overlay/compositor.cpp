@@ -68,6 +68,12 @@ std::string compositor::plain() const {
   return prepared_->assemble(prepared_->texts.plain(), 1);
 }
 
+std::string overlay_box(const model::seal& sealed, std::string_view descriptor) {
+  std::string out;
+  media::append_emsg(out, timing_of(sealed, box_kind::overlay), {{"touchline.overlay", descriptor}});
+  return out;
+}
+
 void append_viewer_box(std::string& out, const model::seal& sealed, std::string_view viewer_json) {
   media::append_emsg(out, timing_of(sealed, box_kind::viewer), {{"touchline.viewer", viewer_json}});
 }

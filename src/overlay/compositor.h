@@ -26,6 +26,9 @@ class compositor {
   std::unique_ptr<const prepared> prepared_;
 };
 
+/// emsg(overlay) with the descriptor alone, for a segment that has its overlay in the picture.
+std::string overlay_box(const model::seal& sealed, std::string_view descriptor);
+
 /// Appends emsg(viewer) holding this JSON. It runs once a viewer a segment, so it allocates nothing.
 void append_viewer_box(std::string& out, const model::seal& sealed, std::string_view viewer_json);
 

@@ -7,6 +7,7 @@
 #include <ranges>
 
 #include "media/fmp4.h"
+#include "pixels/layout.h"
 #include "util/bytes.h"
 
 namespace touchline::overlay {
@@ -95,14 +96,23 @@ std::string live_playlist(const feed::match& match) {
   return text;
 }
 
+shared_bytes served_init(const model::catalogue& choices, shared_bytes published) {
+  return published && choices.pixels() ? share(pixels::composite_init(*published)) : std::move(published);
+}
+
 std::string master_playlist(const feed::match& match, const std::vector<std::string>& session_urls) {
   const model::seal& newest = newest_seal(match);
   const millis period_ms = std::max<millis>(newest.duration_ms(), segment_period_ms);
+  const shared_bytes served = served_init(match.info.choices(), match.newest_init);
+  const auto init = served ? media::read_init(*served) : std::nullopt;
+  const std::uint64_t band_bits_per_s =
+      init && match.info.choices().pixels() ? pixels::band_bits_per_s(init->width, newest.duration_ms()) : 0;
   std::string attributes =
-      fmt::format("BANDWIDTH={}", newest.peak_bits_per_s() == 0
-                                      ? unmeasured_bits_per_s
-                                      : newest.peak_bits_per_s() + bits_per_s(metadata_bytes, period_ms));
-  if (const auto init = match.newest_init ? media::read_init(*match.newest_init) : std::nullopt) {
+      fmt::format("BANDWIDTH={}",
+                  newest.peak_bits_per_s() == 0
+                      ? unmeasured_bits_per_s
+                      : newest.peak_bits_per_s() + bits_per_s(metadata_bytes, period_ms) + band_bits_per_s);
+  if (init) {
     if (!init->codecs.empty()) {
       attributes += fmt::format(",CODECS=\"{}\"", init->codecs);
     }

@@ -20,6 +20,9 @@ std::uint64_t bits_per_s(std::size_t bytes, millis duration_ms);
 /// Names segments `N.m4s`, and each initialisation segment `init.mp4?v=HASH` (the seal's init_hash in hex).
 std::string live_playlist(const feed::match& match);
 
+/// What viewers get for a published initialisation segment: with bands, the picture is taller. Null for null.
+shared_bytes served_init(const model::catalogue& choices, shared_bytes published);
+
 /// One redundant variant for each URL, in order. Each is a session's URL with no trailing slash.
 std::string master_playlist(const feed::match& match, const std::vector<std::string>& session_urls);
 

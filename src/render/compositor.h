@@ -3,6 +3,7 @@
 
 #include <absl/container/inlined_vector.h>
 
+#include <functional>
 #include <memory>
 
 #include "model/match.pb.h"
@@ -27,6 +28,15 @@ class prepared_source {
 class compositor {
  public:
   virtual ~compositor() = default;
+
+  /// Gets whatever prepare() needs besides the base. `done` may run before this returns.
+  virtual void load(const model::match_info& /*match*/, const model::seal& /*sealed*/,
+                    const std::function<void()>& done) {
+    done();
+  }
+  /// Its objects only join buffers that their source holds. That is cheaper than to keep one or to send it to
+  /// a site peer, so each machine makes them as they are requested.
+  [[nodiscard]] virtual bool splices(const model::match_info& /*match*/) const { return false; }
 
   /// Does the work that all of a source's variants share. Throws if it cannot.
   virtual std::shared_ptr<const prepared_source> prepare(const source_key& key,

@@ -131,11 +131,20 @@ void render_cache::source_arrived(const source_key& key, source& from, const fee
   const auto held = match.find(key.sequence);
   shared_bytes base = held ? feed_.held(held->sealed.base_hash()) : nullptr;
   if (base || !held) {
-    prepare(key, match, std::move(base));
+    load(key, match, std::move(base));
     return;
   }
   feed_.fetch(held->sealed.base_hash(),
-              [this, key, &match](shared_bytes fetched) { prepare(key, match, std::move(fetched)); });
+              [this, key, &match](shared_bytes fetched) { load(key, match, std::move(fetched)); });
+}
+
+void render_cache::load(const source_key& key, const feed::match& match, shared_bytes base) {
+  if (const auto held = match.find(key.sequence); held && base) {
+    compositor_.load(match.info, held->sealed,
+                     [this, key, &match, base = std::move(base)] { prepare(key, match, base); });
+  } else {
+    prepare(key, match, nullptr);
+  }
 }
 
 void render_cache::prepare(const source_key& key, const feed::match& match, shared_bytes base) {
@@ -277,7 +286,7 @@ void render_cache::complete(const object_key& key, object& wanted, buffer_chain 
     return;
   }
   // Its owner keeps a copy for latecomers, so another is worth its memory only if many watch it here.
-  if (rendered_here || waiters.size() >= tune::viewers_to_keep_copy()) {
+  if (!spliced(key.source) && (rendered_here || waiters.size() >= tune::viewers_to_keep_copy())) {
     store_.charge(from, size_of(body));
     wanted = {.body = body};
   } else {
@@ -299,7 +308,7 @@ void render_cache::deliver_plain(const object_key& key, source& from,
   try {
     if (from.plain.empty() && from.prepared && !waiters.empty()) {
       from.plain = from.prepared->plain();
-      store_.charge(from, size_of(from.plain));
+      store_.charge(from, spliced(key.source) ? 0 : size_of(from.plain));
     }
   } catch (const std::exception& failure) {
     log::error("a plain segment could not be made", {{"cause", failure.what()}});

@@ -74,6 +74,7 @@ class render_cache final : peer_channel::receiver {
   // render_cache.cpp: sources, and this machine's viewers.
   source& open_source(const source_key& key);
   void source_arrived(const source_key& key, source& from, const feed::match& match);
+  void load(const source_key& key, const feed::match& match, shared_bytes base);
   void prepare(const source_key& key, const feed::match& match, shared_bytes base);
   void tighten_deadlines(const source_key& key, source& from, const feed::match& match);
   void route_later(source& from, combination variant, object& wanted);
@@ -93,6 +94,7 @@ class render_cache final : peer_channel::receiver {
   void on_object(node_id from, const object_key& key, buffer_chain body) override;
   void on_progress(node_id from, double slowdown) override;
   void on_unavailable(node_id from) override;
+  [[nodiscard]] bool spliced(const source_key& key) const;
   [[nodiscard]] bool worth_sharing(const source_key& key) const;
   [[nodiscard]] double slowdown() const { return std::max(scheduler_.slowdown(), threads_a_core_); }
   void review_soon();

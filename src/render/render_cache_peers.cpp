@@ -111,8 +111,16 @@ void render_cache::on_unavailable(node_id from) {
   route();  // now, before anything else from that peer makes it seem usable again
 }
 
+bool render_cache::spliced(const source_key& key) const {
+  const feed::match* match = feed_.find(key.match);
+  return match != nullptr && compositor_.splices(match->info);
+}
+
 /// An object crosses a link only when that is cheaper than rendering it again.
 bool render_cache::worth_sharing(const source_key& key) const {
+  if (spliced(key)) {
+    return false;
+  }
   const auto bytes = source_bytes_.find({key.match, key.track});
   const double render_ms = scheduler_.cost_ms(key);
   return bytes == source_bytes_.end() || !owners_.usable(self_) ||

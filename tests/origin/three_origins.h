@@ -77,7 +77,7 @@ class three_origins {
     made.time = std::make_unique<cluster::cluster_clock>(node);
     made.time->set(wall_ms());
     made.parts = std::make_unique<publishing>(node, *made.time, node, *made.view, *made.etcd, folder(id),
-                                              publishing_workers{soon, soon, soon, soon, soon});
+                                              publishing_workers{soon, soon, soon, soon, soon, soon});
   }
   void kill(node_id id) {
     world[id].kill();

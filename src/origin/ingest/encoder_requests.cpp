@@ -9,6 +9,7 @@
 #include "origin/encoder/runs.h"
 #include "origin/encoder/staging.h"
 #include "origin/ingest/sealing.h"
+#include "pixels/verification.h"
 #include "util/json.h"
 #include "util/log.h"
 #include "util/metrics.h"
@@ -87,6 +88,10 @@ class encoder_request : public sealing {
     if (!due || due->segment.id() != id) {
       return false;
     }
+    if (!takes_bands(match, due->init.hash(), {due->segment.hash()},
+                     [&](const publish_result& refusal) { unstage(match, due->segment, refusal); })) {
+      return true;
+    }
     sign(head, sealed(201, head.next()));
     put_in_force(head, due->init);
     const segment_facts segment{due->segment.hash(), due->segment.size(), place_uploaded(head, *due)};
@@ -101,6 +106,17 @@ class encoder_request : public sealing {
     } else {
       update(match);
     }
+  }
+
+  void unstage(const match_metadata& match, const staged_segment& segment, const publish_result& refusal) {
+    log::warn("a staged segment was dropped",
+              {{"match", match_name()}, {"path", segment.path()}, {"cause", refusal.text}});
+    video_head head = match.video();
+    auto& staged = *head.mutable_encoders()->mutable_staged();
+    staged.erase(std::remove_if(staged.begin(), staged.end(),
+                                [&segment](const auto& each) { return each.id() == segment.id(); }),
+                 staged.end());
+    save(match, std::move(head), {}, refusal);
   }
 
   void sign(video_head& head, const publish_result& result) {
@@ -138,6 +154,10 @@ class init_upload final : public encoder_request {
       answer({422, "This initialisation segment describes no track. Give ffmpeg -hls_segment_type fmp4."});
     } else if (head.info().ended_ms() != 0) {
       answer(known ? accepted(200) : match_has_ended(match));
+    } else if (const auto unfit = head.info().choices().pixels() && info->video
+                                      ? pixels::check_init(*init_.bytes)
+                                      : std::nullopt) {
+      answer({422, *unfit});
     } else if (known || secure(init_)) {
       encoder_init init = encoder::describe_init(init_.hash, *info);
       init.set_path(path_);
@@ -178,6 +198,9 @@ class segment_upload final : public encoder_request {
       answer({422, "This fMP4 segment is damaged, or lacks a tfdt box. Give ffmpeg -hls_segment_type fmp4."});
     } else if (match.video().info().ended_ms() != 0) {
       answer(encoder::run_with(stored, segment_) != nullptr ? accepted(200) : match_has_ended(match));
+    } else if (const auto unfit = match.video().info().choices().pixels() ? pixels::check_slices(*base_.bytes)
+                                                                          : std::nullopt) {
+      answer({422, *unfit});
     } else if (stored.staged_size() < encoder::max_staged_segments || has_room_once_settled(match.video())) {
       stage(match);
     }
@@ -198,9 +221,19 @@ class segment_upload final : public encoder_request {
     if (const auto own = std::ranges::find(dropped, signature(), &encoder::dropped_segment::id);
         own != dropped.end()) {
       save(match, head, dropped, refusal(own->cause));
-    } else if (secure(base_) && !seal_if_due(match, head, dropped, signature())) {
+    } else if (fits_its_run(match, head.encoders()) && secure(base_) &&
+               !seal_if_due(match, head, dropped, signature())) {
       save(match, head, dropped, outcome_of_staging(head.encoders()));
     }
+  }
+
+  /// Its encoder can only be told now. A segment whose init is not known yet is verified when it is due.
+  bool fits_its_run(const match_metadata& match, const encoder_state& state) {
+    const auto own = std::ranges::find(state.staged(), signature(), &staged_segment::id);
+    const auto run = std::ranges::find(state.runs(), own->run(), &encoder_run::id);
+    return run == state.runs().end() || run->init_guessed() || run->init().hash().empty() ||
+           takes_bands(match, run->init().hash(), base_,
+                       [this](const publish_result& unfit) { answer(unfit); });
   }
 
   [[nodiscard]] publish_result outcome_of_staging(const encoder_state& state) const {

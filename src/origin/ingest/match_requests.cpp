@@ -3,6 +3,7 @@
 #include "origin/ingest/requests.h"
 #include "origin/ingest/seal_draft.h"
 #include "overlay/catalogue.h"
+#include "pixels/verification.h"
 #include "util/json.h"
 
 namespace touchline::origin {
@@ -109,6 +110,9 @@ class init_change final : public operation {
       answer_if_fresh({tried_ ? 201 : 200, describe(match_name())});
     } else if (head.info().ended_ms() != 0) {
       answer({409, "The match has ended. Publish to a new match."});
+    } else if (const auto refusal =
+                   head.info().choices().pixels() ? pixels::check_init(*init_.bytes) : std::nullopt) {
+      answer({422, *refusal});
     } else if (for_segment_.value_or(head.next()) != head.next()) {
       answer_if_fresh(
           {409, "Touchline-Segment is not the next segment, so this init was not taken.", head.next()});

@@ -38,6 +38,7 @@ struct publishing_context {
   const event_checkpointer& checkpoints;
   offload video_worker;
   offload event_worker;
+  offload verifier;
 };
 
 /// How a request reached this origin.

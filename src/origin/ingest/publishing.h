@@ -19,6 +19,7 @@ struct publishing_workers {
   offload video;
   offload events;
   offload checkpoints;
+  offload verifier;  // may run several jobs at once
 };
 
 class publishing {

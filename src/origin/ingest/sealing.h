@@ -6,6 +6,7 @@
 #pragma once
 
 #include <functional>
+#include <map>
 
 #include "origin/ingest/operation.h"
 #include "origin/ingest/seal_draft.h"
@@ -26,6 +27,18 @@ class sealing : public operation {
   /// whatever else is to change with the seal.
   void seal(const match_metadata& match, video_head head, const segment_facts& segment,
             std::function<void()> on_sealed = {});
+
+  /// True if the match has no bands, or if the segment is known to take them. Otherwise it starts to find
+  /// out, or calls `on_refusal` with a 422. If `base` has no bytes they are read from the blob store.
+  bool takes_bands(const match_metadata& match, const std::string& init_hash, const blob& base,
+                   const callback& on_refusal);
+
+ private:
+  /// Null while they are being read.
+  shared_bytes bytes_of(const blob& item);
+
+  std::map<std::string, publish_result> band_verdicts_;  // by the hashes of the init and of the base
+  std::map<std::string, shared_bytes> blobs_read_;
 };
 
 }  // namespace touchline::origin

@@ -41,7 +41,9 @@ class published_segment final : public sealing {
           {422, fmt::format("Touchline-Time is {} ms ahead of the origins' clock, and the limit is {}. "
                             "Give it in Unix milliseconds, and check the publisher's clock.",
                             time_ms_ - cluster_time_ms(), max_lead_ms)});
-    } else if (secure(base_)) {
+    } else if (takes_bands(match, head.init().hash(), base_,
+                           [this](const auto& refusal) { answer_if_fresh(refusal); }) &&
+               secure(base_)) {
       seal(match, head, {base_.hash, base_.bytes->size(), place_published(head, *base_.bytes, time_ms_)});
     }
   }

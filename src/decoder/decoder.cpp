@@ -1,0 +1,109 @@
+// The module that decodes H.264 with libavcodec, for the origins to verify segments.
+extern "C" {
+#include <libavcodec/avcodec.h>
+}
+#include <xxhash.h>
+
+#include <algorithm>
+#include <memory>
+#include <stdexcept>
+
+#include "pixels/modules.h"
+
+namespace touchline::pixels {
+namespace {
+
+/// The publisher waits for the result, so frames are decoded in parallel.
+constexpr int frame_threads = 3;
+
+template <class Object, void (*Free)(Object**)>
+using owned = std::unique_ptr<Object, decltype([](Object* object) { Free(&object); })>;
+
+void check(bool succeeded) {
+  if (!succeeded) {
+    throw std::runtime_error("libavcodec could not start to decode H.264");
+  }
+}
+
+decoded_picture summarise(const AVFrame& frame, int split) {
+  decoded_picture picture{.black_at_split = true};
+  for (int plane = 0; plane < 3; ++plane) {
+    const int shift = plane == 0 ? 0 : 1;
+    const std::uint8_t black = plane == 0 ? 16 : 128;
+    for (int line = 0; line < frame.height >> shift; ++line) {
+      const std::span samples(
+          std::span(frame.data)[plane] + (std::ptrdiff_t{line} * std::span(frame.linesize)[plane]),
+          frame.width >> shift);
+      std::uint64_t& hash = line < split >> shift ? picture.above : picture.below;
+      hash = XXH3_64bits_withSeed(samples.data(), samples.size(), hash);
+      if (line + 1 == split >> shift) {
+        picture.black_at_split &= std::ranges::count(samples, black) == std::ssize(samples);
+      }
+    }
+  }
+  return picture;
+}
+
+class session {
+ public:
+  explicit session(std::string_view configuration) {
+    check(context_ && packet_ && frame_);
+    context_->extradata =
+        static_cast<std::uint8_t*>(av_mallocz(configuration.size() + AV_INPUT_BUFFER_PADDING_SIZE));
+    check(context_->extradata != nullptr);
+    std::ranges::copy(configuration, context_->extradata);
+    context_->extradata_size = static_cast<int>(configuration.size());
+    context_->err_recognition = AV_EF_EXPLODE;
+    context_->apply_cropping = 0;
+    context_->thread_count = frame_threads;
+    context_->thread_type = FF_THREAD_FRAME;
+    check(avcodec_open2(context_.get(), nullptr, nullptr) == 0);
+  }
+
+  /// An empty sample is the end. False after an error.
+  bool decode(std::string_view sample, int split, std::vector<decoded_picture>& out) {
+    av_packet_unref(packet_.get());
+    if (!sample.empty()) {
+      check(av_new_packet(packet_.get(), static_cast<int>(sample.size())) == 0);
+      std::ranges::copy(sample, packet_->data);
+    }
+    int result = avcodec_send_packet(context_.get(), packet_.get());
+    while (result == 0 && (result = avcodec_receive_frame(context_.get(), frame_.get())) == 0) {
+      if (frame_->decode_error_flags != 0 || (frame_->flags & AV_FRAME_FLAG_CORRUPT) != 0) {
+        return false;
+      }
+      out.push_back(summarise(*frame_, split));
+    }
+    return result == AVERROR(EAGAIN);
+  }
+
+ private:
+  owned<AVCodecContext, avcodec_free_context> context_{
+      avcodec_alloc_context3(avcodec_find_decoder(AV_CODEC_ID_H264))};
+  owned<AVPacket, av_packet_free> packet_{av_packet_alloc()};
+  owned<AVFrame, av_frame_free> frame_{av_frame_alloc()};
+};
+
+class avcodec_decoder final : public decoder {
+ public:
+  avcodec_decoder() { av_log_set_level(AV_LOG_QUIET); }
+
+  [[nodiscard]] std::vector<decoded_picture> decode(std::string_view configuration,
+                                                    std::span<const std::string_view> samples,
+                                                    int split) const override {
+    session stream(configuration);
+    std::vector<decoded_picture> pictures;
+    if (std::ranges::all_of(samples, [&](auto sample) { return stream.decode(sample, split, pictures); })) {
+      stream.decode({}, split, pictures);
+    }
+    return pictures;
+  }
+};
+
+}  // namespace
+}  // namespace touchline::pixels
+
+const touchline::pixels::decoder* touchline_decoder() {
+  static const touchline::pixels::avcodec_decoder instance;
+  return &instance;
+}

@@ -1,0 +1,26 @@
+// The H.264 track of an fMP4 initialisation segment (ISO 14496-15, 5.3). Both functions throw `unsupported`.
+#pragma once
+
+#include <cstdint>
+#include <string>
+#include <string_view>
+
+#include "media/h264/parameter_sets.h"
+
+namespace touchline::media::h264 {
+
+struct avc_track {
+  std::uint32_t id = 0;
+  std::string configuration;  // the content of its `avcC` box
+  std::string sps;
+  std::string pps;
+  parameter_sets stream;
+};
+
+/// The only video track, which must have one SPS and one PPS.
+avc_track read_avc_track(std::string_view init);
+
+/// The same initialisation segment, for pictures with this many rows of macroblocks.
+std::string resize_init(std::string_view init, std::uint32_t rows, std::uint32_t crop_bottom);
+
+}  // namespace touchline::media::h264

@@ -1,0 +1,185 @@
+#include "media/h264/slices.h"
+
+#include <algorithm>
+#include <array>
+
+#include "media/boxes.h"
+#include "media/unsupported.h"
+
+namespace touchline::media::h264 {
+namespace {
+
+/// More than any header needs, with a weight for each of 16 references.
+constexpr std::size_t max_header_bytes = 512;
+constexpr std::uint32_t end_of_list_changes = 3;
+constexpr std::uint32_t deblocking_off = 1;
+
+/// Table 9-44: the range of the less probable symbol, by context state and by quarter of the whole range.
+constexpr std::array<std::array<std::uint8_t, 4>, 63> lps_range{
+    {{128, 176, 208, 240}, {128, 167, 197, 227}, {128, 158, 187, 216}, {123, 150, 178, 205},
+     {116, 142, 169, 195}, {111, 135, 160, 185}, {105, 128, 152, 175}, {100, 122, 144, 166},
+     {95, 116, 137, 158},  {90, 110, 130, 150},  {85, 104, 123, 142},  {81, 99, 117, 135},
+     {77, 94, 111, 128},   {73, 89, 105, 122},   {69, 85, 100, 116},   {66, 80, 95, 110},
+     {62, 76, 90, 104},    {59, 72, 86, 99},     {56, 69, 81, 94},     {53, 65, 77, 89},
+     {51, 62, 73, 85},     {48, 59, 69, 80},     {46, 56, 66, 76},     {43, 53, 63, 72},
+     {41, 50, 59, 69},     {39, 48, 56, 65},     {37, 45, 54, 62},     {35, 43, 51, 59},
+     {33, 41, 48, 56},     {32, 39, 46, 53},     {30, 37, 43, 50},     {29, 35, 41, 48},
+     {27, 33, 39, 45},     {26, 31, 37, 43},     {24, 30, 35, 41},     {23, 28, 33, 39},
+     {22, 27, 32, 37},     {21, 26, 30, 35},     {20, 24, 29, 33},     {19, 23, 27, 31},
+     {18, 22, 26, 30},     {17, 21, 25, 28},     {16, 20, 23, 27},     {15, 19, 22, 25},
+     {14, 18, 21, 24},     {14, 17, 20, 23},     {13, 16, 19, 22},     {12, 15, 18, 21},
+     {12, 14, 17, 20},     {11, 14, 16, 19},     {11, 13, 15, 18},     {10, 12, 15, 17},
+     {10, 12, 14, 16},     {9, 11, 13, 15},      {9, 11, 12, 14},      {8, 10, 12, 14},
+     {8, 9, 11, 13},       {7, 9, 11, 12},       {7, 9, 10, 12},       {7, 8, 10, 11},
+     {6, 8, 9, 11},        {6, 7, 9, 10},        {6, 7, 8, 9}}};
+
+int list_count(slice_type type) {
+  return type == slice_type::i ? 0 : 1 + static_cast<int>(type == slice_type::b);
+}
+
+void skip_codes(bit_reader& in, int count) {
+  for (; count > 0; --count) {
+    in.ue();
+  }
+}
+
+/// From direct_spatial_mv_pred_flag to the end of pred_weight_table().
+void skip_prediction(bit_reader& in, slice_type type, const picture_parameters& pps) {
+  if (type == slice_type::i) {
+    return;
+  }
+  in.bits(type == slice_type::b ? 1 : 0);
+  std::uint32_t references = pps.default_references;
+  if (in.flag()) {
+    references = in.ue() + 1;
+    skip_codes(in, list_count(type) - 1);
+  }
+  for (int list = 0; list < list_count(type); ++list) {
+    for (const bool changed = in.flag(); changed && in.ue() != end_of_list_changes;) {
+      in.ue();
+    }
+  }
+  if (type == slice_type::p && pps.weighted_prediction) {
+    skip_codes(in, 2);
+    for (; references > 0; --references) {
+      skip_codes(in, in.flag() ? 2 : 0);
+      skip_codes(in, in.flag() ? 4 : 0);
+    }
+  }
+}
+
+void skip_marking(bit_reader& in, bool idr) {
+  constexpr std::array arguments{0, 1, 1, 2, 1, 0, 1};  // of each memory management operation
+  if (idr) {
+    in.bits(2);
+  } else if (in.flag()) {
+    while (const std::uint32_t operation = in.ue()) {
+      require(operation < arguments.size(), "a slice header is damaged");
+      skip_codes(in, arguments.at(operation));
+    }
+  }
+}
+
+/// Leaves `in` after dec_ref_pic_marking().
+slice_header read_header(std::string_view rbsp, bit_reader& in, const parameter_sets& stream) {
+  slice_header header;
+  header.nal_header = static_cast<std::uint8_t>(in.bits(8));
+  const bool idr = type_of(rbsp) == nal_type::idr_slice;
+  header.first_macroblock = in.ue();
+  header.type = static_cast<slice_type>(in.ue() % 5);
+  require(header.type <= slice_type::i, "it has switching slices");
+
+  const std::size_t identity_at = in.position();
+  require(in.ue() == stream.picture.id, "a slice uses a PPS that the initialisation segment lacks");
+  in.bits(stream.sequence.frame_num_bits);
+  skip_codes(in, idr ? 1 : 0);
+  in.bits(stream.sequence.order_count_bits);
+  header.identity.copy(rbsp, identity_at, in.position());
+
+  skip_prediction(in, header.type, stream.picture);
+  const std::size_t marking_at = in.position();
+  if (const bool is_reference = header.nal_header >> 5 != 0; is_reference) {
+    skip_marking(in, idr);
+  }
+  header.marking.copy(rbsp, marking_at, in.position());
+  return header;
+}
+
+}  // namespace
+
+std::vector<std::string_view> split_sample(std::string_view sample) {
+  std::vector<std::string_view> units;
+  for (field_reader fields(sample); !fields.rest().empty();) {
+    const std::uint32_t size = fields.u32();
+    require(size > 0 && size <= fields.rest().size(), "a sample is not a series of H.264 NAL units");
+    units.push_back(fields.rest().substr(0, size));
+    fields.skip(size);
+  }
+  return units;
+}
+
+slice_header read_slice_header(std::string_view nal, const parameter_sets& stream) {
+  const std::string rbsp = unescape(nal.substr(0, max_header_bytes));
+  bit_reader in(rbsp);
+  return read_header(rbsp, in, stream);
+}
+
+slice_data read_intra_data(std::string_view nal, const parameter_sets& stream) {
+  const std::string rbsp = unescape(nal);
+  bit_reader in(rbsp);
+  require(read_header(rbsp, in, stream).type == slice_type::i, "a band is not intra coded");
+  const std::int32_t qp = stream.picture.initial_qp + in.se();
+  require(in.ue() == deblocking_off, "a band is deblocked");
+  return {qp, rbsp.substr((in.position() + 7) / 8)};
+}
+
+/// CABAC (9.3.4) of "skipped, and not the end of the slice" for each macroblock. Both are the more probable
+/// symbol, so the low end of the interval stays at 0 until the last, and all that comes out is zeros.
+slice_data skip_data(slice_type type, std::uint32_t macroblocks) {
+  // The state of mb_skip_flag's first context, at this QP and with cabac_init_idc 0.
+  constexpr std::int32_t qp = 26;
+  std::size_t state = type == slice_type::p ? 6 : 29;
+  std::uint32_t range = 510;
+  bit_writer out;
+  const auto renormalise = [&] {
+    for (; range < 256; range *= 2) {
+      out.flag(false);
+    }
+  };
+  for (std::uint32_t index = 0; index < macroblocks; ++index) {
+    renormalise();
+    range -= lps_range.at(state).at(range >> 6 & 3);
+    state = std::min(state + 1, lps_range.size() - 1);
+    renormalise();
+    range -= 2;
+  }
+  return {qp, out.bits(range | 1, 9).finish(false)};
+}
+
+void append_slice(std::string& out, const slice_header& sibling, const picture_parameters& pps,
+                  std::uint32_t first_macroblock, const slice_data& data) {
+  bit_writer header;
+  header.bits(sibling.nal_header, 8).ue(first_macroblock).ue(static_cast<std::uint32_t>(sibling.type));
+  header.append(sibling.identity);
+  if (sibling.type == slice_type::b) {
+    header.flag(true);  // spatial direct prediction
+  }
+  if (const int lists = list_count(sibling.type); lists > 0) {
+    header.flag(true);  // one reference in each list, in the default order
+    for (int list = 0; list < lists; ++list) {
+      header.ue(0);
+    }
+    header.bits(0, lists);
+  }
+  if (sibling.type == slice_type::p && pps.weighted_prediction) {
+    header.ue(0).ue(0).bits(0, 2);  // no weights
+  }
+  header.append(sibling.marking);
+  if (sibling.type != slice_type::i) {
+    header.ue(0);  // cabac_init_idc
+  }
+  header.se(data.qp - pps.initial_qp).ue(deblocking_off);
+  append_nal(out, header.finish(true) + data.bytes);
+}
+
+}  // namespace touchline::media::h264

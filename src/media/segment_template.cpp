@@ -1,0 +1,227 @@
+#include "media/segment_template.h"
+
+#include <utility>
+
+#include "media/box_writer.h"
+#include "media/fragment_flags.h"
+#include "media/unsupported.h"
+
+namespace touchline::media {
+namespace {
+
+constexpr const char* damaged = "its fMP4 boxes are damaged";
+constexpr std::size_t box_header_bytes = 8;
+/// Six seconds of audio and video have under a thousand.
+constexpr std::size_t max_samples = 20'000;
+
+void copy_field(field_reader& from, std::string& out, std::size_t width_bytes) {
+  append_number(out, from.number(width_bytes), width_bytes);
+}
+
+}  // namespace
+
+/// Writes each fragment afresh, with every size and offset explicit, and with its runs' data in their order.
+class segment_template::builder {
+ public:
+  builder(std::string_view segment, std::uint32_t track_id, sample_rewriter rewrite)
+      : segment_(segment), track_id_(track_id), rewrite_(rewrite), unclaimed_bytes_(segment.size()) {}
+
+  std::vector<piece> build() {
+    std::string_view rest = segment_;
+    while (const auto next = take_box(rest)) {
+      if (next->type == "moof") {
+        write_fragment(*next);
+      } else if (next->type == "styp" || next->type == "emsg" || next->type == "prft") {
+        unshared_ += next->whole;
+      }
+    }
+    require(rest.empty() && samples_ > 0, "it is not an fMP4 media segment");
+    end_piece(false);
+    return std::move(pieces_);
+  }
+
+ private:
+  struct track_header {
+    bool rewritten = false;
+    std::uint64_t default_size = 0;
+    std::size_t base_offset = 0;
+  };
+
+  void end_piece(bool gap_follows) {
+    if (!unshared_.empty() || gap_follows) {
+      unshared_.shrink_to_fit();
+      pieces_.push_back({share(std::exchange(unshared_, {})), {}, gap_follows});
+    }
+  }
+
+  void write_fragment(const box& moof) {
+    moof_offset_ = next_offset_ = static_cast<std::size_t>(moof.whole.data() - segment_.data());
+    first_gap_ = gaps_;
+    data_.assign(1, {});
+    data_bytes_ = 0;
+    append_box(head_, "moof", [&] {
+      for (std::string_view rest = moof.content; const auto child = take_box(rest);) {
+        if (child->type == "traf") {
+          append_box(head_, "traf", [&] { write_traf(child->content); });
+        } else {
+          head_ += child->whole;
+        }
+      }
+    });
+    for (const std::size_t at : std::exchange(offset_fields_, {})) {
+      add_to_u32(head_, at, head_.size() + box_header_bytes);
+    }
+    write_growing_field(box_header_bytes + data_bytes_, first_gap_);
+    head_ += "mdat";
+
+    if (patches_.empty()) {
+      unshared_ += std::exchange(head_, {});
+    } else {
+      end_piece(false);
+      pieces_.push_back({share(std::exchange(head_, {})), std::exchange(patches_, {})});
+    }
+    for (std::string& between_gaps : data_) {
+      unshared_ = unshared_.empty() ? std::move(between_gaps) : std::move(unshared_) + between_gaps;
+      if (&between_gaps != &data_.back()) {
+        end_piece(true);
+      }
+    }
+  }
+
+  void write_traf(std::string_view traf) {
+    field_reader fields(find_box(traf, {"tfhd"}));
+    const std::uint64_t flags = fields.skip(1).number(3);
+    require((flags & has_base_offset) == 0, "its samples have absolute offsets");
+    track_header track{.rewritten = fields.u32() == track_id_,
+                       .base_offset = (flags & base_is_moof) != 0 ? moof_offset_ : next_offset_};
+    fields.skip(width_if(flags & has_description_index) + width_if(flags & has_default_duration));
+    track.default_size = fields.number(width_if(flags & has_default_size));
+    require(!fields.overran(), damaged);
+    next_offset_ = track.base_offset;
+    while (const auto child = take_box(traf)) {
+      if (child->type == "trun") {
+        append_box(head_, "trun", [&] { write_trun(child->content, track); });
+      } else if (child->type == "tfhd") {
+        append_box(head_, "tfhd", [&] {
+          append_number(head_, flags | base_is_moof, 4);
+          head_ += field_reader(child->content).skip(4).rest();
+        });
+      } else {
+        head_ += child->whole;
+      }
+    }
+  }
+
+  void write_trun(std::string_view trun, const track_header& track) {
+    field_reader fields(trun);
+    const std::uint64_t flags = fields.u32();  // with the version
+    const std::uint32_t count = fields.u32();
+    require((samples_ += count) <= max_samples, "it has too many samples");
+    if ((flags & has_data_offset) != 0) {
+      next_offset_ = track.base_offset + static_cast<std::size_t>(static_cast<std::int32_t>(fields.u32()));
+    }
+    append_number(head_, flags | has_data_offset | has_sizes, 4);
+    append_number(head_, count, 4);
+    offset_fields_.push_back(head_.size());
+    write_growing_field(data_bytes_, first_gap_);
+    copy_field(fields, head_, width_if(flags & has_first_flags));
+    for (std::uint32_t index = 0; index < count; ++index) {
+      copy_field(fields, head_, width_if(flags & has_durations));
+      write_sample((flags & has_sizes) != 0 ? fields.u32() : track.default_size, track.rewritten);
+      copy_field(fields, head_, width_if(flags & has_sample_flags));
+      copy_field(fields, head_, width_if(flags & has_composition_offsets));
+    }
+    require(!fields.overran(), damaged);
+  }
+
+  void write_sample(std::size_t size, bool rewritten) {
+    require(size > 0 && size <= unclaimed_bytes_ && next_offset_ <= segment_.size() - size, damaged);
+    const std::string_view sample = segment_.substr(next_offset_, size);
+    next_offset_ += size;
+    unclaimed_bytes_ -= size;
+
+    std::string& out = data_.back();
+    const std::size_t start = out.size();
+    const std::size_t gaps_before = gaps_;
+    if (rewritten) {
+      gaps_ += rewrite_(sample, out) ? 1 : 0;
+    } else {
+      out += sample;
+    }
+    data_bytes_ += out.size() - start;
+    write_growing_field(out.size() - start, gaps_before);
+    data_.resize(data_.size() + gaps_ - gaps_before);
+  }
+
+  /// It will also count the gaps from that one to the latest.
+  void write_growing_field(std::size_t value, std::size_t first_gap) {
+    if (first_gap < gaps_) {
+      patches_.push_back({head_.size(), first_gap, gaps_});
+    }
+    append_number(head_, value, 4);
+  }
+
+  std::string_view segment_;
+  std::uint32_t track_id_;
+  sample_rewriter rewrite_;
+  std::size_t unclaimed_bytes_;  // so that runs which overlap cannot multiply the size
+  std::size_t samples_ = 0;
+  std::size_t gaps_ = 0;
+  std::vector<piece> pieces_;
+  std::string unshared_;  // the piece that is being written
+
+  // The fragment that is being written.
+  std::size_t moof_offset_ = 0;
+  std::size_t next_offset_ = 0;  // of the next sample in `segment_`
+  std::size_t first_gap_ = 0;
+  std::string head_;  // its moof, and the header of its mdat
+  std::vector<patch> patches_;
+  std::vector<std::size_t> offset_fields_;
+  std::vector<std::string> data_;  // split at its gaps
+  std::size_t data_bytes_ = 0;
+};
+
+segment_template::segment_template(std::string_view segment, std::uint32_t track_id, sample_rewriter rewrite)
+    : pieces_(builder(segment, track_id, rewrite).build()) {}
+
+segment_template::buffers segment_template::fill(std::span<const buffers> gaps) const {
+  std::vector<std::size_t> bytes_before{0};
+  std::size_t count = pieces_.size();
+  for (const buffers& gap : gaps) {
+    bytes_before.push_back(bytes_before.back());
+    for (const shared_bytes& buffer : gap) {
+      bytes_before.back() += buffer->size();
+    }
+    count += gap.size();
+  }
+  buffers chain;
+  chain.reserve(count);
+  auto next_gap = gaps.begin();
+  for (const piece& each : pieces_) {
+    if (each.patches.empty()) {
+      chain.push_back(each.bytes);
+    } else {
+      std::string patched = *each.bytes;
+      for (const patch& field : each.patches) {
+        add_to_u32(patched, field.at, bytes_before.at(field.end_gap) - bytes_before.at(field.first_gap));
+      }
+      chain.push_back(share(std::move(patched)));
+    }
+    if (each.gap_follows) {
+      chain.insert(chain.end(), next_gap->begin(), next_gap->end());
+      ++next_gap;
+    }
+  }
+  return chain;
+}
+
+std::vector<std::string_view> samples_of(std::string_view segment, std::uint32_t track_id) {
+  std::vector<std::string_view> samples;
+  const segment_template unused(segment, track_id, [&samples](std::string_view sample, std::string& /*out*/) {
+    samples.push_back(sample);
+    return false;
+  });
+  return samples;
+}
+
+}  // namespace touchline::media

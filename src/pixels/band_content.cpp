@@ -1,0 +1,311 @@
+#include "pixels/band_content.h"
+
+#include <absl/strings/str_replace.h>
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <cmath>
+#include <tuple>
+
+namespace touchline::pixels {
+namespace {
+
+using util::json;
+
+constexpr const char* panel = "#111a2e";
+constexpr const char* caption_panel = "#1c2944";
+constexpr const char* white = "#ffffff";
+constexpr const char* muted = "#c3cde0";
+constexpr const char* gold = "#ffd23f";
+constexpr const char* red = "#f0383f";
+constexpr double caption_size = 20;
+constexpr double figure_size = 27;
+/// An event stands out for this long after its stamp.
+constexpr std::int64_t fresh_ms = 12'000;
+
+json text(std::string words, double size, const char* colour = white, bool bold = true) {
+  return {{"kind", "text"}, {"text", std::move(words)}, {"size", size}, {"colour", colour}, {"bold", bold}};
+}
+
+json with(json item, const json& members) {
+  item.update(members);
+  return item;
+}
+
+json shape(const std::string& colour, double width, double height, double radius) {
+  return {{"kind", "shape"}, {"colour", colour}, {"width", width}, {"height", height}, {"radius", radius}};
+}
+
+json space() {
+  return {{"kind", "space"}};
+}
+
+json ball_icon() {
+  return {{"kind", "ball"}};
+}
+
+json card_icon(const char* colour) {
+  return shape(colour, 14, 20, 2);
+}
+
+json row(const char* background, std::vector<json> items, bool right_to_left = false) {
+  return {{"background", background}, {"rtl", right_to_left}, {"items", std::move(items)}};
+}
+
+/// The language picks the right forms of the characters that Chinese, Japanese and Korean share.
+json caption(const json& descriptor, const number_style& style, const char* background,
+             std::vector<json> items) {
+  return with(row(background, std::move(items), style.right_to_left),
+              {{"language", descriptor.at("language")}});
+}
+
+/// Keeps a name's own direction from reordering the words round it.
+std::string isolated(const std::string& name) {
+  return "\u2068" + name + "\u2069";
+}
+
+std::string team_member(const json& descriptor, const std::string& side, const char* key,
+                        const std::string& otherwise) {
+  return descriptor.value(json::json_pointer(fmt::format("/teams/{}/{}", side, key)), otherwise);
+}
+
+std::string team_colour(const json& descriptor, const std::string& side) {
+  return team_member(descriptor, side, "colour", side == "home" ? "#ff4d5e" : "#58a6ff");
+}
+
+std::string team_label(const json& descriptor, const std::string& side) {
+  return team_member(descriptor, side, "short", team_member(descriptor, side, "name", ""));
+}
+
+json team_mark(const json& descriptor, const std::string& side, double height = 28) {
+  return shape(team_colour(descriptor, side), 8, height, 2);
+}
+
+std::string name_in(const json& object, const std::string& id_key, const std::string& name_key) {
+  return isolated(object.value(name_key, object.value(id_key, "")));
+}
+
+std::string decimal(const json& number, double divisor, int places, const number_style& style) {
+  return number.is_number()
+             ? absl::StrReplaceAll(fmt::format("{:.{}f}", number.get<double>() / divisor, places),
+                                   {{".", style.decimal_mark}})
+             : "–";
+}
+
+json distance_text(const json& metres, int places, const number_style& style, double size) {
+  return text(fmt::format("{} {}", decimal(metres, 1000, places, style), style.km), size);
+}
+
+json speed_text(const json& kmh, const number_style& style, double size) {
+  return text(fmt::format("{} {}", decimal(kmh, 1, 1, style), style.kmh), size);
+}
+
+bool is_fresh(const json& descriptor, const json& event) {
+  return descriptor.at("time").get<std::int64_t>() - event.at("time").get<std::int64_t>() < fresh_ms;
+}
+
+/// The last in feed order, except that nothing displaces a fresh goal but another, or a retraction.
+const json* latest_event(const json& descriptor) {
+  const auto rank = [&descriptor](const json& event) {
+    const bool changes_score = event.at("type") == "goal" || event.at("type") == "retract";
+    return std::tuple(changes_score && is_fresh(descriptor, event), event.at("seq").get<std::uint64_t>());
+  };
+  const json& events = descriptor.at("events");
+  const json* latest = nullptr;
+  const auto consider = [&](const json& list) {
+    for (const json& event : list) {
+      const bool retracted = std::ranges::any_of(
+          events, [&event](const json& other) { return other.value("ref", json()) == event.at("seq"); });
+      latest = !retracted && (latest == nullptr || rank(*latest) < rank(event)) ? &event : latest;
+    }
+  };
+  consider(events);
+  if (const auto substitutions = descriptor.find("substitutions"); substitutions != descriptor.end()) {
+    consider(*substitutions);
+  }
+  return latest;
+}
+
+void add_event(std::vector<json>& items, const json& descriptor, const json& event, const char* ink) {
+  if (event.contains("team")) {
+    items.push_back(team_mark(descriptor, event.at("team"), 20));
+  }
+  if (event.at("type") == "card") {
+    const bool yellow = event.value("colour", "") == "yellow" && !event.contains("second_yellow");
+    const bool sent_off = event.value("colour", "") == "red" || event.contains("second_yellow");
+    items.push_back(card_icon(sent_off ? red : yellow ? gold : muted));
+  }
+  items.push_back(text(event.at("text"), caption_size, ink));
+  if (event.at("type") == "substitution") {
+    items.push_back(text("↑" + name_in(event, "on", "on_name"), caption_size, ink, false));
+    items.push_back(text("↓" + name_in(event, "off", "off_name"), caption_size, ink, false));
+  } else if (event.contains("player")) {
+    items.push_back(text(name_in(event, "player", "player_name"), caption_size, ink, false));
+  }
+}
+
+json contest(const json& descriptor, const json& home_text, const json& away_text) {
+  const json& layer = descriptor.at("layer");
+  const double home = layer.at("home").is_number() ? layer.at("home").get<double>() : 0;
+  const double away = layer.at("away").is_number() ? layer.at("away").get<double>() : 0;
+  const json bar{
+      {"kind", "bar"},
+      {"share", home + away > 0 ? std::round(200 * home / (home + away)) / 200 : 0.5},
+      {"colours", json::array({team_colour(descriptor, "home"), team_colour(descriptor, "away")})}};
+  return row(panel, {home_text, bar, away_text});
+}
+
+json count_text(const json& count) {
+  return text(count.dump(), figure_size);
+}
+
+json goals_and_cards(const json& descriptor) {
+  const json& layer = descriptor.at("layer");
+  std::vector<json> items{space()};
+  for (const std::string side : {"home", "away"}) {
+    items.insert(items.end(), {team_mark(descriptor, side), text(team_label(descriptor, side), 22, muted),
+                               ball_icon(), count_text(layer.at(side)), card_icon(gold),
+                               count_text(layer.at("cards").at(side)), space()});
+  }
+  return row(panel, std::move(items));
+}
+
+json fastest_players(const json& descriptor, const number_style& style) {
+  constexpr std::size_t room_for = 2;
+  const json& leaders = descriptor.at("layer").at("leaders");
+  std::vector<json> items;
+  for (std::size_t place = 0; place < std::min(leaders.size(), room_for); ++place) {
+    const json& leader = leaders[place];
+    items.insert(items.end(), {team_mark(descriptor, leader.at("team")),
+                               text(name_in(leader, "id", "name"), 22, muted, false),
+                               text(decimal(leader.at("kmh"), 1, 1, style), figure_size), space()});
+  }
+  return row(panel, std::move(items), style.right_to_left);
+}
+
+json player_figures(const json& layer, const number_style& style) {
+  return row(
+      panel,
+      {distance_text(layer.at("metres"), 2, style, 25), space(), speed_text(layer.at("kmh"), style, 25),
+       space(), ball_icon(), count_text(layer.at("goals")), card_icon(gold), count_text(layer.at("cards"))},
+      style.right_to_left);
+}
+
+json radar(const json& descriptor) {
+  const json& layer = descriptor.at("layer");
+  json marks = json::array();
+  for (const std::string side : {"home", "away"}) {
+    for (const json& at : layer.at(side)) {
+      marks.push_back({{"at", at}, {"colour", team_colour(descriptor, side)}, {"radius", 4}});
+    }
+  }
+  if (!layer.at("ball").is_null()) {
+    marks.push_back({{"at", layer.at("ball")}, {"colour", gold}, {"radius", 3.5}});
+  }
+  return {{"kind", "pitch"}, {"marks", std::move(marks)}};
+}
+
+}  // namespace
+
+json score_caption(const json& descriptor, const number_style& style) {
+  const json* event = latest_event(descriptor);
+  std::vector<json> items;
+  if (event != nullptr && is_fresh(descriptor, *event)) {
+    items.push_back(space());
+    add_event(items, descriptor, *event, panel);
+    items.push_back(space());
+    return caption(descriptor, style, event->at("type") == "goal" ? gold : white, std::move(items));
+  }
+  items = {text(descriptor.value("period_text", ""), caption_size, muted), space()};
+  if (event != nullptr && event->at("type") != "substitution") {
+    add_event(items, descriptor, *event, muted);
+  }
+  return caption(descriptor, style, caption_panel, std::move(items));
+}
+
+json score_figures(const json& descriptor) {
+  const auto pair_text = [](const json& goals) {
+    return fmt::format("{} – {}", goals.at("home").get<std::uint32_t>(),
+                       goals.at("away").get<std::uint32_t>());
+  };
+  std::vector<json> items;
+  if (descriptor.contains("clock_s") && descriptor.at("plain") == false && !descriptor.contains("shootout")) {
+    const auto clock_s = descriptor.at("clock_s").get<std::int64_t>();
+    items.push_back(text(fmt::format("{:02}:{:02}", clock_s / 60, clock_s % 60), figure_size));
+  }
+  items.insert(items.end(),
+               {space(), team_mark(descriptor, "home"), text(team_label(descriptor, "home"), figure_size),
+                with(text(pair_text(descriptor.at("score")), 29, panel), {{"box", white}})});
+  if (descriptor.contains("shootout")) {
+    items.push_back(
+        with(text(fmt::format("({})", pair_text(descriptor.at("shootout"))), 24, panel), {{"box", gold}}));
+  }
+  items.insert(items.end(),
+               {text(team_label(descriptor, "away"), figure_size), team_mark(descriptor, "away"), space()});
+  return row(panel, std::move(items));
+}
+
+bool is_whole_band(std::string_view stats) {
+  return stats == "radar" || stats == "none";
+}
+
+json stats_whole(const json& descriptor, const number_style& style) {
+  if (descriptor.at("stats") == "none") {
+    return empty_band();
+  }
+  return caption(descriptor, style, panel,
+                 {text(descriptor.at("title"), caption_size, muted), space(), radar(descriptor), space()});
+}
+
+json stats_caption(const json& descriptor, const number_style& style) {
+  const json& layer = descriptor.at("layer");
+  std::vector<json> items{text(descriptor.at("title"), caption_size, muted)};
+  if (layer.contains("id")) {
+    if (layer.at("team").is_string()) {
+      items.push_back(team_mark(descriptor, layer.at("team"), 20));
+    }
+    items.push_back(text(name_in(layer, "id", "name"), caption_size));
+  } else if (descriptor.at("stats") == "speed") {
+    items.push_back(text(style.kmh, caption_size, muted, false));
+  }
+  return caption(descriptor, style, caption_panel, std::move(items));
+}
+
+json stats_figures(const json& descriptor, const number_style& style) {
+  const json& layer = descriptor.at("layer");
+  const json& stats = descriptor.at("stats");
+  if (stats == "score") {
+    return goals_and_cards(descriptor);
+  }
+  if (stats == "possession") {
+    const auto percent = [](const json& share) {
+      return with(text(share.is_number() ? share.dump() + "%" : "–", figure_size), {{"width", 80}});
+    };
+    return contest(descriptor, percent(layer.at("home")), percent(layer.at("away")));
+  }
+  if (stats == "distance") {
+    return contest(descriptor, distance_text(layer.at("home"), 1, style, figure_size),
+                   distance_text(layer.at("away"), 1, style, figure_size));
+  }
+  return stats == "speed" ? fastest_players(descriptor, style) : player_figures(layer, style);
+}
+
+json sponsor_whole(const json& descriptor, const std::string& logo_hash) {
+  const json details = descriptor.value("sponsor_details", json::object());
+  std::vector<json> items{space()};
+  if (!logo_hash.empty()) {
+    items.push_back({{"kind", "logo"}, {"hash", logo_hash}, {"width", details.contains("text") ? 96 : 240}});
+  }
+  // With no colour, the painter picks one that stands out from the background.
+  json words{{"kind", "text"}, {"text", details.value("text", descriptor.at("sponsor"))},
+             {"size", 28},     {"bold", true},
+             {"wrap", true},   {"without_logo_only", !details.contains("text")}};
+  items.insert(items.end(), {std::move(words), space()});
+  return with(row(caption_panel, std::move(items)), {{"background", details.value("colour", caption_panel)}});
+}
+
+json empty_band() {
+  return row(panel, {});
+}
+
+}  // namespace touchline::pixels

@@ -1,0 +1,72 @@
+#include "pixels/layout.h"
+
+#include <algorithm>
+#include <array>
+
+#include "media/h264/avc_track.h"
+#include "media/unsupported.h"
+
+namespace touchline::pixels {
+namespace {
+
+using media::h264::macroblock_pixels;
+
+/// Two lines of text that can be read across a room take a ninth of a 16:9 picture.
+constexpr std::uint32_t width_to_band_height = 16;
+/// Where each column starts, in fortieths of the width.
+constexpr std::array<std::uint32_t, 4> column_edges{0, 15, 31, 40};
+constexpr std::uint32_t min_band_rows = 3;
+
+constexpr std::uint32_t macroblocks_for(std::uint32_t pixels) {
+  return (pixels + macroblock_pixels - 1) / macroblock_pixels;
+}
+
+constexpr std::uint32_t nearest_even(std::uint32_t numerator, std::uint32_t denominator) {
+  return (numerator + denominator) / (2 * denominator) * 2;
+}
+
+constexpr std::uint32_t height_for_width(std::uint32_t width) {
+  return nearest_even(width * 9, 16);
+}
+
+}  // namespace
+
+layout::layout(std::uint32_t visible_width)
+    : width(visible_width),
+      columns(macroblocks_for(width)),
+      crop_bottom((macroblocks_for(height_for_width(width)) * macroblock_pixels) - height_for_width(width)),
+      band_rows(std::max(macroblocks_for((width / width_to_band_height) + crop_bottom), min_band_rows)),
+      play_rows(macroblocks_for(height_for_width(width)) - guard_rows - strip_rows - band_rows) {
+  media::require(width >= min_width, "it is under 320 pixels wide");
+}
+
+area layout::area_of(band_column column, band_part part) const {
+  const auto edge = [this](std::size_t index) { return ((columns * column_edges.at(index)) + 20) / 40; };
+  const auto index = static_cast<std::size_t>(column);
+  // Two fifths of the lines that are shown.
+  const std::uint32_t caption_rows = ((((band_rows * macroblock_pixels) - crop_bottom) * 2) + 40) / 80;
+  const std::uint32_t first_row = part == band_part::figures ? caption_rows : 0;
+  const std::uint32_t end_row = part == band_part::caption ? caption_rows : band_rows;
+  return {edge(index), first_row, edge(index + 1) - edge(index), end_row - first_row};
+}
+
+std::uint32_t width_for_height(std::uint32_t height) {
+  return nearest_even(height * 16, 9);
+}
+
+std::string composite_init(std::string_view base_init) {
+  const media::h264::sequence_parameters base = media::h264::read_avc_track(base_init).stream.sequence;
+  media::require(base.crop_bottom == 0, "its height is not a multiple of 16");
+  const layout places(base.width());
+  return media::h264::resize_init(base_init, base.rows + strip_rows + places.band_rows, places.crop_bottom);
+}
+
+std::uint64_t band_bits_per_s(std::uint32_t width, std::uint32_t segment_ms) {
+  // Text takes more bits for its area when it is small, so the size follows the width and not the area.
+  constexpr std::uint64_t key_frame_bytes_a_column = 256;
+  constexpr std::uint64_t skip_bytes_a_second = std::uint64_t{60} * 24;
+  const std::uint64_t key_frame_bytes = key_frame_bytes_a_column * macroblocks_for(width);
+  return 8 * ((key_frame_bytes * 1000 / std::clamp(segment_ms, 1000U, 2000U)) + skip_bytes_a_second);
+}
+
+}  // namespace touchline::pixels

@@ -1,0 +1,56 @@
+// Where everything is in a picture with bands. From the top:
+//
+//     the play     from the base
+//     the guard    one black row of macroblocks, the base's last
+//     the strip    two more black rows. Motion vectors that point below the base must find black here too
+//     the bands    side by side, in three columns: the score, the stats layer and the sponsor
+//
+// All of it follows from the width, so that a 16:9 rendition comes out at its usual size.
+#pragma once
+
+#include <cstdint>
+#include <string>
+#include <string_view>
+
+namespace touchline::pixels {
+
+constexpr std::uint32_t guard_rows = 1;
+constexpr std::uint32_t strip_rows = 2;
+/// Below this, no text could be read.
+constexpr std::uint32_t min_width = 320;
+
+/// In macroblocks, from the top left corner of the bands.
+struct area {
+  std::uint32_t column = 0;
+  std::uint32_t row = 0;
+  std::uint32_t columns = 0;
+  std::uint32_t rows = 0;
+};
+
+enum class band_column : std::uint8_t { score, stats, sponsor };
+/// A column holds one whole band, or a caption above its figures.
+enum class band_part : std::uint8_t { whole, caption, figures };
+
+struct layout {
+  /// Throws media::unsupported below min_width.
+  explicit layout(std::uint32_t visible_width);
+
+  [[nodiscard]] area area_of(band_column column, band_part part) const;
+
+  std::uint32_t width;        // pixels
+  std::uint32_t columns;      // macroblocks
+  std::uint32_t crop_bottom;  // lines of the last row that are not shown
+  std::uint32_t band_rows;
+  std::uint32_t play_rows;  // what a 16:9 composite has left
+};
+
+/// The width of a 16:9 rendition, rounded to an even number.
+std::uint32_t width_for_height(std::uint32_t height);
+
+/// What viewers get in place of a base's initialisation segment. Throws media::unsupported.
+std::string composite_init(std::string_view base_init);
+
+/// An allowance for what bands add to segments of this length, with a key frame at most every 2 s.
+std::uint64_t band_bits_per_s(std::uint32_t width, std::uint32_t segment_ms);
+
+}  // namespace touchline::pixels

@@ -1,0 +1,57 @@
+// Drawing and decoding need over a hundred shared libraries. They are in two modules that are loaded on first
+// use, so a node whose matches have no pixels starts and idles without them. The modules use nothing of the
+// program but this header. Their functions may be called from many threads, and throw if they fail.
+#pragma once
+
+#include <cstdint>
+#include <span>
+#include <string_view>
+#include <vector>
+
+namespace touchline::pixels {
+
+struct paint_job {
+  std::string_view content;         // JSON, as band_content.h makes it
+  std::string_view logo;            // an image file, or empty
+  std::span<std::uint32_t> pixels;  // 0x00RRGGBB, and black so far
+  int stride = 0;                   // pixels in a line
+  int width = 0;                    // of the part that is shown
+  int height = 0;
+  double scale = 1;      // the picture's width over 1280
+  bool divided = false;  // from a band on its left
+};
+
+class painter {
+ public:
+  virtual ~painter() = default;
+  virtual void paint(const paint_job& job) const = 0;
+};
+
+struct decoded_picture {
+  // Hashes of every sample in a range of lines.
+  std::uint64_t above = 0;
+  std::uint64_t below = 0;
+  bool black_at_split = false;  // the last line above it, exactly and in every plane
+};
+
+class decoder {
+ public:
+  virtual ~decoder() = default;
+  /// H.264 samples, with the content of their `avcC` box. Each picture is split before line `split`.
+  /// It stops at the first error, and so returns fewer pictures than it was given.
+  [[nodiscard]] virtual std::vector<decoded_picture> decode(std::string_view configuration,
+                                                            std::span<const std::string_view> samples,
+                                                            int split) const = 0;
+};
+
+/// Each throws, naming what to install, if its module cannot be loaded.
+const painter& load_painter();
+const decoder& load_decoder();
+
+}  // namespace touchline::pixels
+
+/// Each module defines one of these.
+extern "C" {
+[[gnu::visibility("default")]] const touchline::pixels::painter* touchline_painter();
+[[gnu::visibility("default")]] const touchline::pixels::decoder* touchline_decoder();
+}

@@ -1,0 +1,116 @@
+#include "pixels/splicer.h"
+
+#include <optional>
+
+#include "media/box_writer.h"
+#include "media/unsupported.h"
+
+namespace touchline::pixels {
+namespace {
+
+namespace h264 = media::h264;
+using media::require;
+
+/// Each repeats every band.
+constexpr std::size_t max_intra_pictures = 12;
+
+}  // namespace
+
+/// The slices that are the same for every viewer.
+struct splicer::fillers {
+  h264::slice_data black_row;
+  h264::slice_data skip_in_p;
+  h264::slice_data skip_in_b;
+};
+
+splicer::splicer(std::string_view init, std::string_view segment)
+    : track_(h264::read_avc_track(init)),
+      places_(track_.stream.sequence.width()),
+      segment_(rewrite(segment)) {
+  require(!intra_pictures_.empty(), "it has no samples of the video track");
+}
+
+media::segment_template splicer::rewrite(std::string_view segment) {
+  const std::uint32_t macroblocks = places_.columns * (strip_rows + places_.band_rows);
+  const fillers added{encode_band(image(places_.columns, 1), exact_qp).front(),
+                      h264::skip_data(h264::slice_type::p, macroblocks),
+                      h264::skip_data(h264::slice_type::b, macroblocks)};
+  return {segment, track_.id,
+          [&](std::string_view sample, std::string& out) { return rewrite_picture(sample, added, out); }};
+}
+
+bool splicer::rewrite_picture(std::string_view sample, const fillers& added, std::string& out) {
+  const h264::slice_header picture = copy_picture(sample, out);
+  const auto add = [&](std::uint32_t strip_row, const h264::slice_data& data) {
+    const std::uint32_t first_macroblock = (track_.stream.sequence.rows + strip_row) * places_.columns;
+    h264::append_slice(out, picture, track_.stream.picture, first_macroblock, data);
+  };
+  if (picture.type != h264::slice_type::i) {
+    // Every picture since the segment's first holds the same bands, so it does not matter which is copied.
+    add(0, picture.type == h264::slice_type::p ? added.skip_in_p : added.skip_in_b);
+    return false;
+  }
+  for (std::uint32_t row = 0; row < strip_rows; ++row) {
+    add(row, added.black_row);
+  }
+  intra_pictures_.push_back(picture);
+  require(intra_pictures_.size() <= max_intra_pictures, "a segment has more than 12 key frames");
+  return true;
+}
+
+/// Returns the header of its last slice. Parameter sets are left out, since they give the base's height.
+h264::slice_header splicer::copy_picture(std::string_view sample, std::string& out) const {
+  std::optional<h264::slice_header> last;
+  for (const std::string_view nal : h264::split_sample(sample)) {
+    const h264::nal_type type = h264::type_of(nal);
+    require((type != h264::nal_type::sps || nal == track_.sps) &&
+                (type != h264::nal_type::pps || nal == track_.pps),
+            "its parameter sets differ from those of the initialisation segment");
+    if (h264::is_slice(nal)) {
+      require(!intra_pictures_.empty() || type == h264::nal_type::idr_slice,
+              "a segment does not start with an IDR picture");
+      h264::slice_header slice = h264::read_slice_header(nal, track_.stream);
+      require(!last || last->type == slice.type, "a picture has slices of several types");
+      last = std::move(slice);
+    } else if (last || (type != h264::nal_type::sei && type != h264::nal_type::delimiter)) {
+      continue;
+    }
+    media::append_number(out, nal.size(), 4);
+    out += nal;
+  }
+  const std::uint32_t guard = (track_.stream.sequence.rows - guard_rows) * places_.columns;
+  require(last && guard > 0 && last->first_macroblock == guard,
+          "its last 16 lines are not a black slice of their own");
+  return *std::move(last);
+}
+
+placed_band splicer::place(const encoded_band& band, const area& where) const {
+  placed_band placed{where};
+  const std::uint32_t first_row = track_.stream.sequence.rows + strip_rows + where.row;
+  for (const h264::slice_header& picture : intra_pictures_) {
+    for (std::uint32_t row = 0; row < where.rows; ++row) {
+      std::string slice;
+      h264::append_slice(slice, picture, track_.stream.picture,
+                         ((first_row + row) * places_.columns) + where.column, band.at(row));
+      placed.slices.push_back(share(std::move(slice)));
+    }
+  }
+  return placed;
+}
+
+std::vector<shared_bytes> splicer::splice(std::span<const placed_band* const> bands) const {
+  std::vector<media::segment_template::buffers> gaps(intra_pictures_.size());
+  for (std::size_t picture = 0; picture < gaps.size(); ++picture) {
+    gaps[picture].reserve(bands.size() * places_.band_rows);
+    for (std::uint32_t row = 0; row < places_.band_rows; ++row) {
+      for (const placed_band* band : bands) {
+        if (const area& where = band->where; row >= where.row && row < where.row + where.rows) {
+          gaps[picture].push_back(band->slices.at((picture * where.rows) + row - where.row));
+        }
+      }
+    }
+  }
+  return segment_.fill(gaps);
+}
+
+}  // namespace touchline::pixels

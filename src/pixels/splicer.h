@@ -1,0 +1,45 @@
+// A base segment made ready for bands. Its own slices are never changed. Each intra picture gains the strip
+// and the bands, and every other picture one slice that repeats them, which is the same for all viewers.
+#pragma once
+
+#include <span>
+#include <string_view>
+#include <vector>
+
+#include "media/h264/avc_track.h"
+#include "media/segment_template.h"
+#include "pixels/band_encoder.h"
+#include "pixels/layout.h"
+
+namespace touchline::pixels {
+
+/// A band's slices, for their place in one segment.
+struct placed_band {
+  area where;
+  std::vector<shared_bytes> slices;  // by intra picture, then by row
+};
+
+/// Its methods may be called from many threads at once.
+class splicer {
+ public:
+  /// Throws media::unsupported if the headers show that the video cannot take bands.
+  splicer(std::string_view init, std::string_view segment);
+
+  [[nodiscard]] const layout& places() const { return places_; }
+  [[nodiscard]] placed_band place(const encoded_band& band, const area& where) const;
+  /// The composite. The bands must cover their rows exactly, and come in order from the left.
+  [[nodiscard]] std::vector<shared_bytes> splice(std::span<const placed_band* const> bands) const;
+
+ private:
+  struct fillers;
+  media::segment_template rewrite(std::string_view segment);
+  bool rewrite_picture(std::string_view sample, const fillers& added, std::string& out);
+  media::h264::slice_header copy_picture(std::string_view sample, std::string& out) const;
+
+  media::h264::avc_track track_;
+  layout places_;
+  std::vector<media::h264::slice_header> intra_pictures_;
+  media::segment_template segment_;
+};
+
+}  // namespace touchline::pixels

@@ -1,0 +1,41 @@
+// Hands each match to the compositor that its catalogue names.
+#pragma once
+
+#include "render/metadata_compositor.h"
+#include "render/pixel_compositor.h"
+#include "render/render_scheduler.h"
+
+namespace touchline::render {
+
+class match_compositor final : public compositor {
+ public:
+  match_compositor(util::scheduler& clock, feed::follower& feed, executor run) : pixels_(clock, feed) {
+    feed.watch([run = std::move(run), warm = false](const feed::match& match) mutable {
+      if (match.info.choices().pixels() && match.info.ended_ms() == 0 && !std::exchange(warm, true)) {
+        run(pixel_compositor::warm_up, [](double /*cpu_ms*/) {});
+      }
+    });
+  }
+
+  void load(const model::match_info& match, const model::seal& sealed,
+            const std::function<void()>& done) override {
+    of(match).load(match, sealed, done);
+  }
+  std::shared_ptr<const prepared_source> prepare(const source_key& key, const model::match_info& match,
+                                                 const model::seal& sealed, shared_bytes base) override {
+    return of(match).prepare(key, match, sealed, std::move(base));
+  }
+  [[nodiscard]] bool splices(const model::match_info& match) const override {
+    return match.choices().pixels();
+  }
+
+ private:
+  compositor& of(const model::match_info& match) {
+    return match.choices().pixels() ? static_cast<compositor&>(pixels_) : metadata_;
+  }
+
+  metadata_compositor metadata_;
+  pixel_compositor pixels_;
+};
+
+}  // namespace touchline::render

@@ -1,0 +1,166 @@
+#include "render/pixel_source.h"
+
+#include <absl/container/node_hash_map.h>
+
+#include <algorithm>
+
+#include "overlay/compositor.h"
+#include "overlay/descriptors.h"
+#include "pixels/band_content.h"
+#include "util/bytes.h"
+
+namespace touchline::render {
+namespace {
+
+using pixels::band_column;
+using pixels::band_part;
+using band_list = absl::InlinedVector<const pixels::placed_band*, 5>;
+
+pixels::number_style style_of(std::string_view language) {
+  const overlay::phrasebook& book = overlay::phrasebook_for(language);
+  const auto phrase = [&book](const char* key) { return util::json::parse(book.at(key)).get<std::string>(); };
+  return {phrase("direction") == "rtl", phrase("decimal_mark"), phrase("km"), phrase("kmh")};
+}
+
+/// A band's place, and the choices that it depends on. The others are 0.
+struct band_key {
+  band_column column;
+  band_part part;
+  combination choices;
+  bool plain = false;
+
+  bool operator==(const band_key&) const = default;
+  template <class H>
+  friend H AbslHashValue(H state, const band_key& key) {
+    return H::combine(std::move(state), key.column, key.part, key.choices, key.plain);
+  }
+};
+
+class pixel_source final : public prepared_source {
+ public:
+  pixel_source(const model::match_info& match, const model::seal& sealed, pixels::splicer base,
+               logo_table logos, std::shared_ptr<pixels::band_cache> cache)
+      : sealed_(sealed),
+        descriptors_(match, sealed),
+        base_(std::move(base)),
+        logos_(std::move(logos)),
+        cache_(std::move(cache)) {
+    for (const std::string& language : match.choices().languages()) {
+      styles_.push_back(style_of(language));
+      first_with_style_.push_back(
+          static_cast<std::uint16_t>(std::ranges::find(styles_, styles_.back()) - styles_.begin()));
+    }
+    for (const std::string& stats : match.choices().stats()) {
+      whole_stats_.push_back(pixels::is_whole_band(stats));
+    }
+  }
+
+  [[nodiscard]] buffer_chain render(combination variant) const override {
+    const auto [language, stats, sponsor] = variant;
+    const std::string descriptor = descriptors_.of(variant);
+    if (whole_stats_.at(stats)) {
+      return assemble(descriptor, {{band_column::score, band_part::caption, {language}},
+                                   {band_column::score, band_part::figures},
+                                   {band_column::stats, band_part::whole, {language, stats}},
+                                   {band_column::sponsor, band_part::whole, {.sponsor = sponsor}}});
+    }
+    return assemble(descriptor,
+                    {{band_column::score, band_part::caption, {language}},
+                     {band_column::score, band_part::figures},
+                     {band_column::stats, band_part::caption, {language, stats}},
+                     {band_column::stats, band_part::figures, {first_with_style_[language], stats}},
+                     {band_column::sponsor, band_part::whole, {.sponsor = sponsor}}});
+  }
+
+  [[nodiscard]] buffer_chain plain() const override {
+    return assemble(descriptors_.plain(), {{band_column::score, band_part::whole, {}, true},
+                                           {band_column::stats, band_part::whole, {}, true},
+                                           {band_column::sponsor, band_part::whole, {}, true}});
+  }
+
+ private:
+  struct band {
+    std::shared_ptr<const pixels::encoded_band> encoded;  // held so that the next segment finds it
+    pixels::placed_band placed;
+  };
+
+  [[nodiscard]] buffer_chain assemble(const std::string& descriptor,
+                                      std::initializer_list<band_key> keys) const {
+    std::optional<util::json> parsed;
+    band_list shown;
+    for (const band_key& key : keys) {
+      shown.push_back(&entry_for(key)
+                           .get([&] {
+                             return make_band(
+                                 key, parsed ? *parsed : parsed.emplace(util::json::parse(descriptor)));
+                           })
+                           .placed);
+    }
+    std::vector<shared_bytes> video = base_.splice(shown);
+    buffer_chain chain{share(overlay::overlay_box(sealed_, descriptor))};
+    chain.insert(chain.end(), std::make_move_iterator(video.begin()), std::make_move_iterator(video.end()));
+    return chain;
+  }
+
+  pixels::lazy<band>& entry_for(const band_key& key) const {
+    const std::scoped_lock lock(mutex_);
+    return bands_[key];
+  }
+
+  [[nodiscard]] band make_band(const band_key& key, const util::json& descriptor) const {
+    const pixels::area where = base_.places().area_of(key.column, key.part);
+    std::shared_ptr<const pixels::encoded_band> encoded;
+    if (const auto found = logos_.find(key.choices.sponsor);
+        key.column == band_column::sponsor && !key.plain && found != logos_.end()) {
+      encoded = cache_->get(base_.places(), where,
+                            pixels::sponsor_whole(descriptor, util::to_hex(found->second.hash)),
+                            *found->second.file);
+    } else {
+      encoded = cache_->get(base_.places(), where, content_of(key, descriptor));
+    }
+    return {encoded, base_.place(*encoded, where)};
+  }
+
+  [[nodiscard]] util::json content_of(const band_key& key, const util::json& descriptor) const {
+    const pixels::number_style& style = styles_.at(key.choices.language);
+    if (key.column == band_column::score) {
+      return key.part == band_part::caption ? pixels::score_caption(descriptor, style)
+                                            : pixels::score_figures(descriptor);
+    }
+    if (key.plain) {
+      return pixels::empty_band();
+    }
+    if (key.column == band_column::sponsor) {
+      return pixels::sponsor_whole(descriptor, "");
+    }
+    if (key.part == band_part::whole) {
+      return pixels::stats_whole(descriptor, style);
+    }
+    return key.part == band_part::caption ? pixels::stats_caption(descriptor, style)
+                                          : pixels::stats_figures(descriptor, style);
+  }
+
+  model::seal sealed_;
+  overlay::descriptors descriptors_;
+  pixels::splicer base_;
+  logo_table logos_;
+  std::shared_ptr<pixels::band_cache> cache_;
+  // By language.
+  std::vector<pixels::number_style> styles_;
+  std::vector<std::uint16_t> first_with_style_;
+  std::vector<bool> whole_stats_;  // by stats layer
+
+  mutable std::mutex mutex_;
+  mutable absl::node_hash_map<band_key, pixels::lazy<band>> bands_;
+};
+
+}  // namespace
+
+std::shared_ptr<const prepared_source> make_pixel_source(const model::match_info& match,
+                                                         const model::seal& sealed, pixels::splicer base,
+                                                         logo_table logos,
+                                                         std::shared_ptr<pixels::band_cache> cache) {
+  return std::make_shared<pixel_source>(match, sealed, std::move(base), std::move(logos), std::move(cache));
+}
+
+}  // namespace touchline::render

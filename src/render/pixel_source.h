@@ -1,0 +1,24 @@
+// One segment of one rendition in the pixel compositor: it picks the bands that a combination shows.
+#pragma once
+
+#include <map>
+
+#include "pixels/band_cache.h"
+#include "pixels/splicer.h"
+#include "render/compositor.h"
+
+namespace touchline::render {
+
+struct logo {
+  std::string hash;
+  shared_bytes file;
+};
+/// By the sponsor's index.
+using logo_table = std::map<std::uint32_t, logo>;
+
+std::shared_ptr<const prepared_source> make_pixel_source(const model::match_info& match,
+                                                         const model::seal& sealed, pixels::splicer base,
+                                                         logo_table logos,
+                                                         std::shared_ptr<pixels::band_cache> cache);
+
+}  // namespace touchline::render
