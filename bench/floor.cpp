@@ -13,16 +13,16 @@
 namespace touchline::bench {
 namespace {
 
-using stopwatch = std::chrono::steady_clock;
+using std::chrono::steady_clock;
 
 double composite_us_on(int core, const overlay::compositor& composer) {
   util::keep_to_cores({&core, 1});
-  const auto began = stopwatch::now();
+  const auto began = steady_clock::now();
   double made = 0;
-  while (stopwatch::now() - began < std::chrono::seconds(1)) {
+  while (steady_clock::now() - began < std::chrono::seconds(1)) {
     made += composer.composite({}).empty() ? 0 : 1;
   }
-  return std::chrono::duration<double, std::micro>(stopwatch::now() - began).count() / made;
+  return std::chrono::duration<double, std::micro>(steady_clock::now() - began).count() / made;
 }
 
 double measure_composite_us(const workload& load) {

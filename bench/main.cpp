@@ -15,7 +15,7 @@
 namespace touchline::bench {
 namespace {
 
-constexpr std::size_t most_server_cores = 12;
+constexpr std::size_t max_server_cores = 12;
 
 /// Only where a search starts. It should be near the answer, since that is where tunings are compared.
 std::size_t first_viewers_a_core(std::string_view name) {
@@ -44,9 +44,9 @@ void declare(CLI::App& app, options& chosen) {
   app.add_option("--tuning", chosen.tuning, "Only the tunings whose names contain this");
   app.add_option("--viewers", chosen.plan.first_viewers,
                  "The first audience to try; 0 takes a guess for each server");
-  app.add_option("--trials", chosen.plan.most_trials, "Most further audiences to try with a tuning");
+  app.add_option("--trials", chosen.plan.max_trials, "Most further audiences to try with a tuning");
   app.add_option("--seconds", chosen.load.peak_s, "Length of a trial once everyone has joined");
-  app.add_option("--segment-bytes", chosen.load.match.most_segment_bytes, "Size of a base segment");
+  app.add_option("--segment-bytes", chosen.load.match.max_segment_bytes, "Size of a base segment");
   app.add_option("--cost", chosen.load.match.cost, "Rounds of the compositing transform");
   app.add_option("--choice-skew", chosen.load.choice_skew, "Zipf exponent of the choices; 0 is flat");
   app.add_option("--seed", chosen.load.match.seed, "Of the match and the viewers");
@@ -62,7 +62,7 @@ void share_out_cores(options& chosen) {
   const std::vector<int> allowed = util::allowed_cores();
   const std::size_t count = allowed.size();
   const std::size_t serving =
-      chosen.cores > 0 ? chosen.cores : std::clamp<std::size_t>(count * 3 / 8, 1, most_server_cores);
+      chosen.cores > 0 ? chosen.cores : std::clamp<std::size_t>(count * 3 / 8, 1, max_server_cores);
   if (serving >= count) {
     throw std::runtime_error(
         "the viewers need a core of their own: give fewer --cores, or use a larger machine");
@@ -110,7 +110,7 @@ int run(options& chosen) {
   const io::loop raises_the_file_limit;
   share_out_cores(chosen);
   workload& load = chosen.load;
-  load.match.least_segment_bytes = load.match.most_segment_bytes;
+  load.match.min_segment_bytes = load.match.max_segment_bytes;
   load.programs = ctl::server_program().parent_path();
   const bool keep_scratch = !load.scratch.empty();
   load.scratch = keep_scratch ? std::filesystem::absolute(load.scratch)

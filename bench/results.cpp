@@ -51,7 +51,7 @@ util::json results_json(const workload& load, const results& found) {
                  {"limit_ms", limit_ms},
                  {"server_cores", load.server_cores},
                  {"viewer_cores", load.viewer_cores},
-                 {"segment_bytes", load.match.most_segment_bytes},
+                 {"segment_bytes", load.match.max_segment_bytes},
                  {"cost", load.match.cost},
                  {"choice_skew", load.choice_skew},
                  {"seed", load.match.seed}};

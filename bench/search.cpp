@@ -10,7 +10,7 @@ namespace {
 
 constexpr double never = std::numeric_limits<double>::infinity();
 constexpr double aim_ms = limit_ms * 0.95;
-constexpr double most_growth = 3;
+constexpr double max_growth = 3;
 
 double wait_of(const trial& run) {
   return run.fault.empty() ? run.headline_ms.value_or(never) : never;
@@ -24,7 +24,7 @@ struct bracket {
 
   /// The wait grows about in step with the audience. The guess must still shrink the bracket by a fair part.
   [[nodiscard]] double next_after(const trial& run, double precision) const {
-    const double factor = std::clamp(aim_ms / wait_of(run), 1 / 2.0, most_growth);
+    const double factor = std::clamp(aim_ms / wait_of(run), 1 / 2.0, max_growth);
     const double guess = static_cast<double>(run.viewers) * factor;
     if (passed == 0 || std::isinf(failed)) {
       return std::clamp(guess, passed * (1 + precision), failed / (1 + precision));
@@ -48,7 +48,7 @@ bracket close_in(const workload& load, const contender& tuning, trial last, cons
                  std::vector<trial>& trials) {
   bracket known;
   known.narrow(last);
-  for (auto left = plan.most_trials; left > 0 && known.failed > known.passed * (1.001 + plan.precision);
+  for (auto left = plan.max_trials; left > 0 && known.failed > known.passed * (1.001 + plan.precision);
        --left) {
     last = run_trial(load, tuning, static_cast<std::size_t>(known.next_after(last, plan.precision)));
     known.narrow(trials.emplace_back(last));
@@ -70,7 +70,7 @@ std::vector<trial> search(const workload& load, std::vector<contender> tunings, 
       break;
     }
     const bracket known = close_in(load, tunings.at(place), quickest, plan, trials);
-    if (plan.most_trials == 0 || std::isinf(known.failed)) {
+    if (plan.max_trials == 0 || std::isinf(known.failed)) {
       break;
     }
     tunings.erase(tunings.begin() + static_cast<std::ptrdiff_t>(place));

@@ -7,8 +7,8 @@ namespace touchline::bench {
 
 struct search_plan {
   std::size_t first_viewers = 0;
-  std::size_t most_trials = 9;  // after one for each tuning
-  double precision = 0.06;      // between the largest audience that passed and the smallest that failed
+  std::size_t max_trials = 9;  // after one for each tuning
+  double precision = 0.06;     // between the largest audience that passed and the smallest that failed
 };
 
 /// Tries every tuning on the first audience and goes on with the quickest, then likewise with the others from

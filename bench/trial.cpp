@@ -10,18 +10,18 @@ namespace touchline::bench {
 namespace {
 
 constexpr std::size_t joins_a_core_second = 2000;
-constexpr std::size_t least_ramp_s = 4;
+constexpr std::size_t min_ramp_s = 4;
 
 std::string scenario_text(const workload& load, const contender& server, std::size_t viewers,
                           std::size_t machines) {
-  const std::size_t ramp_s = std::max(least_ramp_s, viewers / load.server_cores.size() / joins_a_core_second);
+  const std::size_t ramp_s = std::max(min_ramp_s, viewers / load.server_cores.size() / joins_a_core_second);
   return fmt::format(
       "name = \"bench\"\nseed = {}\nduration_s = {}\n"
       "[network]\nsites = 1\nmachines_per_site = {}\ncapacity = {}\n"
       "[match]\nsegment_bytes = {}\ncost = {}\n{}"
       "[audience]\nviewers = [[0, 0], [{}, {}]]\nchoice_skew = {:.2f}\n",
       load.match.seed, ramp_s + load.peak_s, machines, viewers * 21 / 20 / machines + 10,
-      load.match.most_segment_bytes, load.match.cost,
+      load.match.max_segment_bytes, load.match.cost,
       server.one_combination ? "languages = 1\nstats = 1\nsponsors = 1\n" : "", ramp_s, viewers,
       load.choice_skew);
 }

@@ -147,10 +147,10 @@ def stock_players(program: str, seed: int) -> Rows:
 
 
 def main() -> None:
-    asked = argparse.ArgumentParser(description=__doc__)
-    asked.add_argument("program")
-    asked.add_argument("--rounds", type=int, default=3)
-    options = asked.parse_args()
+    arguments = argparse.ArgumentParser(description=__doc__)
+    arguments.add_argument("program")
+    arguments.add_argument("--rounds", type=int, default=3)
+    options = arguments.parse_args()
     os.sched_setaffinity(0, range(6))
     results: dict[str, list[Figures]] = defaultdict(list)
     for seed in range(1, options.rounds + 1):

@@ -17,9 +17,9 @@ def measure(play: Play, seed: int) -> Figures:
 
 
 def main() -> None:
-    asked = parser(__doc__)
-    asked.add_argument("program")
-    options = asked.parse_args()
+    arguments = parser(__doc__)
+    arguments.add_argument("program")
+    options = arguments.parse_args()
     plays = {
         f"{viewers:,} viewers, {LANGUAGES * STATS * sponsors} combinations": Play(
             options.program,

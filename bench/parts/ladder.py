@@ -36,7 +36,7 @@ def composite_ms(core: int) -> float:
     return (time.thread_time() - began) * 1000 / count
 
 
-def least_plain_percent(viewers: int, skew: float, composites: int) -> float:
+def min_plain_percent(viewers: int, skew: float, composites: int) -> float:
     """Draws audiences as the scenario does, and makes the most watched combinations of each."""
     draws, served = 20, 0
     for _ in range(draws):
@@ -54,7 +54,7 @@ def measure(play: Play, seed: int) -> Figures:
     report, work = play.perform(seed, partial(Stage.work_a_segment, segments=9))
     steady = slice(STEADY_FROM_S, DURATION_S - 2)
     answers, plain = (sum(report["by_second"][name][steady]) for name in ("answers", "plain"))
-    least = partial(least_plain_percent, play.viewers, play.audience["choice_skew"])
+    least = partial(min_plain_percent, play.viewers, play.audience["choice_skew"])
     random.seed(seed)
     return {
         "plain_%": 100 * plain / answers,
@@ -70,9 +70,9 @@ def measure(play: Play, seed: int) -> Figures:
 
 
 def main() -> None:
-    asked = parser(__doc__)
-    asked.add_argument("programs", help="the build folder")
-    options = asked.parse_args()
+    arguments = parser(__doc__)
+    arguments.add_argument("programs", help="the build folder")
+    options = arguments.parse_args()
     plays = {
         f"{audience}, {design}": Play(
             f"{options.programs}/{program}",

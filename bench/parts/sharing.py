@@ -56,9 +56,9 @@ def measure(play: Play, rate: str, seed: int) -> Figures:
 
 
 def main() -> None:
-    asked = parser(__doc__)
-    asked.add_argument("programs", help="the folder that experiments/sharing/build filled")
-    options = asked.parse_args()
+    arguments = parser(__doc__)
+    arguments.add_argument("programs", help="the folder that experiments/sharing/build filled")
+    options = arguments.parse_args()
     cases = {}
     for size, link, choices, design in itertools.product(SIZES, LINKS, SKEWS, DESIGNS):
         if LINKS[link] and design in ("none", "machine"):

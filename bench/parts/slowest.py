@@ -1,4 +1,4 @@
-"""What a bad maker, a slow disk or a demanding client does to everyone else, on one site of six machines.
+"""What a bad owner, a slow disk or a demanding client does to everyone else, on one site of six machines.
 
 Faults begin as a burst does. Probes are extra viewers with uniformly random, and so mostly rare, choices.
 They give the wait at the machines that a fault did not hit, which the rehearsal does not keep apart.
@@ -25,7 +25,7 @@ PROBES = 60
 
 def probe(stage: Stage, url: str, number: int, choices: dict[str, str]) -> list[float]:
     """The waits of the segments that came during the trouble."""
-    # A joiner is placed on its own maker. After a change it depends on any machine.
+    # A joiner is placed on its own owner. After a change it depends on any machine.
     request(f"{url}/preferences", verb="PUT", body=choices)
     waits_ms = []
     while time.time() < stage.start_s + TROUBLE_AT_S + TROUBLE_FOR_S - SEGMENT_S / 2:
@@ -94,10 +94,10 @@ def with_a_loop(play: Play, calls: Callable[[Members, str, int], list[Call]], se
 
 
 def main() -> None:
-    asked = parser(__doc__)
-    asked.add_argument("program")
-    asked.add_argument("slow_flush", help="libslow_flush.so, from experiments/slow_flush")
-    options = asked.parse_args()
+    arguments = parser(__doc__)
+    arguments.add_argument("program")
+    arguments.add_argument("slow_flush", help="libslow_flush.so, from experiments/slow_flush")
+    options = arguments.parse_args()
     quiet = Play(options.program, sites=1, machines=6, viewers=6000, duration_s=DURATION_S)
 
     def hitting(**fault: float | str) -> Play:
@@ -119,11 +119,11 @@ def main() -> None:
 
     plays = {
         "quiet": quiet,
-        "frozen maker": hitting(do="pause"),
-        "killed maker": hitting(do="kill"),
-        "maker at half speed": hitting(do="slow", share=0.5),
-        "maker at a quarter": hitting(do="slow", share=0.25),
-        "maker at a tenth": hitting(do="slow", share=0.1),
+        "frozen owner": hitting(do="pause"),
+        "killed owner": hitting(do="kill"),
+        "owner at half speed": hitting(do="slow", share=0.5),
+        "owner at a quarter": hitting(do="slow", share=0.25),
+        "owner at a tenth": hitting(do="slow", share=0.1),
         "slow flush, one edge": flushing_slowly("/s0-m1/"),
         "slow flush, every edge": flushing_slowly("/s0-m"),
         "reconnects between bursts": storm(TROUBLE_AT_S - 1),

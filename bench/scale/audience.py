@@ -35,7 +35,7 @@ class Viewer:
     def __init__(self, show: Show, seed: int) -> None:
         self.show = show
         self.random = random.Random(seed)
-        self.tally: Counter[str] = Counter()
+        self.counts: Counter[str] = Counter()
         self.urls: list[str] = []
         self.connections: dict[str, http.client.HTTPConnection] = {}
 
@@ -65,7 +65,7 @@ class Viewer:
                 self.urls.insert(0, location.partition("?")[0].rpartition("/")[0])
             elif status in (0, 503):
                 self.urls.append(self.urls.pop(0))
-                self.tally["failovers"] += 1
+                self.counts["failovers"] += 1
                 time.sleep(0.05)
             else:
                 return status, answer
@@ -78,12 +78,12 @@ class Viewer:
     def join(self) -> None:
         self.urls = self.random.sample(self.show.edges, len(self.show.edges))
         self.urls = json.loads(self.ask("POST", "/v1/matches/final/sessions", self.choose())[1])["urls"]
-        self.tally["sessions"] += 1
+        self.counts["sessions"] += 1
 
     def acknowledge(self, receipts: list[str]) -> None:
         if receipts:
-            self.tally["acknowledged"] += len(receipts)
-            self.tally["confirmed"] += len(
+            self.counts["acknowledged"] += len(receipts)
+            self.counts["confirmed"] += len(
                 json.loads(self.ask("POST", "/acks", {"receipts": receipts})[1])["acked"]
             )
             receipts.clear()
@@ -94,7 +94,7 @@ class Viewer:
             status, segment = self.ask("GET", f"/{number}.m4s?wait=2000")
         named = NUMBER.search(segment)
         right = named is not None and int(named[1]) == number
-        self.tally["delivered" if status == 200 and right else f"missed_with_{status}"] += 1
+        self.counts["delivered" if status == 200 and right else f"missed_with_{status}"] += 1
         return [receipt.decode() for receipt in RECEIPT.findall(segment)]
 
     def watch(self) -> Counter[str]:
@@ -111,7 +111,7 @@ class Viewer:
             elif (number + phase) % SEGMENTS_A_CHANGE == 0:
                 self.ask("PUT", "/preferences", self.choose())
         self.acknowledge(receipts)
-        return self.tally
+        return self.counts
 
 
 def watch_together(show: Show, seeds: range) -> Counter[str]:

@@ -23,9 +23,9 @@ Metrics = dict[str, float]
 def request(url: str, token: str = "", verb: str = "GET", body: Any = None) -> tuple[int, bytes]:
     """The status is 0 if no answer came."""
     data = None if body is None else json.dumps(body).encode()
-    asked = urllib.request.Request(url, data, {"Authorization": f"Bearer {token}"}, method=verb)
+    request = urllib.request.Request(url, data, {"Authorization": f"Bearer {token}"}, method=verb)
     try:
-        with urllib.request.urlopen(asked, timeout=5) as answer:
+        with urllib.request.urlopen(request, timeout=5) as answer:
             return answer.status, answer.read()
     except urllib.error.HTTPError as refusal:
         return refusal.code, refusal.read()

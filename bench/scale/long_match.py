@@ -2,7 +2,7 @@
 """Plays a long match through a small cluster, and records memory, disk and restart time as it goes.
 
 With --speed, the feed and a simple audience run faster than real time. With --scenario, `touchline rehearse`
-plays it in real time and judges every answer.
+plays it in real time and checks every answer.
 """
 
 import argparse
@@ -69,7 +69,7 @@ def play_fast(cluster: Cluster, args: argparse.Namespace) -> dict[str, Any]:
         samples = observe(
             cluster, args.speed, 180 / args.speed, lambda: all(each.done() for each in watching)
         )
-        tally = sum((each.result() for each in watching), Counter[str]())
+        counts = sum((each.result() for each in watching), Counter[str]())
     ended_ms = time.time() * 1000
 
     def totals() -> dict[str, Any]:
@@ -77,8 +77,8 @@ def play_fast(cluster: Cluster, args: argparse.Namespace) -> dict[str, Any]:
 
     seconds_until(lambda: int(totals()["complete_as_of"]) > ended_ms)
     counted = totals()["total"]
-    passed = tally["delivered"] == args.viewers * show.segments and tally["acknowledged"] == counted
-    return {"passed": passed, "audience": {**tally, "counted": counted}, "samples": samples}
+    passed = counts["delivered"] == args.viewers * show.segments and counts["acknowledged"] == counted
+    return {"passed": passed, "audience": {**counts, "counted": counted}, "samples": samples}
 
 
 def play_scenario(cluster: Cluster, args: argparse.Namespace) -> dict[str, Any]:

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Runs `touchline restart` in the middle of a rehearsal, which judges every answer."""
+"""Runs `touchline restart` in the middle of a rehearsal, which checks every answer."""
 
 import argparse
 import json

@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """Runs sites of 25 edges on this host, and measures what each node's traffic does as sites are added.
 
-A rehearsal with a light audience and a low cost plays throughout and judges every answer. After the measured
+A rehearsal with a light audience and a low cost plays throughout and checks every answer. After the measured
 window one site is killed and started again; after the rehearsal, so is every edge at once.
 """
 

@@ -51,7 +51,7 @@ void measure_bursts(std::size_t message_bytes) {
   const auto receiver = node(far, 1);
   const std::size_t count = burst_bytes / message_bytes;
   std::size_t received = 0;
-  receiver->listen(rpc::channel::assembly_bulk, [&](node_id, std::string_view) {
+  receiver->listen(rpc::channel::render_bulk, [&](node_id, std::string_view) {
     if (++received % count == 0) {
       near.stop();
     }
@@ -62,7 +62,7 @@ void measure_bursts(std::size_t message_bytes) {
   for (int burst = 0; burst < 6; ++burst) {
     const auto began = std::chrono::steady_clock::now();
     for (std::size_t i = 0; i < count; ++i) {
-      sender->send(1, rpc::channel::assembly_bulk, message);
+      sender->send(1, rpc::channel::render_bulk, message);
     }
     near.run();
     fmt::print(" {:.1f}",

@@ -64,9 +64,9 @@ void run() {
   single.mutable_choices()->set_stats(0, "radar");
   measure("from the seal: radar", [&] { return overlay::descriptors(single, sealed).of({}).size(); });
 
-  const overlay::compositor maker(match, sealed, share(publishing::synthetic_base(settings, 0)));
-  measure("composite at cost 1000", [&] { return maker.composite({1, 0, 0}).size(); });
-  measure("plain", [&] { return maker.plain().size(); });
+  const overlay::compositor compositor(match, sealed, share(publishing::synthetic_base(settings, 0)));
+  measure("composite at cost 1000", [&] { return compositor.composite({1, 0, 0}).size(); });
+  measure("plain", [&] { return compositor.plain().size(); });
 }
 
 }  // namespace

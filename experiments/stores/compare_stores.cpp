@@ -1,7 +1,8 @@
-// What one keeper's writes cost in SQLite, LMDB and RocksDB, as a log of whole batches or as a row a session.
+// What one replica's writes cost in SQLite, LMDB and RocksDB, as a log of whole batches or as a row a
+// session.
 //   compare_stores sqlite|lmdb|rocksdb log|rows VIEWERS FOLDER
-// A round is one flushed commit of 5 x VIEWERS records in 20 batches. The log is compacted as the ledger's
-// is.
+// A round is one flushed commit of 5 x VIEWERS records in 20 batches. The log is compacted as the session
+// store's is.
 #include <fmt/format.h>
 #include <lmdb.h>
 #include <rocksdb/db.h>

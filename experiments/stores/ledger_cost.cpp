@@ -33,18 +33,18 @@ struct viewer {
 };
 
 /// Grouped by the slice of a segment's time in which they acknowledge.
-std::vector<std::vector<viewer>> seat(sim_cluster& cluster, const workload& load) {
+std::vector<std::vector<viewer>> place_viewers(sim_cluster& cluster, const workload& load) {
   fake_world& world = cluster.world;
   std::vector<std::vector<viewer>> slices(segment_period_ms / slice_ms);
   for (millis count = 0; count < load.viewers_a_machine * machines; ++count) {
     const auto shard = static_cast<int>(world.between(0, cluster.map().shards_size() - 1));
     const cluster::shard_entry& entry = cluster.map().shards(shard);
-    viewer seated{{.session = {static_cast<shard_id>(shard), 0, world.random()}, .match = 1}};
-    seated.machine = entry.replicas(world.chance(load.displaced_share) ? 1 : 0);
-    seated.at = cluster[seated.machine].edge.get();
-    seated.lease = seated.at->attach(seated.session, true);
+    viewer placed{{.session = {static_cast<shard_id>(shard), 0, world.random()}, .match = 1}};
+    placed.machine = entry.replicas(world.chance(load.displaced_share) ? 1 : 0);
+    placed.at = cluster[placed.machine].edge.get();
+    placed.lease = placed.at->attach(placed.session, true);
     slices[world.between(0, world.chance(load.straggler_share) ? std::ssize(slices) - 1 : 6)].push_back(
-        seated);
+        placed);
   }
   return slices;
 }
@@ -90,7 +90,7 @@ void measure(const workload& load) {
   }
   cluster.world.run_for(5000);
   const double heap_before = heap_bytes(cluster);
-  const auto slices = seat(cluster, load);
+  const auto slices = place_viewers(cluster, load);
   const std::clock_t started = std::clock();
   for (segment_number segment = 0; segment < segments; ++segment) {
     play_segment(cluster, slices, load, segment);

@@ -13,8 +13,8 @@ bool may_send(const map_view& view, node_id peer, rpc::channel on) {
     case rpc::channel::origin_bulk:
       return from_origin;
     case rpc::channel::placement:
-    case rpc::channel::assembly:
-    case rpc::channel::assembly_bulk:
+    case rpc::channel::render:
+    case rpc::channel::render_bulk:
       return !from_origin;
     default:
       return true;

@@ -14,22 +14,22 @@ constexpr std::string_view challenge = "WWW-Authenticate: Bearer\r\n";
 constexpr millis new_match_allowance_ms = 300;
 
 /// A session works, and its receipts are taken, until an hour after the match ends.
-bool answered_if_closed(const session_request& asked, const edge_context& edge) {
-  if (asked.match.info.deleted()) {
-    asked.reply.problem(404, "The match has been deleted, and its sessions with it.");
+bool answered_if_closed(const session_request& request, const edge_context& edge) {
+  if (request.match.info.deleted()) {
+    request.reply.problem(404, "The match has been deleted, and its sessions with it.");
     return true;
   }
-  if (asked.match.info.ended_ms() == 0) {
+  if (request.match.info.ended_ms() == 0) {
     return false;
   }
   const std::optional<millis> now_ms = edge.time.earliest_ms();
   if (!now_ms) {
-    refuse_not_current(asked.reply);
+    refuse_not_current(request.reply);
     return true;
   }
-  const bool closed = sessions::receipts_closed(asked.match.info, *now_ms);
+  const bool closed = sessions::receipts_closed(request.match.info, *now_ms);
   if (closed) {
-    asked.reply.problem(410, "The match ended over an hour ago, and its sessions have closed.");
+    request.reply.problem(410, "The match ended over an hour ago, and its sessions have closed.");
   }
   return closed;
 }
@@ -105,42 +105,42 @@ void router::of_session(const http::request& request, std::string_view rest, htt
     refuse_not_current(reply);
     return;
   }
-  const session_request asked{request, reply, *session, *match};
-  if (!answered_if_closed(asked, edge_)) {
-    dispatch(asked, rest.substr(std::min(rest.size(), token.size() + 1)));
+  const session_request checked{request, reply, *session, *match};
+  if (!answered_if_closed(checked, edge_)) {
+    dispatch(checked, rest.substr(std::min(rest.size(), token.size() + 1)));
   }
 }
 
-void router::segment(const session_request& asked, std::string_view name) {
+void router::segment(const session_request& request, std::string_view name) {
   const auto number = admin::parse_number(name);
   if (!number) {
-    asked.reply.problem(400, "A segment's name is its number, such as 17.m4s.");
+    request.reply.problem(400, "A segment's name is its number, such as 17.m4s.");
   } else {
-    to_.segments.get(asked, *number);
+    to_.segments.get(request, *number);
   }
 }
 
-void router::dispatch(const session_request& asked, std::string_view resource) {
+void router::dispatch(const session_request& request, std::string_view resource) {
   using enum http::method;
-  const http::method verb = asked.http.verb;
+  const http::method verb = request.http.verb;
   if (verb == get && resource.ends_with(segment_suffix)) {
-    segment(asked, resource.substr(0, resource.size() - segment_suffix.size()));
+    segment(request, resource.substr(0, resource.size() - segment_suffix.size()));
   } else if (verb == get && resource == "live.m3u8") {
-    to_.playlists.live(asked);
+    to_.playlists.live(request);
   } else if (verb == get && resource == "master.m3u8") {
-    to_.playlists.master(asked);
+    to_.playlists.master(request);
   } else if (verb == get && resource == "init.mp4") {
-    to_.playlists.init(asked);
+    to_.playlists.init(request);
   } else if (verb == put && resource == "preferences") {
-    to_.sessions.put_preferences(asked);
+    to_.sessions.put_preferences(request);
   } else if (verb == get && resource == "preferences") {
-    to_.sessions.get_preferences(asked);
+    to_.sessions.get_preferences(request);
   } else if (verb == post && resource == "acks") {
-    to_.sessions.post_acks(asked);
+    to_.sessions.post_acks(request);
   } else if (verb == del && resource.empty()) {
-    to_.sessions.leave(asked);
+    to_.sessions.leave(request);
   } else {
-    asked.reply.problem(
+    request.reply.problem(
         404,
         "A session has GET {n}.m4s, master.m3u8, live.m3u8 and init.mp4, GET and PUT preferences, "
         "POST acks, and DELETE on its own URL.");

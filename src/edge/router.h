@@ -32,8 +32,8 @@ class router {
  private:
   void join(const http::request& request, std::string_view match, http::response_handle reply);
   void of_session(const http::request& request, std::string_view rest, http::response_handle reply);
-  void segment(const session_request& asked, std::string_view name);
-  void dispatch(const session_request& asked, std::string_view resource);
+  void segment(const session_request& request, std::string_view name);
+  void dispatch(const session_request& request, std::string_view resource);
 
   edge_context edge_;
   auth::sign_in& members_;

@@ -16,7 +16,7 @@ prometheus::Counter& hedge_counter(const char* outcome) {
 
 }  // namespace
 
-prometheus::Counter& sent_on_counter(const char* why) {
+prometheus::Counter& redirect_counter(const char* why) {
   return util::counter("touchline_viewers_sent_on_total",
                        "Segment requests redirected or refused for another machine to take.", {{"why", why}});
 }
@@ -26,7 +26,7 @@ segment_admission::segment_admission(const edge_context& edge)
       hedges_(edge.clock, util::priority::reads),
       stayed_(hedge_counter("stay")),
       taken_over_(hedge_counter("served")),
-      placed_elsewhere_(sent_on_counter("placement")) {
+      placed_elsewhere_(redirect_counter("placement")) {
   edge_.health.on_keepalive([this](node_id /*from*/) { hedges_.notify(); });
 }
 

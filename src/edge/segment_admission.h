@@ -37,6 +37,6 @@ class segment_admission {
 };
 
 /// Segment requests that were redirected or refused for another machine to take.
-prometheus::Counter& sent_on_counter(const char* why);
+prometheus::Counter& redirect_counter(const char* why);
 
 }  // namespace touchline::edge

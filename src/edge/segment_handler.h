@@ -78,9 +78,9 @@ class segment_handler final : render::delivery_sink, delivery_queue::writer {
   response_builder responses_;
   delivery_queue queue_;
   millis started_ms_;
-  prometheus::Counter& placed_elsewhere_ = sent_on_counter("placement");
-  prometheus::Counter& without_lease_ = sent_on_counter("no_lease");
-  prometheus::Counter& cut_off_ = sent_on_counter("not_current");
+  prometheus::Counter& placed_elsewhere_ = redirect_counter("placement");
+  prometheus::Counter& without_lease_ = redirect_counter("no_lease");
+  prometheus::Counter& cut_off_ = redirect_counter("not_current");
 };
 
 }  // namespace touchline::edge

@@ -56,7 +56,7 @@ class feed_publisher::state final : public update_source {
   [[nodiscard]] std::string clock_problem() const { return clock_sync_.problem(); }
   gossip_inbox& reports() { return reports_; }
   void announce(cluster::topic about, std::string bytes) {
-    bulletins_.put(writer_.write(about, std::move(bytes)));
+    broadcasts_.put(writer_.write(about, std::move(bytes)));
   }
   void report_to_origins(cluster::topic about, std::string bytes) {
     wire::packet packet;
@@ -211,7 +211,7 @@ class feed_publisher::state final : public update_source {
   void beat() {
     subscribers_.prune();
     wire::packet packet = beat_packet();
-    *packet.mutable_down()->mutable_bulletins() = bulletins_.take();
+    *packet.mutable_down()->mutable_broadcasts() = broadcasts_.take();
     const std::optional<millis> vouched = vouched_ms();
     const std::vector<node_id> relays = subscribers_.regular_subscribers();
     for (const node_id relay : relays) {
@@ -248,7 +248,7 @@ class feed_publisher::state final : public update_source {
   last_seen_table heard_here_{clock_};
   last_seen_table heard_elsewhere_{clock_};
   gossip_writer writer_{clock_, view_.self()};
-  gossip_outbox bulletins_;
+  gossip_outbox broadcasts_;
   gossip_inbox reports_{clock_};
   util::timer beats_{clock_};
   util::timer extra_beat_{clock_};

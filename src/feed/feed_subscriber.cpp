@@ -59,7 +59,7 @@ void feed_subscriber::tell_origins(cluster::topic about, std::string bytes) {
 }
 
 void feed_subscriber::on_broadcast(cluster::topic about, cluster::gossip_handler handler) {
-  beats_.bulletins().on(about, std::move(handler));
+  beats_.broadcasts().on(about, std::move(handler));
 }
 
 void feed_subscriber::receive(node_id from, wire::packet& packet) {

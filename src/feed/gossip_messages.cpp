@@ -5,7 +5,7 @@ namespace {
 
 /// Longer than any detour, and short enough that a sender whose serials have gone back is soon heard again.
 constexpr millis duplicate_window_ms = 2000;
-/// Placement's bulletins come every 400 ms, and are trusted for 1,500.
+/// Placement's broadcasts come every 400 ms, and are trusted for 1,500.
 constexpr millis sender_timeout_ms = 700;
 
 }  // namespace
@@ -51,12 +51,12 @@ bool gossip_inbox::deliver(const wire::note& note) {
   return true;
 }
 
-bool broadcast_filter::passes(const wire::note& bulletin) {
-  if (!cluster::one_origin_suffices(static_cast<cluster::topic>(bulletin.topic()))) {
+bool broadcast_filter::passes(const wire::note& broadcast) {
+  if (!cluster::one_origin_suffices(static_cast<cluster::topic>(broadcast.topic()))) {
     return true;
   }
-  const sender now{.origin = bulletin.from(), .at_ms = clock_.now_ms()};
-  sender& last = senders_.try_emplace(bulletin.topic(), now).first->second;
+  const sender now{.origin = broadcast.from(), .at_ms = clock_.now_ms()};
+  sender& last = senders_.try_emplace(broadcast.topic(), now).first->second;
   if (last.origin != now.origin && now.at_ms - last.at_ms < sender_timeout_ms) {
     return false;
   }

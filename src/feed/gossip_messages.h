@@ -54,12 +54,12 @@ class gossip_inbox {
   absl::flat_hash_map<note_key, seen> latest_;
 };
 
-/// Picks out the bulletins that are worth passing on to a whole site.
+/// Picks out the broadcasts that are worth passing on to a whole site.
 class broadcast_filter {
  public:
   explicit broadcast_filter(const util::scheduler& clock) : clock_(clock) {}
 
-  bool passes(const wire::note& bulletin);
+  bool passes(const wire::note& broadcast);
 
  private:
   struct sender {

@@ -115,14 +115,14 @@ void heartbeats::pulse_relays(wire::packet packet) {
   send(peers_, relay_selector_.probes(), packet);
   pulse.set_probe(false);
   *pulse.mutable_site_notes() = site_notes_up_.take();
-  // Reports and bulletins are the bulk of the traffic, and are soon sent again, so they take one route.
+  // Reports and broadcasts are the bulk of the traffic, and are soon sent again, so they take one route.
   *pulse.mutable_reports() = reports_up_.take();
-  pulse.set_wants_bulletins(true);
+  pulse.set_wants_broadcasts(true);
   for (const node_id relay : relay_selector_.relays()) {
     if (relay != view_.self()) {
       send(peers_, relay, packet);
       pulse.clear_reports();
-      pulse.clear_wants_bulletins();
+      pulse.clear_wants_broadcasts();
     }
   }
 }
@@ -135,7 +135,7 @@ void heartbeats::pulse_upstreams(wire::packet packet) {
     origin_losses_.Increment();
   }
   wire::pulse& pulse = *packet.mutable_up();
-  pulse.set_wants_bulletins(upstream_selector_.origins_lost());
+  pulse.set_wants_broadcasts(upstream_selector_.origins_lost());
   if (const std::optional<millis> cluster_ms = time_.now_ms()) {
     pulse.set_cluster_ms(*cluster_ms);
   }
@@ -200,10 +200,10 @@ bool heartbeats::hear(node_id from, const wire::beat& beat) {
       site_notes_.deliver(note);
     }
   }
-  for (const wire::note& note : beat.bulletins()) {
-    if (view_.knows(note.from()) && bulletins_.deliver(note) && next_beat_.pending() &&
+  for (const wire::note& note : beat.broadcasts()) {
+    if (view_.knows(note.from()) && broadcasts_.deliver(note) && next_beat_.pending() &&
         broadcast_filter_.passes(note)) {
-      bulletins_down_.put(note);
+      broadcasts_down_.put(note);
     }
   }
   return true;
@@ -253,7 +253,7 @@ void heartbeats::beat() {
   wire::packet for_site = for_neighbours;
   *for_site.mutable_down()->mutable_site_notes() = site_notes_down_.take();
   *for_site.mutable_down()->mutable_last_seen() = heard_.last_seen();
-  const note_list bulletins = bulletins_down_.take();
+  const note_list broadcasts = broadcasts_down_.take();
   const note_list none;
   const std::optional<millis> in_touch_ms = survey_.in_touch_ms();
 
@@ -261,8 +261,8 @@ void heartbeats::beat() {
   for (const node_id subscriber : subscribers) {
     const bool in_site = kind_of(view_, subscriber) == peer_kind::site;
     wire::packet& packet = in_site ? for_site : for_neighbours;
-    *packet.mutable_down()->mutable_bulletins() =
-        subscribers_.at(subscriber).wants_bulletins ? bulletins : none;
+    *packet.mutable_down()->mutable_broadcasts() =
+        subscribers_.at(subscriber).wants_broadcasts ? broadcasts : none;
     subscribers_.send_beat(subscriber, packet, vouched_ms_, in_site ? in_touch_ms : std::nullopt);
   }
   vouch_passed_on_ms_ = vouched_ms_;

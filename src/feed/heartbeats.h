@@ -54,7 +54,7 @@ class heartbeats {
   void tell_site(cluster::topic about, std::string bytes);
   void tell_origins(cluster::topic about, std::string bytes);
   gossip_inbox& site_notes() { return site_notes_; }
-  gossip_inbox& bulletins() { return bulletins_; }
+  gossip_inbox& broadcasts() { return broadcasts_; }
 
  private:
   [[nodiscard]] bool fresh(millis vouched_ms) const { return clock_.now_ms() - vouched_ms <= currency_ms; }
@@ -86,12 +86,12 @@ class heartbeats {
 
   gossip_writer writer_{clock_, view_.self()};
   gossip_inbox site_notes_{clock_};
-  gossip_inbox bulletins_{clock_};
+  gossip_inbox broadcasts_{clock_};
   broadcast_filter broadcast_filter_{clock_};
   gossip_outbox site_notes_up_;
   gossip_outbox site_notes_down_;
   gossip_outbox reports_up_;
-  gossip_outbox bulletins_down_;
+  gossip_outbox broadcasts_down_;
 
   util::timer pulses_{clock_};
   util::timer next_beat_{clock_};

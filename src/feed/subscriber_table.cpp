@@ -23,7 +23,7 @@ bool subscriber_table::admit(node_id from, const wire::pulse& pulse) {
            .pulsed_ms = now_ms,
            .probing = pulse.probe(),
            .wants_updates = pulse.wants_updates(),
-           .wants_bulletins = pulse.wants_bulletins()};
+           .wants_broadcasts = pulse.wants_broadcasts()};
   return fresh || was_probing || pulse.probe();
 }
 

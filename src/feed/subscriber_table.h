@@ -26,7 +26,7 @@ class subscriber_table {
     millis pulsed_ms = 0;
     bool probing = false;
     bool wants_updates = false;
-    bool wants_bulletins = false;
+    bool wants_broadcasts = false;
   };
 
   subscriber_table(const util::scheduler& clock, rpc::transport& peers, const cluster::cluster_clock& time)

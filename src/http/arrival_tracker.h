@@ -33,7 +33,7 @@ class arrival_tracker {
   /// More of the current request has been read.
   void bytes_read(millis now_ms) {
     last_bytes_ms_ = now_ms;
-    asked_kernel_ = false;
+    kernel_queried_ = false;
   }
 
   [[nodiscard]] millis first_bytes_ms(int fd, millis now_ms) {
@@ -44,7 +44,7 @@ class arrival_tracker {
   }
 
   [[nodiscard]] millis last_bytes_ms(int fd, millis now_ms) {
-    if (!std::exchange(asked_kernel_, true)) {
+    if (!std::exchange(kernel_queried_, true)) {
       last_bytes_ms_ = std::min(last_bytes_ms_, now_ms - io::ms_since_input(fd));
     }
     return last_bytes_ms_;
@@ -56,7 +56,7 @@ class arrival_tracker {
   millis last_bytes_ms_ = 0;
   millis handshake_delay_ms_ = 0;
   millis extra_wait_ms_ = 0;
-  bool asked_kernel_ = false;
+  bool kernel_queried_ = false;
 };
 
 }  // namespace touchline::http

@@ -42,7 +42,7 @@ class candidate_picker {
   std::optional<site_id> next_site(const admission_request& viewer, pass current, const scope& left);
   std::optional<node_id> next_site_peer(const admission_request& viewer, pass current, const scope& left);
   [[nodiscard]] std::optional<node_id> awaiting_home(const admission_request& viewer) const;
-  /// It makes a joiner's combination, or keeps a mover's session.
+  /// It owns a joining viewer's combination, or is a replica of a moving viewer's session.
   [[nodiscard]] bool suits(node_id machine, const admission_request& viewer) const;
   [[nodiscard]] std::optional<node_id> gateway_of(site_id site, need wanted) const;
   [[nodiscard]] bool answers(node_id peer, need wanted) const;

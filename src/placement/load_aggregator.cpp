@@ -29,13 +29,13 @@ void load_aggregator::announce() {
   if (reports_.empty()) {
     return;  // this origin is the one that is cut off
   }
-  wire::bulletin bulletin;
+  wire::broadcast broadcast;
   for (const auto& [site, latest] : reports_) {
-    wire::site_load& entry = *bulletin.add_sites();
+    wire::site_load& entry = *broadcast.add_sites();
     entry.set_site(site);
     *entry.mutable_load() = to_wire(latest.message);
   }
-  board_.announce(cluster::topic::placement, bulletin.SerializeAsString());
+  board_.announce(cluster::topic::placement, broadcast.SerializeAsString());
 }
 
 }  // namespace touchline::placement

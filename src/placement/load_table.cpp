@@ -12,10 +12,10 @@ constexpr std::uint64_t rounds_per_repeat = 5;
 constexpr int reporters_per_site = 2;
 
 constexpr millis hint_life_ms = 2500;
-constexpr millis bulletin_life_ms = 1500;
+constexpr millis broadcast_life_ms = 1500;
 // Each can be this old on arrival, so it must not replace a later answer.
 constexpr millis note_age_ms = 400;
-constexpr millis bulletin_age_ms = 1000;
+constexpr millis broadcast_age_ms = 1000;
 
 std::optional<load> parse_load(std::string_view bytes) {
   wire::load message;
@@ -39,7 +39,7 @@ load_table::load_table(util::scheduler& clock, const cluster::map_view& map, clu
     }
   });
   notes.on_broadcast(cluster::topic::placement,
-                     [this](node_id, std::string_view bytes) { read_bulletin(bytes); });
+                     [this](node_id, std::string_view bytes) { read_broadcast(bytes); });
   publisher_.every(round_ms, [this] { publish(); });
 }
 
@@ -69,12 +69,12 @@ bool load_table::site_may_have_room(site_id site, need wanted) const {
 }
 
 bool load_table::site_missing(site_id site) const {
-  return within(bulletin_ms_, bulletin_life_ms) && fresh_hint(site) == nullptr;
+  return within(broadcast_ms_, broadcast_life_ms) && fresh_hint(site) == nullptr;
 }
 
 bool load_table::network_calm() {
   watch_for_faults();
-  return within(bulletin_ms_, bulletin_life_ms) && clock_.now_ms() >= unsettled_until_ms_;
+  return within(broadcast_ms_, broadcast_life_ms) && clock_.now_ms() >= unsettled_until_ms_;
 }
 
 void load_table::reported_by(node_id peer, const load& message) {
@@ -119,17 +119,17 @@ bool load_table::reports_for_site() const {
   return ahead < reporters_per_site;
 }
 
-void load_table::read_bulletin(std::string_view bytes) {
-  wire::bulletin bulletin;
-  if (!bulletin.ParseFromArray(bytes.data(), static_cast<int>(bytes.size()))) {
+void load_table::read_broadcast(std::string_view bytes) {
+  wire::broadcast broadcast;
+  if (!broadcast.ParseFromArray(bytes.data(), static_cast<int>(bytes.size()))) {
     return;
   }
-  bulletin_ms_ = clock_.now_ms();
-  for (const wire::site_load& entry : bulletin.sites()) {
+  broadcast_ms_ = clock_.now_ms();
+  for (const wire::site_load& entry : broadcast.sites()) {
     hint& about = sites_[entry.site()];
-    if (!within(about.answered_ms, bulletin_age_ms)) {
+    if (!within(about.answered_ms, broadcast_age_ms)) {
       about.known = from_wire(entry.load());
-      about.heard_ms = bulletin_ms_;
+      about.heard_ms = broadcast_ms_;
     }
   }
 }

@@ -1,5 +1,5 @@
 // What this machine believes about the load of its site peer and of other sites. It comes from gossip, from
-// the origins' bulletins and from answers to its own requests. All of it is stale, and only shortens
+// the origins' broadcasts and from answers to its own requests. All of it is stale, and only shortens
 // searches.
 #pragma once
 
@@ -44,7 +44,7 @@ class load_table {
 
   void publish();
   [[nodiscard]] bool reports_for_site() const;
-  void read_bulletin(std::string_view bytes);
+  void read_broadcast(std::string_view bytes);
   void watch_for_faults();
   [[nodiscard]] bool within(std::optional<millis> then_ms, millis span_ms) const;
   [[nodiscard]] const hint* fresh_hint(site_id site) const;
@@ -55,7 +55,7 @@ class load_table {
   admission_controller& admission_;
   absl::flat_hash_map<node_id, hint> site_peers_;
   absl::flat_hash_map<site_id, hint> sites_;
-  std::optional<millis> bulletin_ms_;
+  std::optional<millis> broadcast_ms_;
   millis unsettled_until_ms_ = 0;
   load published_;
   std::uint64_t rounds_ = 0;

@@ -89,9 +89,9 @@ void rebalancer::release_old_places() {
   while (!arrivals_.empty() && clock_.now_ms() - arrivals_.front().at_ms >= settle_after_ms) {
     const session_id session = arrivals_.front().session;
     arrivals_.pop_front();
-    const std::uint32_t seated = machine_.viewer_count();
+    const std::uint32_t viewers_before = machine_.viewer_count();
     machine_.release(session);
-    if (machine_.viewer_count() < seated) {
+    if (machine_.viewer_count() < viewers_before) {
       continue;  // it has gone on, so its old slot may be its only one, and must not go to a joiner
     }
     for (const node_id replica : route_of(map_, session, map_.self())) {

@@ -31,7 +31,7 @@ owner_table::owner_table(util::scheduler& clock, cluster::map_view& view, cluste
       ejections_(failover_counter("slow")) {
   build_roster();
   view_.watch([this] { build_roster(); });
-  gossip_.on_site_message(cluster::topic::assembly, [this](node_id from, std::string_view bytes) {
+  gossip_.on_site_message(cluster::topic::render, [this](node_id from, std::string_view bytes) {
     wire::site_note note;
     if (!note.ParseFromArray(bytes.data(), static_cast<int>(bytes.size()))) {
       return;
@@ -48,7 +48,7 @@ void owner_table::announce() {
   wire::site_note note;
   note.set_threads(threads_);
   note.set_slowdown(static_cast<float>(own_slowdown_()));
-  gossip_.tell_site(cluster::topic::assembly, note.SerializeAsString());
+  gossip_.tell_site(cluster::topic::render, note.SerializeAsString());
   eject_outliers();
 }
 

@@ -21,7 +21,7 @@ source_key read(const wire::source& told) {
 
 peer_channel::peer_channel(util::scheduler& clock, rpc::transport& peers, receiver& to)
     : clock_(clock), peers_(peers), flush_timer_(clock) {
-  peers_.listen_for<wire::control>(rpc::channel::assembly, [this, &to](node_id from, wire::control& message) {
+  peers_.listen_for<wire::control>(rpc::channel::render, [this, &to](node_id from, wire::control& message) {
     heard_ms_[from] = clock_.running_ms();
     if (message.has_variants()) {
       to.on_batch(from, read(message.variants().of()), message.variants());
@@ -31,7 +31,7 @@ peer_channel::peer_channel(util::scheduler& clock, rpc::transport& peers, receiv
       to.on_unavailable(from);
     }
   });
-  peers_.listen_for<wire::object>(rpc::channel::assembly_bulk, [this, &to](node_id from, wire::object& sent) {
+  peers_.listen_for<wire::object>(rpc::channel::render_bulk, [this, &to](node_id from, wire::object& sent) {
     heard_ms_[from] = clock_.running_ms();
     buffer_chain body;
     for (std::string& buffer : *sent.mutable_buffers()) {
@@ -41,7 +41,7 @@ peer_channel::peer_channel(util::scheduler& clock, rpc::transport& peers, receiv
       to.on_object(from, {read(sent.of()), combination::unpack(sent.variant())}, std::move(body));
     }
   });
-  peers_.on_drained(rpc::channel::assembly_bulk, [this](node_id peer) { send_unsent(peer); });
+  peers_.on_drained(rpc::channel::render_bulk, [this](node_id peer) { send_unsent(peer); });
 }
 
 wire::batch& peer_channel::batch_for(node_id to, const source_key& source) {
@@ -71,7 +71,7 @@ void peer_channel::refuse(node_id to, const object_key& key) {
 void peer_channel::flush() {
   flush_timer_.stop();
   for (const auto& [to, message] : std::exchange(batches_, {})) {
-    peers_.send_message(to.first, rpc::channel::assembly, message);
+    peers_.send_message(to.first, rpc::channel::render, message);
   }
 }
 
@@ -98,23 +98,23 @@ void peer_channel::send_unsent(node_id to) {
     if (clock_.now_ms() - queue.front().since_ms > tune::render_deadline_ms()) {
       continue;  // its viewers have had plain
     }
-    if (peers_.congested(to, rpc::channel::assembly_bulk)) {
+    if (peers_.congested(to, rpc::channel::render_bulk)) {
       return;
     }
-    peers_.send(to, rpc::channel::assembly_bulk, *queue.front().message);
+    peers_.send(to, rpc::channel::render_bulk, *queue.front().message);
   }
 }
 
 void peer_channel::send_progress(node_id to, double slowdown) {
   wire::control message;
   message.set_progress(static_cast<float>(slowdown));
-  peers_.send_message(to, rpc::channel::assembly, message);
+  peers_.send_message(to, rpc::channel::render, message);
 }
 
 void peer_channel::send_unavailable(node_id to) {
   wire::control message;
   message.set_unavailable(true);
-  peers_.send_message(to, rpc::channel::assembly, message);
+  peers_.send_message(to, rpc::channel::render, message);
 }
 
 millis peer_channel::heard_ms(node_id peer) const {

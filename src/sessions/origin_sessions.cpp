@@ -37,7 +37,7 @@ class origin_sessions_impl final : public origin_sessions {
         aggregator_([this](const cluster::loss& loss) { on_loss(loss); }),
         accounts_(context, quorum_, aggregator_.totals()),
         timer_(context.clock) {
-    broadcaster_.on_report(cluster::topic::ledger,
+    broadcaster_.on_report(cluster::topic::sessions,
                            [this](node_id from, std::string_view bytes) { on_report(from, bytes); });
     timer_.every(broadcast_period_ms, [this] { broadcast(); });
     update_metrics();
@@ -110,7 +110,7 @@ class origin_sessions_impl final : public origin_sessions {
       for (const cluster::loss& loss : map.losses()) {
         aggregator_.withdraw(loss.match(), *now_ms);
       }
-      broadcaster_.announce(cluster::topic::ledger,
+      broadcaster_.announce(cluster::topic::sessions,
                             aggregator_.publish(map.shards_size(), *now_ms).SerializeAsString());
     }
     update_metrics();

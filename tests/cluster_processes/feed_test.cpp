@@ -34,7 +34,7 @@ void expect_undisturbed(const live_match& match) {
 TEST(feed, a_site_takes_each_base_once_and_outlives_a_frozen_and_a_dead_relay) {
   running_cluster cluster(3, 4);
   live_match match(cluster);
-  match.seat_viewers({"s0-m2", "s0-m3"});
+  match.place_viewers({"s0-m2", "s0-m3"});
   ASSERT_TRUE(match.play(2));
   const double before = bases_from(cluster, "s0", "origin");
   ASSERT_TRUE(match.play(3));
@@ -58,7 +58,7 @@ TEST(feed, a_site_that_has_lost_the_origins_lives_on_its_neighbours) {
   }
   running_cluster cluster(3, 2);
   live_match match(cluster);
-  match.seat_viewers({"s0-m0", "s0-m1"});
+  match.place_viewers({"s0-m0", "s0-m1"});
   ASSERT_TRUE(match.play(1));
 
   local::partition cut;
@@ -78,7 +78,7 @@ TEST(feed, a_site_that_has_lost_the_origins_lives_on_its_neighbours) {
 TEST(feed, the_encoder_stalls_for_seven_seconds_and_no_viewer_fails_over) {
   running_cluster cluster(2, 2);
   live_match match(cluster);
-  match.seat_viewers(cluster.file().names(process_role::edge));
+  match.place_viewers(cluster.file().names(process_role::edge));
   ASSERT_TRUE(match.play(1));
   std::this_thread::sleep_for(std::chrono::seconds(7));
   ASSERT_TRUE(match.play(4));
@@ -111,7 +111,7 @@ TEST(feed, every_origin_is_down_for_twenty_seconds_and_there_is_no_retry_storm) 
   const util::json map = cluster.operate("origin0", "/v1/cluster").json();
   EXPECT_TRUE(std::ranges::all_of(map.at("nodes"),
                                   [](const util::json& node) { return node.at("state") == "active"; }));
-  match.seat_viewers({"s0-m0", "s2-m1"});
+  match.place_viewers({"s0-m0", "s2-m1"});
   ASSERT_TRUE(match.play(2));
   expect_undisturbed(match);
 }

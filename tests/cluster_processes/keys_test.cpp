@@ -29,7 +29,7 @@ std::vector<std::string> files_in(const fs::path& folder) {
 TEST(Keys, EveryTokenAndKeyRotatesWithNoRefusedViewer) {
   running_cluster cluster(3, 1);
   live_match match(cluster);
-  match.seat_viewers({"s0-m0", "s1-m0"});
+  match.place_viewers({"s0-m0", "s1-m0"});
   const ctl::cluster_file before = cluster.file();
   const std::vector<std::string> secrets{"mesh_key",       "session_key",   "member_secret",
                                          "operator_token", "monitor_token", "publisher_token"};

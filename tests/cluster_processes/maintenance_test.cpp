@@ -27,7 +27,7 @@ util::json map_entry(const running_cluster& cluster, const std::string& name) {
 TEST(maintenance, a_drained_machine_can_be_stopped_and_put_back) {
   running_cluster cluster(3, 2);
   live_match match(cluster);
-  match.seat_viewers({"s1-m0"});
+  match.place_viewers({"s1-m0"});
   ASSERT_EQ(operate(cluster, {"drain", "s1-m0"}), 0);
   EXPECT_EQ(map_entry(cluster, "s1-m0").at("shards"), 0);
   EXPECT_NE(cluster.node_at(match.viewers.front().url()), "s1-m0");
@@ -36,7 +36,7 @@ TEST(maintenance, a_drained_machine_can_be_stopped_and_put_back) {
   ASSERT_TRUE(match.play(2));
   cluster.restart("s1-m0");
   ASSERT_EQ(operate(cluster, {"undrain", "s1-m0"}), 0);
-  match.seat_viewers({"s1-m0"});
+  match.place_viewers({"s1-m0"});
   ASSERT_TRUE(match.play(2));
   EXPECT_EQ(match.total(&loyal_viewer::failures), 0);
 
@@ -72,7 +72,7 @@ TEST(maintenance, commands_that_timed_out_at_a_frozen_origin_undo_nothing_when_i
 TEST(maintenance, a_site_is_added_and_another_removed_and_preferences_stay) {
   running_cluster cluster(2, 1);
   live_match match(cluster);
-  match.seat_viewers({"s1-m0"});
+  match.place_viewers({"s1-m0"});
   const std::string choice = R"({"language":"es","stats":"radar","sponsor":"kestrel"})";
   ASSERT_EQ(http("PUT", match.viewers.front().url() + "/preferences", {}, choice).status, 200);
 
@@ -97,7 +97,7 @@ TEST(maintenance, a_site_is_added_and_another_removed_and_preferences_stay) {
 TEST(maintenance, a_rolling_restart_of_everything_fails_no_request) {
   running_cluster cluster(3, 2);
   live_match match(cluster);
-  match.seat_viewers(cluster.file().names(process_role::edge));
+  match.place_viewers(cluster.file().names(process_role::edge));
   std::set<std::string> restarted;
   const ctl::rolling_restart roll{.at_once = 2,
                                   .restart =

@@ -52,7 +52,7 @@ class placed_viewers : public ::testing::Test {
   running_cluster cluster{3, 2, capacity};
 };
 
-TEST_F(placed_viewers, fill_every_seat_then_are_refused_until_one_leaves) {
+TEST_F(placed_viewers, fill_every_slot_then_are_refused_until_one_leaves) {
   const std::vector<std::string> urls = join_many(6 * capacity);
   EXPECT_THAT(by_machine(urls), Each(Pair(::testing::_, capacity)));
 

@@ -82,7 +82,7 @@ class simulated_network {
     millis joined_ms = 0;
     simulated_connection connection;
   };
-  struct tally {
+  struct counts {
     std::uint64_t own = 0;
     std::uint64_t plain = 0;
     std::uint64_t late = 0;  // beyond the promise
@@ -169,7 +169,7 @@ class simulated_network {
   }
 
   /// What viewers get in that many seconds.
-  tally run_s(millis seconds) {
+  counts run_s(millis seconds) {
     seen = {};
     world.run_for(seconds * 1000);
     return seen;
@@ -181,7 +181,7 @@ class simulated_network {
   std::deque<simulated_edge> edges;
   std::deque<viewer> viewers;
   bool stalled = false;
-  tally seen;
+  counts seen;
 
  private:
   void ask(viewer& who) {

@@ -67,9 +67,10 @@ TEST_P(failover, the_rest_of_a_site_recovers_when_most_of_it_freezes) {
 
 TEST_P(failover, a_site_without_origins_lives_on_its_neighbours) {
   int reports = 0;
-  int bulletins = 0;
+  int broadcasts = 0;
   cluster.origin(0).on_report(cluster::topic::status, [&](node_id, std::string_view) { ++reports; });
-  cluster.edge(site[4]).on_broadcast(cluster::topic::status, [&](node_id, std::string_view) { ++bulletins; });
+  cluster.edge(site[4]).on_broadcast(cluster::topic::status,
+                                     [&](node_id, std::string_view) { ++broadcasts; });
   cluster.world.cut(site, cluster.origins);
   expect_unharmed(cluster.edges, 400);
 
@@ -79,7 +80,7 @@ TEST_P(failover, a_site_without_origins_lives_on_its_neighbours) {
   expect_unharmed(cluster.edges, 70);
   EXPECT_EQ(cluster.bases_entering[5], 4);
   EXPECT_EQ(reports, 1);
-  EXPECT_EQ(bulletins, 1);
+  EXPECT_EQ(broadcasts, 1);
   EXPECT_LT(cluster.world[0].now_ms() - cluster.origin(0).last_heard_ms(site[4]).value_or(0), 1500);
 }
 

@@ -29,7 +29,7 @@ class outage : public ::testing::TestWithParam<std::tuple<network_shape, std::ui
     return cluster.world.run_until([&] { return count_cut_off(ids) == ids.size(); }, 5000);
   }
   /// As many neighbouring sites as may fail together, or in a network of one site a machine.
-  [[nodiscard]] std::vector<node_id> most_that_may_fail() const {
+  [[nodiscard]] std::vector<node_id> tolerated_failures() const {
     if (shape.sites == 1) {
       return {cluster.edges.front()};
     }
@@ -59,12 +59,12 @@ TEST_P(outage, origins_whose_disks_stall_again_and_again_cut_nobody_off) {
 TEST_P(outage, losing_every_origin_and_some_edges_cuts_nobody_off) {
   std::ranges::for_each(cluster.origins, [&](node_id id) { cluster.kill(id); });
   EXPECT_TRUE(never_cut_off(cluster.edges, 3000));
-  std::ranges::for_each(most_that_may_fail(), [&](node_id id) { cluster.kill(id); });
+  std::ranges::for_each(tolerated_failures(), [&](node_id id) { cluster.kill(id); });
   EXPECT_TRUE(never_cut_off(cluster.awake(), 3000));
 }
 
 TEST_P(outage, nodes_that_hear_only_each_other_and_an_origin_without_etcd_are_cut_off) {
-  const std::vector<node_id> victims = most_that_may_fail();
+  const std::vector<node_id> victims = tolerated_failures();
   std::vector<node_id> side = victims;
   side.push_back(cluster.origins[0]);
   cluster.agreed.vouching = false;

@@ -172,7 +172,7 @@ TEST(shipping, a_new_map_reaches_every_edge) {
   }
 }
 
-TEST(gossip, notes_reach_the_site_and_the_origins_once_and_bulletins_come_back) {
+TEST(gossip, notes_reach_the_site_and_the_origins_once_and_broadcasts_come_back) {
   simulated_feed cluster(6, 5);
   std::map<std::string, int> heard;
   const auto count = [&](node_id /*from*/, std::string_view bytes) { ++heard[std::string(bytes)]; };
@@ -187,13 +187,13 @@ TEST(gossip, notes_reach_the_site_and_the_origins_once_and_bulletins_come_back) 
     cluster.edge(id).tell_site(cluster::topic::status, "note" + std::to_string(id));
     cluster.edge(id).tell_origins(cluster::topic::status, "report" + std::to_string(id));
   }
-  cluster.origin(1).announce(cluster::topic::status, "bulletin");
+  cluster.origin(1).announce(cluster::topic::status, "broadcast");
   cluster.world.run_for(500);
   for (const node_id id : cluster.edges) {
     EXPECT_EQ(heard["note" + std::to_string(id)], 4);
     EXPECT_EQ(heard["report" + std::to_string(id)], 3);
   }
-  EXPECT_EQ(heard["bulletin"], 30);
+  EXPECT_EQ(heard["broadcast"], 30);
 }
 
 TEST(gossip, a_site_hears_one_origin_on_placement_and_another_when_that_one_stops) {

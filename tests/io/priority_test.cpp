@@ -57,9 +57,9 @@ TYPED_TEST(Priorities, EndlessWorkStarvesNoOtherClass) {
     int reads = 0;
     int upkeep = 0;
     util::timer reader(this->clock(), priority::reads);
-    util::timer keeper(this->clock(), priority::upkeep);
+    util::timer upkeep_timer(this->clock(), priority::upkeep);
     reader.every(0, [&] { this->work(1), ++reads; });
-    keeper.every(0, [&] { this->work(1), ++upkeep; });
+    upkeep_timer.every(0, [&] { this->work(1), ++upkeep; });
     EXPECT_TRUE(this->eventually([&] { return reads >= 5 && upkeep >= 5; }));
   }
 }

@@ -19,13 +19,13 @@ TEST_P(joins, stay_in_their_own_site_and_spread_evenly) {
 TEST_P(joins, mostly_go_to_the_owner_of_their_combination) {
   match_day day({.sites = 1, .machines = 5, .capacity = 500, .seed = GetParam()});
   day.fill(400);
-  const auto at_maker = std::ranges::count_if(day.audience.viewers, [&](const auto& who) {
+  const auto at_owner = std::ranges::count_if(day.audience.viewers, [&](const auto& who) {
     return who.at == day.sites[0].owner_of(1, who.session.first_choice);
   });
-  EXPECT_GT(at_maker, 1500);  // of 2,000; chance would give 400
+  EXPECT_GT(at_owner, 1500);  // of 2,000; chance would give 400
 }
 
-TEST_P(joins, that_overflow_their_maker_stay_together) {
+TEST_P(joins, that_overflow_their_owner_stay_together) {
   match_day day({.sites = 1, .machines = 40, .capacity = 500, .seed = GetParam()});
   day.fill(200);  // 20 combinations, each with two machines' worth of viewers
   std::set<std::pair<node_id, combination>> wanted_at;
@@ -35,7 +35,7 @@ TEST_P(joins, that_overflow_their_maker_stay_together) {
   EXPECT_LT(wanted_at.size(), 300);  // of 800, nearly all of which chance would fill
 }
 
-TEST_P(joins, fill_every_seat_through_one_site_and_then_are_refused) {
+TEST_P(joins, fill_every_slot_through_one_site_and_then_are_refused) {
   match_day day({.sites = 12, .machines = 4, .capacity = 20, .seed = GetParam()});
   day.audience.join(0, 960, 1000);
   day.run_s(4);
@@ -48,7 +48,7 @@ TEST_P(joins, fill_every_seat_through_one_site_and_then_are_refused) {
   }
 }
 
-TEST_P(joins, take_a_seat_the_moment_it_is_freed) {
+TEST_P(joins, take_a_slot_the_moment_it_is_freed) {
   match_day day({.capacity = 5, .seed = GetParam()});
   day.fill(5);
   day.audience.leave(day.audience.viewers.back());
@@ -64,7 +64,7 @@ TEST_P(joins, spill_to_near_sites_first) {
   day.run_s(6);
   const auto round_trip = [&](site_id site) { return cluster::round_trip_ms(day.sites.map, 0, site) + 1; };
   const double nearest_ms = round_trip(cluster::sites_near(day.sites.map, 0).front());
-  EXPECT_EQ(day.sites.seated_at(0), 200);
+  EXPECT_EQ(day.sites.viewers_at(0), 200);
   for (const auto& who : day.audience.viewers) {
     EXPECT_LE(round_trip(day.sites.site_of(who.at)), 2 * nearest_ms);
   }
@@ -96,7 +96,7 @@ TEST_P(joins, are_quick_past_dead_and_frozen_machines_and_sites) {
   EXPECT_LT(day.audience.seen.slowest_join_ms, 600);
 }
 
-TEST_P(joins, fill_every_seat_with_the_origins_down) {
+TEST_P(joins, fill_every_slot_with_the_origins_down) {
   match_day day({.sites = 6, .capacity = 20, .seed = GetParam()});
   day.sites.kill(day.sites.origin());
   for (node_id id = 0; id < day.sites.count(); ++id) {
@@ -134,7 +134,7 @@ TEST_P(joins, leave_no_reservation_behind_at_a_machine_that_answered_late) {
   day.run_s(2);
   day.sites.world[1].resume();
   day.run_s(1);
-  EXPECT_EQ(day.sites.seated_at(0), 60);
+  EXPECT_EQ(day.sites.viewers_at(0), 60);
 }
 
 TEST_P(joins, get_a_distinct_session_in_a_shard_of_their_machine_and_fallbacks_in_other_sites) {

@@ -35,7 +35,7 @@ struct match_day {
     const auto counts = audience.watching_by_machine();
     return std::reduce(counts.begin(), counts.end());
   }
-  [[nodiscard]] int most_moves() const {
+  [[nodiscard]] int max_moves() const {
     return std::ranges::max(audience.viewers, {}, &simulated_audience::viewer::moves).moves;
   }
   std::uint64_t messages() {

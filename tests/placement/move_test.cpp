@@ -52,15 +52,15 @@ TEST_P(moves, bring_viewers_home_gradually_and_only_once) {
   day.run_s(60);
   day.restart_site(0);
   day.run_s(12);
-  EXPECT_EQ(day.sites.seated_at(0), 0);
+  EXPECT_EQ(day.sites.viewers_at(0), 0);
   day.run_s(10);
-  EXPECT_GT(day.sites.seated_at(0), 0);
-  EXPECT_LT(day.sites.seated_at(0), 400);
+  EXPECT_GT(day.sites.viewers_at(0), 0);
+  EXPECT_LT(day.sites.viewers_at(0), 400);
   day.run_s(40);
   EXPECT_EQ(day.audience.away_from_home(), 0);
   EXPECT_LE(day.fullest_machine(), 210);
   day.run_s(120);
-  EXPECT_LE(day.most_moves(), 2);
+  EXPECT_LE(day.max_moves(), 2);
 }
 
 TEST_P(moves, give_a_restarted_machine_of_a_lone_site_its_share_back) {
@@ -71,7 +71,7 @@ TEST_P(moves, give_a_restarted_machine_of_a_lone_site_its_share_back) {
   day.sites.start(2);
   day.run_s(90);
   EXPECT_GE(day.sites[2].viewer_count(), 170);
-  EXPECT_LE(day.most_moves(), 2);
+  EXPECT_LE(day.max_moves(), 2);
 }
 
 TEST_P(moves, do_not_drift_home_soon_after_another_fault) {
@@ -94,7 +94,7 @@ TEST_P(moves, empty_a_drained_site_promptly) {
   day.sites.set_state(day.sites.machines_of(0), cluster::draining);
   day.audience.join(0, 30, 1000);
   day.run_s(5);
-  EXPECT_EQ(day.sites.seated_at(0), 0);
+  EXPECT_EQ(day.sites.viewers_at(0), 0);
   EXPECT_EQ(day.served(), 1230);
   EXPECT_EQ(day.audience.seen.late, 0);
   EXPECT_LE(day.fullest_machine(), 151);
@@ -122,12 +122,12 @@ TEST_P(moves, relieve_a_slow_site_gradually_and_without_bouncing) {
     slow_down(day.sites[id], 16);
   }
   day.run_s(12);
-  EXPECT_GT(day.sites.seated_at(0), 1500);
+  EXPECT_GT(day.sites.viewers_at(0), 1500);
   day.audience.join(0, 100, 1000);
   day.run_s(120);
-  EXPECT_LT(day.sites.seated_at(0), 563);  // a burst of 300 ms
-  EXPECT_GT(day.sites.seated_at(0), 400);
-  EXPECT_LE(day.most_moves(), 1);
+  EXPECT_LT(day.sites.viewers_at(0), 563);  // a burst of 300 ms
+  EXPECT_GT(day.sites.viewers_at(0), 400);
+  EXPECT_LE(day.max_moves(), 1);
 
   for (const node_id id : day.sites.machines_of(0)) {
     slow_down(day.sites[id], 1.0 / 16);
@@ -175,7 +175,7 @@ TEST_P(moves, count_nobody_twice_for_long_after_a_mass_reconnect) {
   EXPECT_EQ(day.audience.seen.joins_refused, 0);
 }
 
-TEST_P(moves, leave_no_seats_behind_when_viewers_keep_failing_over) {
+TEST_P(moves, leave_no_slots_behind_when_viewers_keep_failing_over) {
   match_day day({.seed = GetParam()});
   day.fill(80);
   for (int round = 0; round < 5; ++round) {
@@ -190,7 +190,7 @@ TEST_P(moves, leave_no_seats_behind_when_viewers_keep_failing_over) {
   EXPECT_EQ(day.audience.seen.joins_refused, 0);
 }
 
-TEST_P(moves, keep_one_seat_for_a_viewer_who_is_between_machines) {
+TEST_P(moves, keep_one_slot_for_a_viewer_who_is_between_machines) {
   match_day day({.seed = GetParam()});
   day.fill(100);
   for (auto& who : day.audience.viewers) {
@@ -223,7 +223,7 @@ TEST(redirects, end_when_two_machines_each_think_only_itself_drained) {
   EXPECT_LE(hops, 7);
 }
 
-TEST(redirects, try_every_keeper_and_then_end_when_none_can_serve) {
+TEST(redirects, try_every_replica_and_then_end_when_none_can_serve) {
   match_day day({.sites = 6});
   day.fill(1);
   const auto& who = day.audience.viewers.front();
@@ -237,7 +237,7 @@ TEST(redirects, try_every_keeper_and_then_end_when_none_can_serve) {
   EXPECT_EQ(visited, who.urls);
 }
 
-TEST(routes, put_keepers_that_are_out_of_service_last) {
+TEST(routes, put_replicas_that_are_out_of_service_last) {
   match_day day({.sites = 6});
   day.fill(1);
   const auto& who = day.audience.viewers.front();

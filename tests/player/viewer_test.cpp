@@ -75,25 +75,25 @@ struct Viewer : ::testing::Test, viewer_observer {
 TEST_F(Viewer, JoinsAgainAfterARefusalAndStartsAtTheNumberGiven) {
   home.answer = [&](const http::request& request, http::response_handle response) {
     EXPECT_EQ(request.bearer(), "JWT");
-    home.asked.size() == 1 ? response.problem(503, "full", "Retry-After: 0\r\n")
-                           : admit(response, {second.url()}, 7);
+    home.requests.size() == 1 ? response.problem(503, "full", "Retry-After: 0\r\n")
+                              : admit(response, {second.url()}, 7);
   };
   second.answer = serving(9);
   live.join("JWT", {"en", "none", "a"});
   ASSERT_TRUE(run_until(loop, [&] { return numbers.size() == 2; }));
   EXPECT_THAT(numbers, ElementsAre(7, 8));
   EXPECT_EQ(refusals.front(), 503);
-  EXPECT_EQ(home.asked[1], R"(/v1/matches/final/sessions?{"language":"en","stats":"none","sponsor":"a"})");
+  EXPECT_EQ(home.requests[1], R"(/v1/matches/final/sessions?{"language":"en","stats":"none","sponsor":"a"})");
 }
 
 TEST_F(Viewer, RepeatsAReceiptUntilItIsConfirmed) {
   home.answer = [&](const http::request& request, http::response_handle response) {
-    serving(4, home.asked.size() == 3 ? "Touchline-Acked: 0,1\r\n" : "")(request, response);
+    serving(4, home.requests.size() == 3 ? "Touchline-Acked: 0,1\r\n" : "")(request, response);
   };
   attach(live, 0);
-  ASSERT_TRUE(run_until(loop, [&] { return home.asked.size() >= 5; }));
-  EXPECT_THAT(home.asked[2], ::testing::EndsWith("&ack=R0,R1"));
-  EXPECT_THAT(home.asked[4], ::testing::EndsWith("&ack=R2,R3"));
+  ASSERT_TRUE(run_until(loop, [&] { return home.requests.size() >= 5; }));
+  EXPECT_THAT(home.requests[2], ::testing::EndsWith("&ack=R0,R1"));
+  EXPECT_THAT(home.requests[4], ::testing::EndsWith("&ack=R2,R3"));
   EXPECT_THAT(acks, ElementsAre(0, 1, 2, 3));
   EXPECT_THAT(confirmations, ElementsAre(0, 1));
 }
@@ -102,7 +102,7 @@ TEST_F(Viewer, AsksTheNextUrlForTheSameNumberAfterSilence) {
   second.answer = serving(6);
   attach(live, 5);
   ASSERT_TRUE(run_until(loop, [&] { return !numbers.empty(); }));
-  EXPECT_THAT(home.asked.at(0), StartsWith("/v1/s/T/5.m4s?wait="));
+  EXPECT_THAT(home.requests.at(0), StartsWith("/v1/s/T/5.m4s?wait="));
   EXPECT_THAT(numbers, ElementsAre(5));
   EXPECT_EQ(refusals.at(0), 0);
 }
@@ -115,10 +115,10 @@ TEST_F(Viewer, ToldToStayIsServedByItsSlowMachineOnTheFirstRequest) {
     held.front().respond({.body = segment_bytes(5)});
   };
   attach(live, 5);
-  ASSERT_TRUE(run_until(loop, [&] { return home.asked.size() == 2; }));
+  ASSERT_TRUE(run_until(loop, [&] { return home.requests.size() == 2; }));
   EXPECT_THAT(numbers, ElementsAre(5));
-  EXPECT_THAT(second.asked, ElementsAre(HasSubstr("&hedge=1&from=" + home.url().substr(7))));
-  EXPECT_THAT(home.asked[1], StartsWith("/v1/s/T/6.m4s"));
+  EXPECT_THAT(second.requests, ElementsAre(HasSubstr("&hedge=1&from=" + home.url().substr(7))));
+  EXPECT_THAT(home.requests[1], StartsWith("/v1/s/T/6.m4s"));
   EXPECT_EQ(false_alarms, 1);
 }
 
@@ -128,9 +128,9 @@ TEST_F(Viewer, OverrulesAStayWhenItCannotHearItsOwnMachine) {
   };
   attach(live, 5);
   ASSERT_TRUE(run_until(loop, [&] { return numbers.size() == 2; }));
-  EXPECT_THAT(second.asked, Contains(AllOf(StartsWith("/v1/s/T/5.m4s"), HasSubstr("hedge=2"))));
-  EXPECT_THAT(second.asked, Contains(AllOf(StartsWith("/v1/s/T/6.m4s"), Not(HasSubstr("hedge")))));
-  EXPECT_EQ(home.asked.size(), 1);
+  EXPECT_THAT(second.requests, Contains(AllOf(StartsWith("/v1/s/T/5.m4s"), HasSubstr("hedge=2"))));
+  EXPECT_THAT(second.requests, Contains(AllOf(StartsWith("/v1/s/T/6.m4s"), Not(HasSubstr("hedge")))));
+  EXPECT_EQ(home.requests.size(), 1);
 }
 
 TEST_F(Viewer, PlaysAndAcknowledgesOneOfTwoAnswersForANumber) {
@@ -156,8 +156,8 @@ TEST_F(Viewer, ByTheReleasedRulesAbandonsASilentRequest) {
   home.answer = [&](const http::request&, http::response_handle response) { held.push_back(response); };
   viewer released(group, *this, player_kind::released);
   attach(released, 5);
-  ASSERT_TRUE(run_until(loop, [&] { return !second.asked.empty() && !held.front().open(); }));
-  EXPECT_EQ(second.asked.front(), "/v1/s/T/5.m4s?wait=400");
+  ASSERT_TRUE(run_until(loop, [&] { return !second.requests.empty() && !held.front().open(); }));
+  EXPECT_EQ(second.requests.front(), "/v1/s/T/5.m4s?wait=400");
 }
 
 TEST_F(Viewer, AsksOnceASegmentThoughTheEdgesClockStepsByAnHour) {
@@ -176,7 +176,7 @@ TEST_F(Viewer, AsksOnceASegmentThoughTheEdgesClockStepsByAnHour) {
   };
   attach(live, 0);
   ASSERT_TRUE(run_until(loop, [&] { return numbers.size() == 3; }));
-  EXPECT_THAT(home.asked, Contains(StartsWith("/v1/s/T/2.m4s")).Times(1));
+  EXPECT_THAT(home.requests, Contains(StartsWith("/v1/s/T/2.m4s")).Times(1));
 }
 
 TEST_F(Viewer, StopsWhenItsSessionHasBeenEnded) {
@@ -184,7 +184,7 @@ TEST_F(Viewer, StopsWhenItsSessionHasBeenEnded) {
   attach(live, 0);
   ASSERT_TRUE(run_until(loop, [&] { return !live.watching(); }));
   EXPECT_THAT(refusals, ElementsAre(403));
-  EXPECT_TRUE(second.asked.empty());
+  EXPECT_TRUE(second.requests.empty());
 }
 
 TEST_F(Viewer, JoinsAtOnceAtAnEdgeThatARefusalNames) {
@@ -213,8 +213,8 @@ TEST_F(Viewer, NumbersEveryAttemptAtAChange) {
   live.session().open({home.url() + "/v1/s/T", second.url() + "/v1/s/T"});
   live.session().change_preferences({"de", "none", "a"}, false, [&](std::uint64_t) { confirmed = true; });
   ASSERT_TRUE(run_until(loop, [&] { return confirmed; }));
-  EXPECT_THAT(home.asked, ElementsAre(HasSubstr(R"("attempt":1)")));
-  EXPECT_THAT(second.asked, ElementsAre(HasSubstr(R"("attempt":2)")));
+  EXPECT_THAT(home.requests, ElementsAre(HasSubstr(R"("attempt":1)")));
+  EXPECT_THAT(second.requests, ElementsAre(HasSubstr(R"("attempt":2)")));
 }
 
 TEST_F(Viewer, PaysAnEmulatedRoundTripForTheHandshakeAndForEachRequest) {
@@ -231,12 +231,12 @@ TEST_F(Viewer, StaysOnA204AndWhereARedirectSendsIt) {
   third.answer = serving(2);
   home.answer = [&](const http::request& /*request*/, http::response_handle response) {
     const std::string location = fmt::format("Location: {}/v1/s/T/0.m4s\r\n", third.url());
-    response.respond({.status = home.asked.size() == 1 ? 204 : 307, .headers = location});
+    response.respond({.status = home.requests.size() == 1 ? 204 : 307, .headers = location});
   };
   attach(live, 0);
   ASSERT_TRUE(run_until(loop, [&] { return numbers.size() == 2; }));
-  EXPECT_EQ(home.asked.size(), 2);
-  EXPECT_TRUE(second.asked.empty());
+  EXPECT_EQ(home.requests.size(), 2);
+  EXPECT_TRUE(second.requests.empty());
 }
 
 TEST_F(Viewer, BacksOffAfterEachWholeRoundOfFailures) {
@@ -260,8 +260,8 @@ TEST_F(Viewer, SettlesItsReceiptsElsewhereAfterLeaving) {
   ASSERT_TRUE(run_until(loop, [&] { return !acks.empty(); }));
   live.leave(false);
   ASSERT_TRUE(run_until(loop, [&] { return !confirmations.empty(); }));
-  EXPECT_THAT(second.asked, Contains(R"(/v1/s/T/acks?{"receipts":["R0"]})"));
-  EXPECT_THAT(home.asked, Not(Contains("/v1/s/T?")));
+  EXPECT_THAT(second.requests, Contains(R"(/v1/s/T/acks?{"receipts":["R0"]})"));
+  EXPECT_THAT(home.requests, Not(Contains("/v1/s/T?")));
 }
 
 TEST_F(Viewer, AStockPlayerStaysThreeSegmentsBehindThePlaylist) {
@@ -272,9 +272,9 @@ TEST_F(Viewer, AStockPlayerStaysThreeSegmentsBehindThePlaylist) {
   };
   viewer stock(group, *this, player_kind::stock);
   attach(stock, 1);
-  ASSERT_TRUE(run_until(loop, [&] { return home.asked.size() == 4; }));
+  ASSERT_TRUE(run_until(loop, [&] { return home.requests.size() == 4; }));
   EXPECT_THAT(numbers, ElementsAre(1, 2));
-  EXPECT_THAT(home.asked.back(), HasSubstr("live.m3u8"));
+  EXPECT_THAT(home.requests.back(), HasSubstr("live.m3u8"));
 }
 
 TEST(ViewerPlaylist, RefusesAGap) {

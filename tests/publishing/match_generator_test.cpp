@@ -77,7 +77,7 @@ TEST(match_generator, a_catalogue_of_any_size_is_valid) {
 }
 
 TEST(match_generator, synthetic_bytes_differ_by_number_and_keep_to_their_sizes) {
-  const match_settings settings{.least_segment_bytes = 13, .most_segment_bytes = 99};
+  const match_settings settings{.min_segment_bytes = 13, .max_segment_bytes = 99};
   std::set<std::string> seen;
   for (segment_number number = 0; number < 200; ++number) {
     const std::string bytes = synthetic_base(settings, number);

@@ -145,7 +145,7 @@ TEST_F(Worker, CatchesAVersionThatDoesNotRise) {
 
 TEST_F(Worker, CatchesAPlaylistThatGoesBackwards) {
   settings("playlist_share = 1", [&](const http::request&, http::response_handle response) {
-    response.respond({.body = edge.asked.size() == 2 ? "#EXTM3U\n0.m4s\n1.m4s\n" : "#EXTM3U\n0.m4s\n"});
+    response.respond({.body = edge.requests.size() == 2 ? "#EXTM3U\n0.m4s\n1.m4s\n" : "#EXTM3U\n0.m4s\n"});
   });
   EXPECT_THAT(first_finding(topic::sequence), HasSubstr("went back"));
 }
@@ -162,7 +162,7 @@ TEST_F(Worker, IsTurnedAwayWithoutTheClustersKeys) {
   ASSERT_TRUE(run_until(loop, [&] { return !failure.empty(); }));
   EXPECT_THAT(failure, HasSubstr("another cluster's keys"));
   EXPECT_EQ(registry->workers_at(wire::waiting), 0);
-  EXPECT_TRUE(edge.asked.empty());
+  EXPECT_TRUE(edge.requests.empty());
 }
 
 }  // namespace

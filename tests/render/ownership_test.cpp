@@ -8,9 +8,9 @@
 namespace touchline::render {
 namespace {
 
-std::map<combination, node_id> deal_all(const roster& machines, node_id without = 999) {
+std::map<combination, node_id> assign_all(const roster& machines, node_id without = 999) {
   model::catalogue choices;
-  std::map<combination, node_id> dealt;
+  std::map<combination, node_id> owners;
   for (int index = 0; index < 20; ++index) {
     choices.add_languages();
     choices.add_sponsors();
@@ -18,19 +18,19 @@ std::map<combination, node_id> deal_all(const roster& machines, node_id without 
   for (int index = 0; index < 12; ++index) {
     choices.add_stats();
   }
-  for (int card = 0; card < 4800; ++card) {
-    const combination choice{static_cast<std::uint16_t>(card / 240),
-                             static_cast<std::uint16_t>(card / 20 % 12),
-                             static_cast<std::uint16_t>(card % 20)};
-    dealt[choice] = owner_of(choice, choices, machines, [without](node_id each) { return each != without; });
+  for (int index = 0; index < 4800; ++index) {
+    const combination choice{static_cast<std::uint16_t>(index / 240),
+                             static_cast<std::uint16_t>(index / 20 % 12),
+                             static_cast<std::uint16_t>(index % 20)};
+    owners[choice] = owner_of(choice, choices, machines, [without](node_id each) { return each != without; });
   }
-  return dealt;
+  return owners;
 }
 
-std::map<node_id, int> loads(const std::map<combination, node_id>& dealt) {
+std::map<node_id, int> loads(const std::map<combination, node_id>& owners) {
   std::map<node_id, int> counts;
-  for (const auto& [choice, maker] : dealt) {
-    ++counts[maker];
+  for (const auto& [choice, owner] : owners) {
+    ++counts[owner];
   }
   return counts;
 }
@@ -41,25 +41,25 @@ roster of_size(std::size_t size) {
   return machines;
 }
 
-TEST(ownership, no_maker_has_more_than_one_card_over_another) {
+TEST(ownership, no_owner_has_more_than_one_combination_over_another) {
   for (std::size_t size = 1; size <= 30; ++size) {
-    for (const auto& [maker, count] : loads(deal_all(of_size(size)))) {
+    for (const auto& [owner, count] : loads(assign_all(of_size(size)))) {
       EXPECT_NEAR(count, 4800.0 / static_cast<double>(size), 1);
     }
   }
 }
 
 TEST(ownership, a_bigger_machine_takes_its_share) {
-  EXPECT_EQ(loads(deal_all({0, 1, 1, 1})), (std::map<node_id, int>{{0, 1200}, {1, 3600}}));
+  EXPECT_EQ(loads(assign_all({0, 1, 1, 1})), (std::map<node_id, int>{{0, 1200}, {1, 3600}}));
 }
 
-TEST(ownership, losing_a_maker_moves_only_its_cards_and_spreads_them) {
-  const auto before = deal_all(of_size(25));
-  const auto after = deal_all(of_size(25), 7);
-  for (const auto& [choice, maker] : before) {
-    EXPECT_EQ(after.at(choice) == maker, maker != 7);
+TEST(ownership, losing_an_owner_moves_only_its_combinations_and_spreads_them) {
+  const auto before = assign_all(of_size(25));
+  const auto after = assign_all(of_size(25), 7);
+  for (const auto& [choice, owner] : before) {
+    EXPECT_EQ(after.at(choice) == owner, owner != 7);
   }
-  for (const auto& [maker, count] : loads(after)) {
+  for (const auto& [owner, count] : loads(after)) {
     EXPECT_LE(count, 212);
   }
 }

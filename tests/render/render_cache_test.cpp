@@ -52,7 +52,7 @@ TEST(render_cache, a_stock_player_three_behind_is_served_from_the_owners_copy) {
   expect_all_own(site.machines[1], 1, site.world.now_ms());
 }
 
-TEST(render_cache, a_frozen_owner_is_covered_before_anyone_is_late) {
+TEST(render_cache, a_frozen_owner_is_failed_over_before_anyone_is_late) {
   fake_site site(4);
   ask_for_many(site.machines[0], 0, 100);
   site.world.run_for(1000);
@@ -62,7 +62,7 @@ TEST(render_cache, a_frozen_owner_is_covered_before_anyone_is_late) {
   expect_all_own(site.machines[0], 100, arrived_ms + 250);
 }
 
-TEST(render_cache, orders_with_a_owner_that_died_are_placed_again_at_once) {
+TEST(render_cache, requests_to_an_owner_that_died_are_sent_again_at_once) {
   fake_site site(4);
   ask_for_many(site.machines[0], 0, 100);
   site.world.run_for(1000);
@@ -72,7 +72,7 @@ TEST(render_cache, orders_with_a_owner_that_died_are_placed_again_at_once) {
   expect_all_own(site.machines[0], 100, arrived_ms + 40);
 }
 
-TEST(render_cache, a_crawling_owner_is_covered) {
+TEST(render_cache, a_very_slow_owner_is_failed_over) {
   fake_site site(3, dear);
   for (fake_machine& machine : site.machines) {
     machine.batch_ms = 5;
@@ -107,7 +107,7 @@ TEST(render_cache, on_shared_cores_a_somewhat_slow_owners_work_is_not_done_twice
   EXPECT_EQ(composites_made() - before, 30);
 }
 
-TEST(render_cache, a_crawling_machine_has_its_own_viewers_composites_made_by_its_site_peers) {
+TEST(render_cache, a_very_slow_machine_has_its_own_viewers_composites_made_by_its_site_peers) {
   fake_site site(3, dear / 4);
   for (fake_machine& machine : site.machines) {
     machine.batch_ms = 5;
@@ -272,7 +272,7 @@ TEST(render_cache, a_crowd_that_is_behind_gets_plain_at_once_but_for_the_most_wa
   site.publish();
   ask_for_many(machine, 0, 5);
   site.world.run_for(segment_period_ms);
-  const millis asked_ms = site.publish();
+  const millis requested_ms = site.publish();
   machine.answers.clear();
   for (int index = 10; index < 50; ++index) {
     machine.ask(0, nth(index));
@@ -282,7 +282,7 @@ TEST(render_cache, a_crowd_that_is_behind_gets_plain_at_once_but_for_the_most_wa
   EXPECT_GE(machine.answers.size(), 30);
   site.world.run_for(1000);
   EXPECT_FALSE(machine.answers.at(popular).plain);
-  EXPECT_LT(machine.answers.at(popular).at_ms - asked_ms, 300);
+  EXPECT_LT(machine.answers.at(popular).at_ms - requested_ms, 300);
 }
 
 TEST(render_cache, what_a_slow_owner_refuses_of_an_older_segment_is_made_by_the_machine_that_wants_it) {
@@ -319,7 +319,7 @@ TEST(render_cache, a_machine_that_froze_while_compositing_does_not_take_itself_f
   expect_all_own(machine, 5, site.world.now_ms());
 }
 
-TEST(render_cache, a_owner_without_the_base_is_covered) {
+TEST(render_cache, an_owner_without_the_base_is_failed_over) {
   fake_site site(3);
   site.machines[1].feed.base = nullptr;
   ask_for_many(site.machines[0], 0, 30);
@@ -328,14 +328,14 @@ TEST(render_cache, a_owner_without_the_base_is_covered) {
   expect_all_own(site.machines[0], 30, arrived_ms + 250);
 }
 
-TEST(render_cache, an_order_that_a_restarted_owner_dropped_is_placed_again_while_its_other_work_flows) {
+TEST(render_cache, a_request_that_a_restarted_owner_dropped_is_sent_again_while_its_other_work_flows) {
   fake_site site(2);
   constexpr segment_number newest = 19;
   for (segment_number number = 0; number <= newest; ++number) {
     site.machines[0].publish();
   }
   site.world.run_for(5000);
-  const millis asked_ms = site.world.now_ms();
+  const millis requested_ms = site.world.now_ms();
   ask_for_many(site.machines[0], newest, 10);
   site.world.run_for(20);
   for (segment_number number = 0; number <= newest; ++number) {
@@ -347,7 +347,7 @@ TEST(render_cache, an_order_that_a_restarted_owner_dropped_is_placed_again_while
   }
   expect_all_own(site.machines[0], 130, site.world.now_ms());
   for (waiter first = 1; first <= 10; ++first) {
-    EXPECT_LT(site.machines[0].answers.at(first).at_ms, asked_ms + 100);
+    EXPECT_LT(site.machines[0].answers.at(first).at_ms, requested_ms + 100);
   }
 }
 

@@ -222,17 +222,17 @@ TEST_F(Mesh, HeartbeatsAndLeasesOvertakeAFullQueue) {
   start(2);
   ASSERT_TRUE(delivered(2, 1));
   std::vector<channel> order;
-  for (const channel on : {channel::gossip, channel::ledger, channel::assembly}) {
+  for (const channel on : {channel::gossip, channel::sessions, channel::render}) {
     nodes[2]->listen(on, [&order, on](node_id, std::string_view) { order.push_back(on); });
   }
   for (int i = 0; i < 400; ++i) {
-    nodes[1]->send(2, channel::assembly, std::string(std::size_t{64} << 10, 'x'));
+    nodes[1]->send(2, channel::render, std::string(std::size_t{64} << 10, 'x'));
   }
-  nodes[1]->send(2, channel::ledger, "lease");
+  nodes[1]->send(2, channel::sessions, "lease");
   nodes[1]->send(2, channel::gossip, "heartbeat");
   ASSERT_TRUE(run_until(events, [&] { return order.size() >= 100; }));
   order.resize(100);
-  EXPECT_THAT(order, ::testing::IsSupersetOf({channel::gossip, channel::ledger}));
+  EXPECT_THAT(order, ::testing::IsSupersetOf({channel::gossip, channel::sessions}));
 }
 
 TEST_F(Mesh, DropsAnOversizedMessageAndCarriesOn) {

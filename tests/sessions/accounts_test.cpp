@@ -15,11 +15,11 @@ class Accounts : public simulated_shard {
     cluster.start(node);
   }
   void wipe_every_replica() {
-    for (const node_id node : keepers) {
+    for (const node_id node : replicas) {
       cluster.kill(node);
       cluster[node].media.stored.clear();
     }
-    for (const node_id node : keepers) {
+    for (const node_id node : replicas) {
       cluster.start(node);
     }
   }
@@ -94,12 +94,12 @@ TEST_F(Accounts, ADeletedMatchLeavesEveryDiskEvenOneThatWasDownAndIsNoLoss) {
   ASSERT_TRUE(record(home, {5, 0, 0}));
   at(home).record(other, {{5, 0, 0}}, [](outcome) {});
   ASSERT_EQ(totals(home), counts{1});
-  cluster.kill(keepers[1]);
+  cluster.kill(replicas[1]);
   origin(0).erase(match);
   world.run_for(8000);
-  cluster.start(keepers[1], true);
+  cluster.start(replicas[1], true);
   world.run_for(40'000);
-  for (const node_id node : keepers) {
+  for (const node_id node : replicas) {
     for (const auto& [key, value] : cluster[node].media.stored) {
       if (key.front() != sessions::disk_keys::entry) {
         EXPECT_NE(sessions::disk_keys::partition_of(key), sessions::partition_id(0, match)) << node;

@@ -10,12 +10,12 @@ using segments = std::vector<segment_number>;
 TEST_F(Acknowledgement, ARestartedReplicaFlushesBeforeItConfirmsARepeat) {
   ASSERT_TRUE(record(home, {5, 0, 0}));
   world.run_for(500);
-  for (const node_id node : keepers) {
+  for (const node_id node : replicas) {
     cluster[node].media.full = true;  // it can be read, and nothing can be flushed
   }
   restart_edges();
   EXPECT_FALSE(record(home, {5, 0, 0}));
-  for (const node_id node : keepers) {
+  for (const node_id node : replicas) {
     cluster[node].media.full = false;
   }
   world.run_for(1500);
@@ -63,7 +63,7 @@ TEST_F(Acknowledgement, OneThatWaitedInAFrozenMachineIsNotWritten) {
   world[home].pause();
   world.run_for(10'000);
   world[home].resume();
-  EXPECT_EQ(totals(keepers[1]), counts{});
+  EXPECT_EQ(totals(replicas[1]), counts{});
   EXPECT_EQ(take_confirmed(home, lease), segments{});
 }
 
@@ -98,7 +98,7 @@ TEST_F(Acknowledgement, AnEndedSessionKeepsWhatItEarnedAndEarnsNothingPastItsEnd
 }
 
 TEST_F(Acknowledgement, AnEndSaysWhenAReplicaDidNotAnswer) {
-  cluster.kill(keepers[4]);
+  cluster.kill(replicas[4]);
   const auto ended = await<std::optional<sessions::end_result>>(
       [&](const auto& done) { at(home).end(match, viewer.session, 7, done); });
   EXPECT_FALSE(ended.value().all_answered);

@@ -22,8 +22,8 @@ site_id site_of(const cluster_map& map, node_id node) {
 
 std::size_t sites_of(const cluster_map& map, const cluster::shard_entry& entry) {
   std::set<site_id> sites;
-  for (const node_id keeper : entry.replicas()) {
-    sites.insert(site_of(map, keeper));
+  for (const node_id replica : entry.replicas()) {
+    sites.insert(site_of(map, replica));
   }
   return sites.size();
 }
@@ -48,12 +48,12 @@ int settle(cluster_map& map) {
   return maps;
 }
 
-std::size_t most_peers(const cluster_map& map) {
+std::size_t max_peers(const cluster_map& map) {
   std::vector<std::set<node_id>> peers(map.nodes_size());
   for (const cluster::shard_entry& entry : map.shards()) {
-    for (const node_id keeper : entry.replicas()) {
-      peers[entry.home()].insert(keeper);
-      peers[keeper].insert(entry.home());
+    for (const node_id replica : entry.replicas()) {
+      peers[entry.home()].insert(replica);
+      peers[replica].insert(entry.home());
     }
   }
   return std::ranges::max_element(peers, {}, &std::set<node_id>::size)->size();
@@ -62,7 +62,7 @@ std::size_t most_peers(const cluster_map& map) {
 TEST(Layout, EveryShapeGetsReplicasAsFarApartAsItAllows) {
   struct shape {
     std::uint32_t sites, machines;
-    std::size_t keepers, in_sites;
+    std::size_t replicas, in_sites;
   };
   for (const shape each : {shape{1, 1, 1, 1},
                            {1, 2, 2, 1},
@@ -77,7 +77,7 @@ TEST(Layout, EveryShapeGetsReplicasAsFarApartAsItAllows) {
     cluster_map map = planned(each.sites, each.machines);
     EXPECT_GE(map.shards_size(), 4 * map.nodes_size());
     for (const cluster::shard_entry& entry : map.shards()) {
-      ASSERT_EQ(members_of(entry).size(), each.keepers) << each.sites << " x " << each.machines;
+      ASSERT_EQ(members_of(entry).size(), each.replicas) << each.sites << " x " << each.machines;
       ASSERT_EQ(entry.replicas(0), entry.home());
       ASSERT_EQ(sites_of(map, entry), each.in_sites);
     }
@@ -105,7 +105,7 @@ TEST(Layout, ALostSiteFallsEvenlyOnADozenOthers) {
 
 TEST(Layout, PeersDoNotGrowWithTheNetwork) {
   for (const std::uint32_t sites : {10, 20, 40, 80}) {
-    EXPECT_LE(most_peers(planned(sites, 25)), 16) << sites;
+    EXPECT_LE(max_peers(planned(sites, 25)), 16) << sites;
   }
 }
 
@@ -133,8 +133,8 @@ TEST(Layout, NoMachineKeepsTwiceItsShare) {
     const cluster_map map = planned(sites, machines);
     std::vector<int> kept(map.nodes_size());
     for (const cluster::shard_entry& entry : map.shards()) {
-      for (const node_id keeper : entry.replicas()) {
-        ++kept[keeper];
+      for (const node_id replica : entry.replicas()) {
+        ++kept[replica];
       }
     }
     EXPECT_LT(std::ranges::max(kept),

@@ -13,7 +13,7 @@ TEST_F(NamedCase, AFrozenSiteWakesAfterItsViewersChangedPreferencesElsewhere) {
   world.run_for(1500);  // it freezes with a round in flight, whose answers wait in its sockets
   world[home].pause();
   world.run_for(200);
-  const preferences changed = change(keepers[1]).value();
+  const preferences changed = change(replicas[1]).value();
   world.run_for(4000);
   EXPECT_EQ(leased(home, lease), std::nullopt);
   world[home].resume();
@@ -25,11 +25,11 @@ TEST_F(NamedCase, AFrozenSiteWakesAfterItsViewersChangedPreferencesElsewhere) {
 TEST_F(NamedCase, AReceiptFromADeadSiteIsAcknowledgedAtTwoOthersAtOnce) {
   cluster.kill(home);
   int confirmed = 0;
-  for (const node_id node : {keepers[1], outsider()}) {
+  for (const node_id node : {replicas[1], outsider()}) {
     at(node).record(viewer, {{5, 1, 0}},
                     [&](outcome status) { confirmed += status == outcome::confirmed ? 1 : 0; });
   }
-  EXPECT_EQ(totals(keepers[2]), (counts{0, 1}));
+  EXPECT_EQ(totals(replicas[2]), (counts{0, 1}));
   EXPECT_EQ(confirmed, 2);
 }
 
@@ -38,19 +38,19 @@ TEST_F(NamedCase, ASiteDiesBetweenItsFlushAndItsAnswer) {
   at(home).record(viewer, {{5, 0, 0}}, [](outcome) { FAIL() << "it was to die first"; });
   world.run_until([&] { return cluster[home].media.commits > commits; }, 100);
   cluster.kill(home);
-  EXPECT_TRUE(record(keepers[1], {5, 0, 0}));
+  EXPECT_TRUE(record(replicas[1], {5, 0, 0}));
   cluster.start(home);
   EXPECT_EQ(totals(home), counts{1});
 }
 
 TEST_F(NamedCase, AForgottenFlushCompletesNoWrite) {
   cut_off_last_two();
-  cluster[keepers[2]].media.latency_ms = 2500;
+  cluster[replicas[2]].media.latency_ms = 2500;
   std::optional<bool> confirmed;
   at(home).record(viewer, {{5, 0, 0}}, [&](outcome status) { confirmed = status == outcome::confirmed; });
   world.run_for(200);
-  cluster.kill(keepers[1]);
-  cluster[keepers[1]].media.stored.clear();
+  cluster.kill(replicas[1]);
+  cluster[replicas[1]].media.stored.clear();
   world.run_for(3000);
   EXPECT_EQ(confirmed, false);
 }
@@ -59,21 +59,21 @@ TEST_F(NamedCase, TwoNeighbouringSitesDieTogether) {
   cut_off_last_two();
   const preferences changed = change(home).value();
   ASSERT_TRUE(record(home, {5, 0, 0}));
-  cluster.kill(keepers[0]);
-  cluster.kill(keepers[1]);
+  cluster.kill(replicas[0]);
+  cluster.kill(replicas[1]);
   world.heal();
 
-  const sessions::lease_id lease = at(keepers[4]).attach(viewer, false);
-  EXPECT_LE(world.run_until([&] { return leased(keepers[4], lease).has_value(); }, 1000), 90);
-  EXPECT_EQ(leased(keepers[4], lease), changed);
-  EXPECT_EQ(totals(keepers[3]), counts{1});
+  const sessions::lease_id lease = at(replicas[4]).attach(viewer, false);
+  EXPECT_LE(world.run_until([&] { return leased(replicas[4], lease).has_value(); }, 1000), 90);
+  EXPECT_EQ(leased(replicas[4], lease), changed);
+  EXPECT_EQ(totals(replicas[3]), counts{1});
 
   // Repair never interrupts the lease, and two more may go after it.
   const auto repaired = [&] { return sessions::handed_over(cluster.map(), home) && cluster.settled(); };
-  world.run_until([&] { return repaired() || !leased(keepers[4], lease); }, 45'000);
+  world.run_until([&] { return repaired() || !leased(replicas[4], lease); }, 45'000);
   ASSERT_TRUE(repaired());
-  cluster.kill(keepers[2]);
-  cluster.kill(keepers[4]);
+  cluster.kill(replicas[2]);
+  cluster.kill(replicas[4]);
   EXPECT_EQ(read(outsider()), changed);
   EXPECT_EQ(totals(outsider()), counts{1});
 }
@@ -81,22 +81,22 @@ TEST_F(NamedCase, TwoNeighbouringSitesDieTogether) {
 TEST_F(NamedCase, AMachineRestartsEmptyWhileASiteIsDown) {
   cut_off_last_two();
   const preferences changed = change(home).value();
-  cluster.kill(keepers[0]);
-  cluster.kill(keepers[1]);
-  cluster[keepers[1]].media.stored.clear();
+  cluster.kill(replicas[0]);
+  cluster.kill(replicas[1]);
+  cluster[replicas[1]].media.stored.clear();
   world.heal();
-  world.isolate({keepers[2]});
-  cluster.start(keepers[1]);
+  world.isolate({replicas[2]});
+  cluster.start(replicas[1]);
 
   // The one copy that is left is out of reach, so there is no answer, rather than an old one.
   world.run_for(3000);
-  EXPECT_FALSE(at(keepers[1]).ready());
-  EXPECT_EQ(read(keepers[3]), std::nullopt);
+  EXPECT_FALSE(at(replicas[1]).ready());
+  EXPECT_EQ(read(replicas[3]), std::nullopt);
 
   world.heal();
-  EXPECT_LT(world.run_until([&] { return at(keepers[1]).ready(); }, 2000), 2000);
-  cluster.kill(keepers[2]);
-  EXPECT_EQ(read(keepers[3]), changed);
+  EXPECT_LT(world.run_until([&] { return at(replicas[1]).ready(); }, 2000), 2000);
+  cluster.kill(replicas[2]);
+  EXPECT_EQ(read(replicas[3]), changed);
 }
 
 TEST_F(NamedCase, TheWholeClusterRestartsAndOneSiteStaysDown) {
@@ -109,7 +109,7 @@ TEST_F(NamedCase, TheWholeClusterRestartsAndOneSiteStaysDown) {
     }
   }
   world.run_for(25'000);
-  EXPECT_EQ(read(keepers[1]), changed);
+  EXPECT_EQ(read(replicas[1]), changed);
   EXPECT_EQ(totals(cluster.origins()[0]), counts{1});
 }
 
@@ -117,19 +117,19 @@ TEST_F(NamedCase, AnOldMapCannotReadPastAHandover) {
   const node_id stale = outsider();
   world.cut(cluster.origins(), {stale});
   cluster[stale].wanted_state = cluster::draining;
-  for (const node_id leaving : {keepers[0], keepers[1], keepers[2]}) {
+  for (const node_id leaving : {replicas[0], replicas[1], replicas[2]}) {
     cluster[leaving].wanted_state = cluster::draining;
   }
   world.run_until([&] { return cluster.map().shards(0).joint(); }, 15'000);
   world.run_until([&] { return !cluster.map().shards(0).joint(); }, 15'000);
   world.run_for(1000);
-  const preferences changed = change(keepers[3]).value();
+  const preferences changed = change(replicas[3]).value();
   EXPECT_EQ(read(stale), changed);
 }
 
 TEST_F(NamedCase, FullDisksConfirmNothingButStillGrantLeasesAndHeal) {
   const sessions::lease_id lease = at(home).attach(viewer, true);
-  for (const node_id node : {keepers[0], keepers[1], keepers[2]}) {
+  for (const node_id node : {replicas[0], replicas[1], replicas[2]}) {
     cluster[node].media.full = true;
   }
   EXPECT_FALSE(record(home, {5, 0, 0}));
@@ -186,12 +186,12 @@ TEST_F(NamedCase, ASeasonOfOldMatchesStaysReadableAndOutOfTheBroadcasts) {
   EXPECT_TRUE(all_readable(home));
   EXPECT_TRUE(all_readable(cluster.origins()[0]));
 
-  std::size_t largest_bulletin = 0;
+  std::size_t largest_broadcast = 0;
   cluster[home].hear = [&](node_id, std::string_view bytes) {
-    largest_bulletin = std::max(largest_bulletin, bytes.size());
+    largest_broadcast = std::max(largest_broadcast, bytes.size());
   };
   world.run_for(2000);
-  EXPECT_LT(largest_bulletin, 250);
+  EXPECT_LT(largest_broadcast, 250);
 }
 
 TEST_F(NamedCase, AWipedReplicaCopiesALargeShardInPages) {

@@ -22,7 +22,7 @@ TEST_F(PreferenceOrder, AMachineThatFreezesAtAnyStepOfAChangeCannotUndoLaterOnes
     world.run_for(step_ms);
     world[home].pause();
     world.run_for(510);
-    const preferences last = change(keepers[1], choice_b).value();
+    const preferences last = change(replicas[1], choice_b).value();
     world[home].resume();
     world.run_for(4000);
     ASSERT_EQ(read(home), last) << "frozen after " << step_ms << " ms";
@@ -44,7 +44,7 @@ TEST_F(PreferenceOrder, ARefusedChangeAtAMachineWhoseClockIsAheadLosesToAConfirm
   world[home].wall_offset_ms += 3'600'000;
   world.isolate({home});
   EXPECT_EQ(change(home, choice_a), std::nullopt);
-  const preferences last = change(keepers[1], choice_b).value();
+  const preferences last = change(replicas[1], choice_b).value();
   EXPECT_EQ(last.version, 1);
   world.heal();
   world.run_for(4000);
@@ -59,14 +59,14 @@ TEST_F(PreferenceOrder, AChangeThatOnlyOneReplicaStoredLosesToALaterOneThatNever
   at(home).change(viewer, request, ignore);
   const sessions::lease_id lease = at(home).attach(viewer, true);
   world.run_until([&] { return reserved; }, 500);
-  world.cut({home}, {keepers[3], keepers[4]});
+  world.cut({home}, {replicas[3], replicas[4]});
   world.filter = [&](node_id from, node_id to, rpc::channel, std::string_view) {
     return from != home || to == home;
   };
   world.run_for(1000);
   ASSERT_GT(cluster[home].media.commits, commits + 1);  // the reservation, and then the choice
 
-  const preferences last = change(keepers[1], {0, 0, 0}).value();
+  const preferences last = change(replicas[1], {0, 0, 0}).value();
   world.filter = nullptr;
   world.heal();
   world.run_for(4000);
@@ -95,7 +95,7 @@ TEST_F(PreferenceOrder, ASessionRemembersItsMostRecentSenders) {
 
 TEST_F(PreferenceOrder, ChangesThatCollideAreAllConfirmedUnderDifferentVersions) {
   std::set<std::uint64_t> versions;
-  for (const node_id node : {home, home, keepers[1], keepers[2]}) {
+  for (const node_id node : {home, home, replicas[1], replicas[2]}) {
     at(node).change(viewer, request_at(node, choice_a, {{world.random(), 1}}), [&](const auto& result) {
       EXPECT_EQ(result.status, outcome::confirmed);
       versions.insert(result.chosen.version);

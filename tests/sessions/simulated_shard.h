@@ -25,7 +25,7 @@ class simulated_shard : public ::testing::Test {
 
   sessions::edge_sessions& at(node_id node) { return *cluster[node].edge; }
   node_id outsider() {
-    return *std::ranges::find_if(cluster.edges(), [&](node_id id) { return !sessions::holds(keepers, id); });
+    return *std::ranges::find_if(cluster.edges(), [&](node_id id) { return !sessions::holds(replicas, id); });
   }
 
   template <class Result, class Start>
@@ -72,7 +72,7 @@ class simulated_shard : public ::testing::Test {
     return found.by_sponsor;
   }
   /// What the first three replicas write, the other two do not hear of.
-  void cut_off_last_two() { world.isolate({keepers[3], keepers[4]}); }
+  void cut_off_last_two() { world.isolate({replicas[3], replicas[4]}); }
   void restart_edges() {
     for (const node_id node : cluster.edges()) {
       cluster.kill(node);
@@ -83,8 +83,8 @@ class simulated_shard : public ::testing::Test {
 
   sim_cluster cluster{1, {.sites = 7, .limits = {.log_bytes = 4000, .close_after_ms = 20'000}}};
   fake_world& world = cluster.world;
-  const sessions::node_set keepers = sessions::members_of(cluster.map().shards(0));
-  const node_id home = keepers[0];
+  const sessions::node_set replicas = sessions::members_of(cluster.map().shards(0));
+  const node_id home = replicas[0];
   const session_claims viewer{.session = {0, 1, 2}, .match = match};
 
  private:

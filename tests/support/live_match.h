@@ -73,13 +73,13 @@ class live_match {
   }
 
   /// Seats one viewer on each of these machines.
-  void seat_viewers(const std::vector<std::string>& machines) {
+  void place_viewers(const std::vector<std::string>& machines) {
     for (const std::string& machine : machines) {
       util::json joined;
-      // Joins go to the maker of their combination until it has its share, so the misplaced ones stay a
+      // Joins go to the owner of their combination until it has its share, so the misplaced ones stay a
       // while.
       std::vector<std::string> sessions;
-      const bool seated = eventually([&] {
+      const bool placed = eventually([&] {
         joined = cluster_.join(machine, "final");
         return cluster_.node_at(sessions.emplace_back(joined.at("urls").at(0))) == machine;
       });
@@ -87,7 +87,7 @@ class live_match {
       for (const std::string& misplaced : sessions) {
         http("DELETE", misplaced);
       }
-      if (!seated) {
+      if (!placed) {
         throw std::runtime_error("no join was placed on " + machine);
       }
       viewers.emplace_back(joined);

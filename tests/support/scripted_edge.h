@@ -21,7 +21,7 @@ class scripted_edge {
   explicit scripted_edge(io::loop& owner)
       : server_(owner, {.listen = "127.0.0.1:0"},
                 [this](const http::request& request, http::response_handle asker) {
-                  asked.push_back(fmt::format("{}?{}{}", request.path, request.query, request.body));
+                  requests.push_back(fmt::format("{}?{}{}", request.path, request.query, request.body));
                   if (answer) {
                     answer(request, asker);
                   }
@@ -29,8 +29,8 @@ class scripted_edge {
 
   [[nodiscard]] std::string url() const { return fmt::format("http://127.0.0.1:{}", server_.port()); }
 
-  script answer;                   // without one, it stays silent
-  std::vector<std::string> asked;  // path?query, and then the body
+  script answer;                      // without one, it stays silent
+  std::vector<std::string> requests;  // path?query, and then the body
 
  private:
   http::http_server server_;

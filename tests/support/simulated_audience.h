@@ -13,7 +13,7 @@ namespace touchline::testing {
 class simulated_audience {
  public:
   /// `wait` reaches 100 ms past the time that a segment is due, and a player gives up 500 ms after that.
-  static constexpr millis patience_ms = 600;
+  static constexpr millis timeout_ms = 600;
   static constexpr millis on_time_ms = 300;
 
   struct viewer {
@@ -33,7 +33,7 @@ class simulated_audience {
     millis displaced_ms = -1;  // when a fault at its own machine last hit it
   };
 
-  struct tally {
+  struct counts {
     std::uint64_t joins_refused = 0;
     std::uint64_t due = 0;
     std::uint64_t late = 0;  // or never delivered; displaced viewers apart
@@ -80,7 +80,7 @@ class simulated_audience {
   }
 
   std::deque<viewer> viewers;
-  tally seen;
+  counts seen;
 
  private:
   void try_join(site_id site, bool persist) {
@@ -129,13 +129,13 @@ class simulated_audience {
     simulated_machine::place* held = arrive(who);
     if (held == nullptr) {
       who.displaced_ms = world_.now_ms();
-      fail_over(who, sites_.silent(who.at) ? patience_ms : 0);
+      fail_over(who, sites_.silent(who.at) ? timeout_ms : 0);
       return;
     }
     const auto queued_ms = static_cast<millis>(sites_[who.at].write_ms());
-    if (queued_ms > patience_ms && sites_[who.at].silent_when_behind) {
+    if (queued_ms > timeout_ms && sites_[who.at].silent_when_behind) {
       ++seen.timeouts_at_healthy_machines;
-      fail_over(who, patience_ms);
+      fail_over(who, timeout_ms);
       return;
     }
     receive(who, world_.now_ms() + queued_ms + std::exchange(who.detour_ms, 0) - who.due_ms);
@@ -146,7 +146,7 @@ class simulated_audience {
     }
   }
 
-  /// Follows redirects to a machine that seats the viewer. Null if it comes to one that is down.
+  /// Follows redirects to a machine that admits the viewer. Null if it comes to one that is down.
   simulated_machine::place* arrive(viewer& who) {
     while (sites_.up(who.at)) {
       simulated_machine& machine = sites_[who.at];
@@ -159,12 +159,12 @@ class simulated_audience {
         }
         machine.reserve({.session = who.session, .choice = who.session.first_choice}, false);
         held = machine.find(who.session.session);
-        held->seat.displaced = true;
+        held->slot.displaced = true;
         machine.redirect_now = [this](std::size_t number, node_id to) { hurry(viewers[number], to); };
       }
       held->viewer = who.number;
-      held->asked_ms = world_.now_ms();
-      held->seat.movable = !who.stock_player;
+      held->requested_ms = world_.now_ms();
+      held->slot.movable = !who.stock_player;
       return held;
     }
     return nullptr;

@@ -15,8 +15,8 @@ namespace touchline::testing {
 class simulated_machine final : public placement::viewer_host {
  public:
   struct place {
-    placement::viewer_slot seat;
-    millis asked_ms = 0;  // 0 for a reservation
+    placement::viewer_slot slot;
+    millis requested_ms = 0;  // 0 for a reservation
     std::optional<node_id> moved_to;
     std::size_t viewer = 0;  // the audience's number for it
   };
@@ -28,36 +28,36 @@ class simulated_machine final : public placement::viewer_host {
   [[nodiscard]] bool serving() const override { return has_feed; }
   placement::pressure take_window() override { return std::exchange(last_burst_, {}); }
   [[nodiscard]] std::optional<node_id> owner_of(match_id /*match*/, combination choice) const override {
-    const std::vector<node_id>& mates = view.machines_of(view.own_site());
-    return mates[choice.language % mates.size()];
+    const std::vector<node_id>& site_peers = view.machines_of(view.own_site());
+    return site_peers[choice.language % site_peers.size()];
   }
   void for_each_slot(const std::function<bool(const placement::viewer_slot&)>& visit) const override {
     for (const auto& [session, held] : places) {
-      if (!held.moved_to && !visit(held.seat)) {
+      if (!held.moved_to && !visit(held.slot)) {
         return;
       }
     }
   }
   void reserve(const placement::viewer_slot& viewer, bool /*just_joined*/) override {
-    place& held = places[viewer.session.session] = {.seat = viewer};
-    held.seat.since_ms = clock_.now_ms();
+    place& held = places[viewer.session.session] = {.slot = viewer};
+    held.slot.since_ms = clock_.now_ms();
   }
   void move(const session_id& session, node_id to) override {
     if (place* held = find(session)) {
       held->moved_to = to;
-      if (held->seat.displaced && redirect_now) {
+      if (held->slot.displaced && redirect_now) {
         redirect_now(held->viewer, to);
       }
     }
   }
   void settle(const session_id& session) override {
     if (place* held = find(session)) {
-      held->seat.displaced = false;
+      held->slot.displaced = false;
     }
   }
   void release(const session_id& session) override {
     if (const place* held = find(session);
-        held != nullptr && clock_.now_ms() - held->asked_ms > segment_period_ms) {
+        held != nullptr && clock_.now_ms() - held->requested_ms > segment_period_ms) {
       places.erase(session);
     }
   }
@@ -83,7 +83,7 @@ class simulated_machine final : public placement::viewer_host {
     const millis spent_ms = std::max<millis>(0, static_cast<millis>(busy_until_ms_) - clock_.now_ms());
     last_burst_ = {.combinations = 1, .write_ms = spent_ms, .late_ms = spent_ms};
     absl::erase_if(places, [this](const auto& entry) {
-      return clock_.now_ms() - std::max(entry.second.asked_ms, entry.second.seat.since_ms) >= 30'000;
+      return clock_.now_ms() - std::max(entry.second.requested_ms, entry.second.slot.since_ms) >= 30'000;
     });
   }
 

@@ -51,7 +51,7 @@ class simulated_sites {
     return ids;
   }
   simulated_machine& operator[](node_id id) { return *machines_.at(id); }
-  std::uint32_t seated_at(site_id site) {
+  std::uint32_t viewers_at(site_id site) {
     std::uint32_t sum = 0;
     for (const node_id id : machines_of(site)) {
       sum += (*this)[id].viewer_count();
@@ -119,17 +119,17 @@ class simulated_sites {
     void announce(cluster::topic /*about*/, std::string bytes) override {
       std::vector<node_id> edges(all_.count());
       std::iota(edges.begin(), edges.end(), 0);
-      deliver(std::move(edges), &port::on_bulletin_, 200, std::move(bytes));
+      deliver(std::move(edges), &port::on_broadcast_, 200, std::move(bytes));
     }
     void on_site_message(cluster::topic /*about*/, cluster::gossip_handler handler) override {
       on_note_ = handler;
     }
     void on_report(cluster::topic /*about*/, cluster::gossip_handler handler) override { on_note_ = handler; }
     void on_broadcast(cluster::topic /*about*/, cluster::gossip_handler handler) override {
-      on_bulletin_ = handler;
+      on_broadcast_ = handler;
     }
-    [[nodiscard]] bool alive(node_id mate) const override {
-      return all_.world.now_ms() - all_.ports_[mate].spoke_ms_ < 1200;
+    [[nodiscard]] bool alive(node_id peer) const override {
+      return all_.world.now_ms() - all_.ports_[peer].spoke_ms_ < 1200;
     }
 
    private:
@@ -150,7 +150,7 @@ class simulated_sites {
     node_id self_;
     millis spoke_ms_ = 0;
     cluster::gossip_handler on_note_;
-    cluster::gossip_handler on_bulletin_;
+    cluster::gossip_handler on_broadcast_;
   };
 
   void draw_map() {

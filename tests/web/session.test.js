@@ -10,13 +10,13 @@ import { Session, join } from "../../web/session.js";
 const PATH = "/v1/s/TOKEN";
 const { signal } = new AbortController();
 
-/** One node for each handler. `asked` lists every request as "NODE PATH". */
+/** One node for each handler. `requests` lists every request as "NODE PATH". */
 async function sessionOn(t, ...handlers) {
-  const asked = [];
+  const requests = [];
   const urls = [];
   for (const [node, handler] of handlers.entries()) {
     const server = createServer((request, response) => {
-      asked.push(`${node} ${request.url.replace(PATH, "").replace(/\?wait=\d+|&from=[^&]+/g, "")}`);
+      requests.push(`${node} ${request.url.replace(PATH, "").replace(/\?wait=\d+|&from=[^&]+/g, "")}`);
       handler(response, request, urls);
     }).listen(0, "127.0.0.1");
     await once(server, "listening");
@@ -26,7 +26,7 @@ async function sessionOn(t, ...handlers) {
     });
     urls.push(`http://127.0.0.1:${server.address().port}${PATH}`);
   }
-  return { asked, urls, session: new Session({ session: "s", next_segment: 7, urls }) };
+  return { requests, urls, session: new Session({ session: "s", next_segment: 7, urls }) };
 }
 
 const status = (code, headers, body) => (response) => response.writeHead(code, headers).end(body);
@@ -45,27 +45,27 @@ const failures = {
 };
 for (const [name, failure] of Object.entries(failures)) {
   test(`after ${name} it asks the next URL for the same number, and stays there`, async (t) => {
-    const { session, asked } = await sessionOn(t, failure, well);
+    const { session, requests } = await sessionOn(t, failure, well);
     assert.equal(text(await session.segment(5, signal)), "video");
     await session.segment(6, signal);
     const hedge = ["silence", "a body that stops"].includes(name) ? "&hedge=1" : "";
-    assert.deepEqual(asked, ["0 /5.m4s", `1 /5.m4s${hedge}`, "1 /6.m4s"]);
+    assert.deepEqual(requests, ["0 /5.m4s", `1 /5.m4s${hedge}`, "1 /6.m4s"]);
   });
 }
 
 test("a 204 is a late encoder, not a failure, and the segment is fetched once", async (t) => {
-  const { session, asked } = await sessionOn(t, inTurn(status(204), well), well);
+  const { session, requests } = await sessionOn(t, inTurn(status(204), well), well);
   await session.nextPlaylist(signal);
   assert.equal(text(await session.segment(7, signal)), "video");
-  assert.deepEqual(asked, ["0 /7.m4s", "0 /7.m4s", "0 /live.m3u8?movable=1&_HLS_msn=7"]);
+  assert.deepEqual(requests, ["0 /7.m4s", "0 /7.m4s", "0 /live.m3u8?movable=1&_HLS_msn=7"]);
 });
 
 test("it stays where it is moved", async (t) => {
   const moves = (response, _, urls) => response.writeHead(307, { Location: `${urls[2]}/5.m4s` }).end();
-  const { session, asked } = await sessionOn(t, moves, well, well);
+  const { session, requests } = await sessionOn(t, moves, well, well);
   await session.segment(5, signal);
   await session.segment(6, signal);
-  assert.deepEqual(asked, ["0 /5.m4s", "2 /5.m4s", "2 /6.m4s"]);
+  assert.deepEqual(requests, ["0 /5.m4s", "2 /5.m4s", "2 /6.m4s"]);
 });
 
 test("a playlist that has gone backwards is not used", async (t) => {
@@ -74,20 +74,23 @@ test("a playlist that has gone backwards is not used", async (t) => {
 });
 
 test("a receipt is repeated until it is confirmed", async (t) => {
-  const { session, asked } = await sessionOn(t, inTurn(well, status(200, { "Touchline-Acked": "3" }), well));
+  const { session, requests } = await sessionOn(
+    t,
+    inTurn(well, status(200, { "Touchline-Acked": "3" }), well),
+  );
   const confirmed = [];
   session.onConfirmed = (segment) => confirmed.push(segment);
   session.acknowledge(3, "R3");
   for (const number of [4, 5, 6]) await session.segment(number, signal);
-  assert.deepEqual(asked, ["0 /4.m4s&ack=R3", "0 /5.m4s&ack=R3", "0 /6.m4s"]);
+  assert.deepEqual(requests, ["0 /4.m4s&ack=R3", "0 /5.m4s&ack=R3", "0 /6.m4s"]);
   assert.deepEqual(confirmed, [3]);
   session.leave();
 });
 
 test("it backs off while every node fails", async (t) => {
-  const { session, asked } = await sessionOn(t, status(503), status(503));
+  const { session, requests } = await sessionOn(t, status(503), status(503));
   await assert.rejects(session.segment(5, AbortSignal.timeout(1400)));
-  assert.ok(asked.length <= 8, `${asked.length} requests`);
+  assert.ok(requests.length <= 8, `${requests.length} requests`);
 });
 
 test("a refusal carries the service’s reason", async (t) => {
@@ -112,10 +115,10 @@ test("told to stay, it is served by its slow machine on the first request", asyn
   let release;
   const slow = (...args) => (release = () => well(...args));
   const stayOnce = (response) => (stay(response), release());
-  const { session, asked } = await sessionOn(t, inTurn(slow, well), stayOnce, well);
+  const { session, requests } = await sessionOn(t, inTurn(slow, well), stayOnce, well);
   await session.segment(5, signal);
   await session.segment(6, signal);
-  assert.deepEqual(asked, ["0 /5.m4s", "1 /5.m4s&hedge=1", "0 /6.m4s"]);
+  assert.deepEqual(requests, ["0 /5.m4s", "1 /5.m4s&hedge=1", "0 /6.m4s"]);
 });
 
 test("it overrules a stay when it cannot hear its own machine, and names that machine", async (t) => {
@@ -124,10 +127,10 @@ test("it overrules a stay when it cannot hear its own machine, and names that ma
     froms.add(new URL(request.url, "http://edge").searchParams.get("from"));
     (request.url.includes("hedge=1") ? stay : well)(response, request);
   };
-  const { session, asked, urls } = await sessionOn(t, silent, fallback, well);
+  const { session, requests, urls } = await sessionOn(t, silent, fallback, well);
   await session.segment(5, signal);
   await session.segment(6, signal);
-  assert.deepEqual(asked.slice(-2), ["1 /5.m4s&hedge=2", "1 /6.m4s"]);
+  assert.deepEqual(requests.slice(-2), ["1 /5.m4s&hedge=2", "1 /6.m4s"]);
   assert.deepEqual([...froms], [new URL(urls[0]).host, null]);
 });
 
@@ -147,15 +150,15 @@ test("a body that keeps coming is not hedged, however long it takes", async (t) 
       80,
     );
   };
-  const { session, asked } = await sessionOn(t, trickle, well);
+  const { session, requests } = await sessionOn(t, trickle, well);
   assert.equal((await session.segment(5, signal)).length, 25);
-  assert.deepEqual(asked, ["0 /5.m4s"]);
+  assert.deepEqual(requests, ["0 /5.m4s"]);
 });
 
 test("it skips the other URLs of a site that is silent", async (t) => {
-  const { urls, asked } = await sessionOn(t, silent, silent, well);
+  const { urls, requests } = await sessionOn(t, silent, silent, well);
   await new Session({ session: "s", next_segment: 7, urls, sites: ["a", "a", "b"] }).segment(5, signal);
-  assert.deepEqual(asked, ["0 /5.m4s", "2 /5.m4s&hedge=1"]);
+  assert.deepEqual(requests, ["0 /5.m4s", "2 /5.m4s&hedge=1"]);
 });
 
 test("a refused join goes at once to the edges that the refusal names", async (t) => {

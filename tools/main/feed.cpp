@@ -202,7 +202,7 @@ void declare_content(CLI::App& app, feed_options& options) {
   app.add_option("--cost", options.generated.cost, "Rounds of compositing, in the generated catalogue")
       ->capture_default_str()
       ->check(CLI::Range(1U, overlay::max_cost));
-  app.add_option("--segment-bytes", options.generated.least_segment_bytes, "Of the stand-in video")
+  app.add_option("--segment-bytes", options.generated.min_segment_bytes, "Of the stand-in video")
       ->capture_default_str()
       ->check(CLI::Range(1, 8 << 20));
 }
@@ -225,7 +225,7 @@ action declare(CLI::App& app) {
   declare_timing(app, *options);
   app.footer(examples);
   return [options] {
-    options->generated.most_segment_bytes = options->generated.least_segment_bytes;
+    options->generated.max_segment_bytes = options->generated.min_segment_bytes;
     return run(*options);
   };
 }

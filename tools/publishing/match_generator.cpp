@@ -65,7 +65,7 @@ model::catalogue generate_catalogue(const match_settings& settings) {
 
 std::string synthetic_base(const match_settings& settings, segment_number number) {
   const std::uint64_t key = util::stable_hash(number, settings.seed);
-  const auto [least, most] = std::minmax(settings.least_segment_bytes, settings.most_segment_bytes);
+  const auto [least, most] = std::minmax(settings.min_segment_bytes, settings.max_segment_bytes);
   std::string bytes(least + key % (most - least + 1), '\0');
   for (std::size_t offset = 0; offset < bytes.size(); offset += sizeof key) {
     const std::uint64_t word = util::stable_hash(offset, key);

@@ -14,8 +14,8 @@ namespace touchline::publishing {
 /// A scenario's [match] table, with its defaults.
 struct match_settings {
   std::uint64_t seed = 1;
-  std::size_t least_segment_bytes = 4096;
-  std::size_t most_segment_bytes = 4096;
+  std::size_t min_segment_bytes = 4096;
+  std::size_t max_segment_bytes = 4096;
   std::uint32_t cost = 1000;
   std::size_t languages = 20;
   std::size_t stats = 12;

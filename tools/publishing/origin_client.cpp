@@ -18,7 +18,7 @@ constexpr std::size_t failures_between_warnings = 60;
 
 origin_client::origin_client(io::loop& owner, const std::vector<std::string>& origins,
                              const http::http_client_options& http)
-    : patience_(owner) {
+    : retry_timer_(owner) {
   for (const std::string& origin : origins) {
     routes_.push_back({origin, std::make_unique<http::http_connection>(owner, origin, http)});
   }
@@ -42,7 +42,7 @@ void origin_client::ask_next() {
       routes_[index].connection->send(
           {request_.verb, request_.target, request_.headers, request_.body, attempt_timeout_ms},
           [this, index](const http::client_response& response) { on_response(index, response); });
-      patience_.once(silence_ms, [this] { ask_next(); });
+      retry_timer_.once(silence_ms, [this] { ask_next(); });
       return;
     }
   }
@@ -71,11 +71,11 @@ void origin_client::on_response(std::size_t index, const http::client_response& 
                {"status", response.status},
                {"cause", response.status == 0 ? response.error : response.body}});
   }
-  patience_.once(failures_ < routes_.size() ? 0 : pause_ms, [this] { ask_next(); });
+  retry_timer_.once(failures_ < routes_.size() ? 0 : pause_ms, [this] { ask_next(); });
 }
 
 void origin_client::finish(std::size_t index, int status, const std::string& body) {
-  patience_.stop();
+  retry_timer_.stop();
   for (route& other : routes_) {
     if (std::exchange(other.asking, false)) {
       other.connection->close();

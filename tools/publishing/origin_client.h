@@ -59,7 +59,7 @@ class origin_client {
   std::optional<refusal> refusal_;  // the first
   origin_request request_;
   callback done_;
-  util::timer patience_;
+  util::timer retry_timer_;
 };
 
 }  // namespace touchline::publishing

@@ -101,10 +101,10 @@ class publisher::state {
   }
 
   /// Any answer but a 2xx or `also_fine` ends the run.
-  void ask(origin_client& line, origin_request asked, origin_client::callback then, int also_fine = 0) {
-    std::string what = fmt::format("{} {}", asked.verb, asked.target);
-    line.send(std::move(asked), [this, what = std::move(what), then = std::move(then), also_fine](
-                                    int status, const std::string& body) {
+  void ask(origin_client& client, origin_request request, origin_client::callback then, int also_fine = 0) {
+    std::string what = fmt::format("{} {}", request.verb, request.target);
+    client.send(std::move(request), [this, what = std::move(what), then = std::move(then), also_fine](
+                                        int status, const std::string& body) {
       if (stage_ == stage::over) {
         return;
       }

@@ -9,11 +9,11 @@ constexpr millis max_drift_divisor = 16;
 constexpr millis catch_up_ms = 200;
 
 millis recent_transit_ms(const encoder_run& run) {
-  millis least_ms = transit_ms(newest_span(run));
+  millis min_ms = transit_ms(newest_span(run));
   for (const media_span& span : recent_spans(run)) {
-    least_ms = std::min(least_ms, transit_ms(span));
+    min_ms = std::min(min_ms, transit_ms(span));
   }
-  return least_ms;
+  return min_ms;
 }
 
 }  // namespace

@@ -15,7 +15,7 @@ rpc_channel::address::address(rpc_channel& channel, reply_handler handler)
 rpc_channel::rpc_channel(util::scheduler& clock, rpc::transport& peers, shard_table& shards,
                          std::uint64_t first_id)
     : peers_(peers), shards_(shards), next_id_(first_id), flush_timer_(clock) {
-  for (const rpc::channel lane : {rpc::channel::ledger, rpc::channel::ledger_bulk}) {
+  for (const rpc::channel lane : {rpc::channel::sessions, rpc::channel::sessions_bulk}) {
     peers_.listen_for<wire::envelope>(
         lane, [this](node_id from, const wire::envelope& envelope) { open(from, envelope); });
   }
@@ -34,7 +34,7 @@ void rpc_channel::send_bulk(node_id to, wire::request request) {
   const bool large = request.ByteSizeLong() > bulk_bytes;
   *(large ? alone : envelope_for(to)).add_requests() = std::move(request);
   if (large) {
-    peers_.send_message(to, rpc::channel::ledger_bulk, alone);
+    peers_.send_message(to, rpc::channel::sessions_bulk, alone);
   }
 }
 
@@ -43,7 +43,7 @@ void rpc_channel::send_bulk(node_id to, wire::reply reply) {
   const bool large = reply.ByteSizeLong() > bulk_bytes;
   *(large ? alone : envelope_for(to)).add_replies() = std::move(reply);
   if (large) {
-    peers_.send_message(to, rpc::channel::ledger_bulk, alone);
+    peers_.send_message(to, rpc::channel::sessions_bulk, alone);
   }
 }
 
@@ -56,7 +56,7 @@ wire::envelope& rpc_channel::envelope_for(node_id to) {
 
 void rpc_channel::flush() {
   for (const auto& [to, envelope] : outgoing_) {
-    peers_.send_message(to, rpc::channel::ledger, envelope);
+    peers_.send_message(to, rpc::channel::sessions, envelope);
   }
   outgoing_.clear();
 }

@@ -107,7 +107,7 @@ node_set shard_layout::replicas_for(node_id home, std::size_t ordinal) const {
   const std::vector<place> places = places_for(home, ordinal);
   const auto add_from_each_site = [&](cluster::node_state state, bool double_up) {
     for (const place& each : places) {
-      const auto is_there = [&](node_id keeper) { return node(keeper).site() == each.site; };
+      const auto is_there = [&](node_id replica) { return node(replica).site() == each.site; };
       if (replicas.size() < replica_count_ && (double_up || std::ranges::none_of(replicas, is_there))) {
         add_machine(replicas, each, state);
       }

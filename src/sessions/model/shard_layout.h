@@ -32,7 +32,7 @@ class shard_layout {
   };
 
   [[nodiscard]] std::vector<place> places_for(node_id home, std::size_t ordinal) const;
-  void add_machine(node_set& keepers, place where, cluster::node_state state) const;
+  void add_machine(node_set& replicas, place where, cluster::node_state state) const;
   [[nodiscard]] const cluster::node_entry& node(node_id id) const { return map_.nodes(static_cast<int>(id)); }
 
   const cluster::cluster_map& map_;

@@ -39,14 +39,14 @@ std::vector<node_set> wanted_replicas(cluster::cluster_map& map) {
       continue;
     }
     for (std::size_t made = 0; made < plan.shards_per_machine(node.site()); ++made) {
-      const node_set keepers = plan.replicas_for(home, in_site[node.site()]);
-      if (!keepers.empty()) {
+      const node_set replicas = plan.replicas_for(home, in_site[node.site()]);
+      if (!replicas.empty()) {
         ++in_site[node.site()];
         cluster::shard_entry& entry = *map.add_shards();
         entry.set_home(home);
         entry.set_term(1);
-        entry.mutable_replicas()->Add(keepers.begin(), keepers.end());
-        wanted.push_back(keepers);
+        entry.mutable_replicas()->Add(replicas.begin(), replicas.end());
+        wanted.push_back(replicas);
       }
     }
   }
@@ -132,8 +132,8 @@ bool handover_planner::revise(cluster::cluster_map& map, millis now_ms) {
       changed |= chosen(shards[shard], wanted[shard]) && handovers.start(shards[shard], wanted[shard], limit);
     }
   };
-  start_where(max_repairs, [&](const auto& entry, const node_set& keepers) {
-    return std::cmp_less(entry.replicas_size(), keepers.size()) ||
+  start_where(max_repairs, [&](const auto& entry, const node_set& replicas) {
+    return std::cmp_less(entry.replicas_size(), replicas.size()) ||
            !all_running_or_wanted(map, entry.replicas(), {});
   });
   start_where(max_rebalances,

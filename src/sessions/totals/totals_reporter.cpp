@@ -46,7 +46,7 @@ totals_reporter::totals_reporter(replica_server& server, const cluster::cluster_
     : server_(server), clock_(server.context().clock), time_(time), gossip_(gossip) {
   server_.on_loss([this](shard_id shard) { shards_.erase(shard); });
   server_.on_reporter([this](shard_id shard, node_id other) { on_other_reporter(shard, other); });
-  gossip_.on_broadcast(cluster::topic::ledger,
+  gossip_.on_broadcast(cluster::topic::sessions,
                        [this](node_id, std::string_view bytes) { on_broadcast(bytes); });
 }
 
@@ -137,7 +137,7 @@ void totals_reporter::report() {
       (*note.mutable_ready_terms())[shard] = each.entry().term();
     }
   }
-  gossip_.tell_origins(cluster::topic::ledger, note.SerializeAsString());
+  gossip_.tell_origins(cluster::topic::sessions, note.SerializeAsString());
   reported_ms_ = clock_.now_ms();
   report_due_ = false;
 }

@@ -22,7 +22,7 @@ proof_checker::proof_checker(io::loop& owner, const publishing::match_settings& 
     : loop_(owner),
       results_(results),
       cost_(match.cost),
-      proof_ms_(match.cost * ms_per_round + static_cast<double>(match.most_segment_bytes) * ms_per_byte),
+      proof_ms_(match.cost * ms_per_round + static_cast<double>(match.max_segment_bytes) * ms_per_byte),
       thread_(owner, 1, "proofs") {
   thread_.run([] { setpriority(PRIO_PROCESS, static_cast<id_t>(gettid()), lowest_priority); }, [] {});
 }

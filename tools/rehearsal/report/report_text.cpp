@@ -69,7 +69,7 @@ util::json scenario_json(const scenario& settings) {
             {"link_mbit_s", network.link_mbit_s},
             {"https", network.https}}},
           {"match",
-           {{"segment_bytes", {match.least_segment_bytes, match.most_segment_bytes}},
+           {{"segment_bytes", {match.min_segment_bytes, match.max_segment_bytes}},
             {"cost", match.cost},
             {"other_matches", other_matches},
             {"languages", match.languages},

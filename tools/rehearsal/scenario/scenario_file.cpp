@@ -137,7 +137,7 @@ void read_match(const toml::node& node, publishing::match_settings& match, std::
       node, "[match]",
       {"segment_bytes", "cost", "languages", "stats", "sponsors", "tracking_hz", "incidents_per_minute",
        "late_incident_share", "retracted_goal_share", "feed_lead_ms", "other_matches"});
-  table.range("segment_bytes", match.least_segment_bytes, match.most_segment_bytes, 1, 8 << 20);
+  table.range("segment_bytes", match.min_segment_bytes, match.max_segment_bytes, 1, 8 << 20);
   table.optional("cost", match.cost, 1, 1e8);
   table.optional("languages", match.languages, 1, 1000);
   table.optional("stats", match.stats, 1, 1000);
