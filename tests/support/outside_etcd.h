@@ -27,8 +27,8 @@ class outside_etcd {
 
   [[nodiscard]] std::string url() const { return "http://" + host_ + ":14379"; }
   [[nodiscard]] cluster::etcd_section settings() const { return {.endpoints = {url()}}; }
-  util::json call(const std::string& target,
-                  const util::json& body) const {  // NOLINT(modernize-use-nodiscard)
+  // NOLINTNEXTLINE(modernize-use-nodiscard): some calls are made for their effect
+  util::json call(const std::string& target, const util::json& body) const {
     return call_etcd(url(), target, body);
   }
 
