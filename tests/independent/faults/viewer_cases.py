@@ -1,5 +1,6 @@
 """Cases about late changes, members, sponsors, and edges that are silent, starved or cut off."""
 import asyncio
+import itertools
 
 from ..record import Spell, now_ms
 from ..recorder import activities
@@ -10,14 +11,23 @@ _RELIEF_S = 10
 
 
 async def change_times_out_at_frozen_site(driver: Driver) -> None:
-    """A is sent there and confirmed elsewhere, and then B. Every second request for A is still open."""
+    """Every second request is still open when the site wakes."""
+    await _change_times_out(driver, "freeze", (600, 20_000))
+
+
+async def change_is_held_by_the_network(driver: Driver) -> None:
+    """The client has closed its connection, but its kernel sends the request again once the link is back."""
+    if driver.machines.network:
+        await _change_times_out(driver, "isolate", (600,))
+
+
+async def _change_times_out(driver: Driver, how: str, timeouts_ms: tuple[int, ...]) -> None:
+    """A goes unanswered at the viewer's own site. It is confirmed elsewhere, and then so is B."""
     site = driver.site()
 
-    async def change_twice(session: Session, stays_open: bool) -> None:
+    async def change_twice(session: Session, timeout_ms: int) -> None:
         first, url = session.choices(), f"{session.urls[0]}/preferences"
-        asking.create_task(
-            session.aside.ask("PUT", url, session.attempt_at(first), "", 20_000 if stays_open else 600)
-        )
+        asking.create_task(session.aside.ask("PUT", url, session.attempt_at(first), "", timeout_ms))
         for pause_s, choices in ((0.7, first), (1.5, session.choices())):
             await asyncio.sleep(pause_s)
             await session.change_preferences(
@@ -25,9 +35,11 @@ async def change_times_out_at_frozen_site(driver: Driver) -> None:
             )
 
     sessions = [player.session for player in driver.players_at(site)]
-    async with driver.spell(f"changes time out at {names(site)}"), asyncio.TaskGroup() as asking:
-        async with driver.broken("freeze", site):
-            await asyncio.gather(*(change_twice(one, turn % 2 == 1) for turn, one in enumerate(sessions)))
+    for _ in range(3):  # So that the request goes on a connection that is in use.
+        await asyncio.gather(*(one.aside.ask("GET", f"{one.urls[0]}/preferences") for one in sessions))
+    async with driver.spell(f"changes time out, {how}: {names(site)}"), asyncio.TaskGroup() as asking:
+        async with driver.broken(how, site):
+            await asyncio.gather(*map(change_twice, sessions, itertools.cycle(timeouts_ms)))
         await asyncio.sleep(2)
         for session in sessions:
             asking.create_task(session.aside.ask("GET", f"{session.any_url()}/preferences"))
@@ -113,6 +125,7 @@ async def joins_reach_a_cut_off_site(driver: Driver) -> None:
 
 CASES = (
     change_times_out_at_frozen_site,
+    change_is_held_by_the_network,
     changes_held_in_a_proxy_while_disks_go,
     member_joins_too_often,
     sponsors_withdrawn_while_a_site_is_frozen,

@@ -16,6 +16,14 @@ def _is_recent(viewer: Viewer, number: int) -> bool:
     return bool(number >= viewer.join.json()["next_segment"] - _SEGMENTS_BEFORE_JOIN)
 
 
+def _newest_as_join_began(viewer: Viewer) -> int:
+    """The join's answer names a later one if that reached the edge meanwhile."""
+    newest: int = viewer.join.json()["next_segment"]
+    while (base := viewer.match.segments.get(newest)) and base.confirmed > viewer.join.began - _TRANSIT_MS:
+        newest -= 1
+    return newest
+
+
 def _is_over_limit(history: History, join: Exchange, by: int) -> bool:
     return len(history.rival_joins(join, by)) >= _SESSIONS
 
@@ -43,8 +51,9 @@ def is_ended(history: History, viewer: Viewer, refusal: Exchange) -> bool:
 
 def judge(history: History) -> Iterator[Finding]:
     for viewer in history.viewers.values():
+        oldest = _newest_as_join_began(viewer) - _SEGMENTS_BEFORE_JOIN
         for delivery in viewer.deliveries:
-            if delivery.segment.viewer.get("receipt") and not _is_recent(viewer, delivery.number):
+            if delivery.segment.viewer.get("receipt") and delivery.number < oldest:
                 yield Finding("members.old_receipt", f"{delivery.exchange} after {viewer.join.body[:80]}")
         yield from _judge_refusals(viewer)
     for (_, member), joins in history.joins.items():

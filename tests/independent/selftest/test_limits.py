@@ -38,8 +38,11 @@ class Members(Planting):
             (6, "r", ("members.old_receipt",)),
         ):
             self.record.put(6, 12_400, 201)
-            self.fetches(self.joins(1, 12_500, newest)[0], 12_600, receipt=receipt)
+            self.fetches(self.joins(1, 12_710, newest)[0], 12_800, receipt=receipt)
             self.finds(*rules)
+        self.record.put(6, 12_400, 201)
+        self.fetches(self.joins(1, 12_400, 6)[0], 12_800, receipt="r")
+        self.finds()
 
     def test_only_a_sixth_join_is_refused_or_ends_an_earlier_session(self) -> None:
         for count, began, rules in (
