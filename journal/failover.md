@@ -80,6 +80,7 @@ the site frozen, and 487 ms with the first fallback frozen too (`tests/web/playe
 
 - **Leaving a slow machine sooner when the fallback's "stay" comes quickly.** The idea was to save viewers at one starved edge beside
   healthy ones. In five pairs of HTTPS runs late segments fell three times and rose twice, and hedges rose three times. We dropped it.
+  It was still in the build for the three new seeds and the starved races above.
 - **Finding the due time without a clock.** The first viewer read it from `Touchline-Arrived`, so a clock step upset it for minutes.
   Treating any slow answer as "held" fails too, because a handshake looks the same. Only a 200 that follows a 204 proves when segments
   appear. That costs about 3.5 more requests at each join.

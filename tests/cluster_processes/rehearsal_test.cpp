@@ -128,6 +128,16 @@ audience = { viewers = [[0, 0], [1, 30]], leaves_per_hour = 0 })");
   EXPECT_GE(run.report()["connections"], 2 * 30);
 }
 
+TEST(Rehearsal, ReportsARunningClustersOwnCapacityAndTheJoinsThatItRefuses) {
+  running_cluster cluster({.sites = 1, .machines = 2, .capacity = 20});
+  const scratch_folder folder;
+  program_run run({"rehearse", scenario_with(folder, ""), "--cluster", cluster.dir(), "--duration", "4",
+                   "--density", "2"});
+  expect_every_promise_kept(run);
+  EXPECT_EQ(run.report()["capacity"], util::json({{"machine", 20}, {"site", 40}}));
+  EXPECT_GT(run.report()["joins_refused"], 0);
+}
+
 TEST(Rehearsal, MergesWorkersThatItDidNotStartAndJudgesAFaultFromOutside) {
   running_cluster cluster({.sites = 3, .machines = 1, .capacity = 100});
   const scratch_folder folder;
