@@ -38,6 +38,7 @@ struct session_request {
   http::response_handle reply;
   const session_claims& session;
   const feed::match& match;
+  track_id track = 0;
 };
 
 /// In one query, or one header of confirmations.

@@ -4,6 +4,8 @@
 
 #include "admin/numbers.h"
 #include "edge/availability.h"
+#include "model/tracks.h"
+#include "overlay/master_playlist.h"
 #include "overlay/playlists.h"
 #include "util/bytes.h"
 
@@ -29,12 +31,20 @@ void playlist_handler::mark_stock_player(const session_request& request) const {
   }
 }
 
+std::string_view playlist_handler::language_of(const session_request& request) const {
+  const viewer_slot* viewer = edge_.viewers.find(request.session.session);
+  const combination choice =
+      viewer != nullptr ? edge_.sessions.last_known(viewer->lease).choice : request.session.first_choice;
+  const auto& languages = request.match.info.choices().languages();
+  return choice.language < languages.size() ? languages[choice.language] : std::string_view();
+}
+
 void playlist_handler::master(const session_request& request) {
   mark_stock_player(request);
   const auto urls = edge_.urls.on(request.session, edge_.placement.route(request.session, edge_.view.self()));
   request.reply.respond({.content_type = playlist_type,
                          .headers = http::no_store,
-                         .body = overlay::master_playlist(request.match, urls)});
+                         .body = overlay::master_playlist(request.match, urls, language_of(request))});
 }
 
 void playlist_handler::live(const session_request& request) {
@@ -58,9 +68,9 @@ void playlist_handler::live(const session_request& request) {
   edge_.feed_waiters.wait(
       [this, &match, wanted] { return satisfied(match, *wanted) || edge_.outage.cut_off(); },
       default_hold_ms(match),
-      [this, &match, wanted, reply = request.reply] {
+      [this, &match, wanted, reply = request.reply, track = request.track] {
         if (satisfied(match, *wanted)) {
-          send(reply, match);
+          send(reply, match, track);
         } else if (edge_.outage.cut_off()) {
           refuse_not_current(reply);
         } else {
@@ -82,9 +92,13 @@ void playlist_handler::init(const session_request& request) {
     }
   };
   const auto version = request.http.parameter("v");
-  const std::string hash = util::from_hex(version.value_or("")).value_or("");
-  const auto uses_it = [&hash](const auto& held) { return held->sealed.init_hash() == hash; };
-  if (!version && request.match.newest_init) {
+  const std::string hash = version ? util::from_hex(*version).value_or("")
+                                   : model::init_hash(request.match.newest_seal(), request.track);
+  const auto uses_it = [&](const auto& held) {
+    return model::has_track(held->sealed, request.track) &&
+           model::init_hash(held->sealed, request.track) == hash;
+  };
+  if (!version && request.track == 0 && request.match.newest_init) {
     answer(request.match.newest_init);
   } else if (!hash.empty() && std::ranges::any_of(request.match.seals, uses_it)) {
     if (shared_bytes bytes = edge_.feed.held(hash)) {
@@ -103,10 +117,10 @@ void playlist_handler::match_changed(const feed::match& match) {
   playlists_.erase(match.info.id());
 }
 
-void playlist_handler::send(const http::response_handle& reply, const feed::match& match) {
-  shared_bytes& text = playlists_[match.info.id()];
+void playlist_handler::send(const http::response_handle& reply, const feed::match& match, track_id track) {
+  shared_bytes& text = playlists_[match.info.id()][track];
   if (!text) {
-    text = share(overlay::live_playlist(match));
+    text = share(overlay::live_playlist(match, track));
   }
   const cluster::node_entry& self = edge_.view.node(edge_.view.self());
   const std::string headers =

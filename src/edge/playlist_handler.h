@@ -19,11 +19,12 @@ class playlist_handler {
 
  private:
   void mark_stock_player(const session_request& request) const;
-  void send(const http::response_handle& reply, const feed::match& match);
+  void send(const http::response_handle& reply, const feed::match& match, track_id track);
+  [[nodiscard]] std::string_view language_of(const session_request& request) const;
 
   edge_context edge_;
   /// Every viewer of a match gets the same text.
-  absl::flat_hash_map<match_id, shared_bytes> playlists_;
+  absl::flat_hash_map<match_id, absl::flat_hash_map<track_id, shared_bytes>> playlists_;
 };
 
 }  // namespace touchline::edge

@@ -71,6 +71,12 @@ http::response response_builder::segment(const viewer_slot& viewer, const feed::
   return {.content_type = "video/mp4", .headers = headers_, .body = box_};
 }
 
+http::response response_builder::audio(const viewer_slot& viewer) {
+  headers_ = common_headers_;
+  append_confirmed(viewer);
+  return {.content_type = "audio/mp4", .headers = headers_};
+}
+
 http::response response_builder::nothing_yet(const viewer_slot& viewer) {
   headers_ = common_headers_;
   append_confirmed(viewer);

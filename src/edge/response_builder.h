@@ -23,6 +23,8 @@ class response_builder {
                          std::optional<std::uint16_t> sponsor_shown);
   /// The 204 for a wait that has run out.
   http::response nothing_yet(const viewer_slot& viewer);
+  /// Audio carries no viewer box, and so no receipt.
+  http::response audio(const viewer_slot& viewer);
 
  private:
   void append_confirmed(const viewer_slot& viewer);

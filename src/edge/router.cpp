@@ -9,6 +9,7 @@ namespace touchline::edge {
 namespace {
 
 constexpr std::string_view session_prefix = "/v1/s/";
+constexpr std::string_view track_prefix = "tracks/";
 constexpr std::string_view segment_suffix = ".m4s";
 constexpr std::string_view challenge = "WWW-Authenticate: Bearer\r\n";
 constexpr millis new_match_allowance_ms = 300;
@@ -120,10 +121,25 @@ void router::segment(const session_request& request, std::string_view name) {
   }
 }
 
+void router::of_track(session_request request, std::string_view rest) {
+  const std::string_view name = rest.substr(0, rest.find('/'));
+  const std::uint64_t track = admin::parse_number(name).value_or(0);
+  if (track > 0 && std::cmp_less(track, request.match.newest_seal().tracks_size())) {
+    request.track = static_cast<track_id>(track);
+    dispatch(request, rest.substr(std::min(rest.size(), name.size() + 1)));
+  } else if (edge_.feed.current()) {
+    request.reply.problem(404, "The match has no such track. Use the URLs in master.m3u8.");
+  } else {
+    refuse_not_current(request.reply);
+  }
+}
+
 void router::dispatch(const session_request& request, std::string_view resource) {
   using enum http::method;
   const http::method verb = request.http.verb;
-  if (verb == get && resource.ends_with(segment_suffix)) {
+  if (verb == get && request.track == 0 && resource.starts_with(track_prefix)) {
+    of_track(request, resource.substr(track_prefix.size()));
+  } else if (verb == get && resource.ends_with(segment_suffix)) {
     segment(request, resource.substr(0, resource.size() - segment_suffix.size()));
   } else if (verb == get && resource == "live.m3u8") {
     to_.playlists.live(request);

@@ -33,6 +33,7 @@ class router {
   void join(const http::request& request, std::string_view match, http::response_handle reply);
   void of_session(const http::request& request, std::string_view rest, http::response_handle reply);
   void segment(const session_request& request, std::string_view name);
+  void of_track(session_request request, std::string_view rest);
   void dispatch(const session_request& request, std::string_view resource);
 
   edge_context edge_;

@@ -63,12 +63,12 @@ bool segment_admission::hold_hedge(const session_request& request,
   hedges_.wait(
       heard_again, left_ms,
       [this, heard_again, retry = std::move(retry), query = std::string(request.http.query),
-       reply = request.reply, session = request.session, &match = request.match] {
+       reply = request.reply, session = request.session, &match = request.match, track = request.track] {
         if (heard_again()) {
           stayed_.Increment();
           reply.respond({.status = 204, .headers = "Cache-Control: no-store\r\nTouchline-Stay: 1\r\n"});
         } else if (reply.open()) {
-          retry({{.query = query}, reply, session, match});
+          retry({{.query = query}, reply, session, match, track});
         }
       });
   return true;
@@ -90,7 +90,7 @@ viewer_slot* segment_admission::admit(const session_request& request, segment_nu
   }
   if (elsewhere && edge_.view.knows(*elsewhere)) {
     placed_elsewhere_.Increment();
-    redirect(request.reply, request.session, *elsewhere, number, request.http.query);
+    redirect(request.reply, request.session, *elsewhere, request.track, number, request.http.query);
     return nullptr;
   }
   if (viewer == nullptr) {
@@ -109,8 +109,9 @@ viewer_slot* segment_admission::admit(const session_request& request, segment_nu
 }
 
 void segment_admission::redirect(const http::response_handle& reply, const session_claims& session,
-                                 node_id to, segment_number number, std::string_view query) {
-  edge_.urls.redirect(reply, session, to, fmt::format("{}.m4s", number), query);
+                                 node_id to, track_id track, segment_number number, std::string_view query) {
+  const std::string folder = track == 0 ? "" : fmt::format("tracks/{}/", track);
+  edge_.urls.redirect(reply, session, to, fmt::format("{}{}.m4s", folder, number), query);
   if (viewer_slot* viewer = edge_.viewers.find(session.session)) {
     edge_.viewers.release(*viewer);
   }

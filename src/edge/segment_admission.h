@@ -22,7 +22,7 @@ class segment_admission {
   viewer_slot* admit(const session_request& request, segment_number number);
 
   /// Answers 307, and frees the viewer's slot if it has one.
-  void redirect(const http::response_handle& reply, const session_claims& session, node_id to,
+  void redirect(const http::response_handle& reply, const session_claims& session, node_id to, track_id track,
                 segment_number number, std::string_view query);
 
  private:

@@ -25,6 +25,9 @@ constexpr millis starting_ms = 10'000;
 /// What that segment shows a viewer with those choices. Until it is sealed, the newest seal is the best
 /// guess.
 std::optional<combination> variant_for(const segment_request& request, combination chosen) {
+  if (request.is_audio()) {
+    return combination{};
+  }
   const model::catalogue& choices = request.match->info.choices();
   const auto seal = request.match->find(std::min(request.number, newest(*request.match)));
   const sponsor_filter& filter = request.viewer->place.session.sponsors;
@@ -114,6 +117,7 @@ void segment_handler::hold(const session_request& request, viewer_slot& viewer, 
                              .match = &request.match,
                              .wait_ends_ms = arrived_ms + wait_ms,
                              .number = number,
+                             .track = request.track,
                              .has_wait = has_wait,
                              .early = early,
                              .hops = static_cast<std::uint8_t>(std::min<std::uint64_t>(hops, max_hops))};
@@ -133,7 +137,8 @@ void segment_handler::advance(id which) {
     refuse_ended(request.reply);
     edge_.viewers.release(viewer);
     finish(which);
-  } else if (request.segment_exists() && !edge_.sessions.leased(viewer.lease, edge_.clock.now_ms())) {
+  } else if (request.segment_exists() && !request.is_audio() &&
+             !edge_.sessions.leased(viewer.lease, edge_.clock.now_ms())) {
     await_lease(which);
   } else {
     await_object(which);
@@ -177,8 +182,11 @@ void segment_handler::await_object(id which) {
   }
   const millis now_ms = edge_.clock.now_ms();
   const bool over_quota = viewer.quota_used_until_ms > now_ms + quota_burst_ms;
-  if (cache_.get(request.key(), which, over_quota) && !over_quota) {
-    viewer.quota_used_until_ms = std::max(viewer.quota_used_until_ms, now_ms) + quota_per_composite_ms;
+  if (cache_.get(request.key(), which, over_quota) && !over_quota && !request.is_audio()) {
+    const millis half_segment_ms = request.match->newest_seal().duration_ms() / 2;
+    viewer.quota_used_until_ms =
+        std::max(viewer.quota_used_until_ms, now_ms) +
+        std::clamp(half_segment_ms, quota_per_composite_ms / 2, quota_per_composite_ms);
   }
 }
 
@@ -213,8 +221,20 @@ void segment_handler::send(id which, const render::delivery& ready) {
   const segment_request& request = *held_.find(which);
   viewer_slot& viewer = *request.viewer;
   const auto seal = request.match->find(request.number);
+  if (seal && request.track != 0 && model::base_hashes(seal->sealed, request.track).empty()) {
+    request.reply.problem(404, "The encoder sent nothing for this track and number. Go on to the next.");
+    finish(which);
+    return;
+  }
   if (!request.reply.open() || ready.body.empty() || !seal) {
     request.reply.problem(503, "This machine could not get that segment's video. Ask the next URL.");
+    finish(which);
+    return;
+  }
+  if (request.is_audio()) {
+    http::response response = responses_.audio(viewer);
+    response.chain = ready.body;
+    request.reply.respond(response);
     finish(which);
     return;
   }
@@ -301,7 +321,7 @@ void segment_handler::on_lease_timeout(id which) {
       request.hops < max_hops && !no_time ? edge_.placement.alternative(session) : std::nullopt;
   if (other && edge_.view.knows(*other)) {
     without_lease_.Increment();
-    admission_.redirect(request.reply, session, *other, request.number,
+    admission_.redirect(request.reply, session, *other, request.track, request.number,
                         fmt::format("hops={}", request.hops + 1));
     finish(which);
   } else if (edge_.clock.now_ms() - started_ms_ < starting_ms) {
@@ -405,8 +425,8 @@ void segment_handler::redirect_now(viewer_slot& viewer) {
   }
   const millis left_ms = std::max<millis>(request->wait_ends_ms - edge_.clock.now_ms(), 0);
   placed_elsewhere_.Increment();
-  admission_.redirect(request->reply, viewer.place.session, *viewer.moving_to, request->number,
-                      request->has_wait ? fmt::format("wait={}", left_ms) : "");
+  admission_.redirect(request->reply, viewer.place.session, *viewer.moving_to, request->track,
+                      request->number, request->has_wait ? fmt::format("wait={}", left_ms) : "");
   finish(which);
 }
 

@@ -7,7 +7,8 @@
 // the burst. At any step its `wait` can run out (on_deadline), or the feed can be lost (feed_changed).
 //
 // Invariant: a segment is written only under a lease checked at that instant, in the variant that the lease
-// names. The one exception is a plain segment with no preferences, when no machine can reach the replicas.
+// names. The exceptions are audio, which is the same for all, and a plain segment with no preferences, when
+// no machine can reach the replicas.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>

@@ -4,6 +4,7 @@
 #include "edge/viewer_table.h"
 #include "feed/follower.h"
 #include "http/response_handle.h"
+#include "model/tracks.h"
 #include "render/object_key.h"
 
 namespace touchline::edge {
@@ -20,6 +21,7 @@ struct segment_request {
   const feed::match* match = nullptr;
   millis wait_ends_ms = 0;
   segment_number number = 0;
+  track_id track = 0;
   combination variant;  // what it waits for
   step now = step::await_object;
   bool has_wait = false;
@@ -27,7 +29,8 @@ struct segment_request {
   std::uint8_t hops = 0;  // times that machines have redirected it for want of a lease
 
   [[nodiscard]] bool segment_exists() const { return number < match->next(); }
-  [[nodiscard]] render::object_key key() const { return {{match->info.id(), number}, variant}; }
+  [[nodiscard]] bool is_audio() const { return model::is_separate_audio(match->newest_seal(), track); }
+  [[nodiscard]] render::object_key key() const { return {{match->info.id(), number, track}, variant}; }
 };
 
 }  // namespace touchline::edge

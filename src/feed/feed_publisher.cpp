@@ -7,6 +7,7 @@
 #include "feed/origin_clock_sync.h"
 #include "feed/subscriber_table.h"
 #include "feed/update_builder.h"
+#include "model/tracks.h"
 #include "util/metrics.h"
 
 namespace touchline::feed {
@@ -180,9 +181,14 @@ class feed_publisher::state final : public update_source {
 
   void note_base_size(const match_head& head) {
     if (const std::shared_ptr<const model::seal> newest = source_.find(head.info.id(), head.next - 1)) {
-      source_.read(newest->base_hash(), [this, id = head.info.id()](const shared_bytes& base) {
-        base_bytes_[id] = base ? base->size() : 0;
-      });
+      std::vector<std::string> hashes = model::track_blobs(*newest);
+      hashes.push_back(newest->base_hash());
+      const auto total = std::make_shared<std::uint64_t>();
+      for (const std::string& hash : hashes) {
+        source_.read(hash, [this, total, id = head.info.id()](const shared_bytes& blob) {
+          base_bytes_[id] = *total += blob ? blob->size() : 0;
+        });
+      }
     }
   }
 

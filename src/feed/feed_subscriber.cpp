@@ -17,6 +17,14 @@ prometheus::Counter* bases_received(const char* from) {
                         {{"from", from}});
 }
 
+std::size_t blob_bytes(const wire::update& update) {
+  std::size_t bytes = update.base().body().size();
+  for (const wire::blob& blob : update.track_blobs()) {
+    bytes += blob.body().size();
+  }
+  return bytes;
+}
+
 }  // namespace
 
 feed_subscriber::feed_subscriber(util::scheduler& clock, rpc::transport& peers, cluster::map_view& view,
@@ -103,8 +111,14 @@ void feed_subscriber::take(node_id from, wire::packet& packet) {
   }
   const shared_bytes init =
       update.has_init() ? blobs_.put(update.init().hash(), update.init().body()) : nullptr;
+  std::vector<shared_bytes> track_blobs;
+  bool new_blobs = false;
+  for (const wire::blob& blob : update.track_blobs()) {
+    new_blobs = new_blobs || (update.seals().empty() && !blobs_.find(blob.hash()));
+    track_blobs.push_back(blobs_.put(blob.hash(), blob.body()));
+  }
 
-  const bool news = replica_.apply(update) || update.map_epoch() > view_.map().epoch();
+  const bool news = replica_.apply(update) || new_blobs || update.map_epoch() > view_.map().epoch();
   if (news && sender != peer_kind::site) {
     forward(live_site_peers(), packet);
   } else {
@@ -124,6 +138,9 @@ void feed_subscriber::take(node_id from, wire::packet& packet) {
   if (base) {
     fetcher_.arrived(update.base().hash(), base);
   }
+  for (const wire::blob& blob : update.track_blobs()) {
+    fetcher_.arrived(blob.hash(), blobs_.find(blob.hash()));
+  }
 }
 
 std::vector<node_id> feed_subscriber::live_site_peers() const {
@@ -137,7 +154,7 @@ void feed_subscriber::forward(std::vector<node_id> site_peers, wire::packet& pac
   auto& pass_to = *packet.mutable_news()->mutable_pass_to();
   pass_to.Clear();
   std::erase_if(site_peers, [&](node_id site_peer) { return !view_.knows(site_peer); });
-  if (packet.news().base().body().size() <= star_limit_bytes) {
+  if (blob_bytes(packet.news()) <= star_limit_bytes) {
     send(peers_, site_peers, packet);
     return;
   }

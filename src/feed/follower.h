@@ -31,6 +31,10 @@ struct match {
 
   /// One past the newest.
   [[nodiscard]] segment_number next() const { return seals.empty() ? 0 : seals.back()->sealed.number() + 1; }
+  /// An empty one if there is none.
+  [[nodiscard]] const model::seal& newest_seal() const {
+    return seals.empty() ? model::seal::default_instance() : seals.back()->sealed;
+  }
   [[nodiscard]] std::shared_ptr<const held_seal> find(segment_number number) const {
     return number < next() && next() - number <= seals.size() ? seals[seals.size() - (next() - number)]
                                                               : nullptr;

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "model/tracks.h"
+
 namespace touchline::feed {
 namespace {
 
@@ -99,14 +101,27 @@ void match_replica::skip_to(match_copy& copy, segment_number first) {
   advance(copy);
 }
 
+void match_replica::pin(match_copy& copy, const model::seal& sealed) const {
+  std::vector<std::string> hashes = model::track_blobs(sealed);
+  hashes.push_back(sealed.base_hash());
+  pinned_blobs pinned;
+  for (const std::string& hash : hashes) {
+    if (shared_bytes blob = blobs_.find(hash)) {
+      pinned.bytes += blob->size();
+      pinned.blobs.push_back(std::move(blob));
+    }
+  }
+  if (!pinned.blobs.empty()) {
+    copy.newest_bases.push_back(std::move(pinned));
+  }
+  if (copy.newest_bases.size() > pinned_bases) {
+    copy.newest_bases.pop_front();
+  }
+}
+
 void match_replica::advance(match_copy& copy) {
   while (auto due = copy.early.extract(copy.next)) {
-    if (shared_bytes base = blobs_.find(due.mapped()->sealed.base_hash())) {
-      copy.newest_bases.push_back(std::move(base));
-    }
-    if (copy.newest_bases.size() > pinned_bases) {
-      copy.newest_bases.pop_front();
-    }
+    pin(copy, due.mapped()->sealed);
     copy.shown.seals.push_back(std::move(due.mapped()));
     ++copy.next;
     changed_.insert(copy.shown.info.id());
@@ -229,7 +244,7 @@ std::size_t match_replica::largest_newest_base_bytes() const {
   std::size_t largest = 0;
   for (const match_id id : live_) {
     if (const match_copy& copy = copies_.at(id); !copy.ended() && !copy.newest_bases.empty()) {
-      largest = std::max(largest, copy.newest_bases.back()->size());
+      largest = std::max(largest, copy.newest_bases.back().bytes);
     }
   }
   return largest;

@@ -46,6 +46,12 @@ class match_replica final : public update_source {
   [[nodiscard]] std::optional<wire::shipped_seal> sealed(match_id id, segment_number number) const override;
 
  private:
+  /// Those of one seal.
+  struct pinned_blobs {
+    std::vector<shared_bytes> blobs;
+    std::size_t bytes = 0;
+  };
+
   struct match_copy {
     match shown;
     segment_number next = 0;
@@ -54,7 +60,7 @@ class match_replica final : public update_source {
     std::optional<model::match_info> ending;  // waits for the last seals
     millis seen_to_end_ms = 0;                // monotonic, since this machine's wall clock may be far out
     absl::btree_map<segment_number, std::shared_ptr<const held_seal>> early;
-    std::deque<shared_bytes> newest_bases;  // kept whatever the cache's budget
+    std::deque<pinned_blobs> newest_bases;  // kept whatever the cache's budget
 
     [[nodiscard]] bool ended() const { return shown.info.ended_ms() != 0; }
     [[nodiscard]] wire::head head() const;
@@ -63,6 +69,7 @@ class match_replica final : public update_source {
   bool apply(const wire::match_entry& entry);
   bool apply(const wire::shipped_seal& shipped);
   void skip_to(match_copy& copy, segment_number first);
+  void pin(match_copy& copy, const model::seal& sealed) const;
   void advance(match_copy& copy);
   [[nodiscard]] std::size_t largest_newest_base_bytes() const;
   [[nodiscard]] bool covers(const wire::head& named) const;

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "model/tracks.h"
+
 namespace touchline::feed {
 namespace {
 
@@ -9,6 +11,8 @@ namespace {
 constexpr int max_seals_per_update = 1024;
 /// A peer with this much unread gains nothing from more, and will ask again.
 constexpr std::size_t max_backlog_bytes = std::size_t{24} << 20;
+/// Of a packet with several blobs. One blob may be this large too, so a packet fits in a frame.
+constexpr std::size_t max_packet_bytes = std::size_t{8} << 20;
 
 }  // namespace
 
@@ -91,8 +95,35 @@ void update_builder::send_with_base(std::vector<node_id> to, wire::packet packet
     send(peers_, to, alone);
   }
   std::string hash = seals.empty() ? std::string() : seals.rbegin()->sealed().base_hash();
+  auto others = seals.empty() ? std::vector<std::string>() : model::track_blobs(seals.rbegin()->sealed());
   attach(std::move(packet), std::move(hash), &wire::update::mutable_base,
-         [this, to = std::move(to)](wire::packet& filled) { send(peers_, to, filled); });
+         [this, to = std::move(to), others = std::move(others)](wire::packet& filled) {
+           send_with_blobs(to, std::move(filled), others);
+         });
+}
+
+void update_builder::send_with_blobs(std::vector<node_id> to, wire::packet packet,
+                                     std::vector<std::string> hashes) {
+  if (hashes.empty()) {
+    send(peers_, to, packet);
+    return;
+  }
+  const std::string hash = std::move(hashes.back());
+  hashes.pop_back();
+  read_(hash, [this, to = std::move(to), packet = std::move(packet), hashes = std::move(hashes),
+               hash](const shared_bytes& bytes) mutable {
+    if (bytes) {
+      wire::packet ahead;
+      const bool fits = packet.ByteSizeLong() + bytes->size() <= max_packet_bytes;
+      wire::blob& blob = *(fits ? packet : ahead).mutable_news()->add_track_blobs();
+      blob.set_hash(hash);
+      blob.set_body(*bytes);
+      if (!fits) {
+        send(peers_, to, ahead);
+      }
+    }
+    send_with_blobs(std::move(to), std::move(packet), std::move(hashes));
+  });
 }
 
 void update_builder::attach(wire::packet packet, std::string hash, blob_field field, packet_step then) {

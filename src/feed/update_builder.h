@@ -45,6 +45,8 @@ class update_builder {
   void send_listing(node_id to);
   void send_blob(node_id to, const std::string& hash);
   void send_with_base(std::vector<node_id> to, wire::packet packet);
+  /// Adds the blobs, last first, and sends the packet.
+  void send_with_blobs(std::vector<node_id> to, wire::packet packet, std::vector<std::string> hashes);
   void attach(wire::packet packet, std::string hash, blob_field field, packet_step then);
 
   rpc::transport& peers_;

@@ -13,6 +13,8 @@ namespace touchline {
 /// Given by the origins when a match is created. Never 0 and never reused.
 using match_id = std::uint32_t;
 using segment_number = std::uint32_t;
+/// An index into a seal's tracks.
+using track_id = std::uint16_t;
 
 constexpr millis segment_period_ms = 2000;
 

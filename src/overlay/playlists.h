@@ -1,9 +1,8 @@
-// HLS playlists. The media playlist is a function of the seals alone, and its names are relative, so it is
+// HLS media playlists. Each is a function of the seals alone, and its names are relative, so it is
 // the same text for every viewer on every node and a player can change node between two reloads.
 #pragma once
 
 #include <string>
-#include <vector>
 
 #include "feed/follower.h"
 
@@ -14,16 +13,16 @@ namespace touchline::overlay {
 std::uint32_t choose_target_duration_s(const model::catalogue& choices, millis first_duration_ms,
                                        bool variable);
 
+std::uint32_t target_duration_s(const feed::match& match);
+
 /// A segment's bit rate. A very short one is mostly its key frame, so it is spread over a second.
 std::uint64_t bits_per_s(std::size_t bytes, millis duration_ms);
 
 /// Names segments `N.m4s`, and each initialisation segment `init.mp4?v=HASH` (the seal's init_hash in hex).
-std::string live_playlist(const feed::match& match);
+/// It starts no earlier than the track did.
+std::string live_playlist(const feed::match& match, track_id track = 0);
 
 /// What viewers get for a published initialisation segment: with bands, the picture is taller. Null for null.
 shared_bytes served_init(const model::catalogue& choices, shared_bytes published);
-
-/// One redundant variant for each URL, in order. Each is a session's URL with no trailing slash.
-std::string master_playlist(const feed::match& match, const std::vector<std::string>& session_urls);
 
 }  // namespace touchline::overlay

@@ -2,6 +2,9 @@
 
 #include <algorithm>
 
+#include "feed/base_reader.h"
+#include "model/tracks.h"
+#include "render/untouched_source.h"
 #include "util/log.h"
 
 namespace touchline::render {
@@ -129,21 +132,17 @@ void render_cache::source_arrived(const source_key& key, source& from, const fee
     }
   }
   const auto held = match.find(key.sequence);
-  shared_bytes base = held ? feed_.held(held->sealed.base_hash()) : nullptr;
-  if (base || !held) {
-    load(key, match, std::move(base));
-    return;
-  }
-  feed_.fetch(held->sealed.base_hash(),
-              [this, key, &match](shared_bytes fetched) { load(key, match, std::move(fetched)); });
+  feed::read_joined(feed_, held ? model::base_hashes(held->sealed, key.track) : std::vector<std::string>(),
+                    [this, key, &match](shared_bytes base) { load(key, match, std::move(base)); });
 }
 
 void render_cache::load(const source_key& key, const feed::match& match, shared_bytes base) {
-  if (const auto held = match.find(key.sequence); held && base) {
-    compositor_.load(match.info, held->sealed,
+  const auto held = match.find(key.sequence);
+  if (held && base && !model::is_separate_audio(held->sealed, key.track)) {
+    compositor_.load(match.info, model::seal_of_track(held->sealed, key.track),
                      [this, key, &match, base = std::move(base)] { prepare(key, match, base); });
   } else {
-    prepare(key, match, nullptr);
+    prepare(key, match, std::move(base));
   }
 }
 
@@ -154,7 +153,11 @@ void render_cache::prepare(const source_key& key, const feed::match& match, shar
     if (base && held) {
       source_bytes_[{key.match, key.track}] = base->size();
       store_.charge(from, base->size());
-      from.prepared = compositor_.prepare(key, match.info, held->sealed, std::move(base));
+      from.prepared =
+          model::is_separate_audio(held->sealed, key.track)
+              ? std::make_shared<untouched_source>(std::move(base))
+              : compositor_.prepare(key, match.info, model::seal_of_track(held->sealed, key.track),
+                                    std::move(base));
     }
   } catch (const std::exception& failure) {
     log::error("a segment could not be prepared", {{"segment", key.sequence}, {"cause", failure.what()}});

@@ -6,6 +6,8 @@
 #include "render/render_cache.h"
 #include "util/log.h"
 
+#include "model/tracks.h"
+
 namespace touchline::render {
 namespace {
 
@@ -113,7 +115,8 @@ void render_cache::on_unavailable(node_id from) {
 
 bool render_cache::spliced(const source_key& key) const {
   const feed::match* match = feed_.find(key.match);
-  return match != nullptr && compositor_.splices(match->info);
+  return match != nullptr &&
+         (compositor_.splices(match->info) || model::is_separate_audio(match->newest_seal(), key.track));
 }
 
 /// An object crosses a link only when that is cheaper than rendering it again.

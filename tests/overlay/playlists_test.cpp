@@ -2,6 +2,7 @@
 
 #include <gmock/gmock.h>
 
+#include "overlay/master_playlist.h"
 #include "util/files.h"
 
 namespace touchline::overlay {

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "model/tracks.h"
+
 namespace touchline::origin {
 
 bool match_metadata::absorb(const record_key& key, const key_value& entry) {
@@ -126,6 +128,7 @@ void match_metadata::list_blobs(std::set<std::string>& hashes) const {
   for (const auto& [number, stored] : seals_) {
     hashes.insert(stored->sealed().base_hash());
     hashes.insert(stored->sealed().init_hash());
+    std::ranges::move(model::track_blobs(stored->sealed()), std::inserter(hashes, hashes.end()));
   }
   for (const staged_segment& segment : video_.encoders().staged()) {
     hashes.insert(segment.hash());

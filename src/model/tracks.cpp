@@ -1,0 +1,57 @@
+#include "model/tracks.h"
+
+#include <algorithm>
+
+namespace touchline::model {
+
+bool has_track(const seal& sealed, track_id id) {
+  return id == 0 || id < sealed.tracks_size();
+}
+
+bool is_separate_audio(const seal& sealed, track_id id) {
+  return id != 0 && has_track(sealed, id) && !sealed.tracks(id).video();
+}
+
+std::vector<std::string> base_hashes(const seal& sealed, track_id id) {
+  if (id == 0) {
+    return {sealed.base_hash()};
+  }
+  const auto& hashes =
+      (has_track(sealed, id) ? sealed.tracks(id) : track::default_instance()).media().hashes();
+  return {hashes.begin(), hashes.end()};
+}
+
+const std::string& init_hash(const seal& sealed, track_id id) {
+  return id == 0 ? sealed.init_hash() : sealed.tracks(id).media().init_hash();
+}
+
+seal seal_of_track(const seal& sealed, track_id id) {
+  seal one = sealed;
+  one.clear_tracks();
+  if (id != 0) {
+    const track_media& media = sealed.tracks(id).media();
+    one.clear_base_hash();
+    one.set_init_hash(media.init_hash());
+    one.set_duration_ms(media.duration_ms());
+    one.set_timescale(media.timescale());
+    one.set_media_time(media.media_time());
+    one.set_peak_bits_per_s(sealed.tracks(id).peak_bits_per_s());
+  }
+  return one;
+}
+
+std::vector<std::string> track_blobs(const seal& sealed) {
+  std::vector<std::string> hashes;
+  const auto add = [&](const std::string& hash) {
+    if (!hash.empty() && hash != sealed.base_hash() && std::ranges::count(hashes, hash) == 0) {
+      hashes.push_back(hash);
+    }
+  };
+  for (const track& each : sealed.tracks()) {
+    add(each.media().init_hash());
+    std::ranges::for_each(each.media().hashes(), add);
+  }
+  return hashes;
+}
+
+}  // namespace touchline::model

@@ -1,0 +1,31 @@
+// The tracks of a seal. A match with one track has none listed, and its seals' own fields are track 0. These
+// functions hide that difference.
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "model/match.pb.h"
+#include "model/types.h"
+
+namespace touchline::model {
+
+/// Whether the seal knows the track, with or without media for it.
+bool has_track(const seal& sealed, track_id id);
+
+/// Sound in files of its own, which is the same for every viewer. Track 0 always carries the overlay.
+bool is_separate_audio(const seal& sealed, track_id id);
+
+/// The blobs that, joined, are the track's base. Empty if it has none for this number.
+std::vector<std::string> base_hashes(const seal& sealed, track_id id);
+
+/// The track must be known.
+const std::string& init_hash(const seal& sealed, track_id id);
+
+/// The seal as if this known track were the match's only one. It has no base_hash, except for track 0.
+seal seal_of_track(const seal& sealed, track_id id);
+
+/// Every base and initialisation segment of the listed tracks, once each, apart from the seal's base_hash.
+std::vector<std::string> track_blobs(const seal& sealed);
+
+}  // namespace touchline::model
