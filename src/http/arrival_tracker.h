@@ -24,6 +24,7 @@ class arrival_tracker {
 
   /// `earliest_ms` is given if more than this request was read.
   void request_began(std::optional<millis> earliest_ms, millis now_ms) {
+    pipelined_ = next_ms_.has_value();
     first_bytes_ms_ = next_ms_ ? next_ms_ : earliest_ms;
     next_ms_ = earliest_ms ? first_bytes_ms_ : std::nullopt;
     extra_wait_ms_ = std::exchange(handshake_delay_ms_, 0);
@@ -50,6 +51,9 @@ class arrival_tracker {
     return last_bytes_ms_;
   }
 
+  /// The current request was read while an earlier one on its connection had yet to be answered.
+  [[nodiscard]] bool pipelined() const { return pipelined_; }
+
  private:
   std::optional<millis> first_bytes_ms_;
   std::optional<millis> next_ms_;
@@ -57,6 +61,7 @@ class arrival_tracker {
   millis handshake_delay_ms_ = 0;
   millis extra_wait_ms_ = 0;
   bool kernel_queried_ = false;
+  bool pipelined_ = false;
 };
 
 }  // namespace touchline::http

@@ -54,9 +54,20 @@ prometheus::Counter& counter_for(const refusal_text& text) {
                        {{"reason", std::string(text.label)}});
 }
 
+prometheus::Counter& abandoned_counter() {
+  static auto& counter = util::counter("touchline_http_abandoned_total",
+                                       "Requests whose clients had given up before they were read.");
+  return counter;
+}
+
 }  // namespace
 
+void count_abandoned() {
+  abandoned_counter().Increment();
+}
+
 void register_refusal_metrics() {
+  abandoned_counter();
   for (const refusal_text& text : refusal_texts) {
     counter_for(text);
   }

@@ -26,6 +26,8 @@ enum class refusal : std::uint8_t {
 /// Makes every reason's counter exist before its first event.
 void register_refusal_metrics();
 void count_refusal(refusal reason);
+/// A request whose client had given up before it was read.
+void count_abandoned();
 int status_of(refusal reason);
 std::string detail_of(refusal reason, const http_server_options& limits);
 /// The whole response.

@@ -1,9 +1,9 @@
 #include "http/response_handle.h"
 
 #include "http/response_head.h"
+#include "http/refusal.h"
 #include "util/json.h"
 #include "util/log.h"
-#include "util/metrics.h"
 
 namespace touchline::http {
 
@@ -24,6 +24,14 @@ millis response_handle::age_ms() const {
   return open() ? responder_->now_ms() - since_ms : 0;
 }
 
+millis response_handle::unread_ms() const {
+  if (!open() || responder_->pipelined()) {
+    return 0;
+  }
+  const millis since_ms = responder_->completed_ms();
+  return responder_->now_ms() - since_ms;
+}
+
 bool response_handle::client_gone() const {
   return !open() || responder_->client_gone();
 }
@@ -35,9 +43,7 @@ bool response_handle::drop_if_abandoned() const {
   if (!open() || age_ms() < half_close_grace_ms || !client_gone()) {
     return false;
   }
-  static auto& dropped = util::counter("touchline_http_abandoned_total",
-                                       "Requests whose clients had given up before they were read.");
-  dropped.Increment();
+  count_abandoned();
   log::warn("dropping requests whose clients have given up");
   abort();
   return true;

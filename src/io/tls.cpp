@@ -116,7 +116,10 @@ tls_server::tls_server(std::string certificate_file, std::string key_file, std::
       key_file_(std::move(key_file)),
       ticket_keys_(std::move(ticket_secret)),
       loaded_(fingerprint()),
-      context_(load()) {}
+      context_(load()) {
+  reloads("loaded");
+  reloads("refused");
+}
 
 std::string tls_server::fingerprint() const {
   try {

@@ -11,6 +11,10 @@ prometheus::Counter& drops(const std::string& reason) {
                        {{"reason", reason}});
 }
 
+prometheus::Counter& refusals() {
+  return util::counter("touchline_mesh_refused_total", "Calls to the peer port that ended without a valid hello.");
+}
+
 }  // namespace
 
 mesh_metrics::mesh_metrics()
@@ -19,18 +23,22 @@ mesh_metrics::mesh_metrics()
       expired_(drops("unreachable")) {
   drops("queue_full");
   drops("too_large");
+  refusals();
+  set_open_links(0);
+  for (std::size_t rank = 0; rank < channels.size(); ++rank) {
+    sent_.at(rank) = traffic_of(channels.at(rank), "sent");
+    received_.at(rank) = traffic_of(channels.at(rank), "received");
+  }
 }
 
-void mesh_metrics::count(traffic_by_channel& counters, std::string_view direction, channel on,
-                         std::size_t bytes) {
-  const std::size_t rank = rank_of(on);
-  traffic& counted = counters.at(rank);
-  if (counted.messages == nullptr) {
-    const util::labels labels{{"channel", std::string(channels.at(rank).name)},
-                              {"direction", std::string(direction)}};
-    counted = {&util::counter("touchline_mesh_messages_total", "Messages between nodes.", labels),
-               &util::counter("touchline_mesh_bytes_total", "Bytes in messages between nodes.", labels)};
-  }
+mesh_metrics::traffic mesh_metrics::traffic_of(const channel_info& on, const char* direction) {
+  const util::labels labels{{"channel", std::string(on.name)}, {"direction", direction}};
+  return {&util::counter("touchline_mesh_messages_total", "Messages between nodes.", labels),
+          &util::counter("touchline_mesh_bytes_total", "Bytes in messages between nodes.", labels)};
+}
+
+void mesh_metrics::count(const traffic_by_channel& counters, channel on, std::size_t bytes) {
+  const traffic& counted = counters.at(rank_of(on));
   counted.messages->Increment();
   counted.bytes->Increment(static_cast<double>(bytes));
 }
@@ -41,8 +49,7 @@ void mesh_metrics::dropped(node_id peer, const std::string& reason) {
 }
 
 void mesh_metrics::connection_refused(const std::string& cause) {
-  util::counter("touchline_mesh_refused_total", "Calls to the peer port that ended without a valid hello.")
-      .Increment();
+  refusals().Increment();
   log::info("call to the peer port came to nothing", {{"cause", cause}});
 }
 

@@ -14,8 +14,8 @@ class mesh_metrics {
  public:
   mesh_metrics();
 
-  void sent(channel on, std::size_t bytes) { count(sent_, "sent", on, bytes); }
-  void received(channel on, std::size_t bytes) { count(received_, "received", on, bytes); }
+  void sent(channel on, std::size_t bytes) { count(sent_, on, bytes); }
+  void received(channel on, std::size_t bytes) { count(received_, on, bytes); }
   void opened() { opened_.Increment(); }
   void failed() { failed_.Increment(); }
   /// A message waited too long for its connection.
@@ -32,7 +32,8 @@ class mesh_metrics {
   };
   using traffic_by_channel = std::array<traffic, channels.size()>;
 
-  static void count(traffic_by_channel& counters, std::string_view direction, channel on, std::size_t bytes);
+  static traffic traffic_of(const channel_info& on, const char* direction);
+  static void count(const traffic_by_channel& counters, channel on, std::size_t bytes);
 
   traffic_by_channel sent_;
   traffic_by_channel received_;

@@ -65,6 +65,36 @@ TEST_F(Arrival, TellsTheFirstBytesOfAnUploadFromTheLast) {
   EXPECT_GE(held[0].completed_ms(), last_sent_ms - tick_error_ms);
 }
 
+TEST_F(Arrival, BlamesTheServerForARequestThatLayUnread) {
+  start();
+  auto client = client_that_sent(put);
+  freeze();
+  ASSERT_TRUE(holds(1));
+  EXPECT_THAT(held[0].unread_ms(), covers_the_freeze());
+}
+
+TEST_F(Arrival, DoesNotBlameTheServerForAHeadThatCameInPieces) {
+  start();
+  auto client = client_that_sent("GET /v1/hold HTTP/1.1\r\n");
+  harness::run_for(events, frozen_ms);
+  const millis last_sent_ms = events.now_ms();
+  client.send("Host: a\r\n\r\n");
+  ASSERT_TRUE(holds(1));
+  const millis unread_ms = held[0].unread_ms();
+  EXPECT_LE(unread_ms, events.now_ms() - last_sent_ms + tick_error_ms);
+}
+
+TEST_F(Arrival, DoesNotBlameTheServerForTheWaitBehindAHeldRequest) {
+  start();
+  auto client = client_that_sent(put);
+  ASSERT_TRUE(holds(1));
+  client.send(put);
+  harness::run_for(events, frozen_ms);
+  held[0].json(200, "{}");
+  ASSERT_TRUE(holds(2));
+  EXPECT_EQ(held[1].unread_ms(), 0);
+}
+
 TEST_F(Arrival, OfALaterRequestOwesNothingToAnEarlierOne) {
   start();
   auto client = client_that_sent(std::string(put) + std::string(put));

@@ -15,14 +15,17 @@ constexpr std::size_t max_requests = 256;
 /// Longer than an etcd election. After a gap like this, the origin itself may be why machines seem silent.
 constexpr millis max_observation_gap_ms = 3000;
 
+prometheus::Counter& changes_to(cluster::node_state state) {
+  return util::counter("touchline_machine_changes_total", "Machines that entered each state.",
+                       {{"state", cluster::node_state_Name(state)}});
+}
+
 void log_changes(const cluster::cluster_map& before, const cluster::cluster_map& after) {
   for (int id = 0; id < std::min(before.nodes_size(), after.nodes_size()); ++id) {
     if (const cluster::node_state now = after.nodes(id).state(); now != before.nodes(id).state()) {
       const std::string& state = cluster::node_state_Name(now);
       log::info("a machine changed state", {{"machine", after.nodes(id).name()}, {"state", state}});
-      util::counter("touchline_machine_changes_total", "Machines that entered each state.",
-                    {{"state", state}})
-          .Increment();
+      changes_to(now).Increment();
     }
   }
   util::gauge("touchline_map_epoch", "The newest cluster map here.").Set(static_cast<double>(after.epoch()));
@@ -42,6 +45,9 @@ cluster_controller::cluster_controller(util::scheduler& clock, etcd& store, clus
       silence_ms_(std::move(silence_ms)),
       revise_(std::move(revise)),
       roster_(view.map()) {
+  for (const auto state : {cluster::active, cluster::draining, cluster::dead, cluster::removed}) {
+    changes_to(state);
+  }
   steps_.once(0, [this] { step(); });
 }
 

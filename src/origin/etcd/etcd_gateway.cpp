@@ -2,7 +2,6 @@
 
 #include "origin/etcd/etcd_wire.h"
 #include "util/log.h"
-#include "util/metrics.h"
 
 namespace touchline::origin {
 namespace {
@@ -51,9 +50,7 @@ void etcd_gateway::run(const transaction& work, callback done) {
   started.done = std::move(done);
   started.first_member = preferred_;
   started.deadline.once(timeout_ms, [this, id] {
-    static auto& failures =
-        util::counter("touchline_etcd_failures_total", "Transactions that no etcd member answered");
-    failures.Increment();
+    failures_.Increment();
     const std::string& cause = calls_.at(id)->last_error;
     log::warn("etcd did not answer", {{"cause", cause}});
     finish(id, {.error = cause});
@@ -62,10 +59,8 @@ void etcd_gateway::run(const transaction& work, callback done) {
 }
 
 void etcd_gateway::attempt(std::uint64_t id) {
-  static auto& repeats =
-      util::counter("touchline_etcd_repeats_total", "Transactions sent again to another etcd member");
   call& pending = *calls_.at(id);
-  repeats.Increment(pending.attempts > 0 ? 1 : 0);
+  repeats_.Increment(pending.attempts > 0 ? 1 : 0);
   const std::size_t to = (pending.first_member + pending.attempts++) % members_.size();
   pending.next_attempt.once(pending.attempts < quick_attempts ? quick_gap_ms : slow_gap_ms,
                             [this, id] { attempt(id); });

@@ -11,6 +11,7 @@
 #include "cluster/config/settings.h"
 #include "http/http_client.h"
 #include "origin/etcd/etcd.h"
+#include "util/metrics.h"
 
 namespace touchline::origin {
 
@@ -38,6 +39,10 @@ class etcd_gateway final : public etcd {
   std::size_t preferred_ = 0;  // the member that answered last
   std::uint64_t calls_made_ = 0;
   std::map<std::uint64_t, std::unique_ptr<call>> calls_;
+  prometheus::Counter& failures_ =
+      util::counter("touchline_etcd_failures_total", "Transactions that no etcd member answered");
+  prometheus::Counter& repeats_ =
+      util::counter("touchline_etcd_repeats_total", "Transactions sent again to another etcd member");
   http::http_client http_;
 };
 
