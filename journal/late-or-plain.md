@@ -6,19 +6,18 @@ When a site cannot composite every watched combination in 300 ms, somebody loses
 overlay. A plain segment also carries no sponsor, so it earns nothing. The choice is one number, how long a viewer
 waits for a composite before the plain segment is sent instead.
 
-| Design | Waits for | Built as |
+| Design | Waits for | `TOUCHLINE_TUNABLES` |
 |---|---|---|
-| The ladder (the product) | 1,800 ms | `touchline` |
-| Only late | 60 s | `touchline_never_plain` |
-| Plain at 300 ms | 280 ms | `touchline_never_late` |
+| The ladder (the product) | 1,800 ms | |
+| Only late | 60 s | `render_deadline_ms=60000` |
+| Plain at 300 ms | 280 ms | `render_deadline_ms=280` |
 
-The rivals are the product with that constant replaced (`experiments/placement/CMakeLists.txt`). All three make the
+The rivals are the product with that number changed (when these runs were made, by a separate build). All three make the
 most watched combinations first.
 
 ## Measured
 
-    ninja -C build/release touchline touchline_never_plain touchline_never_late
-    bench/parts/run ladder build/release
+    bench/parts/run ladder build/release/touchline
 
 One site of four machines on four cores of an 8-core EPYC virtual machine, viewers on the other four, at commit
 95bd63e. The match is that of `overload.toml`: cost 12,000 and 26,880 combinations. Runs last 28 s and alternate,

@@ -1,6 +1,6 @@
 """Late against plain, on one overloaded site of four machines, and the least plain share that its CPU allows.
 
-The rivals are the targets touchline_never_plain and touchline_never_late of experiments/placement.
+The rivals are the same program with other values of the tunable render_deadline_ms.
 """
 
 import hashlib
@@ -20,9 +20,9 @@ CATALOGUE = {"languages": 24, "stats": 28, "sponsors": 40}
 DURATION_S = 28
 PROMISE_MS = 2000
 DESIGNS = {
-    "ladder": "touchline",
-    "only late": "touchline_never_plain",
-    "plain at 300 ms": "touchline_never_late",
+    "ladder": "",
+    "only late": "render_deadline_ms=60000",
+    "plain at 300 ms": "render_deadline_ms=280",
 }
 AUDIENCES = {"1,500 skewed": (1500, 1.1), "8,000 skewed": (8000, 1.1), "5,000 flat": (5000, 0.0)}
 
@@ -71,11 +71,11 @@ def measure(play: Play, seed: int) -> Figures:
 
 def main() -> None:
     arguments = parser(__doc__)
-    arguments.add_argument("programs", help="the build folder")
+    arguments.add_argument("program")
     options = arguments.parse_args()
     plays = {
         f"{audience}, {design}": Play(
-            f"{options.programs}/{program}",
+            options.program,
             sites=1,
             machines=CORES,
             viewers=viewers,
@@ -84,8 +84,9 @@ def main() -> None:
             duration_s=DURATION_S,
             match={"cost": COST, **CATALOGUE},
             audience={"choice_skew": skew},
+            environment={"TOUCHLINE_TUNABLES": tunables} if tunables else {},
         )
-        for (audience, (viewers, skew)), (design, program) in itertools.product(
+        for (audience, (viewers, skew)), (design, tunables) in itertools.product(
             AUDIENCES.items(), DESIGNS.items()
         )
     }

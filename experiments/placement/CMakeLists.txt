@@ -7,7 +7,7 @@ target_link_libraries(simulate_cascade PRIVATE placement_rivals)
 
 # The whole program, with one source file of its own linked in place of the product's.
 function(touchline_variant name source)
-  add_executable(${name} EXCLUDE_FROM_ALL ${source} $<TARGET_OBJECTS:touchline>)
+  add_executable(${name} EXCLUDE_FROM_ALL ${source} $<TARGET_OBJECTS:touchline> $<TARGET_OBJECTS:command_line>)
   target_link_libraries(${name} PRIVATE ${ARGN} touchline_all)
 endfunction()
 

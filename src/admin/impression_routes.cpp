@@ -7,8 +7,8 @@
 
 #include "admin/numbers.h"
 #include "admin/totals_json.h"
+#include "model/session_text.h"
 #include "sessions/model/receipt_window.h"
-#include "util/bytes.h"
 
 namespace touchline::admin {
 namespace {
@@ -59,7 +59,7 @@ std::optional<impression_query> read_impression_query(const http::request& reque
   impression_query query{.partial = request.parameter("partial") == "true"};
   const std::string by = request.parameter("by").value_or("sponsor");
   const auto cursor = parse_number(request.parameter("cursor").value_or("0"));
-  const auto session = util::parse_session(resource);
+  const auto session = parse_session(resource);
   if (!resource.empty() && !session) {
     reply.problem(400, "That is not a session. Use the 32 hex digits that the join gave as 'session'.");
   } else if (session) {

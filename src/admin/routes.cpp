@@ -6,9 +6,9 @@
 
 #include "admin/assets.h"
 #include "admin/impression_routes.h"
+#include "model/session_text.h"
 #include "overlay/catalogue.h"
 #include "overlay/sponsors.h"
-#include "util/bytes.h"
 #include "util/json.h"
 #include "util/metrics.h"
 
@@ -124,7 +124,7 @@ void routes::catalogue(const http::request& request, const path_parts& path, htt
 
 void routes::revoke(const http::request& request, const path_parts& path,
                     const http::response_handle& reply) {
-  const std::optional<session_id> session = util::parse_session(path[4]);
+  const std::optional<session_id> session = parse_session(path[4]);
   if (!authorise(request, reply, secrets_.operator_token, "operator")) {
     return;
   }

@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "util/bytes.h"
+#include "model/session_text.h"
 
 namespace touchline::admin {
 namespace {
@@ -67,7 +67,7 @@ std::optional<util::json> export_json(const model::match_info& match, const sess
     if (!entry) {
       return std::nullopt;
     }
-    (*entry)["session"] = util::to_text(each.session);
+    (*entry)["session"] = session_text(each.session);
     listed.push_back(std::move(*entry));
   }
   util::json shown = heading_json(match, counted);

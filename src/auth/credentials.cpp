@@ -150,16 +150,15 @@ std::optional<session_claims> credentials::read_token(std::string_view token) co
   return claims;
 }
 
-void credentials::append_receipt(std::string& out, const session_id& session,
-                                 const sessions::impression& seen) const {
+void credentials::append_receipt(std::string& out, const session_id& session, const impression& seen) const {
   const receipt_fields fields{receipt_format, seen.segment, seen.sponsor, seen.version};
   const mac signature =
       sign(bytes_of(bound_receipt{session_fields(session), fields}), keys_.front(), key_half::receipt);
   out += util::to_base64url(bytes_of(signed_receipt{fields, signature}));
 }
 
-std::optional<sessions::impression> credentials::read_receipt(const session_id& session,
-                                                              std::string_view receipt) const {
+std::optional<impression> credentials::read_receipt(const session_id& session,
+                                                    std::string_view receipt) const {
   const std::string bytes = decode(receipt);
   if (bytes.size() != sizeof(signed_receipt)) {
     return std::nullopt;
@@ -170,7 +169,7 @@ std::optional<sessions::impression> credentials::read_receipt(const session_id& 
                                                     signature, keys_, key_half::receipt)) {
     return std::nullopt;
   }
-  return sessions::impression{fields.segment, fields.sponsor, fields.preference_version};
+  return impression{fields.segment, fields.sponsor, fields.preference_version};
 }
 
 }  // namespace touchline::auth

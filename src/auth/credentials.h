@@ -7,8 +7,8 @@
 #include <string_view>
 #include <vector>
 
+#include "model/impression.h"
 #include "model/types.h"
-#include "sessions/session_store.h"
 
 namespace touchline::auth {
 
@@ -21,10 +21,10 @@ class credentials {
   [[nodiscard]] std::string token_for(const session_claims& session) const;
   [[nodiscard]] std::optional<session_claims> read_token(std::string_view token) const;
 
-  void append_receipt(std::string& out, const session_id& session, const sessions::impression& seen) const;
+  void append_receipt(std::string& out, const session_id& session, const impression& seen) const;
   /// Nothing unless it was made for this session.
-  [[nodiscard]] std::optional<sessions::impression> read_receipt(const session_id& session,
-                                                                 std::string_view receipt) const;
+  [[nodiscard]] std::optional<impression> read_receipt(const session_id& session,
+                                                       std::string_view receipt) const;
 
  private:
   const std::vector<std::string>& keys_;

@@ -4,6 +4,7 @@
 
 #include "edge/availability.h"
 #include "edge/response_builder.h"
+#include "model/session_text.h"
 #include "overlay/catalogue.h"
 #include "util/bytes.h"
 #include "util/json.h"
@@ -172,7 +173,7 @@ void join_handler::welcome(const pending_join& join, const feed::match& match) {
       201,
       fmt::format(
           R"({{"session":"{}","next_segment":{},"urls":{},"sites":{},"playlist":{},"preferences":{}}})",
-          util::to_text(join.claims.session), newest(match), util::dump(urls),
+          session_text(join.claims.session), newest(match), util::dump(urls),
           util::dump(edge_.urls.sites_of(route)), util::dump(urls.at(0) + "/master.m3u8"),
           preferences_json(match, {0, join.claims.first_choice})),
       http::no_store);

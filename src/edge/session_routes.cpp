@@ -38,7 +38,7 @@ void session_routes::post_acks(const session_request& request) {
         413, fmt::format("There are too many receipts. Send at most {} at a time.", max_posted_receipts));
     return;
   }
-  std::vector<sessions::impression> seen;
+  std::vector<impression> seen;
   std::set<segment_number> numbers;
   for (const util::json& receipt : receipts) {
     const auto read =

@@ -1,6 +1,6 @@
 #include "edge/viewer_table.h"
 
-#include "util/bytes.h"
+#include "model/session_text.h"
 
 namespace touchline::edge {
 namespace {
@@ -34,7 +34,7 @@ viewer_slot& viewer_table::take(const session_claims& session, bool just_joined)
            .lease = sessions_.attach(session, just_joined),
            .taken = true,
            .heard_ms = now_ms};
-  util::to_text(session.session).copy(taken.session_text.data(), taken.session_text.size());
+  session_text(session.session).copy(taken.session_text.data(), taken.session_text.size());
   by_session_.emplace(session.session, &taken);
   by_lease_.resize(std::max<std::size_t>(by_lease_.size(), taken.lease + 1));
   by_lease_[taken.lease] = &taken;

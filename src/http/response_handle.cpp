@@ -1,7 +1,7 @@
 #include "http/response_handle.h"
 
-#include "http/response_head.h"
 #include "http/refusal.h"
+#include "http/response_head.h"
 #include "util/json.h"
 #include "util/log.h"
 

@@ -47,8 +47,8 @@ class response_handle {
   [[nodiscard]] millis completed_ms() const;
   /// The time since arrived_ms(), or 0 if not open.
   [[nodiscard]] millis age_ms() const;
-  /// The part of that for which the server alone is to blame: since the request's last bytes came. It is 0 for
-  /// a request that had to wait for an earlier one on its connection.
+  /// The part of that for which the server alone is to blame: since the request's last bytes came. It is 0
+  /// for a request that had to wait for an earlier one on its connection.
   [[nodiscard]] millis unread_ms() const;
   /// The client has closed or reset the connection, whether or not this process has read that far. An encoder
   /// that does not wait for responses has gone too, and its upload is still good. Costs a system call.

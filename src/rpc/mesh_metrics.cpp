@@ -12,7 +12,8 @@ prometheus::Counter& drops(const std::string& reason) {
 }
 
 prometheus::Counter& refusals() {
-  return util::counter("touchline_mesh_refused_total", "Calls to the peer port that ended without a valid hello.");
+  return util::counter("touchline_mesh_refused_total",
+                       "Calls to the peer port that ended without a valid hello.");
 }
 
 }  // namespace

@@ -7,6 +7,7 @@
 #include <optional>
 #include <vector>
 
+#include "model/impression.h"
 #include "model/types.h"
 
 namespace touchline::sessions {
@@ -15,12 +16,6 @@ struct preferences {
   std::uint64_t version = 0;  // below 2^53, so that JSON keeps it whole
   combination choice;
   bool operator==(const preferences&) const = default;
-};
-
-struct impression {
-  segment_number segment = 0;
-  std::uint16_t sponsor = 0;
-  std::uint64_t version = 0;
 };
 
 struct impression_run {

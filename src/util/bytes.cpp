@@ -86,22 +86,4 @@ std::uint64_t stable_hash(std::string_view bytes, std::uint64_t salt) {
   return XXH3_64bits_withSeed(bytes.data(), bytes.size(), salt);
 }
 
-std::string to_text(const session_id& session) {
-  std::array<unsigned char, 16> bytes{};
-  boost::endian::store_big_u32(bytes.data(), session.shard);
-  boost::endian::store_big_u32(&bytes[4], session.random_high);
-  boost::endian::store_big_u64(&bytes[8], session.random_low);
-  return to_hex({reinterpret_cast<const char*>(bytes.data()), bytes.size()});
-}
-
-std::optional<session_id> parse_session(std::string_view text) {
-  const auto bytes = from_hex(text);
-  if (!bytes || bytes->size() != 16) {
-    return std::nullopt;
-  }
-  const unsigned char* data = unsigned_data(*bytes);
-  return session_id{boost::endian::load_big_u32(data), boost::endian::load_big_u32(data + 4),
-                    boost::endian::load_big_u64(data + 8)};
-}
-
 }  // namespace touchline::util

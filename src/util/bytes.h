@@ -6,8 +6,6 @@
 #include <string>
 #include <string_view>
 
-#include "model/types.h"
-
 namespace touchline::util {
 
 std::string to_hex(std::string_view bytes);
@@ -29,9 +27,5 @@ bool same_secret(std::string_view a, std::string_view b);
 /// The same on every machine and in every release, so nodes can agree by it. Not for secrets.
 std::uint64_t stable_hash(std::uint64_t key, std::uint64_t salt);
 std::uint64_t stable_hash(std::string_view bytes, std::uint64_t salt = 0);
-
-/// 32 hex digits: how viewers and operators see a session.
-std::string to_text(const session_id& session);
-std::optional<session_id> parse_session(std::string_view text);
 
 }  // namespace touchline::util

@@ -15,7 +15,7 @@ const session_claims session{{4001, 0xdeadbeef, 0x0123456789abcdef},
                              0xfedcba9876543211,
                              {{1, 0xffffffffffff}}};
 
-std::string receipt_for(const session_id& id, const sessions::impression& seen) {
+std::string receipt_for(const session_id& id, const impression& seen) {
   std::string text;
   signer.append_receipt(text, id, seen);
   return text;

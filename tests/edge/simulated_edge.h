@@ -56,11 +56,11 @@ class fake_session_store final : public sessions::session_store {
   void on_change(std::function<void(sessions::lease_id)> handler) override {
     on_change_ = std::move(handler);
   }
-  void acknowledge(sessions::lease_id, sessions::impression) override {}
+  void acknowledge(sessions::lease_id, impression) override {}
   void take_confirmed(sessions::lease_id, std::vector<segment_number>&) override {}
   void change(const session_claims&, sessions::change_request, sessions::preferences_callback) override {}
   void read(const session_claims&, sessions::preferences_callback) override {}
-  void record(const session_claims&, std::vector<sessions::impression>,
+  void record(const session_claims&, std::vector<impression>,
               std::function<void(sessions::outcome)>) override {}
   void end(match_id, session_id, segment_number,
            std::function<void(std::optional<sessions::end_result>)>) override {}

@@ -65,7 +65,7 @@ void history_checker::check_order(const history& past, const change& checked) {
   }
 }
 
-void history_checker::ack_sent(const session_claims& session, const sessions::impression& seen) {
+void history_checker::ack_sent(const session_claims& session, const impression& seen) {
   of(session).acks[seen.segment].sponsors[seen.version] = seen.sponsor;
 }
 

@@ -25,7 +25,7 @@ class history_checker {
   void preferences_seen(const session_claims& session, const sessions::preferences& seen, millis since_ms,
                         std::string_view where);
 
-  void ack_sent(const session_claims& session, const sessions::impression& seen);
+  void ack_sent(const session_claims& session, const impression& seen);
   /// Without a version, it is not known which of the receipts for that segment was confirmed.
   void ack_confirmed(const session_claims& session, segment_number segment,
                      std::optional<std::uint64_t> version, millis now_ms);

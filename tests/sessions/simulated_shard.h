@@ -9,7 +9,6 @@
 
 namespace touchline::testing {
 
-using sessions::impression;
 using sessions::outcome;
 using sessions::preferences;
 using counts = std::vector<std::uint64_t>;

@@ -101,7 +101,7 @@ void simulated_viewers::serve(const attachment& held) {
     checker.ack_confirmed(served.session, segment, std::nullopt, now_ms());
   }
   if (const auto leased = check_lease(held)) {
-    const sessions::impression receipt{segment_, leased->choice.sponsor, leased->version};
+    const impression receipt{segment_, leased->choice.sponsor, leased->version};
     served.unconfirmed.push_back(receipt);
     checker.ack_sent(served.session, receipt);
     edge.acknowledge(held.lease, receipt);
@@ -164,14 +164,13 @@ void simulated_viewers::deliver_change(const viewer& changing, node_id machine,
 }
 
 void simulated_viewers::post_acks(viewer& acking, node_id machine) {
-  const std::vector<sessions::impression> receipts = acking.unconfirmed;
+  const std::vector<impression> receipts = acking.unconfirmed;
   cluster_[machine].edge->record(
       acking.session, receipts, [this, &acking, receipts](sessions::outcome status) {
         const bool confirmed = status == sessions::outcome::confirmed;
-        for (const sessions::impression& receipt :
-             confirmed ? receipts : std::vector<sessions::impression>{}) {
+        for (const impression& receipt : confirmed ? receipts : std::vector<impression>{}) {
           checker.ack_confirmed(acking.session, receipt.segment, receipt.version, now_ms());
-          std::erase_if(acking.unconfirmed, [&](const sessions::impression& each) {
+          std::erase_if(acking.unconfirmed, [&](const impression& each) {
             return each.segment == receipt.segment && each.version == receipt.version;
           });
         }

@@ -31,7 +31,7 @@ class simulated_viewers {
  private:
   struct viewer {
     session_claims session;
-    std::vector<sessions::impression> unconfirmed;
+    std::vector<impression> unconfirmed;
     std::uint32_t attempts = 0;
   };
   /// A machine may still hold one after its viewer has moved on.

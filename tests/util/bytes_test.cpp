@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include "model/session_text.h"
+
 #include "util/json.h"
 
 namespace touchline::util {
@@ -9,8 +11,8 @@ namespace {
 
 TEST(bytes, a_session_id_survives_its_text_form) {
   const session_id session{7, 0xdeadbeef, 0x0123456789abcdef};
-  EXPECT_EQ(to_text(session), "00000007deadbeef0123456789abcdef");
-  EXPECT_EQ(parse_session(to_text(session)), session);
+  EXPECT_EQ(session_text(session), "00000007deadbeef0123456789abcdef");
+  EXPECT_EQ(parse_session(session_text(session)), session);
   EXPECT_FALSE(parse_session("00000007"));
   EXPECT_FALSE(parse_session("z0000007deadbeef0123456789abcdef"));
 }
