@@ -223,6 +223,51 @@ Under the sanitizers, the conformance pass made an edge abort with a JWT that ha
 which fixes it). It also showed a race in the check itself: a killed node held its port a moment longer. The test now waits for
 the process to go, and asserts the same. With both mended, the conformance tests pass under the sanitizers on two cores.
 
+## Late writes, members, clocks and etcd's disks
+
+The first check compared only versions, so a change that ran late and took a *higher* version passed. It also had no wrong clock on an
+origin and never replaced an etcd host. Two suites, `viewers` and `origins`, add those, again from the documents alone. The old cases
+are the suite `sites`, with the same limits.
+
+| Choice | Why |
+|---|---|
+| Judge preferences by the attempts that still stand, as well as by version | An attempt stands until a change that began after it ended is confirmed. That needs no knowledge of how versions are made, and the same function judges inits and drains. |
+| The recorder plays the proxy: it numbers an attempt, and sends it 10 s later | A real proxy would add nothing that an edge can see. |
+| Hedging viewers come on top of the others | The old viewers and their random draws stay as they were. |
+| Three suites side by side | One after another they take over ten minutes. |
+
+To see that the new cases can fail on a real program, five of them ran against a79dc75 (seed 1107). They broke `preferences.late_attempt`,
+`preferences.not_last_chosen`, `publishing.late_init`, `operating.late_drain`, three `members` rules, `clocks.believed` and `joins.no_other_edges`.
+
+These ran up to four at a time on a 32-core host whose load was about 40, with `--partitions` and nothing excused for a busy host. No rule
+about time was broken.
+
+| Commit | Seed | Suite and network | Segments | Result |
+|---|---|---|---|---|
+| dd039a0 | 1101 | `sites` | 19,558 | Failed by the old rules (14); none when judged again |
+| a36c3e9 | 1102 | `viewers` | 17,929 | Passed, before the rule that finds (15) |
+| a36c3e9 | 1103 | `origins` | 12,758 | Passed |
+| 4d82244 | 1121 | `record` over HTTPS, 5 sites of 1, all killed once | 5,718 | **Failed:** 4 segments without preferences (15) |
+| 4d82244 | 1111 | `sites`, 6 random | 61,740 | **Failed:** one viewer's old choice came back (16) |
+| 4d82244 | 1112 | `viewers`, 10 random | 52,991 | **Failed:** two viewers' (16) |
+| 4d82244 | 1113 | `origins`, 14 random | 71,528 | Failed by a new rule's mistake (17); none when judged again |
+| 77ec9c7 | 1131 | `viewers`, 4 random, 3 sites of 2 | 28,581 | **Failed:** (16) |
+| 77ec9c7 | 1132 | `origins`, 6 random, 4 sites of 1 | 32,065 | Passed |
+
+14. **The protocol had changed.** A segment from long before the join has no receipt, and a second yellow card is marked. The judge now
+    requires both, exactly. The conformance tests joined everyone as one member, and now use one member each.
+15. **An ended session was not refused.** Of several requests that it had open on one edge, the first got 403. The rest waited 400 ms for a
+    lease, and then got 307, or plain video without preferences. Fixed in 4cbec43, and `members.ended_is_moved` now finds it every time.
+16. **The network held a change.** A viewer lost its link, sent an unnumbered change, gave up and closed the connection, and then chose
+    something else at another edge. When the link came back its kernel sent the request again, and that won. The edge does look whether the client
+    has gone, but the FIN was not there yet: after a time-out the sender has a window of one packet, and the receiver delayed its ACK. With bare
+    sockets the FIN came 48 ms after the request, and at once with `TCP_QUICKACK`. Nobody had planned this case: random isolation found it.
+    It became `change_is_held_by_the_network`.
+17. **The new rule about old receipts was wrong.** It counted back from `next_segment`, but a join that took 227 ms had begun one segment
+    earlier. It now counts from the newest segment as the join began. What must have a receipt is unchanged.
+
+With every origin down, all joins got 503 (172 of 172, and 73 of 73 on a79dc75), though the page on overload said that they work.
+
 ## Goals that are missed
 
 These are not promises, so the judge only reports them.
