@@ -114,7 +114,8 @@ void routes::catalogue(const http::request& request, const path_parts& path, htt
           fmt::format("{}Touchline-State: {}\r\n", http::no_store, match.ended_ms() == 0 ? "open" : "ended"));
     });
   };
-  if (secrets_.operator_token.accepts(request.bearer()) || secrets_.monitor_token.accepts(request.bearer())) {
+  if (secrets_.operator_token.accepts(request.bearer()) || secrets_.monitor_token.accepts(request.bearer()) ||
+      secrets_.publisher_token.accepts(request.bearer())) {
     serve();
   } else {
     members_.authorise(request.bearer(), path[2], reply,

@@ -15,6 +15,7 @@
 #include <csignal>
 #include <fstream>
 #include <limits>
+#include <span>
 #include <system_error>
 #include <thread>
 
@@ -30,6 +31,7 @@ struct launch_plan {
   const char* log = nullptr;
   const cpu_set_t* cores = nullptr;
   const gid_t* group = nullptr;
+  std::span<int> descriptors;
   pid_t parent = getpid();
   volatile int error = 0;
 };
@@ -37,6 +39,15 @@ struct launch_plan {
 bool redirect(int stream, const char* path, int flags) {
   const int opened = open(path, flags | O_CLOEXEC, 0600);
   return opened >= 0 && dup2(opened, stream) >= 0;
+}
+
+/// They are first copied to higher numbers, so that none is overwritten before its turn.
+bool renumber(std::span<int> descriptors) {
+  for (int& each : descriptors) {
+    each = fcntl(each, F_DUPFD, descriptors.size());
+  }
+  int number = 0;
+  return std::ranges::all_of(descriptors, [&number](int each) { return dup2(each, number++) >= 0; });
 }
 
 [[noreturn]] __attribute__((no_sanitize("address"))) void become(launch_plan& plan) {
@@ -47,12 +58,13 @@ bool redirect(int stream, const char* path, int flags) {
       (plan.group == nullptr || syscall(SYS_setgid, *plan.group) == 0) && setpgid(0, 0) == 0 &&
       prctl(PR_SET_PDEATHSIG, SIGKILL) == 0 && getppid() == plan.parent &&
       (plan.cores == nullptr || sched_setaffinity(0, sizeof(cpu_set_t), plan.cores) == 0) &&
-      redirect(STDIN_FILENO, "/dev/null", O_RDONLY) &&
+      (plan.descriptors.empty() ? redirect(STDIN_FILENO, "/dev/null", O_RDONLY)
+                                : renumber(plan.descriptors)) &&
       (plan.log == nullptr || (redirect(STDOUT_FILENO, plan.log, O_WRONLY | O_CREAT | O_APPEND) &&
                                dup2(STDOUT_FILENO, STDERR_FILENO) >= 0)) &&
       pthread_sigmask(SIG_SETMASK, &none, nullptr) == 0;
   if (ready) {
-    close_range(STDERR_FILENO + 1, ~0U, 0);
+    close_range(std::max<unsigned>(plan.descriptors.size(), STDERR_FILENO + 1), ~0U, 0);
     execv(plan.program, plan.argv);
   }
   plan.error = errno;
@@ -101,8 +113,13 @@ child_process::child_process(const child_options& options) {
   for (const int core : options.cores) {
     CPU_SET(core, &cores);
   }
-  launch_plan plan{program->c_str(), argv.data(), options.log.empty() ? nullptr : options.log.c_str(),
-                   options.cores.empty() ? nullptr : &cores, options.group ? &*options.group : nullptr};
+  std::vector<int> descriptors = options.descriptors;
+  launch_plan plan{program->c_str(),
+                   argv.data(),
+                   options.log.empty() ? nullptr : options.log.c_str(),
+                   options.cores.empty() ? nullptr : &cores,
+                   options.group ? &*options.group : nullptr,
+                   descriptors};
   pid_ = spawn(plan);
   if (plan.error != 0) {
     if (pid_ > 0) {

@@ -18,6 +18,8 @@ struct child_options {
   std::filesystem::path log;      // its output is appended here; shared with ours if empty
   std::vector<int> cores;         // confined to these, if there are any
   std::optional<gid_t> group;     // needs root
+  /// Ours, which become its 0, 1, 2 and so on. If there are any, there are at least three, and no `log`.
+  std::vector<int> descriptors;
 };
 
 class child_process {

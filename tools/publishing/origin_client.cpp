@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "util/json.h"
 #include "util/log.h"
 
 namespace touchline::publishing {
@@ -15,6 +16,16 @@ constexpr millis attempt_timeout_ms = 10'000;
 constexpr std::size_t failures_between_warnings = 60;
 
 }  // namespace
+
+problem read_problem(std::string_view body) {
+  util::json members = util::parse_json(body).value_or(nullptr);
+  if (!members.is_object() || !members["detail"].is_string()) {
+    return {"is that an origin's address?"};
+  }
+  const util::json expected = members["expected"];
+  return {members["detail"].get<std::string>(),
+          expected.is_number_unsigned() ? std::optional(expected.get<std::uint64_t>()) : std::nullopt};
+}
 
 origin_client::origin_client(io::loop& owner, const std::vector<std::string>& origins,
                              const http::http_client_options& http)
@@ -50,7 +61,7 @@ void origin_client::ask_next() {
 
 void origin_client::on_response(std::size_t index, const http::client_response& response) {
   routes_[index].asking = false;
-  const bool refused = response.status / 100 == 4;
+  const bool refused = response.status / 100 == 4 && response.status != request_.expected_refusal;
   const bool answered = response.status != 0 && response.status < 500;
   if (answered && (!refused || (refusal_ && refusal_->route != index))) {
     finish(index, response.status, std::string(response.body));
@@ -65,11 +76,12 @@ void origin_client::on_response(std::size_t index, const http::client_response& 
     finish(standing.route, standing.status, standing.body);
     return;
   }
+  last_failure_ =
+      fmt::format("{}: {}", routes_[index].origin,
+                  response.status == 0 ? std::string(response.error) : read_problem(response.body).detail);
   if (++failures_ % failures_between_warnings == 2 * routes_.size()) {
     log::warn("no origin is taking the feed; still trying",
-              {{"origin", routes_[index].origin},
-               {"status", response.status},
-               {"cause", response.status == 0 ? response.error : response.body}});
+              {{"status", response.status}, {"cause", last_failure_}});
   }
   retry_timer_.once(failures_ < routes_.size() ? 0 : pause_ms, [this] { ask_next(); });
 }

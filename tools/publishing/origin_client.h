@@ -21,7 +21,15 @@ struct origin_request {
   std::string target;
   std::string headers;
   std::string body;
+  int expected_refusal = 0;  // a status that stands without a second origin's word
 };
+
+/// What a refusal's body says.
+struct problem {
+  std::string detail;
+  std::optional<std::uint64_t> expected;
+};
+problem read_problem(std::string_view body);
 
 class origin_client {
  public:
@@ -34,6 +42,8 @@ class origin_client {
   /// Only when it is not busy.
   void send(origin_request request, callback done);
   [[nodiscard]] bool busy() const { return done_ != nullptr; }
+  /// The origin and the cause, for a caller that gives up waiting.
+  [[nodiscard]] const std::string& last_failure() const { return last_failure_; }
 
  private:
   struct route {
@@ -57,6 +67,7 @@ class origin_client {
   std::size_t next_ = 0;
   std::size_t failures_ = 0;        // of the present request
   std::optional<refusal> refusal_;  // the first
+  std::string last_failure_ = "none has answered yet";
   origin_request request_;
   callback done_;
   util::timer retry_timer_;

@@ -7,7 +7,6 @@
 
 #include "overlay/catalogue.h"
 #include "publishing/origin_client.h"
-#include "util/json.h"
 
 namespace touchline::publishing {
 namespace {
@@ -24,11 +23,6 @@ void tell(const Callback& callback, const Arguments&... arguments) {
   if (callback) {
     callback(arguments...);
   }
-}
-
-util::json problem_member(const std::string& body, const char* key) {
-  const util::json problem = util::parse_json(body).value_or(nullptr);
-  return problem.contains(key) ? problem[key] : util::json();
 }
 
 }  // namespace
@@ -117,9 +111,7 @@ class publisher::state {
   }
 
   void refused(std::string_view what, int status, const std::string& body) {
-    const util::json detail = problem_member(body, "detail");
-    conclude(fmt::format("{} got {}: {}", what, status,
-                         detail.is_string() ? detail.get<std::string>() : "is that an origin's address?"));
+    conclude(fmt::format("{} got {}: {}", what, status, read_problem(body).detail));
   }
 
   void conclude(const std::string& error) {
@@ -142,9 +134,8 @@ class publisher::state {
 
   void probe(origin_request impossible, std::function<void(std::uint64_t expected)> then) {
     const auto read_expected = [this, then = std::move(then)](int status, const std::string& body) {
-      const util::json expected = problem_member(body, "expected");
-      if (expected.is_number_unsigned()) {
-        then(expected.get<std::uint64_t>());
+      if (const auto expected = read_problem(body).expected) {
+        then(*expected);
       } else {
         refused("carrying on with the match", status, body);
       }

@@ -1,0 +1,125 @@
+#include "ingest/ladder.h"
+
+#include <absl/strings/numbers.h>
+#include <absl/strings/str_split.h>
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <array>
+#include <cmath>
+#include <stdexcept>
+
+#include "util/log.h"
+
+namespace touchline::ingest {
+namespace {
+
+constexpr std::array usual_heights{1080, 720, 480, 360, 240, 180};
+constexpr int min_height = usual_heights.back();
+constexpr int max_height = 2160;
+constexpr int min_kbit_s = 50;
+/// A ladder has at least three rungs, and goes down to one that plays on a poor mobile link.
+constexpr std::size_t min_rungs = 3;
+constexpr int mobile_height = 360;
+constexpr double max_frames_a_second = 61;
+/// An origin takes 8 MiB.
+constexpr double max_segment_kbit = 64'000;
+
+/// Of the smallest 16:9 frame that holds the source. A few columns more than 16:9, as in 854x480, do not
+/// count.
+int frame_height(const source_info& source) {
+  return std::max(source.height, static_cast<int>(source.width * 9 / 16)) / 2 * 2;
+}
+
+std::vector<rung> usual_rungs(int source_height) {
+  std::vector<rung> rungs{{std::min(source_height, usual_heights.front())}};
+  for (const int height : usual_heights) {
+    const bool complete = rungs.size() >= min_rungs && rungs.back().height <= mobile_height;
+    if (!complete && height * 4 <= rungs.back().height * 3) {
+      rungs.push_back({height});
+    }
+  }
+  return rungs;
+}
+
+/// Those that would be upscaled become one rung of the source's size.
+std::vector<rung> requested_rungs(std::vector<rung> rungs, int source_height) {
+  std::ranges::sort(rungs, {}, &rung::height);
+  for (rung& each : rungs) {
+    if (each.height > source_height) {
+      log::warn("a rung is larger than the input, and is lowered to its size",
+                {{"rung", each.height}, {"input", source_height}});
+      each = {source_height};
+    }
+  }
+  const auto repeats = std::ranges::unique(rungs, {}, &rung::height);
+  rungs.erase(repeats.begin(), repeats.end());
+  std::ranges::reverse(rungs);
+  return rungs;
+}
+
+/// 3 Mbit/s at 720p25. Twice the pixels or frames take less than twice the bits.
+int usual_kbit_s(int height, frame_rate rate) {
+  const double kbit_s = 3000 * std::pow(height / 720.0, 1.6) * std::sqrt(rate.value() / 25);
+  return std::max(static_cast<int>(std::lround(kbit_s / 10)) * 10, min_kbit_s);
+}
+
+std::vector<std::string> choose_languages(const source_info& source, const ladder_options& options) {
+  if (options.languages.empty()) {
+    if (source.languages.size() > 1 && std::ranges::count(source.languages, "") > 0) {
+      log::warn("an audio stream has no language, so no viewer gets it by default; give --languages");
+    }
+    return source.languages;
+  }
+  if (options.languages.size() > source.languages.size()) {
+    throw std::runtime_error(fmt::format("--languages names {} audio streams, and the input has {}",
+                                         options.languages.size(), source.languages.size()));
+  }
+  return options.languages;
+}
+
+}  // namespace
+
+rung parse_rung(const std::string& text) {
+  const std::pair<std::string, std::string> fields = absl::StrSplit(text, absl::MaxSplits(':', 1));
+  rung parsed;
+  if (!absl::SimpleAtoi(fields.first, &parsed.height) || parsed.height < min_height ||
+      parsed.height > max_height || parsed.height % 2 != 0 ||
+      (!fields.second.empty() &&
+       (!absl::SimpleAtoi(fields.second, &parsed.kbit_s) || parsed.kbit_s < min_kbit_s))) {
+    throw std::runtime_error(
+        fmt::format("'{}' is not a rung. Give an even height from {} to {}, and perhaps a rate of {} kbit/s "
+                    "or more: 720:3000",
+                    text, min_height, max_height, min_kbit_s));
+  }
+  return parsed;
+}
+
+ladder plan_ladder(const source_info& source, const ladder_options& options) {
+  ladder plan{.source = source,
+              .languages = choose_languages(source, options),
+              .rate = source.rate,
+              .pixels = options.pixels};
+  plan.rate.seconds *= std::llround(std::ceil(source.rate.value() / max_frames_a_second));
+  plan.segment_frames = std::max<std::int64_t>(std::llround(options.segment_s * plan.rate.value()), 1);
+
+  // Bands need room for their text, whatever the source's size.
+  const int source_height = std::max(frame_height(source), options.pixels ? min_height : 0);
+  plan.rungs =
+      options.rungs.empty() ? usual_rungs(source_height) : requested_rungs(options.rungs, source_height);
+  // A segment may also spend the encoder's buffer, which holds one second.
+  const auto max_kbit_s = static_cast<int>(max_segment_kbit / (options.segment_s + 1));
+  for (rung& each : plan.rungs) {
+    if (each.kbit_s > max_kbit_s) {
+      throw std::runtime_error(
+          fmt::format("at {} kbit/s a segment could pass 8 MiB. Stay within {}, or shorten the segments",
+                      each.kbit_s, max_kbit_s));
+    }
+    if (each.kbit_s == 0) {
+      each.kbit_s = std::min(usual_kbit_s(each.height, plan.rate), max_kbit_s);
+    }
+  }
+  return plan;
+}
+
+}  // namespace touchline::ingest

@@ -1,0 +1,47 @@
+// Chooses what to encode from a source: the rungs, their bit rates, the frame rate and the segment length.
+#pragma once
+
+#include <cstdint>
+#include <string>
+#include <vector>
+
+#include "ingest/source.h"
+#include "util/types.h"
+
+namespace touchline::ingest {
+
+struct rung {
+  int height = 0;  // of the 16:9 frame that the picture is fitted into
+  int kbit_s = 0;  // 0 in a request: the usual rate for that height
+
+  bool operator==(const rung&) const = default;
+};
+
+/// "720", or "720:3000" with the rate in kbit/s. Throws if it is neither.
+rung parse_rung(const std::string& text);
+
+struct ladder_options {
+  std::vector<rung> rungs;             // empty: the source's size, up to 1080, and two or three below it
+  std::vector<std::string> languages;  // of the audio streams in order, in place of the source's own
+  double segment_s = 2;
+  bool pixels = false;  // the rungs must be able to take bands
+};
+
+struct ladder {
+  source_info source;
+  std::vector<rung> rungs;  // highest first
+  std::vector<std::string> languages;
+  frame_rate rate;
+  std::int64_t segment_frames = 0;
+  bool pixels = false;
+
+  /// Where a segment starts on the media timeline.
+  [[nodiscard]] std::int64_t start_us(std::int64_t segment) const {
+    return segment * segment_frames * rate.seconds * 1'000'000 / rate.frames;
+  }
+};
+
+/// No rung is larger than the source. Throws if the options do not fit the source.
+ladder plan_ladder(const source_info& source, const ladder_options& options);
+
+}  // namespace touchline::ingest

@@ -1,0 +1,33 @@
+// What the input holds, as ffprobe reports it from the start of the decoded stream.
+#pragma once
+
+#include <cstdint>
+#include <string>
+#include <string_view>
+#include <vector>
+
+namespace touchline::ingest {
+
+struct frame_rate {
+  std::int64_t frames = 25;
+  std::int64_t seconds = 1;
+
+  [[nodiscard]] double value() const { return static_cast<double>(frames) / static_cast<double>(seconds); }
+};
+
+struct source_info {
+  double width = 0;  // as displayed, in square pixels
+  int height = 0;
+  frame_rate rate;
+  std::vector<std::string> languages;  // one for each audio stream; empty where the stream does not say
+};
+
+/// ffprobe's command, without the file's name.
+std::vector<std::string> probe_command();
+/// Reads that command's output. Throws if it shows no picture.
+source_info parse_probe(std::string_view output);
+
+/// Shaped like a BCP 47 tag or an ISO 639-2 code, and so safe in ffmpeg's options and in a playlist.
+bool is_language_tag(std::string_view text);
+
+}  // namespace touchline::ingest

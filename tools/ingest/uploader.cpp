@@ -1,0 +1,92 @@
+#include "ingest/uploader.h"
+
+#include <fmt/format.h>
+
+#include "util/log.h"
+
+namespace touchline::ingest {
+
+uploader::uploader(util::scheduler& clock, publishing::origin_client& origins, upload_options options,
+                   callback done)
+    : clock_(clock),
+      origins_(origins),
+      options_(std::move(options)),
+      done_(std::move(done)),
+      final_timeout_(clock) {}
+
+void uploader::add(hls_file file) {
+  drop_stale_files();
+  // A playlist supersedes its earlier versions.
+  std::erase_if(queue_, [&file](const waiting_file& each) { return each.file.name == file.name; });
+  queue_.push_back({std::move(file), clock_.now_ms()});
+  send_next();
+}
+
+void uploader::finish() {
+  final_timeout_.once(max_backlog_ms, [this] {
+    conclude(
+        fmt::format("the input ended, and no origin took its last segments: {}", origins_.last_failure()));
+  });
+  send_next();
+}
+
+void uploader::drop_stale_files() {
+  const std::size_t dropped = std::erase_if(queue_, [this](const waiting_file& each) {
+    return each.file.arrived_ms && clock_.now_ms() - each.since_ms > max_backlog_ms;
+  });
+  if (dropped > 0) {
+    log::warn("segments were dropped, as no origin took them in time", {{"files", dropped}});
+  }
+}
+
+void uploader::send_next() {
+  if (!done_ || origins_.busy()) {
+    return;
+  }
+  if (queue_.empty()) {
+    if (final_timeout_.pending()) {
+      conclude({});
+    }
+    return;
+  }
+  hls_file file = std::move(queue_.front().file);
+  queue_.pop_front();
+  std::string headers = options_.headers;
+  if (file.arrived_ms) {
+    headers += fmt::format("Touchline-Time: {}\r\n", *file.arrived_ms - options_.delay_ms);
+  }
+  origins_.send(
+      {.verb = "PUT",
+       .target = options_.folder + file.name,
+       .headers = std::move(headers),
+       .body = std::move(file.bytes),
+       .expected_refusal = 409},
+      [this, name = file.name](int status, const std::string& body) { on_answer(name, status, body); });
+}
+
+void uploader::on_answer(const std::string& name, int status, const std::string& body) {
+  const publishing::problem problem = publishing::read_problem(body);
+  if (status == 409 && problem.expected) {  // under hls/, only the end of a match gives that
+    log::info("the match has ended");
+    conclude(role_ == role::unknown ? problem.detail : "");
+  } else if (status != 409 && status / 100 != 2) {
+    conclude(fmt::format("the origins refused {} with {}: {}", name, status, problem.detail));
+  } else if (segment_index(name) && is_top_rung(name)) {
+    const role now = status == 409 ? role::standby : role::live;
+    if (std::exchange(role_, now) != now) {
+      status == 409 ? log::info("standing by", {{"cause", problem.detail}}) : log::info("publishing");
+    }
+  } else if (status == 409 && role_ == role::live) {
+    log::warn("a file was not used", {{"file", name}, {"cause", problem.detail}});
+  }
+  send_next();
+}
+
+void uploader::conclude(std::string error) {
+  final_timeout_.stop();
+  if (done_) {
+    std::exchange(done_, nullptr)(std::move(error));
+  }
+}
+
+}  // namespace touchline::ingest

@@ -1,0 +1,56 @@
+// Sends an encoder's files to the origins, one at a time and in order, each until an origin has answered.
+#pragma once
+
+#include <deque>
+#include <functional>
+#include <optional>
+#include <string>
+
+#include "ingest/transcoder.h"
+#include "publishing/origin_client.h"
+
+namespace touchline::ingest {
+
+/// A file that no origin has taken by then is of no use to a live viewer.
+constexpr millis max_backlog_ms = 30'000;
+
+struct upload_options {
+  std::string folder;   // /v1/matches/{match}/hls/{this encoder}/
+  std::string headers;  // for every request
+  millis delay_ms = 0;  // from the camera to this host
+};
+
+class uploader {
+ public:
+  /// Runs when nothing more will be sent. `error` is empty if finish() was called or the match has ended.
+  using callback = std::function<void(std::string error)>;
+
+  uploader(util::scheduler& clock, publishing::origin_client& origins, upload_options options, callback done);
+
+  void add(hls_file file);
+  /// No more files follow.
+  void finish();
+
+ private:
+  enum class role : std::uint8_t { unknown, live, standby };
+
+  struct waiting_file {
+    hls_file file;
+    millis since_ms = 0;
+  };
+
+  void drop_stale_files();
+  void send_next();
+  void on_answer(const std::string& name, int status, const std::string& body);
+  void conclude(std::string error);
+
+  util::scheduler& clock_;
+  publishing::origin_client& origins_;
+  upload_options options_;
+  callback done_;
+  std::deque<waiting_file> queue_;
+  util::timer final_timeout_;
+  role role_ = role::unknown;
+};
+
+}  // namespace touchline::ingest

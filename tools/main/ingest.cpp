@@ -1,0 +1,154 @@
+// `touchline ingest`: encodes a contribution feed into a ladder, and publishes it.
+#include <fmt/format.h>
+
+#include <csignal>
+
+#include "ingest/transcoder.h"
+#include "ingest/uploader.h"
+#include "main/command.h"
+#include "main/destination.h"
+#include "main/tool_summaries.h"
+#include "overlay/catalogue.h"
+#include "util/bytes.h"
+#include "util/log.h"
+
+namespace touchline::cli {
+namespace {
+
+constexpr const char* examples = R"(Examples:
+  touchline ingest --cluster run --match derby --input match.mp4 --end
+  touchline ingest --cluster run --match derby --input srt://truck.example:9000
+  touchline ingest --cluster run --match derby --input rtmp://0.0.0.0/live --listen --rungs 720:2500,360
+
+Create the match first. It stays open when the input ends, so the command can be run again. A second one for
+the same match stands by, and takes over when the first stops.)";
+
+constexpr millis request_timeout_ms = 10'000;
+/// Covers SRT's own latency and a contribution encoder's, which cannot be seen from here.
+constexpr millis default_live_delay_ms = 1000;
+
+struct ingest_options {
+  destination to;
+  ingest::input_options input;
+  ingest::ladder_options ladder;
+  std::vector<std::string> rungs;
+  std::optional<millis> delay_ms;
+  bool end_match = false;
+};
+
+std::string authorization(const destination& to) {
+  return fmt::format("Authorization: Bearer {}\r\n", to.publisher_token);
+}
+
+/// A request under the match's path. Gives the body of a 2xx, and throws for anything else.
+std::string call(const destination& to, const char* verb, std::string_view path) {
+  io::loop loop;
+  publishing::origin_client origins(loop, to.origins, to.http);
+  http::fetched answer;
+  origins.send({verb, fmt::format("/v1/matches/{}{}", to.match, path), authorization(to)},
+               [&](int status, const std::string& body) {
+                 answer = {status, body};
+                 loop.stop();
+               });
+  loop.after(request_timeout_ms, [&loop] { loop.stop(); });
+  loop.run();
+  switch (answer.status) {
+    case 200:
+      return answer.body;
+    case 0:
+      throw std::runtime_error(
+          fmt::format("no origin answers. The last failure: {}", origins.last_failure()));
+    case 401:
+      throw std::runtime_error("the origins do not accept the publisher's token");
+    default:
+      throw std::runtime_error(fmt::format("the match '{}' got {}: {}", to.match, answer.status,
+                                           publishing::read_problem(answer.body).detail));
+  }
+}
+
+ingest::ladder_options choose_ladder(const ingest_options& options, const destination& to) {
+  ingest::ladder_options ladder = options.ladder;
+  std::ranges::transform(options.rungs, std::back_inserter(ladder.rungs), ingest::parse_rung);
+  const overlay::parsed_catalogue catalogue = overlay::parse_catalogue(call(to, "GET", ""));
+  if (!catalogue.error.empty()) {
+    throw std::runtime_error("the origin's answer is not a match's catalogue: " + catalogue.error);
+  }
+  ladder.pixels = catalogue.choices.pixels();
+  return ladder;
+}
+
+/// True if the input came to its end.
+bool publish(const ingest_options& options, const destination& to, const ingest::ladder_options& ladder) {
+  const std::string name = "ingest-" + util::to_hex(util::random_bytes(6));
+  ingest::upload_options upload{
+      .folder = fmt::format("/v1/matches/{}/hls/{}/", to.match, name),
+      .headers = authorization(to),
+      .delay_ms = options.delay_ms.value_or(options.input.is_live() ? default_live_delay_ms : 0)};
+  if (options.delay_ms) {  // otherwise the operator's figure for the match applies
+    upload.headers += fmt::format("Touchline-Delay: {}\r\n", *options.delay_ms);
+  }
+  io::loop loop;
+  std::string failure;
+  publishing::origin_client origins(loop, to.origins, to.http);
+  ingest::uploader uploader(loop, origins, std::move(upload), [&](std::string error) {
+    failure = error.empty() ? failure : std::move(error);
+    loop.stop();
+  });
+  ingest::transcoder transcoder(loop, name, options.input, ladder,
+                                {.file = [&](ingest::hls_file file) { uploader.add(std::move(file)); },
+                                 .finished =
+                                     [&](std::string error) {
+                                       failure = std::move(error);
+                                       uploader.finish();
+                                     }});
+  bool interrupted = false;
+  for (const int signal : {SIGINT, SIGTERM}) {
+    loop.on_signal(signal, [&] { std::exchange(interrupted, true) ? loop.stop() : transcoder.stop(); });
+  }
+  loop.run();
+  if (!failure.empty()) {
+    throw std::runtime_error(failure);
+  }
+  return !interrupted;
+}
+
+int run(const ingest_options& options) {
+  const destination to = options.to.resolved();
+  if (publish(options, to, choose_ladder(options, to)) && options.end_match) {
+    call(to, "POST", "/end");
+  }
+  log::info("stopped publishing");
+  return 0;
+}
+
+action declare(CLI::App& app) {
+  auto options = std::make_shared<ingest_options>();
+  options->to.declare(app);
+  app.add_option("--input", options->input.url,
+                 "A file, or a URL that ffmpeg can read: srt://, rtmp://, udp://")
+      ->required();
+  app.add_flag("--listen", options->input.listen, "Wait at the input's address for the source to connect");
+  app.add_option("--input-option", options->input.ffmpeg, "NAME=VALUE, for ffmpeg's input: stream_loop=-1");
+  app.add_option("--rungs", options->rungs, "Heights, each perhaps with its kbit/s: 1080,720:2500,360")
+      ->delimiter(',');
+  app.add_option("--segment-seconds", options->ladder.segment_s, "The length of a segment")
+      ->capture_default_str()
+      ->check(CLI::Range(1.0, 6.0));
+  app.add_option("--languages", options->ladder.languages,
+                 "Of the input's audio streams, in order: en,es. Further streams are left out")
+      ->delimiter(',')
+      ->check([](const std::string& tag) {
+        return ingest::is_language_tag(tag) ? "" : "use tags such as en or pt-BR";
+      });
+  app.add_option("--delay-ms", options->delay_ms,
+                 "From the camera to this host (1000 for a live input, else 0)")
+      ->check(CLI::Range(0, 600'000));
+  app.add_flag("--end", options->end_match, "End the match when the input ends");
+  app.footer(examples);
+  return [options] { return run(*options); };
+}
+
+const command ingest_command("ingest", ingest_summary, declare);
+
+}  // namespace
+}  // namespace touchline::cli
