@@ -8,6 +8,7 @@
 #include <thread>
 #include <vector>
 
+#include "model/types.h"
 #include "rpc/mesh.h"
 
 namespace touchline::io {
@@ -18,7 +19,11 @@ constexpr std::size_t burst_bytes = std::size_t{16} << 20;
 
 std::unique_ptr<rpc::transport> node(loop& events, node_id self) {
   const auto address_of = [](node_id id) { return fmt::format("127.78.0.{}:10400", id + 1); };
-  return rpc::make_mesh(events, {self, address_of(self), std::string(32, 'k'), address_of});
+  const std::vector keys{rpc::derive_link_keys(std::string(32, 'k'), self)};
+  return rpc::make_mesh(events, {.self = self,
+                                 .listen = address_of(self),
+                                 .keys = [keys] { return std::span(keys); },
+                                 .address_of = address_of});
 }
 
 void run_for(loop& events, millis duration_ms) {
