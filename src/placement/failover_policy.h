@@ -2,7 +2,7 @@
 // cannot keep it. These follow the session's replicas, which hold its state already.
 //
 // Invariant: no viewer is redirected round in a circle for long. Machines' maps can disagree, so each one
-// remembers whom it has lately sent on, and serves a viewer who keeps coming back.
+// remembers whom it has lately redirected, and serves a viewer who keeps coming back.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
