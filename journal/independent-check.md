@@ -253,6 +253,9 @@ about time was broken.
 | 4d82244 | 1113 | `origins`, 14 random | 71,528 | Failed by a new rule's mistake (17); none when judged again |
 | 77ec9c7 | 1131 | `viewers`, 4 random, 3 sites of 2 | 28,581 | **Failed:** (16) |
 | 77ec9c7 | 1132 | `origins`, 6 random, 4 sites of 1 | 32,065 | Passed |
+| 64ef96f | 1141 | `sites`, 3 random | 52,531 | **Failed:** a wrong 401 (18) |
+| 64ef96f | 1142 | `viewers`, 8 random | 58,261 | **Failed:** (16), and a wrong 401 (18) |
+| 64ef96f | 1143 | `origins`, 10 random | 58,492 | Passed |
 
 14. **The protocol had changed.** A segment from long before the join has no receipt, and a second yellow card is marked. The judge now
     requires both, exactly. The conformance tests joined everyone as one member, and now use one member each.
@@ -265,6 +268,8 @@ about time was broken.
     It became `change_is_held_by_the_network`.
 17. **The new rule about old receipts was wrong.** It counted back from `next_segment`, but a join that took 227 ms had begun one segment
     earlier. It now counts from the newest segment as the join began. What must have a receipt is unchanged.
+18. **An emptied edge disowned its viewers.** For the 15 ms between listening and learning the store's id, it answered a valid session's URL with
+    401, on which a player stops. Two requests in 258,000 met that. It became `emptied_edge_is_asked_as_it_starts`.
 
 With every origin down, all joins got 503 (172 of 172, and 73 of 73 on a79dc75), though the page on overload said that they work.
 

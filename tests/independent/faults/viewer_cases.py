@@ -55,6 +55,27 @@ async def changes_held_in_a_proxy_while_disks_go(driver: Driver) -> None:
         await holding
 
 
+async def emptied_edge_is_asked_as_it_starts(driver: Driver) -> None:
+    """It does not yet know whose data it serves. With partitions it cannot find out for a while."""
+    edge, network = [driver.dice.choice(driver.cluster.edges)], driver.machines.network
+    sessions = [player.session for player in driver.day.audience.watching[:4]]
+
+    async def keep_asking(session: Session) -> None:
+        for _ in range(300):
+            await session.aside.ask("GET", f"{session.url_at(edge[0])}/preferences", patience_ms=200)
+            await asyncio.sleep(0.005)
+
+    async with driver.spell(f"{names(edge)} is asked as it starts empty"), asyncio.TaskGroup() as asking:
+        async with driver.broken("wipe", edge):
+            if network:
+                network.cut(edge, [node for node in driver.cluster.nodes if node not in edge])
+            for session in sessions:
+                asking.create_task(keep_asking(session))
+        await asyncio.sleep(2)
+        if network:
+            network.heal()
+
+
 async def member_joins_too_often(driver: Driver) -> None:
     """With every site up, with one silent, and as two lose their disks."""
     await activities.join_too_often(driver.day)
@@ -127,6 +148,7 @@ CASES = (
     change_times_out_at_frozen_site,
     change_is_held_by_the_network,
     changes_held_in_a_proxy_while_disks_go,
+    emptied_edge_is_asked_as_it_starts,
     member_joins_too_often,
     sponsors_withdrawn_while_a_site_is_frozen,
     matches_come_and_go_as_a_site_restarts,
