@@ -9,6 +9,7 @@ namespace {
 
 // The messages of the health channel. Part of the wire format.
 constexpr std::string_view keepalive = "k";
+constexpr std::string_view keepalive_overloaded = "o";
 constexpr std::string_view ping = "?";
 constexpr std::string_view pong = "!";
 
@@ -52,9 +53,14 @@ std::optional<millis> peer_health::last_keepalive_ms(node_id peer) const {
 millis peer_health::keepalives_unbroken_ms(node_id peer) const {
   const auto found = keepalives_.find(peer);
   const millis running_ms = clock_.running_ms();
-  const bool unbroken = found != keepalives_.end() && in_service(peer) &&
-                        running_ms - found->second.last_ms <= tune::max_peer_timeout_ms();
+  const bool unbroken = found != keepalives_.end() && in_service(peer) && !found->second.overloaded &&
+ running_ms - found->second.last_ms <= tune::max_peer_timeout_ms();
   return unbroken ? running_ms - found->second.first_ms : 0;
+}
+
+bool peer_health::overloaded(node_id peer) const {
+  const auto found = keepalives_.find(peer);
+  return found != keepalives_.end() && found->second.overloaded;
 }
 
 millis peer_health::timeout_ms() const {
@@ -74,7 +80,7 @@ void peer_health::tick() {
 
   for (const node_id fallback : fallbacks_) {
     if (in_service(fallback) && !peers_.congested(fallback, rpc::channel::health)) {
-      peers_.send(fallback, rpc::channel::health, keepalive);
+      peers_.send(fallback, rpc::channel::health, overloaded_() ? keepalive_overloaded : keepalive);
     }
   }
   absl::erase_if(suspects_, [this](const auto& each) { return view_.node(each.first).state() == removed; });
@@ -93,9 +99,9 @@ void peer_health::receive(node_id from, std::string_view message) {
   heard(from);
   if (message == ping) {
     peers_.send(from, rpc::channel::health, pong);
-  } else if (message == keepalive) {
+  } else if (message == keepalive || message == keepalive_overloaded) {
     const millis running_ms = clock_.running_ms();
-    const keepalive_run run{running_ms - keepalives_unbroken_ms(from), running_ms};
+    const keepalive_run run{running_ms - keepalives_unbroken_ms(from), running_ms, message == keepalive_overloaded};
     keepalives_[from] = run;
     if (on_keepalive_) {
       on_keepalive_(from);

@@ -33,13 +33,16 @@ class peer_health {
   [[nodiscard]] std::optional<millis> suspected_ms(node_id peer) const;
   /// When its last keepalive came, on the clock that leaves out stalls. Nothing if none ever has.
   [[nodiscard]] std::optional<millis> last_keepalive_ms(node_id peer) const;
-  /// For how long it has been in service with its keepalives coming.
+  /// For how long it has been in service with its keepalives coming, and not overloaded.
   [[nodiscard]] millis keepalives_unbroken_ms(node_id peer) const;
   /// The silence that makes a site peer a suspect. It grows when this machine's own timers run late, since
   /// its peers are then likely to be waiting for a core too.
   [[nodiscard]] millis timeout_ms() const;
 
   void send_keepalives_to(std::vector<node_id> fallbacks) { fallbacks_ = std::move(fallbacks); }
+  /// Keepalives say whether their sender is overloaded.
+  void report_overload(std::function<bool()> overloaded) { overloaded_ = std::move(overloaded); }
+  [[nodiscard]] bool overloaded(node_id peer) const;
   void on_keepalive(std::function<void(node_id)> handler) { on_keepalive_ = std::move(handler); }
 
  private:
@@ -58,10 +61,12 @@ class peer_health {
   struct keepalive_run {
     millis first_ms = 0;
     millis last_ms = 0;
+    bool overloaded = false;
   };
   absl::flat_hash_map<node_id, keepalive_run> keepalives_;
   std::vector<node_id> fallbacks_;
   std::function<void(node_id)> on_keepalive_;
+  std::function<bool()> overloaded_ = [] { return false; };
   util::timer ticker_;
   millis ticked_ms_;
   double own_lag_ms_ = 0;  // the worst of the last few seconds

@@ -24,6 +24,7 @@ delivery_core::delivery_core(const delivery_context& context)
                  context.compositor, context.run, context.threads, context.placement.cores},
                 context.link, load_, stats_),
       keepalive_targets_timer_(context.clock) {
+  health_.report_overload([this] { return load_.overloaded(); });
   context.feed.watch([this](const feed::match& match) {
     segments_.match_changed(match);
     feed_waiters_.notify();

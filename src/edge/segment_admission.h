@@ -3,7 +3,8 @@
 //
 // Slow must not look dead. A player that is tired of waiting asks a fallback with `hedge=1` and keeps its
 // first request open. While the fallback still gets keepalives from that machine it answers "stay", which
-// costs no slot, lease or composite. `hedge=2` means that the player cannot reach that machine, and is always
+// costs no slot, lease or composite. The exception is a machine that says it is overloaded,
+// when this one has time in hand. `hedge=2` means that the player cannot reach that machine, and is always
 // served.
 #pragma once
 

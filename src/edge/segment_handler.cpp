@@ -49,6 +49,7 @@ segment_handler::segment_handler(const edge_context& edge, const render::render_
       cache_(rendering, *this),
       responses_(edge),
       queue_(edge.clock, link, load, *this),
+      burst_timer_(edge.clock),
       started_ms_(edge.clock.now_ms()) {
   edge_.sessions.on_change([this](sessions::lease_id lease) { on_session_changed(lease); });
 }
@@ -115,7 +116,8 @@ void segment_handler::hold(const session_request& request, viewer_slot& viewer, 
   const segment_request held{.reply = request.reply,
                              .viewer = &viewer,
                              .match = &request.match,
-                             .wait_ends_ms = arrived_ms + wait_ms,
+                             .arrived_ms = arrived_ms,
+.wait_ends_ms = arrived_ms + wait_ms,
                              .number = number,
                              .track = request.track,
                              .has_wait = has_wait,
@@ -182,7 +184,7 @@ void segment_handler::await_object(id which) {
   }
   const millis now_ms = edge_.clock.now_ms();
   const bool over_quota = viewer.quota_used_until_ms > now_ms + quota_burst_ms;
-  if (cache_.get(request.key(), which, over_quota) && !over_quota && !request.is_audio()) {
+  if (cache_.get(request.key(), which, over_quota, request.arrived_ms) && !over_quota && !request.is_audio()) {
     const millis half_segment_ms = request.match->newest_seal().duration_ms() / 2;
     viewer.quota_used_until_ms =
         std::max(viewer.quota_used_until_ms, now_ms) +
@@ -278,13 +280,38 @@ void segment_handler::finish(id which) {
   edge_.viewers.request_ended(*request.viewer);
 }
 
+/// A request for a segment that exists is held past its `wait` for as long as the protocol allows, less the
+/// time that it will take to answer everyone. On a starved machine that is before the `wait` ends.
+millis segment_handler::answer_from_ms(const segment_request& request) const {
+  // An overloaded machine's feed runs late too, and it can least afford a round of 204s.
+  const bool worth_waiting = request.segment_exists() || load_.overloaded();
+  const millis grace_ms = worth_waiting ? tune::wait_grace_ms() - time_to_answer_ms() : 0;
+  return request.wait_ends_ms + (needs_plain(request) ? grace_ms : std::max<millis>(grace_ms, 0));
+}
+
+/// A 204 and the request that follows it cost as much as a plain segment, and serve nobody.
+bool segment_handler::needs_plain(const segment_request& request) const {
+  return request.now == step::await_object && request.segment_exists() &&
+         (load_.overloaded() || time_to_answer_ms() > tune::retry_round_ms());
+}
+
+/// Watches a burst, in case it turns out too slow to be left until the requests' waits end.
+void segment_handler::watch_burst() {
+  if (time_to_answer_ms() > tune::wait_grace_ms()) {
+    for (const id which : held_.all()) {
+      if (const segment_request& request = *held_.find(which); needs_plain(request)) {
+        held_.set_deadline(which, answer_from_ms(request));
+      }
+    }
+  } else if (cache_.in_burst()) {
+    burst_timer_.once(tune::review_every_ms(), [this] { watch_burst(); });
+  }
+}
+
 void segment_handler::on_deadline(id which) {
   const segment_request& request = *held_.find(which);
   const millis now_ms = edge_.clock.now_ms();
-  // An overloaded machine's feed runs late too, and it can least afford a round of 204s.
-  const bool worth_waiting = request.segment_exists() || load_.overloaded();
-  millis until_ms = request.wait_ends_ms +
-                    (worth_waiting ? std::max<millis>(tune::wait_grace_ms() - time_to_answer_ms(), 0) : 0);
+  millis until_ms = answer_from_ms(request);
   if (request.now == step::await_lease) {
     const millis timeout_ms = request.viewer->lease_wanted_ms + tune::lease_timeout_ms();
     if (edge_.sessions.leased(request.viewer->lease, now_ms) || edge_.sessions.ended(request.viewer->lease)) {
@@ -341,11 +368,13 @@ void segment_handler::on_wait_over(id which) {
   if (request.now == step::send) {
     return;
   }
-  // A 204 and the request that follows it cost as much as a plain segment, and serve nobody.
-  if (request.now == step::await_object && request.segment_exists() &&
-      (load_.overloaded() || time_to_answer_ms() > tune::retry_round_ms())) {
+  if (needs_plain(request)) {
     cache_.give_up(request.key());
     cache_.get_plain(request.key(), which);
+    return;
+  }
+  if (edge_.clock.now_ms() < request.wait_ends_ms) {
+    held_.set_deadline(which, request.wait_ends_ms);
     return;
   }
   request.viewer->told_to_retry = request.segment_exists();
@@ -385,6 +414,7 @@ void segment_handler::match_changed(const feed::match& match) {
   cache_.match_changed(match);
   if (early_count_ < early_before) {
     queue_.burst_began();
+    watch_burst();
   }
   if (match.info.ended_ms() != 0) {
     refuse_early([&](const segment_request& request) {

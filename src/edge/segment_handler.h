@@ -47,6 +47,9 @@ class segment_handler final : render::delivery_sink, delivery_queue::writer {
   void send(id which, const render::delivery& ready);
   void finish(id which);
 
+  [[nodiscard]] millis answer_from_ms(const segment_request& request) const;
+  [[nodiscard]] bool needs_plain(const segment_request& request) const;
+  void watch_burst();
   void on_deadline(id which);
   void on_lease_timeout(id which);
   void on_wait_over(id which);
@@ -78,6 +81,7 @@ class segment_handler final : render::delivery_sink, delivery_queue::writer {
   render::render_cache cache_;
   response_builder responses_;
   delivery_queue queue_;
+  util::timer burst_timer_;
   millis started_ms_;
   prometheus::Counter& placed_elsewhere_ = redirect_counter("placement");
   prometheus::Counter& without_lease_ = redirect_counter("no_lease");

@@ -19,6 +19,7 @@ struct segment_request {
   http::response_handle reply;
   viewer_slot* viewer = nullptr;
   const feed::match* match = nullptr;
+  millis arrived_ms = 0;  // at this host
   millis wait_ends_ms = 0;
   segment_number number = 0;
   track_id track = 0;

@@ -107,6 +107,9 @@ class bounded_placement final : public placement_service {
     }
   }
 
+  [[nodiscard]] bool has_time_in_hand() const override {
+    return admission_.own_load().room_for(need::on_time) > 0 && !admission_.bounds().running_late();
+  }
   [[nodiscard]] std::uint32_t capacity() const override { return admission_.bounds().capacity(); }
   [[nodiscard]] std::uint32_t bound() const override { return admission_.bounds().bound(); }
 

@@ -97,6 +97,8 @@ class placement_service {
   /// Frees the viewer's place here and, unless that was its first place, at its session's replicas.
   virtual void leave(const session_id& session) = 0;
 
+  /// It is under its bound, and neither late nor overloaded.
+  [[nodiscard]] virtual bool has_time_in_hand() const { return false; }
   [[nodiscard]] virtual std::uint32_t capacity() const = 0;
   /// The viewers that it can serve on time: the capacity, or fewer while it is running late.
   [[nodiscard]] virtual std::uint32_t bound() const = 0;

@@ -6,10 +6,10 @@
 
 namespace touchline::render {
 
-deadline deadline_of(const feed::match& match, segment_number sequence, millis now_ms) {
+deadline deadline_of(const feed::match& match, segment_number sequence, millis now_ms, millis waited_ms) {
   const auto held = match.find(sequence);
   if (!held || now_ms - held->arrived_local_ms > promised_ms) {
-    return {now_ms + tune::old_render_ms(), urgency::old};
+    return {now_ms + std::max(tune::old_render_ms() - waited_ms, tune::min_render_ms()), urgency::old};
   }
   // A viewer fetches segments in turn, so each that came soon after this one must be left some of the time.
   const millis latest_ms = held->arrived_local_ms + tune::render_deadline_ms();

@@ -18,7 +18,7 @@ struct deadline {
   urgency kind = urgency::live;
 };
 
-/// For an object of that segment which is first wanted now.
-deadline deadline_of(const feed::match& match, segment_number sequence, millis now_ms);
+/// For an object of that segment which is first wanted now, by a request that has already waited that long.
+deadline deadline_of(const feed::match& match, segment_number sequence, millis now_ms, millis waited_ms = 0);
 
 }  // namespace touchline::render

@@ -29,7 +29,7 @@ render_cache::render_cache(const render_context& context, delivery_sink& viewers
       route_now_timer_(context.clock),
       review_timer_(context.clock) {}
 
-bool render_cache::get(const object_key& key, waiter who, bool over_quota) {
+bool render_cache::get(const object_key& key, waiter who, bool over_quota, millis requested_ms) {
   source& from = open_source(key.source);
   const auto [entry, is_new] = from.objects.try_emplace(key.variant);
   object& wanted = entry->second;
@@ -38,7 +38,7 @@ bool render_cache::get(const object_key& key, waiter who, bool over_quota) {
     return false;
   }
   if (from.arrived() && !wanted.awaited() && !wanted.given_up) {
-    wanted.due = deadline_of(*feed_.find(key.source.match), key.source.sequence, clock_.now_ms());
+    wanted.due = deadline_of(*feed_.find(key.source.match), key.source.sequence, clock_.now_ms(), clock_.now_ms() - requested_ms);
   }
   if (wanted.given_up || from.now == source::state::unavailable ||
       (wanted.due.kind == urgency::old && viewers_.overloaded())) {

@@ -82,6 +82,23 @@ TEST_P(delivery, with_a_tenth_of_the_processor_video_stays_on_time_and_overlays_
   EXPECT_EQ(seen.plain + seen.late + seen.joins_refused, 0);
 }
 
+TEST_P(delivery, a_machine_that_needs_most_of_a_players_timeout_to_write_sends_plain_from_the_start) {
+  simulated_network& net = start({.sites = 3, .machines = 1}, 4000, {.render_ms = 0.6});
+  net.set_costs({.write_us = 16, .render_ms = 0.6, .slowdown = 10});
+  const auto seen = net.run_s(20);
+  EXPECT_EQ(seen.late + seen.abandoned, 0);
+}
+
+TEST_P(delivery, a_hedge_from_an_overloaded_machine_is_served_by_a_fallback_with_time_in_hand) {
+  simulated_network& net = start({.sites = 3, .machines = 1}, 1000);
+  const simulated_network::viewer& who = net.viewers.front();
+  net.edges[who.at].costs.write_us = 500;
+  net.run_s(4);
+  simulated_connection& hedge = request(who.urls.at(1), "wait=3000&hedge=1");
+  net.run_s(2);
+  EXPECT_EQ(hedge.last.value().status, 200);
+}
+
 TEST_P(delivery, a_crowd_ten_times_too_large_is_refused_and_those_admitted_are_on_time) {
   simulated_network& net = start({.machines = 1, .capacity = 1'000'000}, 100, {.slowdown = 20});
   net.join(1, 50'000, 30'000);
