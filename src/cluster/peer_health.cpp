@@ -54,7 +54,7 @@ millis peer_health::keepalives_unbroken_ms(node_id peer) const {
   const auto found = keepalives_.find(peer);
   const millis running_ms = clock_.running_ms();
   const bool unbroken = found != keepalives_.end() && in_service(peer) && !found->second.overloaded &&
- running_ms - found->second.last_ms <= tune::max_peer_timeout_ms();
+                        running_ms - found->second.last_ms <= tune::max_peer_timeout_ms();
   return unbroken ? running_ms - found->second.first_ms : 0;
 }
 
@@ -101,7 +101,8 @@ void peer_health::receive(node_id from, std::string_view message) {
     peers_.send(from, rpc::channel::health, pong);
   } else if (message == keepalive || message == keepalive_overloaded) {
     const millis running_ms = clock_.running_ms();
-    const keepalive_run run{running_ms - keepalives_unbroken_ms(from), running_ms, message == keepalive_overloaded};
+    const keepalive_run run{running_ms - keepalives_unbroken_ms(from), running_ms,
+                            message == keepalive_overloaded};
     keepalives_[from] = run;
     if (on_keepalive_) {
       on_keepalive_(from);

@@ -7,7 +7,7 @@
 namespace touchline::edge {
 namespace {
 
-constexpr double responses_remembered = 1000;
+constexpr double min_responses_remembered = 1000;
 
 }  // namespace
 
@@ -18,17 +18,30 @@ void load_meter::wrote(std::uint32_t responses, millis elapsed_ms) {
   write_ms_ += elapsed_ms;
   recent_responses_ += responses;
   recent_write_ms_ += static_cast<double>(elapsed_ms);
+  const double responses_remembered = std::max(min_responses_remembered, viewers_.count() / 2.0);
   if (recent_responses_ > responses_remembered) {
     recent_write_ms_ *= responses_remembered / recent_responses_;
     recent_responses_ = responses_remembered;
   }
+  if (writes_too_slow()) {
+    note_overload();
+  }
+}
+
+/// It lasts into the next burst, whose first writes would otherwise have to show it again.
+void load_meter::note_overload() {
+  overloaded_until_ms_ = clock_.now_ms() + segment_period_ms + on_time_ms;
+}
+
+bool load_meter::writes_too_slow() const {
+  return time_to_write_ms(viewers_.count()) > tune::overload_write_ms();
 }
 
 void load_meter::request_read(millis age_ms) {
   // Requests that waited through a freeze say nothing about the load.
   if (age_ms > tune::overload_lag_ms() &&
       age_ms - clock_.lag_ms(util::priority::peers) > tune::overload_lag_ms()) {
-    reads_lag_until_ms_ = clock_.now_ms() + segment_period_ms;
+    note_overload();
   }
 }
 
@@ -41,8 +54,7 @@ millis load_meter::time_to_write_ms(std::size_t responses) const {
 }
 
 bool load_meter::overloaded() const {
-  return time_to_write_ms(viewers_.count()) > tune::overload_write_ms() ||
-         (reads_lag_until_ms_ != 0 && clock_.now_ms() < reads_lag_until_ms_);
+  return writes_too_slow() || clock_.now_ms() < overloaded_until_ms_;
 }
 
 millis load_meter::slowest_percent_ms() const {

@@ -34,16 +34,18 @@ class load_meter {
  private:
   static constexpr millis bucket_ms = 10;
 
+  void note_overload();
+  [[nodiscard]] bool writes_too_slow() const;
   [[nodiscard]] millis slowest_percent_ms() const;
 
   util::scheduler& clock_;
   const viewer_link& link_;
   const viewer_table& viewers_;
 
-  // The last thousand responses or so. It starts with some that cost nothing, so that a few set no limit.
+  // About the last half of a burst. It starts with some that cost nothing, so that a few set no limit.
   double recent_responses_ = 500;
   double recent_write_ms_ = 0;
-  millis reads_lag_until_ms_ = 0;
+  millis overloaded_until_ms_ = 0;
 
   millis write_ms_ = 0;
   millis held_back_ms_ = 0;

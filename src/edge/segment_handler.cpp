@@ -111,13 +111,13 @@ void segment_handler::hold(const session_request& request, viewer_slot& viewer, 
   const millis now_ms = edge_.clock.now_ms();
   // The viewer's clock has been running since it sent the request, not since this machine read it.
   const millis arrived_ms = request.reply.open() ? request.reply.arrived_ms() : now_ms;
-  load_.request_read(now_ms - arrived_ms);
+  load_.request_read(request.reply.unread_ms());
   const bool early = number >= request.match.next();
   const segment_request held{.reply = request.reply,
                              .viewer = &viewer,
                              .match = &request.match,
                              .arrived_ms = arrived_ms,
-.wait_ends_ms = arrived_ms + wait_ms,
+                             .wait_ends_ms = arrived_ms + wait_ms,
                              .number = number,
                              .track = request.track,
                              .has_wait = has_wait,
@@ -184,7 +184,8 @@ void segment_handler::await_object(id which) {
   }
   const millis now_ms = edge_.clock.now_ms();
   const bool over_quota = viewer.quota_used_until_ms > now_ms + quota_burst_ms;
-  if (cache_.get(request.key(), which, over_quota, request.arrived_ms) && !over_quota && !request.is_audio()) {
+  if (cache_.get(request.key(), which, over_quota, request.arrived_ms) && !over_quota &&
+      !request.is_audio()) {
     const millis half_segment_ms = request.match->newest_seal().duration_ms() / 2;
     viewer.quota_used_until_ms =
         std::max(viewer.quota_used_until_ms, now_ms) +
@@ -286,7 +287,14 @@ millis segment_handler::answer_from_ms(const segment_request& request) const {
   // An overloaded machine's feed runs late too, and it can least afford a round of 204s.
   const bool worth_waiting = request.segment_exists() || load_.overloaded();
   const millis grace_ms = worth_waiting ? tune::wait_grace_ms() - time_to_answer_ms() : 0;
-  return request.wait_ends_ms + (needs_plain(request) ? grace_ms : std::max<millis>(grace_ms, 0));
+  if (!needs_plain(request)) {
+    return request.wait_ends_ms + std::max<millis>(grace_ms, 0);
+  }
+  // However long its wait, a viewer who is kept waiting hedges, and an overloaded cluster cannot afford that.
+  const millis overload_ms =
+      edge_.clock.now_ms() - age_ms(request) + tune::overload_deadline_ms() - time_to_answer_ms();
+  return load_.overloaded() ? std::min(request.wait_ends_ms + grace_ms, overload_ms)
+                            : request.wait_ends_ms + grace_ms;
 }
 
 /// A 204 and the request that follows it cost as much as a plain segment, and serve nobody.
@@ -297,7 +305,7 @@ bool segment_handler::needs_plain(const segment_request& request) const {
 
 /// Watches a burst, in case it turns out too slow to be left until the requests' waits end.
 void segment_handler::watch_burst() {
-  if (time_to_answer_ms() > tune::wait_grace_ms()) {
+  if (load_.overloaded() || time_to_answer_ms() > tune::wait_grace_ms()) {
     for (const id which : held_.all()) {
       if (const segment_request& request = *held_.find(which); needs_plain(request)) {
         held_.set_deadline(which, answer_from_ms(request));

@@ -118,6 +118,9 @@ inline duration overload_write_ms(
      "A machine that needs longer than this to write to all its viewers is overloaded."});
 inline duration overload_lag_ms({"overload_lag_ms", 2 * answer_within_ms, "ms", 100, 5000,
                                  "So is one that leaves requests unread for this long."});
+inline duration overload_deadline_ms({"overload_deadline_ms", 550, "ms", 100, 2000,
+                                      "An overloaded machine aims to have answered everyone this long after "
+                                      "the base came. The simplest player leaves at 800."});
 inline duration retry_round_ms({"retry_round_ms", 100, "ms", 0, 2000,
                                 "When a `wait` ends, the viewer gets plain and not 204 if answering all who "
                                 "still wait would take longer."});

@@ -69,7 +69,8 @@ void rebalancer::tick() {
     drain();
     return;
   }
-  if (has_displaced_) {
+  // Looking through every slot is work too, so an overloaded machine does it only once a second.
+  if (has_displaced_ && (!machine_.overloaded() || ticks_ % ticks_per_second == 0)) {
     relocate_displaced();
   }
   if (ticks_ % ticks_per_second != 0) {

@@ -38,7 +38,8 @@ bool render_cache::get(const object_key& key, waiter who, bool over_quota, milli
     return false;
   }
   if (from.arrived() && !wanted.awaited() && !wanted.given_up) {
-    wanted.due = deadline_of(*feed_.find(key.source.match), key.source.sequence, clock_.now_ms(), clock_.now_ms() - requested_ms);
+    wanted.due = deadline_of(*feed_.find(key.source.match), key.source.sequence, clock_.now_ms(),
+                             clock_.now_ms() - requested_ms);
   }
   if (wanted.given_up || from.now == source::state::unavailable ||
       (wanted.due.kind == urgency::old && viewers_.overloaded())) {
@@ -173,6 +174,7 @@ void render_cache::prepare(const source_key& key, const feed::match& match, shar
     } else if (std::exchange(wanted.render_here, false)) {
       disappointed.insert(disappointed.end(), wanted.peers.begin(), wanted.peers.end());
       wanted.peers.clear();
+      wanted.viewers = wanted.viewers_reported = wanted.peer_viewers = 0;
       leave_burst(wanted);
       viewers_.deliver({key, variant}, {wanted.waiters});
       wanted.waiters.clear();

@@ -360,6 +360,22 @@ TEST(render_cache, says_so_when_the_base_cannot_be_had) {
   EXPECT_TRUE(site.machines[0].answers.at(who).body.empty());
 }
 
+TEST(render_cache, a_request_after_a_failed_fetch_of_the_base_is_rendered) {
+  fake_site site(1);
+  fake_machine& machine = site.machines[0];
+  const shared_bytes base = std::exchange(machine.feed.base, nullptr);
+  machine.ask(0, nth(0));
+  site.world.run_for(1000);
+  site.publish();
+  site.world.run_for(10);
+  machine.answers.clear();
+
+  machine.feed.base = base;
+  machine.ask(0, nth(0));
+  site.world.run_for(100);
+  expect_all_own(machine, 1, site.world.now_ms());
+}
+
 TEST(render_cache, a_compositor_that_fails_costs_one_overlay) {
   fake_site site(3);
   for (fake_machine& machine : site.machines) {
