@@ -15,6 +15,25 @@ finishes after it, so an upload is dated when its head is read. A request with a
 dated by when the loop last saw the socket empty. And over TLS the request is not even sent until the frozen process has answered the
 hello, so the hello's wait is added.
 
+## A client that has gone, and does not look it
+
+The independent check cut a viewer's link, let a plain `PUT` time out and close, confirmed two changes elsewhere, and restored the link.
+The client's kernel sent the first request again, and it won: 85 violations among 100 viewers. The request was young at the edge, and its
+client looked present. After a retransmission timeout the sender's window is one packet, so the FIN waits for our acknowledgement, which
+Linux delays on a busy connection. The FIN came 48 ms after the request, and the version was reserved in 20. We had assumed that a FIN
+travels with the data before it.
+
+| Option | Verdict |
+|---|---|
+| Wait out the delayed acknowledgement | Up to 200 ms more for every change, and it still needs the round trip on top. |
+| Wait only for a retransmitted request | The receiver cannot tell one: it never saw the first copy. |
+| Send `100 Continue`, and see whether a reset comes back | The same round trip, and some clients mishandle one that they did not ask for. |
+| **`TCP_QUICKACK`, then wait for `tcpi_rtt` + 4 `tcpi_rttvar`** | The FIN comes in one round trip. At an edge the wait overlaps the reservation. |
+
+Every write that does not say what it follows now does this: preferences, both kinds of `DELETE`, init, delay, sponsors and map edits.
+The operator's edits moved to a lane of their own, so that video does not wait for a distant operator. Encoder uploads never probe, since
+ffmpeg closes after each. Nor do joins: each would pay a round trip, and a late one costs only a session that nobody uses.
+
 ## ffmpeg lost uploads over TLS 1.3
 
 With an origin stopped for 40 ms in every 45, the documented ffmpeg command delivered 10 of 11 files to a79dc75. ffmpeg never reads

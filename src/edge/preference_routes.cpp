@@ -67,6 +67,9 @@ void put_preferences(const edge_context& edge, const session_request& request) {
              "a whole number below 2^32.");
     return;
   }
+  if (!change.attempt) {
+    change.client_known_ms = request.reply.probe_client();
+  }
   edge.sessions.change(request.session, std::move(change),
                        [&edge, session = request.session.session, answer = answer_with_preferences(request)](
                            const sessions::preferences_result& result) {

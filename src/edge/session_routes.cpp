@@ -69,14 +69,18 @@ void session_routes::post_acks(const session_request& request) {
 }
 
 void session_routes::leave(const session_request& request) {
-  // The viewer may have come back since a late one was sent.
-  if (request.reply.age_ms() > sessions::unnumbered_write_deadline_ms) {
-    refuse_unconfirmed(request.reply, sessions::outcome::too_late);
-    return;
-  }
-  edge_.placement.leave(request.session.session);
-  edge_.sessions.depart(request.session);
-  request.reply.respond({.status = 204});
+  const bool in_time = request.reply.age_ms() <= sessions::unnumbered_write_deadline_ms;
+  const millis wait_ms = std::max<millis>(request.reply.probe_client() - edge_.clock.now_ms(), 0);
+  edge_.clock.after(wait_ms, [this, in_time, reply = request.reply, session = request.session] {
+    // The viewer may have come back since a late one was sent.
+    if (!in_time || reply.client_gone()) {
+      refuse_unconfirmed(reply, sessions::outcome::too_late);
+      return;
+    }
+    edge_.placement.leave(session.session);
+    edge_.sessions.depart(session);
+    reply.respond({.status = 204});
+  });
 }
 
 }  // namespace touchline::edge

@@ -36,6 +36,10 @@ bool response_handle::client_gone() const {
   return !open() || responder_->client_gone();
 }
 
+millis response_handle::probe_client() const {
+  return open() ? responder_->probe_client() : 0;
+}
+
 bool response_handle::drop_if_abandoned() const {
   // Some clients close their sending side straight after a request, and still read the response. This is
   // longer than reading is ever deferred, and shorter than a player's timeout.

@@ -20,6 +20,7 @@ class responder {
   [[nodiscard]] virtual millis completed_ms() = 0;
   [[nodiscard]] virtual bool pipelined() const { return false; }
   [[nodiscard]] virtual bool client_gone() const = 0;
+  [[nodiscard]] virtual millis probe_client() = 0;
   virtual void respond(const response& whole) = 0;
   virtual void begin(const response& start) = 0;
   virtual void append(buffer_chain more, bool last) = 0;
@@ -53,6 +54,11 @@ class response_handle {
   /// The client has closed or reset the connection, whether or not this process has read that far. An encoder
   /// that does not wait for responses has gone too, and its upload is still good. Costs a system call.
   [[nodiscard]] bool client_gone() const;
+  /// For a write that must not outlive its client. A kernel that has had to send a request again holds back
+  /// its FIN until the request is acknowledged, so a client can have gone long ago and not look it. This
+  /// acknowledges at once, and returns the time, on now_ms(), by which client_gone() will know: a round trip
+  /// from now, and at most 400 ms. It is 0 if not open.
+  [[nodiscard]] millis probe_client() const;
   /// Closes the connection if its client closed it too while the request lay unread, and says whether it did.
   /// Working on such requests is what keeps an overloaded server from catching up.
   [[nodiscard]] bool drop_if_abandoned() const;

@@ -11,6 +11,9 @@ using util::priority;
 
 /// Closing with input unread resets the connection, which can destroy the response: so read on for this long.
 constexpr millis hang_up_timeout_ms = 2000;
+/// Writes that probe their client are dropped 500 ms after they arrive, and a distant client's must still
+/// pass.
+constexpr millis max_probe_ms = 400;
 /// A client that sends or reads a body more slowly than this runs out of time in the end.
 constexpr std::size_t min_body_bytes_per_ms = 64;
 
@@ -67,6 +70,12 @@ void server_connection::on_ready(std::uint32_t events) {
 
 bool server_connection::client_gone() const {
   return stream_.hung_up() || stream_.ended() || io::peer_has_closed(stream_.fd());
+}
+
+millis server_connection::probe_client() {
+  io::acknowledge_now(stream_.fd());
+  // The clock is rounded down, so a wait of 1 ms could be no wait at all.
+  return now_ms() + 1 + std::min(io::round_trip_bound_ms(stream_.fd()), max_probe_ms);
 }
 
 void server_connection::guarded(absl::FunctionRef<void()> user_code) {

@@ -62,6 +62,7 @@ class server_connection final : public io::watcher, public responder {
   [[nodiscard]] millis completed_ms() override { return arrival_.last_bytes_ms(stream_.fd(), now_ms()); }
   [[nodiscard]] bool pipelined() const override { return arrival_.pipelined(); }
   [[nodiscard]] bool client_gone() const override;
+  [[nodiscard]] millis probe_client() override;
   void respond(const response& whole) override;
   void begin(const response& start) override;
   void append(buffer_chain more, bool last) override;

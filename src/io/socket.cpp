@@ -170,6 +170,15 @@ bool peer_has_closed(int fd) {
   return tcp_state_of(fd).tcpi_state != TCP_ESTABLISHED;
 }
 
+void acknowledge_now(int fd) {
+  set_option(fd, IPPROTO_TCP, TCP_QUICKACK, 1);
+}
+
+millis round_trip_bound_ms(int fd) {
+  const tcp_info info = tcp_state_of(fd);
+  return (millis{info.tcpi_rtt} + 4 * millis{info.tcpi_rttvar}) / 1000 + 1;
+}
+
 millis ms_since_input(int fd) {
   constexpr millis longest_kernel_tick_ms = 10;
   return std::max<millis>(tcp_state_of(fd).tcpi_last_data_recv - longest_kernel_tick_ms, 0);

@@ -72,6 +72,10 @@ void reset_at_close(int fd);
 bool is_connecting(int fd);
 /// The kernel has had the peer's FIN or reset, whether or not what came before it has been read.
 bool peer_has_closed(int fd);
+/// Sends the acknowledgement that the kernel is delaying, if there is one.
+void acknowledge_now(int fd);
+/// The kernel's estimate of the round trip, and four times its variation (RFC 6298), rounded up.
+millis round_trip_bound_ms(int fd);
 /// At least this long ago the kernel last got data from the peer, whether or not it has been read, or the
 /// connection accepted. The kernel counts it in ticks, so the wall clock plays no part.
 millis ms_since_input(int fd);

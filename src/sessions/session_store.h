@@ -40,6 +40,7 @@ struct change_request {
   std::optional<attempt_id> attempt;
   millis arrived_ms = 0;  // monotonic: when it reached this machine, however long it then lay unread
   std::function<bool()> client_gone = [] { return false; };
+  millis client_known_ms = 0;  // monotonic: until then, a client that has gone may not look it
 };
 
 enum class outcome : std::uint8_t {

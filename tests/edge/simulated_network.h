@@ -50,6 +50,7 @@ class simulated_connection final : public http::responder {
   millis arrived_ms() override { return arrived_ms_; }
   millis completed_ms() override { return arrived_ms_; }
   [[nodiscard]] bool client_gone() const override { return false; }
+  [[nodiscard]] millis probe_client() override { return now_ms(); }
   void respond(const http::response& whole) override {
     const millis sent_ms = at_->send(whole.body_bytes() + 200);
     last = {whole.status,

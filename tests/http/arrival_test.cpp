@@ -130,6 +130,23 @@ TEST_F(Arrival, AClientHasGoneBeforeTheLoopHasNoticed) {
   EXPECT_TRUE(held[0].client_gone());
 }
 
+TEST_F(Arrival, AProbeAcknowledgesTheRequestAtOnce) {
+  start();
+  auto client = client_that_sent("");
+  // Prompt responses teach the kernel to delay its acknowledgements, as on any connection that is in use.
+  for (std::size_t count = 1; count <= 20; ++count) {
+    client.send(put);
+    ASSERT_TRUE(holds(count));
+    if (count < 20) {
+      held.back().respond({.status = 204});
+    }
+  }
+  const millis before_ms = events.now_ms();
+  const millis known_ms = held.back().probe_client();
+  EXPECT_THAT(known_ms, AllOf(Ge(before_ms + 1), Le(events.now_ms() + 401)));
+  EXPECT_EQ(client.unacknowledged_bytes(), 0);
+}
+
 TEST_F(Arrival, AFreezeDoesNotTimeOutAnUploadThatWentOnArriving) {
   start({.request_timeout_ms = 1000});
   auto client = client_that_sent(put.substr(0, put.size() - 1));

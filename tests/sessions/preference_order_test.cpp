@@ -40,6 +40,20 @@ TEST_F(PreferenceOrder, AnUnnumberedAttemptIsDroppedIfItLayUnreadOrItsClientHasG
   EXPECT_EQ(read(home), last);
 }
 
+TEST_F(PreferenceOrder, AnUnnumberedAttemptWaitsToLearnWhetherItsClientHasGone) {
+  const preferences last = change(home, choice_b).value();
+  sessions::change_request resent = request_at(home, choice_a);
+  resent.client_known_ms = resent.arrived_ms + 400;
+  resent.client_gone = [&] { return world[home].now_ms() >= resent.client_known_ms; };
+  EXPECT_EQ(send(home, resent).status, outcome::too_late);
+  EXPECT_EQ(read(home), last);
+
+  sessions::change_request distant = request_at(home, choice_a);
+  distant.arrived_ms -= 200;
+  distant.client_known_ms = distant.arrived_ms + 600;
+  EXPECT_EQ(send(home, distant).status, outcome::confirmed) << "the wait does not count against the deadline";
+}
+
 TEST_F(PreferenceOrder, ARefusedChangeAtAMachineWhoseClockIsAheadLosesToAConfirmedOne) {
   world[home].wall_offset_ms += 3'600'000;
   world.isolate({home});

@@ -73,6 +73,8 @@ class raw_client {
     return received_;
   }
 
+  [[nodiscard]] std::size_t unacknowledged_bytes() const { return io::unacknowledged_bytes(socket_.get()); }
+
   /// True once the server has closed.
   bool drain() {
     std::array<char, 65536> buffer{};

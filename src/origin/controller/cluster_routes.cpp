@@ -123,17 +123,19 @@ class cluster_routes::state {
       return;
     }
     const millis arrived_ms = reply.arrived_ms();
-    controller_.submit({.change = std::move(change),
-                        .follows = follows,
-                        .still_wanted =
-                            [this, reply, follows, arrived_ms] {
-                              return reply.open() && !reply.client_gone() &&
-                                     (follows || node_.loop.now_ms() - arrived_ms <= max_unordered_wait_ms);
-                            },
-                        .done =
-                            [this, reply](const std::optional<map_refusal>& refusal) {
-                              refusal ? reply.problem(refusal->status, refusal->detail) : describe(reply);
-                            }});
+    const auto still_wanted = [this, reply, follows, arrived_ms] {
+      return !reply.client_gone() && (follows || node_.loop.now_ms() - arrived_ms <= max_unordered_wait_ms);
+    };
+    const auto done = [this, reply](const std::optional<map_refusal>& refusal) {
+      refusal ? reply.problem(refusal->status, refusal->detail) : describe(reply);
+    };
+    const cluster_controller::request wanted{std::move(change), follows, still_wanted, done};
+    if (follows || !reply.open()) {
+      controller_.submit(wanted);
+    } else {
+      node_.loop.after(reply.probe_client() - node_.loop.now_ms(),
+                       [this, wanted] { controller_.submit(wanted); });
+    }
   }
 
   cluster::node_context node_;

@@ -68,6 +68,18 @@ class preference_change : public std::enable_shared_from_this<preference_change>
     } else if (!granted_in_time_) {
       drop_as_late();
     } else {
+      write_once_client_is_known();
+    }
+  }
+
+  /// The version is reserved, so waiting cannot put this change after a later one.
+  void write_once_client_is_known() {
+    const millis wait_ms = request_.client_known_ms - context_.clock.now_ms();
+    if (wait_ms > 0) {
+      context_.clock.after(wait_ms, [self = shared_from_this()] { self->write_once_client_is_known(); });
+    } else if (request_.client_gone()) {
+      drop_as_late();
+    } else {
       write_choice();
     }
   }
