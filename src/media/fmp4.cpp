@@ -8,6 +8,7 @@
 #include "media/boxes.h"
 #include "media/codecs.h"
 #include "media/fragment_flags.h"
+#include "media/language.h"
 
 namespace touchline::media {
 namespace {
@@ -25,10 +26,23 @@ std::uint32_t field_after_dates(std::string_view content) {
   return fields.skip(wide ? 19 : 11).u32();
 }
 
+/// Three letters of five bits each, after the duration.
+std::string language_in(std::string_view mdhd) {
+  field_reader fields(mdhd);
+  const bool wide = fields.number(1) == 1;
+  const std::uint64_t packed = fields.skip(wide ? 31 : 19).number(2);
+  std::string code;
+  for (const int shift : {10, 5, 0}) {
+    code += static_cast<char>(0x60 + (packed >> shift & 0x1f));
+  }
+  return canonical_language(code);
+}
+
 init_info read_track(std::string_view trak) {
   init_info track;
   track.track_id = field_after_dates(find_box(trak, {"tkhd"}));
   track.timescale = field_after_dates(find_box(trak, {"mdia", "mdhd"}));
+  track.language = language_in(find_box(trak, {"mdia", "mdhd"}));
   track.video = field_reader(find_box(trak, {"mdia", "hdlr"})).skip(8).rest().starts_with("vide");
   std::string_view entries = field_reader(find_box(trak, {"mdia", "minf", "stbl", "stsd"})).skip(8).rest();
   if (const auto entry = take_box(entries)) {

@@ -22,6 +22,7 @@ struct init_info {
   std::string codecs;  // RFC 6381, of every track; empty if any is unknown
   bool video = false;
   std::vector<std::uint32_t> track_ids;  // of every track
+  std::string language;                  // a canonical tag, or empty
 };
 
 std::optional<init_info> read_init(std::string_view bytes);

@@ -3,13 +3,20 @@
 #include <absl/strings/ascii.h>
 #include <absl/strings/str_split.h>
 
+#include <algorithm>
+#include <utility>
+
+#include "media/language.h"
+
 namespace touchline::media {
 namespace {
 
-std::string uri_attribute(std::string_view line) {
-  constexpr std::string_view key = "URI=\"";
-  const std::size_t at = line.find(key);
-  const std::string_view value = at == std::string_view::npos ? "" : line.substr(at + key.size());
+constexpr std::size_t max_renditions = 64;
+
+/// Of a quoted attribute.
+std::string attribute(std::string_view line, const std::string& name) {
+  const std::size_t at = std::min(line.find(':' + name + "=\""), line.find(',' + name + "=\""));
+  const std::string_view value = at == std::string_view::npos ? "" : line.substr(at + name.size() + 3);
   return std::string(value.substr(0, value.find('"')));
 }
 
@@ -18,19 +25,31 @@ std::string uri_attribute(std::string_view line) {
 hls_playlist read_playlist(std::string_view text) {
   hls_playlist playlist;
   bool awaits_segment = false;
+  bool awaits_variant = false;
+  // ffmpeg lists a commentary twice: as an alternative, and then as a variant.
+  const auto add_rendition = [&listed = playlist.renditions](hls_rendition rendition) {
+    if (listed.size() < max_renditions &&
+        std::ranges::count(listed, rendition.uri, &hls_rendition::uri) == 0) {
+      listed.push_back(std::move(rendition));
+    }
+  };
   for (const absl::string_view raw : absl::StrSplit(absl::string_view(text.data(), text.size()), '\n')) {
     const std::string line(absl::StripAsciiWhitespace(raw));
-    if (line.starts_with("#EXT-X-STREAM-INF:") ||
-        (line.starts_with("#EXT-X-MEDIA:") && !uri_attribute(line).empty())) {
-      ++playlist.renditions;
+    const bool is_uri = !line.empty() && line.front() != '#';
+    if (line.starts_with("#EXT-X-STREAM-INF:")) {
+      awaits_variant = true;
+    } else if (line.starts_with("#EXT-X-MEDIA:") && !attribute(line, "URI").empty()) {
+      add_rendition({attribute(line, "URI"), canonical_language(attribute(line, "LANGUAGE"))});
+    } else if (is_uri && std::exchange(awaits_variant, false)) {
+      add_rendition({.uri = line});
     } else if (line.starts_with("#EXT-X-MAP:")) {
-      playlist.init_uri = uri_attribute(line);
+      playlist.init_uri = attribute(line, "URI");
       playlist.segment_uris.clear();
     } else if (line.starts_with("#EXTINF:")) {
       awaits_segment = true;
     } else if (line == "#EXT-X-ENDLIST") {
       playlist.ended = true;
-    } else if (awaits_segment && !line.empty() && line.front() != '#') {
+    } else if (awaits_segment && is_uri) {
       playlist.segment_uris.push_back(line);
       awaits_segment = false;
     }

@@ -7,9 +7,15 @@
 
 namespace touchline::media {
 
+struct hls_rendition {
+  std::string uri;
+  std::string language;  // a canonical tag, or empty
+};
+
 struct hls_playlist {
-  int renditions = 0;                     // of a master playlist: its variants and their alternatives
-  std::string init_uri;                   // of the last EXT-X-MAP
+  std::vector<hls_rendition>
+      renditions;        // of a master playlist: its variants and their alternatives, in order
+  std::string init_uri;  // of the last EXT-X-MAP
   std::vector<std::string> segment_uris;  // those that follow it
   bool ended = false;
 };

@@ -153,14 +153,16 @@ class Rig(ExitStack):
             lambda response: response.status not in (0, 503),
         )
 
-    def create_match(self) -> str:
+    def create_match(self, catalogue: Any = CATALOGUE) -> str:
         """Returns its path."""
         path = f"/v1/matches/match-{next(_match_numbers)}"
-        assert self.request_anywhere("PUT", path, CATALOGUE, self.cluster.operator_token).status in (200, 201)
+        assert self.request_anywhere("PUT", path, catalogue, self.cluster.operator_token).status in (200, 201)
         return path
 
-    def join(self, match: str, edge: Node, member: str = "ann", sponsor: str = "aurora") -> Any:
-        choices = {"language": "en", "stats": "score", "sponsor": sponsor}
+    def join(
+        self, match: str, edge: Node, member: str = "ann", sponsor: str = "aurora", language: str = "en"
+    ) -> Any:
+        choices = {"language": language, "stats": "score", "sponsor": sponsor}
         token = self.cluster.member_token(member)
         return until(
             lambda: self.request("POST", f"{edge.url}{match}/sessions", choices, token),

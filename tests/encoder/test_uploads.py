@@ -193,29 +193,6 @@ class OwnTimes(Case):
 
 
 class Refusals(Case):
-    def ladder(self, streams: str, playlist: str, cause: str) -> None:
-        refused = self.rig.count('touchline_publish_requests_total{route="encoder",status="422"}')
-        output = hls_output(self.url(), self.token).replace("live.m3u8", playlist)
-        maps = "-map 0:v -map 0:v -s:v:1 640x360 -map 1:a -map 1:a" if "v:1" in streams else ""
-        command = f"ffmpeg -v error {FROM_CAMERA} -t 8 {maps} {CODECS} -var_stream_map '{streams}' {output}"
-        Camera(command, 8, speed=4).join()
-        segments = self.watch(4)
-        self.assertEqual((len(segments), len(set(self.inits))), (4, 1))
-        self.assertEqual(len(frame_numbers(self.inits[0] + b"".join(each.base for each in segments))), 200)
-        self.assertGreater(
-            self.rig.count('touchline_publish_requests_total{route="encoder",status="422"}'), refused
-        )
-        self.assertRegex(self.rig.origin_logs(), f"{self.match}/.*{cause}")
-
-    def test_a_second_rendition(self) -> None:
-        self.ladder("v:0,a:0 v:1,a:1", "stream_%v.m3u8", "second rendition")
-
-    def test_a_second_rendition_in_a_folder(self) -> None:
-        self.ladder("v:0,a:0 v:1,a:1", "%v/live.m3u8", "second rendition")
-
-    def test_separate_audio(self) -> None:
-        self.ladder("a:0 v:0", "stream_%v.m3u8", "audio in files of its own")
-
     def test_content_outranks_the_name(self) -> None:
         for name, file in (
             ("720p/7.m4s", "init.mp4"),

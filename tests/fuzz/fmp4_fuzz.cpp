@@ -5,8 +5,8 @@
 
 #include "harness.h"
 #include "media/container.h"
+#include "media/dash_manifest.h"
 #include "media/fmp4.h"
-#include "media/hls_playlist.h"
 
 void fuzz_one(std::string_view input) {
   namespace media = touchline::media;
@@ -17,6 +17,7 @@ void fuzz_one(std::string_view input) {
   }));
   media::identify(input);
   media::read_playlist(input);
+  media::read_manifest(input);
   if (const auto timing = media::read_segment(input, init)) {
     require(timing->duration > 0 && timing->duration_ms >= 0 && timing->duration_ms <= 3'600'000);
   }

@@ -72,8 +72,8 @@ TEST(Playlists, NameTheLastInitAndItsSegments) {
   EXPECT_TRUE(playlist.ended);
   EXPECT_EQ(
       read_playlist("#EXTM3U\n#EXT-X-MEDIA:TYPE=AUDIO,URI=\"a.m3u8\"\n#EXT-X-STREAM-INF:BANDWIDTH=1\nv.m3u8")
-          .renditions,
-      2);
+          .renditions.size(),
+      2U);
 }
 
 }  // namespace

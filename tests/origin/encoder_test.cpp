@@ -274,26 +274,6 @@ INSTANTIATE_TEST_SUITE_P(, Backup,
                                            encoder_process{'B', 20, "backup"},
                                            encoder_process{'C', 20, "backup/live", "backup/init.mp4"}));
 
-TEST_F(Encoder, ASecondRenditionAndSeparateAudioAreRefused) {
-  const std::array streams{encoder_process{'S', 0, "v2_", "init_2.mp4"},
-                           encoder_process{'A', 1, "v0_", "init_0.mp4"},
-                           encoder_process{'C', 30, "v1_", "init_1.mp4"}};
-  for (const int index : {0, 2, 1}) {
-    init_at(1990 + index % 2, streams.at(index));  // so only the playlists say whose each is
-  }
-  for (const encoder_process& each : streams) {
-    segment_at(each.due_ms(0), each, 0);
-    playlist_at(each.due_ms(0) + 10, each, 0);
-    on_time(each, 1, 4);
-    playlist_at(each.due_ms(4), each, 4, true);
-  }
-  EXPECT_EQ(play(), names('A', 0, 4));
-  EXPECT_EQ(answer_to("C2").status, 422);
-  EXPECT_THAT(answer_to("C2").text, HasSubstr("second rendition"));
-  EXPECT_EQ(answer_to("S2").status, 422);
-  EXPECT_THAT(answer_to("S2").text, HasSubstr("audio in files of its own"));
-}
-
 TEST_F(Encoder, AudioThatComesFirstGivesWayToThePicture) {
   on_time({'S', 0, "v0_", "init_0.mp4"}, 0, 3);
   on_time({'A', 30, "v1_", "init_1.mp4"}, 0, 3);

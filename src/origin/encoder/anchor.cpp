@@ -1,5 +1,7 @@
 #include "origin/encoder/anchor.h"
 
+#include "origin/encoder/ladder.h"
+
 namespace touchline::origin::encoder {
 namespace {
 
@@ -43,7 +45,7 @@ millis own_time_ms(const encoder_state& state, const encoder_run& run, const med
 
 void correct_delay(encoder_state& state, millis corrected_ms) {
   state.set_delay_ms(corrected_ms);
-  if (encoder_run* run = find_run(state, state.active_run())) {
+  for (encoder_run* run : active_ladder(state)) {
     run->clear_delay_ms();
     run->set_delay_corrected(true);
     run->set_anchor_ms(run->anchor_ms() + run->lag_ms());

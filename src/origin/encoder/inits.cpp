@@ -2,10 +2,12 @@
 
 #include <tuple>
 
+#include "origin/encoder/listings.h"
+
 namespace touchline::origin::encoder {
 namespace {
 
-constexpr int max_inits = 16;
+constexpr int max_inits = 3 * max_tracks;
 
 bool same_file(const encoder_init& a, const encoder_init& b) {
   return a.hash() == b.hash() && a.path() == b.path();
@@ -38,6 +40,10 @@ encoder_init describe_init(std::string hash, const media::init_info& info) {
   init.set_timescale(info.timescale);
   init.set_default_sample_duration(info.default_sample_duration);
   init.set_video(info.video);
+  init.set_codecs(info.codecs);
+  init.set_width(info.width);
+  init.set_height(info.height);
+  init.set_language(info.language);
   init.mutable_track_ids()->Assign(info.track_ids.begin(), info.track_ids.end());
   return init;
 }
@@ -57,25 +63,15 @@ void add_init(encoder_state& state, const encoder_init& init) {
   *inits.Add() = init;
 }
 
-bool add_listing(encoder_state& state, const std::string& segment_path, const std::string& init_path) {
-  init_listing* listing = find_in(*state.mutable_listings(), [&](const init_listing& each) {
-    return each.segment_path() == segment_path;
-  });
-  if (listing == nullptr) {
-    listing = state.add_listings();
-    listing->set_segment_path(segment_path);
-  } else if (listing->init_path() == init_path) {
-    return false;
-  }
-  listing->set_init_path(init_path);
-  keep_last(*state.mutable_listings(), max_inits);
-  return true;
+bool is_listed(const encoder_state& state, const staged_segment& segment, const encoder_init& init) {
+  const std::string* listed = listed_init_path(state, segment);
+  return listed != nullptr && *listed == init.path();
 }
 
-bool is_listed(const encoder_state& state, const staged_segment& segment, const encoder_init& init) {
-  return std::ranges::any_of(state.listings(), [&](const init_listing& listing) {
-    return listing.segment_path() == segment.path() && listing.init_path() == init.path();
-  });
+bool is_listed_otherwise(const encoder_state& state, const staged_segment& segment,
+                         const encoder_init& init) {
+  const std::string* listed = listed_init_path(state, segment);
+  return listed != nullptr && *listed != init.path() && shares_folder(state, segment.path());
 }
 
 init_choice choose_init(const encoder_state& state, const staged_segment& segment) {
@@ -87,7 +83,7 @@ init_choice choose_init(const encoder_state& state, const staged_segment& segmen
   init_choice best;
   for (const encoder_init& init : state.inits()) {
     const auto span = span_of(segment, init);
-    if (!span) {
+    if (!span || is_listed_otherwise(state, segment, init)) {
       continue;
     }
     const init_choice choice{&init, announces_start(state, init, *span), is_listed(state, segment, init)};
@@ -108,6 +104,12 @@ void claim_init(encoder_state& state, encoder_run& run, const encoder_init& init
   if (encoder_init* known = find_init(state, init)) {
     known->set_claimed(true);
     known->set_used(true);
+  }
+}
+
+void release_init(encoder_state& state, const encoder_run& run) {
+  if (encoder_init* known = find_init(state, run.init())) {
+    known->set_claimed(false);
   }
 }
 

@@ -13,8 +13,6 @@ encoder_init describe_init(std::string hash, const media::init_info& info);
 
 /// `init` has its path and arrival set.
 void add_init(encoder_state& state, const encoder_init& init);
-/// False if it was known.
-bool add_listing(encoder_state& state, const std::string& segment_path, const std::string& init_path);
 
 struct init_choice {
   const encoder_init* init = nullptr;  // null if none fits the segment
@@ -27,6 +25,8 @@ init_choice choose_init(const encoder_state& state, const staged_segment& segmen
 
 /// Gives the run this init, and accounts for its latest upload.
 void claim_init(encoder_state& state, encoder_run& run, const encoder_init& init);
+/// For a run that turns out to have another.
+void release_init(encoder_state& state, const encoder_run& run);
 /// For a run that has carried on: if its init has come again, that was no restart.
 void claim_resent_init(encoder_state& state, encoder_run& run);
 
@@ -35,5 +35,7 @@ void claim_resent_init(encoder_state& state, encoder_run& run);
 const encoder_init* unclaimed_init_before(const encoder_state& state, const encoder_run& run,
                                           const staged_segment& segment);
 bool is_listed(const encoder_state& state, const staged_segment& segment, const encoder_init& init);
+/// A playlist says that the segment is of another track in the same folder.
+bool is_listed_otherwise(const encoder_state& state, const staged_segment& segment, const encoder_init& init);
 
 }  // namespace touchline::origin::encoder

@@ -15,25 +15,17 @@ struct run_queue {
   const staged_segment* first = nullptr;  // in media order
   media_span span;                        // of the first
   millis waiting_since_ms = 0;
-  int count = 0;
+  int count = 0;  // of all runs
 };
 
 run_queue queue_of(const encoder_state& state, const encoder_run& run) {
-  run_queue queue;
-  for (const staged_segment& segment : state.staged()) {
-    const auto span = segment.run() == run.id() ? span_of(segment, run.init()) : std::nullopt;
-    if (!span) {
-      continue;
-    }
-    if (queue.count++ == 0) {
-      queue.waiting_since_ms = segment.staged_ms();
-    }
-    if (queue.first == nullptr || span->start_ms() < queue.span.start_ms()) {
-      queue.first = &segment;
-      queue.span = *span;
-    }
+  const std::vector<queued_segment> staged = staged_in(state, run);
+  if (staged.empty()) {
+    return {};
   }
-  return queue;
+  const auto staged_ms = [](const queued_segment& each) { return each.segment->staged_ms(); };
+  return {staged.front().segment, staged.front().span, staged_ms(std::ranges::min(staged, {}, staged_ms)),
+          state.staged_size()};
 }
 
 bool may_start(const encoder_run& run, const run_queue& queue, millis now_ms) {
@@ -85,20 +77,24 @@ std::optional<due_segment> take_due_segment(encoder_state& state, millis now_ms)
       claim_init(state, *run, *init);
     }
   }
-  due.init = run->init();
+  if (now_ms - queue.first->staged_ms() < track_wait_ms && !followers_are_ready(state, queue.span)) {
+    return std::nullopt;
+  }
+  track_set set = take_tracks(state, {queue.first, queue.span});
+  due.segment = set.first.segment;
+  due.init = set.first.init;
   due.timing = timing_of(due.segment, due.init).value_or(media::segment_timing{});
-  due.own_time_ms = own_time_ms(state, *run, queue.span);
-
-  *run->mutable_sealed() = queue.span;
-  run->set_sealed_sequence(due.segment.last_sequence());
+  due.own_time_ms = own_time_ms(state, *run, queue.span) + set.start_ms - queue.span.start_ms();
+  due.tracks = std::move(set);
   state.set_sealed_run(run->id());
-  erase_from(*state.mutable_staged(),
-             [&due](const staged_segment& each) { return each.id() == due.segment.id(); });
   return due;
 }
 
 bool has_segments_to_seal(const encoder_state& state) {
-  return std::ranges::any_of(state.staged(), [](const staged_segment& each) { return each.run() != 0; });
+  return std::ranges::any_of(state.staged(), [&state](const staged_segment& each) {
+    const encoder_run* run = find_run(state, each.run());
+    return run != nullptr ? !is_separate_audio(state, run->init()) : each.awaits_listing();
+  });
 }
 
 }  // namespace touchline::origin::encoder

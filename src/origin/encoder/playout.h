@@ -1,20 +1,21 @@
 // Which staged segment is sealed next, and when. A segment that carries on from the last is sealed at once.
 // Others wait a bounded time: for one that they overtook, for their init, or for their run's anchor to
-// settle.
+// settle, or for the other tracks.
 #pragma once
 
 #include <string_view>
 
-#include "origin/encoder/state.h"
+#include "origin/encoder/tracks.h"
 
 namespace touchline::origin::encoder {
 
 struct due_segment {
-  staged_segment segment;
+  staged_segment segment;  // track 0's, as are the next two
   encoder_init init;
   media::segment_timing timing;
   millis own_time_ms = 0;
   std::string_view break_cause;  // empty if it carries on from its run's last
+  track_set tracks;
 };
 
 /// Takes the next segment out of a settled state, if it is due.

@@ -1,12 +1,13 @@
 #include "origin/encoder/runs.h"
 
 #include <absl/strings/ascii.h>
-#include <absl/strings/numbers.h>
 
 #include <cmath>
 
 #include "origin/encoder/anchor.h"
 #include "origin/encoder/inits.h"
+#include "origin/encoder/ladder.h"
+#include "origin/encoder/listings.h"
 
 namespace touchline::origin::encoder {
 namespace {
@@ -39,20 +40,6 @@ std::string without_digits(std::string name) {
   return name;
 }
 
-/// Whether `to` is `from` with one number in it raised by `step`.
-bool counts_on(std::string_view from, std::string_view to, std::int64_t step) {
-  const auto common = static_cast<std::size_t>(std::ranges::mismatch(from, to).in1 - from.begin());
-  const auto split = [common](std::string_view name) {
-    const std::string_view rest = name.substr(common);
-    const std::string digits(rest.substr(0, rest.find_first_not_of("0123456789")));
-    std::int64_t number = 0;
-    return std::pair(absl::SimpleAtoi("0" + digits, &number) ? number : 0, rest.substr(digits.size()));
-  };
-  const auto [from_number, from_rest] = split(from);
-  const auto [to_number, to_rest] = split(to);
-  return from_rest == to_rest && to_number - from_number == step;
-}
-
 bool follows_in_sequence(const encoder_run& run, const staged_segment& segment) {
   return segment.first_sequence() == run.newest().last_sequence() + 1;
 }
@@ -73,8 +60,29 @@ bool has_jumped(const encoder_run& run, const staged_segment& segment) {
           std::abs(transit_ms(*span) - run.anchor_ms()) > jitter_ms);
 }
 
+/// Whether the segment has the name that the run would give to that place on its timeline.
+bool has_expected_name(const encoder_run& run, const staged_segment& segment) {
+  const auto span = span_of(segment, run.init());
+  const auto step = span ? std::llround(static_cast<double>(span->start_ms() - newest_span(run).start_ms()) /
+                                        static_cast<double>(duration_ms(newest_span(run))))
+                         : 0;
+  return span && counts_on(run.newest().path(), segment.path(), step);
+}
+
+/// In a folder with several tracks, boxes and sizes prove nothing: two commentaries can be the same bytes.
+bool may_be_of(const encoder_state& state, const encoder_run& run, const staged_segment& segment) {
+  if (!shares_folder(state, segment.path())) {
+    return true;
+  }
+  if (listed_init_path(state, segment) != nullptr) {
+    return is_listed(state, segment, run.init());
+  }
+  const std::int64_t fragments = std::int64_t{segment.first_sequence()} - run.newest().last_sequence();
+  return has_expected_name(run, segment) || counts_on(run.newest().path(), segment.path(), fragments);
+}
+
 /// Lower is likelier. Nothing if the run cannot take the segment.
-std::optional<double> cost_of_joining(const encoder_run& run, const staged_segment& segment) {
+std::optional<double> cost_of_joining(const encoder_run& run, const staged_segment& segment, bool listed) {
   const auto span = span_of(segment, run.init());
   const staged_segment& newest = run.newest();
   if (!span || folder_of(newest.path()) != folder_of(segment.path()) ||
@@ -88,13 +96,10 @@ std::optional<double> cost_of_joining(const encoder_run& run, const staged_segme
   const millis stray_ms = transit_ms(*span) - run.anchor_ms() - run.lag_ms();
   const bool far_behind = span->start_ms() < run.spans(0).start_ms() && stray_ms > max_lead_ms;
   if (!adjoining && (stray_ms < -max_lead_ms || far_behind || has_jumped(run, segment) ||
-                     without_digits(newest.path()) != without_digits(segment.path()))) {
+                     (!listed && without_digits(newest.path()) != without_digits(segment.path())))) {
     return std::nullopt;
   }
-  const auto step = std::llround(static_cast<double>(span->start_ms() - newest_span(run).start_ms()) /
-                                 static_cast<double>(duration_ms(newest_span(run))));
-  return (adjoining ? 0 : hole_cost) +
-         (counts_on(newest.path(), segment.path(), step) ? 0 : other_name_cost) +
+  return (adjoining ? 0 : hole_cost) + (has_expected_name(run, segment) ? 0 : other_name_cost) +
          static_cast<double>(std::abs(stray_ms)) / 1000 +
          std::abs(std::log2(static_cast<double>(segment.size()) / newest.size()));
 }
@@ -105,7 +110,8 @@ encoder_run* likeliest_run(encoder_state& state, const staged_segment& segment, 
   encoder_run* best = nullptr;
   double best_cost = 0;
   for (encoder_run& run : *state.mutable_runs()) {
-    auto cost = eligible(run) ? cost_of_joining(run, segment) : std::nullopt;
+    auto cost =
+        eligible(run) ? cost_of_joining(run, segment, is_listed(state, segment, run.init())) : std::nullopt;
     if (cost && active != nullptr && active != &run && active->init().hash() == run.init().hash()) {
       *cost += twin_cost;
     }
@@ -132,7 +138,7 @@ encoder_run& begin_run_after_jump(encoder_state& state, encoder_run& before, mil
   run.set_after_jump(true);
   run.set_joined_midway(true);
   run.set_resends_init(before.resends_init());
-  run.set_standby(before.standby() && before.id() != state.active_run());
+  run.set_standby(before.standby() && !in_active_ladder(state, before));
   run.set_delay_corrected(before.delay_corrected());
   return run;
 }
@@ -161,21 +167,31 @@ void join(encoder_state& state, encoder_run& run, staged_segment& segment, const
   keep_last(spans, run.standby() && !run.has_sealed() ? max_unsealed_spans : max_spans);
 }
 
-encoder_run* choose_run(encoder_state& state, const staged_segment& segment, millis now_ms) {
+encoder_run* choose_run(encoder_state& state, staged_segment& segment, millis now_ms) {
   const init_choice choice = choose_init(state, segment);
   const bool restarts = segment.first_sequence() <= 1 && choice.announces_start;
   // A test pattern, or a file played twice, gives the same bytes after a restart.
   const bool duplicate = run_with(state, segment) != nullptr;
+  const auto is_possible = [&](const encoder_run& each) { return may_be_of(state, each, segment); };
+  const bool unidentified =
+      !duplicate && segment.first_sequence() > 1 && shares_folder(state, segment.path()) &&
+      listed_init_path(state, segment) == nullptr && std::ranges::none_of(state.runs(), is_possible);
+  segment.set_awaits_listing(unidentified && now_ms - segment.staged_ms() < reorder_window_ms);
+  if (segment.awaits_listing()) {
+    return nullptr;
+  }
   encoder_run* run = likeliest_run(state, segment, [&](const encoder_run& each) {
     const bool takes_these_bytes = duplicate ? each.replay() && !has_bytes(each, segment)
-                                             : !each.replay() || each.id() == state.active_run();
-    return takes_these_bytes && !(restarts && has_counted_past(each, segment));
+                                             : !each.replay() || in_active_ladder(state, each);
+    return takes_these_bytes && (unidentified || is_possible(each)) &&
+           !(restarts && has_counted_past(each, segment));
   });
   if (run != nullptr || (duplicate && !restarts)) {
     return run;
   }
-  if (encoder_run* before = find_in(*state.mutable_runs(),
-                                    [&](const encoder_run& each) { return has_jumped(each, segment); })) {
+  if (encoder_run* before = find_in(*state.mutable_runs(), [&](const encoder_run& each) {
+        return has_jumped(each, segment) && is_possible(each);
+      })) {
     return &begin_run_after_jump(state, *before, now_ms);
   }
   // An init that came much later may be a restarted encoder's. If it was resent, a later segment begins the
@@ -190,11 +206,22 @@ encoder_run* choose_run(encoder_state& state, const staged_segment& segment, mil
   return run;
 }
 
+/// Its segments will be assigned afresh.
+void dissolve(encoder_state& state, const encoder_run& run) {
+  release_init(state, run);
+  const std::uint32_t id = run.id();
+  for (staged_segment& segment : *state.mutable_staged()) {
+    segment.set_run(segment.run() == id ? 0 : segment.run());
+  }
+  erase_from(*state.mutable_runs(), [id](const encoder_run& each) { return each.id() == id; });
+}
+
 }  // namespace
 
 const encoder_run* run_with(const encoder_state& state, const staged_segment& segment) {
-  return find_in(state.runs(), [&segment](const encoder_run& run) {
-    return folder_of(run.newest().path()) == folder_of(segment.path()) && has_bytes(run, segment);
+  return find_in(state.runs(), [&](const encoder_run& run) {
+    return folder_of(run.newest().path()) == folder_of(segment.path()) && has_bytes(run, segment) &&
+           may_be_of(state, run, segment);
   });
 }
 
@@ -210,6 +237,10 @@ void assign_run(encoder_state& state, staged_segment& segment, millis now_ms) {
 void revise_init(encoder_state& state, const staged_segment& segment) {
   encoder_run* run = find_run(state, segment.run());
   if (run == nullptr || run->has_sealed() || !segment.hash().starts_with(run->spans(0).fingerprint())) {
+    return;
+  }
+  if (is_listed_otherwise(state, segment, run->init())) {
+    dissolve(state, *run);
     return;
   }
   const auto is_named = [&](const encoder_init& init) {

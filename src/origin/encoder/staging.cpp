@@ -1,32 +1,32 @@
 #include "origin/encoder/staging.h"
 
 #include "origin/encoder/inits.h"
+#include "origin/encoder/ladder.h"
 #include "origin/encoder/runs.h"
 
 namespace touchline::origin::encoder {
 namespace {
 
+/// Or three for each track, if that is more.
 constexpr int max_runs = 12;
 /// Segments that wait for their init. Later ones are refused, so that the encoder's operator hears of it.
 constexpr int max_without_init = 8;
 constexpr millis max_init_wait_ms = 60'000;
-/// A playlist's init is noted from its first segments only, to spare a write for each playlist.
-constexpr std::size_t max_listed_segments = 2;
 
 bool has_staged(const encoder_state& state, std::uint32_t run) {
   return std::ranges::any_of(state.staged(), [run](const staged_segment& each) { return each.run() == run; });
 }
 
-/// True if that began a run.
+/// True if that began a run, or dissolved one.
 bool assign_runs(encoder_state& state, millis now_ms) {
-  const std::uint32_t last_run = state.last_run();
+  const std::pair before(state.last_run(), state.runs_size());
   for (staged_segment& segment : *state.mutable_staged()) {
     if (segment.run() == 0) {
       assign_run(state, segment, now_ms);
     }
     revise_init(state, segment);
   }
-  return state.last_run() != last_run;
+  return std::pair(state.last_run(), state.runs_size()) != before;
 }
 
 void apply_endings(encoder_state& state, millis now_ms) {
@@ -55,7 +55,7 @@ void forget_false_replays(encoder_state& state) {
   const encoder_run* active = find_run(state, state.active_run());
   const millis active_ms = active == nullptr ? 0 : active->newest().arrived_ms();
   erase_from(*state.mutable_runs(), [&](const encoder_run& run) {
-    const bool repeats = run.replay() && !run.has_sealed() && run.id() != state.active_run() &&
+    const bool repeats = run.replay() && !run.has_sealed() && !in_active_ladder(state, run) &&
                          run.spans(0).arrived_ms() < active_ms;
     for (staged_segment& segment : *state.mutable_staged()) {
       if (repeats && segment.run() == run.id()) {
@@ -73,60 +73,65 @@ void choose_active_run(encoder_state& state, millis now_ms) {
   if (!vacant && (has_staged(state, active->id()) || !has_stopped(*active, now_ms))) {
     return;
   }
+  const std::vector<encoder_run*> ladder = active_ladder(state);
+  const bool ladder_lives = std::ranges::any_of(ladder, [&](const encoder_run* run) {
+    return !is_separate_audio(state, run->init()) &&
+           (has_staged(state, run->id()) || !has_stopped(*run, now_ms));
+  });
   for (const staged_segment& segment : state.staged()) {
     encoder_run* run = find_run(state, segment.run());
     if (run != nullptr && !is_separate_audio(state, run->init()) &&
+        (!ladder_lives || in_active_ladder(state, *run)) &&
         (vacant || may_take_over(*active, *run, now_ms - segment.staged_ms()))) {
-      if (active != nullptr) {
-        active->set_standby(true);
+      run->set_joined_midway(run->joined_midway() || run->standby() || ladder_lives);
+      for (encoder_run* before : ladder) {
+        before->set_standby(true);
       }
-      run->set_joined_midway(run->joined_midway() || run->standby());
-      run->set_standby(false);
-      run->set_second_rendition(false);
       state.set_active_run(run->id());
       return;
     }
   }
 }
 
-/// Compares a segment of another run with what the active run has sent.
-void note_rival(const encoder_run& active, encoder_run& run, const staged_segment& segment) {
-  const auto span = span_of(segment, run.init());
-  const auto in_step = [&span](const media_span& other) {
-    return std::abs(other.start_ms() - span->start_ms()) <= media::max_hole_ms &&
-           std::abs(other.arrived_ms() - span->arrived_ms()) <= jitter_ms;
-  };
-  if (span && !active.ended() && run.init().path() != active.init().path() &&
-      std::ranges::any_of(active.spans(), in_step)) {
-    run.set_second_rendition(true);
+/// Of a run in the active ladder, or of sound that has no picture to go with.
+std::optional<drop_cause> cause_to_drop_track(const encoder_state& state, const encoder_run& run,
+                                              const staged_segment& segment, const media_span& span,
+                                              millis now_ms) {
+  const encoder_run* leader = find_run(state, state.active_run());
+  if (leader != &run && in_active_ladder(state, run) && leader->has_sealed() &&
+      is_behind(span, leader->sealed().end_ms())) {
+    return drop_cause::too_late;
   }
-  if (run.second_rendition() || segment.arrived_ms() < active.newest().arrived_ms()) {
-    run.set_standby(true);
+  if (is_separate_audio(state, run.init()) &&
+      now_ms - segment.staged_ms() > 2 * period_ms(run) + reorder_window_ms &&
+      (leader == nullptr || !has_staged(state, leader->id()))) {
+    return drop_cause::no_video;
   }
+  return std::nullopt;
 }
 
-std::optional<drop_cause> cause_to_drop(encoder_state& state, const staged_segment& segment) {
+std::optional<drop_cause> cause_to_drop(encoder_state& state, const staged_segment& segment, millis now_ms) {
   encoder_run* run = find_run(state, segment.run());
   const auto span = run == nullptr ? std::nullopt : span_of(segment, run->init());
   if (!span) {
     return drop_cause::no_init;
   }
-  if (is_separate_audio(state, run->init())) {
-    return drop_cause::separate_audio;
-  }
   if (run->has_sealed() && span->start_ms() < run->sealed().start_ms()) {
     return drop_cause::too_late;
   }
+  const auto cause = cause_to_drop_track(state, *run, segment, *span, now_ms);
   const encoder_run* active = find_run(state, state.active_run());
-  if (active == nullptr || active == run) {
-    return std::nullopt;
+  if (cause || active == nullptr || in_active_ladder(state, *run)) {
+    return cause;
   }
-  note_rival(*active, *run, segment);
+  // In its first moments a run may only lack the playlist that shows it to be one of the ladder.
+  if (segment.arrived_ms() < active->newest().arrived_ms() &&
+      (active->spans_size() > 1 || now_ms - run->created_ms() > track_wait_ms)) {
+    run->set_standby(true);
+  }
   const millis active_due_ms = active->newest().arrived_ms() + period_ms(*active) + jitter_ms;
-  if (!run->standby() || segment.arrived_ms() > active_due_ms) {
-    return std::nullopt;
-  }
-  return run->second_rendition() ? drop_cause::second_rendition : drop_cause::standby;
+  return run->standby() && segment.arrived_ms() <= active_due_ms ? std::optional(drop_cause::standby)
+                                                                 : std::nullopt;
 }
 
 void drop_unwanted(encoder_state& state, millis now_ms, std::vector<dropped_segment>& dropped) {
@@ -134,8 +139,8 @@ void drop_unwanted(encoder_state& state, millis now_ms, std::vector<dropped_segm
   erase_from(*state.mutable_staged(), [&](const staged_segment& segment) {
     std::optional<drop_cause> cause;
     if (segment.run() != 0) {
-      cause = cause_to_drop(state, segment);
-    } else if (!segment.duplicate() &&
+      cause = cause_to_drop(state, segment, now_ms);
+    } else if (!segment.duplicate() && !segment.awaits_listing() &&
                (now_ms - segment.staged_ms() > max_init_wait_ms || ++without_init > max_without_init)) {
       cause = drop_cause::no_init;
     }
@@ -148,9 +153,9 @@ void drop_unwanted(encoder_state& state, millis now_ms, std::vector<dropped_segm
 
 void forget_old_runs(encoder_state& state) {
   auto& runs = *state.mutable_runs();
-  while (runs.size() > max_runs) {
+  while (runs.size() > std::max(max_runs, 3 * std::max(state.tracks_size(), state.inits_size()))) {
     runs.erase(std::ranges::min_element(runs, {}, [&state](const encoder_run& run) {
-      return std::pair(run.id() == state.active_run(), run.heard_ms());
+      return std::pair(in_active_ladder(state, run), run.heard_ms());
     }));
   }
 }
@@ -177,30 +182,6 @@ staged_segment describe_segment(std::string hash, std::string_view bytes) {
   return segment;
 }
 
-bool add_playlist(encoder_state& state, std::string_view path, const media::hls_playlist& playlist,
-                  millis arrived_ms) {
-  if (playlist.segment_uris.empty()) {
-    return false;
-  }
-  const auto resolve = [path](std::string_view uri) {
-    uri = uri.substr(0, uri.find('?'));
-    return std::string(folder_of(path)).append(uri.substr(folder_of(uri).size(), max_path_bytes));
-  };
-  const bool listed = playlist.segment_uris.size() <= max_listed_segments &&
-                      add_listing(state, resolve(playlist.segment_uris.front()), resolve(playlist.init_uri));
-  if (playlist.ended) {
-    playlist_ending ending;
-    ending.set_segment_path(resolve(playlist.segment_uris.back()));
-    ending.set_arrived_ms(arrived_ms);
-    erase_from(*state.mutable_endings(), [&ending](const playlist_ending& each) {
-      return each.segment_path() == ending.segment_path();
-    });
-    *state.add_endings() = ending;
-    keep_last(*state.mutable_endings(), max_runs);
-  }
-  return listed || playlist.ended;
-}
-
 std::vector<dropped_segment> settle(encoder_state& state, millis now_ms) {
   erase_from(*state.mutable_staged(), [now_ms](const staged_segment& segment) {
     return segment.duplicate() && now_ms - segment.staged_ms() > reorder_window_ms;
@@ -209,6 +190,7 @@ std::vector<dropped_segment> settle(encoder_state& state, millis now_ms) {
   while (assign_runs(state, now_ms)) {
   }
   apply_endings(state, now_ms);
+  gather_ladder(state);
   forget_false_replays(state);
   forget_old_runs(state);
   if (const encoder_run* active = find_run(state, state.active_run());
@@ -217,13 +199,12 @@ std::vector<dropped_segment> settle(encoder_state& state, millis now_ms) {
   }
   std::vector<dropped_segment> dropped;
   drop_unwanted(state, now_ms, dropped);
+  choose_leader(state, now_ms);
   choose_active_run(state, now_ms);
+  gather_ladder(state);
+  choose_leader(state, now_ms);
   drop_unwanted(state, now_ms, dropped);
   return dropped;
-}
-
-bool is_separate_audio(const encoder_state& state, const encoder_init& init) {
-  return !init.video() && std::ranges::any_of(state.inits(), &encoder_init::video);
 }
 
 }  // namespace touchline::origin::encoder

@@ -51,6 +51,21 @@ std::optional<media_span> span_of(const staged_segment& segment, const encoder_i
   return span;
 }
 
+std::vector<queued_segment> staged_in(const encoder_state& state, const encoder_run& run) {
+  std::vector<queued_segment> queue;
+  for (const staged_segment& segment : state.staged()) {
+    if (const auto span = segment.run() == run.id() ? span_of(segment, run.init()) : std::nullopt) {
+      queue.push_back({&segment, *span});
+    }
+  }
+  std::ranges::stable_sort(queue, {}, [](const queued_segment& each) { return each.span.start_ms(); });
+  return queue;
+}
+
+bool is_separate_audio(const encoder_state& state, const encoder_init& init) {
+  return !init.video() && std::ranges::any_of(state.inits(), &encoder_init::video);
+}
+
 bool adjoins(const media_span& earlier, const media_span& later) {
   return later.start_ms() > earlier.start_ms() &&
          std::abs(later.start_ms() - earlier.end_ms()) <= media::max_hole_ms;

@@ -2,11 +2,14 @@
 // request. Its uploads may reach different origins, late, twice or out of order, mixed with those of a
 // backup. This folder sorts them out, as plain functions of `encoder_state` and the time:
 //
+//   listings  what the encoders' own playlists say
 //   inits     which initialisation segment a segment was made with
 //   runs      which start of which encoder it came from
 //   anchor    when its first frame was filmed
+//   ladder    which runs are tracks of one encoder
 //   staging   which segments are kept, and which run viewers get
 //   playout   which segment is sealed next, and when
+//   tracks    what each track plays in that seal
 //
 // This header has what they share.
 #pragma once
@@ -15,6 +18,7 @@
 #include <optional>
 #include <ranges>
 #include <string_view>
+#include <vector>
 
 #include "media/fmp4.h"
 #include "origin/encoder.pb.h"
@@ -25,6 +29,11 @@ namespace touchline::origin::encoder {
 constexpr millis reorder_window_ms = 3000;
 /// How far an upload may stray from when it is due, and still be on time.
 constexpr millis jitter_ms = 500;
+/// How long one track may hold back the others. It covers one retry by a proxy.
+constexpr millis track_wait_ms = 1500;
+/// Of one encoder.
+constexpr int max_tracks = 16;
+constexpr std::size_t max_path_bytes = 256;
 
 /// Null if there is none.
 template <class List, class Predicate>
@@ -75,6 +84,17 @@ inline auto recent_spans(const encoder_run& run) {
 inline bool may_resend_init(const encoder_run& run) {
   return !run.ended() && (run.resends_init() || run.spans_size() == 1);
 }
+
+struct queued_segment {
+  const staged_segment* segment = nullptr;
+  media_span span;
+};
+
+/// In media order.
+std::vector<queued_segment> staged_in(const encoder_state& state, const encoder_run& run);
+
+/// Whether this init is of sound alone, in a match that has pictures.
+bool is_separate_audio(const encoder_state& state, const encoder_init& init);
 
 /// Whether `later` starts where `earlier` ends.
 bool adjoins(const media_span& earlier, const media_span& later);

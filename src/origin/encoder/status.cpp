@@ -16,10 +16,17 @@ encoder_status encoder_status_of(const video_head& head) {
   status.present = true;
   status.lag_ms = active->lag_ms();
   status.delay_ms = encoder::delay_ms(state, *active);
-  status.standby_encoders =
-      static_cast<std::uint32_t>(std::ranges::count_if(state.runs(), [active](const encoder_run& run) {
-        return run.standby() && !run.second_rendition() && !encoder::has_stopped(run, active->heard_ms());
-      }));
+  std::vector<millis> anchors_ms;  // the tracks of one encoder keep step
+  for (const encoder_run& run : state.runs()) {
+    const auto in_step = [&run](millis other_ms) {
+      return std::abs(other_ms - run.anchor_ms()) <= media::max_hole_ms;
+    };
+    if (run.standby() && !encoder::is_separate_audio(state, run.init()) &&
+        !encoder::has_stopped(run, active->heard_ms()) && std::ranges::none_of(anchors_ms, in_step)) {
+      anchors_ms.push_back(run.anchor_ms());
+    }
+  }
+  status.standby_encoders = static_cast<std::uint32_t>(anchors_ms.size());
   return status;
 }
 

@@ -6,9 +6,11 @@
 
 #include "origin/encoder/anchor.h"
 #include "origin/encoder/inits.h"
+#include "origin/encoder/listings.h"
 #include "origin/encoder/runs.h"
 #include "origin/encoder/staging.h"
 #include "origin/ingest/sealing.h"
+#include "overlay/playlists.h"
 #include "pixels/verification.h"
 #include "util/json.h"
 #include "util/log.h"
@@ -22,7 +24,7 @@ using dropped_segments = std::vector<encoder::dropped_segment>;
 
 constexpr int remembered_requests = 64;
 /// In the order of `drop_cause`.
-constexpr std::array drop_cause_names{"standby", "second_rendition", "separate_audio", "too_late", "no_init"};
+constexpr std::array drop_cause_names{"standby", "no_video", "too_late", "no_init"};
 
 prometheus::Counter& drops(const char* cause) {
   return util::counter("touchline_encoder_segments_dropped_total",
@@ -34,11 +36,8 @@ publish_result refusal(drop_cause cause) {
     case drop_cause::standby:
       return {409,
               "Another encoder is live on this match. This one stands by, and takes over if that one stops."};
-    case drop_cause::second_rendition:
-      return {422, fmt::format("This is a second rendition of the live encoder's picture. {}",
-                               one_rendition_only)};
-    case drop_cause::separate_audio:
-      return {422, fmt::format("This is audio in files of its own. {}", one_rendition_only)};
+    case drop_cause::no_video:
+      return {409, "No video has come to go with this audio. Send both from one encoder."};
     case drop_cause::too_late:
       return {409, "Later segments have been published without this one. Check the path from the encoder."};
     case drop_cause::no_init:
@@ -85,16 +84,22 @@ class encoder_request : public sealing {
   bool seal_if_due(const match_metadata& match, video_head head, const dropped_segments& dropped,
                    std::uint64_t id) {
     const auto due = encoder::take_due_segment(*head.mutable_encoders(), cluster_time_ms());
-    if (!due || due->segment.id() != id) {
+    const auto is_own = [id](const encoder::taken_segment& each) { return each.segment.id() == id; };
+    if (!due || std::ranges::none_of(due->tracks.taken, is_own)) {
       return false;
     }
-    if (!takes_bands(match, due->init.hash(), {due->segment.hash()},
-                     [&](const publish_result& refusal) { unstage(match, due->segment, refusal); })) {
-      return true;
+    for (const encoder::taken_segment& taken : due->tracks.taken) {
+      if (!encoder::is_separate_audio(head.encoders(), taken.init) &&
+          taken.segment.verified_init() != taken.init.hash() &&
+          !takes_bands(match, taken.init.hash(), {taken.segment.hash()},
+                       [&](const publish_result& refusal) { unstage(match, taken.segment, refusal); })) {
+        return true;
+      }
     }
     sign(head, sealed(201, head.next()));
     put_in_force(head, due->init);
-    const segment_facts segment{due->segment.hash(), due->segment.size(), place_uploaded(head, *due)};
+    const segment_facts segment{due->segment.hash(), due->segment.size(), place_uploaded(head, *due),
+                                due->tracks.tracks};
     seal(match, std::move(head), segment, [this, dropped] { report(dropped); });
     return true;
   }
@@ -159,16 +164,17 @@ class init_upload final : public encoder_request {
                                       : std::nullopt) {
       answer({422, *unfit});
     } else if (known || secure(init_)) {
-      encoder_init init = encoder::describe_init(init_.hash, *info);
+      encoder_init init = encoder::describe_init(
+          init_.hash,
+          media::read_init(*overlay::served_init(head.info().choices(), init_.bytes)).value_or(*info));
       init.set_path(path_);
       init.set_arrived_ms(arrived_ms());
       encoder::add_init(*head.mutable_encoders(), init);
-      const bool refused = encoder::is_separate_audio(head.encoders(), init);
-      if (head.next() == 0 && !refused) {
+      if (head.next() == 0 && !encoder::is_separate_audio(head.encoders(), init)) {
         put_in_force(head, init);  // for viewers who join before the first segment
       }
       const dropped_segments dropped = settle(head);
-      save(match, head, dropped, refused ? refusal(drop_cause::separate_audio) : accepted(known ? 200 : 201));
+      save(match, head, dropped, accepted(known ? 200 : 201));
     }
   }
 
@@ -221,18 +227,23 @@ class segment_upload final : public encoder_request {
     if (const auto own = std::ranges::find(dropped, signature(), &encoder::dropped_segment::id);
         own != dropped.end()) {
       save(match, head, dropped, refusal(own->cause));
-    } else if (fits_its_run(match, head.encoders()) && secure(base_) &&
+    } else if (fits_its_run(match, *head.mutable_encoders()) && secure(base_) &&
                !seal_if_due(match, head, dropped, signature())) {
       save(match, head, dropped, outcome_of_staging(head.encoders()));
     }
   }
 
   /// Its encoder can only be told now. A segment whose init is not known yet is verified when it is due.
-  bool fits_its_run(const match_metadata& match, const encoder_state& state) {
-    const auto own = std::ranges::find(state.staged(), signature(), &staged_segment::id);
-    const auto run = std::ranges::find(state.runs(), own->run(), &encoder_run::id);
-    return run == state.runs().end() || run->init_guessed() || run->init().hash().empty() ||
-           takes_bands(match, run->init().hash(), base_,
+  bool fits_its_run(const match_metadata& match, encoder_state& state) {
+    const auto own = std::ranges::find(*state.mutable_staged(), signature(), &staged_segment::id);
+    const encoder_run* run = encoder::find_run(state, own->run());
+    if (run == nullptr || run->init_guessed() || run->init().hash().empty() ||
+        encoder::is_separate_audio(state, run->init()) ||
+        (!run->has_sealed() && run->spans_size() == 1 && encoder::shares_folder(state, own->path()))) {
+      return true;
+    }
+    own->set_verified_init(run->init().hash());
+    return takes_bands(match, run->init().hash(), base_,
                        [this](const publish_result& unfit) { answer(unfit); });
   }
 
@@ -267,15 +278,16 @@ class segment_upload final : public encoder_request {
 /// Its end does not end the match: a stopped encoder writes one too, and may be started again.
 class playlist_upload final : public encoder_request {
  public:
-  playlist_upload(const publishing_context& context, std::string name, std::string path,
-                  media::hls_playlist playlist)
-      : encoder_request(context, std::move(name)), path_(std::move(path)), playlist_(std::move(playlist)) {}
+  /// False if it says nothing new.
+  using addition = std::function<bool(encoder_state&, millis arrived_ms)>;
+
+  playlist_upload(const publishing_context& context, std::string name, addition add)
+      : encoder_request(context, std::move(name)), add_(std::move(add)) {}
 
  private:
   void update(const match_metadata& match) override {
     video_head head = match.video();
-    if (head.info().ended_ms() == 0 &&
-        encoder::add_playlist(*head.mutable_encoders(), path_, playlist_, arrived_ms())) {
+    if (head.info().ended_ms() == 0 && add_(*head.mutable_encoders(), arrived_ms())) {
       const dropped_segments dropped = settle(head);
       save(match, head, dropped, accepted(200));
     } else {
@@ -283,8 +295,7 @@ class playlist_upload final : public encoder_request {
     }
   }
 
-  std::string path_;
-  media::hls_playlist playlist_;
+  addition add_;
 };
 
 class delay_correction final : public encoder_request {
@@ -341,9 +352,22 @@ submission upload_segment(const publish_queue& at, std::string name, std::string
 
 submission upload_playlist(const publish_queue& at, std::string name, std::string path,
                            media::hls_playlist playlist) {
-  return {
-      std::make_shared<playlist_upload>(at.context(), std::move(name), std::move(path), std::move(playlist)),
-      lane::video, 0, encoder_timeout_ms};
+  auto add = [path = std::move(path), playlist = std::move(playlist)](encoder_state& state,
+                                                                      millis arrived_ms) {
+    return encoder::add_playlist(state, path, playlist, arrived_ms);
+  };
+  return {std::make_shared<playlist_upload>(at.context(), std::move(name), std::move(add)), lane::video, 0,
+          encoder_timeout_ms};
+}
+
+submission upload_manifest(const publish_queue& at, std::string name, std::string path,
+                           std::vector<media::dash_representation> manifest) {
+  auto add = [path = std::move(path), manifest = std::move(manifest)](encoder_state& state,
+                                                                      millis arrived_ms) {
+    return encoder::add_manifest(state, path, manifest, arrived_ms);
+  };
+  return {std::make_shared<playlist_upload>(at.context(), std::move(name), std::move(add)), lane::video, 0,
+          encoder_timeout_ms};
 }
 
 submission correct_delay(const publish_queue& at, std::string name, millis delay_ms) {

@@ -5,7 +5,7 @@
 #include <optional>
 #include <string>
 
-#include "media/hls_playlist.h"
+#include "media/dash_manifest.h"
 #include "origin/ingest/publish_queue.h"
 
 namespace touchline::origin {
@@ -19,13 +19,11 @@ submission upload_segment(const publish_queue& at, std::string name, std::string
                           std::optional<millis> delay_ms, std::string bytes);
 submission upload_playlist(const publish_queue& at, std::string name, std::string path,
                            media::hls_playlist playlist);
+submission upload_manifest(const publish_queue& at, std::string name, std::string path,
+                           std::vector<media::dash_representation> manifest);
 submission correct_delay(const publish_queue& at, std::string name, millis delay_ms);
 /// Seals a staged segment, if it is still the one that is due.
 submission seal_staged(const publish_queue& at, std::string name, std::uint64_t staged_id);
-
-/// The mend for a second rendition, and for separate audio.
-constexpr std::string_view one_rendition_only =
-    "A match takes one rendition, with its audio in the same segments. Leave out -var_stream_map.";
 
 void register_encoder_metrics();
 

@@ -42,7 +42,7 @@ parsed_request read_segment(const publish_queue& at, const http::request& reques
 }  // namespace
 
 bool is_encoder_request(const http::request& request, const admin::path_parts& path) {
-  constexpr std::array extensions{".m3u8", ".m4s", ".mp4", ".ts"};
+  constexpr std::array extensions{".m3u8", ".mpd", ".m4s", ".mp4", ".ts"};
   const auto has_extension = [&request](const char* extension) { return request.path.ends_with(extension); };
   return is_under_hls(path) ||
          (request.verb != http::method::get && std::ranges::any_of(extensions, has_extension));
@@ -70,16 +70,14 @@ parsed_request read_encoder_request(const publish_queue& at, const http::request
   if (kind == container::fmp4_segment) {
     return read_segment(at, request, std::move(match), std::move(file));
   }
-  if (kind != container::hls_playlist) {
-    return refuse_container(kind).value_or(
-        not_fmp4(request.body.empty() ? "an empty file" : "an unknown format"));
+  if (kind == container::hls_playlist) {
+    return upload_playlist(at, std::move(match), std::move(file), media::read_playlist(request.body));
   }
-  media::hls_playlist playlist = media::read_playlist(request.body);
-  if (playlist.renditions > 1) {
-    return publish_result{422, fmt::format("This master playlist lists {} renditions. {}",
-                                           playlist.renditions, one_rendition_only)};
+  if (auto manifest = kind == container::unknown ? media::read_manifest(request.body) : std::nullopt) {
+    return upload_manifest(at, std::move(match), std::move(file), std::move(*manifest));
   }
-  return upload_playlist(at, std::move(match), std::move(file), std::move(playlist));
+  return refuse_container(kind).value_or(
+      not_fmp4(request.body.empty() ? "an empty file" : "an unknown format"));
 }
 
 parsed_request read_delay_request(const publish_queue& at, const http::request& request,

@@ -39,6 +39,7 @@ model::seal make_seal(const video_head& head, const seal_facts& facts, const eve
                                    : overlay::choose_target_duration_s(head.info().choices(),
                                                                        sealed.duration_ms(),
                                                                        place.timing.has_value()));
+  sealed.mutable_tracks()->Assign(facts.segment.tracks.begin(), facts.segment.tracks.end());
   *sealed.mutable_sponsors() = head.info().choices().sponsor_records();
   return sealed;
 }

@@ -4,6 +4,7 @@
 
 #include <cstdint>
 #include <string>
+#include <vector>
 
 #include "origin/ingest/timeline.h"
 #include "origin/metadata/apply_events.h"
@@ -14,6 +15,7 @@ struct segment_facts {
   std::string hash;
   std::size_t bytes = 0;
   segment_position place;
+  std::vector<model::track> tracks;
 };
 
 struct seal_facts {

@@ -29,7 +29,10 @@ std::string_view encoder_break(const video_head& head, const encoder::due_segmen
   }
   // ffmpeg stretches a segment over a gap in its input.
   const millis usual_ms = std::max<millis>(head.previous().duration_ms(), segment_period_ms);
-  return due.timing.duration_ms > usual_ms * 3 / 2 ? "long_segment" : media_break(head, due.timing);
+  if (due.timing.duration_ms > usual_ms * 3 / 2) {
+    return "long_segment";
+  }
+  return due.tracks.changes_source ? "" : media_break(head, due.timing);
 }
 
 }  // namespace

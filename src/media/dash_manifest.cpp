@@ -1,0 +1,142 @@
+#include "media/dash_manifest.h"
+
+#include <absl/strings/numbers.h>
+#include <absl/strings/str_split.h>
+#include <fmt/format.h>
+#include <libxml/parser.h>
+
+#include <deque>
+#include <memory>
+
+#include "media/language.h"
+
+namespace touchline::media {
+namespace {
+
+constexpr std::size_t max_representations = 64;
+constexpr std::uint64_t max_segments = 8;
+constexpr std::size_t max_template_bytes = 512;
+
+struct segment_position {
+  std::uint64_t number = 0;
+  std::uint64_t time = 0;
+};
+
+const xmlChar* xml_text(const char* text) {
+  return reinterpret_cast<const xmlChar*>(text);
+}
+
+/// None if `parent` is null.
+std::vector<xmlNode*> children(xmlNode* parent, const char* name) {
+  std::vector<xmlNode*> found;
+  for (xmlNode* child = xmlFirstElementChild(parent); child != nullptr;
+       child = xmlNextElementSibling(child)) {
+    if (xmlStrEqual(child->name, xml_text(name)) != 0) {
+      found.push_back(child);
+    }
+  }
+  return found;
+}
+
+xmlNode* last_child(xmlNode* parent, const char* name) {
+  const std::vector<xmlNode*> found = children(parent, name);
+  return found.empty() ? nullptr : found.back();
+}
+
+std::string attribute(const xmlNode* node, const char* name) {
+  const std::unique_ptr<xmlChar, xmlFreeFunc> value(xmlGetProp(node, xml_text(name)), xmlFree);
+  return value ? std::string(
+                     std::string_view(reinterpret_cast<char*>(value.get())).substr(0, max_template_bytes))
+               : std::string();
+}
+
+std::uint64_t number_attribute(const xmlNode* node, const char* name, std::uint64_t otherwise) {
+  std::uint64_t number = 0;
+  return absl::SimpleAtoi(attribute(node, name), &number) ? number : otherwise;
+}
+
+/// Fills in `$Number%05d$` and its like (ISO 23009-1, 5.3.9.4.4).
+std::string expand(const std::string& pattern, const xmlNode* representation, segment_position at) {
+  std::string uri;
+  bool is_identifier = true;
+  for (const absl::string_view piece : absl::StrSplit(pattern, '$')) {
+    const std::pair<std::string, std::string> parts = absl::StrSplit(piece, absl::MaxSplits('%', 1));
+    const auto& [name, format] = parts;
+    is_identifier = !is_identifier;
+    if (!is_identifier) {
+      uri.append(piece.data(), piece.size());
+    } else if (name == "Number" || name == "Time") {
+      std::uint32_t width = 0;
+      const bool padded = absl::SimpleAtoi(format.substr(0, format.find('d')), &width);
+      uri += fmt::format("{:0{}}", name == "Time" ? at.time : at.number, padded ? std::min(width, 32U) : 1U);
+    } else if (name.empty()) {
+      uri += '$';
+    } else {
+      uri += attribute(representation, name == "Bandwidth" ? "bandwidth" : "id");
+    }
+  }
+  return uri;
+}
+
+std::deque<segment_position> positions_in(xmlNode* pattern) {
+  segment_position next{.number = number_attribute(pattern, "startNumber", 1)};
+  xmlNode* timeline = last_child(pattern, "SegmentTimeline");
+  if (timeline == nullptr) {
+    return {next};
+  }
+  std::deque<segment_position> newest;
+  for (const xmlNode* entry : children(timeline, "S")) {
+    next.time = number_attribute(entry, "t", next.time);
+    const std::uint64_t duration = number_attribute(entry, "d", 0);
+    const std::uint64_t count = number_attribute(entry, "r", 0) + 1;
+    for (std::uint64_t index = count - std::min(count, max_segments); index < count; ++index) {
+      newest.push_back({next.number + index, next.time + index * duration});
+    }
+    newest.erase(newest.begin(), newest.end() - static_cast<int>(std::min(newest.size(), max_segments)));
+    next = {next.number + count, next.time + count * duration};
+  }
+  return newest;
+}
+
+hls_playlist files_of(xmlNode* representation, xmlNode* adaptation_set) {
+  hls_playlist files;
+  xmlNode* own = last_child(representation, "SegmentTemplate");
+  if (xmlNode* pattern = own != nullptr ? own : last_child(adaptation_set, "SegmentTemplate")) {
+    files.init_uri = expand(attribute(pattern, "initialization"), representation, {});
+    for (const segment_position at : positions_in(pattern)) {
+      files.segment_uris.push_back(expand(attribute(pattern, "media"), representation, at));
+    }
+  } else {
+    xmlNode* list = last_child(representation, "SegmentList");
+    files.init_uri = attribute(last_child(list, "Initialization"), "sourceURL");
+    for (const xmlNode* segment : children(list, "SegmentURL")) {
+      files.segment_uris.push_back(attribute(segment, "media"));
+    }
+  }
+  return files;
+}
+
+}  // namespace
+
+std::optional<std::vector<dash_representation>> read_manifest(std::string_view text) {
+  const std::unique_ptr<xmlDoc, decltype(&xmlFreeDoc)> document(
+      xmlReadMemory(text.data(), static_cast<int>(text.size()), nullptr, nullptr,
+                    XML_PARSE_NONET | XML_PARSE_NOERROR | XML_PARSE_NOWARNING),
+      xmlFreeDoc);
+  xmlNode* root = xmlDocGetRootElement(document.get());
+  if (root == nullptr || xmlStrEqual(root->name, xml_text("MPD")) == 0 || document->intSubset != nullptr) {
+    return std::nullopt;
+  }
+  std::vector<dash_representation> found;
+  for (xmlNode* set : children(last_child(root, "Period"), "AdaptationSet")) {
+    for (xmlNode* representation : children(set, "Representation")) {
+      if (found.size() < max_representations) {
+        found.push_back({canonical_language(attribute(set, "lang")), files_of(representation, set)});
+        found.back().files.ended = attribute(root, "type") != "dynamic";
+      }
+    }
+  }
+  return found;
+}
+
+}  // namespace touchline::media

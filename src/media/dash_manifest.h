@@ -1,0 +1,18 @@
+// What an encoder's DASH manifest says about its files, in the terms of an HLS playlist.
+#pragma once
+
+#include <optional>
+
+#include "media/hls_playlist.h"
+
+namespace touchline::media {
+
+struct dash_representation {
+  std::string language;  // a canonical tag, or empty
+  hls_playlist files;    // only the newest few segments; or the first few, if there is no timeline
+};
+
+/// Those of the last period, in order. Nothing if the text is not a manifest.
+std::optional<std::vector<dash_representation>> read_manifest(std::string_view text);
+
+}  // namespace touchline::media

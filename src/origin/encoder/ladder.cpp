@@ -1,0 +1,170 @@
+#include "origin/encoder/ladder.h"
+
+#include <limits>
+
+#include <tuple>
+
+#include "origin/encoder/listings.h"
+
+namespace touchline::origin::encoder {
+namespace {
+
+std::uint32_t ladder_of(const encoder_run& run) {
+  return run.ladder() != 0 ? run.ladder() : run.id();
+}
+
+bool keeps_step(const encoder_run& a, const encoder_run& b, millis within_ms) {
+  return std::abs(a.anchor_ms() - b.anchor_ms()) <= within_ms;
+}
+
+/// Nothing unless each is in a master playlist.
+std::optional<bool> share_a_master(const encoder_state& state, const encoder_run& a, const encoder_run& b) {
+  const auto of_a = master_entries(state, a.init());
+  const auto of_b = master_entries(state, b.init());
+  if (of_a.empty() || of_b.empty()) {
+    return std::nullopt;
+  }
+  return std::ranges::find_first_of(of_a, of_b, {}, &encoder_playlist::master_path,
+                                    &encoder_playlist::master_path) != of_a.end();
+}
+
+/// How many folders lie on the way from one run's files to the other's.
+std::ptrdiff_t distance(const encoder_run& a, const encoder_run& b) {
+  const std::string_view from = folder_of(a.newest().path());
+  const std::string_view to = folder_of(b.newest().path());
+  const auto [from_rest, to_rest] = std::ranges::mismatch(from, to);
+  return std::count(from_rest, from.end(), '/') + std::count(to_rest, to.end(), '/');
+}
+
+/// With no master playlist, a rendition is a picture that the ladder lacks, uploaded at the same depth.
+bool is_new_rendition(const std::vector<encoder_run*>& ladder, const encoder_run& leader,
+                      const encoder_run& run) {
+  const auto depth = [](const encoder_run& each) { return std::ranges::count(each.newest().path(), '/'); };
+  const auto is_twin = [&run](const encoder_run* each) { return each->init().hash() == run.init().hash(); };
+  return depth(run) == depth(leader) && std::ranges::none_of(ladder, is_twin) &&
+         (distance(run, leader) == 0 || keeps_step(run, leader, jitter_ms));
+}
+
+/// With no master playlist, a run that lies nearer to a backup's picture than to the leader is the backup's.
+bool is_nearer_a_backup(const encoder_state& state, const encoder_run& leader, const encoder_run& run) {
+  return std::ranges::any_of(state.runs(), [&](const encoder_run& other) {
+    const bool is_backup =
+        run.init().video() ? other.init().hash() == leader.init().hash() : other.init().video();
+    return is_backup && !in_active_ladder(state, other) && keeps_step(other, run, track_wait_ms) &&
+           distance(other, run) < distance(leader, run);
+  });
+}
+
+bool is_of_another_encoder(const encoder_state& state, const encoder_run& leader, const encoder_run& run) {
+  const std::optional<bool> listed = share_a_master(state, leader, run);
+  return listed ? !*listed : is_nearer_a_backup(state, leader, run);
+}
+
+bool belongs(encoder_state& state, const encoder_run& leader, const encoder_run& run) {
+  const std::vector<encoder_run*> ladder = active_ladder(state);
+  const auto is_same_track = [&run](const encoder_run* each) {
+    return each->init().path() == run.init().path();
+  };
+  return keeps_step(run, leader, track_wait_ms) && std::ssize(ladder) < max_tracks &&
+         std::ranges::none_of(ladder, is_same_track) && !is_of_another_encoder(state, leader, run) &&
+         (!run.init().video() || share_a_master(state, leader, run).has_value() ||
+          is_new_rendition(ladder, leader, run));
+}
+
+/// Before its first seal a ladder is led by its first video track, unless another has an earlier segment.
+void choose_first_leader(encoder_state& state) {
+  const encoder_run* best = nullptr;
+  millis best_start_ms = 0;
+  for (const encoder_run* run : active_ladder(state)) {
+    const std::vector<queued_segment> queue = staged_in(state, *run);
+    if (!queue.empty() && !is_separate_audio(state, run->init()) &&
+        (best == nullptr ||
+         (!run->joined_midway() && queue.front().span.start_ms() < best_start_ms - media::max_hole_ms))) {
+      best = run;
+      best_start_ms = queue.front().span.start_ms();
+    }
+  }
+  if (best != nullptr) {
+    state.set_active_run(best->id());
+  }
+}
+
+}  // namespace
+
+bool in_active_ladder(const encoder_state& state, const encoder_run& run) {
+  const encoder_run* leader = find_run(state, state.active_run());
+  return leader != nullptr && ladder_of(*leader) == ladder_of(run);
+}
+
+std::vector<encoder_run*> active_ladder(encoder_state& state) {
+  std::vector<encoder_run*> runs;
+  for (encoder_run& run : *state.mutable_runs()) {
+    if (in_active_ladder(state, run)) {
+      runs.push_back(&run);
+    }
+  }
+  std::ranges::sort(runs, {}, [&state](const encoder_run* run) {
+    const auto entries = master_entries(state, run->init());
+    return std::tuple(
+        !run->init().video(),
+        entries.empty() ? std::numeric_limits<std::uint32_t>::max() : entries.front()->position(),
+        run->init().arrived_ms(), run->id());
+  });
+  return runs;
+}
+
+void gather_ladder(encoder_state& state) {
+  const encoder_run* leader = find_run(state, state.active_run());
+  if (leader == nullptr) {
+    return;
+  }
+  // What comes before the first seal can still show that a run is a backup's.
+  for (encoder_run* run : active_ladder(state)) {
+    if (run != leader && !run->has_sealed() && is_of_another_encoder(state, *leader, *run)) {
+      state.set_last_run(state.last_run() + 1);
+      run->set_ladder(state.last_run());
+    }
+  }
+  for (encoder_run& run : *state.mutable_runs()) {
+    if (in_active_ladder(state, run) || belongs(state, *leader, run)) {
+      run.set_ladder(ladder_of(*leader));
+      run.set_joined_midway(run.joined_midway() || leader->joined_midway());
+      run.set_standby(false);
+    }
+  }
+}
+
+void choose_leader(encoder_state& state, millis now_ms) {
+  const encoder_run* leader = find_run(state, state.active_run());
+  if (leader == nullptr) {
+    return;
+  }
+  if (state.sealed_run() != leader->id()) {
+    choose_first_leader(state);
+    return;
+  }
+  const auto next_of = [&](const encoder_run& run) -> const staged_segment* {
+    const std::vector<queued_segment> queue = staged_in(state, run);
+    const queued_segment* next =
+        find_in(queue, [leader](const queued_segment& each) { return adjoins(leader->sealed(), each.span); });
+    return next == nullptr ? nullptr : next->segment;
+  };
+  if (next_of(*leader) != nullptr) {
+    return;
+  }
+  for (encoder_run* run : active_ladder(state)) {
+    const staged_segment* next = is_separate_audio(state, run->init()) ? nullptr : next_of(*run);
+    if (next != nullptr && (leader->ended() || now_ms - next->staged_ms() >= track_wait_ms)) {
+      *run->mutable_sealed() = leader->sealed();
+      state.set_active_run(run->id());
+      state.set_sealed_run(run->id());
+      return;
+    }
+  }
+}
+
+bool is_behind(const media_span& span, millis start_ms) {
+  return span.end_ms() <= start_ms + std::min(media::max_hole_ms, duration_ms(span) / 2);
+}
+
+}  // namespace touchline::origin::encoder

@@ -1,0 +1,26 @@
+// Which runs are tracks of one encoder. The active run leads its ladder: it sets the pace, and each of its
+// segments makes one seal. The others follow. When the leader's segment does not come, another video track
+// leads, and viewers see no break.
+#pragma once
+
+#include <vector>
+
+#include "origin/encoder/state.h"
+
+namespace touchline::origin::encoder {
+
+/// True for the leader too.
+bool in_active_ladder(const encoder_state& state, const encoder_run& run);
+
+/// Its runs in the encoder's order: by its master playlist, or else as their inits arrived. Video is first.
+std::vector<encoder_run*> active_ladder(encoder_state& state);
+
+/// Adds the runs that keep step with the leader, and are not a backup's.
+void gather_ladder(encoder_state& state);
+
+void choose_leader(encoder_state& state, millis now_ms);
+
+/// Whether a follower's segment lies before the leader's, which starts at `start_ms`.
+bool is_behind(const media_span& span, millis start_ms);
+
+}  // namespace touchline::origin::encoder

@@ -1,0 +1,180 @@
+#include "origin/encoder/listings.h"
+
+#include <absl/strings/numbers.h>
+#include <fmt/format.h>
+
+#include <filesystem>
+
+namespace touchline::origin::encoder {
+namespace {
+
+constexpr int max_listings = 6 * max_tracks;
+constexpr int max_playlists = 4 * max_tracks;
+/// A playlist's init is noted from its first segments only, unless a later one is in doubt.
+constexpr std::size_t max_listed_segments = 2;
+constexpr std::size_t max_examined_segments = 8;
+
+/// The path under hls/ of a file that a playlist names.
+std::string resolve(std::string_view playlist_path, std::string_view uri) {
+  constexpr std::string_view root = "/hls/";
+  uri = uri.substr(0, uri.find('?'));
+  std::string_view folder = folder_of(playlist_path);
+  if (uri.starts_with('/') || uri.find("://") != std::string_view::npos) {
+    const std::size_t at = uri.find(root);
+    folder = at == std::string_view::npos ? folder : "";
+    uri.remove_prefix(at == std::string_view::npos ? folder_of(uri).size() : at + root.size());
+  }
+  return std::filesystem::path(std::string(folder).append(uri.substr(0, max_path_bytes))).lexically_normal();
+}
+
+/// Calls `edit` on the record of this playlist. True if that changed it.
+template <class Edit>
+bool edit_playlist(encoder_state& state, std::string_view path, const Edit& edit) {
+  encoder_playlist* playlist = find_in(*state.mutable_playlists(),
+                                       [path](const encoder_playlist& each) { return each.path() == path; });
+  if (playlist == nullptr) {
+    keep_last(*state.mutable_playlists(), max_playlists - 1);
+    playlist = state.add_playlists();
+  }
+  const std::string before = playlist->SerializeAsString();
+  playlist->set_path(std::string(path));
+  edit(*playlist);
+  return playlist->SerializeAsString() != before;
+}
+
+bool add_rendition(encoder_state& state, std::string_view master_path, std::string_view path,
+                   std::size_t position, const std::string& language) {
+  return edit_playlist(state, path, [&](encoder_playlist& playlist) {
+    playlist.set_master_path(std::string(master_path));
+    playlist.set_position(static_cast<std::uint32_t>(position));
+    playlist.set_language(language);
+  });
+}
+
+bool add_listing(encoder_state& state, const std::string& segment_path, const std::string& init_path) {
+  init_listing* listing = find_in(*state.mutable_listings(), [&](const init_listing& each) {
+    return each.segment_path() == segment_path;
+  });
+  if (listing == nullptr) {
+    listing = state.add_listings();
+    listing->set_segment_path(segment_path);
+  } else if (listing->init_path() == init_path) {
+    return false;
+  }
+  listing->set_init_path(init_path);
+  keep_last(*state.mutable_listings(), max_listings);
+  return true;
+}
+
+/// `paths` are a playlist's last segments.
+bool is_in_doubt(const encoder_state& state, const std::vector<std::string>& paths, std::size_t index) {
+  const bool unforeseen =
+      index > 0 && index + 1 == paths.size() && !counts_on(paths[index - 1], paths[index], 1);
+  return unforeseen || std::ranges::any_of(state.staged(), [&](const staged_segment& segment) {
+           const encoder_run* run = find_run(state, segment.run());
+           return segment.path() == paths[index] &&
+                  (run == nullptr || (!run->has_sealed() && run->spans_size() == 1));
+         });
+}
+
+void add_ending(encoder_state& state, const std::string& segment_path, millis arrived_ms) {
+  erase_from(*state.mutable_endings(),
+             [&](const playlist_ending& each) { return each.segment_path() == segment_path; });
+  playlist_ending& ending = *state.add_endings();
+  ending.set_segment_path(segment_path);
+  ending.set_arrived_ms(arrived_ms);
+  keep_last(*state.mutable_endings(), max_playlists);
+}
+
+}  // namespace
+
+bool add_playlist(encoder_state& state, std::string_view path, const media::hls_playlist& playlist,
+                  millis arrived_ms) {
+  bool changed = false;
+  for (std::size_t index = 0; index < playlist.renditions.size(); ++index) {
+    const auto& [uri, language] = playlist.renditions[index];
+    changed |= add_rendition(state, path, resolve(path, uri), index, language);
+  }
+  const auto& uris = playlist.segment_uris;
+  if (uris.empty()) {
+    return changed;
+  }
+  const std::string init_path = resolve(path, playlist.init_uri);
+  changed |= edit_playlist(state, path, [&](encoder_playlist& known) { known.set_init_path(init_path); });
+  std::vector<std::string> paths;
+  for (const std::string& uri :
+       uris | std::views::drop(uris.size() - std::min(uris.size(), max_examined_segments))) {
+    paths.push_back(resolve(path, uri));
+  }
+  const bool shared = shares_folder(state, paths.back());
+  for (std::size_t index = 0; index < paths.size(); ++index) {
+    if ((index == 0 && paths.size() <= max_listed_segments) || (shared && is_in_doubt(state, paths, index))) {
+      changed |= add_listing(state, paths[index], init_path);
+    }
+  }
+  if (playlist.ended) {
+    add_ending(state, paths.back(), arrived_ms);
+  }
+  return changed || playlist.ended;
+}
+
+bool add_manifest(encoder_state& state, std::string_view path,
+                  const std::vector<media::dash_representation>& manifest, millis arrived_ms) {
+  bool changed = false;
+  for (std::size_t index = 0; index < manifest.size(); ++index) {
+    const std::string part = fmt::format("{}#{}", path, index);
+    changed |= add_rendition(state, path, part, index, manifest[index].language);
+    changed |= add_playlist(state, part, manifest[index].files, arrived_ms);
+  }
+  return changed;
+}
+
+const std::string* listed_init_path(const encoder_state& state, const staged_segment& segment) {
+  const init_listing* listing = find_in(
+      state.listings(), [&](const init_listing& each) { return each.segment_path() == segment.path(); });
+  return listing == nullptr ? nullptr : &listing->init_path();
+}
+
+bool shares_folder(const encoder_state& state, std::string_view path) {
+  const auto differ_here = [folder = folder_of(path)](const std::string& a, const std::string& b) {
+    return a != b && !a.empty() && !b.empty() && folder_of(a) == folder && folder_of(b) == folder;
+  };
+  const auto came_with_another = [&](const encoder_init& init) {
+    return std::ranges::any_of(state.inits(), [&](const encoder_init& other) {
+      return differ_here(init.path(), other.path()) &&
+             std::abs(init.arrived_ms() - other.arrived_ms()) <= track_wait_ms;
+    });
+  };
+  const auto has_neighbour = [&](const encoder_playlist& playlist) {
+    return std::ranges::any_of(state.playlists(), [&](const encoder_playlist& other) {
+      return differ_here(playlist.init_path(), other.init_path());
+    });
+  };
+  return std::ranges::any_of(state.inits(), came_with_another) ||
+         std::ranges::any_of(state.playlists(), has_neighbour);
+}
+
+bool counts_on(std::string_view from, std::string_view to, std::int64_t step) {
+  const auto common = static_cast<std::size_t>(std::ranges::mismatch(from, to).in1 - from.begin());
+  const auto split = [common](std::string_view name) {
+    const std::string_view rest = name.substr(common);
+    const std::string digits(rest.substr(0, rest.find_first_not_of("0123456789")));
+    std::int64_t number = 0;
+    return std::pair(absl::SimpleAtoi("0" + digits, &number) ? number : 0, rest.substr(digits.size()));
+  };
+  const auto [from_number, from_rest] = split(from);
+  const auto [to_number, to_rest] = split(to);
+  return from_rest == to_rest && to_number - from_number == step;
+}
+
+std::vector<const encoder_playlist*> master_entries(const encoder_state& state, const encoder_init& init) {
+  std::vector<const encoder_playlist*> entries;
+  for (const encoder_playlist& playlist : state.playlists()) {
+    if (playlist.init_path() == init.path() && !playlist.master_path().empty()) {
+      entries.push_back(&playlist);
+    }
+  }
+  return entries;
+}
+
+}  // namespace touchline::origin::encoder

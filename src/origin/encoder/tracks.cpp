@@ -1,0 +1,236 @@
+#include "origin/encoder/tracks.h"
+
+#include <functional>
+#include <tuple>
+
+#include "origin/encoder/inits.h"
+#include "origin/encoder/ladder.h"
+#include "origin/encoder/listings.h"
+#include "overlay/playlists.h"
+
+namespace touchline::origin::encoder {
+namespace {
+
+std::vector<queued_segment> share_of(const encoder_state& state, const encoder_run& run,
+                                     const media_span& led) {
+  const millis last_start_ms = led.end_ms() - std::min(media::max_hole_ms, duration_ms(led) / 2);
+  std::vector<queued_segment> share;
+  for (const queued_segment& next : staged_in(state, run)) {
+    const bool fits = share.empty()
+                          ? !is_behind(next.span, led.start_ms())
+                          : adjoins(share.back().span, next.span) && is_behind(next.span, led.end_ms());
+    if (fits && next.span.start_ms() < last_start_ms) {
+      share.push_back(next);
+    }
+  }
+  return share;
+}
+
+/// It has missed the last two segments, or they keep coming too late to wait for.
+bool has_dropped_out(const encoder_run& run, const encoder_run& leader, const media_span& led) {
+  return newest_span(run).end_ms() + period_ms(run) + media::max_hole_ms < led.start_ms() ||
+         run.anchor_ms() + run.lag_ms() > leader.anchor_ms() + leader.lag_ms() + track_wait_ms;
+}
+
+model::track describe(const encoder_state& state, const encoder_run& run) {
+  model::track track;
+  track.set_video(run.init().video());
+  track.set_codecs(run.init().codecs());
+  track.set_width(run.init().width());
+  track.set_height(run.init().height());
+  track.set_language(run.init().language());
+  for (const encoder_playlist* entry : master_entries(state, run.init())) {
+    if (!entry->language().empty()) {
+      track.set_language(entry->language());
+    }
+  }
+  return track;
+}
+
+bool alike(const model::track& a, const model::track& b) {
+  return a.video() == b.video() &&
+         (a.video() ? a.width() == b.width() && a.height() == b.height() : a.language() == b.language());
+}
+
+/// Players know a track by its index, so a new encoder's runs take over the likest tracks of the last one's.
+void assign_tracks(encoder_state& state, const std::vector<encoder_run*>& ladder) {
+  using rule = std::function<bool(const published_track&, const encoder_run&)>;
+  const rule is_alike = [&](const published_track& known, const encoder_run& run) {
+    return alike(known.track(), describe(state, run));
+  };
+  const rule is_same = [&](const published_track& known, const encoder_run& run) {
+    return known.init_path() == run.init().path() && is_alike(known, run);
+  };
+  const rule can_serve = [&](const published_track& known, const encoder_run& run) {
+    return &known == &state.tracks(0) || (known.track().video() == run.init().video() &&
+                                          (run.init().video() || known.track().language().empty()));
+  };
+  const auto give = [](published_track& known, const encoder_run& run) {
+    known.set_run(run.id());
+    known.set_init_path(run.init().path());
+  };
+  const auto lacks_track = [&state](const encoder_run* run) {
+    return std::ranges::count(state.tracks(), run->id(), &published_track::run) == 0;
+  };
+  const auto is_free = [&ladder](const published_track& known) {
+    return std::ranges::count(ladder, known.run(), &encoder_run::id) == 0;
+  };
+  if (const encoder_run* first = state.tracks().empty() ? nullptr : find_run(state, state.tracks(0).run());
+      first != nullptr && is_separate_audio(state, first->init())) {
+    state.mutable_tracks(0)->clear_run();
+  }
+  for (const rule& suits : {is_same, is_alike, can_serve}) {
+    for (const encoder_run* run : ladder | std::views::filter(lacks_track)) {
+      if (published_track* known = find_in(*state.mutable_tracks(), [&](const published_track& each) {
+            return is_free(each) && suits(each, *run) &&
+                   (&each != &state.tracks(0) || !is_separate_audio(state, run->init()));
+          })) {
+        give(*known, *run);
+      }
+    }
+  }
+  for (const encoder_run* run : ladder | std::views::filter(lacks_track)) {
+    give(state.tracks_size() < 2 * max_tracks ? *state.add_tracks()
+                                              : *find_in(*state.mutable_tracks(), is_free),
+         *run);
+  }
+  // Track 0 is never left without a run.
+  if (is_free(state.tracks(0))) {
+    for (published_track& known : *state.mutable_tracks()) {
+      known.set_run(known.run() == ladder.front()->id() ? 0 : known.run());
+    }
+    give(*state.mutable_tracks(0), *ladder.front());
+  }
+}
+
+/// Gives the track the run's description and these segments, and notes that the run has had them sealed.
+void fill(encoder_state& state, model::track& track, encoder_run& run,
+          const std::vector<queued_segment>& share, track_set& set) {
+  if (const encoder_init* init =
+          run.has_sealed() && !share.empty() ? unclaimed_init_before(state, run, *share[0].segment) : nullptr;
+      init != nullptr && init->path() == run.init().path()) {
+    claim_init(state, run, *init);
+  }
+  const model::track before = std::exchange(track, describe(state, run));
+  model::track_media& media = *track.mutable_media();
+  media.set_init_hash(run.init().hash());
+  media.set_timescale(run.init().timescale());
+  std::size_t bytes = 0;
+  for (const auto& [segment, span] : share) {
+    if (media.hashes().empty()) {
+      media.set_media_time(
+          timing_of(*segment, run.init()).value_or(media::segment_timing{}).presentation_time);
+      media.set_offset_ms(static_cast<std::int32_t>(span.start_ms() - set.start_ms));
+    }
+    media.add_hashes(segment->hash());
+    media.set_duration_ms(media.duration_ms() + static_cast<std::uint32_t>(duration_ms(span)));
+    bytes += segment->size();
+    set.taken.push_back({*segment, run.init(), span});
+    *run.mutable_sealed() = span;
+    run.set_sealed_sequence(segment->last_sequence());
+  }
+  track.set_peak_bits_per_s(std::max(before.peak_bits_per_s() * (before.width() == track.width() ? 1 : 0),
+                                     overlay::bits_per_s(bytes, media.duration_ms())));
+}
+
+/// The next lower rendition, or else the next higher. For sound, the first that has some.
+const model::track* lender_for(const std::vector<model::track>& tracks, const model::track& needy) {
+  const auto unfitness = [&needy](const model::track& each) {
+    const auto over = static_cast<std::int64_t>(each.peak_bits_per_s() - needy.peak_bits_per_s());
+    return std::tuple(each.media().hashes().empty() || each.substituted() || each.video() != needy.video(),
+                      !alike(each, needy), needy.video() && over > 0, needy.video() ? std::abs(over) : 0);
+  };
+  const model::track& best = *std::ranges::min_element(tracks, {}, unfitness);
+  return std::get<0>(unfitness(best)) ? nullptr : &best;
+}
+
+void fill_gaps(std::vector<model::track>& tracks, const media_span& led) {
+  for (model::track& track : tracks) {
+    if (!track.media().hashes().empty()) {
+      continue;
+    }
+    if (const model::track* lender = lender_for(tracks, track)) {
+      *track.mutable_media() = lender->media();
+      track.set_substituted(true);
+    } else {
+      track.mutable_media()->set_duration_ms(static_cast<std::uint32_t>(duration_ms(led)));
+    }
+  }
+}
+
+}  // namespace
+
+bool followers_are_ready(encoder_state& state, const media_span& led) {
+  const encoder_run& leader = *find_run(state, state.active_run());
+  return std::ranges::all_of(active_ladder(state), [&](const encoder_run* run) {
+    if (run == &leader || run->ended() || has_dropped_out(*run, leader, led)) {
+      return true;
+    }
+    const std::vector<queued_segment> share = share_of(state, *run, led);
+    if (share.empty()) {
+      return run->has_sealed() && run->sealed().end_ms() >= led.end_ms() - media::max_hole_ms;
+    }
+    const media_span& last = share.back().span;
+    return last.end_ms() >= led.end_ms() - media::max_hole_ms ||
+           last.end_ms() + duration_ms(last) > led.end_ms() + media::max_hole_ms;
+  });
+}
+
+track_set take_tracks(encoder_state& state, const queued_segment& led) {
+  const std::vector<encoder_run*> ladder = active_ladder(state);
+  assign_tracks(state, ladder);
+  const encoder_run& leader = *find_run(state, state.active_run());
+  track_set set{.start_ms = led.span.start_ms()};
+  std::vector<std::vector<queued_segment>> shares;
+  for (const published_track& known : state.tracks()) {
+    const encoder_run* run = find_run(state, known.run());
+    auto& share = shares.emplace_back();
+    if (run != nullptr && in_active_ladder(state, *run)) {
+      share = run == &leader ? std::vector{led} : share_of(state, *run, led.span);
+    }
+    if (!share.empty() && run->init().video()) {
+      set.start_ms = std::min(set.start_ms, share.front().span.start_ms());
+    }
+  }
+  shares[0].resize(std::min<std::size_t>(shares[0].size(), 1));  // a seal has one base_hash
+
+  for (const published_track& known : state.tracks()) {
+    const auto& share = shares[set.tracks.size()];
+    model::track& track = set.tracks.emplace_back(known.track());
+    encoder_run* run = find_run(state, known.run());
+    const bool present = run != nullptr && in_active_ladder(state, *run);
+    if (present) {
+      fill(state, track, *run, share, set);
+    } else {
+      track.mutable_media()->clear_hashes();
+      track.clear_substituted();
+    }
+    track.set_absent(set.tracks.size() > 1 &&
+                     (!present || (share.empty() && has_dropped_out(*run, leader, led.span))));
+  }
+  fill_gaps(set.tracks, led.span);
+  if (set.tracks[0].media().hashes_size() != 1) {
+    *set.tracks[0].mutable_media() =
+        find_in(set.tracks, [&led](const model::track& each) {
+          return std::ranges::count(each.media().hashes(), led.segment->hash()) > 0;
+        })->media();
+  }
+  set.first = *find_in(set.taken, [&set](const taken_segment& each) {
+    return each.segment.hash() == set.tracks[0].media().hashes(0) &&
+           each.init.hash() == set.tracks[0].media().init_hash();
+  });
+  set.changes_source = set.tracks[0].substituted() || state.tracks(0).track().substituted();
+  for (int id = 0; id < state.tracks_size(); ++id) {
+    *state.mutable_tracks(id)->mutable_track() = set.tracks[id];
+  }
+  erase_from(*state.mutable_staged(), [&set](const staged_segment& each) {
+    return std::ranges::any_of(set.taken,
+                               [&](const taken_segment& one) { return one.segment.id() == each.id(); });
+  });
+  if (set.tracks.size() == 1) {
+    set.tracks.clear();
+  }
+  return set;
+}
+
+}  // namespace touchline::origin::encoder

@@ -1,0 +1,35 @@
+// What each track plays beside the leader's segment.
+//
+// A follower gives the segments that end by the time the leader's does, and at least one. That is usually
+// exactly one, but an encoder cuts sound by the clock and pictures by key frames, and the two drift apart.
+// A track whose segment has not come in time borrows another's, so that no viewer misses the number.
+#pragma once
+
+#include <vector>
+
+#include "origin/encoder/state.h"
+
+namespace touchline::origin::encoder {
+
+/// A staged segment, taken for a seal.
+struct taken_segment {
+  staged_segment segment;
+  encoder_init init;
+  media_span span;
+};
+
+struct track_set {
+  taken_segment first;               // what track 0 plays
+  std::vector<taken_segment> taken;  // of every track
+  std::vector<model::track> tracks;  // for the seal
+  millis start_ms = 0;               // of the earliest picture, on the media timeline
+  bool changes_source = false;       // track 0 begins or ends borrowing
+};
+
+/// Whether every follower that keeps up has sent its share of the leader's span.
+bool followers_are_ready(encoder_state& state, const media_span& led);
+
+/// Takes the leader's segment and the followers' shares out of staging.
+track_set take_tracks(encoder_state& state, const queued_segment& led);
+
+}  // namespace touchline::origin::encoder

@@ -1,0 +1,147 @@
+"""A ladder and two commentaries, from ffmpeg's HLS and DASH muxers to ffmpeg as the player."""
+import array
+import json
+import re
+import shlex
+import subprocess
+import unittest
+from typing import Any
+from urllib.parse import urljoin
+
+from independent import segment
+
+from .camera import CODECS, Camera, frame_numbers
+from .rig import CATALOGUE, until
+from .test_uploads import shared_rig
+
+SIZES = ["320x180", "256x144", "192x108"]
+PITCHES_HZ = {"en": 440, "es": 880}
+SECONDS = 8
+INPUTS = (
+    "-f rawvideo -pix_fmt gray -s 320x180 -r 25 -i - -f lavfi -i sine=440 -f lavfi -i sine=880 "
+    f"-t {SECONDS} -map 0 -map 0 -map 0 -map 1 -map 2 {CODECS} -s:v:1 {SIZES[1]} -s:v:2 {SIZES[2]} "
+    "-b:v:1 500k -b:v:2 200k"
+)
+HLS = (
+    "-f hls -hls_time 2 -hls_segment_type fmp4 -hls_fmp4_init_resend 1 -master_pl_name master.m3u8 "
+    "-var_stream_map 'v:0,agroup:a v:1,agroup:a v:2,agroup:a a:0,agroup:a,language:ENG a:1,agroup:a,language:es'"
+)
+DASH = "-metadata:s:a:0 language=eng -metadata:s:a:1 language=spa -f dash -seg_duration 2"
+
+
+def attributes(line: str) -> dict[str, str]:
+    return {name: value.strip('"') for name, value in re.findall(r'([A-Z-]+)=("[^"]*"|[^,]*)', line)}
+
+
+class Ladder(unittest.TestCase):
+    def setUp(self) -> None:
+        self.rig = shared_rig()
+        self.match = self.rig.create_match(CATALOGUE | {"languages": ["en", "es-MX"]})
+        self.joined = self.rig.join(self.match, self.rig.cluster.edges[0], language="es-MX")
+        self.session = self.joined["urls"][0]
+
+    def get(self, url: str) -> bytes:
+        return until(lambda: self.rig.request("GET", url), lambda got: got.status == 200).body
+
+    def publish(self, muxer: str, name: str, count: int = SECONDS // 2) -> None:
+        """Through nginx, which spreads the uploads over the origins."""
+        token = self.rig.cluster.publisher_token
+        header = f"Authorization: Bearer {token}\r\n"
+        headers = f"-headers {shlex.quote(header)}"
+        if "-f dash" in muxer:
+            headers = "-http_opts " + shlex.quote(f"headers='{header}'")
+        output = f"{muxer} -method PUT {headers} {self.rig.proxy_url}{self.match}/hls/{name}"
+        Camera(f"ffmpeg -v error {INPUTS} {output}", SECONDS).join()
+        until(lambda: len(segment.listed_numbers(self.get(f"{self.session}/live.m3u8").decode())) >= count)
+        self.rig.request_anywhere("POST", f"{self.match}/end", b"", token)
+        until(lambda: b"ENDLIST" in self.get(f"{self.session}/live.m3u8"))
+        lines = self.get(f"{self.session}/master.m3u8").decode().splitlines()
+        listed = [
+            attributes(line) | ({"URI": after} if line.startswith("#EXT-X-STREAM-INF") else {})
+            for line, after in zip(lines, lines[1:])
+        ]
+        here = [each for each in listed if each.get("URI", "").startswith(self.session)]
+        self.variants = [each for each in here if "BANDWIDTH" in each]
+        self.commentaries = [each for each in here if each.get("TYPE") == "AUDIO"]
+
+    def fetch(self, playlist_url: str) -> tuple[bytes, list[bytes], list[float]]:
+        playlist = self.get(playlist_url).decode()
+        self.assertNotRegex(playlist, "#EXT-X-(DISCONTINUITY|GAP)\n")
+        (init,) = re.findall(r'MAP:URI="(.*)"', playlist)
+        bodies = [self.get(urljoin(playlist_url, f"{n}.m4s")) for n in segment.listed_numbers(playlist)]
+        durations = [float(each) for each in re.findall(r"EXTINF:([\d.]+)", playlist)]
+        return self.get(urljoin(playlist_url, init)), bodies, durations
+
+    def play(self, *options: str) -> bytes:
+        played = subprocess.run(
+            [
+                "ffmpeg",
+                "-v",
+                "error",
+                "-http_persistent",
+                "0",
+                "-i",
+                f"{self.session}/master.m3u8",
+                *options,
+                "-",
+            ],
+            capture_output=True,
+        )
+        self.assertEqual((played.returncode, played.stderr), (0, b""))
+        return played.stdout
+
+    def expect_every_track(self) -> None:
+        self.assertEqual([each["RESOLUTION"] for each in self.variants], SIZES)
+        self.assertEqual(self.variants[0]["URI"], f"{self.session}/live.m3u8")
+        self.assertEqual(
+            [(each["LANGUAGE"], each["DEFAULT"]) for each in self.commentaries], [("en", "NO"), ("es", "YES")]
+        )
+        audio_bits_per_s = 0.0
+        for index, commentary in enumerate(self.commentaries):
+            _, bodies, durations = self.fetch(commentary["URI"])
+            self.assertNotIn(b"emsg", b"".join(body[:8] for body in bodies))
+            audio_bits_per_s = max(audio_bits_per_s, len(bodies[0]) * 8 / durations[0])
+            wave = array.array("h", self.play("-map", f"0:a:{index}", "-ar", "8000", "-f", "s16le"))
+            self.assertAlmostEqual(len(wave) / 8000, SECONDS, delta=0.1)
+            rises = sum(a < 0 <= b for a, b in zip(wave, wave[1:]))
+            self.assertAlmostEqual(rises / SECONDS, PITCHES_HZ[commentary["LANGUAGE"]], delta=15)
+        receipts = []
+        for index, variant in enumerate(self.variants):
+            init, bodies, durations = self.fetch(variant["URI"])
+            self.assertRegex(variant["CODECS"], r"^avc1\.\w{6},mp4a\.40\.2$")
+            peak = max(len(body) * 8 / max(seconds, 1) for body, seconds in zip(bodies, durations))
+            self.assertTrue(0.999 < int(variant["BANDWIDTH"]) / (peak + audio_bits_per_s) < 1.2, variant)
+            parsed = [segment.parse(body) for body in bodies]
+            self.assertEqual({each.viewer["preferences"]["language"] for each in parsed}, {"es-MX"})
+            receipts += [each.viewer["receipt"] for each in parsed]
+            self.assertEqual(self.probe(init + bodies[0]), variant["RESOLUTION"])
+            played = self.play("-map", f"0:v:{index}", "-s", SIZES[0], "-c:v", "rawvideo", "-f", "nut")
+            self.assertEqual(frame_numbers(played), list(range(SECONDS * 25)))
+        self.expect_impressions(receipts, len(bodies))
+
+    def probe(self, video: bytes) -> str:
+        command = "ffprobe -v error -show_streams -of json -".split()
+        (stream,) = json.loads(subprocess.run(command, input=video, capture_output=True).stdout)["streams"]
+        return f"{stream['width']}x{stream['height']}"
+
+    def expect_impressions(self, receipts: list[str], count: int) -> None:
+        def total() -> Any:
+            path = f"{self.match}/impressions"
+            return self.rig.request_anywhere("GET", path, None, self.rig.cluster.operator_token).json()[
+                "total"
+            ]
+
+        self.assertEqual(self.rig.request("POST", f"{self.session}/acks", {"receipts": receipts}).status, 200)
+        self.assertEqual(until(total), count)
+
+    def test_hls_in_one_folder(self) -> None:
+        self.publish(HLS, "stream_%v.m3u8")
+        self.expect_every_track()
+
+    def test_hls_in_several_folders_with_short_segments(self) -> None:
+        self.publish("-g 25 " + HLS.replace("-hls_time 2", "-hls_time 1"), "%v/live.m3u8", SECONDS)
+        self.expect_every_track()
+
+    def test_dash_with_long_segments(self) -> None:
+        self.publish(DASH.replace("-seg_duration 2", "-seg_duration 6"), "live.mpd", 2)
+        self.expect_every_track()
