@@ -26,7 +26,7 @@ while it has requests.
 
 | Confusion | Done |
 |---|---|
-| `asked` for a request, `keepers` for replicas, `bulletin` beside `broadcast`, `seat`, `tally`, `patience`, `most_x` | Renamed |
+| `asked` for a request, `desks` for handlers, `keepers` for replicas, `bulletin` beside `broadcast`, `seat`, `tally`, `patience`, `most_x` | Renamed |
 | The mesh channels `ledger` and `assembly` were named for folders that no longer exist. | Now `sessions` and `render`. Their metric labels stay. |
 | `util` included `model`, and `auth` the whole session store, each for one small thing. | Moved to `model/session_text.h` and `model/impression.h` |
 | Combination and variant, composite and object, base and source are the same things at two layers. | In the [glossary](../docs/glossary.md) |
@@ -37,6 +37,6 @@ while it has requests.
 
 - `src/feed`, `src/edge` and `src/overlay` are flat, with 37 to 44 files each.
 - `overlay/playlists.h` includes `feed/follower.h`, though the library does not link the feed.
-- `session_routes` forwards two calls to `preference_routes`, and the 25 s cap on a held request is declared twice.
+- `session_routes` forwards two calls to `preference_routes`.
 - An object's state is five flags and three counts, which each path resets by hand. The second bug came from that.
 - A waiter whose source is still being fetched is answered when the fetch ends, which can be after its deadline.

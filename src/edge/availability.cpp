@@ -46,7 +46,6 @@ availability availability_of(const feed::match& match, std::uint64_t number, boo
 
 millis default_hold_ms(const feed::match& match) {
   constexpr int recent_segments = 8;
-  constexpr millis max_hold_ms = 25'000;  // less than the silence that frees a viewer's place
   millis longest_ms = std::max(segment_period_ms, millis{match.info.choices().max_segment_s()} * 1000);
   for (const auto& held : match.seals | std::views::reverse | std::views::take(recent_segments)) {
     longest_ms = std::max<millis>(longest_ms, held->sealed.duration_ms());

@@ -11,6 +11,9 @@ namespace touchline::edge {
 
 enum class availability : std::uint8_t { present, coming, too_far_ahead, too_old, after_the_end, unknown };
 
+/// The longest that any request is held. It is less than the silence that frees a slot.
+constexpr millis max_hold_ms = 25'000;
+
 /// 0 before the first.
 inline segment_number newest(const feed::match& match) {
   return match.next() == 0 ? 0 : match.next() - 1;

@@ -12,7 +12,7 @@ namespace touchline::edge {
 
 class router {
  public:
-  struct desks {
+  struct handlers {
     segment_handler& segments;
     playlist_handler& playlists;
     join_handler& joins;
@@ -20,7 +20,7 @@ class router {
     admin::routes& operations;
   };
 
-  router(const edge_context& edge, auth::sign_in& members, desks to)
+  router(const edge_context& edge, auth::sign_in& members, handlers to)
       : edge_(edge), members_(members), to_(to) {}
 
   void handle(const http::request& request, http::response_handle reply);
@@ -38,7 +38,7 @@ class router {
 
   edge_context edge_;
   auth::sign_in& members_;
-  desks to_;
+  handlers to_;
 };
 
 }  // namespace touchline::edge

@@ -13,7 +13,6 @@
 namespace touchline::edge {
 namespace {
 
-constexpr millis max_hold_ms = 25'000;  // less than the silence that frees a slot
 constexpr std::uint16_t max_requests_a_session = 32;
 constexpr std::uint8_t max_hops = 2;
 // A session may cause two composites a segment, and run this many ahead of that.
