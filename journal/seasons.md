@@ -15,7 +15,7 @@ A write to the map, a lost message or another user of a shared etcd costs one sc
 
 ## Figures
 
-`experiments/season/measure.py`, with 500 ended matches of two segments, on a host loaded by other work. One run each, so only the large
+`experiments/season/measure_season.py`, with 500 ended matches of two segments, on a host loaded by other work. One run each, so only the large
 differences mean anything. CPU is summed over the three origins, or the three etcd members.
 
 | | No old matches | a79dc75 | Counting revisions | And sharing reads at a restart |

@@ -81,8 +81,13 @@ class segment_template::builder {
       pieces_.push_back({share(std::exchange(head_, {})), std::exchange(patches_, {})});
     }
     for (std::string& between_gaps : data_) {
-      unshared_ = unshared_.empty() ? std::move(between_gaps) : std::move(unshared_) + between_gaps;
-      if (&between_gaps != &data_.back()) {
+      const bool gap_follows = &between_gaps != &data_.back();
+      if (unshared_.empty()) {
+        unshared_ = std::move(between_gaps);
+      } else {
+        unshared_ += between_gaps;
+      }
+      if (gap_follows) {
         end_piece(true);
       }
     }

@@ -46,7 +46,7 @@ class failover_policy {
     millis forget_ms = 0;
   };
 
-  bool count_redirect(const session_id& session, int most, millis span_ms);
+  bool count_redirect(const session_id& session, int limit, millis span_ms);
 
   util::scheduler& clock_;
   const cluster::peer_health& health_;

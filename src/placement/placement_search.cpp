@@ -161,7 +161,7 @@ void placement_search::ask(std::uint64_t id, search& active, node_id peer) {
 void placement_search::finish(std::uint64_t id, std::optional<placed> result) {
   const on_found done = std::move(searches_.at(id).done);
   searches_.erase(id);
-  done(result);
+  done(std::move(result));
 }
 
 void placement_search::receive(node_id from, const wire::envelope& message) {

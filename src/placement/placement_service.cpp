@@ -59,7 +59,7 @@ class bounded_placement final : public placement_service {
     search_.find(joiner, join_plan(loads_.of_own_site()), {},
                  [this, done = std::move(done)](std::optional<placed> found) {
                    count_join(found);
-                   done(found);
+                   done(std::move(found));
                  });
   }
 

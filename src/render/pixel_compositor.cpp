@@ -44,7 +44,10 @@ void pixel_compositor::load(const model::match_info& /*match*/, const model::sea
 void pixel_compositor::fetch(const std::string& hash, std::function<void()> done) {
   blob& known = blobs_[hash];
   known.wanted_ms = clock_.now_ms();
-  if (known.bytes || (known.bytes = feed_.held(hash))) {
+  if (!known.bytes) {
+    known.bytes = feed_.held(hash);
+  }
+  if (known.bytes) {
     done();
     return;
   }

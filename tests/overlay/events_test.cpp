@@ -63,7 +63,7 @@ TEST(events, an_error_names_its_line_and_cause_and_nothing_is_kept) {
       {R"({"seq":2,"time":1})", "\"type\""},
       {R"({"seq":2,"time":1,"type":"goal","team":"no"})", "\"team\""},
       {R"({"seq":2,"time":1,"type":"goal","team":"home","player":9.5})", "\"player\""},
-      {R"({"seq":2,"time":1,"type":"tracking","players":[{"id":"h9","team":"LIO"}]})", "\"home\", \"away\""},
+      {R"({"seq":2,"time":1,"type":"tracking","players":[{"id":"h9","team":"LIO"}]})", R"("home", "away")"},
       {R"({"seq":2,"time":1,"type":"period","period":"third"})", "\"period\""},
       {R"({"seq":2,"time":1,"type":"substitution","team":"home","on":"h14"})", "\"off\""},
       {R"({"seq":2,"time":1,"type":"shootout_kick","team":"home","scored":"yes"})", "\"scored\""},

@@ -67,10 +67,12 @@ std::int32_t bit_reader::se() {
 }
 
 std::size_t bit_reader::remaining() const {
-  std::size_t end = bytes_.size() * 8;
-  while (end > position_ && !bit_at(bytes_, --end)) {
+  for (std::size_t end = bytes_.size() * 8; end > position_; --end) {
+    if (bit_at(bytes_, end - 1)) {
+      return end - 1 - position_;
+    }
   }
-  return end - position_;
+  return 0;
 }
 
 bit_writer& bit_writer::bits(std::uint64_t value, unsigned count) {

@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """What a season of ended matches costs a live one: CPU for each seal, and the work of a restart.
 
-Usage: measure.py TOUCHLINE MATCHES [FIRST_PORT]
+Usage: measure_season.py TOUCHLINE MATCHES [FIRST_PORT]
 """
 
 import http.client
