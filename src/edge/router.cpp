@@ -91,6 +91,11 @@ void router::join(const http::request& request, std::string_view match, http::re
 void router::of_session(const http::request& request, std::string_view rest, http::response_handle reply) {
   const std::string_view token = rest.substr(0, rest.find('/'));
   const auto session = edge_.signer.read_token(token);
+  // Tokens are signed for one store. With an empty or old disk, only the feed shows that this node is in it.
+  if (!session && !edge_.feed.current()) {
+    refuse_not_current(reply);
+    return;
+  }
   if (!session) {
     reply.problem(401, "This cluster did not issue that session URL. Join again.", challenge);
     return;

@@ -27,7 +27,8 @@ item_list make_items(const band_context& band, const json& contents) {
       has_logo = items.back() != nullptr;
     } else if (kind != "text") {
       items.push_back(make_graphic(band, content));
-    } else if (!content.at("text").get_ref<const std::string&>().empty() && !(has_logo && content.value("without_logo_only", false))) {
+    } else if (!content.at("text").get_ref<const std::string&>().empty() &&
+               !(has_logo && content.value("without_logo_only", false))) {
       items.push_back(make_text(band, content));
     }
   }

@@ -1,6 +1,8 @@
 // Data that outlives its cluster or its store, and clusters that share an etcd.
 #include <gmock/gmock.h>
 
+#include <csignal>
+
 #include "faults/disks.h"
 #include "support/earn_impression.h"
 #include "support/outside_etcd.h"
@@ -65,6 +67,27 @@ TEST(identity, running_nodes_follow_an_etcd_that_is_founded_again_and_forget_the
     cluster.restart(member);
   }
   expect_no_trace_of(old_session, cluster);
+}
+
+TEST(identity, an_emptied_edge_that_reaches_nobody_does_not_disown_a_session) {
+  running_cluster cluster(1, 1);
+  cluster.create_match("final");
+  const std::string url = cluster.join("s0-m0", "final").at("urls").at(0);
+  cluster.kill("s0-m0");
+  fs::remove_all(cluster.file().node("s0-m0").data_dir);
+  for (const std::string& origin : cluster.file().names(process_role::origin)) {
+    cluster.signal(origin, SIGSTOP);
+  }
+  cluster.restart("s0-m0");
+  int status = 0;
+  ASSERT_TRUE(eventually([&] { return (status = http("GET", url + "/preferences").status) != 0; }));
+  EXPECT_EQ(status, 503);
+
+  for (const std::string& origin : cluster.file().names(process_role::origin)) {
+    cluster.signal(origin, SIGCONT);
+  }
+  cluster.wait_until_healthy();
+  EXPECT_EQ(http("GET", cluster.url("s0-m0") + "/v1/s/forged/preferences").status, 401);
 }
 
 TEST(identity, two_clusters_share_an_etcd_and_its_default_prefix) {
