@@ -27,6 +27,11 @@ wire::head head_of(const match_head& head) {
   return at;
 }
 
+/// How many parts of that segment the head names.
+int open_parts(const match_head& head, segment_number number) {
+  return head.open && head.open->number() == number ? head.open->parts_size() : 0;
+}
+
 }  // namespace
 
 class feed_publisher::state final : public update_source {
@@ -159,10 +164,13 @@ class feed_publisher::state final : public update_source {
       updates_.send_match(subscribers_.wanting_updates(), id, now.next);
       beat_soon();
     }
-    ship_segments(now, added ? now.next : before.next);
+    ship_segments(now, added ? now.next : before.next, before);
+    for (int index = open_parts(before, now.next); index < open_parts(now, now.next); ++index) {
+      updates_.send_part(subscribers_.wanting_updates(), *now.open, index);
+    }
   }
 
-  void ship_segments(const match_head& head, segment_number from) {
+  void ship_segments(const match_head& head, segment_number from, const match_head& before) {
     if (from >= head.next) {
       return;
     }
@@ -174,7 +182,11 @@ class feed_publisher::state final : public update_source {
     }
     const std::vector<node_id> sites = subscribers_.wanting_updates();
     for (; from < head.next && !sites.empty(); ++from) {
-      updates_.send_segment(sites, head.info.id(), from);
+      if (const int sent_parts = open_parts(before, from); sent_parts > 0) {
+        updates_.send_last_parts(sites, head.info.id(), from, sent_parts);
+      } else {
+        updates_.send_segment(sites, head.info.id(), from);
+      }
       shipped_.Increment(static_cast<double>(sites.size()));
     }
   }

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "feed/part_joiner.h"
 #include "util/metrics.h"
 
 namespace touchline::feed {
@@ -18,7 +19,7 @@ prometheus::Counter* bases_received(const char* from) {
 }
 
 std::size_t blob_bytes(const wire::update& update) {
-  std::size_t bytes = update.base().body().size();
+  std::size_t bytes = update.base().body().size() + update.part().body().size() + update.last_parts().size();
   for (const wire::blob& blob : update.track_blobs()) {
     bytes += blob.body().size();
   }
@@ -103,12 +104,16 @@ void feed_subscriber::take(node_id from, wire::packet& packet) {
     for (wire::shipped_seal& shipped : *update.mutable_seals()) {
       shipped.set_arrived_ms(now_ms);
     }
+    if (update.has_open()) {
+      update.mutable_open()->set_arrived_ms(now_ms);
+    }
   }
   shared_bytes base;
   if (update.has_base()) {
     bases_received_.at(static_cast<std::size_t>(sender))->Increment();
     base = blobs_.put(update.base().hash(), update.base().body());
   }
+  const shared_bytes from_parts = take_parts(sender, update);
   const shared_bytes init =
       update.has_init() ? blobs_.put(update.init().hash(), update.init().body()) : nullptr;
   std::vector<shared_bytes> track_blobs;
@@ -138,9 +143,36 @@ void feed_subscriber::take(node_id from, wire::packet& packet) {
   if (base) {
     fetcher_.arrived(update.base().hash(), base);
   }
+  if (from_parts) {
+    fetcher_.arrived(update.has_part() ? update.part().hash() : update.seals(0).sealed().base_hash(),
+                     from_parts);
+  }
   for (const wire::blob& blob : update.track_blobs()) {
     fetcher_.arrived(blob.hash(), blobs_.find(blob.hash()));
   }
+}
+
+shared_bytes feed_subscriber::take_parts(peer_kind sender, wire::update& update) {
+  if (update.has_part()) {
+    // Such as those that were sent before this site turned to this origin.
+    for (const model::part& earlier : update.open().sealed().parts()) {
+      if (earlier.hash() == update.part().hash()) {
+        break;
+      }
+      fetcher_.fetch(earlier.hash(), [](const shared_bytes&) {});
+    }
+    return blobs_.put(update.part().hash(), update.part().body());
+  }
+  if (update.omitted_parts() == 0 || update.seals_size() != 1) {
+    return nullptr;
+  }
+  shared_bytes base = join_parts(blobs_, update);
+  if (base) {
+    bases_received_.at(static_cast<std::size_t>(sender))->Increment();
+  } else if (sender != peer_kind::site) {
+    update.clear_seals();  // the next heartbeat names it, and then it is requested whole, once for the site
+  }
+  return base;
 }
 
 std::vector<node_id> feed_subscriber::live_site_peers() const {

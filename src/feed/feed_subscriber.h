@@ -46,6 +46,8 @@ class feed_subscriber : public edge_feed {
  private:
   void receive(node_id from, wire::packet& packet);
   void take(node_id from, wire::packet& packet);
+  /// Caches the part that the update brings, or the base that it completes. Null if it does neither.
+  shared_bytes take_parts(peer_kind sender, wire::update& update);
   void forward(std::vector<node_id> site_peers, wire::packet& packet);
   [[nodiscard]] std::vector<node_id> live_site_peers() const;
   void report_changes();

@@ -27,6 +27,8 @@ struct match {
   model::match_info info;
   /// Consecutive numbers, ending at the newest. Anything before the first is past retention.
   std::deque<std::shared_ptr<const held_seal>> seals;
+  /// The newest segment that has been heard of between its first part and its last.
+  std::shared_ptr<const held_seal> open;
   shared_bytes newest_init;  // null if none has been published
 
   /// One past the newest.
@@ -38,6 +40,13 @@ struct match {
   [[nodiscard]] std::shared_ptr<const held_seal> find(segment_number number) const {
     return number < next() && next() - number <= seals.size() ? seals[seals.size() - (next() - number)]
                                                               : nullptr;
+  }
+  /// How many parts of segment next() have come.
+  [[nodiscard]] int open_parts() const {
+    return open && open->sealed.number() == next() ? open->sealed.parts_size() : 0;
+  }
+  [[nodiscard]] std::shared_ptr<const held_seal> find_or_open(segment_number number) const {
+    return number == next() && open_parts() > 0 ? open : find(number);
   }
 };
 
@@ -58,7 +67,8 @@ class follower {
   /// Gets one from a site peer or an origin. Null if none has it within a second.
   virtual void fetch(std::string_view hash, std::function<void(shared_bytes)> done) = 0;
 
-  /// Runs when a match appears, gains segments or ends, after the feed has been passed on to the site.
+  /// Runs when a match appears, gains segments or parts, or ends, after the feed has been passed on to the
+  /// site.
   virtual void watch(std::function<void(const match&)> on_change) = 0;
 };
 

@@ -30,7 +30,7 @@ bool match_replica::apply(const wire::update& update) {
   for (const wire::shipped_seal& shipped : update.seals()) {
     news |= apply(shipped);
   }
-  return news;
+  return (update.has_open() && apply_open(update.open())) || news;
 }
 
 bool match_replica::apply(const wire::match_entry& entry) {
@@ -81,14 +81,34 @@ bool match_replica::apply(const wire::shipped_seal& shipped) {
     return false;
   }
   match_copy& copy = found->second;
-  const millis age_ms = std::max<millis>(time_.now_ms().value_or(0) - shipped.arrived_ms(), 0);
-  copy.early[number] =
-      std::make_shared<const held_seal>(shipped.sealed(), shipped.arrived_ms(), clock_.now_ms() - age_ms);
+  copy.early[number] = hold(shipped);
   advance(copy);
   if (copy.early.size() > max_early_seals) {
     copy.early.erase(std::prev(copy.early.end()));
   }
   return true;
+}
+
+bool match_replica::apply_open(const wire::shipped_seal& shipped) {
+  const auto progress = [](const model::seal& sealed) {
+    return std::pair(sealed.number(), sealed.parts_size());
+  };
+  const auto found = copies_.find(shipped.sealed().match());
+  if (found == copies_.end() || shipped.sealed().number() < found->second.next) {
+    return false;
+  }
+  std::shared_ptr<const held_seal>& open = found->second.shown.open;
+  if (open && progress(open->sealed) >= progress(shipped.sealed())) {
+    return false;
+  }
+  open = hold(shipped);
+  changed_.insert(found->first);
+  return true;
+}
+
+std::shared_ptr<const held_seal> match_replica::hold(const wire::shipped_seal& shipped) const {
+  const millis age_ms = std::max<millis>(time_.now_ms().value_or(0) - shipped.arrived_ms(), 0);
+  return std::make_shared<const held_seal>(shipped.sealed(), shipped.arrived_ms(), clock_.now_ms() - age_ms);
 }
 
 void match_replica::skip_to(match_copy& copy, segment_number first) {

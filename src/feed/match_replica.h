@@ -68,6 +68,8 @@ class match_replica final : public update_source {
 
   bool apply(const wire::match_entry& entry);
   bool apply(const wire::shipped_seal& shipped);
+  bool apply_open(const wire::shipped_seal& shipped);
+  [[nodiscard]] std::shared_ptr<const held_seal> hold(const wire::shipped_seal& shipped) const;
   void skip_to(match_copy& copy, segment_number first);
   void pin(match_copy& copy, const model::seal& sealed) const;
   void advance(match_copy& copy);

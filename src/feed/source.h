@@ -18,6 +18,7 @@ struct match_head {
   segment_number next = 0;          // one past the newest
   std::string init_hash;            // the newest initialisation segment; empty if there is none
   std::uint64_t init_revision = 0;  // the same at every origin; rises with each new initialisation segment
+  std::shared_ptr<const model::seal> open;  // segment `next`, if some of its parts have come
 };
 
 class source {

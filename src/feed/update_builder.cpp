@@ -1,6 +1,7 @@
 #include "feed/update_builder.h"
 
 #include <algorithm>
+#include <ranges>
 
 #include "model/tracks.h"
 
@@ -84,6 +85,36 @@ void update_builder::send_segment(std::vector<node_id> to, match_id match, segme
     *packet.mutable_news()->add_seals() = std::move(*sealed);
     send_with_base(std::move(to), std::move(packet));
   }
+}
+
+void update_builder::send_part(std::vector<node_id> to, const model::seal& open, int index) {
+  wire::packet packet;
+  *packet.mutable_news()->mutable_open()->mutable_sealed() = open;
+  attach(std::move(packet), open.parts(index).hash(), &wire::update::mutable_part,
+         [this, to = std::move(to)](wire::packet& filled) { send(peers_, to, filled); });
+}
+
+void update_builder::send_last_parts(std::vector<node_id> to, match_id match, segment_number number,
+                                     int sent_parts) {
+  const std::optional<wire::shipped_seal> shipped = source_.sealed(match, number);
+  if (!shipped) {
+    return;
+  }
+  read_(shipped->sealed().base_hash(),
+        [this, to = std::move(to), shipped = *shipped, sent_parts](const shared_bytes& base) {
+          wire::packet packet;
+          wire::update& update = *packet.mutable_news();
+          *update.add_seals() = shipped;
+          if (base) {
+            std::size_t sent_bytes = 0;
+            for (const model::part& part : shipped.sealed().parts() | std::views::take(sent_parts)) {
+              sent_bytes += part.size();
+            }
+            update.set_omitted_parts(sent_parts);
+            update.set_last_parts(base->substr(sent_bytes));
+          }
+          send(peers_, to, packet);
+        });
 }
 
 // Seals go even if the base cannot be read just now: one lost base must not stop the feed behind it.

@@ -37,6 +37,10 @@ class update_builder {
   void send_match(std::vector<node_id> to, match_id match, segment_number from);
   /// One seal and its base.
   void send_segment(std::vector<node_id> to, match_id match, segment_number number);
+  /// An open segment, and its part at that index.
+  void send_part(std::vector<node_id> to, const model::seal& open, int index);
+  /// One seal, and what send_part() has not sent of its base.
+  void send_last_parts(std::vector<node_id> to, match_id match, segment_number number, int sent_parts);
 
  private:
   using blob_field = wire::blob* (wire::update::*)();

@@ -38,6 +38,7 @@ struct client_request {
   std::string_view headers;  // whole lines, each ending in CRLF
   std::string_view body;
   millis timeout_ms = 5000;  // for connecting, sending and the whole response
+  bool chunked = false;      // `body` is empty, and send_chunk() gives it
 };
 
 /// Its views are valid during the callback only.
@@ -69,6 +70,8 @@ class http_connection {
   ~http_connection();
 
   void send(const client_request& request, callback done);
+  /// More of a chunked request's body. It does nothing once the callback has run.
+  void send_chunk(std::string_view bytes, bool last);
   /// Drops the connection. A pending callback never runs.
   void close();
   /// Stops or resumes reading from the socket, as a stalled player does.

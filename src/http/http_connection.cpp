@@ -48,12 +48,27 @@ class http_connection::state final : public io::watcher {
     first_input_ms_ = 0;
     last_input_ms_ = 0;
     no_body_ = request.verb == "HEAD";
+    uploading_ = request.chunked;
+    chunks_.clear();
     deadline_ = loop_.after(request.timeout_ms, [this] { fail("timed out"); });
     const std::string head = head_of(request);
     if (stream_.is_open()) {
       stream_.write({std::string_view(head), request.body});
     } else {
       connect(share(head + std::string(request.body)), first_redial_ms);
+    }
+  }
+
+  void send_chunk(std::string_view bytes, bool last) {
+    if (!busy() || !uploading_) {
+      return;
+    }
+    uploading_ = !last;
+    const shared_bytes& framed =
+        chunks_.emplace_back(share((bytes.empty() ? "" : fmt::format("{:x}\r\n{}\r\n", bytes.size(), bytes)) +
+                                   (last ? "0\r\n\r\n" : "")));
+    if (stream_.is_open()) {
+      stream_.write({framed});
     }
   }
 
@@ -82,9 +97,10 @@ class http_connection::state final : public io::watcher {
  private:
   [[nodiscard]] std::string head_of(const client_request& request) const {
     const bool has_body = !request.body.empty() || request.verb == "POST" || request.verb == "PUT";
+    const std::string length = has_body ? fmt::format("Content-Length: {}\r\n", request.body.size()) : "";
     return fmt::format("{} {} HTTP/1.1\r\nHost: {}\r\n{}{}\r\n", request.verb,
                        request.target.empty() ? "/" : request.target, authority_of(origin_), request.headers,
-                       has_body ? fmt::format("Content-Length: {}\r\n", request.body.size()) : "");
+                       request.chunked ? "Transfer-Encoding: chunked\r\n" : length);
   }
 
   void connect(const shared_bytes& request, millis redial_ms) {
@@ -104,6 +120,9 @@ class http_connection::state final : public io::watcher {
           redial_if_unanswered(socket.get(), request, redial_ms);
           stream_.open(std::move(socket), secure ? start_tls(host) : nullptr);
           stream_.write({request});
+          for (const shared_bytes& chunk : chunks_) {
+            stream_.write({chunk});
+          }
           dialer_.cancel();
         });
   }
@@ -180,7 +199,8 @@ class http_connection::state final : public io::watcher {
   void finish(const http_message& response, bool nothing_follows) {
     const callback done = std::exchange(done_, nullptr);
     loop_.cancel(deadline_);
-    if (!response.keep_alive || !nothing_follows || stream_.ended() || stream_.queued_bytes() > 0) {
+    if (!response.keep_alive || !nothing_follows || uploading_ || stream_.ended() ||
+        stream_.queued_bytes() > 0) {
       close();
     }
     done({.status = response.status,
@@ -208,7 +228,9 @@ class http_connection::state final : public io::watcher {
   io::dialer dialer_;
   io::stream stream_;
   http_reader<false> reader_;
-  std::string input_;  // received, and not yet parsed
+  std::string input_;                 // received, and not yet parsed
+  std::vector<shared_bytes> chunks_;  // of the request, in case it must dial again
+  bool uploading_ = false;
   callback done_;
   io::loop::timer_id deadline_ = 0;
   io::loop::timer_id redial_ = 0;
@@ -243,6 +265,10 @@ http_connection::~http_connection() = default;
 
 void http_connection::send(const client_request& request, callback done) {
   state_->send(request, std::move(done));
+}
+
+void http_connection::send_chunk(std::string_view bytes, bool last) {
+  state_->send_chunk(bytes, last);
 }
 
 void http_connection::close() {

@@ -2,10 +2,12 @@
 
 #include <openssl/evp.h>
 
+#include <algorithm>
 #include <array>
 #include <new>
 
 #include "media/emsg.h"
+#include "media/parts.h"
 #include "overlay/descriptors.h"
 #include "util/bytes.h"
 
@@ -24,7 +26,7 @@ media::emsg_timing timing_of(const model::seal& sealed, box_kind kind) {
 }
 
 /// This call stands for a video encoder. Its cost is the point: never cache, split or shorten it.
-std::string transform(const std::string& base, const std::string& descriptor, std::uint32_t rounds) {
+std::string transform(std::string_view base, const std::string& descriptor, std::uint32_t rounds) {
   std::array<unsigned char, 32> key{};
   const auto* salt = reinterpret_cast<const unsigned char*>(descriptor.data());
   if (PKCS5_PBKDF2_HMAC(base.data(), static_cast<int>(base.size()), salt, static_cast<int>(descriptor.size()),
@@ -37,13 +39,33 @@ std::string transform(const std::string& base, const std::string& descriptor, st
 }  // namespace
 
 struct compositor::prepared {
+  struct part {
+    std::size_t index = 0;
+    std::string_view bytes;
+    std::uint32_t rounds = 0;
+  };
+
   descriptors texts;
   media::emsg_timing timing;
   shared_bytes base;
   std::uint32_t cost = 0;
+  std::vector<part> parts;  // of the base; none if the segment came whole
+  std::shared_ptr<part_proofs> proofs;
 
-  [[nodiscard]] std::string assemble(const std::string& descriptor, std::uint32_t rounds) const {
-    const std::string proof = transform(*base, descriptor, rounds);
+  [[nodiscard]] std::string prove(const std::string& descriptor) const {
+    if (parts.empty()) {
+      return transform(*base, descriptor, cost);
+    }
+    std::string listed;
+    for (const part& each : parts) {
+      listed += listed.empty() ? "" : ",";
+      listed +=
+          proofs->get(descriptor, each.index, [&] { return transform(each.bytes, descriptor, each.rounds); });
+    }
+    return listed;
+  }
+
+  [[nodiscard]] std::string assemble(const std::string& descriptor, const std::string& proof) const {
     const std::initializer_list<media::text_frame> frames = {{"touchline.overlay", descriptor},
                                                              {"touchline.proof", proof}};
     std::string out;
@@ -54,18 +76,31 @@ struct compositor::prepared {
   }
 };
 
-compositor::compositor(const model::match_info& match, const model::seal& sealed, shared_bytes base)
-    : prepared_(std::make_unique<prepared>(descriptors(match, sealed), timing_of(sealed, box_kind::overlay),
-                                           std::move(base), match.choices().cost())) {}
+compositor::compositor(const model::match_info& match, const model::seal& sealed, shared_bytes base,
+                       std::shared_ptr<part_proofs> proofs, std::optional<int> only_part) {
+  auto made = std::make_unique<prepared>(descriptors(match, sealed), timing_of(sealed, box_kind::overlay),
+                                         std::move(base), match.choices().cost());
+  std::string_view rest = *made->base;
+  for (int index = only_part.value_or(0); index < sealed.parts_size() && !rest.empty(); ++index) {
+    const std::string_view bytes = rest.substr(0, sealed.parts(index).size());
+    rest.remove_prefix(bytes.size());
+    made->parts.push_back({static_cast<std::size_t>(index), bytes,
+                           std::max(media::part_share(made->cost, index, sealed.planned_parts()), 1U)});
+  }
+  made->proofs = proofs ? std::move(proofs) : std::make_shared<part_proofs>();
+  prepared_ = std::move(made);
+}
 
 compositor::~compositor() = default;
 
 std::string compositor::composite(combination choice) const {
-  return prepared_->assemble(prepared_->texts.of(choice), prepared_->cost);
+  const std::string descriptor = prepared_->texts.of(choice);
+  return prepared_->assemble(descriptor, prepared_->prove(descriptor));
 }
 
 std::string compositor::plain() const {
-  return prepared_->assemble(prepared_->texts.plain(), 1);
+  const std::string descriptor = prepared_->texts.plain();
+  return prepared_->assemble(descriptor, transform(*prepared_->base, descriptor, 1));
 }
 
 std::string overlay_box(const model::seal& sealed, std::string_view descriptor) {

@@ -2,18 +2,23 @@
 #pragma once
 
 #include <memory>
+#include <optional>
 #include <string>
 #include <string_view>
 
 #include "model/match.pb.h"
 #include "model/types.h"
+#include "overlay/part_proofs.h"
 
 namespace touchline::overlay {
 
 /// Prepared once for a segment. Its methods may be called from many threads at once.
 class compositor {
  public:
-  compositor(const model::match_info& match, const model::seal& sealed, shared_bytes base);
+  /// The compositors of a segment and of its parts share `proofs`, so that no part is composited twice.
+  /// With `only_part`, an index, `base` is that part's bytes.
+  compositor(const model::match_info& match, const model::seal& sealed, shared_bytes base,
+             std::shared_ptr<part_proofs> proofs = nullptr, std::optional<int> only_part = std::nullopt);
   ~compositor();
 
   /// emsg(overlay) followed by the base. This is the expensive call. `choice` must be in the catalogue.

@@ -7,7 +7,7 @@
 namespace touchline::render {
 
 deadline deadline_of(const feed::match& match, segment_number sequence, millis now_ms, millis waited_ms) {
-  const auto held = match.find(sequence);
+  const auto held = match.find_or_open(sequence);
   if (!held || now_ms - held->arrived_local_ms > promised_ms) {
     return {now_ms + std::max(tune::old_render_ms() - waited_ms, tune::min_render_ms()), urgency::old};
   }

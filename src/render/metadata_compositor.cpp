@@ -7,8 +7,9 @@ namespace {
 
 class metadata_source final : public prepared_source {
  public:
-  metadata_source(const model::match_info& match, const model::seal& sealed, shared_bytes base)
-      : overlays_(match, sealed, std::move(base)) {}
+  metadata_source(const model::match_info& match, const model::seal& sealed, shared_bytes base,
+                  std::shared_ptr<overlay::part_proofs> proofs, std::optional<int> only_part)
+      : overlays_(match, sealed, std::move(base), std::move(proofs), only_part) {}
 
   [[nodiscard]] buffer_chain render(combination variant) const override {
     return {share(overlays_.composite(variant))};
@@ -21,11 +22,24 @@ class metadata_source final : public prepared_source {
 
 }  // namespace
 
-std::shared_ptr<const prepared_source> metadata_compositor::prepare(const source_key& /*key*/,
+std::shared_ptr<const prepared_source> metadata_compositor::prepare(const source_key& key,
                                                                     const model::match_info& match,
                                                                     const model::seal& sealed,
                                                                     shared_bytes base) {
-  return std::make_shared<metadata_source>(match, sealed, std::move(base));
+  return std::make_shared<metadata_source>(match, sealed, std::move(base), proofs_for(key, sealed),
+                                           key.part == 0 ? std::nullopt : std::optional(key.part - 1));
+}
+
+std::shared_ptr<overlay::part_proofs> metadata_compositor::proofs_for(const source_key& key,
+                                                                      const model::seal& sealed) {
+  if (sealed.parts().empty()) {
+    return nullptr;
+  }
+  std::erase_if(proofs_, [](const auto& each) { return each.second.expired(); });
+  std::weak_ptr<overlay::part_proofs>& kept = proofs_[{key.match, key.sequence}];
+  const auto proofs = kept.expired() ? std::make_shared<overlay::part_proofs>() : kept.lock();
+  kept = proofs;
+  return proofs;
 }
 
 }  // namespace touchline::render

@@ -12,7 +12,7 @@ struct source_key {
   match_id match = 0;
   segment_number sequence = 0;
   std::uint16_t track = 0;
-  std::uint16_t part = 0;
+  std::uint16_t part = 0;  // counted from 1; 0 is the whole segment
 
   auto operator<=>(const source_key&) const = default;
 };

@@ -31,6 +31,7 @@ struct object {
   bool render_here = false;
   std::optional<render_scheduler::rank> job;
 
+  std::uint8_t parts_queued = 0;  // of its segment, while that is open
   bool needs_routing = false;
   bool in_burst = false;  // viewers were waiting for it when its source arrived
   bool given_up = false;  // this machine's viewers get plain

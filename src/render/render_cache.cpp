@@ -2,8 +2,8 @@
 
 #include <algorithm>
 
-#include "feed/base_reader.h"
 #include "model/tracks.h"
+#include "render/source_reader.h"
 #include "render/untouched_source.h"
 #include "util/log.h"
 
@@ -95,8 +95,10 @@ void render_cache::match_changed(const feed::match& match) {
   auto& sources = store_.sources();
   for (auto next = sources.lower_bound({id}); next != sources.end() && next->first.match == id; ++next) {
     auto& [key, from] = *next;
-    if (!from.arrived() && key.sequence < match.next()) {
+    if (!from.arrived() && has_arrived(match, key)) {
       source_arrived(key, from, match);
+    } else if (!from.arrived() && match.open_parts() > 0) {
+      part_arrived(key, from);
     } else if (from.arrived() && from.open) {
       tighten_deadlines(key, from, match);
     }
@@ -110,7 +112,7 @@ void render_cache::match_changed(const feed::match& match) {
 source& render_cache::open_source(const source_key& key) {
   source& from = store_.use(key);
   const feed::match& match = *feed_.find(key.match);
-  if (from.now == source::state::unavailable || (!from.arrived() && key.sequence < match.next())) {
+  if (from.now == source::state::unavailable || (!from.arrived() && has_arrived(match, key))) {
     source_arrived(key, from, match);
     review_soon();
   }
@@ -122,6 +124,7 @@ void render_cache::source_arrived(const source_key& key, source& from, const fee
   from.used_ms = clock_.now_ms();
   const deadline due = deadline_of(match, key.sequence, clock_.now_ms());
   for (auto& [variant, wanted] : from.objects) {
+    cancel_parts({key, variant}, wanted);
     wanted.due = due;
     wanted.requested_ms = clock_.running_ms();
     if (!wanted.body.empty()) {  // the owner had the source before this machine did
@@ -132,13 +135,12 @@ void render_cache::source_arrived(const source_key& key, source& from, const fee
       ++burst_objects_total_;
     }
   }
-  const auto held = match.find(key.sequence);
-  feed::read_joined(feed_, held ? model::base_hashes(held->sealed, key.track) : std::vector<std::string>(),
-                    [this, key, &match](shared_bytes base) { load(key, match, std::move(base)); });
+  read_source(feed_, match, key,
+              [this, key, &match](shared_bytes base) { load(key, match, std::move(base)); });
 }
 
 void render_cache::load(const source_key& key, const feed::match& match, shared_bytes base) {
-  const auto held = match.find(key.sequence);
+  const auto held = match.find_or_open(key.sequence);
   if (held && base && !model::is_separate_audio(held->sealed, key.track)) {
     compositor_.load(match.info, model::seal_of_track(held->sealed, key.track),
                      [this, key, &match, base = std::move(base)] { prepare(key, match, base); });
@@ -149,10 +151,12 @@ void render_cache::load(const source_key& key, const feed::match& match, shared_
 
 void render_cache::prepare(const source_key& key, const feed::match& match, shared_bytes base) {
   source& from = *store_.find(key);
-  const auto held = match.find(key.sequence);
+  const auto held = match.find_or_open(key.sequence);
   try {
     if (base && held) {
-      source_bytes_[{key.match, key.track}] = base->size();
+      // Like the cost that it is weighed against, this is for one part.
+      source_bytes_[{key.match, key.track}] =
+          base->size() / (key.part == 0 ? std::max(held->sealed.parts_size(), 1) : 1);
       store_.charge(from, base->size());
       from.prepared =
           model::is_separate_audio(held->sealed, key.track)
@@ -246,7 +250,9 @@ void render_cache::route(const object_key& key, source& from, object& wanted) {
 /// Queues its job, or moves the job to the place that its viewers and deadline now give it.
 void render_cache::render_here(const object_key& key, const source& from, object& wanted) {
   wanted.render_here = true;
-  if (from.prepared && (!wanted.job || scheduler_.cancel(*wanted.job))) {
+  if (!from.arrived()) {
+    render_parts(key, wanted);
+  } else if (from.prepared && (!wanted.job || scheduler_.cancel(*wanted.job))) {
     const deadline due{wanted.due.at_ms - tune::transfer_ms(), wanted.due.kind};
     wanted.job = scheduler_.submit({key, from.prepared}, due, wanted.viewers + wanted.peer_viewers);
   }
@@ -284,6 +290,8 @@ void render_cache::complete(const object_key& key, object& wanted, buffer_chain 
   if (wanted.upstream && rendered_here) {
     channel_.cancel(*wanted.upstream, key);
   }
+  // A part that nobody asked for was rendered only so that its segment would be ready sooner.
+  const bool worth_keeping = rendered_here && (key.source.part == 0 || wanted.awaited());
   auto waiters = std::move(wanted.waiters);
   if (!from.arrived()) {
     store_.charge(from, size_of(body));
@@ -291,7 +299,7 @@ void render_cache::complete(const object_key& key, object& wanted, buffer_chain 
     return;
   }
   // Its owner keeps a copy for latecomers, so another is worth its memory only if many watch it here.
-  if (!spliced(key.source) && (rendered_here || waiters.size() >= tune::viewers_to_keep_copy())) {
+  if (!spliced(key.source) && (worth_keeping || waiters.size() >= tune::viewers_to_keep_copy())) {
     store_.charge(from, size_of(body));
     wanted = {.body = body};
   } else {

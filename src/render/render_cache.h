@@ -87,6 +87,11 @@ class render_cache final : peer_channel::receiver {
   void leave_burst(object& wanted);
   void cancel_if_unwanted(object& wanted);
 
+  // render_cache_parts.cpp: working ahead on a segment that is still open.
+  void render_parts(const object_key& whole, object& wanted);
+  void part_arrived(const source_key& whole, source& from);
+  void cancel_parts(const object_key& whole, object& wanted);
+
   // render_cache_peers.cpp: serving site peers, and watching over what has been asked of them.
   void on_batch(node_id from, const source_key& key, const wire::batch& batch) override;
   void on_request(node_id from, const source_key& key, const wire::batch& batch);

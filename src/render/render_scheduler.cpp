@@ -177,7 +177,8 @@ void render_scheduler::finish(const std::shared_ptr<batch>& done, double cpu_ms)
   }
   for (std::size_t index = 0; index < done->jobs.size(); ++index) {
     const object_key& key = done->jobs[index].key;
-    (done->results[index].empty() ? failed_ : rendered_).Increment();
+    prometheus::Counter& made = key.source.part == 0 ? rendered_ : parts_rendered_;
+    (done->results[index].empty() ? failed_ : made).Increment();
     refusals_.erase({key.source.match, key.variant});
     on_result_(key, std::move(done->results[index]));
   }

@@ -91,6 +91,8 @@ class render_scheduler {
 
   prometheus::Counter& rendered_ =
       util::counter("touchline_composites_total", "Composites made on this machine, plain ones apart.");
+  prometheus::Counter& parts_rendered_ =
+      util::counter("touchline_part_composites_total", "Composites of single parts made on this machine.");
   prometheus::Counter& failed_ =
       util::counter("touchline_composites_failed_total", "Composites that the compositor could not make.");
   prometheus::Counter& old_refused_ =

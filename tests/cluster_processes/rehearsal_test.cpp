@@ -115,6 +115,23 @@ audience = { viewers = [[0, 0], [2, 20]], leaves_per_hour = 0 })");
   EXPECT_GE(report["wait_ms"]["max"], 20 * 100'000 * 8 / 40'000) << "a burst takes this long on the link";
 }
 
+TEST(Rehearsal, InPartsKeepsEveryPromiseWhileAnOriginDiesAndTheEncoderStalls) {
+  const scratch_folder folder;
+  const std::filesystem::path file = folder.path() / "scenario.toml";
+  util::write_file(file, R"(name = "parts"
+seed = 1
+duration_s = 18
+network = { sites = 1, machines_per_site = 2, capacity = 100 }
+match = { cost = 102, parts = 4 }
+audience = { viewers = [[0, 0], [4, 40]], changes_per_hour = 600 }
+happening = [{ at_s = 5, do = "kill", target = "origin:leader" }, { at_s = 9, do = "stall_video", for_s = 4 }])");
+  program_run run({"rehearse", file});
+  expect_every_promise_kept(run);
+  EXPECT_EQ(run.report()["parts"], 4);
+  EXPECT_GT(run.report()["generator"]["proofs_checked"], 0);
+  EXPECT_THAT(run.output(), HasSubstr("with 4 parts"));
+}
+
 TEST(Rehearsal, OverHttpsEachViewerKeepsAStandbyConnection) {
   const scratch_folder folder;
   const std::filesystem::path file = folder.path() / "scenario.toml";

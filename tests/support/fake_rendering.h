@@ -45,6 +45,16 @@ class fake_feed final : public feed::follower, public feed::outage_monitor {
     match(id).seals.push_back(held);
     changed(id);
   }
+  /// One more part of the segment that publish() will close.
+  void publish_part(match_id id) {
+    const auto before = match(id).find_or_open(match(id).next());
+    auto held = std::make_shared<feed::held_seal>(before ? *before : feed::held_seal());
+    held->sealed.set_number(match(id).next());
+    held->sealed.add_parts();
+    held->arrived_local_ms = clock_.now_ms();
+    match(id).open = held;
+    changed(id);
+  }
   void end(match_id id) {
     match(id).info.set_ended_ms(1);
     match(id).info.set_segment_count(match(id).next());

@@ -6,6 +6,7 @@
 #include "ctl/cluster_file.h"
 #include "main/command.h"
 #include "main/tool_summaries.h"
+#include "media/parts.h"
 #include "overlay/catalogue.h"
 #include "publishing/folder_video.h"
 #include "publishing/match_generator.h"
@@ -72,6 +73,11 @@ std::unique_ptr<publishing::video_source> choose_video(const feed_options& optio
   if (!options.video_folder.empty()) {
     return std::make_unique<publishing::folder_video>(options.video_folder);
   }
+  if (options.generated.parts > 1 &&
+      options.generated.min_segment_bytes < options.generated.parts * publishing::min_part_bytes) {
+    throw std::runtime_error(
+        fmt::format("--segment-bytes must give each part {} bytes or more", publishing::min_part_bytes));
+  }
   return std::make_unique<publishing::synthetic_video>(options.generated);
 }
 
@@ -117,6 +123,7 @@ publishing::publisher_options choose_publishing(const feed_options& options,
   publishing.choices = choose_catalogue(options);
   publishing.any_catalogue = options.catalogue_file.empty();
   publishing.segments = choose_length(options, file);
+  publishing.parts = options.generated.parts;
   publishing.end_match = !options.keep_open;
   return publishing;
 }
@@ -205,6 +212,10 @@ void declare_content(CLI::App& app, feed_options& options) {
   app.add_option("--segment-bytes", options.generated.min_segment_bytes, "Of the stand-in video")
       ->capture_default_str()
       ->check(CLI::Range(1, 8 << 20));
+  app.add_option("--parts", options.generated.parts,
+                 "Send each segment in up to this many parts, as they are made")
+      ->capture_default_str()
+      ->check(CLI::Range(1U, media::max_parts));
 }
 
 void declare_timing(CLI::App& app, feed_options& options) {

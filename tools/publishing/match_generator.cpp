@@ -1,12 +1,15 @@
 #include "publishing/match_generator.h"
 
+#include <arpa/inet.h>
 #include <fmt/format.h>
 
 #include <algorithm>
 #include <array>
+#include <bit>
 #include <cstring>
 #include <map>
 
+#include "media/parts.h"
 #include "publishing/play_simulation.h"
 #include "util/bytes.h"
 
@@ -52,6 +55,16 @@ std::string goal_members(std::size_t player) {
   return R"("type":"goal",)" + player_members(player, "player");
 }
 
+void mark_parts(std::string& bytes, std::uint32_t parts) {
+  std::size_t offset = 0;
+  for (std::uint32_t index = 0; index < parts; ++index) {
+    const std::uint32_t size = media::part_share(static_cast<std::uint32_t>(bytes.size()), index, parts);
+    const auto size_field = std::bit_cast<std::array<char, 4>>(htonl(size));
+    bytes.replace(offset, min_part_bytes, std::string(size_field.begin(), size_field.end()) + "mdat");
+    offset += size;
+  }
+}
+
 }  // namespace
 
 model::catalogue generate_catalogue(const match_settings& settings) {
@@ -70,6 +83,9 @@ std::string synthetic_base(const match_settings& settings, segment_number number
   for (std::size_t offset = 0; offset < bytes.size(); offset += sizeof key) {
     const std::uint64_t word = util::stable_hash(offset, key);
     std::memcpy(&bytes[offset], &word, std::min(sizeof word, bytes.size() - offset));
+  }
+  if (settings.parts > 1) {
+    mark_parts(bytes, settings.parts);
   }
   return bytes;
 }

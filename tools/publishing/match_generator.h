@@ -11,12 +11,16 @@
 
 namespace touchline::publishing {
 
+/// A stand-in part is an `mdat` box, whose header takes this much.
+constexpr std::size_t min_part_bytes = 8;
+
 /// A scenario's [match] table, with its defaults.
 struct match_settings {
   std::uint64_t seed = 1;
   std::size_t min_segment_bytes = 4096;
   std::size_t max_segment_bytes = 4096;
   std::uint32_t cost = 1000;
+  std::uint32_t parts = 1;  // at most one for each min_part_bytes
   std::size_t languages = 20;
   std::size_t stats = 12;
   std::size_t sponsors = 20;
@@ -29,7 +33,7 @@ struct match_settings {
 
 model::catalogue generate_catalogue(const match_settings& settings);
 
-/// A cheap, pure function of the seed, the two sizes and the number.
+/// A cheap, pure function of the seed, the two sizes, the parts and the number.
 std::string synthetic_base(const match_settings& settings, segment_number number);
 
 /// synthetic_base, for ever.

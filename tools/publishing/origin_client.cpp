@@ -24,7 +24,8 @@ problem read_problem(std::string_view body) {
   }
   const util::json expected = members["expected"];
   return {members["detail"].get<std::string>(),
-          expected.is_number_unsigned() ? std::optional(expected.get<std::uint64_t>()) : std::nullopt};
+          expected.is_number_unsigned() ? std::optional(expected.get<std::uint64_t>()) : std::nullopt,
+          members["closed_short"] == true};
 }
 
 origin_client::origin_client(io::loop& owner, const std::vector<std::string>& origins,
@@ -37,6 +38,7 @@ origin_client::origin_client(io::loop& owner, const std::vector<std::string>& or
 
 void origin_client::send(origin_request request, callback done) {
   request_ = std::move(request);
+  chunked_ = request_.unfinished;
   done_ = std::move(done);
   failures_ = 0;
   refusal_.reset();
@@ -51,11 +53,32 @@ void origin_client::ask_next() {
     const std::size_t index = std::exchange(next_, (next_ + 1) % routes_.size());
     if (!std::exchange(routes_[index].asking, true)) {
       routes_[index].connection->send(
-          {request_.verb, request_.target, request_.headers, request_.body, attempt_timeout_ms},
+          {request_.verb, request_.target, request_.headers, chunked_ ? std::string_view() : request_.body,
+           attempt_timeout_ms, chunked_},
           [this, index](const http::client_response& response) { on_response(index, response); });
-      retry_timer_.once(silence_ms, [this] { ask_next(); });
+      if (chunked_) {
+        routes_[index].connection->send_chunk(request_.body, !request_.unfinished);
+      }
+      await_answer();
       return;
     }
+  }
+}
+
+void origin_client::append(std::string_view bytes, bool last) {
+  request_.body += bytes;
+  request_.unfinished = !last;
+  for (route& each : routes_) {
+    each.connection->send_chunk(bytes, last);
+  }
+  if (!retry_timer_.pending()) {
+    await_answer();
+  }
+}
+
+void origin_client::await_answer() {
+  if (!request_.unfinished) {
+    retry_timer_.once(silence_ms, [this] { ask_next(); });
   }
 }
 

@@ -22,12 +22,14 @@ struct origin_request {
   std::string headers;
   std::string body;
   int expected_refusal = 0;  // a status that stands without a second origin's word
+  bool unfinished = false;   // append() gives the rest of the body
 };
 
 /// What a refusal's body says.
 struct problem {
   std::string detail;
   std::optional<std::uint64_t> expected;
+  bool closed_short = false;
 };
 problem read_problem(std::string_view body);
 
@@ -41,6 +43,9 @@ class origin_client {
 
   /// Only when it is not busy.
   void send(origin_request request, callback done);
+  /// More of the present request's body. An origin that is tried later gets all of it, and silence counts
+  /// only from the last.
+  void append(std::string_view bytes, bool last);
   [[nodiscard]] bool busy() const { return done_ != nullptr; }
   /// The origin and the cause, for a caller that gives up waiting.
   [[nodiscard]] const std::string& last_failure() const { return last_failure_; }
@@ -60,6 +65,7 @@ class origin_client {
   };
 
   void ask_next();
+  void await_answer();
   void on_response(std::size_t index, const http::client_response& response);
   void finish(std::size_t index, int status, const std::string& body);
 
@@ -69,6 +75,7 @@ class origin_client {
   std::optional<refusal> refusal_;  // the first
   std::string last_failure_ = "none has answered yet";
   origin_request request_;
+  bool chunked_ = false;
   callback done_;
   util::timer retry_timer_;
 };

@@ -5,8 +5,10 @@
 #include <algorithm>
 #include <limits>
 
+#include "media/parts.h"
 #include "overlay/catalogue.h"
 #include "publishing/origin_client.h"
+#include "util/log.h"
 
 namespace touchline::publishing {
 namespace {
@@ -47,7 +49,7 @@ class publisher::state {
 
   void stall_video(bool stalled) {
     if (std::exchange(video_stalled_, stalled) && !stalled) {
-      backlog_until_ms_ = match_ms();
+      backlog_until_ms_ = running_match_ms();
       send_video();
     }
   }
@@ -75,11 +77,12 @@ class publisher::state {
   [[nodiscard]] millis event_delay_ms() const { return std::max<millis>(-options_.feed_lead_ms, 0); }
 
   /// Never ahead of real time, which is how a faster clock ends.
-  [[nodiscard]] millis match_ms() const {
+  [[nodiscard]] millis running_match_ms() const {
     const millis played_ms = loop_.now_ms() - began_ms_;
     const auto faster_ms = static_cast<millis>(static_cast<double>(played_ms) * options_.speed);
-    return std::min({began_match_ms_ + faster_ms, began_wall_ms_ + played_ms, stop_at_ms_});
+    return std::min({began_match_ms_ + faster_ms, began_wall_ms_ + played_ms});
   }
+  [[nodiscard]] millis match_ms() const { return std::min(running_match_ms(), stop_at_ms_); }
 
   [[nodiscard]] origin_request request(const char* verb, std::string_view path, std::string body) const {
     const std::string& token = path.empty() ? options_.operator_token : options_.publisher_token;
@@ -177,7 +180,11 @@ class publisher::state {
   [[nodiscard]] bool video_over() const { return !segment_ || segment_due_ms() > stop_at_ms_; }
 
   void send_video() {
-    if (stage_ != stage::playing || video_stalled_ || video_line_.busy()) {
+    if (stage_ != stage::playing || video_stalled_) {
+      return;
+    }
+    if (video_line_.busy()) {
+      send_due_parts();
       return;
     }
     if (video_over()) {
@@ -189,23 +196,73 @@ class publisher::state {
       put.headers += fmt::format("Touchline-Segment: {}\r\n", next_segment_);
       ask(video_line_, std::move(put), [this](int, const std::string&) { send_video(); });
     } else if (const millis early_ms = segment_due_ms() - match_ms(); early_ms > 0) {
-      video_timer_.once(static_cast<millis>(static_cast<double>(early_ms) / options_.speed) + 1,
-                        [this] { send_video(); });
+      send_video_in(early_ms);
     } else {
       put_segment();
     }
   }
 
+  void send_video_in(millis early_ms) {
+    video_timer_.once(static_cast<millis>(static_cast<double>(early_ms) / options_.speed) + 1,
+                      [this] { send_video(); });
+  }
+
   void put_segment() {
     tell(observer_.segment_sending, next_segment_, own_time_ms_, segment_due_ms() <= backlog_until_ms_);
+    parts_ = media::split_parts(segment_->bytes, options_.parts);
+    if (parts_.size() > 1) {
+      put_in_parts();
+      return;
+    }
+    parts_.clear();
     ask(video_line_, segment_request(next_segment_, own_time_ms_, std::move(segment_->bytes)),
-        [this](int, const std::string&) {
-          const segment_number confirmed = next_segment_++;
-          own_time_ms_ += segment_->duration_ms;
-          draw_segment();
-          tell(observer_.segment_confirmed, confirmed);
-          send_video();
-        });
+        [this](int, const std::string&) { segment_stored(); });
+  }
+
+  void put_in_parts() {
+    origin_request put = segment_request(next_segment_, own_time_ms_, {});
+    put.headers += fmt::format("Touchline-Parts: {}\r\n", parts_.size());
+    put.unfinished = true;
+    const auto on_answer = [this](int status, const std::string& body) {
+      if (status == 409 && !read_problem(body).closed_short) {
+        refused(fmt::format("segment {}", next_segment_), status, body);
+        return;
+      }
+      if (status == 409) {
+        log::warn("a segment closed short, as its parts came too late", {{"segment", next_segment_}});
+        tell(observer_.segment_closed_short, next_segment_);
+      }
+      segment_stored();
+    };
+    ask(video_line_, std::move(put), on_answer, 409);
+    send_due_parts();
+  }
+
+  /// A segment that has begun is finished, even after finish().
+  void send_due_parts() {
+    for (; sent_parts_ < parts_.size(); ++sent_parts_) {
+      const millis due_ms = segment_due_ms() + (segment_->duration_ms * static_cast<millis>(sent_parts_) /
+                                                static_cast<millis>(parts_.size()));
+      if (const millis early_ms = due_ms - running_match_ms(); early_ms > 0) {
+        send_video_in(early_ms);
+        return;
+      }
+      const bool last = sent_parts_ + 1 == parts_.size();
+      if (last) {
+        tell(observer_.last_part_sending, next_segment_, due_ms <= backlog_until_ms_);
+      }
+      video_line_.append(parts_[sent_parts_], last);
+    }
+  }
+
+  void segment_stored() {
+    parts_.clear();
+    sent_parts_ = 0;
+    const segment_number confirmed = next_segment_++;
+    own_time_ms_ += segment_->duration_ms;
+    draw_segment();
+    tell(observer_.segment_confirmed, confirmed);
+    send_video();
   }
 
   void send_events() {
@@ -271,6 +328,8 @@ class publisher::state {
   segment_number first_segment_ = 0;
   segment_number next_segment_ = 0;
   std::optional<base_segment> segment_;  // that of next_segment_
+  std::vector<std::string_view> parts_;  // of segment_, while it is being sent in parts
+  std::size_t sent_parts_ = 0;
   millis own_time_ms_ = 0;
   shared_bytes sent_init_;
   bool video_stalled_ = false;

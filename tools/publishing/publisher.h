@@ -32,6 +32,8 @@ struct publisher_options {
   std::optional<segment_number> segments;
   /// Above 1 needs `segments`: the match's clock then starts in the past, so that no stamp is in the future.
   double speed = 1;
+  /// Above 1, a segment whose bytes mark parts is sent in up to this many, spread over its duration.
+  std::uint32_t parts = 1;
   bool end_match = true;  // after the last segment
   http::http_client_options http;
 };
@@ -42,6 +44,10 @@ struct publisher_observer {
   std::function<void(segment_number next_segment, std::uint64_t next_seq)> started;
   /// Just before the first PUT of a segment. `backlog`: it was held back by stall_video.
   std::function<void(segment_number number, millis own_time_ms, bool backlog)> segment_sending;
+  /// Just before the last part of a segment that is sent in parts.
+  std::function<void(segment_number number, bool backlog)> last_part_sending;
+  /// The origins closed it without its last parts. segment_confirmed follows.
+  std::function<void(segment_number number)> segment_closed_short;
   std::function<void(segment_number number)> segment_confirmed;
   /// Just before the first POST of these events. Each event is told once, in feed order.
   std::function<void(std::span<const overlay::event> events)> events_sending;

@@ -1,5 +1,6 @@
 // The requests that change a match's video head without sealing anything.
 #include "media/fmp4.h"
+#include "origin/ingest/closing.h"
 #include "origin/ingest/requests.h"
 #include "origin/ingest/seal_draft.h"
 #include "overlay/catalogue.h"
@@ -60,9 +61,9 @@ class lookup final : public operation {
   }
 };
 
-class ending final : public operation {
+class ending final : public closing {
  public:
-  using operation::operation;
+  using closing::closing;
 
  private:
   void step(const match_metadata& match) override {
@@ -70,6 +71,10 @@ class ending final : public operation {
     const publish_result ended{200, util::dump({{"match", match_name()}, {"segments", head.next()}})};
     if (head.info().ended_ms() != 0) {
       answer(ended);
+      return;
+    }
+    if (head.has_open()) {
+      close_short(match);
       return;
     }
     if (encoder::has_segments_to_seal(head.encoders()) && age_ms() < max_drain_ms) {
@@ -96,16 +101,17 @@ class retirement final : public operation {
   }
 };
 
-class init_change final : public operation {
+class init_change final : public closing {
  public:
   init_change(const publishing_context& context, std::string name, std::string bytes,
               std::optional<std::uint64_t> for_segment)
-      : operation(context, std::move(name)), init_(blob::of(std::move(bytes))), for_segment_(for_segment) {}
+      : closing(context, std::move(name)), init_(blob::of(std::move(bytes))), for_segment_(for_segment) {}
 
  private:
   void step(const match_metadata& match) override {
     video_head head = match.video();
-    const bool is_first = head.init().hash().empty() && head.next() == 0;
+    const segment_number next = next_number(head);
+    const bool is_first = head.init().hash().empty() && next == 0;
     if (head.init().hash() == init_.hash) {
       answer_if_fresh({tried_ ? 201 : 200, describe(match_name())});
     } else if (head.info().ended_ms() != 0) {
@@ -113,9 +119,12 @@ class init_change final : public operation {
     } else if (const auto refusal =
                    head.info().choices().pixels() ? pixels::check_init(*init_.bytes) : std::nullopt) {
       answer({422, *refusal});
-    } else if (for_segment_.value_or(head.next()) != head.next()) {
-      answer_if_fresh(
-          {409, "Touchline-Segment is not the next segment, so this init was not taken.", head.next()});
+    } else if (for_segment_.value_or(next) != next) {
+      answer_if_fresh({409, "Touchline-Segment is not the next segment, so this init was not taken.", next});
+    } else if (head.has_open()) {
+      if (!refuse_if_late(match)) {
+        close_short(match);
+      }
     } else if ((is_first || !refuse_if_late(match)) && secure(init_)) {
       tried_ = true;
       set_init(head, init_.hash, media::read_init(*init_.bytes).value_or(media::init_info{}));

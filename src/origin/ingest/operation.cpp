@@ -89,6 +89,16 @@ void operation::commit(match_id id, transaction work, publish_result if_held, st
       }));
 }
 
+void operation::commit_and_go_on(match_id id, transaction work, std::function<void()> on_held) {
+  timeout_cause_ = "etcd has not answered";
+  context_.feed.commit(id, std::move(work), then([this, on_held = std::move(on_held)](const outcome& result) {
+                         note(result);
+                         if (result.held) {
+                           on_held();
+                         }
+                       }));
+}
+
 bool operation::refuse_if_late(const match_metadata& match) {
   if (age_ms() < publisher_timeout_ms) {
     head_seen_in_time_ = match.video_at();
@@ -103,14 +113,14 @@ bool operation::refuse_if_late(const match_metadata& match) {
 }
 
 bool operation::secure(const blob& item) {
-  if (secured_hash_ == item.hash) {
+  if (secured_hashes_.contains(item.hash)) {
     return true;
   }
   timeout_cause_ = "two origins have not flushed the bytes";
   context_.blobs.secure(
       item, then([this, hash = item.hash](const std::string& error) {
         if (error.empty()) {
-          secured_hash_ = hash;
+          secured_hashes_.insert(hash);
         } else {
           answer(
               {503, fmt::format("Nothing was stored: {}. Mend those origins or their disks, and repeat it.",

@@ -11,6 +11,7 @@
 #include <functional>
 #include <memory>
 #include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -27,6 +28,7 @@ struct publish_result {
   int status = 200;
   std::string text;  // JSON below 400; otherwise the cause and the mend
   std::optional<std::uint64_t> expected;
+  bool closed_short = false;  // why a segment got 409
 };
 
 struct publishing_context {
@@ -74,6 +76,8 @@ class operation : public std::enable_shared_from_this<operation> {
   /// Answers if the metadata cache is known to be fresh, and otherwise makes it so.
   void answer_if_fresh(const publish_result& result);
   void commit(match_id id, transaction work, publish_result if_held, std::function<void()> on_held = {});
+  /// For a write that only clears the way: step() runs again whether or not it held.
+  void commit_and_go_on(match_id id, transaction work, std::function<void()> on_held);
   /// For a write that does not say what it follows. Its sender gives up on this origin after a while, and may
   /// then have written something newer elsewhere. So it is refused if its client has gone, or if the video
   /// head is not one that it saw before then.
@@ -119,7 +123,7 @@ class operation : public std::enable_shared_from_this<operation> {
   bool busy_ = false;
   bool fresh_ = false;
   std::optional<std::uint64_t> events_at_conflict_;
-  std::string secured_hash_;
+  std::set<std::string> secured_hashes_;
   std::map<std::string, std::string> pages_;
   std::string timeout_cause_ = "this origin is waiting for earlier requests, or catching up";
   util::timer pause_;

@@ -4,6 +4,7 @@
 #include <filesystem>
 
 #include "origin/blobs/blob_repair.h"
+#include "origin/ingest/abandonment_monitor.h"
 #include "origin/ingest/publish_queue.h"
 #include "origin/ingest/staged_sealer.h"
 #include "origin/metadata/metadata_cache.h"
@@ -44,6 +45,7 @@ class publishing {
   event_checkpointer checkpointer_;
   publish_queue queue_;
   staged_sealer staged_sealer_;
+  abandonment_monitor abandonment_monitor_{queue_};
   util::timer retirement_timer_;
 };
 

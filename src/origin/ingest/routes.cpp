@@ -11,9 +11,11 @@
 #include "origin/ingest/encoder_routes.h"
 #include "origin/ingest/match_admin_requests.h"
 #include "origin/ingest/requests.h"
+#include "origin/ingest/segment_upload.h"
 #include "origin/ingest/sponsor_requests.h"
 #include "overlay/catalogue.h"
 #include "overlay/event_time.h"
+#include "util/json.h"
 #include "util/log.h"
 #include "util/metrics.h"
 
@@ -47,28 +49,6 @@ parsed_request read_match(const publish_queue& at, const http::request& request,
     return publish_result{400, parsed.error};
   }
   return create_match(at, match_of(path), std::move(parsed.choices));
-}
-
-parsed_request read_segment(const publish_queue& at, const http::request& request, const path_parts& path) {
-  const auto number = admin::parse_number(path[4]);
-  const auto time_ms = admin::parse_number(request.header("Touchline-Time"));
-  if (!number) {
-    return publish_result{400, "A segment's number is a whole number, counted from 0."};
-  }
-  if (!time_ms || !std::in_range<millis>(*time_ms)) {
-    return publish_result{
-        400, "Give the time of the segment's first frame, in Unix milliseconds, as Touchline-Time."};
-  }
-  if (request.body.empty()) {
-    return publish_result{400, "The body is empty. Send the segment's bytes."};
-  }
-  if (std::cmp_less(*time_ms, overlay::min_unix_ms)) {
-    return publish_result{422, "Touchline-Time is too small to be in Unix milliseconds. Is it in seconds?"};
-  }
-  if (auto refusal = refuse_container(media::identify(request.body))) {
-    return *refusal;
-  }
-  return put_segment(at, match_of(path), *number, static_cast<millis>(*time_ms), std::string(request.body));
 }
 
 parsed_request read_init(const publish_queue& at, const http::request& request, const path_parts& path) {
@@ -183,6 +163,26 @@ void record_answer(const route& by, std::string_view path, int status, std::stri
   }
 }
 
+operation::callback responder(const route& by, const http::request& request,
+                              const http::response_handle& reply, const util::scheduler& clock) {
+  return [&by, reply, &clock, began_ms = clock.now_ms(),
+          target = std::string(request.path)](const publish_result& result) {
+    record_answer(by, target, result.status, result.text);
+    if (result.status < 400) {
+      // A streamed body ends long after its request began.
+      const millis whole_ms = std::max(began_ms, reply.open() ? reply.completed_ms() : 0);
+      confirmation_times(by).Observe(static_cast<double>(clock.now_ms() - whole_ms) / 1000);
+      reply.json(result.status, result.text, http::no_store);
+    } else if (result.closed_short) {
+      reply.problem_with(result.status, result.text,
+                         {{"expected", result.expected.value_or(0)}, {"closed_short", true}});
+    } else {
+      reply.problem(result.status, result.text, result.status == 503 ? "Retry-After: 1\r\n" : "",
+                    result.expected);
+    }
+  };
+}
+
 bool authorise(const cluster::keys& secrets, const route& wanted, const http::request& request,
                const http::response_handle& reply) {
   if (wanted.sender == role::operator_or_monitor) {
@@ -208,8 +208,7 @@ publishing_routes::publishing_routes(const cluster::keys& secrets, publish_queue
 
 void publishing_routes::attach(http::http_server& server) {
   server.on_head([this](const http::request& request, const http::response_handle& reply) {
-    check_head(request, reply);
-    return nullptr;
+    return check_head(request, reply);
   });
   server.on_refusal([](const http::request& request, int status, std::string_view detail) {
     if (const route* wanted = route_of(request, admin::split_path(request.path))) {
@@ -219,12 +218,18 @@ void publishing_routes::attach(http::http_server& server) {
 }
 
 /// Every other request with a body is the operator's, or a publisher's mistake that is owed a 404.
-void publishing_routes::check_head(const http::request& request, const http::response_handle& reply) const {
-  if (const route* wanted = route_of(request, admin::split_path(request.path))) {
-    authorise(secrets_, *wanted, request, reply);
+std::shared_ptr<http::body_sink> publishing_routes::check_head(const http::request& request,
+                                                               const http::response_handle& reply) const {
+  const path_parts path = admin::split_path(request.path);
+  if (const route* wanted = route_of(request, path)) {
+    if (authorise(secrets_, *wanted, request, reply) && wanted->read == read_segment) {
+      return stream_segment(queue_, request, path,
+                            responder(*wanted, request, reply, queue_.context().clock));
+    }
   } else if (!secrets_.publisher_token.accepts(request.bearer())) {
     admin::authorise(request, reply, secrets_.operator_token, "operator");
   }
+  return nullptr;
 }
 
 bool publishing_routes::handle(const http::request& request, const http::response_handle& reply) {
@@ -234,17 +239,7 @@ bool publishing_routes::handle(const http::request& request, const http::respons
     return wanted != nullptr;
   }
   const util::scheduler& clock = queue_.context().clock;
-  const auto respond = [wanted, reply, &clock, began_ms = clock.now_ms(),
-                        target = std::string(request.path)](const publish_result& result) {
-    record_answer(*wanted, target, result.status, result.text);
-    if (result.status < 400) {
-      confirmation_times(*wanted).Observe(static_cast<double>(clock.now_ms() - began_ms) / 1000);
-      reply.json(result.status, result.text, http::no_store);
-    } else {
-      reply.problem(result.status, result.text, result.status == 503 ? "Retry-After: 1\r\n" : "",
-                    result.expected);
-    }
-  };
+  const operation::callback respond = responder(*wanted, request, reply, clock);
   parsed_request parsed = wanted->read(queue_, request, path);
   if (auto* job = std::get_if<submission>(&parsed)) {
     // A segment's own time is reckoned from its last byte.

@@ -23,7 +23,8 @@ class publishing_routes {
   bool handle(const http::request& request, const http::response_handle& reply);
 
  private:
-  void check_head(const http::request& request, const http::response_handle& reply) const;
+  [[nodiscard]] std::shared_ptr<http::body_sink> check_head(const http::request& request,
+                                                            const http::response_handle& reply) const;
 
   const cluster::keys& secrets_;
   publish_queue& queue_;

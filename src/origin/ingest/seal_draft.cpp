@@ -41,6 +41,8 @@ model::seal make_seal(const video_head& head, const seal_facts& facts, const eve
                                                                        place.timing.has_value()));
   sealed.mutable_tracks()->Assign(facts.segment.tracks.begin(), facts.segment.tracks.end());
   *sealed.mutable_sponsors() = head.info().choices().sponsor_records();
+  sealed.mutable_parts()->Add(facts.segment.parts.begin(), facts.segment.parts.end());
+  sealed.set_planned_parts(facts.segment.planned_parts);
   return sealed;
 }
 
@@ -117,14 +119,29 @@ transaction seal_next(const match_metadata& match, video_head head, const seal_f
   stored.set_sealed_by(facts.signature);
   const model::seal& sealed = *stored.mutable_sealed() = make_seal(head, facts, applied);
 
-  head.set_next(sealed.number() + 1);
+  transaction work;
   head.set_snapshot(applied.snapshot);
-  *head.mutable_previous() = as_previous(sealed, facts.segment.place);
-
-  transaction work{.puts = {{key_of(record::seal, match.id(), sealed.number()), stored.SerializeAsString()}}};
-  expire_segments(match, sealed, head, work);
+  if (facts.segment.opens) {
+    *head.mutable_open() = sealed;
+    head.mutable_previous()->set_feed_seq(sealed.feed_seq());
+  } else {
+    head.clear_open();
+    head.set_next(sealed.number() + 1);
+    *head.mutable_previous() = as_previous(sealed, facts.segment.place);
+    work.puts.emplace_back(key_of(record::seal, match.id(), sealed.number()), stored.SerializeAsString());
+    expire_segments(match, sealed, head, work);
+  }
   expire_events(match, applied, head, work);
   return replace_head(match, head, std::move(work));
+}
+
+transaction close_segment(const match_metadata& match, const seal_facts& facts) {
+  const video_head& head = match.video();
+  return seal_next(match, head, facts,
+                   {.valid = true,
+                    .feed_seq = head.open().feed_seq(),
+                    .snapshot = head.snapshot(),
+                    .figures = head.open().figures()});
 }
 
 transaction replace_head(const match_metadata& match, const video_head& head, transaction along_with) {

@@ -16,6 +16,9 @@ struct segment_facts {
   std::size_t bytes = 0;
   segment_position place;
   std::vector<model::track> tracks;
+  std::vector<model::part> parts;
+  std::uint32_t planned_parts = 0;
+  bool opens = false;  // more parts are to come, so there is no base yet
 };
 
 struct seal_facts {
@@ -29,6 +32,9 @@ struct seal_facts {
 /// and `applied` must have been made from it.
 transaction seal_next(const match_metadata& match, video_head head, const seal_facts& facts,
                       const event_applier::result& applied);
+
+/// Seals the open segment. What it shows was fixed when it opened.
+transaction close_segment(const match_metadata& match, const seal_facts& facts);
 
 /// Holds only if the video head has not changed since the copy saw it.
 transaction replace_head(const match_metadata& match, const video_head& head, transaction along_with = {});

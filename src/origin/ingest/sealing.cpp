@@ -29,6 +29,7 @@ publish_result match_has_ended(const match_metadata& match) {
 }
 
 void sealing::register_metrics() {
+  closing::register_metrics();
   for (const char* cause : {"encoder_restarted", "encoder_switched", "new_init", "numbers_skipped",
                             "long_segment", "timestamps_jumped"}) {
     discontinuities(cause);
@@ -37,6 +38,10 @@ void sealing::register_metrics() {
 
 void sealing::seal(const match_metadata& match, video_head head, const segment_facts& segment,
                    std::function<void()> on_sealed) {
+  if (match.video().has_open()) {
+    close_short(match);
+    return;
+  }
   const std::uint64_t feed_seq = prefix_for(match, segment.place.time_ms);
   const bool closed = feed_seq < match.loaded_through();
   if (!closed && match.loaded_through() < events_at_conflict().value_or(match.stored_through())) {

@@ -8,7 +8,7 @@
 #include <functional>
 #include <map>
 
-#include "origin/ingest/operation.h"
+#include "origin/ingest/closing.h"
 #include "origin/ingest/seal_draft.h"
 
 namespace touchline::origin {
@@ -16,15 +16,15 @@ namespace touchline::origin {
 publish_result sealed(int status, std::uint64_t number);
 publish_result match_has_ended(const match_metadata& match);
 
-class sealing : public operation {
+class sealing : public closing {
  public:
-  using operation::operation;
+  using closing::closing;
 
   static void register_metrics();
 
  protected:
   /// Seals the next segment, whose bytes are secure, and answers 201. `head` is the match's video head, with
-  /// whatever else is to change with the seal.
+  /// whatever else is to change with the seal. If a segment is open, that closes short first.
   void seal(const match_metadata& match, video_head head, const segment_facts& segment,
             std::function<void()> on_sealed = {});
 

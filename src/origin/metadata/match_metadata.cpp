@@ -98,6 +98,9 @@ bool match_metadata::update_complete_head() {
                     .next = video_.next(),
                     .init_hash = video_.init().hash(),
                     .init_revision = video_.init().count()};
+  if (video_.has_open()) {
+    complete_head_->open = std::make_shared<const model::seal>(video_.open());
+  }
   seals_.erase(seals_.begin(), seals_.lower_bound(video_.first()));
   return true;
 }
@@ -129,6 +132,9 @@ void match_metadata::list_blobs(std::set<std::string>& hashes) const {
     hashes.insert(stored->sealed().base_hash());
     hashes.insert(stored->sealed().init_hash());
     std::ranges::move(model::track_blobs(stored->sealed()), std::inserter(hashes, hashes.end()));
+  }
+  for (const model::part& part : video_.open().parts()) {
+    hashes.insert(part.hash());
   }
   for (const staged_segment& segment : video_.encoders().staged()) {
     hashes.insert(segment.hash());

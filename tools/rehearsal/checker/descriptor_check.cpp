@@ -1,5 +1,6 @@
 #include "rehearsal/checker/descriptor_check.h"
 
+#include <absl/strings/str_split.h>
 #include <fmt/format.h>
 #include <openssl/evp.h>
 #include <simdjson.h>
@@ -9,6 +10,7 @@
 #include <functional>
 #include <span>
 
+#include "media/parts.h"
 #include "util/bytes.h"
 
 namespace touchline::rehearsal {
@@ -173,6 +175,18 @@ bool proof_holds(std::string_view base, std::string_view descriptor, std::uint32
                            static_cast<int>(derived.size()),
                            reinterpret_cast<unsigned char*>(derived.data())) == 1 &&
          util::to_hex(derived) == proof;
+}
+
+bool part_proofs_hold(std::string_view base, std::string_view descriptor, std::uint32_t cost,
+                      std::uint32_t planned, std::string_view proofs) {
+  const std::vector<std::string_view> parts = media::split_parts(base, planned);
+  const std::vector<std::string> listed = absl::StrSplit(std::string(proofs), ',');
+  bool hold = listed.size() == parts.size();
+  for (std::uint32_t index = 0; hold && index < parts.size(); ++index) {
+    hold = proof_holds(parts[index], descriptor, std::max(media::part_share(cost, index, planned), 1U),
+                       listed[index]);
+  }
+  return hold;
 }
 
 }  // namespace touchline::rehearsal

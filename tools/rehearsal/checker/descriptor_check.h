@@ -38,5 +38,8 @@ descriptor_verdict check_descriptor(std::string_view descriptor, const descripto
 /// Costs as much as making the composite.
 bool proof_holds(std::string_view base, std::string_view descriptor, std::uint32_t rounds,
                  std::string_view proof);
+/// The same for a segment that was planned in that many parts, whose proofs are listed with commas.
+bool part_proofs_hold(std::string_view base, std::string_view descriptor, std::uint32_t cost,
+                      std::uint32_t planned, std::string_view proofs);
 
 }  // namespace touchline::rehearsal

@@ -26,6 +26,8 @@ class feed_log {
 
   /// `published` has all but the bounds.
   void segment_sending(wire::segment published);
+  /// What segment_sending was given, until the segment is confirmed.
+  wire::segment& sending(segment_number number) { return sending_.at(number); }
   wire::segment segment_confirmed(segment_number number);
 
  private:

@@ -22,6 +22,7 @@ proof_checker::proof_checker(io::loop& owner, const publishing::match_settings& 
     : loop_(owner),
       results_(results),
       cost_(match.cost),
+      parts_(match.parts),
       proof_ms_(match.cost * ms_per_round + static_cast<double>(match.max_segment_bytes) * ms_per_byte),
       thread_(owner, 1, "proofs") {
   thread_.run([] { setpriority(PRIO_PROCESS, static_cast<id_t>(gettid()), lowest_priority); }, [] {});
@@ -45,8 +46,11 @@ void proof_checker::check(batch overlays) {
   allowance_ms_ -= static_cast<double>(checked) * proof_ms_;
   const auto failed = std::make_shared<batch>(std::move(overlays));
   thread_.run(
-      [failed, cost = cost_] {
+      [failed, cost = cost_, parts = parts_] {
         std::erase_if(*failed, [&](const auto& each) {
+          if (parts > 1 && each->verdict->choice) {
+            return part_proofs_hold(*each->base, each->descriptor, cost, parts, each->proof);
+          }
           return proof_holds(*each->base, each->descriptor, each->verdict->choice ? cost : 1, each->proof);
         });
       },

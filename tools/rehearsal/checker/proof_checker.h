@@ -28,6 +28,7 @@ class proof_checker {
   io::loop& loop_;
   counters& results_;
   std::uint32_t cost_;
+  std::uint32_t parts_;
   double proof_ms_;
   double allowance_ms_ = 0;
   millis topped_up_ms_ = 0;

@@ -1,5 +1,7 @@
 #include "rehearsal/coordinator/match_publisher.h"
 
+#include "media/parts.h"
+
 namespace touchline::rehearsal {
 
 match_publisher::match_publisher(coordinator_context& context, std::function<void()> on_started,
@@ -15,12 +17,15 @@ match_publisher::match_publisher(coordinator_context& context, std::function<voi
                   .match = context.match,
                   .choices = context.names.catalogue(),
                   .feed_lead_ms = context.settings.match.feed_lead_ms,
+                  .parts = context.settings.match.parts,
                   .end_match = false,
                   .http = context.connections},
                  video_, events_, observer(std::move(feed_ended))) {}
 
 publishing::publisher_observer match_publisher::observer(std::function<void(const std::string&)> feed_ended) {
   return {.segment_sending = std::bind_front(&match_publisher::segment_sending, this),
+          .last_part_sending = std::bind_front(&match_publisher::last_part_sending, this),
+          .segment_closed_short = std::bind_front(&match_publisher::segment_closed_short, this),
           .segment_confirmed = std::bind_front(&match_publisher::segment_confirmed, this),
           .events_sending = std::bind_front(&match_publisher::events_sending, this),
           .events_confirmed = std::bind_front(&feed_log::events_confirmed, &log_),
@@ -32,9 +37,30 @@ void match_publisher::segment_sending(segment_number number, millis own_time_ms,
   wire::segment published;
   published.set_number(number);
   published.set_own_time_ms(own_time_ms);
-  published.set_published_ms(now_ms);
+  published.set_published_ms(first_part_ms_ = now_ms);
   published.set_backlog(backlog);
   log_.segment_sending(std::move(published));
+}
+
+void match_publisher::last_part_sending(segment_number number, bool backlog) {
+  wire::segment& published = log_.sending(number);
+  published.set_published_ms(context_.loop.wall_ms());
+  published.set_backlog(backlog);
+}
+
+void match_publisher::segment_closed_short(segment_number number) {
+  const std::string base = publishing::synthetic_base(context_.settings.match, number);
+  wire::segment& published = log_.sending(number);
+  std::size_t size = 0;
+  for (const std::string_view part : media::split_parts(base, context_.settings.match.parts)) {
+    size += part.size();
+    published.add_short_digests(digest_of(std::string_view(base).substr(0, size)));
+  }
+  published.mutable_short_digests()->RemoveLast();
+  // Nobody got its last part, so it is timed apart.
+  published.set_published_ms(first_part_ms_);
+  published.set_backlog(true);
+  context_.results.add(count::closed_short, 0);
 }
 
 void match_publisher::segment_confirmed(segment_number number) {

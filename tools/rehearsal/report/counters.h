@@ -61,6 +61,7 @@ enum class count : std::uint8_t {
   hedges,               // by second: requests to a fallback while the first was still open
   false_alarms,         // by second: hedged requests that the viewer's own machine answered after all
   proofs_checked,
+  closed_short,  // segments
   kinds,
 };
 

@@ -71,6 +71,7 @@ util::json scenario_json(const scenario& settings) {
           {"match",
            {{"segment_bytes", {match.min_segment_bytes, match.max_segment_bytes}},
             {"cost", match.cost},
+            {"parts", match.parts},
             {"other_matches", other_matches},
             {"languages", match.languages},
             {"stats", match.stats},
@@ -115,7 +116,11 @@ std::string report_summary(const util::json& report) {
   for (const util::json& condition : report["conditions"]) {
     line("condition", condition.get<std::string>());
   }
-  line("worst_window_p99_ms", in_words(report["worst_window_p99_ms"]) + "  (the headline)");
+  const int parts = report.value("parts", 1);
+  line("worst_window_p99_ms",
+       in_words(report["worst_window_p99_ms"]) +
+           (parts > 1 ? fmt::format("  (the headline, with {} parts, from the last)", parts)
+                      : "  (the headline)"));
   line("violations", in_words(report["violations"]));
   return text;
 }

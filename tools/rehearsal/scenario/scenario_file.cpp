@@ -8,6 +8,7 @@
 #include <cmath>
 #include <stdexcept>
 
+#include "media/parts.h"
 #include "rehearsal/scenario/scenario.h"
 
 namespace touchline::rehearsal {
@@ -133,12 +134,15 @@ void read_network(const toml::node& node, network_settings& network) {
 }
 
 void read_match(const toml::node& node, publishing::match_settings& match, std::uint32_t& other_matches) {
-  const section table(
-      node, "[match]",
-      {"segment_bytes", "cost", "languages", "stats", "sponsors", "tracking_hz", "incidents_per_minute",
-       "late_incident_share", "retracted_goal_share", "feed_lead_ms", "other_matches"});
+  const section table(node, "[match]",
+                      {"segment_bytes", "cost", "parts", "languages", "stats", "sponsors", "tracking_hz",
+                       "incidents_per_minute", "late_incident_share", "retracted_goal_share", "feed_lead_ms",
+                       "other_matches"});
   table.range("segment_bytes", match.min_segment_bytes, match.max_segment_bytes, 1, 8 << 20);
   table.optional("cost", match.cost, 1, 1e8);
+  table.optional("parts", match.parts, 1,
+                 static_cast<double>(std::clamp<std::size_t>(
+                     match.min_segment_bytes / publishing::min_part_bytes, 1, media::max_parts)));
   table.optional("languages", match.languages, 1, 1000);
   table.optional("stats", match.stats, 1, 1000);
   table.optional("sponsors", match.sponsors, 1, 1000);

@@ -1,0 +1,36 @@
+// A segment that comes in parts is open from its first part until its last. Its own time, its events and each
+// sealed part are fixed, since viewers may have seen them. If the rest never comes it closes short.
+#pragma once
+
+#include <map>
+#include <string>
+
+#include "origin/ingest/publish_queue.h"
+#include "origin/ingest/seal_draft.h"
+
+namespace touchline::origin {
+
+/// An open segment has taken its number.
+inline segment_number next_number(const video_head& head) {
+  return head.next() + (head.has_open() ? 1 : 0);
+}
+
+/// A request that cannot go on while a segment is open.
+class closing : public operation {
+ public:
+  using operation::operation;
+
+  static void register_metrics();
+
+ protected:
+  /// Takes the next step towards closing the open segment with the parts that it has. It does not answer.
+  void close_short(const match_metadata& match);
+
+ private:
+  std::map<std::string, shared_bytes> parts_;  // by hash
+};
+
+/// Closes that segment short, unless it has gained a part or has closed.
+submission close_abandoned(const publish_queue& at, std::string name, segment_number number, int parts);
+
+}  // namespace touchline::origin

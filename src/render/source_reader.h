@@ -1,0 +1,17 @@
+// Finds a source in the feed, whether it is a whole segment or one part of one.
+#pragma once
+
+#include "feed/follower.h"
+#include "render/object_key.h"
+
+namespace touchline::render {
+
+/// Also true of a part that will never come, as its segment has closed without it.
+bool has_arrived(const feed::match& match, const source_key& key);
+
+/// The source must have arrived. `done` gets null if its bytes cannot be had, and may run before this
+/// returns.
+void read_source(feed::follower& feed, const feed::match& match, const source_key& key,
+                 std::function<void(shared_bytes)> done);
+
+}  // namespace touchline::render

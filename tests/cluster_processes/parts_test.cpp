@@ -1,0 +1,170 @@
+// Segments uploaded in parts to real origins, and what a viewer gets of them.
+#include "support/parts.h"
+
+#include <gmock/gmock.h>
+#include <openssl/evp.h>
+
+#include <csignal>
+
+#include "cluster_processes/watched_match.h"
+#include "player/viewer_segment.h"
+
+namespace touchline::testing {
+namespace {
+
+using ::testing::HasSubstr;
+
+/// A chunked PUT that the test feeds by hand.
+class upload {
+ public:
+  upload(const running_cluster& cluster, std::string_view origin, segment_number number, millis time_ms,
+         std::string_view headers = "Touchline-Parts: 4\r\n")
+      : connection_(loop_, cluster.url(origin)) {
+    connection_.send({.verb = "PUT",
+                      .target = fmt::format("/v1/matches/final/segments/{}", number),
+                      .headers = fmt::format("Authorization: Bearer {}\r\nTouchline-Time: {}\r\n{}",
+                                             cluster.file().publisher_token, time_ms, headers),
+                      .timeout_ms = 60'000,
+                      .chunked = true},
+                     [this](const http::client_response& response) {
+                       got_ = {response.status, std::string(response.body)};
+                     });
+  }
+
+  void send(std::string_view bytes, bool last = false) {
+    connection_.send_chunk(bytes, last);
+    run();
+  }
+  answer await() {
+    eventually([this] { return run(), !connection_.busy(); });
+    return got_;
+  }
+  answer finish(std::string_view bytes) {
+    send(bytes, true);
+    return await();
+  }
+
+ private:
+  void run() {
+    loop_.after(20, [this] { loop_.stop(); });
+    loop_.run();
+  }
+
+  io::loop loop_;
+  http::http_connection connection_;
+  answer got_;
+};
+
+std::string pbkdf2(std::string_view bytes, std::string_view descriptor, int rounds) {
+  std::string key(32, '\0');
+  PKCS5_PBKDF2_HMAC(bytes.data(), static_cast<int>(bytes.size()),
+                    reinterpret_cast<const unsigned char*>(descriptor.data()),
+                    static_cast<int>(descriptor.size()), rounds, EVP_sha256(), 32,
+                    reinterpret_cast<unsigned char*>(key.data()));
+  return util::to_hex(key);
+}
+
+class Parts : public ::testing::Test {
+ protected:
+  void SetUp() override {
+    cluster.create_match("final");
+    session = cluster.join("s0-m0", "final")["urls"][0];
+  }
+
+  [[nodiscard]] std::string segment(segment_number number) const {
+    answer got;
+    eventually([&] { return (got = http("GET", fmt::format("{}/{}.m4s", session, number))).status == 200; });
+    return got.body;
+  }
+  /// The catalogue's cost is 10, so four parts get 2, 3, 2 and 3 rounds.
+  void expect_parts(segment_number number, std::size_t count, std::string_view in_descriptor = "") const {
+    const std::string body = segment(number);
+    const auto got = player::split_segment(body);
+    ASSERT_TRUE(got);
+    std::vector<std::string> proofs;
+    for (std::size_t index = 0; index < count; ++index) {
+      proofs.push_back(pbkdf2(nth_part(index), got->descriptor, index % 2 == 0 ? 2 : 3));
+    }
+    EXPECT_EQ(got->base, first_parts(count));
+    EXPECT_EQ(got->proof, fmt::format("{}", fmt::join(proofs, ",")));
+    EXPECT_THAT(std::string(got->descriptor), HasSubstr(std::string(in_descriptor)));
+  }
+  /// Until a viewer who waits for the open segment has had that many parts composited.
+  void await_composited(int parts) const {
+    ASSERT_TRUE(eventually([&] {
+      http("GET", session + "/0.m4s?wait=100");
+      return cluster.operate("s0-m0", "/metrics")
+                 .body.find(fmt::format("touchline_part_composites_total {}\n", parts)) != std::string::npos;
+    }));
+  }
+
+  running_cluster cluster{1, 1};
+  std::string session;
+  millis time_ms = wall_ms();
+};
+
+TEST_F(Parts, AreCompositedAsTheyComeAndAChangeInMidSegmentShows) {
+  upload put(cluster, "origin0", 0, time_ms);
+  put.send(nth_part(0) + nth_part(1).substr(0, 5));
+  await_composited(1);
+  cluster.publish_events("final",
+                         fmt::format(R"({{"seq":1,"time":{},"type":"goal","team":"home"}})", time_ms));
+  ASSERT_EQ(http("PUT", session + "/preferences", {}, other_choice).status, 200);
+  put.send(nth_part(1).substr(5) + nth_part(2));
+  EXPECT_EQ(put.finish(nth_part(3)).status, 201);
+  expect_parts(0, 4, R"("sponsor":"kestrel","feed_seq":0,)");
+  EXPECT_EQ(upload(cluster, "origin1", 0, time_ms).finish(first_parts(4)).status, 200);
+  EXPECT_EQ(upload(cluster, "origin1", 1, time_ms + 1).finish(first_parts(4)).status, 201);
+  expect_parts(1, 4, R"("feed_seq":1,)");
+}
+
+TEST_F(Parts, AChunkedBodyWithoutTheHeaderIsOneWholeSegment) {
+  upload put(cluster, "origin0", 0, time_ms, "");
+  put.send(first_parts(2));
+  EXPECT_EQ(put.finish(nth_part(2)).status, 201);
+  const std::string body = segment(0);
+  const auto got = player::split_segment(body).value();
+  EXPECT_EQ(got.proof, pbkdf2(first_parts(3), got.descriptor, 10));
+  for (const char* parts : {"0", "33", "four"}) {
+    const answer refused =
+        upload(cluster, "origin0", 1, time_ms + 1, fmt::format("Touchline-Parts: {}\r\n", parts))
+            .finish("video");
+    EXPECT_EQ(refused.status, 400);
+    EXPECT_THAT(refused.body, HasSubstr("Touchline-Parts"));
+  }
+}
+
+TEST_F(Parts, OutliveTheOriginThatTookThem) {
+  upload put(cluster, "origin0", 0, time_ms);
+  put.send(first_parts(1));
+  await_composited(1);
+  cluster.kill("origin0");
+  EXPECT_EQ(upload(cluster, "origin1", 0, time_ms).finish(first_parts(4, "rival")).status, 409);
+  EXPECT_EQ(upload(cluster, "origin2", 0, time_ms).finish(first_parts(4)).status, 201);
+  expect_parts(0, 4);
+}
+
+TEST_F(Parts, CloseShortWhenTheirOriginFreezesAndStaySoWhenItWakes) {
+  upload put(cluster, "origin0", 0, time_ms);
+  put.send(first_parts(2));
+  await_composited(2);
+  cluster.signal("origin0", SIGSTOP);
+  put.send(nth_part(2) + nth_part(3), true);
+  expect_parts(0, 2);
+  cluster.signal("origin0", SIGCONT);
+  const answer late = put.await();
+  EXPECT_EQ(late.status, 409);
+  EXPECT_EQ(late.json()["closed_short"], true);
+  EXPECT_EQ(late.json()["expected"], 1);
+  expect_parts(0, 2);
+}
+
+TEST_F(Parts, CloseShortWithoutTheHalfPartOfAnEncoderThatDied) {
+  upload(cluster, "origin0", 0, time_ms).send(first_parts(3) + nth_part(3).substr(0, 10));
+  expect_parts(0, 3);
+  cluster.publish_segment("final", 1, "video", time_ms + 1);
+  EXPECT_TRUE(segment(1).ends_with("video"));
+}
+
+}  // namespace
+}  // namespace touchline::testing

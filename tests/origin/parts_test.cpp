@@ -1,0 +1,201 @@
+// Segments that come in parts, at three simulated origins.
+#include <gmock/gmock.h>
+
+#include "support/parts.h"
+#include "three_origins.h"
+
+namespace touchline::origin {
+namespace {
+
+using testing::first_parts;
+using testing::nth_part;
+
+constexpr std::uint32_t planned = 4;
+constexpr millis part_ms = segment_period_ms / planned;
+
+class parted_origins : public three_origins {
+ public:
+  using three_origins::three_origins;
+
+  pending send_part(node_id id, segment_number number, std::uint32_t index,
+                    std::string_view encoder = "main") {
+    if (index + 1 == planned) {
+      return send(
+          id, put_segment(at(id), "final", number, time_of(number), first_parts(planned, encoder), planned));
+    }
+    return send(
+        id, put_part(at(id), "final", {number, time_of(number), planned}, index, nth_part(index, encoder)));
+  }
+  publish_result part(node_id id, segment_number number, std::uint32_t index,
+                      std::string_view encoder = "main") {
+    return await(send_part(id, number, index, encoder));
+  }
+  std::string base(node_id id, segment_number number) { return read(id, seal(id, number).base_hash()); }
+  segment_number next(node_id id) { return feed(id).head(first_match)->next; }
+
+  static millis time_of(segment_number number) { return 1000 + (number * segment_period_ms); }
+};
+
+TEST(Parts, TheFirstFixesTheEventsAndEachTakesOneWrite) {
+  parted_origins rig;
+  rig.post(1, note(1, 900) + note(2, 1000));
+  ASSERT_EQ(rig.part(0, 0, 0).status, 201);
+  rig.post(1, note(3, 950));
+  const std::size_t before = rig.stored.writes;
+  for (std::uint32_t index = 1; index < planned; ++index) {
+    rig.world.run_for(part_ms);
+    EXPECT_EQ(rig.feed(2).head(rig.first_match)->open->parts_size(), index);
+    EXPECT_EQ(rig.next(2), 0U);
+    EXPECT_EQ(rig.part(0, 0, index).status, 201);
+  }
+  EXPECT_EQ(rig.stored.writes - before, planned - 1);
+  EXPECT_EQ(rig.seal(0, 0).feed_seq(), 2U);
+  EXPECT_EQ(rig.seal(0, 0).parts_size(), planned);
+  EXPECT_EQ(rig.base(0, 0), first_parts(planned));
+  EXPECT_EQ(rig.put(1, 0, 1000, first_parts(planned)).status, 200) << "the same bytes, whole";
+  EXPECT_EQ(rig.put(1, 1, 3000).status, 201);
+  EXPECT_EQ(rig.seal(1, 1).feed_seq(), 3U);
+  EXPECT_EQ(rig.seal(1, 1).planned_parts(), 0U);
+}
+
+TEST(Parts, ARepeatElsewhereCarriesOnFromWhereADeadOriginStopped) {
+  parted_origins rig;
+  rig.part(0, 0, 0);
+  rig.part(0, 0, 1);
+  rig.wipe(0);
+  rig.world.run_for((2 * part_ms) + 500);
+  for (const auto& [index, status] : {std::pair{0, 200}, {1, 200}, {2, 201}, {3, 201}}) {
+    EXPECT_EQ(rig.part(1, 0, index).status, status);
+  }
+  EXPECT_EQ(rig.base(1, 0), first_parts(planned));
+}
+
+TEST(Parts, OtherBytesOrAnotherTimeNeverReplaceAPart) {
+  parted_origins rig;
+  rig.drop_commit_notices();
+  rig.part(0, 0, 0);
+  for (const publish_result& refused : {rig.part(1, 0, 0, "rival"), rig.part(2, 0, 3, "rival"),
+                                        rig.put(1, 0, 1001, first_parts(planned)), rig.put(2, 0, 1000)}) {
+    EXPECT_EQ(refused.status, 409);
+    EXPECT_EQ(refused.expected, 1U);
+  }
+  EXPECT_EQ(rig.put(1, 0, 1000, first_parts(planned)).status, 201);
+  EXPECT_EQ(rig.seal(1, 0).parts_size(), planned);
+}
+
+TEST(Parts, AnAbandonedSegmentClosesShortAndKeepsItsNumber) {
+  parted_origins rig;
+  rig.part(0, 0, 0);
+  rig.part(0, 0, 1);
+  rig.wipe(0);
+  rig.world.run_for((2 * part_ms) + abandonment_grace_ms - 50);
+  EXPECT_EQ(rig.next(1), 0U);
+  rig.world.run_for(200);
+  EXPECT_EQ(rig.base(2, 0), first_parts(2));
+  const publish_result late = rig.part(1, 0, 3);
+  EXPECT_EQ(late.status, 409);
+  EXPECT_TRUE(late.closed_short);
+  EXPECT_EQ(late.expected, 1U);
+  EXPECT_EQ(rig.part(1, 1, 0).status, 201);
+}
+
+TEST(Parts, AnOutageOfEtcdAbandonsNothing) {
+  parted_origins rig;
+  rig.part(0, 0, 0);
+  for (node_id id = 0; id < 3; ++id) {
+    rig.etcd(id).reachable = false;
+  }
+  rig.world.run_for(10'000);
+  for (node_id id = 0; id < 3; ++id) {
+    rig.etcd(id).reachable = true;
+  }
+  ASSERT_TRUE(rig.becomes_healthy(1));
+  rig.world.run_for(500);
+  EXPECT_EQ(rig.part(1, 0, 3).status, 201);
+}
+
+TEST(Parts, WhateverFollowsAnOpenSegmentClosesItFirst) {
+  parted_origins rig;
+  rig.drop_commit_notices();
+  rig.part(0, 0, 0);
+  EXPECT_EQ(rig.put(1, 1, 1000).status, 422);
+  EXPECT_EQ(rig.put(1, 2, 5000).expected, 1U);
+  EXPECT_EQ(rig.next(1), 0U) << "a refused request closes nothing";
+  const millis began_ms = rig.world.now_ms();
+  EXPECT_EQ(rig.part(1, 1, 0).status, 201);
+  EXPECT_EQ(rig.ask(2, put_init(rig.at(2), "final", "init", 2)).status, 201);
+  EXPECT_EQ(rig.part(2, 2, 0).status, 201);
+  EXPECT_EQ(rig.end(0).text, R"({"match":"final","segments":3})");
+  EXPECT_LT(rig.world.now_ms() - began_ms, part_ms) << "none waits for the segment to be found abandoned";
+  rig.world.run_for(300);
+  for (segment_number number = 0; number < 3; ++number) {
+    EXPECT_EQ(rig.base(0, number), first_parts(1));
+    EXPECT_EQ(rig.seal(0, number).init_hash().empty(), number < 2);
+  }
+}
+
+/// Two encoders send parts to any origin while origins die, and every view that any origin shows is recorded.
+TEST(Parts, NothingThatAnyOriginHasShownIsEverReplaced) {
+  for (std::uint64_t seed = 1; seed <= 25; ++seed) {
+    SCOPED_TRACE(seed);
+    parted_origins rig(seed);
+    std::map<segment_number, model::seal> shown;
+    std::map<segment_number, std::string> closed;
+    const auto record = [&shown](const model::seal& sealed) {
+      model::seal& before = shown.try_emplace(sealed.number(), sealed).first->second;
+      EXPECT_EQ(sealed.feed_seq(), before.feed_seq());
+      for (int index = 0; index < std::min(before.parts_size(), sealed.parts_size()); ++index) {
+        EXPECT_EQ(sealed.parts(index).hash(), before.parts(index).hash());
+      }
+      before = sealed.parts_size() > before.parts_size() ? sealed : before;
+    };
+    struct encoder {
+      std::string_view name;
+      segment_number number = 0;
+      std::uint32_t index = 0;
+      three_origins::pending sent;
+    };
+    std::array<encoder, 2> encoders{{{"main"}, {"standby"}}};
+    std::uint64_t seq = 0;
+    for (int turn = 0; turn < 150; ++turn) {
+      const auto id = static_cast<node_id>(rig.world.between(0, 2));
+      encoder& one = encoders.at(rig.world.between(0, 5) / 5);
+      if (one.sent) {
+        const publish_result result = one.sent->value_or(publish_result{503});
+        const bool finished = result.status < 300 && one.index + 1 == planned;
+        EXPECT_TRUE(!finished || closed.try_emplace(one.number, one.name).first->second == one.name);
+        one.number = result.expected.value_or(one.number + (finished ? 1 : 0));
+        one.index = result.status < 300 && !finished ? one.index + 1 : 0;
+      }
+      one.sent = rig.send_part(id, one.number, one.index, one.name);
+      rig.send(id, post_events(rig.at(id), "final", notes(1, ++seq, 0)));
+      if (rig.world.between(0, 12) == 0) {
+        rig.world.run_for(rig.world.between(0, 8));
+        rig.kill(id);
+        rig.world.run_for(rig.world.between(0, 1) * 3500);
+        rig.start(id);
+      }
+      rig.world.run_for(rig.world.between(5, 60));
+      for (node_id each = 0; each < 3; ++each) {
+        if (const auto head = rig.feed(each).head(rig.first_match); head && head->open) {
+          record(*head->open);
+        }
+      }
+    }
+    rig.world.run_for(4000);
+    ASSERT_GT(rig.next(0), 5U);
+    EXPECT_FALSE(rig.feed(0).head(rig.first_match)->open);
+    for (segment_number number = 0; number < rig.next(0); ++number) {
+      const model::seal sealed = rig.seal(0, number);
+      record(sealed);
+      EXPECT_EQ(sealed.parts_size(), shown.at(number).parts_size());
+      const std::string base = rig.base(0, number);
+      EXPECT_THAT(base, ::testing::AnyOf(first_parts(sealed.parts_size()),
+                                         first_parts(sealed.parts_size(), "standby")));
+      EXPECT_TRUE(!closed.contains(number) || base == first_parts(planned, closed.at(number)));
+    }
+  }
+}
+
+}  // namespace
+}  // namespace touchline::origin
