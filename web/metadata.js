@@ -24,6 +24,7 @@
  * @property {string} match
  * @property {number} segment
  * @property {number} time
+ * @property {'pixels'} [compositor] The picture already shows the overlay.
  * @property {boolean} plain
  * @property {number} feed_seq
  * @property {{home: number, away: number}} score

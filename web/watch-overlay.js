@@ -95,6 +95,8 @@ export class OverlayView {
     for (const side of /** @type {const} */ (["home", "away"])) {
       document.body.style.setProperty(`--${side}`, overlay.teams?.[side]?.colour ?? null);
     }
+    // Screen readers still need what the picture already shows.
+    byId("overlay").classList.toggle("in-picture", overlay.compositor === "pixels");
     const banners = this.#bannerEvents(overlay, events);
     update("score-slot", drawScore(overlay, format));
     update("sponsor-slot", drawSponsor(overlay));

@@ -119,8 +119,8 @@ std::vector<std::string> sponsor_members(const model::match_info& match, const m
 }  // namespace
 
 descriptors::descriptors(const model::match_info& match, const model::seal& sealed)
-    : head_(fmt::format(R"({{"match":{},"segment":{},"time":{})", util::dump(match.name()), sealed.number(),
-                        sealed.time_ms())),
+    : head_(fmt::format(R"({{"match":{},"segment":{},"time":{}{})", util::dump(match.name()), sealed.number(),
+                        sealed.time_ms(), match.choices().pixels() ? R"(,"compositor":"pixels")" : "")),
       sponsors_(sponsor_members(match, sealed)) {
   const model::catalogue& choices = match.choices();
   match_state state;

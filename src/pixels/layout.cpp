@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <array>
 
+#include "media/fmp4.h"
 #include "media/h264/avc_track.h"
 #include "media/unsupported.h"
 
@@ -55,6 +56,9 @@ std::uint32_t width_for_height(std::uint32_t height) {
 }
 
 std::string composite_init(std::string_view base_init) {
+  if (const auto info = media::read_init(base_init); info && !info->video) {
+    return std::string(base_init);
+  }
   const media::h264::sequence_parameters base = media::h264::read_avc_track(base_init).stream.sequence;
   media::require(base.crop_bottom == 0, "its height is not a multiple of 16");
   const layout places(base.width());

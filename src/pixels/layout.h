@@ -47,7 +47,8 @@ struct layout {
 /// The width of a 16:9 rendition, rounded to an even number.
 std::uint32_t width_for_height(std::uint32_t height);
 
-/// What viewers get in place of a base's initialisation segment. Throws media::unsupported.
+/// What viewers get in place of a base's initialisation segment: the same, if it is of sound alone.
+/// Throws media::unsupported.
 std::string composite_init(std::string_view base_init);
 
 /// An allowance for what bands add to segments of this length, with a key frame at most every 2 s.

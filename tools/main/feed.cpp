@@ -66,9 +66,11 @@ model::catalogue choose_catalogue(const feed_options& options) {
   return std::move(parsed.choices);
 }
 
-std::unique_ptr<publishing::video_source> choose_video(const feed_options& options) {
+std::unique_ptr<publishing::video_source> choose_video(const feed_options& options, const model::catalogue& choices) {
   if (options.pitch) {
-    return std::make_unique<publishing::pitch_video>(options.generated);
+    publishing::match_settings settings = options.generated;
+    settings.pixels = settings.pixels || choices.pixels();
+    return std::make_unique<publishing::pitch_video>(settings);
   }
   if (!options.video_folder.empty()) {
     return std::make_unique<publishing::folder_video>(options.video_folder);
@@ -169,7 +171,7 @@ int run(const feed_options& options) {
   }
   const publishing::publisher_options publishing = choose_publishing(options, file.get());
   publishing::match_generator generator(options.generated);
-  publish(publishing, *choose_video(options),
+  publish(publishing, *choose_video(options, publishing.choices),
           file ? static_cast<publishing::event_source&>(*file) : generator);
   if (file && file->unplayed() != 0) {
     log::warn("the video stopped before the events did", {{"events_not_sent", file->unplayed()}});
@@ -199,6 +201,7 @@ void declare_destination(CLI::App& app, feed_options& options) {
 
 void declare_content(CLI::App& app, feed_options& options) {
   auto* pitch = app.add_flag("--pitch", options.pitch, "Real video of the generated match (needs ffmpeg)");
+  app.add_flag("--pixels", options.generated.pixels, "Put the overlay into that video's picture")->needs(pitch);
   app.add_option("--video", options.video_folder, "A folder of fMP4: init.mp4 and numbered .m4s files")
       ->check(CLI::ExistingDirectory)
       ->excludes(pitch);

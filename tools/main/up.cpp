@@ -82,7 +82,7 @@ int run(const up_options& options) {
     std::vector<std::string> argv{
         ctl::server_program(), "feed", "--cluster", options.cluster.dir / "cluster.json", "--match", "final"};
     if (ctl::find_program("ffmpeg")) {
-      argv.emplace_back("--pitch");
+      argv.insert(argv.end(), {"--pitch", "--pixels"});
     } else {
       fmt::print("ffmpeg is not installed, so the built-in match has overlays but no picture.\n");
     }

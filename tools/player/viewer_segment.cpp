@@ -5,6 +5,9 @@
 namespace touchline::player {
 namespace {
 
+/// A segment with its overlay in the picture has no proof.
+constexpr std::string_view pixels_member = R"("compositor":"pixels")";
+
 using namespace std::string_view_literals;
 
 /// Takes bytes off the front. Running out spoils it for good, so the caller checks once, at the end.
@@ -92,7 +95,7 @@ std::optional<segment_parts> split_segment(std::string_view bytes) {
   if (!parts.viewer_json.empty() && (!parts.descriptor.empty() || !read_box(segment, parts))) {
     return std::nullopt;
   }
-  if (parts.descriptor.empty() || parts.proof.empty()) {
+  if (parts.descriptor.empty() || (parts.proof.empty() && parts.descriptor.find(pixels_member) == std::string_view::npos)) {
     return std::nullopt;
   }
   parts.base = segment.rest();

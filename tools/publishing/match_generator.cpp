@@ -33,6 +33,12 @@ void fill(google::protobuf::RepeatedPtrField<std::string>& list, std::size_t cou
   }
 }
 
+void describe(model::team& team, const char* name, const char* short_name, const char* colour) {
+  team.set_name(name);
+  team.set_short_name(short_name);
+  team.set_colour(colour);
+}
+
 std::string player_members(std::size_t player, std::string_view key) {
   return fmt::format(R"("{}":"{}","team":"{}")", key, player_id(player), is_home(player) ? "home" : "away");
 }
@@ -73,6 +79,11 @@ model::catalogue generate_catalogue(const match_settings& settings) {
   fill(*choices.mutable_stats(), settings.stats, layers, "player:h");
   fill(*choices.mutable_sponsors(), settings.sponsors, sponsors, "sponsor-");
   choices.set_cost(settings.cost);
+  if (settings.pixels) {
+    choices.set_pixels(true);
+    describe(*choices.mutable_home(), "Harbour Town", "HAR", "#ff4d5e");
+    describe(*choices.mutable_away(), "Upland", "UPL", "#58a6ff");
+  }
   return choices;
 }
 
@@ -100,6 +111,9 @@ class match_generator::state {
   void begin(std::uint64_t next_seq, millis start_ms) {
     next_seq_ = next_seq;
     start_ms_ = start_ms;
+    if (settings_.pixels) {
+      reports_.emplace(start_ms, pending_report{start_ms, R"("type":"period","period":"first_half")"});
+    }
   }
 
   std::vector<overlay::event> until(millis match_ms) {

@@ -29,6 +29,7 @@ struct match_settings {
   double late_incident_share = 0.1;
   double retracted_goal_share = 0.1;
   millis feed_lead_ms = 3000;
+  bool pixels = false;  // the overlay is in the picture, and has teams and a clock to show
 };
 
 model::catalogue generate_catalogue(const match_settings& settings);

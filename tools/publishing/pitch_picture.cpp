@@ -6,12 +6,6 @@
 namespace touchline::publishing {
 namespace {
 
-struct yuv {
-  double y = 0;
-  double u = 0;
-  double v = 0;
-};
-
 constexpr yuv dark_grass{84, 112, 100};
 constexpr yuv light_grass{92, 112, 100};
 constexpr yuv chalk{190, 112, 100};
@@ -19,23 +13,11 @@ constexpr yuv ball_white{250, 128, 128};
 constexpr yuv home_red{125, 100, 215};
 constexpr yuv away_blue{150, 185, 80};
 
-constexpr int luma_bytes = picture_width * picture_height;
 constexpr int stripe_pixels = 32;  // whole macroblocks, which cost the encoder almost nothing
-constexpr point centre_pixel(picture_width / 2.0, picture_height / 2.0);
 
 void blend(char& sample, double toward, double share) {
   const double now = static_cast<unsigned char>(sample);
   sample = static_cast<char>(std::lround(now + (toward - now) * share));
-}
-
-void paint(std::string& frame, int column, int row, const yuv& colour, double coverage) {
-  coverage = std::clamp(coverage, 0.0, 1.0);
-  blend(frame[row * picture_width + column], colour.y, coverage);
-  if (column % 2 == 0 && row % 2 == 0) {
-    const int chroma = luma_bytes + row / 2 * (picture_width / 2) + column / 2;
-    blend(frame[chroma], colour.u, coverage);
-    blend(frame[chroma + luma_bytes / 4], colour.v, coverage);
-  }
 }
 
 /// How far a point is from the outline of a box, which is given by its centre and one corner's offset.
@@ -59,40 +41,50 @@ double from_markings(point at) {
                    area(-2, 3.66), std::abs(std::abs(at) - circle_m), from_arc});
 }
 
-std::string empty_pitch() {
-  std::string frame(luma_bytes * 3 / 2, '\0');
-  for (int row = 0; row < picture_height; ++row) {
-    for (int column = 0; column < picture_width; ++column) {
-      paint(frame, column, row, column / stripe_pixels % 2 == 0 ? dark_grass : light_grass, 1);
-      const point at = (point(column, row) - centre_pixel) / pixels_a_metre;
-      paint(frame, column, row, chalk, 1.1 - from_markings(at) * pixels_a_metre);
+}  // namespace
+
+pitch_picture::pitch_picture(int scale) : scale_(scale), frame_(width() * height() * 3 / 2, '\0') {
+  for (int row = 0; row < height(); ++row) {
+    for (int column = 0; column < width(); ++column) {
+      paint(column, row, column / (stripe_pixels * scale) % 2 == 0 ? dark_grass : light_grass, 1);
+      const point at = (point(column, row) - centre_pixel()) / pixels_a_metre();
+      paint(column, row, chalk, 0.6 + (0.5 * scale) - (from_markings(at) * pixels_a_metre()));
     }
   }
-  return frame;
+  empty_pitch_ = frame_;
+}
+
+const std::string& pitch_picture::draw(const play_simulation& pitch) {
+  frame_ = empty_pitch_;
+  for (std::size_t player = 0; player < players_in_all; ++player) {
+    draw_disc(pitch.position(player), 4.5 * scale_, is_home(player) ? home_red : away_blue);
+  }
+  draw_disc(pitch.ball(), 3.2 * scale_, ball_white);
+  return frame_;
+}
+
+void pitch_picture::paint(int column, int row, const yuv& colour, double coverage) {
+  coverage = std::clamp(coverage, 0.0, 1.0);
+  blend(frame_[row * width() + column], colour.y, coverage);
+  if (column % 2 == 0 && row % 2 == 0) {
+    const int luma_bytes = width() * height();
+    const int chroma = luma_bytes + row / 2 * (width() / 2) + column / 2;
+    blend(frame_[chroma], colour.u, coverage);
+    blend(frame_[chroma + luma_bytes / 4], colour.v, coverage);
+  }
 }
 
 /// It snaps to whole pixels, so that the encoder sees the same shape move.
-void draw_disc(std::string& frame, point at, double radius_pixels, const yuv& colour) {
-  const point pixel = centre_pixel + at * pixels_a_metre;
+void pitch_picture::draw_disc(point at, double radius_pixels, const yuv& colour) {
+  const point pixel = centre_pixel() + at * pixels_a_metre();
   const auto column = static_cast<int>(std::lround(pixel.real()));
   const auto row = static_cast<int>(std::lround(pixel.imag()));
   const int reach = static_cast<int>(radius_pixels) + 1;
-  for (int y = std::max(row - reach, 0); y <= std::min(row + reach, picture_height - 1); ++y) {
-    for (int x = std::max(column - reach, 0); x <= std::min(column + reach, picture_width - 1); ++x) {
-      paint(frame, x, y, colour, radius_pixels + 0.5 - std::hypot(x - column, y - row));
+  for (int y = std::max(row - reach, 0); y <= std::min(row + reach, height() - 1); ++y) {
+    for (int x = std::max(column - reach, 0); x <= std::min(column + reach, width() - 1); ++x) {
+      paint(x, y, colour, radius_pixels + 0.5 - std::hypot(x - column, y - row));
     }
   }
-}
-
-}  // namespace
-
-void draw_play(const play_simulation& pitch, std::string& frame) {
-  static const std::string background = empty_pitch();
-  frame = background;
-  for (std::size_t player = 0; player < players_in_all; ++player) {
-    draw_disc(frame, pitch.position(player), 4.5, is_home(player) ? home_red : away_blue);
-  }
-  draw_disc(frame, pitch.ball(), 3.2, ball_white);
 }
 
 }  // namespace touchline::publishing

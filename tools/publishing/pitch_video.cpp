@@ -1,5 +1,6 @@
 #include "publishing/pitch_video.h"
 
+#include <absl/strings/str_join.h>
 #include <absl/strings/str_split.h>
 #include <fmt/format.h>
 #include <spawn.h>
@@ -12,7 +13,7 @@
 #include <system_error>
 
 #include "media/boxes.h"
-#include "publishing/pitch_picture.h"
+#include "pixels/base_encoding.h"
 
 namespace touchline::publishing {
 namespace {
@@ -24,16 +25,20 @@ constexpr int frames_ahead = 5;
 constexpr const char* encoder_died =
     "ffmpeg stopped making the pitch's video; it needs to be built with libx264";
 
-/// Its own process group keeps Ctrl-C from it. It ends when its input does, so it cannot outlive us.
-int spawn_encoder(int socket, pid_t& pid) {
-  std::vector<std::string> words = absl::StrSplit(
-      fmt::format(
-          "ffmpeg -loglevel error -probesize 32 -f rawvideo -pixel_format yuv420p -video_size {0}x{1} "
-          "-framerate {2} -i pipe:0 -c:v libx264 -threads 1 -preset veryfast -tune zerolatency -crf 36 "
-          "-g {3} -sc_threshold 0 -movflags frag_keyframe+empty_moov+default_base_moof+skip_trailer "
-          "-flush_packets 1 -f mp4 pipe:1",
-          picture_width, picture_height, 1000 / frame_ms, frames_a_segment),
+std::vector<std::string> encoder_command(const pitch_picture& picture, bool takes_bands) {
+  const std::string encoding = takes_bands
+                                   ? absl::StrJoin(pixels::base_encoding_for(picture.height()).arguments(), " ") + " -crf 28"
+                                   : "-c:v libx264 -threads 1 -preset veryfast -crf 36";
+  return absl::StrSplit(
+      fmt::format("ffmpeg -loglevel error -probesize 32 -f rawvideo -pixel_format yuv420p -video_size {}x{} "
+                  "-framerate {} -i pipe:0 {} -tune zerolatency -g {} -sc_threshold 0 "
+                  "-movflags frag_keyframe+empty_moov+default_base_moof+skip_trailer -flush_packets 1 -f mp4 pipe:1",
+                  picture.width(), picture.height(), 1000 / frame_ms, encoding, frames_a_segment),
       ' ');
+}
+
+/// Its own process group keeps Ctrl-C from it. It ends when its input does, so it cannot outlive us.
+int spawn_encoder(std::vector<std::string> words, int socket, pid_t& pid) {
   std::vector<char*> argv(words.size() + 1);
   std::ranges::transform(words, argv.begin(), [](std::string& word) { return word.data(); });
   posix_spawn_file_actions_t actions;
@@ -52,13 +57,13 @@ int spawn_encoder(int socket, pid_t& pid) {
 }  // namespace
 
 pitch_video::pitch_video(const match_settings& settings)
-    : pitch_(settings.seed, settings.incidents_per_minute) {
+    : pitch_(settings.seed, settings.incidents_per_minute), picture_(settings.pixels ? 2 : 1) {
   std::array<int, 2> ends{};
   if (socketpair(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC, 0, ends.data()) != 0) {
     throw std::system_error(errno, std::generic_category(), "cannot open a socket to ffmpeg");
   }
   socket_ = ends[0];
-  const int error = spawn_encoder(ends[1], encoder_);
+  const int error = spawn_encoder(encoder_command(picture_, settings.pixels), ends[1], encoder_);
   close(ends[1]);
   if (error != 0) {
     close(socket_);
@@ -81,10 +86,8 @@ std::optional<base_segment> pitch_video::segment(segment_number /*number*/) {
 }
 
 void pitch_video::send_frames(int count) {
-  std::string frame;
   for (int index = 0; index < count; ++index) {
-    draw_play(pitch_, frame);
-    for (std::string_view unsent = frame; !unsent.empty();) {
+    for (std::string_view unsent = picture_.draw(pitch_); !unsent.empty();) {
       const ssize_t sent = send(socket_, unsent.data(), unsent.size(), MSG_NOSIGNAL);
       if (sent < 0 && errno != EINTR) {
         throw std::runtime_error(encoder_died);

@@ -8,6 +8,7 @@
 
 #include "model/types.h"
 #include "publishing/match_generator.h"
+#include "publishing/pitch_picture.h"
 #include "publishing/play_simulation.h"
 #include "publishing/sources.h"
 
@@ -15,7 +16,7 @@ namespace touchline::publishing {
 
 class pitch_video final : public video_source {
  public:
-  /// Throws if ffmpeg cannot be started.
+  /// With `settings.pixels` it is 720p, and can take bands. Throws if ffmpeg cannot be started.
   explicit pitch_video(const match_settings& settings);
   pitch_video(const pitch_video&) = delete;
   pitch_video& operator=(const pitch_video&) = delete;
@@ -30,6 +31,7 @@ class pitch_video final : public video_source {
   std::string receive_through(std::string_view type);
 
   play_simulation pitch_;
+  pitch_picture picture_;
   int socket_ = -1;  // the encoder's input and output
   pid_t encoder_ = 0;
   std::string received_;
