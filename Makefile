@@ -8,6 +8,7 @@
 #   make lint      formats and static checks
 #   make format    format every source file
 #   make bench     viewers per core, against nginx and Varnish
+#   make bench-pixels  overlays in the picture, against encoding each with ffmpeg
 #   make package   a .deb in build/release
 #   make install   into PREFIX
 
@@ -19,7 +20,7 @@ RELEASE := build/release
 SANITIZE := build/sanitize
 CTEST := ctest --output-on-failure --no-tests=error --timeout 900 --parallel $(TEST_JOBS) --test-dir
 
-.PHONY: build everything demo test sanitize races fuzz lint format bench package install clean configure test-tools
+.PHONY: build everything demo test sanitize races fuzz lint format bench bench-pixels package install clean configure test-tools
 .NOTPARALLEL:
 
 build: configure
@@ -60,6 +61,10 @@ bench: build
 	scripts/install-packages bench
 	cmake --build $(RELEASE) --parallel $(JOBS) --target touchline_bench
 	$(RELEASE)/touchline_bench --out build/bench.json
+
+bench-pixels: configure
+	cmake --build $(RELEASE) --parallel $(JOBS) --target touchline_pixel_bench
+	$(RELEASE)/touchline_pixel_bench
 
 package: build
 	scripts/install-packages package

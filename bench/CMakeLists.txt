@@ -6,3 +6,7 @@ foreach(program touchline_bench touchline_bench_backend touchline_bench_bare)
   target_link_libraries(${program} PRIVATE touchline_all)
 endforeach()
 add_dependencies(touchline_bench touchline touchline_bench_backend touchline_bench_bare)
+
+add_executable(touchline_pixel_bench pixels/main.cpp)
+target_include_directories(touchline_pixel_bench PRIVATE ${CMAKE_SOURCE_DIR}/tests)
+target_link_libraries(touchline_pixel_bench PRIVATE touchline_all GTest::gtest)

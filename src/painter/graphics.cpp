@@ -19,7 +19,7 @@ constexpr double ball_width = 22;
 constexpr double pitch_length_m = 105;
 constexpr double pitch_width_m = 68;
 /// The radar is seen as from a camera in the stand, which makes better use of a low band.
-constexpr double pitch_aspect = 3.4;
+constexpr double pitch_aspect = 4;
 constexpr double pitch_share_of_height = 0.88;
 
 class graphic final : public item {

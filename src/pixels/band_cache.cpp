@@ -29,7 +29,7 @@ encoded_band draw_and_encode(const layout& places, const area& where, std::strin
                         .scale = places.width / 1280.0,
                         .divided = where.column > 0});
   encoded.Increment();
-  return encode_band(band, text_qp);
+  return encode_band(band);
 }
 
 }  // namespace

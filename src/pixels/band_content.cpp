@@ -61,7 +61,7 @@ json caption(const json& descriptor, const number_style& style, const char* back
 
 /// Keeps a name's own direction from reordering the words round it.
 std::string isolated(const std::string& name) {
-  return "\u2068" + name + "\u2069";
+  return fmt::format("\u2068{}\u2069", name);
 }
 
 std::string team_member(const json& descriptor, const std::string& side, const char* key,
@@ -77,8 +77,13 @@ std::string team_label(const json& descriptor, const std::string& side) {
   return team_member(descriptor, side, "short", team_member(descriptor, side, "name", ""));
 }
 
-json team_mark(const json& descriptor, const std::string& side, double height = 28) {
-  return shape(team_colour(descriptor, side), 8, height, 2);
+json team_mark(const json& descriptor, const std::string& side) {
+  return shape(team_colour(descriptor, side), 8, 28, 2);
+}
+
+/// Round, or a red team's would be taken for a card.
+json team_dot(const json& descriptor, const std::string& side) {
+  return shape(team_colour(descriptor, side), 14, 14, 7);
 }
 
 std::string name_in(const json& object, const std::string& id_key, const std::string& name_key) {
@@ -126,17 +131,27 @@ const json* latest_event(const json& descriptor) {
   return latest;
 }
 
-void add_event(std::vector<json>& items, const json& descriptor, const json& event, const char* ink) {
+const char* card_colour(const json& card) {
+  if (card.value("colour", "") == "red" || card.contains("second_yellow")) {
+    return red;
+  }
+  return card.value("colour", "") == "yellow" ? gold : muted;
+}
+
+/// Once it is no longer fresh, an icon stands for its words.
+void add_event(std::vector<json>& items, const json& descriptor, const json& event, bool fresh) {
+  const char* ink = fresh ? panel : muted;
+  const bool has_icon = event.at("type") == "goal" || event.at("type") == "card";
+  if (has_icon) {
+    items.push_back(event.at("type") == "goal" ? ball_icon() : card_icon(card_colour(event)));
+  }
+  if (fresh || !has_icon) {
+    items.push_back(text(event.at("text"), caption_size, ink));
+  }
   if (event.contains("team")) {
-    items.push_back(team_mark(descriptor, event.at("team"), 20));
+    items.push_back(team_dot(descriptor, event.at("team")));
   }
-  if (event.at("type") == "card") {
-    const bool yellow = event.value("colour", "") == "yellow" && !event.contains("second_yellow");
-    const bool sent_off = event.value("colour", "") == "red" || event.contains("second_yellow");
-    items.push_back(card_icon(sent_off ? red : yellow ? gold : muted));
-  }
-  items.push_back(text(event.at("text"), caption_size, ink));
-  if (event.at("type") == "substitution") {
+  if (event.contains("on")) {
     items.push_back(text("↑" + name_in(event, "on", "on_name"), caption_size, ink, false));
     items.push_back(text("↓" + name_in(event, "off", "off_name"), caption_size, ink, false));
   } else if (event.contains("player")) {
@@ -176,7 +191,7 @@ json fastest_players(const json& descriptor, const number_style& style) {
   std::vector<json> items;
   for (std::size_t place = 0; place < std::min(leaders.size(), room_for); ++place) {
     const json& leader = leaders[place];
-    items.insert(items.end(), {team_mark(descriptor, leader.at("team")),
+    items.insert(items.end(), {team_dot(descriptor, leader.at("team")),
                                text(name_in(leader, "id", "name"), 22, muted, false),
                                text(decimal(leader.at("kmh"), 1, 1, style), figure_size), space()});
   }
@@ -212,13 +227,13 @@ json score_caption(const json& descriptor, const number_style& style) {
   std::vector<json> items;
   if (event != nullptr && is_fresh(descriptor, *event)) {
     items.push_back(space());
-    add_event(items, descriptor, *event, panel);
+    add_event(items, descriptor, *event, true);
     items.push_back(space());
     return caption(descriptor, style, event->at("type") == "goal" ? gold : white, std::move(items));
   }
   items = {text(descriptor.value("period_text", ""), caption_size, muted), space()};
   if (event != nullptr && event->at("type") != "substitution") {
-    add_event(items, descriptor, *event, muted);
+    add_event(items, descriptor, *event, false);
   }
   return caption(descriptor, style, caption_panel, std::move(items));
 }
@@ -249,12 +264,15 @@ bool is_whole_band(std::string_view stats) {
   return stats == "radar" || stats == "none";
 }
 
-json stats_whole(const json& descriptor, const number_style& style) {
+json stats_whole(const json& descriptor) {
   if (descriptor.at("stats") == "none") {
-    return empty_band();
+    const std::string home = team_member(descriptor, "home", "name", "");
+    const std::string away = team_member(descriptor, "away", "name", "");
+    return home.empty() || away.empty() ? empty_band()
+                                        : row(panel, {space(), text(home, 24, muted), text("–", 24, muted),
+                                                      text(away, 24, muted), space()});
   }
-  return caption(descriptor, style, panel,
-                 {text(descriptor.at("title"), caption_size, muted), space(), radar(descriptor), space()});
+  return row(panel, {space(), radar(descriptor), space()});
 }
 
 json stats_caption(const json& descriptor, const number_style& style) {
@@ -262,7 +280,7 @@ json stats_caption(const json& descriptor, const number_style& style) {
   std::vector<json> items{text(descriptor.at("title"), caption_size, muted)};
   if (layer.contains("id")) {
     if (layer.at("team").is_string()) {
-      items.push_back(team_mark(descriptor, layer.at("team"), 20));
+      items.push_back(team_dot(descriptor, layer.at("team")));
     }
     items.push_back(text(name_in(layer, "id", "name"), caption_size));
   } else if (descriptor.at("stats") == "speed") {
@@ -294,7 +312,7 @@ json sponsor_whole(const json& descriptor, const std::string& logo_hash) {
   const json details = descriptor.value("sponsor_details", json::object());
   std::vector<json> items{space()};
   if (!logo_hash.empty()) {
-    items.push_back({{"kind", "logo"}, {"hash", logo_hash}, {"width", details.contains("text") ? 96 : 240}});
+    items.push_back({{"kind", "logo"}, {"hash", logo_hash}, {"width", details.contains("text") ? 104 : 270}});
   }
   // With no colour, the painter picks one that stands out from the background.
   json words{{"kind", "text"}, {"text", details.value("text", descriptor.at("sponsor"))},

@@ -36,9 +36,10 @@ util::json score_caption(const util::json& descriptor, const number_style& style
 /// The same in every language. A plain descriptor's has no clock.
 util::json score_figures(const util::json& descriptor);
 
-/// Whether a stats layer is one band as high as its column, and not a caption and figures.
+/// Whether a stats layer is one band as high as its column, the same in every language, and not a
+/// caption and figures.
 bool is_whole_band(std::string_view stats);
-util::json stats_whole(const util::json& descriptor, const number_style& style);
+util::json stats_whole(const util::json& descriptor);
 util::json stats_caption(const util::json& descriptor, const number_style& style);
 util::json stats_figures(const util::json& descriptor, const number_style& style);
 

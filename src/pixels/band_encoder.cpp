@@ -4,6 +4,7 @@
 
 #include <map>
 #include <memory>
+#include <mutex>
 #include <span>
 #include <stdexcept>
 
@@ -13,8 +14,11 @@ namespace {
 namespace h264 = media::h264;
 using h264::macroblock_pixels;
 
-/// Three columns and a strip, for each of several renditions.
-constexpr std::size_t max_open_encoders = 32;
+/// Small text stays sharp.
+constexpr int text_qp = 24;
+constexpr int exact_qp = 10;
+/// A rendition needs two.
+constexpr std::size_t max_open_encoders = 16;
 
 void check(int result) {
   if (result != 0) {
@@ -62,7 +66,7 @@ void to_i420(std::span<const std::uint32_t> pixels, std::size_t width, std::span
 
 class row_encoder {
  public:
-  row_encoder(std::uint32_t width, int qp) : width_(static_cast<int>(width)) {
+  row_encoder(std::uint32_t columns, int qp) : width_(static_cast<int>(columns * macroblock_pixels)) {
     ISVCEncoder* created = nullptr;
     check(WelsCreateSVCEncoder(&created));
     encoder_.reset(created);
@@ -89,15 +93,16 @@ class row_encoder {
   }
 
   h264::slice_data encode(std::span<const std::uint32_t> pixels) {
-    planes_.resize(pixels.size() * 3 / 2);
-    to_i420(pixels, width_, planes_);
+    std::vector<std::uint8_t> planes(pixels.size() * 3 / 2);
+    to_i420(pixels, width_, planes);
     const SSourcePicture picture{
         .iColorFormat = videoFormatI420,
         .iStride = {width_, width_ / 2, width_ / 2},
-        .pData = {planes_.data(), &planes_[pixels.size()], &planes_[pixels.size() * 5 / 4]},
+        .pData = {planes.data(), &planes[pixels.size()], &planes[pixels.size() * 5 / 4]},
         .iPicWidth = width_,
         .iPicHeight = macroblock_pixels};
     SFrameBSInfo output{};
+    const std::scoped_lock lock(mutex_);
     check(encoder_->EncodeFrame(&picture, &output));
     return slice_in(output);
   }
@@ -125,8 +130,23 @@ class row_encoder {
 
   int width_;
   std::unique_ptr<ISVCEncoder, decltype(&WelsDestroySVCEncoder)> encoder_{nullptr, WelsDestroySVCEncoder};
-  std::vector<std::uint8_t> planes_;
+  std::mutex mutex_;
 };
+
+/// An encoder takes 6.6 MB whatever its size, so all threads share one for each width.
+std::shared_ptr<row_encoder> open_encoder(std::uint32_t columns) {
+  static std::mutex mutex;
+  static std::map<std::uint32_t, std::shared_ptr<row_encoder>> encoders;
+  const std::scoped_lock lock(mutex);
+  if (encoders.size() > max_open_encoders) {
+    encoders.clear();
+  }
+  std::shared_ptr<row_encoder>& encoder = encoders[columns];
+  if (!encoder) {
+    encoder = std::make_shared<row_encoder>(columns, text_qp);
+  }
+  return encoder;
+}
 
 }  // namespace
 
@@ -135,19 +155,24 @@ image::image(std::uint32_t macroblock_columns, std::uint32_t macroblock_rows)
       rows(macroblock_rows),
       pixels(std::size_t{columns} * rows * macroblock_pixels * macroblock_pixels) {}
 
-encoded_band encode_band(const image& band, int qp) {
-  thread_local std::map<std::pair<std::uint32_t, int>, row_encoder> encoders;
-  if (encoders.size() > max_open_encoders) {
-    encoders.clear();
-  }
-  row_encoder& encoder =
-      encoders.try_emplace({band.columns, qp}, band.columns * macroblock_pixels, qp).first->second;
+encoded_band encode_band(const image& band) {
+  const std::shared_ptr<row_encoder> encoder = open_encoder(band.columns);
   const std::size_t row_pixels = band.pixels.size() / band.rows;
   encoded_band rows;
   for (std::size_t row = 0; row < band.rows; ++row) {
-    rows.push_back(encoder.encode(std::span(band.pixels).subspan(row * row_pixels, row_pixels)));
+    rows.push_back(encoder->encode(std::span(band.pixels).subspan(row * row_pixels, row_pixels)));
   }
   return rows;
+}
+
+h264::slice_data black_row(std::uint32_t columns) {
+  static std::mutex mutex;
+  static std::map<std::uint32_t, h264::slice_data> rows;
+  const std::scoped_lock lock(mutex);
+  if (!rows.contains(columns)) {
+    rows[columns] = row_encoder(columns, exact_qp).encode(image(columns, 1).pixels);
+  }
+  return rows[columns];
 }
 
 }  // namespace touchline::pixels

@@ -22,12 +22,10 @@ struct image {
 /// One slice for each row.
 using encoded_band = std::vector<media::h264::slice_data>;
 
-/// Small text stays sharp.
-constexpr int text_qp = 24;
-/// Flat black decodes to exactly black.
-constexpr int exact_qp = 10;
-
-/// As BT.709, in limited range. It may be called from many threads, each of which keeps its encoders open.
-encoded_band encode_band(const image& band, int qp);
+// Both may be called from many threads.
+/// As BT.709, in limited range.
+encoded_band encode_band(const image& band);
+/// It decodes to exactly black.
+media::h264::slice_data black_row(std::uint32_t columns);
 
 }  // namespace touchline::pixels

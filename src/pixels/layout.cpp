@@ -14,8 +14,6 @@ using media::h264::macroblock_pixels;
 
 /// Two lines of text that can be read across a room take a ninth of a 16:9 picture.
 constexpr std::uint32_t width_to_band_height = 16;
-/// Where each column starts, in fortieths of the width.
-constexpr std::array<std::uint32_t, 4> column_edges{0, 15, 31, 40};
 constexpr std::uint32_t min_band_rows = 3;
 
 constexpr std::uint32_t macroblocks_for(std::uint32_t pixels) {
@@ -42,13 +40,15 @@ layout::layout(std::uint32_t visible_width)
 }
 
 area layout::area_of(band_column column, band_part part) const {
-  const auto edge = [this](std::size_t index) { return ((columns * column_edges.at(index)) + 20) / 40; };
+  // The first two have the same width, and so the same encoder.
+  const std::uint32_t wide = columns * 3 / 8;
+  const std::array<std::uint32_t, 4> edges{0, wide, 2 * wide, columns};
   const auto index = static_cast<std::size_t>(column);
   // Two fifths of the lines that are shown.
   const std::uint32_t caption_rows = ((((band_rows * macroblock_pixels) - crop_bottom) * 2) + 40) / 80;
   const std::uint32_t first_row = part == band_part::figures ? caption_rows : 0;
   const std::uint32_t end_row = part == band_part::caption ? caption_rows : band_rows;
-  return {edge(index), first_row, edge(index + 1) - edge(index), end_row - first_row};
+  return {edges.at(index), first_row, edges.at(index + 1) - edges.at(index), end_row - first_row};
 }
 
 std::uint32_t width_for_height(std::uint32_t height) {

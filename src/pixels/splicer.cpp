@@ -32,8 +32,7 @@ splicer::splicer(std::string_view init, std::string_view segment)
 
 media::segment_template splicer::rewrite(std::string_view segment) {
   const std::uint32_t macroblocks = places_.columns * (strip_rows + places_.band_rows);
-  const fillers added{encode_band(image(places_.columns, 1), exact_qp).front(),
-                      h264::skip_data(h264::slice_type::p, macroblocks),
+  const fillers added{black_row(places_.columns), h264::skip_data(h264::slice_type::p, macroblocks),
                       h264::skip_data(h264::slice_type::b, macroblocks)};
   return {segment, track_.id,
           [&](std::string_view sample, std::string& out) { return rewrite_picture(sample, added, out); }};

@@ -41,7 +41,7 @@ image noise(const area& where) {
 std::string splice_noise(const splicer& base) {
   const auto band_in = [&base](band_column column) {
     const area where = base.places().area_of(column, band_part::whole);
-    return base.place(encode_band(noise(where), text_qp), where);
+    return base.place(encode_band(noise(where)), where);
   };
   const std::array bands{band_in(band_column::score), band_in(band_column::stats),
                          band_in(band_column::sponsor)};

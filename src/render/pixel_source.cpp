@@ -61,7 +61,7 @@ class pixel_source final : public prepared_source {
     if (whole_stats_.at(stats)) {
       return assemble(descriptor, {{band_column::score, band_part::caption, {language}},
                                    {band_column::score, band_part::figures},
-                                   {band_column::stats, band_part::whole, {language, stats}},
+                                   {band_column::stats, band_part::whole, {.stats = stats}},
                                    {band_column::sponsor, band_part::whole, {.sponsor = sponsor}}});
     }
     return assemble(descriptor,
@@ -134,7 +134,7 @@ class pixel_source final : public prepared_source {
       return pixels::sponsor_whole(descriptor, "");
     }
     if (key.part == band_part::whole) {
-      return pixels::stats_whole(descriptor, style);
+      return pixels::stats_whole(descriptor);
     }
     return key.part == band_part::caption ? pixels::stats_caption(descriptor, style)
                                           : pixels::stats_figures(descriptor, style);

@@ -17,7 +17,7 @@ async function ballInPictureAndRadar() {
     });
   });
   const context = new window.OffscreenCanvas(640, 360).getContext("2d");
-  context.drawImage(document.getElementById("video"), 0, 0);
+  context.drawImage(document.getElementById("video"), 114, 0, 1052, 592, 0, 0, 640, 360); // the play, above the bands
   const { data } = context.getImageData(0, 0, 640, 360);
   const whiteness = (pixel) => Math.min(...data.subarray(4 * pixel, 4 * pixel + 3));
   let whitest = 0;
@@ -37,6 +37,8 @@ test("the watch page", async (t) => {
     page.on("request", (request) => origins.add(new URL(request.url()).origin));
     await page.waitForSelector(".scorebug");
     assert.equal(await page.textContent("#site"), cluster.edges[0].site);
+    const opacity = () => window.getComputedStyle(document.getElementById("overlay")).opacity;
+    assert.equal(await page.evaluate(opacity), "0", "the picture has the overlay already");
 
     await page.selectOption("#language", "es");
     await page.selectOption("#sponsor", "kestrel");

@@ -66,7 +66,8 @@ model::catalogue choose_catalogue(const feed_options& options) {
   return std::move(parsed.choices);
 }
 
-std::unique_ptr<publishing::video_source> choose_video(const feed_options& options, const model::catalogue& choices) {
+std::unique_ptr<publishing::video_source> choose_video(const feed_options& options,
+                                                       const model::catalogue& choices) {
   if (options.pitch) {
     publishing::match_settings settings = options.generated;
     settings.pixels = settings.pixels || choices.pixels();
@@ -201,7 +202,8 @@ void declare_destination(CLI::App& app, feed_options& options) {
 
 void declare_content(CLI::App& app, feed_options& options) {
   auto* pitch = app.add_flag("--pitch", options.pitch, "Real video of the generated match (needs ffmpeg)");
-  app.add_flag("--pixels", options.generated.pixels, "Put the overlay into that video's picture")->needs(pitch);
+  app.add_flag("--pixels", options.generated.pixels, "Put the overlay into that video's picture")
+      ->needs(pitch);
   app.add_option("--video", options.video_folder, "A folder of fMP4: init.mp4 and numbered .m4s files")
       ->check(CLI::ExistingDirectory)
       ->excludes(pitch);

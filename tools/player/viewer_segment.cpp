@@ -95,7 +95,8 @@ std::optional<segment_parts> split_segment(std::string_view bytes) {
   if (!parts.viewer_json.empty() && (!parts.descriptor.empty() || !read_box(segment, parts))) {
     return std::nullopt;
   }
-  if (parts.descriptor.empty() || (parts.proof.empty() && parts.descriptor.find(pixels_member) == std::string_view::npos)) {
+  if (parts.descriptor.empty() ||
+      (parts.proof.empty() && parts.descriptor.find(pixels_member) == std::string_view::npos)) {
     return std::nullopt;
   }
   parts.base = segment.rest();

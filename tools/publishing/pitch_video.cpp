@@ -26,14 +26,15 @@ constexpr const char* encoder_died =
     "ffmpeg stopped making the pitch's video; it needs to be built with libx264";
 
 std::vector<std::string> encoder_command(const pitch_picture& picture, bool takes_bands) {
-  const std::string encoding = takes_bands
-                                   ? absl::StrJoin(pixels::base_encoding_for(picture.height()).arguments(), " ") + " -crf 28"
-                                   : "-c:v libx264 -threads 1 -preset veryfast -crf 36";
+  const std::string encoding =
+      takes_bands ? absl::StrJoin(pixels::base_encoding_for(picture.height()).arguments(), " ") + " -crf 28"
+                  : "-c:v libx264 -threads 1 -preset veryfast -crf 36";
   return absl::StrSplit(
-      fmt::format("ffmpeg -loglevel error -probesize 32 -f rawvideo -pixel_format yuv420p -video_size {}x{} "
-                  "-framerate {} -i pipe:0 {} -tune zerolatency -g {} -sc_threshold 0 "
-                  "-movflags frag_keyframe+empty_moov+default_base_moof+skip_trailer -flush_packets 1 -f mp4 pipe:1",
-                  picture.width(), picture.height(), 1000 / frame_ms, encoding, frames_a_segment),
+      fmt::format(
+          "ffmpeg -loglevel error -probesize 32 -f rawvideo -pixel_format yuv420p -video_size {}x{} "
+          "-framerate {} -i pipe:0 {} -tune zerolatency -g {} -sc_threshold 0 "
+          "-movflags frag_keyframe+empty_moov+default_base_moof+skip_trailer -flush_packets 1 -f mp4 pipe:1",
+          picture.width(), picture.height(), 1000 / frame_ms, encoding, frames_a_segment),
       ' ');
 }
 

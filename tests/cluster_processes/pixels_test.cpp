@@ -1,0 +1,58 @@
+#include <gmock/gmock.h>
+
+#include "media/fmp4.h"
+#include "pixels/real_video.h"
+#include "support/running_cluster.h"
+
+namespace touchline::testing {
+namespace {
+
+using ::testing::HasSubstr;
+
+constexpr std::string_view catalogue =
+    R"({"languages":["en"],"stats":["score"],"sponsors":["aurora"],"compositor":"pixels"})";
+
+TEST(pixels, only_video_that_takes_bands_is_sealed_and_edges_serve_the_composite) {
+  const running_cluster cluster(1, 2);
+  const auto put = [&](const std::string& path, std::string_view bytes) {
+    return cluster.ask_origins("PUT", "/v1/matches/" + path, cluster.file().publisher_token, bytes,
+                               fmt::format("Touchline-Time: {}\r\n", wall_ms()));
+  };
+  const auto expect_refusal = [&](const std::string& path, std::string_view bytes) {
+    const answer got = put(path, bytes);
+    EXPECT_EQ(got.status, 422) << path;
+    EXPECT_THAT(got.body, HasSubstr("touchline ingest")) << path;
+  };
+  const hls_output ordinary = encode_hls(pixels::moving_picture(25, 2) + " -c:v libx264");
+  const hls_output base = encode_hls(pixels::moving_picture(25, 2) + " " + pixels::base_arguments(360));
+  for (const auto& [match, init, segment] : {std::array<std::string, 3>{"numbered", "/init", "/segments/0"},
+                                             {"uploaded", "/hls/init.mp4", "/hls/0.m4s"}}) {
+    cluster.create_match(match, catalogue);
+    expect_refusal(match + init, ordinary.init);
+    expect_refusal(match + segment, ordinary.segments.at(0));
+    ASSERT_EQ(put(match + init, base.init).status, 201);
+    expect_refusal(match + segment, ordinary.segments.at(0));
+    const std::string sponsor = "/v1/matches/" + match + "/sponsors/aurora/logo";
+    const char* logo =
+        R"(<svg xmlns="http://www.w3.org/2000/svg" width="9" height="9"><rect width="9" height="9" fill="red"/></svg>)";
+    ASSERT_EQ(cluster.ask_origins("PUT", sponsor, cluster.file().operator_token, logo).status / 100, 2);
+    ASSERT_EQ(put(match + segment, base.segments.at(0)).status, 201);
+
+    const std::string session = cluster.join("s0-m1", match)["urls"][0];
+    answer got;
+    // Plain, which has no receipt, if the fonts took too long to load.
+    ASSERT_TRUE(
+        eventually([&] { return !receipt_in((got = http("GET", session + "/0.m4s")).body).empty(); }));
+    const std::string stream = http("GET", session + "/init.mp4").body + got.body;
+    EXPECT_TRUE(pixels::samples_in(stream, "640:288:0:0") ==
+                pixels::samples_in(base.init + base.segments.at(0), "640:288:0:0"));
+    EXPECT_NEAR(static_cast<unsigned char>(pixels::samples_in(stream, "2:2:560:340").at(5)), 240, 6)
+        << "the logo's Cr";
+    const std::string master = http("GET", session + "/master.m3u8").body;
+    EXPECT_THAT(master, HasSubstr("RESOLUTION=640x360"));
+    EXPECT_GE(std::stoul(master.substr(master.find("BANDWIDTH=") + 10)), got.body.size() * 8 / 2);
+  }
+}
+
+}  // namespace
+}  // namespace touchline::testing
