@@ -256,6 +256,8 @@ about time was broken.
 | 64ef96f | 1141 | `sites`, 3 random | 52,531 | **Failed:** a wrong 401 (18) |
 | 64ef96f | 1142 | `viewers`, 8 random | 58,261 | **Failed:** (16), and a wrong 401 (18) |
 | 64ef96f | 1143 | `origins`, 10 random | 58,492 | Passed |
+| 6c5eb99 | 1108, 1109 | The cases for (16) and (18), 5 sites of 1 | 1,826 | Passed. Before the fixes they had 85 and 1,185 violations |
+| 6c5eb99 | 1151 | Those two, a frozen site's changes and two silent sites | 10,559 | Passed |
 
 14. **The protocol had changed.** A segment from long before the join has no receipt, and a second yellow card is marked. The judge now
     requires both, exactly. The conformance tests joined everyone as one member, and now use one member each.
@@ -265,11 +267,11 @@ about time was broken.
     something else at another edge. When the link came back its kernel sent the request again, and that won. The edge does look whether the client
     has gone, but the FIN was not there yet: after a time-out the sender has a window of one packet, and the receiver delayed its ACK. With bare
     sockets the FIN came 48 ms after the request, and at once with `TCP_QUICKACK`. Nobody had planned this case: random isolation found it.
-    It became `change_is_held_by_the_network`.
+    It became `change_is_held_by_the_network`. Fixed in 81963b1.
 17. **The new rule about old receipts was wrong.** It counted back from `next_segment`, but a join that took 227 ms had begun one segment
     earlier. It now counts from the newest segment as the join began. What must have a receipt is unchanged.
 18. **An emptied edge disowned its viewers.** For the 15 ms between listening and learning the store's id, it answered a valid session's URL with
-    401, on which a player stops. Two requests in 258,000 met that. It became `emptied_edge_is_asked_as_it_starts`.
+    401, on which a player stops. Two requests in 258,000 met that. It became `emptied_edge_is_asked_as_it_starts`. Fixed in 6c5eb99.
 
 With every origin down, all joins got 503 (172 of 172, and 73 of 73 on a79dc75), though the page on overload said that they work.
 
