@@ -34,6 +34,16 @@ const newestListed = (playlist) => Number(playlist.match(/^\d+(?=\.m4s$)/gm)?.at
 const reaches = (playlist, segment) =>
   newestListed(playlist) >= segment || playlist.includes("#EXT-X-ENDLIST");
 
+/**
+ * A session fetches whole segments, so its player must not be offered parts, or the segment that is still open.
+ * @param {string} playlist
+ */
+function withoutParts(playlist) {
+  const open = playlist.includes("#EXT-X-PRELOAD-HINT");
+  const closed = open ? playlist.slice(0, playlist.lastIndexOf(".m4s\n") + ".m4s\n".length) : playlist;
+  return closed.replace(/^#EXT-X-PART.*\n|,PART-HOLD-BACK=[\d.]+/gm, "");
+}
+
 /** @param {Answer} answer */
 function insist(answer) {
   if (answer.status >= 300) throw new Refusal(answer);
@@ -146,7 +156,7 @@ export class Session {
     const playlist = textOf(insist(answer));
     this.#newest = newestListed(playlist);
     if (answer.url.startsWith(this.#routes.current)) this.#noteServer(answer.headers);
-    return playlist;
+    return withoutParts(playlist);
   }
 
   /**

@@ -6,6 +6,7 @@
 #include "edge/availability.h"
 #include "model/tracks.h"
 #include "overlay/master_playlist.h"
+#include "overlay/part_tags.h"
 #include "overlay/playlists.h"
 #include "util/bytes.h"
 
@@ -15,8 +16,8 @@ namespace {
 constexpr std::string_view playlist_type = "application/vnd.apple.mpegurl";
 constexpr std::size_t max_blocked = 50'000;
 
-bool satisfied(const feed::match& match, std::uint64_t until_segment) {
-  return until_segment < match.next() || match.info.ended_ms() != 0;
+bool satisfied(const feed::match& match, std::uint64_t until_segment, std::optional<std::uint64_t> part) {
+  return (part ? overlay::lists_part(match, until_segment, *part) : until_segment < match.next()) || match.info.ended_ms() != 0;
 }
 
 }  // namespace
@@ -50,26 +51,27 @@ void playlist_handler::master(const session_request& request) {
 void playlist_handler::live(const session_request& request) {
   mark_stock_player(request);
   const auto wanted = admin::parse_number(request.http.parameter("_HLS_msn").value_or("0"));
+  const auto part = admin::parse_number(request.http.parameter("_HLS_part").value_or(""));
   const feed::match& match = request.match;
   if (edge_.outage.cut_off()) {  // its playlist could be behind one that the player has seen elsewhere
     refuse_not_current(request.reply);
     return;
   }
-  if (!wanted || (!satisfied(match, *wanted) && *wanted > newest(match) + 2)) {
+  if (!wanted || (!satisfied(match, *wanted, part) && *wanted > newest(match) + 2)) {
     request.reply.problem(
         400,
         fmt::format("'_HLS_msn' must be a segment number at most two past the newest, {}.", newest(match)));
     return;
   }
-  if (!satisfied(match, *wanted) && edge_.feed_waiters.size() >= max_blocked) {
+  if (!satisfied(match, *wanted, part) && edge_.feed_waiters.size() >= max_blocked) {
     request.reply.problem(503, "Too many playlist requests are waiting here. Ask the next URL.");
     return;
   }
   edge_.feed_waiters.wait(
-      [this, &match, wanted] { return satisfied(match, *wanted) || edge_.outage.cut_off(); },
+      [this, &match, wanted, part] { return satisfied(match, *wanted, part) || edge_.outage.cut_off(); },
       default_hold_ms(match),
-      [this, &match, wanted, reply = request.reply, track = request.track] {
-        if (satisfied(match, *wanted)) {
+      [this, &match, wanted, part, reply = request.reply, track = request.track] {
+        if (satisfied(match, *wanted, part)) {
           send(reply, match, track);
         } else if (edge_.outage.cut_off()) {
           refuse_not_current(reply);

@@ -38,7 +38,7 @@ response_builder::response_builder(const edge_context& edge)
 http::response response_builder::segment(const viewer_slot& viewer, const feed::match& match,
                                          const feed::held_seal& held,
                                          const std::optional<sessions::preferences>& chosen,
-                                         std::optional<std::uint16_t> sponsor_shown) {
+                                         std::optional<std::uint16_t> sponsor_shown, int part) {
   const session_id& session = viewer.place.session.session;
   json_ = R"({"session":")";
   json_.append(viewer.session_text.data(), viewer.session_text.size());
@@ -61,7 +61,7 @@ http::response response_builder::segment(const viewer_slot& viewer, const feed::
   }
   json_ += '}';
   box_.clear();
-  overlay::append_viewer_box(box_, held.sealed, json_);
+  overlay::append_viewer_box(box_, held.sealed, json_, part);
 
   headers_ = common_headers_;
   headers_ += "Touchline-Arrived: ";

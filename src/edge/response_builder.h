@@ -20,7 +20,7 @@ class response_builder {
   /// `chosen` is empty only in a plain segment. The answer's views last until the next call.
   http::response segment(const viewer_slot& viewer, const feed::match& match, const feed::held_seal& held,
                          const std::optional<sessions::preferences>& chosen,
-                         std::optional<std::uint16_t> sponsor_shown);
+                         std::optional<std::uint16_t> sponsor_shown, int part = 0);
   /// The 204 for a wait that has run out.
   http::response nothing_yet(const viewer_slot& viewer);
   /// Audio carries no viewer box, and so no receipt.

@@ -6,6 +6,7 @@
 #include "admin/numbers.h"
 #include "edge/availability.h"
 #include "edge/join_handler.h"
+#include "media/parts.h"
 #include "overlay/catalogue.h"
 #include "overlay/sponsors.h"
 #include "util/log.h"
@@ -28,12 +29,27 @@ std::optional<combination> variant_for(const segment_request& request, combinati
     return combination{};
   }
   const model::catalogue& choices = request.match->info.choices();
-  const auto seal = request.match->find(std::min(request.number, newest(*request.match)));
+  const auto seal = request.segment_exists() ? request.seal() : request.match->find(newest(*request.match));
   const sponsor_filter& filter = request.viewer->place.session.sponsors;
   return overlay::shown_combination(
       choices, seal ? seal->sealed : model::seal::default_instance(), chosen, [&](std::uint16_t sponsor) {
         return sponsor < choices.sponsors_size() && filter.allows(choices.sponsors(sponsor));
       });
+}
+
+/// Counted from 1, or 0 for the whole segment. Nothing if it is malformed.
+std::optional<std::uint16_t> part_of(const http::request& request) {
+  const auto text = request.parameter("part");
+  if (!text) {
+    return 0;
+  }
+  const std::uint64_t index = admin::parse_number(*text).value_or(media::max_parts);
+  return index < media::max_parts ? std::optional(static_cast<std::uint16_t>(index + 1)) : std::nullopt;
+}
+
+/// For a redirect.
+std::string with_part(const segment_request& request, std::string query) {
+  return request.part == 0 ? std::move(query) : fmt::format("part={}&{}", request.part - 1, query);
 }
 
 }  // namespace
@@ -60,6 +76,11 @@ void segment_handler::get(const session_request& request, std::uint64_t number) 
     request.reply.problem(400, "'wait' is not a number. Give whole milliseconds, such as wait=2100.");
     return;
   }
+  const auto part = part_of(request.http);
+  if (!part) {
+    request.reply.problem(400, "'part' is a part's index, counted from 0. Use the names in the playlist.");
+    return;
+  }
   const viewer_slot* known = edge_.viewers.find(request.session.session);
   availability state = availability_of(request.match, number, edge_.feed.current());
   if (state == availability::unknown && !edge_.outage.cut_off() &&
@@ -80,13 +101,13 @@ void segment_handler::get(const session_request& request, std::uint64_t number) 
     return;
   }
   acknowledge(request, viewer);
-  if (state == availability::coming && *wait_ms == 0) {
+  if (*wait_ms == 0 && !request.match.has_come(static_cast<segment_number>(number), *part)) {
     request.reply.respond(responses_.nothing_yet(*viewer));
   } else if (viewer->requests >= max_requests_a_session) {
     request.reply.problem(429, "This session has 32 requests waiting. Ask for one segment at a time.",
                           "Retry-After: 1\r\n");
   } else {
-    hold(request, *viewer, static_cast<segment_number>(number),
+    hold(request, *viewer, static_cast<segment_number>(number), *part,
          static_cast<millis>(std::min<std::uint64_t>(*wait_ms, max_hold_ms)), wait_text.has_value());
   }
 }
@@ -105,13 +126,13 @@ void segment_handler::acknowledge(const session_request& request, const viewer_s
 }
 
 void segment_handler::hold(const session_request& request, viewer_slot& viewer, segment_number number,
-                           millis wait_ms, bool has_wait) {
+                           std::uint16_t part, millis wait_ms, bool has_wait) {
   const std::uint64_t hops = admin::parse_number(request.http.parameter("hops").value_or("")).value_or(0);
   const millis now_ms = edge_.clock.now_ms();
   // The viewer's clock has been running since it sent the request, not since this machine read it.
   const millis arrived_ms = request.reply.open() ? request.reply.arrived_ms() : now_ms;
   load_.request_read(request.reply.unread_ms());
-  const bool early = number >= request.match.next();
+  const bool early = !request.match.has_come(number, part);
   const segment_request held{.reply = request.reply,
                              .viewer = &viewer,
                              .match = &request.match,
@@ -119,11 +140,12 @@ void segment_handler::hold(const session_request& request, viewer_slot& viewer, 
                              .wait_ends_ms = arrived_ms + wait_ms,
                              .number = number,
                              .track = request.track,
+.part = part,
                              .has_wait = has_wait,
                              .early = early,
                              .hops = static_cast<std::uint8_t>(std::min<std::uint64_t>(hops, max_hops))};
   if (early) {
-    ++early_[{request.match.info.id(), number}];
+    ++early_[{request.match.info.id(), number, part}];
     ++early_count_;
   }
   ++viewer.requests;
@@ -185,10 +207,11 @@ void segment_handler::await_object(id which) {
   const bool over_quota = viewer.quota_used_until_ms > now_ms + quota_burst_ms;
   if (cache_.get(request.key(), which, over_quota, request.arrived_ms) && !over_quota &&
       !request.is_audio()) {
+    const millis parts = request.part == 0 ? 1 : std::max(request.match->newest_seal().planned_parts(), 1U);
     const millis half_segment_ms = request.match->newest_seal().duration_ms() / 2;
     viewer.quota_used_until_ms =
         std::max(viewer.quota_used_until_ms, now_ms) +
-        std::clamp(half_segment_ms, quota_per_composite_ms / 2, quota_per_composite_ms);
+        std::clamp(half_segment_ms, quota_per_composite_ms / 2, quota_per_composite_ms) / parts;
   }
 }
 
@@ -222,7 +245,12 @@ bool segment_handler::write(const delivery_queue::item& next) {
 void segment_handler::send(id which, const render::delivery& ready) {
   const segment_request& request = *held_.find(which);
   viewer_slot& viewer = *request.viewer;
-  const auto seal = request.match->find(request.number);
+  const auto seal = request.seal();
+  if (request.match->lacks_part(request.number, request.part)) {
+    request.reply.problem(404, "The segment has closed without that part. Go on to the next segment.");
+    finish(which);
+    return;
+  }
   if (seal && request.track != 0 && model::base_hashes(seal->sealed, request.track).empty()) {
     request.reply.problem(404, "The encoder sent nothing for this track and number. Go on to the next.");
     finish(which);
@@ -256,12 +284,16 @@ void segment_handler::send(id which, const render::delivery& ready) {
   }
   viewer.quorum_lost = !chosen;
   viewer.lease_wanted_ms = 0;
+  // Of a segment that is fetched in parts, only the last carries the receipt.
+  const bool completes = request.part == 0 || (request.number < request.match->next() && request.part == seal->sealed.parts_size());
   http::response response = responses_.segment(viewer, *request.match, *seal, chosen,
-                                               plain ? std::nullopt : std::optional(ready.variant->sponsor));
+                                               plain || !completes ? std::nullopt : std::optional(ready.variant->sponsor), request.part);
   response.chain = ready.body;
   request.reply.respond(response);
   const millis wait_ms = std::max<millis>(now_ms - seal->arrived_local_ms, 0);
+  if (completes) {
   stats_.sent(plain, request.early ? std::optional(wait_ms) : std::nullopt);
+}
   if (wait_ms <= promised_ms && (request.early || viewer.told_to_retry)) {
     load_.segment_sent(wait_ms);
   }
@@ -272,7 +304,7 @@ void segment_handler::send(id which, const render::delivery& ready) {
 void segment_handler::finish(id which) {
   const segment_request request = held_.release(which);
   if (request.early) {
-    if (const auto count = early_.find({request.match->info.id(), request.number}); count != early_.end()) {
+    if (const auto count = early_.find({request.match->info.id(), request.number, request.part}); count != early_.end()) {
       --count->second;
       --early_count_;
     }
@@ -356,7 +388,7 @@ void segment_handler::on_lease_timeout(id which) {
   if (other && edge_.view.knows(*other)) {
     without_lease_.Increment();
     admission_.redirect(request.reply, session, *other, request.track, request.number,
-                        fmt::format("hops={}", request.hops + 1));
+                        with_part(request, fmt::format("hops={}", request.hops + 1)));
     finish(which);
   } else if (edge_.clock.now_ms() - started_ms_ < starting_ms) {
     cut_off_.Increment();
@@ -414,7 +446,8 @@ void segment_handler::on_session_changed(sessions::lease_id lease) {
 void segment_handler::match_changed(const feed::match& match) {
   const std::size_t early_before = early_count_;
   absl::erase_if(early_, [&](const auto& each) {
-    const bool exists = each.first.first == match.info.id() && each.first.second < match.next();
+    const auto [of_match, number, part] = each.first;
+    const bool exists = of_match == match.info.id() && match.has_come(number, part);
     early_count_ -= exists ? each.second : 0;
     return exists || each.second == 0;
   });
@@ -463,7 +496,7 @@ void segment_handler::redirect_now(viewer_slot& viewer) {
   const millis left_ms = std::max<millis>(request->wait_ends_ms - edge_.clock.now_ms(), 0);
   placed_elsewhere_.Increment();
   admission_.redirect(request->reply, viewer.place.session, *viewer.moving_to, request->track,
-                      request->number, request->has_wait ? fmt::format("wait={}", left_ms) : "");
+                      request->number, with_part(*request, request->has_wait ? fmt::format("wait={}", left_ms) : ""));
   finish(which);
 }
 
@@ -472,7 +505,7 @@ millis segment_handler::time_to_answer_ms() const {
 }
 
 millis segment_handler::age_ms(const segment_request& request) const {
-  const auto seal = request.match->find(request.number);
+  const auto seal = request.seal();
   return seal ? edge_.clock.now_ms() - seal->arrived_local_ms : 0;
 }
 

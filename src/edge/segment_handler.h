@@ -1,4 +1,4 @@
-// GET {n}.m4s, once its token has been checked. Each step is one function:
+// GET {n}.m4s, or one part of it, once its token has been checked. Each step is one function:
 //
 //   get -> admit -> await_lease -> await_object -> send
 //                        ^______________|____________|    if the lease has lapsed or the preferences changed
@@ -39,7 +39,7 @@ class segment_handler final : render::delivery_sink, delivery_queue::writer {
   using step = segment_request::step;
 
   void acknowledge(const session_request& request, const viewer_slot* viewer);
-  void hold(const session_request& request, viewer_slot& viewer, segment_number number, millis wait_ms,
+  void hold(const session_request& request, viewer_slot& viewer, segment_number number, std::uint16_t part, millis wait_ms,
             bool has_wait);
   void advance(id which);
   void await_lease(id which);
@@ -76,7 +76,7 @@ class segment_handler final : render::delivery_sink, delivery_queue::writer {
   segment_admission admission_;
   util::wait_list<segment_request> held_;
   /// How many of those are for each segment that does not exist yet, and their sum.
-  absl::flat_hash_map<std::pair<match_id, segment_number>, std::uint32_t> early_;
+  absl::flat_hash_map<std::tuple<match_id, segment_number, std::uint16_t>, std::uint32_t> early_;
   std::size_t early_count_ = 0;
   render::render_cache cache_;
   response_builder responses_;

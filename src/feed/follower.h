@@ -45,6 +45,15 @@ struct match {
   [[nodiscard]] int open_parts() const {
     return open && open->sealed.number() == next() ? open->sealed.parts_size() : 0;
   }
+  /// Parts are counted from 1, and 0 is the whole segment. Every part of a closed segment has come or never will.
+  [[nodiscard]] bool has_come(segment_number number, int part) const {
+    return number < next() || (part != 0 && number == next() && part <= open_parts());
+  }
+  /// The segment has closed without that part.
+  [[nodiscard]] bool lacks_part(segment_number number, int part) const {
+    const auto held = part == 0 ? nullptr : find(number);
+    return held && part > held->sealed.parts_size();
+  }
   [[nodiscard]] std::shared_ptr<const held_seal> find_or_open(segment_number number) const {
     return number == next() && open_parts() > 0 ? open : find(number);
   }

@@ -16,13 +16,18 @@ namespace {
 
 enum class box_kind : std::uint8_t { viewer, overlay };
 
-/// Each box lasts as long as its segment, and no two boxes of a match share an id.
-media::emsg_timing timing_of(const model::seal& sealed, box_kind kind) {
-  return {
-      .timescale = sealed.timescale(),
-      .presentation_time = sealed.media_time(),
-      .duration = static_cast<std::uint32_t>(std::uint64_t{sealed.duration_ms()} * sealed.timescale() / 1000),
-      .id = sealed.number() * 2 + static_cast<std::uint32_t>(kind)};
+/// Each box lasts as long as its segment or its part, and no two boxes of a match share an id.
+media::emsg_timing timing_of(const model::seal& sealed, box_kind kind, int part = 0) {
+  constexpr int part_shift = 26;
+  const auto ticks = [&sealed](std::uint64_t span_ms) { return span_ms * sealed.timescale() / 1000; };
+  std::uint64_t offset_ms = 0;
+  for (int before = 0; before < part - 1; ++before) {
+    offset_ms += sealed.parts(before).duration_ms();
+  }
+  return {.timescale = sealed.timescale(),
+          .presentation_time = sealed.media_time() + ticks(offset_ms),
+          .duration = static_cast<std::uint32_t>(ticks(part == 0 ? sealed.duration_ms() : sealed.parts(part - 1).duration_ms())),
+          .id = (static_cast<std::uint32_t>(part) << part_shift) + (sealed.number() * 2) + static_cast<std::uint32_t>(kind)};
 }
 
 /// This call stands for a video encoder. Its cost is the point: never cache, split or shorten it.
@@ -39,7 +44,7 @@ std::string transform(std::string_view base, const std::string& descriptor, std:
 }  // namespace
 
 struct compositor::prepared {
-  struct part {
+  struct slice {
     std::size_t index = 0;
     std::string_view bytes;
     std::uint32_t rounds = 0;
@@ -49,7 +54,7 @@ struct compositor::prepared {
   media::emsg_timing timing;
   shared_bytes base;
   std::uint32_t cost = 0;
-  std::vector<part> parts;  // of the base; none if the segment came whole
+  std::vector<slice> parts;  // of the base; none if the segment came whole
   std::shared_ptr<part_proofs> proofs;
 
   [[nodiscard]] std::string prove(const std::string& descriptor) const {
@@ -57,7 +62,7 @@ struct compositor::prepared {
       return transform(*base, descriptor, cost);
     }
     std::string listed;
-    for (const part& each : parts) {
+    for (const slice& each : parts) {
       listed += listed.empty() ? "" : ",";
       listed +=
           proofs->get(descriptor, each.index, [&] { return transform(each.bytes, descriptor, each.rounds); });
@@ -77,11 +82,11 @@ struct compositor::prepared {
 };
 
 compositor::compositor(const model::match_info& match, const model::seal& sealed, shared_bytes base,
-                       std::shared_ptr<part_proofs> proofs, std::optional<int> only_part) {
-  auto made = std::make_unique<prepared>(descriptors(match, sealed), timing_of(sealed, box_kind::overlay),
+                       std::shared_ptr<part_proofs> proofs, int part) {
+  auto made = std::make_unique<prepared>(descriptors(match, sealed), timing_of(sealed, box_kind::overlay, part),
                                          std::move(base), match.choices().cost());
   std::string_view rest = *made->base;
-  for (int index = only_part.value_or(0); index < sealed.parts_size() && !rest.empty(); ++index) {
+  for (int index = std::max(part - 1, 0); index < sealed.parts_size() && !rest.empty(); ++index) {
     const std::string_view bytes = rest.substr(0, sealed.parts(index).size());
     rest.remove_prefix(bytes.size());
     made->parts.push_back({static_cast<std::size_t>(index), bytes,
@@ -109,8 +114,8 @@ std::string overlay_box(const model::seal& sealed, std::string_view descriptor) 
   return out;
 }
 
-void append_viewer_box(std::string& out, const model::seal& sealed, std::string_view viewer_json) {
-  media::append_emsg(out, timing_of(sealed, box_kind::viewer), {{"touchline.viewer", viewer_json}});
+void append_viewer_box(std::string& out, const model::seal& sealed, std::string_view viewer_json, int part) {
+  media::append_emsg(out, timing_of(sealed, box_kind::viewer, part), {{"touchline.viewer", viewer_json}});
 }
 
 }  // namespace touchline::overlay

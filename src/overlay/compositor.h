@@ -2,7 +2,6 @@
 #pragma once
 
 #include <memory>
-#include <optional>
 #include <string>
 #include <string_view>
 
@@ -16,9 +15,9 @@ namespace touchline::overlay {
 class compositor {
  public:
   /// The compositors of a segment and of its parts share `proofs`, so that no part is composited twice.
-  /// With `only_part`, an index, `base` is that part's bytes.
+  /// `part` counts from 1, and `base` is then that part's bytes; 0 is the whole segment.
   compositor(const model::match_info& match, const model::seal& sealed, shared_bytes base,
-             std::shared_ptr<part_proofs> proofs = nullptr, std::optional<int> only_part = std::nullopt);
+             std::shared_ptr<part_proofs> proofs = nullptr, int part = 0);
   ~compositor();
 
   /// emsg(overlay) followed by the base. This is the expensive call. `choice` must be in the catalogue.
@@ -35,6 +34,6 @@ class compositor {
 std::string overlay_box(const model::seal& sealed, std::string_view descriptor);
 
 /// Appends emsg(viewer) holding this JSON. It runs once a viewer a segment, so it allocates nothing.
-void append_viewer_box(std::string& out, const model::seal& sealed, std::string_view viewer_json);
+void append_viewer_box(std::string& out, const model::seal& sealed, std::string_view viewer_json, int part = 0);
 
 }  // namespace touchline::overlay

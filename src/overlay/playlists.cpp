@@ -7,6 +7,7 @@
 #include <ranges>
 
 #include "model/tracks.h"
+#include "overlay/part_tags.h"
 #include "pixels/layout.h"
 #include "util/bytes.h"
 
@@ -33,7 +34,7 @@ std::size_t listed_count(const feed::match& match, track_id track) {
   return count;
 }
 
-void append_segment(std::string& text, const model::seal& sealed, const model::seal* previous,
+void append_segment(std::string& text, const feed::match& match, const model::seal& sealed, const model::seal* previous,
                     track_id track) {
   auto out = std::back_inserter(text);
   if (previous != nullptr && sealed.discontinuities() != previous->discontinuities()) {
@@ -51,8 +52,22 @@ void append_segment(std::string& text, const model::seal& sealed, const model::s
   const std::uint32_t duration_ms = media != nullptr ? media->duration_ms() : sealed.duration_ms();
   const std::string date_time =
       absl::FormatTime("%Y-%m-%dT%H:%M:%E3SZ", absl::FromUnixMillis(time_ms), absl::UTCTimeZone());
-  fmt::format_to(out, "#EXT-X-PROGRAM-DATE-TIME:{}\n#EXTINF:{}.{:03},\n{}.m4s\n", date_time,
-                 duration_ms / 1000, duration_ms % 1000, sealed.number());
+  fmt::format_to(out, "#EXT-X-PROGRAM-DATE-TIME:{}\n", date_time);
+  if (is_low_latency(match)) {
+    append_parts(text, match, sealed);
+  }
+  if (sealed.number() < match.next()) {
+    fmt::format_to(out, "#EXTINF:{}.{:03},\n{}.m4s\n", duration_ms / 1000, duration_ms % 1000, sealed.number());
+  }
+}
+
+/// What follows CAN-BLOCK-RELOAD. HLS recommends holding back three parts.
+std::string part_timing(const feed::match& match) {
+  if (!is_low_latency(match)) {
+    return {};
+  }
+  const double target_s = static_cast<double>(part_target_ms(match)) / 1000;
+  return fmt::format(",PART-HOLD-BACK={:.3f}\n#EXT-X-PART-INF:PART-TARGET={:.3f}", 3 * target_s, target_s);
 }
 
 }  // namespace
@@ -81,20 +96,25 @@ std::string live_playlist(const feed::match& match, track_id track) {
   const auto listed = match.seals | std::views::drop(match.seals.size() - listed_count(match, track));
   const model::seal& first = listed.empty() ? model::seal::default_instance() : listed.front()->sealed;
   std::string text = fmt::format(
-      "#EXTM3U\n#EXT-X-VERSION:6\n#EXT-X-TARGETDURATION:{}\n#EXT-X-SERVER-CONTROL:CAN-BLOCK-RELOAD=YES\n"
+      "#EXTM3U\n#EXT-X-VERSION:6\n#EXT-X-TARGETDURATION:{}\n#EXT-X-SERVER-CONTROL:CAN-BLOCK-RELOAD=YES{}\n"
       "#EXT-X-MEDIA-SEQUENCE:{}\n#EXT-X-DISCONTINUITY-SEQUENCE:{}\n",
-      target_duration_s(match), first.number(), first.discontinuities());
+      target_duration_s(match), part_timing(match), first.number(), first.discontinuities());
   if (first.init_hash().empty() && match.newest_init) {
     text += "#EXT-X-MAP:URI=\"init.mp4\"\n";  // it was published after these segments
   }
   const model::seal* previous = nullptr;
   for (const auto& held : listed) {
-    append_segment(text, held->sealed, previous, track);
+    append_segment(text, match, held->sealed, previous, track);
     previous = &held->sealed;
   }
   // A node can hear of the end before it holds the last segments.
   if (match.info.ended_ms() != 0 && (match.seals.empty() || match.next() >= match.info.segment_count())) {
     text += "#EXT-X-ENDLIST\n";
+  } else if (is_low_latency(match)) {
+    if (match.open_parts() > 0) {
+      append_segment(text, match, match.open->sealed, previous, track);
+    }
+    append_preload_hint(text, match);
   }
   return text;
 }

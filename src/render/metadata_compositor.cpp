@@ -8,8 +8,8 @@ namespace {
 class metadata_source final : public prepared_source {
  public:
   metadata_source(const model::match_info& match, const model::seal& sealed, shared_bytes base,
-                  std::shared_ptr<overlay::part_proofs> proofs, std::optional<int> only_part)
-      : overlays_(match, sealed, std::move(base), std::move(proofs), only_part) {}
+                  std::shared_ptr<overlay::part_proofs> proofs, int part)
+      : overlays_(match, sealed, std::move(base), std::move(proofs), part) {}
 
   [[nodiscard]] buffer_chain render(combination variant) const override {
     return {share(overlays_.composite(variant))};
@@ -27,7 +27,7 @@ std::shared_ptr<const prepared_source> metadata_compositor::prepare(const source
                                                                     const model::seal& sealed,
                                                                     shared_bytes base) {
   return std::make_shared<metadata_source>(match, sealed, std::move(base), proofs_for(key, sealed),
-                                           key.part == 0 ? std::nullopt : std::optional(key.part - 1));
+                                           key.part);
 }
 
 std::shared_ptr<overlay::part_proofs> metadata_compositor::proofs_for(const source_key& key,

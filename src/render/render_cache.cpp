@@ -95,7 +95,7 @@ void render_cache::match_changed(const feed::match& match) {
   auto& sources = store_.sources();
   for (auto next = sources.lower_bound({id}); next != sources.end() && next->first.match == id; ++next) {
     auto& [key, from] = *next;
-    if (!from.arrived() && has_arrived(match, key)) {
+    if (!from.arrived() && match.has_come(key.sequence, key.part)) {
       source_arrived(key, from, match);
     } else if (!from.arrived() && match.open_parts() > 0) {
       part_arrived(key, from);
@@ -112,7 +112,7 @@ void render_cache::match_changed(const feed::match& match) {
 source& render_cache::open_source(const source_key& key) {
   source& from = store_.use(key);
   const feed::match& match = *feed_.find(key.match);
-  if (from.now == source::state::unavailable || (!from.arrived() && has_arrived(match, key))) {
+  if (from.now == source::state::unavailable || (!from.arrived() && match.has_come(key.sequence, key.part))) {
     source_arrived(key, from, match);
     review_soon();
   }
@@ -120,6 +120,10 @@ source& render_cache::open_source(const source_key& key) {
 }
 
 void render_cache::source_arrived(const source_key& key, source& from, const feed::match& match) {
+  if (match.lacks_part(key.sequence, key.part)) {
+    drop_part(key, from);
+    return;
+  }
   from.now = source::state::preparing;
   from.used_ms = clock_.now_ms();
   const deadline due = deadline_of(match, key.sequence, clock_.now_ms());

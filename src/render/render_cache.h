@@ -91,6 +91,7 @@ class render_cache final : peer_channel::receiver {
   void render_parts(const object_key& whole, object& wanted);
   void part_arrived(const source_key& whole, source& from);
   void cancel_parts(const object_key& whole, object& wanted);
+  void drop_part(const source_key& key, source& from);
 
   // render_cache_peers.cpp: serving site peers, and watching over what has been asked of them.
   void on_batch(node_id from, const source_key& key, const wire::batch& batch) override;

@@ -43,4 +43,12 @@ void render_cache::cancel_parts(const object_key& whole, object& wanted) {
   }
 }
 
+/// It was requested ahead and will never come. Every machine learns that from the seal, so no peer is told.
+void render_cache::drop_part(const source_key& key, source& from) {
+  from.now = source::state::unavailable;
+  for (auto& [variant, wanted] : std::exchange(from.objects, {})) {
+    viewers_.deliver({key, variant}, {std::move(wanted.waiters)});
+  }
+}
+
 }  // namespace touchline::render

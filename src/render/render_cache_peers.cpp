@@ -42,6 +42,9 @@ void render_cache::on_request(node_id from, const source_key& key, const wire::b
     channel_.send_unavailable(from);
     return;
   }
+  if (match->lacks_part(key.sequence, key.part)) {
+    return;
+  }
   source& held = open_source(key);
   if (held.now == source::state::unavailable) {
     channel_.send_unavailable(from);

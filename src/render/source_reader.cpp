@@ -7,11 +7,6 @@
 
 namespace touchline::render {
 
-bool has_arrived(const feed::match& match, const source_key& key) {
-  return key.sequence < match.next() ||
-         (key.part != 0 && key.sequence == match.next() && key.part <= match.open_parts());
-}
-
 void read_source(feed::follower& feed, const feed::match& match, const source_key& key,
                  std::function<void(shared_bytes)> done) {
   const auto held = match.find_or_open(key.sequence);

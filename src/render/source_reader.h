@@ -6,9 +6,6 @@
 
 namespace touchline::render {
 
-/// Also true of a part that will never come, as its segment has closed without it.
-bool has_arrived(const feed::match& match, const source_key& key);
-
 /// The source must have arrived. `done` gets null if its bytes cannot be had, and may run before this
 /// returns.
 void read_source(feed::follower& feed, const feed::match& match, const source_key& key,

@@ -38,6 +38,11 @@ class fake_machine final : public cluster::gossip, public delivery_sink {
     return requests_;
   }
 
+  waiter ask_part(segment_number number, std::uint16_t part, combination choice) {
+    cache_.get({{1, number, 0, part}, choice}, ++requests_, false, host_.now_ms());
+    return requests_;
+  }
+
   testing::fake_feed feed;
   testing::fake_compositor compositor;
   std::map<waiter, answered> answers;

@@ -66,6 +66,30 @@ TEST(rendering_parts, the_end_of_the_segment_cancels_what_has_not_started) {
   EXPECT_EQ(site.machines[0].answers.size(), 20U);
 }
 
+TEST(rendering_parts, a_part_that_never_comes_is_answered_empty_and_no_peer_is_blamed) {
+  fake_site site(3);
+  fake_machine& machine = site.machines[0];
+  for (int index = 0; index < 10; ++index) {
+    machine.ask_part(0, 1, nth(index));
+    machine.ask_part(0, 2, nth(index));
+  }
+  site.world.run_for(1000);
+  publish_part(site);
+  EXPECT_EQ(machine.answers.size(), 10U);
+  site.publish();
+  site.world.run_for(5);
+  ASSERT_EQ(machine.answers.size(), 20U);
+  for (const auto& [who, answer] : machine.answers) {
+    EXPECT_EQ(answer.body.empty(), who % 2 == 0);
+  }
+  const std::uint64_t before = machine.compositor.rendered;
+  for (int index = 0; index < 30; ++index) {
+    machine.ask(0, nth(index));
+  }
+  site.world.run_for(100);
+  EXPECT_LT(machine.compositor.rendered - before, 20U) << "its peers still take their share";
+}
+
 TEST(rendering_parts, a_result_is_kept_for_its_own_descriptor_and_part_alone) {
   overlay::part_proofs proofs;
   int made = 0;

@@ -1,6 +1,6 @@
 # The player module alone, and then real players (Chromium and ffmpeg) against real clusters. They need `npm ci`.
 find_program(node_program node REQUIRED)
-foreach(name session player watch_page watch_states match_api stock_players)
+foreach(name session player watch_page watch_states match_api stock_players low_latency)
   add_test(NAME web_${name} COMMAND ${node_program} --test ${CMAKE_CURRENT_SOURCE_DIR}/${name}.test.js)
   set_tests_properties(web_${name} PROPERTIES ENVIRONMENT TOUCHLINE_PROGRAM=$<TARGET_FILE:touchline> TIMEOUT 400)
 endforeach()

@@ -1,0 +1,25 @@
+// The tags of low-latency HLS, for real video that is published in parts. A player that does not know them
+// plays the whole segments.
+#pragma once
+
+#include <string>
+
+#include "feed/follower.h"
+
+namespace touchline::overlay {
+
+/// Whether the playlist lists parts.
+bool is_low_latency(const feed::match& match);
+
+/// The longest part among the held segments and the open one.
+millis part_target_ms(const feed::match& match);
+
+/// Names each of the segment's parts `N.m4s?part=INDEX`, if it is near enough to the live edge to list them.
+void append_parts(std::string& text, const feed::match& match, const model::seal& sealed);
+/// Names the part that is to come next.
+void append_preload_hint(std::string& text, const feed::match& match);
+
+/// Whether the playlist has that part or something later. A part past a segment's last is the next's first.
+bool lists_part(const feed::match& match, std::uint64_t number, std::uint64_t index);
+
+}  // namespace touchline::overlay
