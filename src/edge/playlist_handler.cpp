@@ -17,7 +17,8 @@ constexpr std::string_view playlist_type = "application/vnd.apple.mpegurl";
 constexpr std::size_t max_blocked = 50'000;
 
 bool satisfied(const feed::match& match, std::uint64_t until_segment, std::optional<std::uint64_t> part) {
-  return (part ? overlay::lists_part(match, until_segment, *part) : until_segment < match.next()) || match.info.ended_ms() != 0;
+  return (part ? overlay::lists_part(match, until_segment, *part) : until_segment < match.next()) ||
+         match.info.ended_ms() != 0;
 }
 
 }  // namespace

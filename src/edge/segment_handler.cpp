@@ -140,7 +140,7 @@ void segment_handler::hold(const session_request& request, viewer_slot& viewer, 
                              .wait_ends_ms = arrived_ms + wait_ms,
                              .number = number,
                              .track = request.track,
-.part = part,
+                             .part = part,
                              .has_wait = has_wait,
                              .early = early,
                              .hops = static_cast<std::uint8_t>(std::min<std::uint64_t>(hops, max_hops))};
@@ -285,15 +285,17 @@ void segment_handler::send(id which, const render::delivery& ready) {
   viewer.quorum_lost = !chosen;
   viewer.lease_wanted_ms = 0;
   // Of a segment that is fetched in parts, only the last carries the receipt.
-  const bool completes = request.part == 0 || (request.number < request.match->next() && request.part == seal->sealed.parts_size());
-  http::response response = responses_.segment(viewer, *request.match, *seal, chosen,
-                                               plain || !completes ? std::nullopt : std::optional(ready.variant->sponsor), request.part);
+  const bool completes = request.part == 0 || (request.number < request.match->next() &&
+                                               request.part == seal->sealed.parts_size());
+  http::response response = responses_.segment(
+      viewer, *request.match, *seal, chosen,
+      plain || !completes ? std::nullopt : std::optional(ready.variant->sponsor), request.part);
   response.chain = ready.body;
   request.reply.respond(response);
   const millis wait_ms = std::max<millis>(now_ms - seal->arrived_local_ms, 0);
   if (completes) {
-  stats_.sent(plain, request.early ? std::optional(wait_ms) : std::nullopt);
-}
+    stats_.sent(plain, request.early ? std::optional(wait_ms) : std::nullopt);
+  }
   if (wait_ms <= promised_ms && (request.early || viewer.told_to_retry)) {
     load_.segment_sent(wait_ms);
   }
@@ -304,7 +306,8 @@ void segment_handler::send(id which, const render::delivery& ready) {
 void segment_handler::finish(id which) {
   const segment_request request = held_.release(which);
   if (request.early) {
-    if (const auto count = early_.find({request.match->info.id(), request.number, request.part}); count != early_.end()) {
+    if (const auto count = early_.find({request.match->info.id(), request.number, request.part});
+        count != early_.end()) {
       --count->second;
       --early_count_;
     }
@@ -496,7 +499,8 @@ void segment_handler::redirect_now(viewer_slot& viewer) {
   const millis left_ms = std::max<millis>(request->wait_ends_ms - edge_.clock.now_ms(), 0);
   placed_elsewhere_.Increment();
   admission_.redirect(request->reply, viewer.place.session, *viewer.moving_to, request->track,
-                      request->number, with_part(*request, request->has_wait ? fmt::format("wait={}", left_ms) : ""));
+                      request->number,
+                      with_part(*request, request->has_wait ? fmt::format("wait={}", left_ms) : ""));
   finish(which);
 }
 

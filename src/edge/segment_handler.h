@@ -39,8 +39,8 @@ class segment_handler final : render::delivery_sink, delivery_queue::writer {
   using step = segment_request::step;
 
   void acknowledge(const session_request& request, const viewer_slot* viewer);
-  void hold(const session_request& request, viewer_slot& viewer, segment_number number, std::uint16_t part, millis wait_ms,
-            bool has_wait);
+  void hold(const session_request& request, viewer_slot& viewer, segment_number number, std::uint16_t part,
+            millis wait_ms, bool has_wait);
   void advance(id which);
   void await_lease(id which);
   void await_object(id which);

@@ -24,7 +24,7 @@ struct segment_request {
   segment_number number = 0;
   track_id track = 0;
   std::uint16_t part = 0;  // counted from 1; 0 is the whole segment
-  combination variant;  // what it waits for
+  combination variant;     // what it waits for
   step now = step::await_object;
   bool has_wait = false;
   bool early = false;     // it came before the segment did

@@ -45,7 +45,8 @@ struct match {
   [[nodiscard]] int open_parts() const {
     return open && open->sealed.number() == next() ? open->sealed.parts_size() : 0;
   }
-  /// Parts are counted from 1, and 0 is the whole segment. Every part of a closed segment has come or never will.
+  /// Parts are counted from 1, and 0 is the whole segment. Every part of a closed segment has come or never
+  /// will.
   [[nodiscard]] bool has_come(segment_number number, int part) const {
     return number < next() || (part != 0 && number == next() && part <= open_parts());
   }

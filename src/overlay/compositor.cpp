@@ -26,8 +26,10 @@ media::emsg_timing timing_of(const model::seal& sealed, box_kind kind, int part 
   }
   return {.timescale = sealed.timescale(),
           .presentation_time = sealed.media_time() + ticks(offset_ms),
-          .duration = static_cast<std::uint32_t>(ticks(part == 0 ? sealed.duration_ms() : sealed.parts(part - 1).duration_ms())),
-          .id = (static_cast<std::uint32_t>(part) << part_shift) + (sealed.number() * 2) + static_cast<std::uint32_t>(kind)};
+          .duration = static_cast<std::uint32_t>(
+              ticks(part == 0 ? sealed.duration_ms() : sealed.parts(part - 1).duration_ms())),
+          .id = (static_cast<std::uint32_t>(part) << part_shift) + (sealed.number() * 2) +
+                static_cast<std::uint32_t>(kind)};
 }
 
 /// This call stands for a video encoder. Its cost is the point: never cache, split or shorten it.
@@ -83,8 +85,9 @@ struct compositor::prepared {
 
 compositor::compositor(const model::match_info& match, const model::seal& sealed, shared_bytes base,
                        std::shared_ptr<part_proofs> proofs, int part) {
-  auto made = std::make_unique<prepared>(descriptors(match, sealed), timing_of(sealed, box_kind::overlay, part),
-                                         std::move(base), match.choices().cost());
+  auto made =
+      std::make_unique<prepared>(descriptors(match, sealed), timing_of(sealed, box_kind::overlay, part),
+                                 std::move(base), match.choices().cost());
   std::string_view rest = *made->base;
   for (int index = std::max(part - 1, 0); index < sealed.parts_size() && !rest.empty(); ++index) {
     const std::string_view bytes = rest.substr(0, sealed.parts(index).size());

@@ -34,6 +34,7 @@ class compositor {
 std::string overlay_box(const model::seal& sealed, std::string_view descriptor);
 
 /// Appends emsg(viewer) holding this JSON. It runs once a viewer a segment, so it allocates nothing.
-void append_viewer_box(std::string& out, const model::seal& sealed, std::string_view viewer_json, int part = 0);
+void append_viewer_box(std::string& out, const model::seal& sealed, std::string_view viewer_json,
+                       int part = 0);
 
 }  // namespace touchline::overlay

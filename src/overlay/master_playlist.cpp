@@ -137,7 +137,8 @@ std::string master_playlist(const feed::match& match, const std::vector<std::str
   const millis period_ms = std::max(duration_ms, segment_period_ms);
   std::string text = "#EXTM3U\n#EXT-X-VERSION:6\n";
   // Left to itself a player starts three target durations behind, which is more than it needs.
-  if (match.info.ended_ms() == 0 && !is_low_latency(match) && target_duration_s(match) > (period_ms + 500) / 1000) {
+  if (match.info.ended_ms() == 0 && !is_low_latency(match) &&
+      target_duration_s(match) > (period_ms + 500) / 1000) {
     text += fmt::format("#EXT-X-START:TIME-OFFSET=-{}\n", (3 * period_ms + 500) / 1000);
   }
   for (std::size_t route = 0; route < session_urls.size(); ++route) {

@@ -34,8 +34,8 @@ std::size_t listed_count(const feed::match& match, track_id track) {
   return count;
 }
 
-void append_segment(std::string& text, const feed::match& match, const model::seal& sealed, const model::seal* previous,
-                    track_id track) {
+void append_segment(std::string& text, const feed::match& match, const model::seal& sealed,
+                    const model::seal* previous, track_id track) {
   auto out = std::back_inserter(text);
   if (previous != nullptr && sealed.discontinuities() != previous->discontinuities()) {
     text += "#EXT-X-DISCONTINUITY\n";
@@ -57,7 +57,8 @@ void append_segment(std::string& text, const feed::match& match, const model::se
     append_parts(text, match, sealed);
   }
   if (sealed.number() < match.next()) {
-    fmt::format_to(out, "#EXTINF:{}.{:03},\n{}.m4s\n", duration_ms / 1000, duration_ms % 1000, sealed.number());
+    fmt::format_to(out, "#EXTINF:{}.{:03},\n{}.m4s\n", duration_ms / 1000, duration_ms % 1000,
+                   sealed.number());
   }
 }
 

@@ -26,8 +26,7 @@ std::shared_ptr<const prepared_source> metadata_compositor::prepare(const source
                                                                     const model::match_info& match,
                                                                     const model::seal& sealed,
                                                                     shared_bytes base) {
-  return std::make_shared<metadata_source>(match, sealed, std::move(base), proofs_for(key, sealed),
-                                           key.part);
+  return std::make_shared<metadata_source>(match, sealed, std::move(base), proofs_for(key, sealed), key.part);
 }
 
 std::shared_ptr<overlay::part_proofs> metadata_compositor::proofs_for(const source_key& key,

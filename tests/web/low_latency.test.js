@@ -49,7 +49,9 @@ test("low latency", async (t) => {
         log.latency.push(Date.now() - hls.playingDate);
       });
       hls.on(Hls.Events.FRAG_LOADED, (_, { frag, part }) => part && log.parts.push([frag.sn, part.index]));
-      hls.on(Hls.Events.FRAG_PARSING_METADATA, (_, { samples }) => log.tags.push(samples.map(({ data }) => [...data])));
+      hls.on(Hls.Events.FRAG_PARSING_METADATA, (_, { samples }) =>
+        log.tags.push(samples.map(({ data }) => [...data])),
+      );
       hls.loadSource(source);
       hls.attachMedia(document.querySelector("video"));
     }, playlist);
