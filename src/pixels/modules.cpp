@@ -37,3 +37,10 @@ const decoder& load_decoder() {
 }
 
 }  // namespace touchline::pixels
+
+#ifdef __SANITIZE_ADDRESS__
+/// Fontconfig stores pointers as offsets, so all that it holds looks leaked.
+extern "C" const char* __lsan_default_suppressions() {
+  return "leak:libfontconfig\n";
+}
+#endif
