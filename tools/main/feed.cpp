@@ -3,8 +3,8 @@
 
 #include <csignal>
 
-#include "ctl/cluster_file.h"
 #include "main/command.h"
+#include "main/destination.h"
 #include "main/tool_summaries.h"
 #include "media/parts.h"
 #include "overlay/catalogue.h"
@@ -29,8 +29,7 @@ The match ends when its video, its events or --duration run out. Ctrl-C leaves i
 command then carries on from the next segment.)";
 
 struct feed_options {
-  std::string cluster;
-  std::string ca_file;
+  destination to;
   std::string catalogue_file;
   std::string video_folder;
   std::string events_file;
@@ -39,7 +38,7 @@ struct feed_options {
   bool keep_open = false;
   millis duration_s = 0;
   publishing::match_settings generated;
-  publishing::publisher_options publishing{.match = "final"};
+  publishing::publisher_options publishing;
 };
 
 /// Null if no file was named.
@@ -102,27 +101,12 @@ std::optional<segment_number> choose_length(const feed_options& options,
 publishing::publisher_options choose_publishing(const feed_options& options,
                                                 const publishing::recorded_events* file) {
   publishing::publisher_options publishing = options.publishing;
-  std::string ca_file = options.ca_file;
-  if (publishing.origins.empty() && !options.cluster.empty()) {
-    const ctl::cluster_file cluster = ctl::read_cluster_file(options.cluster);
-    publishing.origins = cluster.urls(ctl::process_role::origin);
-    publishing.publisher_token = cluster.publisher_token;
-    publishing.operator_token = cluster.operator_token;
-    ca_file = ca_file.empty() ? cluster.ca_file : ca_file;
-  }
-  if (publishing.origins.empty() || publishing.publisher_token.empty()) {
-    throw std::runtime_error(
-        "name the cluster: --cluster DIR, or --origin URL and TOUCHLINE_PUBLISHER_TOKEN");
-  }
-  for (std::string& origin : publishing.origins) {
-    origin = http::split_url(origin).origin;
-    if (origin.empty()) {
-      throw std::runtime_error("each --origin must be a URL, such as http://127.0.0.1:8100");
-    }
-  }
-  if (!ca_file.empty()) {
-    publishing.http.tls = http::make_tls_client(ca_file);
-  }
+  const destination to = options.to.resolved();
+  publishing.origins = to.origins;
+  publishing.operator_token = to.operator_token;
+  publishing.publisher_token = to.publisher_token;
+  publishing.match = to.match;
+  publishing.http = to.http;
   publishing.choices = choose_catalogue(options);
   publishing.any_catalogue = options.catalogue_file.empty();
   publishing.segments = choose_length(options, file);
@@ -181,21 +165,9 @@ int run(const feed_options& options) {
 }
 
 void declare_destination(CLI::App& app, feed_options& options) {
-  publishing::publisher_options& publishing = options.publishing;
-  app.add_option("--cluster", options.cluster, "cluster.json, or the folder that holds it")
-      ->envname("TOUCHLINE_CLUSTER");
-  app.add_option("--origin", publishing.origins, "An origin's URL, instead of --cluster; repeat it for each");
-  app.add_option("--publisher-token", publishing.publisher_token, "With --origin")
-      ->envname("TOUCHLINE_PUBLISHER_TOKEN");
-  app.add_option("--operator-token", publishing.operator_token, "With --origin, to create the match")
+  options.to.declare(app);
+  app.add_option("--operator-token", options.to.operator_token, "With --origin, to create the match")
       ->envname("TOUCHLINE_OPERATOR_TOKEN");
-  app.add_option("--ca-file", options.ca_file, "Trust this authority for HTTPS")->check(CLI::ExistingFile);
-  app.add_option("--match", publishing.match, "The match's name")
-      ->capture_default_str()
-      ->check([](const std::string& name) {
-        const bool fits_a_url = !name.empty() && name.find_first_of("/?#% \t\r\n") == std::string::npos;
-        return fits_a_url ? "" : "use letters, digits, - and _";
-      });
   app.add_option("--catalogue", options.catalogue_file, "Create the match with this JSON catalogue")
       ->check(CLI::ExistingFile);
 }
