@@ -1,4 +1,5 @@
 """Films frames that show their own number, at a known time each, and reads the numbers back from video."""
+import contextlib
 import random
 import shlex
 import subprocess
@@ -47,7 +48,8 @@ class Camera(threading.Thread):
         return self._started_ms + (number - self.numbers.start) * self._period_ms
 
     def run(self) -> None:
-        with self._encoder as encoder:
+        # An encoder may be stopped before the camera is.
+        with contextlib.suppress(BrokenPipeError), self._encoder as encoder:
             assert encoder.stdin is not None
             for number in self.numbers:
                 time.sleep(max(self.filmed_ms(number) - now_ms(), 0) / 1000)

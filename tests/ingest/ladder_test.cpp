@@ -1,5 +1,6 @@
 #include "ingest/ladder.h"
 
+#include <fmt/format.h>
 #include <gmock/gmock.h>
 
 #include "ingest/capture_clock.h"
@@ -74,16 +75,28 @@ TEST(Input, IsPacedUnlessLiveAndShownWithoutSecrets) {
   EXPECT_EQ(input_options{"rtmp://ann:secret@host/live/key"}.shown(), "rtmp://host");
 }
 
-TEST(CaptureClock, GoesByThePacketThatCameSoonest) {
-  capture_clock clock;
+/// Packets a second apart on the media timeline, which arrive at these times.
+millis offset_after(millis max_backlog_ms, const std::vector<millis>& arrivals_ms) {
+  capture_clock clock(max_backlog_ms);
   clock.observe("#tb 0: 1/90000", 0);
   clock.observe("#sar 0: 64/45", 0);
   EXPECT_EQ(clock.arrival_ms(0), std::nullopt);
-  clock.observe("0,          0,       3600,     3600,    31621, 0xa2ce040a", 8000);  // held up by probing
-  clock.observe("0,     270000,     273600,     3600,    31621, 0xa2ce040a", 8010);
-  EXPECT_EQ(clock.arrival_ms(2000), 7010);
-  clock.observe("0,     360000,     363600,     3600,    31621, 0xa2ce040a", 12'000);  // a slow encoder
-  EXPECT_EQ(clock.arrival_ms(4000), 9010);
+  int ticks = 0;
+  for (const millis arrived_ms : arrivals_ms) {
+    clock.observe(fmt::format("0, {0:10}, {0:10},     3600,    31621, 0xa2ce040a", ticks), arrived_ms);
+    ticks += 90'000;
+  }
+  return clock.arrival_ms(7000).value_or(0) - 7000;
+}
+
+TEST(CaptureClock, GoesByThePacketThatCameSoonest) {
+  EXPECT_EQ(offset_after(5000, {13'000, 13'010, 13'020, 13'030, 14'030}), 10'030);
+  EXPECT_EQ(offset_after(0, {10'000, 11'000, 12'900, 14'800}), 10'000) << "a slow encoder";
+}
+
+TEST(CaptureClock, AssumesTheLongestBacklogUntilItHasCaughtUp) {
+  EXPECT_EQ(offset_after(5000, {13'000, 13'900, 14'800, 15'700}), 8000);
+  EXPECT_EQ(offset_after(5000, {13'000, 16'000, 16'010}), 8000) << "a wait for the encoder to start";
 }
 
 }  // namespace

@@ -340,6 +340,20 @@ TEST_F(Encoder, ARestartWithADelayCorrectsOwnTimes) {
   expect_own_times(5, 7, 5200);
 }
 
+TEST_F(Encoder, AStatedCaptureTimeCountsUnlessItIsLaterThanIsPossible) {
+  init_at(1999, main);
+  for (int number = 0; number < 6; ++number) {
+    const millis captured_ms = began_ms + (millis{2000} * number) + (number < 3 ? -1500 : 60'000);
+    upload_at(main.due_ms(number), names('A', number, number), [=](const publish_queue& at) {
+      return upload_segment(at, "final", fmt::format("live{}.m4s", number), std::nullopt,
+                            stream('A').segments.at(number), captured_ms);
+    });
+  }
+  EXPECT_EQ(play(), names('A', 0, 5));
+  expect_own_times(0, 2, -1500);
+  expect_own_times(3, 5, 6000);
+}
+
 TEST_F(Encoder, AStagedSegmentOutlivesItsOriginAndTheEndWaitsForIt) {
   on_time(main, 0, 1);
   play(100);

@@ -113,9 +113,7 @@ std::string input_options::shown() const {
 words decoder_command(const input_options& input) {
   words command;
   append(command, quiet_ffmpeg);
-  if (!input.is_live()) {
-    append(command, "-re");
-  }
+  append(command, input.is_live() ? fmt::format("-analyzeduration {}", max_probe_ms * 1000) : "-re");
   if (input.listen) {
     append(command, scheme_of(input.url) == "srt" ? "-mode listener" : "-listen 1");
   }

@@ -13,6 +13,9 @@
 
 namespace touchline::ingest {
 
+/// How much of a live input ffmpeg may read ahead, to find its streams.
+constexpr millis max_probe_ms = 5000;
+
 struct input_options {
   std::string url;
   bool listen = false;              // wait for the source to connect

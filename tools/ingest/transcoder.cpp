@@ -16,6 +16,7 @@ namespace {
 /// Enough of the decoder's output to hold the description of every stream.
 constexpr std::size_t probe_bytes = std::size_t{32} << 10;
 constexpr millis probe_poll_ms = 20;
+constexpr millis decoder_start_ms = 500;
 constexpr millis silence_warning_ms = 5000;
 constexpr std::size_t max_complaint_bytes = 400;
 
@@ -41,6 +42,7 @@ transcoder::transcoder(io::loop& owner, const std::string& name, input_options i
       observer_(std::move(observer)),
       folder_(owner, name,
               [this](std::string file, std::string bytes) { on_file(std::move(file), std::move(bytes)); }),
+      clock_(input_.is_live() ? max_probe_ms + decoder_start_ms : 0),
       startup_(owner),
       silence_(owner) {
   channel packets;

@@ -53,7 +53,7 @@ void uploader::send_next() {
   queue_.pop_front();
   std::string headers = options_.headers;
   if (file.arrived_ms) {
-    headers += fmt::format("Touchline-Time: {}\r\n", *file.arrived_ms - options_.delay_ms);
+    headers += fmt::format("Touchline-Captured: {}\r\n", *file.arrived_ms - options_.delay_ms);
   }
   origins_.send(
       {.verb = "PUT",

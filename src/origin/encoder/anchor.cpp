@@ -40,7 +40,9 @@ millis delay_ms(const encoder_state& state, const encoder_run& run) {
 }
 
 millis own_time_ms(const encoder_state& state, const encoder_run& run, const media_span& span) {
-  return span.start_ms() + run.anchor_ms() - delay_ms(state, run);
+  const millis estimate_ms = run.anchor_ms() - delay_ms(state, run);
+  const bool stated = run.has_capture_offset_ms() && !run.delay_corrected();
+  return span.start_ms() + (stated ? std::min(estimate_ms, run.capture_offset_ms()) : estimate_ms);
 }
 
 void correct_delay(encoder_state& state, millis corrected_ms) {

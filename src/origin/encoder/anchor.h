@@ -15,6 +15,7 @@ bool anchor_is_settled(const encoder_run& run);
 
 /// How long the run's picture takes from the camera to an origin, at its quickest.
 millis delay_ms(const encoder_state& state, const encoder_run& run);
+/// Capture times count only if they are earlier, so a fast clock at the encoder cannot bring events forward.
 millis own_time_ms(const encoder_state& state, const encoder_run& run, const media_span& span);
 
 /// The operator says that the picture now takes this long, lag included.

@@ -185,7 +185,7 @@ class init_upload final : public encoder_request {
 class segment_upload final : public encoder_request {
  public:
   segment_upload(const publishing_context& context, std::string name, std::string path,
-                 std::optional<millis> delay_ms, std::string bytes)
+                 std::optional<millis> delay_ms, std::string bytes, std::optional<millis> captured_ms)
       : encoder_request(context, std::move(name)),
         base_(blob::of(std::move(bytes))),
         segment_(encoder::describe_segment(base_.hash, *base_.bytes)) {
@@ -194,6 +194,9 @@ class segment_upload final : public encoder_request {
     segment_.set_origin(context.view.self());
     if (delay_ms) {
       segment_.set_delay_ms(*delay_ms);
+    }
+    if (captured_ms) {
+      segment_.set_captured_ms(*captured_ms);
     }
   }
 
@@ -233,12 +236,12 @@ class segment_upload final : public encoder_request {
     }
   }
 
-  /// Its encoder can only be told now. A segment whose init is not known yet is verified when it is due.
+  /// Its encoder can only be told now. A segment whose init is not known yet is verified when it is due,
+  /// and so is sound, whose picture may be yet to come.
   bool fits_its_run(const match_metadata& match, encoder_state& state) {
     const auto own = std::ranges::find(*state.mutable_staged(), signature(), &staged_segment::id);
     const encoder_run* run = encoder::find_run(state, own->run());
-    if (run == nullptr || run->init_guessed() || run->init().hash().empty() ||
-        encoder::is_separate_audio(state, run->init()) ||
+    if (run == nullptr || run->init_guessed() || run->init().hash().empty() || !run->init().video() ||
         (!run->has_sealed() && run->spans_size() == 1 && encoder::shares_folder(state, own->path()))) {
       return true;
     }
@@ -343,10 +346,11 @@ submission upload_init(const publish_queue& at, std::string name, std::string pa
 }
 
 submission upload_segment(const publish_queue& at, std::string name, std::string path,
-                          std::optional<millis> delay_ms, std::string bytes) {
+                          std::optional<millis> delay_ms, std::string bytes,
+                          std::optional<millis> captured_ms) {
   const std::size_t size = bytes.size();
   return {std::make_shared<segment_upload>(at.context(), std::move(name), std::move(path), delay_ms,
-                                           std::move(bytes)),
+                                           std::move(bytes), captured_ms),
           lane::video, size, encoder_timeout_ms};
 }
 

@@ -14,9 +14,11 @@ namespace touchline::origin {
 constexpr millis encoder_timeout_ms = 30'000;
 
 submission upload_init(const publish_queue& at, std::string name, std::string path, std::string bytes);
-/// `delay_ms` is how long the picture takes from the camera to an origin.
+/// `delay_ms` is how long the picture takes from the camera to an origin. `captured_ms` is when the first
+/// frame was filmed.
 submission upload_segment(const publish_queue& at, std::string name, std::string path,
-                          std::optional<millis> delay_ms, std::string bytes);
+                          std::optional<millis> delay_ms, std::string bytes,
+                          std::optional<millis> captured_ms = {});
 submission upload_playlist(const publish_queue& at, std::string name, std::string path,
                            media::hls_playlist playlist);
 submission upload_manifest(const publish_queue& at, std::string name, std::string path,

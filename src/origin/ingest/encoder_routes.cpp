@@ -9,6 +9,7 @@
 #include "origin/encoder/staging.h"
 #include "origin/ingest/encoder_requests.h"
 #include "origin/ingest/requests.h"
+#include "overlay/event_time.h"
 #include "util/json.h"
 
 namespace touchline::origin {
@@ -34,9 +35,13 @@ parsed_request read_segment(const publish_queue& at, const http::request& reques
   if (!header.empty() && (!delay_ms || *delay_ms > max_delay_ms)) {
     return publish_result{400, "Touchline-Delay is a number of milliseconds, up to 600000."};
   }
-  return upload_segment(at, std::move(match), std::move(file),
-                        delay_ms ? std::optional(static_cast<millis>(*delay_ms)) : std::nullopt,
-                        std::string(request.body));
+  const std::string_view captured = request.header("Touchline-Captured");
+  const auto captured_ms = admin::parse_number(captured);
+  if (!captured.empty() && (!captured_ms || static_cast<millis>(*captured_ms) < overlay::min_unix_ms)) {
+    return publish_result{400, "Touchline-Captured is the time of the first frame, in Unix milliseconds."};
+  }
+  return upload_segment(at, std::move(match), std::move(file), delay_ms, std::string(request.body),
+                        captured_ms);
 }
 
 }  // namespace
