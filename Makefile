@@ -20,7 +20,7 @@ RELEASE := build/release
 SANITIZE := build/sanitize
 CTEST := ctest --output-on-failure --no-tests=error --timeout 900 --parallel $(TEST_JOBS) --test-dir
 
-.PHONY: build everything demo test sanitize races fuzz lint format bench bench-pixels package install clean configure test-tools
+.PHONY: build everything demo test sanitize sanitize-build races fuzz lint format bench bench-pixels package install clean configure test-tools
 .NOTPARALLEL:
 
 build: configure
@@ -35,10 +35,12 @@ demo: build
 test: test-tools everything
 	$(CTEST) $(RELEASE)
 
-sanitize: test-tools
-	cmake -S . -B $(SANITIZE) -G Ninja -DCMAKE_BUILD_TYPE=Sanitize
-	cmake --build $(SANITIZE) --parallel $(JOBS)
+sanitize: test-tools sanitize-build
 	$(CTEST) $(SANITIZE)
+
+sanitize-build: test-tools
+	cmake -S . -B $(SANITIZE) -G Ninja -DCMAKE_BUILD_TYPE=Sanitize
+	nice -n 19 cmake --build $(SANITIZE) --parallel $(JOBS)
 
 races: test-tools
 	scripts/find-races
