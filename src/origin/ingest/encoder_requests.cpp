@@ -375,7 +375,7 @@ submission upload_manifest(const publish_queue& at, std::string name, std::strin
 }
 
 submission correct_delay(const publish_queue& at, std::string name, millis delay_ms) {
-  return {std::make_shared<delay_correction>(at.context(), std::move(name), delay_ms)};
+  return {std::make_shared<delay_correction>(at.context(), std::move(name), delay_ms), lane::edits};
 }
 
 submission seal_staged(const publish_queue& at, std::string name, std::uint64_t staged_id) {

@@ -84,7 +84,7 @@ submission list_matches(const publish_queue& at) {
 }
 
 submission delete_match(const publish_queue& at, std::string name, bool force) {
-  return {std::make_shared<deletion>(at.context(), std::move(name), force)};
+  return {std::make_shared<deletion>(at.context(), std::move(name), force), lane::edits};
 }
 
 }  // namespace touchline::origin

@@ -103,6 +103,13 @@ bool operation::refuse_if_late(const match_metadata& match) {
   if (age_ms() < publisher_timeout_ms) {
     head_seen_in_time_ = match.video_at();
   }
+  if (!client_known_ms_) {
+    client_known_ms_ = source_.probe_client();
+  }
+  if (const millis wait_ms = *client_known_ms_ - context_.clock.now_ms(); wait_ms > 0) {
+    pause_.once(wait_ms, wake_);
+    return true;
+  }
   const bool late = source_.client_gone() || head_seen_in_time_ != match.video_at();
   if (late) {
     answer({503,

@@ -47,6 +47,8 @@ struct publishing_context {
 struct request_source {
   millis arrived_ms = 0;  // at the machine, read or not; by the monotonic clock
   std::function<bool()> client_gone = [] { return false; };
+  /// Returns the time until which a client that has gone may not look it.
+  std::function<millis()> probe_client = [] { return 0; };
 };
 
 class operation : public std::enable_shared_from_this<operation> {
@@ -81,6 +83,7 @@ class operation : public std::enable_shared_from_this<operation> {
   /// For a write that does not say what it follows. Its sender gives up on this origin after a while, and may
   /// then have written something newer elsewhere. So it is refused if its client has gone, or if the video
   /// head is not one that it saw before then.
+  /// True if it was refused, or must wait to learn whether its client is there.
   bool refuse_if_late(const match_metadata& match);
   /// True if the bytes are already safe. Otherwise it starts to make them so.
   bool secure(const blob& item);
@@ -117,6 +120,7 @@ class operation : public std::enable_shared_from_this<operation> {
   std::string match_name_;
   std::uint64_t signature_;
   request_source source_;
+  std::optional<millis> client_known_ms_;
   std::optional<revision> head_seen_in_time_;
   std::function<void()> wake_;
   callback done_;

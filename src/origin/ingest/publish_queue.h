@@ -1,5 +1,6 @@
 // Where publishing requests wait their turn. Each match has one lane for video and one for events, so that
 // requests to one origin keep their order and do not race, and neither kind waits for the other.
+// The operator's edits have a third, since each waits for a round trip to its client.
 #pragma once
 
 #include <deque>
@@ -12,7 +13,7 @@
 
 namespace touchline::origin {
 
-enum class lane : std::uint8_t { video, events, lookup, staged };
+enum class lane : std::uint8_t { video, events, edits, lookup, staged };
 
 struct submission {
   std::shared_ptr<operation> request;

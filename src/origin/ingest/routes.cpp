@@ -244,7 +244,8 @@ bool publishing_routes::handle(const http::request& request, const http::respons
   if (auto* job = std::get_if<submission>(&parsed)) {
     // A segment's own time is reckoned from its last byte.
     const millis arrived_ms = wanted == &encoder_route ? reply.completed_ms() : reply.arrived_ms();
-    job->source = {reply.open() ? arrived_ms : clock.now_ms(), [reply] { return reply.client_gone(); }};
+    job->source = {reply.open() ? arrived_ms : clock.now_ms(), [reply] { return reply.client_gone(); },
+                   [reply] { return reply.probe_client(); }};
     queue_.submit(std::move(*job), respond);
   } else {
     respond(std::get<publish_result>(parsed));

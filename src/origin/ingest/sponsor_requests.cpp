@@ -66,7 +66,8 @@ submission change_sponsor(const publish_queue& at, std::string match, std::strin
                    : overlay::withdraw_sponsor(choices, sponsor);
   };
   return {
-      std::make_shared<sponsor_change>(at.context(), std::move(match), std::move(sponsor), std::move(edit))};
+      std::make_shared<sponsor_change>(at.context(), std::move(match), std::move(sponsor), std::move(edit)),
+      lane::edits};
 }
 
 submission change_logo(const publish_queue& at, std::string match, std::string sponsor,
@@ -80,7 +81,8 @@ submission change_logo(const publish_queue& at, std::string match, std::string s
     return checked.error.empty() ? overlay::set_logo(choices, sponsor, hash) : checked;
   };
   return {std::make_shared<sponsor_change>(at.context(), std::move(match), std::move(sponsor),
-                                           std::move(edit), std::move(logo))};
+                                           std::move(edit), std::move(logo)),
+          lane::edits};
 }
 
 }  // namespace touchline::origin
