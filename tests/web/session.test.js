@@ -1,11 +1,14 @@
 // The session's rules, against scripted nodes on loopback.
 
 import assert from "node:assert/strict";
+import { webcrypto } from "node:crypto";
 import { EventEmitter, once } from "node:events";
 import { createServer } from "node:http";
 import { json } from "node:stream/consumers";
 import { test } from "node:test";
 import { Session, join } from "../../web/session.js";
+
+globalThis.crypto ??= webcrypto; // Debian 12 has Node.js 18, where it is not yet global.
 
 const PATH = "/v1/s/TOKEN";
 const { signal } = new AbortController();

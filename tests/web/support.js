@@ -8,9 +8,11 @@ import { tmpdir } from "node:os";
 import { delimiter, join } from "node:path";
 import { setTimeout as sleep } from "node:timers/promises";
 import { promisify } from "node:util";
+import { fileURLToPath } from "node:url";
 import { chromium } from "playwright-core";
 
-const PROGRAM = process.env.TOUCHLINE_PROGRAM ?? join(import.meta.dirname, "../../build/release/touchline");
+const PROGRAM =
+  process.env.TOUCHLINE_PROGRAM ?? fileURLToPath(new URL("../../build/release/touchline", import.meta.url));
 export const CHOICES = { language: "en", stats: "score", sponsor: "aurora" };
 /** `touchline feed` publishes each segment this long after its own time. */
 export const FEED_LEAD_MS = 3000;

@@ -165,7 +165,7 @@ test("the watch page through a match", async (t) => {
         const lefts = await Promise.all(order.map(async (selector) => (await box(page, selector)).x));
         assert.deepEqual(
           lefts,
-          lefts.toSorted((a, b) => a - b),
+          [...lefts].sort((a, b) => a - b),
           "each score is beside its team",
         );
         for (const selector of ["video", ".sponsor", ".layer", "#controls"]) {
