@@ -56,7 +56,7 @@ struct workload {
 workload make_workload(std::uint32_t height) {
   const publishing::match_settings settings{.incidents_per_minute = 8, .pixels = true};
   workload load;
-  const model::catalogue& choices = *load.match.mutable_choices() = publishing::generate_catalogue(settings);
+  *load.match.mutable_choices() = publishing::generate_catalogue(settings);
   load.video = testing::encode_hls(fmt::format(
       R"(-f lavfi -i testsrc2=s=1920x1080:r=25:d={},scroll=h=0.004 "{}" -b:v {}k)", 2 * segment_count,
       absl::StrJoin(pixels::base_encoding_for(height).arguments(), R"(" ")"), height * height / 200));
@@ -71,10 +71,10 @@ workload make_workload(std::uint32_t height) {
     sealed.set_time_ms(time_ms);
     sealed.set_figures(tracker.figures(previous_seq));
   }
-  for (combination each; each.language < choices.languages_size(); ++each.language) {
-    for (each.stats = 0; each.stats < choices.stats_size(); ++each.stats) {
-      for (each.sponsor = 0; each.sponsor < choices.sponsors_size(); ++each.sponsor) {
-        load.combinations.push_back(each);
+  for (std::uint64_t language = 0; language < settings.languages; ++language) {
+    for (std::uint64_t stats = 0; stats < settings.stats; ++stats) {
+      for (std::uint64_t sponsor = 0; sponsor < settings.sponsors; ++sponsor) {
+        load.combinations.push_back(combination::unpack(language << 32 | stats << 16 | sponsor));
       }
     }
   }
@@ -100,7 +100,7 @@ machine_cost run_machine(const workload& load, const std::vector<combination>& w
         static_cast<void>(source->render(each));
       }
     });
-    (number == 0 ? cost.first_ms : cost.later_ms) += used_ms / (number == 0 ? 1 : segment_count - 1);
+    (number == 0 ? cost.first_ms : cost.later_ms) += used_ms / (number == 0 ? 1 : segment_count - 1.0);
   }
   cost.heap_mib = heap_mib() - heap_before_mib;
   return cost;

@@ -10,14 +10,16 @@ namespace touchline::painter {
 namespace {
 
 /// A small file can describe a huge image, which is decoded whole before it is scaled.
-constexpr double max_source_pixels = 4096.0 * 4096;
+constexpr double max_source_pixels = 40e6;
 constexpr double share_of_height = 0.75;
 
 using pixbuf = owned<GdkPixbuf, g_object_unref>;
 
 void scale_to_fit(GdkPixbufLoader* loader, int width, int height, const rectangle* room) {
   const double scale = std::min(room->width / width, room->height / height);
-  if (static_cast<double>(width) * height > max_source_pixels) {
+  GdkPixbufFormat* format = gdk_pixbuf_loader_get_format(loader);
+  const bool is_vector = format != nullptr && gdk_pixbuf_format_is_scalable(format) != 0;
+  if (!is_vector && static_cast<double>(width) * height > max_source_pixels) {
     gdk_pixbuf_loader_set_size(loader, 0, 0);  // stops the loader
   } else {
     gdk_pixbuf_loader_set_size(loader, std::max(1, static_cast<int>(width * scale)),

@@ -96,7 +96,7 @@ TEST_F(bands, combinations_share_their_video_and_segments_share_their_bands) {
 TEST_F(bands, a_logo_of_any_format_is_drawn_and_a_damaged_one_leaves_the_name) {
   const testing::scratch_folder folder;
   std::vector<std::string> files{
-      R"(<svg xmlns="http://www.w3.org/2000/svg" width="9" height="9"><rect width="9" height="9" fill="red"/></svg>)"};
+      R"(<svg xmlns="http://www.w3.org/2000/svg" width="9000" height="9000"><rect width="9000" height="9000" fill="red"/></svg>)"};
   for (const char* name : {"a.png", "a.jpg", "a.gif", "a.webp"}) {
     testing::ffmpeg(
         fmt::format("-f lavfi -i color=red:s=90x90 -frames 1 {}", (folder.path() / name).string()));
