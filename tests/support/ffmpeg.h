@@ -26,13 +26,13 @@ struct hls_output {
   std::vector<std::string> segments;
 };
 
-/// `arguments` give the inputs and codecs. Segments are fMP4, of 2 s.
-inline hls_output encode_hls(const std::string& arguments) {
+/// `arguments` give the inputs and codecs. Segments are fMP4.
+inline hls_output encode_hls(const std::string& arguments, double segment_s = 2) {
   const scratch_folder folder;
   ffmpeg(
-      fmt::format("{} -force_key_frames 'expr:gte(t,n_forced*2)' -f hls -hls_time 2 -hls_list_size 0 "
+      fmt::format("{} -force_key_frames 'expr:gte(t,n_forced*{})' -f hls -hls_time 2 -hls_list_size 0 "
                   "-hls_segment_type fmp4 {}/live.m3u8",
-                  arguments, folder.path().string()));
+                  arguments, segment_s, folder.path().string()));
   hls_output output{.init = util::read_file(folder.path() / "init.mp4")};
   const auto next = [&] { return folder.path() / fmt::format("live{}.m4s", output.segments.size()); };
   while (std::filesystem::exists(next())) {

@@ -1,0 +1,263 @@
+// A ladder as ffmpeg writes it, uploaded to three simulated origins with parts of it late or lost.
+#include <gmock/gmock.h>
+
+#include <random>
+
+#include "model/tracks.h"
+#include "origin/encoder/status.h"
+#include "origin/ingest/encoder_requests.h"
+#include "support/ffmpeg.h"
+#include "three_origins.h"
+
+namespace touchline::origin {
+namespace {
+
+using ::testing::ElementsAre;
+
+/// H, M and L are pictures from high to low, and D is one whose segments last 2.2 s. E and S are sound.
+const testing::hls_output& stream(char name) {
+  static const auto picture = [](std::string_view size, std::string_view rate = "5") {
+    return testing::encode_hls(fmt::format(
+        "-f lavfi -i testsrc=size={}:rate={} -t 60 -c:v libx264 -preset ultrafast -pix_fmt yuv420p", size, rate));
+  };
+  static const auto sound = [](int hertz) {
+    return testing::encode_hls(fmt::format("-f lavfi -i sine=f={}:r=16000 -t 60 -c:a aac", hertz));
+  };
+  static const std::map<char, testing::hls_output> streams{
+      {'H', picture("256x144")},
+      {'M', picture("128x72")},
+      {'L', picture("64x36")},
+      {'D', testing::encode_hls("-f lavfi -i testsrc=size=64x36:rate=5 -t 60 -c:v libx264 -preset ultrafast", 2.2)},
+      {'E', sound(440)},
+      {'S', sound(880)}};
+  return streams.at(name);
+}
+
+std::string names(char name, int first, int last) {
+  std::string text;
+  for (int number = first; number <= last; ++number) {
+    text += fmt::format("{}{}{}", number == first ? "" : " ", name, number);
+  }
+  return text;
+}
+
+struct ladder_encoder {
+  std::string streams = "HMLES";
+  millis started_ms = 0;
+  std::string folder;
+  bool has_master = true;
+  bool random_names = false;
+  /// How late each segment is uploaded. Nothing if it is lost.
+  std::function<std::optional<millis>(char, int)> lateness_ms = [](char, int) { return 0; };
+  /// The same for playlists and inits.
+  std::function<millis()> other_lateness_ms = [] { return 0; };
+
+  [[nodiscard]] std::string file(std::size_t track, int number) const {
+    const std::string name = fmt::format("live_{}{}", track, number);
+    return (random_names ? util::to_hex(util::sha256(name)) : name) + ".m4s";
+  }
+};
+
+class Ladder : public ::testing::Test {
+ protected:
+  void upload_at(millis at_ms, std::function<submission(const publish_queue&)> make) {
+    plan.emplace(at_ms, [this, make = std::move(make)] {
+      const node_id id = turn++ % 3;
+      rig.send(id, make(rig.at(id)));
+    });
+  }
+  void playlist_at(millis at_ms, const std::string& path, const media::hls_playlist& playlist) {
+    upload_at(at_ms, [=](const publish_queue& at) { return upload_playlist(at, "final", path, playlist); });
+  }
+  void encode_track(const ladder_encoder& from, std::size_t track, millis seconds) {
+    const char name = from.streams[track];
+    const millis period_ms = name == 'D' ? 2200 : 2000;
+    const millis first_ms = from.started_ms + period_ms + 10 * static_cast<millis>(track);
+    media::hls_playlist playlist{.init_uri = fmt::format("init_{}.mp4", track)};
+    upload_at(first_ms - 1 + from.other_lateness_ms(), [=](const publish_queue& at) {
+      return upload_init(at, "final", from.folder + playlist.init_uri, stream(name).init);
+    });
+    for (int number = 0; (number + 1) * period_ms <= seconds * 1000; ++number) {
+      playlist.segment_uris.push_back(from.file(track, number));
+      const millis due_ms = first_ms + number * period_ms;
+      if (const auto late_ms = from.lateness_ms(name, number)) {
+        upload_at(due_ms + *late_ms, [=](const publish_queue& at) {
+          return upload_segment(at, "final", from.folder + from.file(track, number), std::nullopt,
+                                stream(name).segments.at(number));
+        });
+      }
+      playlist_at(due_ms + 2 + from.other_lateness_ms(), fmt::format("{}live_{}.m3u8", from.folder, track), playlist);
+    }
+  }
+  void encode(const ladder_encoder& from, millis seconds) {
+    std::string master;
+    for (std::size_t track = 0; track < from.streams.size(); ++track) {
+      encode_track(from, track, seconds);
+      const char name = from.streams[track];
+      master += name == 'E' || name == 'S'
+                    ? fmt::format("#EXT-X-MEDIA:LANGUAGE=\"{}\",URI=\"live_{}.m3u8\"\n", name == 'E' ? "ENG" : "ger", track)
+                    : fmt::format("#EXT-X-STREAM-INF:BANDWIDTH=1\nlive_{}.m3u8\n", track);
+    }
+    if (from.has_master) {
+      playlist_at(from.started_ms + 2100, from.folder + "master.m3u8", media::read_playlist(master));
+    }
+  }
+
+  /// Runs the plan, and describes each track. A bar is a discontinuity, "-" a gap and "!" the wrong init.
+  std::vector<std::string> play() {
+    for (const auto& [at_ms, action] : std::exchange(plan, {})) {
+      rig.world.run_for(began_ms + at_ms - rig.wall_ms());
+      action();
+    }
+    rig.world.run_for(8000);
+    std::vector<std::string> tracks;
+    for (segment_number number = 0; number < head().next(); ++number) {
+      const model::seal sealed = rig.seal(0, number);
+      const bool broken = number > 0 && sealed.discontinuities() != rig.seal(0, number - 1).discontinuities();
+      tracks.resize(std::max(sealed.tracks_size(), 1));
+      for (track_id id = 0; id < std::ssize(tracks); ++id) {
+        tracks[id] += fmt::format("{}{}{}", tracks[id].empty() ? "" : " ", broken ? "| " : "", label_of(sealed, id));
+      }
+    }
+    return tracks;
+  }
+  std::string label_of(const model::seal& sealed, track_id id) {
+    std::string label;
+    for (const std::string& hash : model::base_hashes(sealed, id)) {
+      for (const char name : std::string("HMLDES")) {
+        const auto& segments = stream(name).segments;
+        if (const auto found = std::ranges::find(segments, rig.read(0, hash)); found != segments.end()) {
+          label += fmt::format("{}{}{}{}", label.empty() ? "" : " ", name, found - segments.begin(),
+                               rig.read(0, model::init_hash(sealed, id)) == stream(name).init ? "" : "!");
+        }
+      }
+    }
+    return label.empty() ? "-" : label;
+  }
+  static std::vector<std::string> whole(std::string_view streams, int last) {
+    std::vector<std::string> tracks;
+    for (const char name : streams) {
+      tracks.push_back(names(name, 0, last));
+    }
+    return tracks;
+  }
+  const video_head& head() { return rig.feed(0).match("final")->video(); }
+  millis sealed_ms(segment_number number) { return rig.seal(0, number).sealed_ms() - began_ms; }
+
+  three_origins rig;
+  millis began_ms = rig.wall_ms();
+  std::multimap<millis, std::function<void()>> plan;
+  node_id turn = 0;
+  ladder_encoder main;
+};
+
+TEST_F(Ladder, AllTracksShareEachSealAsSoonAsTheLastHasCome) {
+  encode(main, 10);
+  EXPECT_EQ(play(), whole("HMLES", 4));
+  EXPECT_NEAR(sealed_ms(3), 8040, 100);
+  const model::seal sealed = rig.seal(0, 4);
+  EXPECT_EQ(sealed.tracks(1).width(), 128U);
+  EXPECT_EQ(sealed.tracks(3).language(), "en");
+  EXPECT_EQ(sealed.tracks(4).language(), "de");
+}
+
+TEST_F(Ladder, NeedsNoMasterPlaylistAndPutsVideoFirst) {
+  encode({.streams = "EHL", .has_master = false}, 10);
+  EXPECT_EQ(play(), whole("HLE", 4));
+}
+
+TEST_F(Ladder, TwoCommentariesMayBeTheSameBytes) {
+  encode({.streams = "HEE"}, 10);
+  EXPECT_EQ(play(), whole("HEE", 4));
+  EXPECT_FALSE(rig.seal(0, 3).tracks(2).substituted());
+}
+
+TEST_F(Ladder, ALateSegmentIsWaitedForOnlyBriefly) {
+  main.lateness_ms = [](char name, int number) { return name != 'M' ? 0 : number == 2 ? 1000 : number == 4 ? 2500 : 0; };
+  encode(main, 14);
+  auto expected = whole("HMLES", 6);
+  expected[1] = "M0 M1 M2 M3 L4 M5 M6";
+  EXPECT_EQ(play(), expected);
+  EXPECT_LT(sealed_ms(4), 10'000 + 1800);
+}
+
+TEST_F(Ladder, ALostSegmentOfAnyTrackStopsNone) {
+  main.lateness_ms = [](char name, int number) {
+    const bool lost = std::string_view("MH.SL.E").at(number) == name;
+    return lost ? std::nullopt : std::optional<millis>(0);
+  };
+  encode(main, 14);
+  EXPECT_THAT(play(), ElementsAre("H0 M1 H2 H3 H4 H5 H6", "L0 M1 M2 M3 M4 M5 M6", "L0 L1 L2 L3 M4 L5 L6",
+                                  "E0 E1 E2 E3 E4 E5 S6", "S0 S1 S2 E3 S4 S5 S6"));
+}
+
+TEST_F(Ladder, ALoneCommentaryThatIsLostLeavesAGap) {
+  encode({.streams = "HE",
+          .lateness_ms = [](char name, int number) { return name == 'E' && number == 2 ? std::nullopt : std::optional<millis>(0); }},
+         10);
+  EXPECT_THAT(play(), ElementsAre(names('H', 0, 4), "E0 E1 - E3 E4"));
+}
+
+TEST_F(Ladder, ATrackThatRestartsAloneStandsByAndIsNotWaitedFor) {
+  encode({.streams = "HM", .lateness_ms = [](char name, int number) {
+            return name == 'H' && number > 2 ? std::nullopt : std::optional<millis>(0);
+          }}, 20);
+  encode({.streams = "H", .started_ms = 7000, .has_master = false}, 12);
+  EXPECT_THAT(play(), ElementsAre("H0 H1 H2 " + names('M', 3, 9), names('M', 0, 9)));
+  EXPECT_NEAR(sealed_ms(8), 18'010, 100);
+}
+
+TEST_F(Ladder, ARestartKeepsEachTracksIndex) {
+  encode(main, 6);
+  encode({.streams = "LHSE", .started_ms = 7000}, 10);
+  const auto before_and_after = [](char before, char after) { return names(before, 0, 2) + " | " + names(after, 0, 4); };
+  EXPECT_THAT(play(), ElementsAre(before_and_after('H', 'H'), before_and_after('M', 'L'), before_and_after('L', 'L'),
+                                  before_and_after('E', 'E'), before_and_after('S', 'S')));
+  EXPECT_TRUE(rig.seal(0, 7).tracks(1).absent());
+}
+
+TEST_F(Ladder, ARestartWithTheVerySameBytesIsPlayed) {
+  encode(main, 6);
+  encode({.started_ms = 7000}, 10);
+  auto expected = whole("HMLES", 2);
+  for (std::string& track : expected) {
+    track += " | " + names(track[0], 0, 4);
+  }
+  EXPECT_EQ(play(), expected);
+}
+
+TEST_F(Ladder, SoundThatIsCutMoreOftenThanThePictureLosesNothing) {
+  encode({.streams = "DE"}, 44);
+  EXPECT_THAT(play(), ElementsAre(names('D', 0, 19), names('E', 0, 21)));
+}
+
+class BackupLadder : public Ladder, public ::testing::WithParamInterface<std::tuple<millis, bool>> {};
+
+TEST_P(BackupLadder, StandsByAndTakesOverWhole) {
+  const auto [started_ms, has_master] = GetParam();
+  encode({.folder = "main/", .has_master = has_master}, 10);
+  encode({.started_ms = started_ms, .folder = "backup/", .has_master = has_master}, 24);
+  auto expected = whole("HMLES", 4);
+  for (std::string& track : expected) {
+    track += " | " + names(track[0], static_cast<int>((12'500 - started_ms) / 2000), 11);
+  }
+  EXPECT_EQ(play(), expected);
+}
+
+INSTANTIATE_TEST_SUITE_P(, BackupLadder, ::testing::Combine(::testing::Values(15, 900, 5000), ::testing::Bool()));
+
+class ShuffledLadder : public Ladder, public ::testing::WithParamInterface<unsigned> {};
+
+TEST_P(ShuffledLadder, NeverMixesTracks) {
+  std::mt19937 random(GetParam());
+  main.random_names = GetParam() % 2 == 1;
+  main.other_lateness_ms = [&random] { return static_cast<millis>(random() % 2 == 0 ? random() % 1100 : 0); };
+  main.lateness_ms = [this](char, int) { return main.other_lateness_ms(); };
+  encode(main, 20);
+  EXPECT_EQ(play(), whole("HMLES", 9));
+}
+
+INSTANTIATE_TEST_SUITE_P(, ShuffledLadder, ::testing::Range(0U, 40U));
+
+}  // namespace
+}  // namespace touchline::origin
