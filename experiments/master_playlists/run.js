@@ -18,7 +18,10 @@ const PLAYERS = {
     "shaka-player/dist/shaka-player.compiled.js",
     "const player = new shaka.Player(); player.attach(video).then(() => player.load(url))",
   ],
-  "video.js": ["video.js/dist/video.min.js", "videojs(video).src({ src: url, type: 'application/x-mpegURL' })"],
+  "video.js": [
+    "video.js/dist/video.min.js",
+    "videojs(video).src({ src: url, type: 'application/x-mpegURL' })",
+  ],
 };
 
 /** Each site's part of a master playlist, with no pathway. */
@@ -109,8 +112,11 @@ test("fallback sites in a master playlist", async (t) => {
     };
   };
   const forms = chosen.length > 0 ? chosen : Object.keys(FORMS);
-  const reports = await Promise.all(forms.flatMap((form) => Object.keys(PLAYERS).map((each) => watch(form, each))));
-  const report = async (title) => console.log([title, ...(await Promise.all(reports.map((each) => each())))].join("\n"));
+  const reports = await Promise.all(
+    forms.flatMap((form) => Object.keys(PLAYERS).map((each) => watch(form, each))),
+  );
+  const report = async (title) =>
+    console.log([title, ...(await Promise.all(reports.map((each) => each())))].join("\n"));
   await sleep(20_000);
   await report("All is well for 20 s");
   process.kill(cluster.edges[0].pid, "SIGKILL");

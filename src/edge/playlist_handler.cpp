@@ -21,6 +21,15 @@ bool satisfied(const feed::match& match, std::uint64_t until_segment, std::optio
          match.info.ended_ms() != 0;
 }
 
+/// ffmpeg and Chromium's own <video> never fail over. They take every variant for a rung, and would use other
+/// sites with nothing wrong. No form of playlist stops that and still lets video.js fail over.
+bool mistakes_fallbacks_for_rungs(const http::request& request) {
+  const std::string_view agent = request.header("User-Agent");
+  const bool from_media_element = !request.header("Range").empty();  // scripts ask for a playlist whole
+  return agent.starts_with("Lavf/") ||
+         (from_media_element && agent.find("Chrome/") != std::string_view::npos);
+}
+
 }  // namespace
 
 void playlist_handler::mark_stock_player(const session_request& request) const {
@@ -43,7 +52,10 @@ std::string_view playlist_handler::language_of(const session_request& request) c
 
 void playlist_handler::master(const session_request& request) {
   mark_stock_player(request);
-  const auto urls = edge_.urls.on(request.session, edge_.placement.route(request.session, edge_.view.self()));
+  auto urls = edge_.urls.on(request.session, edge_.placement.route(request.session, edge_.view.self()));
+  if (urls.size() > 1 && mistakes_fallbacks_for_rungs(request.http)) {
+    urls.resize(1);
+  }
   request.reply.respond({.content_type = playlist_type,
                          .headers = http::no_store,
                          .body = overlay::master_playlist(request.match, urls, language_of(request))});

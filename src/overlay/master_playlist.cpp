@@ -6,6 +6,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <ranges>
 
 #include "media/fmp4.h"
 #include "model/tracks.h"
@@ -57,6 +58,15 @@ ladder ladder_of(const feed::match& match) {
     }
   }
   return found;
+}
+
+/// The longest of the last few segments, since one may have been cut short.
+millis period_of(const feed::match& match) {
+  millis longest_ms = match.seals.empty() ? segment_period_ms : 1000;
+  for (const auto& held : match.seals | std::views::reverse | std::views::take(3)) {
+    longest_ms = std::max<millis>(longest_ms, held->sealed.duration_ms());
+  }
+  return longest_ms;
 }
 
 std::string playlist_url(const std::string& session_url, track_id id) {
@@ -133,8 +143,7 @@ std::string attributes_of(const model::track& variant, const ladder& tracks, mil
 std::string master_playlist(const feed::match& match, const std::vector<std::string>& session_urls,
                             std::string_view language) {
   const ladder tracks = ladder_of(match);
-  const millis duration_ms = match.newest_seal().duration_ms();
-  const millis period_ms = std::max(duration_ms, segment_period_ms);
+  const millis period_ms = period_of(match);
   std::string text = "#EXTM3U\n#EXT-X-VERSION:6\n";
   // Left to itself a player starts three target durations behind, which is more than it needs.
   if (match.info.ended_ms() == 0 && !is_low_latency(match) &&
@@ -145,7 +154,7 @@ std::string master_playlist(const feed::match& match, const std::vector<std::str
     const std::string group = fmt::format("audio-{}", route + 1);
     append_commentaries(text, tracks, session_urls[route], group, language);
     for (const auto& [id, track] : tracks.variants) {
-      text += fmt::format("#EXT-X-STREAM-INF:{}{}\n{}\n", attributes_of(track, tracks, duration_ms),
+      text += fmt::format("#EXT-X-STREAM-INF:{}{}\n{}\n", attributes_of(track, tracks, period_ms),
                           tracks.commentaries.empty() ? "" : fmt::format(",AUDIO=\"{}\"", group),
                           playlist_url(session_urls[route], id));
     }

@@ -74,17 +74,7 @@ class Ladder(unittest.TestCase):
 
     def play(self, *options: str) -> bytes:
         played = subprocess.run(
-            [
-                "ffmpeg",
-                "-v",
-                "error",
-                "-http_persistent",
-                "0",
-                "-i",
-                f"{self.session}/master.m3u8",
-                *options,
-                "-",
-            ],
+            ["ffmpeg", "-v", "error", "-i", f"{self.session}/master.m3u8", *options, "-"],
             capture_output=True,
         )
         self.assertEqual((played.returncode, played.stderr), (0, b""))
@@ -120,7 +110,7 @@ class Ladder(unittest.TestCase):
         self.expect_impressions(receipts, len(bodies))
 
     def probe(self, video: bytes) -> str:
-        command = "ffprobe -v error -show_streams -of json -".split()
+        command = "ffprobe -v error -select_streams v -show_streams -of json -".split()
         (stream,) = json.loads(subprocess.run(command, input=video, capture_output=True).stdout)["streams"]
         return f"{stream['width']}x{stream['height']}"
 
@@ -145,3 +135,22 @@ class Ladder(unittest.TestCase):
     def test_dash_with_long_segments(self) -> None:
         self.publish(DASH.replace("-seg_duration 2", "-seg_duration 6"), "live.mpd", 2)
         self.expect_every_track()
+
+    def test_renditions_with_their_own_sound_and_no_master_playlist(self) -> None:
+        self.publish(
+            "-map 1 -f hls -hls_segment_type fmp4 -var_stream_map 'v:0,a:0 v:1,a:1 v:2,a:2'", "stream_%v.m3u8"
+        )
+        self.assertCountEqual([each["RESOLUTION"] for each in self.variants], SIZES)
+        self.assertEqual(self.commentaries, [])
+        for variant in self.variants:
+            init, bodies, _ = self.fetch(variant["URI"])
+            self.assertEqual(self.probe(init + b"".join(bodies)), variant["RESOLUTION"])
+
+    def test_players_that_cannot_fail_over_are_offered_one_site(self) -> None:
+        def variants(headers: dict[str, str]) -> int:
+            return self.rig.request("GET", self.joined["playlist"], headers=headers).body.count(b"STREAM-INF")
+
+        chromium = {"User-Agent": "Mozilla/5.0 Chrome/156.0.0.0 Safari/537.36"}
+        self.assertEqual(variants(chromium), 3)
+        self.assertEqual(variants(chromium | {"Range": "bytes=0-"}), 1)
+        self.assertEqual(variants({"User-Agent": "Lavf/59.27.100"}), 1)

@@ -18,7 +18,8 @@ using ::testing::ElementsAre;
 const testing::hls_output& stream(char name) {
   static const auto picture = [](std::string_view size, std::string_view rate = "5") {
     return testing::encode_hls(fmt::format(
-        "-f lavfi -i testsrc=size={}:rate={} -t 60 -c:v libx264 -preset ultrafast -pix_fmt yuv420p", size, rate));
+        "-f lavfi -i testsrc=size={}:rate={} -t 60 -c:v libx264 -preset ultrafast -pix_fmt yuv420p", size,
+        rate));
   };
   static const auto sound = [](int hertz) {
     return testing::encode_hls(fmt::format("-f lavfi -i sine=f={}:r=16000 -t 60 -c:a aac", hertz));
@@ -27,7 +28,8 @@ const testing::hls_output& stream(char name) {
       {'H', picture("256x144")},
       {'M', picture("128x72")},
       {'L', picture("64x36")},
-      {'D', testing::encode_hls("-f lavfi -i testsrc=size=64x36:rate=5 -t 60 -c:v libx264 -preset ultrafast", 2.2)},
+      {'D', testing::encode_hls("-f lavfi -i testsrc=size=64x36:rate=5 -t 60 -c:v libx264 -preset ultrafast",
+                                2.2)},
       {'E', sound(440)},
       {'S', sound(880)}};
   return streams.at(name);
@@ -86,7 +88,8 @@ class Ladder : public ::testing::Test {
                                 stream(name).segments.at(number));
         });
       }
-      playlist_at(due_ms + 2 + from.other_lateness_ms(), fmt::format("{}live_{}.m3u8", from.folder, track), playlist);
+      playlist_at(due_ms + 2 + from.other_lateness_ms(), fmt::format("{}live_{}.m3u8", from.folder, track),
+                  playlist);
     }
   }
   void encode(const ladder_encoder& from, millis seconds) {
@@ -95,7 +98,8 @@ class Ladder : public ::testing::Test {
       encode_track(from, track, seconds);
       const char name = from.streams[track];
       master += name == 'E' || name == 'S'
-                    ? fmt::format("#EXT-X-MEDIA:LANGUAGE=\"{}\",URI=\"live_{}.m3u8\"\n", name == 'E' ? "ENG" : "ger", track)
+                    ? fmt::format("#EXT-X-MEDIA:LANGUAGE=\"{}\",URI=\"live_{}.m3u8\"\n",
+                                  name == 'E' ? "ENG" : "ger", track)
                     : fmt::format("#EXT-X-STREAM-INF:BANDWIDTH=1\nlive_{}.m3u8\n", track);
     }
     if (from.has_master) {
@@ -116,7 +120,8 @@ class Ladder : public ::testing::Test {
       const bool broken = number > 0 && sealed.discontinuities() != rig.seal(0, number - 1).discontinuities();
       tracks.resize(std::max(sealed.tracks_size(), 1));
       for (track_id id = 0; id < std::ssize(tracks); ++id) {
-        tracks[id] += fmt::format("{}{}{}", tracks[id].empty() ? "" : " ", broken ? "| " : "", label_of(sealed, id));
+        tracks[id] +=
+            fmt::format("{}{}{}", tracks[id].empty() ? "" : " ", broken ? "| " : "", label_of(sealed, id));
       }
     }
     return tracks;
@@ -173,7 +178,9 @@ TEST_F(Ladder, TwoCommentariesMayBeTheSameBytes) {
 }
 
 TEST_F(Ladder, ALateSegmentIsWaitedForOnlyBriefly) {
-  main.lateness_ms = [](char name, int number) { return name != 'M' ? 0 : number == 2 ? 1000 : number == 4 ? 2500 : 0; };
+  main.lateness_ms = [](char name, int number) {
+    return name != 'M' ? 0 : number == 2 ? 1000 : number == 4 ? 2500 : 0;
+  };
   encode(main, 14);
   auto expected = whole("HMLES", 6);
   expected[1] = "M0 M1 M2 M3 L4 M5 M6";
@@ -193,15 +200,21 @@ TEST_F(Ladder, ALostSegmentOfAnyTrackStopsNone) {
 
 TEST_F(Ladder, ALoneCommentaryThatIsLostLeavesAGap) {
   encode({.streams = "HE",
-          .lateness_ms = [](char name, int number) { return name == 'E' && number == 2 ? std::nullopt : std::optional<millis>(0); }},
+          .lateness_ms =
+              [](char name, int number) {
+                return name == 'E' && number == 2 ? std::nullopt : std::optional<millis>(0);
+              }},
          10);
   EXPECT_THAT(play(), ElementsAre(names('H', 0, 4), "E0 E1 - E3 E4"));
 }
 
 TEST_F(Ladder, ATrackThatRestartsAloneStandsByAndIsNotWaitedFor) {
-  encode({.streams = "HM", .lateness_ms = [](char name, int number) {
-            return name == 'H' && number > 2 ? std::nullopt : std::optional<millis>(0);
-          }}, 20);
+  encode({.streams = "HM",
+          .lateness_ms =
+              [](char name, int number) {
+                return name == 'H' && number > 2 ? std::nullopt : std::optional<millis>(0);
+              }},
+         20);
   encode({.streams = "H", .started_ms = 7000, .has_master = false}, 12);
   EXPECT_THAT(play(), ElementsAre("H0 H1 H2 " + names('M', 3, 9), names('M', 0, 9)));
   EXPECT_NEAR(sealed_ms(8), 18'010, 100);
@@ -210,9 +223,12 @@ TEST_F(Ladder, ATrackThatRestartsAloneStandsByAndIsNotWaitedFor) {
 TEST_F(Ladder, ARestartKeepsEachTracksIndex) {
   encode(main, 6);
   encode({.streams = "LHSE", .started_ms = 7000}, 10);
-  const auto before_and_after = [](char before, char after) { return names(before, 0, 2) + " | " + names(after, 0, 4); };
-  EXPECT_THAT(play(), ElementsAre(before_and_after('H', 'H'), before_and_after('M', 'L'), before_and_after('L', 'L'),
-                                  before_and_after('E', 'E'), before_and_after('S', 'S')));
+  const auto before_and_after = [](char before, char after) {
+    return names(before, 0, 2) + " | " + names(after, 0, 4);
+  };
+  EXPECT_THAT(play(),
+              ElementsAre(before_and_after('H', 'H'), before_and_after('M', 'L'), before_and_after('L', 'L'),
+                          before_and_after('E', 'E'), before_and_after('S', 'S')));
   EXPECT_TRUE(rig.seal(0, 7).tracks(1).absent());
 }
 
@@ -244,7 +260,8 @@ TEST_P(BackupLadder, StandsByAndTakesOverWhole) {
   EXPECT_EQ(play(), expected);
 }
 
-INSTANTIATE_TEST_SUITE_P(, BackupLadder, ::testing::Combine(::testing::Values(15, 900, 5000), ::testing::Bool()));
+INSTANTIATE_TEST_SUITE_P(, BackupLadder,
+                         ::testing::Combine(::testing::Values(15, 900, 5000), ::testing::Bool()));
 
 class ShuffledLadder : public Ladder, public ::testing::WithParamInterface<unsigned> {};
 

@@ -121,5 +121,50 @@ http://b/v1/s/T/live.m3u8
 )");
 }
 
+model::track& add_track(model::seal& sealed, std::uint32_t height, std::uint64_t bits_per_s,
+                        const char* language = "") {
+  model::track& track = *sealed.add_tracks();
+  track.set_video(height != 0);
+  track.set_width(height * 16 / 9);
+  track.set_height(height);
+  track.set_codecs(height != 0 ? "avc1.64001f" : "mp4a.40.2");
+  track.set_language(language);
+  track.set_peak_bits_per_s(bits_per_s);
+  track.mutable_media()->set_duration_ms(2000);
+  return track;
+}
+
+TEST(playlists, the_master_repeats_the_ladder_for_each_url_and_prefers_the_viewers_language) {
+  feed::match match;
+  model::seal& sealed = add_segment(match);
+  add_track(sealed, 720, 3'000'000);
+  add_track(sealed, 360, 800'000).set_absent(true);
+  add_track(sealed, 0, 100'000, "pt-PT");
+  add_track(sealed, 0, 64'000, "pt-BR");
+  EXPECT_EQ(master_playlist(match, {"a", "b"}, "pt-br"), R"(#EXTM3U
+#EXT-X-VERSION:6
+#EXT-X-START:TIME-OFFSET=-6
+#EXT-X-MEDIA:TYPE=AUDIO,GROUP-ID="audio-1",NAME="pt-PT",LANGUAGE="pt-PT",DEFAULT=NO,AUTOSELECT=YES,URI="a/tracks/2/live.m3u8"
+#EXT-X-MEDIA:TYPE=AUDIO,GROUP-ID="audio-1",NAME="pt-BR",LANGUAGE="pt-BR",DEFAULT=YES,AUTOSELECT=YES,URI="a/tracks/3/live.m3u8"
+#EXT-X-STREAM-INF:BANDWIDTH=3112288,CODECS="avc1.64001f,mp4a.40.2",RESOLUTION=1280x720,AUDIO="audio-1"
+a/live.m3u8
+#EXT-X-MEDIA:TYPE=AUDIO,GROUP-ID="audio-2",NAME="pt-PT",LANGUAGE="pt-PT",DEFAULT=NO,AUTOSELECT=YES,URI="b/tracks/2/live.m3u8"
+#EXT-X-MEDIA:TYPE=AUDIO,GROUP-ID="audio-2",NAME="pt-BR",LANGUAGE="pt-BR",DEFAULT=YES,AUTOSELECT=YES,URI="b/tracks/3/live.m3u8"
+#EXT-X-STREAM-INF:BANDWIDTH=3112288,CODECS="avc1.64001f,mp4a.40.2",RESOLUTION=1280x720,AUDIO="audio-2"
+b/live.m3u8
+)");
+  EXPECT_THAT(master_playlist(match, {"a"}, "fr"), HasSubstr(R"("pt-PT",DEFAULT=YES)"));
+}
+
+TEST(playlists, a_track_is_listed_from_its_first_seal_and_marks_a_gap) {
+  feed::match match;
+  add_segment(match);
+  model::seal& sealed = add_segment(match);
+  add_track(sealed, 720, 1);
+  add_track(sealed, 0, 1);
+  EXPECT_THAT(live_playlist(match, 1),
+              HasSubstr("SEQUENCE:1\n#EXT-X-DISCONTINUITY-SEQUENCE:0\n#EXT-X-GAP\n"));
+}
+
 }  // namespace
 }  // namespace touchline::overlay

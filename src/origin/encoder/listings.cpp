@@ -70,8 +70,9 @@ bool add_listing(encoder_state& state, const std::string& segment_path, const st
 bool is_in_doubt(const encoder_state& state, const std::vector<std::string>& paths, std::size_t index,
                  const std::string& init_path) {
   const auto is_its_run = [&init_path](const encoder_run& run) { return run.init().path() == init_path; };
-  const bool unforeseen = index > 0 && index + 1 == paths.size() &&
-                          (!counts_on(paths[index - 1], paths[index], 1) || std::ranges::none_of(state.runs(), is_its_run));
+  const bool unforeseen =
+      index > 0 && index + 1 == paths.size() &&
+      (!counts_on(paths[index - 1], paths[index], 1) || std::ranges::none_of(state.runs(), is_its_run));
   return unforeseen || std::ranges::any_of(state.staged(), [&](const staged_segment& segment) {
            const encoder_run* run = find_run(state, segment.run());
            return segment.path() == paths[index] &&
@@ -110,7 +111,8 @@ bool add_playlist(encoder_state& state, std::string_view path, const media::hls_
   }
   const bool shared = shares_folder(state, paths.back());
   for (std::size_t index = 0; index < paths.size(); ++index) {
-    if ((index == 0 && paths.size() <= max_listed_segments) || (shared && is_in_doubt(state, paths, index, init_path))) {
+    if ((index == 0 && paths.size() <= max_listed_segments) ||
+        (shared && is_in_doubt(state, paths, index, init_path))) {
       changed |= add_listing(state, paths[index], init_path);
     }
   }
