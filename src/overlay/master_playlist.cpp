@@ -35,7 +35,7 @@ struct ladder {
 ladder ladder_of(const feed::match& match) {
   const model::seal& newest = match.newest_seal();
   ladder found;
-  for (track_id id = 0; id < newest.tracks_size(); ++id) {
+  for (track_id id = 0; id < static_cast<track_id>(newest.tracks_size()); ++id) {
     if (!newest.tracks(id).absent()) {
       (model::is_separate_audio(newest, id) ? found.commentaries : found.variants)
           .push_back({id, newest.tracks(id)});

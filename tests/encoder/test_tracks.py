@@ -24,7 +24,8 @@ INPUTS = (
 )
 HLS = (
     "-f hls -hls_time 2 -hls_segment_type fmp4 -hls_fmp4_init_resend 1 -master_pl_name master.m3u8 "
-    "-var_stream_map 'v:0,agroup:a v:1,agroup:a v:2,agroup:a a:0,agroup:a,language:ENG a:1,agroup:a,language:es'"
+    "-var_stream_map 'v:0,agroup:a v:1,agroup:a v:2,agroup:a "
+    "a:0,agroup:a,language:ENG a:1,agroup:a,language:es'"
 )
 DASH = "-metadata:s:a:0 language=eng -metadata:s:a:1 language=spa -f dash -seg_duration 2"
 

@@ -28,13 +28,7 @@ const testing::hls_output& stream(char name) {
   return streams.at(name);
 }
 
-std::string names(char name, int first, int last) {
-  std::string text;
-  for (int number = first; number <= last; ++number) {
-    text += fmt::format("{}{}{}", number == first ? "" : " ", name, number);
-  }
-  return text;
-}
+constexpr auto names = testing::segment_names;
 
 struct encoder_process {
   char stream = 'A';

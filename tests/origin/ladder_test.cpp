@@ -28,20 +28,14 @@ const testing::hls_output& stream(char name) {
       {'H', picture("256x144")},
       {'M', picture("128x72")},
       {'L', picture("64x36")},
-      {'D', testing::encode_hls("-f lavfi -i testsrc=size=64x36:rate=5 -t 60 -c:v libx264 -preset ultrafast",
-                                2.2)},
+      {'D', testing::encode_hls_every(
+                2.2, "-f lavfi -i testsrc=size=64x36:rate=5 -t 60 -c:v libx264 -preset ultrafast")},
       {'E', sound(440)},
       {'S', sound(880)}};
   return streams.at(name);
 }
 
-std::string names(char name, int first, int last) {
-  std::string text;
-  for (int number = first; number <= last; ++number) {
-    text += fmt::format("{}{}{}", number == first ? "" : " ", name, number);
-  }
-  return text;
-}
+constexpr auto names = testing::segment_names;
 
 struct ladder_encoder {
   std::string streams = "HMLES";
@@ -119,9 +113,9 @@ class Ladder : public ::testing::Test {
       const model::seal sealed = rig.seal(0, number);
       const bool broken = number > 0 && sealed.discontinuities() != rig.seal(0, number - 1).discontinuities();
       tracks.resize(std::max(sealed.tracks_size(), 1));
-      for (track_id id = 0; id < std::ssize(tracks); ++id) {
-        tracks[id] +=
-            fmt::format("{}{}{}", tracks[id].empty() ? "" : " ", broken ? "| " : "", label_of(sealed, id));
+      for (std::size_t id = 0; id < tracks.size(); ++id) {
+        tracks[id] += fmt::format("{}{}{}", tracks[id].empty() ? "" : " ", broken ? "| " : "",
+                                  label_of(sealed, static_cast<track_id>(id)));
       }
     }
     return tracks;
@@ -179,7 +173,7 @@ TEST_F(Ladder, TwoCommentariesMayBeTheSameBytes) {
 
 TEST_F(Ladder, ALateSegmentIsWaitedForOnlyBriefly) {
   main.lateness_ms = [](char name, int number) {
-    return name != 'M' ? 0 : number == 2 ? 1000 : number == 4 ? 2500 : 0;
+    return name == 'M' ? std::array{0, 0, 1000, 0, 2500, 0, 0}.at(number) : 0;
   };
   encode(main, 14);
   auto expected = whole("HMLES", 6);

@@ -27,7 +27,7 @@ struct hls_output {
 };
 
 /// `arguments` give the inputs and codecs. Segments are fMP4.
-inline hls_output encode_hls(const std::string& arguments, double segment_s = 2) {
+inline hls_output encode_hls_every(double segment_s, const std::string& arguments) {
   const scratch_folder folder;
   ffmpeg(
       fmt::format("{} -force_key_frames 'expr:gte(t,n_forced*{})' -f hls -hls_time 2 -hls_list_size 0 "
@@ -39,6 +39,20 @@ inline hls_output encode_hls(const std::string& arguments, double segment_s = 2)
     output.segments.push_back(util::read_file(next()));
   }
   return output;
+}
+
+/// With segments of 2 s.
+inline hls_output encode_hls(const std::string& arguments) {
+  return encode_hls_every(2, arguments);
+}
+
+/// Such as "A3 A4 A5", for the segments of a stream that a test calls A.
+inline std::string segment_names(char name, int first, int last) {
+  std::string text;
+  for (int number = first; number <= last; ++number) {
+    text += fmt::format("{}{}{}", number == first ? "" : " ", name, number);
+  }
+  return text;
 }
 
 }  // namespace touchline::testing
