@@ -13,5 +13,8 @@ export default [
       "no-restricted-properties": ["error", { property: "innerHTML" }, { property: "insertAdjacentHTML" }],
     },
   },
-  { files: ["tests/**"], languageOptions: { globals: { ...globals.node, ...globals.browser } } },
+  {
+    files: ["tests/**", "experiments/**"],
+    languageOptions: { globals: { ...globals.node, ...globals.browser } },
+  },
 ];

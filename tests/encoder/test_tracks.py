@@ -12,7 +12,7 @@ from independent import segment
 
 from .camera import CODECS, Camera, frame_numbers
 from .rig import CATALOGUE, until
-from .test_uploads import shared_rig
+from .test_uploads import encoded, shared_rig
 
 SIZES = ["320x180", "256x144", "192x108"]
 PITCHES_HZ = {"en": 440, "es": 880}
@@ -155,3 +155,29 @@ class Ladder(unittest.TestCase):
         self.assertEqual(variants(chromium), 3)
         self.assertEqual(variants(chromium | {"Range": "bytes=0-"}), 1)
         self.assertEqual(variants({"User-Agent": "Lavf/59.27.100"}), 1)
+
+    def test_a_lost_rendition_is_borrowed_and_lost_sound_is_a_gap(self) -> None:
+        files = encoded(
+            output="-filter_complex split[a][b];[b]scale=32:18[c];sine[s] -map [a] -map [c] -map [s] -f dash "
+            "-seg_duration 2"
+        )
+        lost = ("chunk-stream0-00003.m4s", "chunk-stream2-00004.m4s")
+        for name in sorted(files, key=lambda name: (name.startswith("chunk"), name.rsplit("-")[-1])):
+            if name not in lost:
+                path = f"{self.match}/hls/{name}"
+                self.rig.request_anywhere("PUT", path, files[name], self.rig.cluster.publisher_token)
+        until(lambda: b"5.m4s" in self.get(f"{self.session}/live.m3u8"))
+
+        playlist = self.get(f"{self.session}/live.m3u8").decode()
+        inits = [self.get(f"{self.session}/{uri}") for uri in re.findall(r'MAP:URI="(.*)"', playlist)]
+        self.assertEqual(inits, [files[f"init-stream{track}.m4s"] for track in (0, 1, 0)])
+        self.assertNotIn("DISCONTINUITY\n", playlist)
+        bases = [segment.parse(self.get(f"{self.session}/{n}.m4s")).base for n in (1, 2, 3)]
+        self.assertEqual(
+            bases, [files[f"chunk-stream{name}.m4s"] for name in ("0-00002", "1-00003", "0-00004")]
+        )
+        sound = f"{self.session}/tracks/2"
+        self.assertRegex(self.get(f"{sound}/live.m3u8").decode(), r"2.m4s\n#EXT-X-GAP\n")
+        self.assertEqual(self.rig.request("GET", f"{sound}/3.m4s").status, 404)
+        self.assertEqual(self.get(f"{sound}/4.m4s"), files["chunk-stream2-00005.m4s"])
+        self.assertEqual(self.rig.request("GET", f"{self.session}/tracks/3/live.m3u8").status, 404)
