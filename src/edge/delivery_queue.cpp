@@ -27,10 +27,11 @@ void delivery_queue::defer_reading() {
   link_.defer_reading(std::max<millis>(defer_until_ms_ - clock_.now_ms(), 0));
 }
 
-void delivery_queue::add(combination requested, render::delivery ready) {
+void delivery_queue::add(combination requested, render::delivery ready, bool prompt) {
   const auto shared = std::make_shared<const render::delivery>(std::move(ready));
   for (const util::wait_id request : shared->waiters) {
-    queue(lane::resident).push_back({request, requested, shared});
+    std::deque<item>& first = queue(lane::resident);
+    first.insert(prompt ? first.begin() : first.end(), {request, requested, shared});
   }
   wake();
 }

@@ -42,7 +42,8 @@ class delivery_queue {
   delivery_queue(util::scheduler& clock, viewer_link& link, load_meter& load, writer& to);
 
   void burst_began();
-  void add(combination requested, render::delivery ready);
+  /// A `prompt` one goes to the front.
+  void add(combination requested, render::delivery ready, bool prompt);
   void add_expired(util::wait_id request);
 
  private:

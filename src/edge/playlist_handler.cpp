@@ -141,7 +141,8 @@ void playlist_handler::send(const http::response_handle& reply, const feed::matc
   const std::string headers =
       fmt::format("{}Touchline-Node: {}\r\nTouchline-Site: {}\r\n", http::no_store, self.name(),
                   edge_.view.map().sites(static_cast<int>(self.site())).name());
-  reply.respond({.content_type = playlist_type, .headers = headers, .tail = text});
+  reply.respond(
+      {.content_type = playlist_type, .headers = headers, .tail = text, .read_next_promptly = true});
 }
 
 }  // namespace touchline::edge

@@ -68,13 +68,16 @@ http::response response_builder::segment(const viewer_slot& viewer, const feed::
   append_number(headers_, held.arrived_ms);
   headers_ += "\r\n";
   append_confirmed(viewer);
-  return {.content_type = "video/mp4", .headers = headers_, .body = box_};
+  return {.content_type = "video/mp4",
+          .headers = headers_,
+          .body = box_,
+          .read_next_promptly = !viewer.place.movable};
 }
 
 http::response response_builder::audio(const viewer_slot& viewer) {
   headers_ = common_headers_;
   append_confirmed(viewer);
-  return {.content_type = "audio/mp4", .headers = headers_};
+  return {.content_type = "audio/mp4", .headers = headers_, .read_next_promptly = !viewer.place.movable};
 }
 
 http::response response_builder::nothing_yet(const viewer_slot& viewer) {

@@ -216,7 +216,9 @@ void segment_handler::await_object(id which) {
 }
 
 void segment_handler::deliver(const render::object_key& key, render::delivery ready) {
-  queue_.add(key.variant, std::move(ready));
+  // A player that does not long-poll allows a response little time, and usually waits for an object alone.
+  const segment_request* only = ready.waiters.size() == 1 ? held_.find(ready.waiters[0]) : nullptr;
+  queue_.add(key.variant, std::move(ready), only != nullptr && !only->has_wait && !only->early);
 }
 
 std::optional<delivery_queue::lane> segment_handler::lane_of(id which) {
@@ -229,7 +231,8 @@ std::optional<delivery_queue::lane> segment_handler::lane_of(id which) {
     request->now = request->now == step::await_object ? step::send : request->now;
     return delivery_queue::lane::behind;
   }
-  return request->viewer->place.displaced ? delivery_queue::lane::displaced : delivery_queue::lane::resident;
+  return request->viewer->place.displaced && request->has_wait ? delivery_queue::lane::displaced
+                                                               : delivery_queue::lane::resident;
 }
 
 bool segment_handler::write(const delivery_queue::item& next) {

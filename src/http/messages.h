@@ -50,6 +50,8 @@ struct response {
   buffer_chain chain;
   /// The client only keeps this connection in reserve, so it is closed if half of `max_connections` are open.
   bool standby = false;
+  /// The client's next request is read before others, most of which will only be held.
+  bool read_next_promptly = false;
 
   [[nodiscard]] std::size_t body_bytes() const;
 };

@@ -38,6 +38,7 @@ void server_connection::open(io::unique_fd socket, io::tls_session session, mill
   is_new_ = true;
   is_uploader_ = false;
   last_was_503_ = false;
+  read_promptly_ = false;
 }
 
 void server_connection::on_ready(std::uint32_t events) {
@@ -145,7 +146,8 @@ void server_connection::settle() {
     wait_for(wait::reader);
     return;
   }
-  events.set_level(*this, stream_.awaits_client_hello() ? priority::handshakes : priority::reads);
+  const priority reading = read_promptly_ ? priority::prompt_reads : priority::reads;
+  events.set_level(*this, stream_.awaits_client_hello() ? priority::handshakes : reading);
   if (phase_ == phase::idle || phase_ == phase::receiving) {
     settle_reading();
   } else if (phase_ == phase::closing) {

@@ -145,6 +145,7 @@ class server_connection final : public io::watcher, public responder {
   bool is_new_ = false;       // it has had no event yet
   bool is_uploader_ = false;  // the handler has accepted a body from it
   bool last_was_503_ = false;
+  bool read_promptly_ = false;
   bool input_is_partial_ = false;  // input_ holds no whole request
   bool in_on_ready_ = false;
 };

@@ -149,7 +149,7 @@ void loop::state::run_signal_handlers() {
 }
 
 bool loop::state::is_paused(priority level) const {
-  return reads_paused && (level == priority::reads || level == priority::handshakes);
+  return reads_paused && level >= priority::prompt_reads && level <= priority::handshakes;
 }
 
 millis loop::state::first_due_ms(priority level) const {

@@ -14,15 +14,16 @@
 namespace touchline::util {
 
 enum class priority : std::uint8_t {
-  peers,        // other nodes' messages, results from other threads, and timers that name no class
-  writes,       // responses to clients
-  compositing,  // starting and finishing composites
-  reads,        // requests from clients
-  handshakes,   // new TLS connections
-  upkeep,       // repair, compaction, reports
+  peers,         // other nodes' messages, results from other threads, and timers that name no class
+  writes,        // responses to clients
+  compositing,   // starting and finishing composites
+  prompt_reads,  // requests from clients that do not long-poll, and so allow little time for a response
+  reads,         // other requests from clients
+  handshakes,    // new TLS connections
+  upkeep,        // repair, compaction, reports
 };
 
-constexpr std::size_t priority_count = 6;
+constexpr std::size_t priority_count = 7;
 using priority_set = std::bitset<priority_count>;
 
 constexpr std::size_t index_of(priority level) {
