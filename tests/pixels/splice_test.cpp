@@ -78,8 +78,8 @@ INSTANTIATE_TEST_SUITE_P(
         stream_shape{"width_of_no_whole_macroblocks", 480, "avc1.4d401f", moving_picture(30, 1, "320x240")},
         stream_shape{"b_frames_and_weights", 360, "avc1.4d401e", moving_picture(25, 4) + ",fade=in:d=3", "",
                      ":bframes=3:weightp=2:ref=3"},
-        stream_shape{"chunks_and_several_key_frames", 180, "avc1.4d401e,mp4a.40.2",
-                     moving_picture(25, 2) + " -f lavfi -i sine=d=2", "-g 20", "", encode_chunks}),
+        stream_shape{"six_seconds_of_chunks_with_three_key_frames", 180, "avc1.4d401e,mp4a.40.2",
+                     moving_picture(25, 6) + " -f lavfi -i sine=d=6", "-g 50", "", encode_chunks}),
     [](const auto& each) { return each.param.name; });
 
 TEST(base_encoding, scales_a_picture_of_any_shape_to_fit_and_crops_nothing) {
