@@ -134,6 +134,15 @@ TEST_F(Parts, AChunkedBodyWithoutTheHeaderIsOneWholeSegment) {
   }
 }
 
+TEST_F(Parts, TogetherKeepToTheLimitOfASegment) {
+  upload put(cluster, "origin0", 0, time_ms);
+  put.send(first_parts(1));
+  await_composited(1);
+  put.send(mdat(std::string(std::size_t{8} << 20, 'v')));
+  EXPECT_EQ(put.await().status, 413);
+  expect_parts(0, 1);
+}
+
 TEST_F(Parts, OutliveTheOriginThatTookThem) {
   upload put(cluster, "origin0", 0, time_ms);
   put.send(first_parts(1));

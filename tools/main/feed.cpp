@@ -75,11 +75,7 @@ std::unique_ptr<publishing::video_source> choose_video(const feed_options& optio
   if (!options.video_folder.empty()) {
     return std::make_unique<publishing::folder_video>(options.video_folder);
   }
-  if (options.generated.parts > 1 &&
-      options.generated.min_segment_bytes < options.generated.parts * publishing::min_part_bytes) {
-    throw std::runtime_error(
-        fmt::format("--segment-bytes must give each part {} bytes or more", publishing::min_part_bytes));
-  }
+  publishing::require_room_for_parts(options.generated);
   return std::make_unique<publishing::synthetic_video>(options.generated);
 }
 

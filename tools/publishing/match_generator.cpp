@@ -8,6 +8,7 @@
 #include <bit>
 #include <cstring>
 #include <map>
+#include <stdexcept>
 
 #include "media/parts.h"
 #include "publishing/play_simulation.h"
@@ -72,6 +73,12 @@ void mark_parts(std::string& bytes, std::uint32_t parts) {
 }
 
 }  // namespace
+
+void require_room_for_parts(const match_settings& settings) {
+  if (settings.parts > 1 && settings.min_segment_bytes < settings.parts * min_part_bytes) {
+    throw std::runtime_error(fmt::format("{} parts need segments of {} bytes or more", settings.parts, settings.parts * min_part_bytes));
+  }
+}
 
 model::catalogue generate_catalogue(const match_settings& settings) {
   model::catalogue choices;

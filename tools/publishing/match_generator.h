@@ -32,6 +32,9 @@ struct match_settings {
   bool pixels = false;  // the overlay is in the picture, and has teams and a clock to show
 };
 
+/// Throws if a stand-in segment could be too small to mark its parts.
+void require_room_for_parts(const match_settings& settings);
+
 model::catalogue generate_catalogue(const match_settings& settings);
 
 /// A cheap, pure function of the seed, the two sizes, the parts and the number.

@@ -32,6 +32,7 @@ class pitch_video final : public video_source {
 
   play_simulation pitch_;
   pitch_picture picture_;
+  int frames_a_part_;
   int socket_ = -1;  // the encoder's input and output
   pid_t encoder_ = 0;
   std::string received_;

@@ -20,6 +20,8 @@ scenario resized(scenario settings, const resizing& to) {
   settings.duration_s = to.duration_s.value_or(settings.duration_s);
   settings.seed = settings.match.seed = to.seed.value_or(settings.seed);
   settings.match.cost = to.cost.value_or(settings.match.cost);
+  settings.match.parts = to.parts.value_or(settings.match.parts);
+  publishing::require_room_for_parts(settings.match);
   for (audience_point& point : settings.audience.viewers) {
     point.at_s *= longer;
     point.viewers = std::round(point.viewers * more_viewers);

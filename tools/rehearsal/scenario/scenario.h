@@ -115,6 +115,7 @@ struct resizing {
   std::optional<double> duration_s;
   std::optional<std::uint32_t> capacity;  // not multiplied by `density`
   std::optional<std::uint32_t> cost;
+  std::optional<std::uint32_t> parts;
   std::optional<std::uint64_t> seed;
 };
 
