@@ -122,12 +122,13 @@ TEST(Rehearsal, InPartsKeepsEveryPromiseWhileAnOriginDiesAndTheEncoderStalls) {
 seed = 1
 duration_s = 18
 network = { sites = 1, machines_per_site = 2, capacity = 100 }
-match = { cost = 102, parts = 4 }
+match = { cost = 102 }
 audience = { viewers = [[0, 0], [4, 40]], changes_per_hour = 600 }
-happening = [{ at_s = 5, do = "kill", target = "origin:leader" }, { at_s = 9, do = "stall_video", for_s = 4 }])");
-  program_run run({"rehearse", file});
+happening = [{ at_s = 4.2, do = "stall_video", for_s = 5 }, { at_s = 12.2, do = "kill", target = "origin:leader" }])");
+  program_run run({"rehearse", file, "--parts", "4"});
   expect_every_promise_kept(run);
   EXPECT_EQ(run.report()["parts"], 4);
+  EXPECT_GE(run.report()["segments_closed_short"], 1);
   EXPECT_GT(run.report()["generator"]["proofs_checked"], 0);
   EXPECT_THAT(run.output(), HasSubstr("with 4 parts"));
 }

@@ -18,6 +18,7 @@ wire::plan make_plan(const coordinator_options& options, const scenario& whole, 
   plan.set_density(options.changes.density.value_or(1));
   plan.set_duration_s(whole.duration_s);
   plan.set_cost(whole.match.cost);
+  plan.set_segment_parts(whole.match.parts);
   plan.set_seed(whole.seed);
   plan.set_match("rehearsal-" + util::to_hex(util::random_bytes(4)));
   plan.set_match_index(index);

@@ -18,6 +18,7 @@ scenario scenario_of(const wire::plan& plan) {
                   .density = plan.density(),
                   .duration_s = plan.duration_s(),
                   .cost = plan.cost(),
+                  .parts = std::max(plan.segment_parts(), 1U),
                   .seed = plan.seed()});
 }
 
