@@ -163,7 +163,7 @@ TEST_F(Parts, CloseShortWhenTheirOriginFreezesAndStaySoWhenItWakes) {
   cluster.signal("origin0", SIGCONT);
   const answer late = put.await();
   EXPECT_EQ(late.status, 409);
-  EXPECT_EQ(late.json()["closed_short"], true);
+  EXPECT_EQ(late.json()["parts_kept"], 2);
   EXPECT_EQ(late.json()["expected"], 1);
   expect_parts(0, 2);
 }

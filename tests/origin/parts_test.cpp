@@ -88,13 +88,13 @@ TEST(Parts, AnAbandonedSegmentClosesShortAndKeepsItsNumber) {
   rig.part(0, 0, 0);
   rig.part(0, 0, 1);
   rig.wipe(0);
-  rig.world.run_for((2 * part_ms) + abandonment_grace_ms - 50);
+  rig.world.run_for(abandoned_after_ms - 50);
   EXPECT_EQ(rig.next(1), 0U);
   rig.world.run_for(200);
   EXPECT_EQ(rig.base(2, 0), first_parts(2));
   const publish_result late = rig.part(1, 0, 3);
   EXPECT_EQ(late.status, 409);
-  EXPECT_TRUE(late.closed_short);
+  EXPECT_EQ(late.parts_kept, 2);
   EXPECT_EQ(late.expected, 1U);
   EXPECT_EQ(rig.part(1, 1, 0).status, 201);
 }

@@ -79,7 +79,8 @@ void declare_resizing(CLI::App& app, rehearsal::resizing& to) {
   app.add_option("--capacity", to.capacity, "Viewers that one machine admits")
       ->check(CLI::Range(1, 100'000'000));
   app.add_option("--cost", to.cost, "Rounds of the compositing transform")->check(CLI::Range(1, 100'000'000));
-  app.add_option("--parts", to.parts, "Send each segment in this many parts")->check(CLI::Range(1U, media::max_parts));
+  app.add_option("--parts", to.parts, "Send each segment in this many parts")
+      ->check(CLI::Range(1U, media::max_parts));
   app.add_option("--seed", to.seed, "Replaces the file's seed")->check(CLI::NonNegativeNumber);
 }
 

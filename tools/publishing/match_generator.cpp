@@ -76,7 +76,8 @@ void mark_parts(std::string& bytes, std::uint32_t parts) {
 
 void require_room_for_parts(const match_settings& settings) {
   if (settings.parts > 1 && settings.min_segment_bytes < settings.parts * min_part_bytes) {
-    throw std::runtime_error(fmt::format("{} parts need segments of {} bytes or more", settings.parts, settings.parts * min_part_bytes));
+    throw std::runtime_error(fmt::format("{} parts need segments of {} bytes or more", settings.parts,
+                                         settings.parts * min_part_bytes));
   }
 }
 

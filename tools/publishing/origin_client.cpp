@@ -25,7 +25,7 @@ problem read_problem(std::string_view body) {
   const util::json expected = members["expected"];
   return {members["detail"].get<std::string>(),
           expected.is_number_unsigned() ? std::optional(expected.get<std::uint64_t>()) : std::nullopt,
-          members["closed_short"] == true};
+          members.value("parts_kept", 0U)};
 }
 
 origin_client::origin_client(io::loop& owner, const std::vector<std::string>& origins,
@@ -77,7 +77,7 @@ void origin_client::append(std::string_view bytes, bool last) {
 }
 
 void origin_client::await_answer() {
-  if (!request_.unfinished) {
+  if (!request_.unfinished || std::ranges::count(routes_, true, &route::asking) < 2) {
     retry_timer_.once(silence_ms, [this] { ask_next(); });
   }
 }

@@ -2,6 +2,9 @@
 // and after 500 ms of silence to the next as well. It never gives up, and the origin that answered gets the
 // next request first. Every request of the publishing API can be repeated, so the duplicates are harmless.
 //
+// An origin says nothing until a body ends, and if it had frozen, a segment in parts would close short before
+// that. So an unfinished body goes to a second origin too after 500 ms.
+//
 // One origin may be misconfigured or behind, so a refusal stands only once a second origin refuses too, or
 // none of the others answers.
 #pragma once
@@ -29,7 +32,7 @@ struct origin_request {
 struct problem {
   std::string detail;
   std::optional<std::uint64_t> expected;
-  bool closed_short = false;
+  std::uint32_t parts_kept = 0;  // of a segment that has closed short
 };
 problem read_problem(std::string_view body);
 
@@ -43,8 +46,7 @@ class origin_client {
 
   /// Only when it is not busy.
   void send(origin_request request, callback done);
-  /// More of the present request's body. An origin that is tried later gets all of it, and silence counts
-  /// only from the last.
+  /// More of the present request's body. An origin that is tried later gets all of it.
   void append(std::string_view bytes, bool last);
   [[nodiscard]] bool busy() const { return done_ != nullptr; }
   /// The origin and the cause, for a caller that gives up waiting.

@@ -30,12 +30,12 @@ std::vector<std::string> encoder_command(const pitch_picture& picture, bool take
       takes_bands ? absl::StrJoin(pixels::base_encoding_for(picture.height()).arguments(), " ") + " -crf 28"
                   : "-c:v libx264 -threads 1 -preset veryfast -crf 36";
   return absl::StrSplit(
-      fmt::format(
-          "ffmpeg -loglevel error -probesize 32 -f rawvideo -pixel_format yuv420p -video_size {}x{} "
-          "-framerate {} -i pipe:0 {} -tune zerolatency -g {} -sc_threshold 0 "
-          "-movflags frag_keyframe+empty_moov+default_base_moof+skip_trailer "
-"-frag_duration {} -flush_packets 1 -f mp4 pipe:1",
-          picture.width(), picture.height(), 1000 / frame_ms, encoding, frames_a_segment, frames_a_part * frame_ms * 1000),
+      fmt::format("ffmpeg -loglevel error -probesize 32 -f rawvideo -pixel_format yuv420p -video_size {}x{} "
+                  "-framerate {} -i pipe:0 {} -tune zerolatency -g {} -sc_threshold 0 "
+                  "-movflags frag_keyframe+empty_moov+default_base_moof+skip_trailer "
+                  "-frag_duration {} -flush_packets 1 -f mp4 pipe:1",
+                  picture.width(), picture.height(), 1000 / frame_ms, encoding, frames_a_segment,
+                  frames_a_part * frame_ms * 1000),
       ' ');
 }
 
@@ -59,13 +59,16 @@ int spawn_encoder(std::vector<std::string> words, int socket, pid_t& pid) {
 }  // namespace
 
 pitch_video::pitch_video(const match_settings& settings)
-    : pitch_(settings.seed, settings.incidents_per_minute), picture_(settings.pixels ? 2 : 1), frames_a_part_(1 + ((frames_a_segment - 1) / static_cast<int>(settings.parts))) {
+    : pitch_(settings.seed, settings.incidents_per_minute),
+      picture_(settings.pixels ? 2 : 1),
+      frames_a_part_(1 + ((frames_a_segment - 1) / static_cast<int>(settings.parts))) {
   std::array<int, 2> ends{};
   if (socketpair(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC, 0, ends.data()) != 0) {
     throw std::system_error(errno, std::generic_category(), "cannot open a socket to ffmpeg");
   }
   socket_ = ends[0];
-  const int error = spawn_encoder(encoder_command(picture_, settings.pixels, frames_a_part_), ends[1], encoder_);
+  const int error =
+      spawn_encoder(encoder_command(picture_, settings.pixels, frames_a_part_), ends[1], encoder_);
   close(ends[1]);
   if (error != 0) {
     close(socket_);

@@ -224,13 +224,14 @@ class publisher::state {
     put.headers += fmt::format("Touchline-Parts: {}\r\n", parts_.size());
     put.unfinished = true;
     const auto on_answer = [this](int status, const std::string& body) {
-      if (status == 409 && !read_problem(body).closed_short) {
+      const std::uint32_t parts_kept = read_problem(body).parts_kept;
+      if (status == 409 && parts_kept == 0) {
         refused(fmt::format("segment {}", next_segment_), status, body);
         return;
       }
       if (status == 409) {
         log::warn("a segment closed short, as its parts came too late", {{"segment", next_segment_}});
-        tell(observer_.segment_closed_short, next_segment_);
+        tell(observer_.segment_closed_short, next_segment_, parts_kept);
       }
       segment_stored();
     };
@@ -247,11 +248,8 @@ class publisher::state {
         send_video_in(early_ms);
         return;
       }
-      const bool last = sent_parts_ + 1 == parts_.size();
-      if (last) {
-        tell(observer_.last_part_sending, next_segment_, due_ms <= backlog_until_ms_);
-      }
-      video_line_.append(parts_[sent_parts_], last);
+      tell(observer_.part_sending, next_segment_, due_ms <= backlog_until_ms_);
+      video_line_.append(parts_[sent_parts_], sent_parts_ + 1 == parts_.size());
     }
   }
 

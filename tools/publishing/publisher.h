@@ -44,10 +44,10 @@ struct publisher_observer {
   std::function<void(segment_number next_segment, std::uint64_t next_seq)> started;
   /// Just before the first PUT of a segment. `backlog`: it was held back by stall_video.
   std::function<void(segment_number number, millis own_time_ms, bool backlog)> segment_sending;
-  /// Just before the last part of a segment that is sent in parts.
-  std::function<void(segment_number number, bool backlog)> last_part_sending;
-  /// The origins closed it without its last parts. segment_confirmed follows.
-  std::function<void(segment_number number)> segment_closed_short;
+  /// Just before each part of a segment that is sent in parts.
+  std::function<void(segment_number number, bool backlog)> part_sending;
+  /// The origins closed it with only its first parts. segment_confirmed follows.
+  std::function<void(segment_number number, std::uint32_t parts_kept)> segment_closed_short;
   std::function<void(segment_number number)> segment_confirmed;
   /// Just before the first POST of these events. Each event is told once, in feed order.
   std::function<void(std::span<const overlay::event> events)> events_sending;

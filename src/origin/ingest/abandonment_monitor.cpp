@@ -8,13 +8,14 @@ namespace touchline::origin {
 namespace {
 
 constexpr millis check_period_ms = 50;
+/// Parts of over a second cannot come that often. The next of those may be this late.
+constexpr millis long_part_grace_ms = 700;
 /// Whatever durations the parts claim.
-constexpr millis max_remaining_ms = 10'000;
+constexpr millis max_silence_ms = 10'000;
 
-/// How long the encoder needs to make the parts that are missing.
-millis remaining_ms(const model::seal& open) {
-  const millis missing = open.planned_parts() - open.parts_size();
-  return std::min(missing * open.parts().rbegin()->duration_ms(), max_remaining_ms);
+millis allowed_silence_ms(const model::seal& open) {
+  return std::clamp(open.parts().rbegin()->duration_ms() + long_part_grace_ms, abandoned_after_ms,
+                    max_silence_ms);
 }
 
 }  // namespace
@@ -51,7 +52,7 @@ void abandonment_monitor::check(const video_head& head, progress& seen) {
   // While etcd does not answer no part can be sealed, which is not the encoder's fault.
   if (seen.number != open.number() || seen.parts != open.parts_size() || !context.feed.current()) {
     seen = {open.number(), open.parts_size(), now_ms};
-  } else if (now_ms - seen.since_ms >= remaining_ms(open) + abandonment_grace_ms) {
+  } else if (now_ms - seen.since_ms >= allowed_silence_ms(open)) {
     seen.closing = true;
     requests_.submit(close_abandoned(requests_, head.info().name(), seen.number, seen.parts),
                      [&seen](const publish_result&) { seen.closing = false; });

@@ -8,9 +8,9 @@
 
 namespace touchline::origin {
 
-/// How long after its last part was due a segment closes short. A publisher finds an origin silent after 500
-/// ms and repeats the segment elsewhere, and viewers must have it within 2 s.
-constexpr millis abandonment_grace_ms = 1500;
+/// How long after its newest part a segment closes short. Lateness runs from that part, and viewers must have
+/// the segment within 2 s of it.
+constexpr millis abandoned_after_ms = 1700;
 
 class abandonment_monitor {
  public:

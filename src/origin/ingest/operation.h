@@ -28,7 +28,7 @@ struct publish_result {
   int status = 200;
   std::string text;  // JSON below 400; otherwise the cause and the mend
   std::optional<std::uint64_t> expected;
-  bool closed_short = false;  // why a segment got 409
+  int parts_kept = 0;  // of a segment that got 409 because it has closed short
 };
 
 struct publishing_context {

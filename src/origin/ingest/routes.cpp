@@ -173,9 +173,9 @@ operation::callback responder(const route& by, const http::request& request,
       const millis whole_ms = std::max(began_ms, reply.open() ? reply.completed_ms() : 0);
       confirmation_times(by).Observe(static_cast<double>(clock.now_ms() - whole_ms) / 1000);
       reply.json(result.status, result.text, http::no_store);
-    } else if (result.closed_short) {
+    } else if (result.parts_kept > 0) {
       reply.problem_with(result.status, result.text,
-                         {{"expected", result.expected.value_or(0)}, {"closed_short", true}});
+                         {{"expected", result.expected.value_or(0)}, {"parts_kept", result.parts_kept}});
     } else {
       reply.problem(result.status, result.text, result.status == 503 ? "Retry-After: 1\r\n" : "",
                     result.expected);

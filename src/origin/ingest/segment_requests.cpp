@@ -57,7 +57,7 @@ class numbered_upload : public sealing {
                      fmt::format("Segment {} {}, and cannot change. Go on from `expected`.", number_,
                                  closed_short ? "closed short, as the rest of its parts did not come in time"
                                               : "is stored with other bytes or another Touchline-Time"),
-                     next_number(match.video()), closed_short});
+                     next_number(match.video()), closed_short ? stored->sealed().parts_size() : 0});
   }
 
  private:

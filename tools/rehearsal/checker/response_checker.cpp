@@ -132,7 +132,7 @@ const descriptor_verdict& response_checker::verdict_on(cached_overlay& overlay,
   }
   descriptor_verdict& verdict = overlay.verdict.emplace(
       check_descriptor(overlay.descriptor, {facts_, names_, match_, published, previous_feed_seq, !peer_}));
-  if (!verdict.wrong && !is_published(overlay.base_digest, published)) {
+  if (!verdict.wrong && overlay.base_digest != published.base_digest()) {
     verdict.wrong = {topic::bytes,
                      fmt::format("its {} base bytes are not those published", overlay.base->size())};
   }
@@ -140,15 +140,6 @@ const descriptor_verdict& response_checker::verdict_on(cached_overlay& overlay,
     feed_seqs_.try_emplace(number, verdict.feed_seq);
   }
   return verdict;
-}
-
-/// A segment that closed short must end at the same part for everyone.
-bool response_checker::is_published(std::uint64_t base_digest, const wire::segment& published) {
-  if (published.short_digests().empty()) {
-    return base_digest == published.base_digest();
-  }
-  return std::ranges::count(published.short_digests(), base_digest) != 0 &&
-         short_bases_.try_emplace(published.number(), base_digest).first->second == base_digest;
 }
 
 std::optional<violation> response_checker::check_personal(const response_record& response,

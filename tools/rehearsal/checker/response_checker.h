@@ -39,7 +39,6 @@ class response_checker {
   [[nodiscard]] std::optional<violation> read_box(const player::delivery& got,
                                                   response_record& response) const;
   void check_response(const response_record& response);
-  bool is_published(std::uint64_t base_digest, const wire::segment& published);
   const descriptor_verdict& verdict_on(cached_overlay& overlay, const wire::segment& published);
   [[nodiscard]] std::optional<violation> check_personal(const response_record& response,
                                                         const wire::segment& published) const;
@@ -55,7 +54,6 @@ class response_checker {
   latency_checker latency_;
   std::deque<response_record> waiting_;
   absl::flat_hash_map<segment_number, std::uint64_t> feed_seqs_;
-  absl::flat_hash_map<segment_number, std::uint64_t> short_bases_;  // their digests
   std::vector<wire::overlay_seen> overlays_seen_;
 };
 

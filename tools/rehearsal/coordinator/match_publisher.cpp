@@ -24,7 +24,7 @@ match_publisher::match_publisher(coordinator_context& context, std::function<voi
 
 publishing::publisher_observer match_publisher::observer(std::function<void(const std::string&)> feed_ended) {
   return {.segment_sending = std::bind_front(&match_publisher::segment_sending, this),
-          .last_part_sending = std::bind_front(&match_publisher::last_part_sending, this),
+          .part_sending = std::bind_front(&match_publisher::part_sending, this),
           .segment_closed_short = std::bind_front(&match_publisher::segment_closed_short, this),
           .segment_confirmed = std::bind_front(&match_publisher::segment_confirmed, this),
           .events_sending = std::bind_front(&match_publisher::events_sending, this),
@@ -37,28 +37,25 @@ void match_publisher::segment_sending(segment_number number, millis own_time_ms,
   wire::segment published;
   published.set_number(number);
   published.set_own_time_ms(own_time_ms);
-  published.set_published_ms(first_part_ms_ = now_ms);
+  published.set_published_ms(now_ms);
+  parts_sent_ms_.clear();
   published.set_backlog(backlog);
   log_.segment_sending(std::move(published));
 }
 
-void match_publisher::last_part_sending(segment_number number, bool backlog) {
+void match_publisher::part_sending(segment_number number, bool backlog) {
   wire::segment& published = log_.sending(number);
-  published.set_published_ms(context_.loop.wall_ms());
+  published.set_published_ms(parts_sent_ms_.emplace_back(context_.loop.wall_ms()));
   published.set_backlog(backlog);
 }
 
-void match_publisher::segment_closed_short(segment_number number) {
+/// It is late from the last part that it kept, and is timed apart.
+void match_publisher::segment_closed_short(segment_number number, std::uint32_t parts_kept) {
   const std::string base = publishing::synthetic_base(context_.settings.match, number);
+  const std::string_view last = media::split_parts(base, context_.settings.match.parts).at(parts_kept - 1);
   wire::segment& published = log_.sending(number);
-  std::size_t size = 0;
-  for (const std::string_view part : media::split_parts(base, context_.settings.match.parts)) {
-    size += part.size();
-    published.add_short_digests(digest_of(std::string_view(base).substr(0, size)));
-  }
-  published.mutable_short_digests()->RemoveLast();
-  // Nobody got its last part, so it is timed apart.
-  published.set_published_ms(first_part_ms_);
+  published.set_base_digest(digest_of({base.data(), last.end()}));
+  published.set_published_ms(parts_sent_ms_.at(parts_kept - 1));
   published.set_backlog(true);
   context_.results.add(count::closed_short, 0);
 }
@@ -67,7 +64,9 @@ void match_publisher::segment_confirmed(segment_number number) {
   wire::update update;
   wire::segment& published = *update.mutable_segment() = log_.segment_confirmed(number);
   const millis now_ms = context_.loop.wall_ms();
-  published.set_base_digest(digest_of(publishing::synthetic_base(context_.settings.match, number)));
+  if (published.base_digest() == 0) {
+    published.set_base_digest(digest_of(publishing::synthetic_base(context_.settings.match, number)));
+  }
   // What piles up while the origins are down is flushed at once, like what an encoder held back.
   published.set_backlog(published.backlog() ||
                         context_.workers.facts().origins_lost(published.published_ms(), now_ms));

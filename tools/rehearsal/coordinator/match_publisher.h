@@ -24,15 +24,15 @@ class match_publisher {
  private:
   publishing::publisher_observer observer(std::function<void(const std::string&)> feed_ended);
   void segment_sending(segment_number number, millis own_time_ms, bool backlog);
-  void last_part_sending(segment_number number, bool backlog);
-  void segment_closed_short(segment_number number);
+  void part_sending(segment_number number, bool backlog);
+  void segment_closed_short(segment_number number, std::uint32_t parts_kept);
   void segment_confirmed(segment_number number);
   void events_sending(std::span<const overlay::event> events);
 
   coordinator_context& context_;
   std::function<void()> on_started_;
   feed_log log_;
-  millis first_part_ms_ = 0;  // of the segment that is being sent
+  std::vector<millis> parts_sent_ms_;  // of the segment that is being sent
   publishing::synthetic_video video_;
   publishing::match_generator events_;
   publishing::publisher publisher_;
