@@ -48,9 +48,12 @@ bool delivery_queue::has_work(lane last) const {
 
 void delivery_queue::wake() {
   if (!urgent_timer_.pending()) {
-    counted_until_ms_ = clock_.running_ms();
     held_back_ = false;
-    urgent_timer_.once(0, [this] { write_urgent(); });
+    // The wait for a first turn is the same for one response as for thousands, so it is no part of their cost.
+    urgent_timer_.once(0, [this] {
+      counted_until_ms_ = clock_.running_ms();
+      write_urgent();
+    });
   }
 }
 

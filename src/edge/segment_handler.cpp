@@ -334,10 +334,12 @@ millis segment_handler::answer_from_ms(const segment_request& request) const {
                             : request.wait_ends_ms + grace_ms;
 }
 
-/// A 204 and the request that follows it cost as much as a plain segment, and serve nobody.
+/// A 204 and the request that follows it cost as much as a plain segment, and serve nobody. But a short `wait`,
+/// such as a new viewer's, can end early in a burst that is on time, and must not cost anyone an overlay.
 bool segment_handler::needs_plain(const segment_request& request) const {
   return request.now == step::await_object && request.segment_exists() &&
-         (load_.overloaded() || time_to_answer_ms() > tune::retry_round_ms());
+         (load_.overloaded() ||
+          (time_to_answer_ms() > tune::retry_round_ms() && age_ms(request) >= on_time_ms));
 }
 
 /// Watches a burst, in case it turns out too slow to be left until the requests' waits end.
