@@ -1,6 +1,7 @@
 #include "edge/delivery_queue.h"
 
 #include <algorithm>
+#include <ranges>
 
 namespace touchline::edge {
 
@@ -49,7 +50,8 @@ bool delivery_queue::has_work(lane last) const {
 void delivery_queue::wake() {
   if (!urgent_timer_.pending()) {
     held_back_ = false;
-    // The wait for a first turn is the same for one response as for thousands, so it is no part of their cost.
+    // The wait for a first turn is the same for one response as for thousands, so it is no part of their
+    // cost.
     urgent_timer_.once(0, [this] {
       counted_until_ms_ = clock_.running_ms();
       write_urgent();
@@ -86,9 +88,12 @@ std::uint32_t delivery_queue::write_slice(lane first, lane last) {
   const millis until_ms = clock_.now_ms() + (util::priority_arbiter::slice_us / 1000);
   std::uint32_t written = 0;
   for (lane from = first; from <= last; from = static_cast<lane>(static_cast<int>(from) + 1)) {
-    while (!queue(from).empty()) {
+    for (std::size_t preloaded = 0; !queue(from).empty(); --preloaded) {
       if (clock_.now_ms() >= until_ms || link_.saturated()) {
         return written;
+      }
+      if (preloaded == 0) {
+        preloaded = preload(from);
       }
       item next = std::move(queue(from).front());
       queue(from).pop_front();
@@ -102,6 +107,14 @@ std::uint32_t delivery_queue::write_slice(lane first, lane last) {
     }
   }
   return written;
+}
+
+std::size_t delivery_queue::preload(lane from) {
+  std::array<util::wait_id, preload_count> requests{};
+  const std::size_t count = std::min(requests.size(), queue(from).size());
+  std::ranges::transform(queue(from) | std::views::take(count), requests.begin(), &item::request);
+  writer_.preload(std::span(requests).first(count));
+  return count;
 }
 
 }  // namespace touchline::edge

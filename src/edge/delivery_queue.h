@@ -6,6 +6,7 @@
 #include <deque>
 #include <functional>
 #include <memory>
+#include <span>
 
 #include "edge/load_meter.h"
 #include "render/render_cache.h"
@@ -28,9 +29,13 @@ class delivery_queue {
     std::shared_ptr<const render::delivery> ready;  // null in the lane `expired`
   };
 
+  static constexpr std::size_t preload_count = 32;
+
   class writer {
    public:
     virtual ~writer() = default;
+    /// These requests are next.
+    virtual void preload(std::span<const util::wait_id> requests) = 0;
     /// Nothing if the request has been answered.
     virtual std::optional<lane> lane_of(util::wait_id request) = 0;
     /// False if it sent nothing, since the request must wait for something else first.
@@ -54,6 +59,8 @@ class delivery_queue {
   void write_behind();
   /// Returns how many it wrote.
   std::uint32_t write_slice(lane first, lane last);
+  /// Returns how many of the lane's first requests it named to the writer.
+  std::size_t preload(lane from);
   void defer_reading();
 
   util::scheduler& clock_;

@@ -221,6 +221,28 @@ void segment_handler::deliver(const render::object_key& key, render::delivery re
   queue_.add(key.variant, std::move(ready), only != nullptr && !only->has_wait && !only->early);
 }
 
+/// A response needs its request, viewer, connection and lease, which have left the processor's caches since
+/// the request came. Reading one kind at a time, for many requests, lets those misses overlap.
+void segment_handler::preload(std::span<const id> next) {
+  absl::InlinedVector<const segment_request*, delivery_queue::preload_count> requests;
+  for (const id which : next) {
+    if (const segment_request* request = held_.find(which)) {
+      requests.push_back(request);
+    }
+  }
+  for (const segment_request* request : requests) {
+    __builtin_prefetch(request->viewer);
+    __builtin_prefetch(&request->viewer->lease);
+    __builtin_prefetch(&request->viewer->lease_wanted_ms);
+  }
+  for (const segment_request* request : requests) {
+    static_cast<void>(request->reply.open());
+  }
+  for (const segment_request* request : requests) {
+    static_cast<void>(edge_.sessions.leased(request->viewer->lease, 0));
+  }
+}
+
 std::optional<delivery_queue::lane> segment_handler::lane_of(id which) {
   segment_request* request = held_.find(which);
   if (request == nullptr) {
@@ -334,8 +356,9 @@ millis segment_handler::answer_from_ms(const segment_request& request) const {
                             : request.wait_ends_ms + grace_ms;
 }
 
-/// A 204 and the request that follows it cost as much as a plain segment, and serve nobody. But a short `wait`,
-/// such as a new viewer's, can end early in a burst that is on time, and must not cost anyone an overlay.
+/// A 204 and the request that follows it cost as much as a plain segment, and serve nobody. But a short
+/// `wait`, such as a new viewer's, can end early in a burst that is on time, and must not cost anyone an
+/// overlay.
 bool segment_handler::needs_plain(const segment_request& request) const {
   return request.now == step::await_object && request.segment_exists() &&
          (load_.overloaded() ||

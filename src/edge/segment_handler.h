@@ -63,6 +63,7 @@ class segment_handler final : render::delivery_sink, delivery_queue::writer {
   [[nodiscard]] millis time_to_answer_ms() const override;
   [[nodiscard]] bool overloaded() const override { return load_.overloaded(); }
   // For the delivery queue.
+  void preload(std::span<const id> next) override;
   std::optional<delivery_queue::lane> lane_of(id which) override;
   bool write(const delivery_queue::item& next) override;
   [[nodiscard]] bool in_burst() const override { return cache_.in_burst(); }
