@@ -92,7 +92,7 @@ TEST(PriorityArbiter, GivesAShortBurstEverythingAndThenEachClassItsShare) {
     }
   };
   run(100);
-  EXPECT_THAT(slices, ::testing::ElementsAre(100, 0, 0, 0, 0, 0));
+  EXPECT_THAT(slices, ::testing::ElementsAre(100, 0, 0, 0, 0, 0, 0));
   run(100);
   run(1000);
   EXPECT_THAT(slices, ::testing::ElementsAre(300, 200, 100, 100, 200, 50, 50));
