@@ -83,3 +83,15 @@ function(touchline_program name folder)
   add_executable(${name} ${commands})
   touchline_link(${name} PRIVATE command_line ${ARGN})
 endfunction()
+
+# touchline_module(NAME LIBRARY USES...) builds src/NAME into touchline-NAME.so, which LIBRARY loads on first use.
+function(touchline_module name library)
+  file(GLOB sources CONFIGURE_DEPENDS src/${name}/*.cpp)
+  add_library(touchline-${name} MODULE ${sources})
+  set_target_properties(touchline-${name} PROPERTIES PREFIX "" CXX_VISIBILITY_PRESET hidden
+                        LIBRARY_OUTPUT_DIRECTORY ${CMAKE_BINARY_DIR})
+  target_include_directories(touchline-${name} PRIVATE src)
+  target_link_libraries(touchline-${name} PRIVATE ${ARGN})
+  add_dependencies(touchline_${library} touchline-${name})
+  install(TARGETS touchline-${name} DESTINATION lib/touchline)
+endfunction()

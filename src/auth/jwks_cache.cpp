@@ -1,13 +1,13 @@
 #include "auth/jwks_cache.h"
 
-#include <curl/curl.h>
-
 #include <utility>
 
+#include "auth/downloader.h"
 #include "util/bytes.h"
 #include "util/files.h"
 #include "util/log.h"
 #include "util/metrics.h"
+#include "util/modules.h"
 
 namespace touchline::auth {
 namespace {
@@ -16,40 +16,11 @@ namespace {
 constexpr millis refresh_period_ms = 60'000;
 constexpr millis retry_ms = 5000;
 constexpr millis min_fetch_gap_ms = 1000;
-constexpr long fetch_timeout_ms = 3000;
-constexpr long max_redirects = 3;
-constexpr std::size_t max_document_bytes = std::size_t{1} << 20;
 constexpr std::size_t max_waiting = 10'000;
 
-std::size_t append_to(char* bytes, std::size_t /*size*/, std::size_t count, void* document) {
-  auto& text = *static_cast<std::string*>(document);
-  text.append(bytes, count);
-  return text.size() <= max_document_bytes ? count : 0;
-}
-
-/// Blocks. Throws the cause.
 std::string download(const cluster::sign_in_settings& settings) {
-  const std::unique_ptr<CURL, void (*)(CURL*)> request(curl_easy_init(), curl_easy_cleanup);
-  std::string document;
-  std::string cause(CURL_ERROR_SIZE, '\0');
-  curl_easy_setopt(request.get(), CURLOPT_URL, settings.jwks_url.c_str());
-  curl_easy_setopt(request.get(), CURLOPT_USERAGENT, "touchline");
-  curl_easy_setopt(request.get(), CURLOPT_FOLLOWLOCATION, 1L);
-  curl_easy_setopt(request.get(), CURLOPT_MAXREDIRS, max_redirects);
-  curl_easy_setopt(request.get(), CURLOPT_REDIR_PROTOCOLS_STR, "https");
-  curl_easy_setopt(request.get(), CURLOPT_FAILONERROR, 1L);
-  curl_easy_setopt(request.get(), CURLOPT_NOSIGNAL, 1L);
-  curl_easy_setopt(request.get(), CURLOPT_TIMEOUT_MS, fetch_timeout_ms);
-  curl_easy_setopt(request.get(), CURLOPT_ERRORBUFFER, cause.data());
-  curl_easy_setopt(request.get(), CURLOPT_WRITEFUNCTION, append_to);
-  curl_easy_setopt(request.get(), CURLOPT_WRITEDATA, &document);
-  if (!settings.jwks_ca_file.empty()) {
-    curl_easy_setopt(request.get(), CURLOPT_CAINFO, settings.jwks_ca_file.c_str());
-  }
-  if (const CURLcode result = curl_easy_perform(request.get()); result != CURLE_OK) {
-    throw std::runtime_error(cause.front() == '\0' ? curl_easy_strerror(result) : cause.data());
-  }
-  return document;
+  static const auto& loaded = util::load_module<downloader>("downloader", "jwks_url");
+  return loaded.download(settings.jwks_url, settings.jwks_ca_file);
 }
 
 struct fetch_result {

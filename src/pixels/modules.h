@@ -1,6 +1,5 @@
-// Drawing and decoding need over a hundred shared libraries. They are in two modules that are loaded on first
-// use, so a node whose matches have no pixels starts and idles without them. The modules use nothing of the
-// program but this header. Their functions may be called from many threads, and throw if they fail.
+// Drawing and decoding need over a hundred shared libraries, so they are two modules (util/modules.h). Their
+// functions may be called from many threads, and throw if they fail.
 #pragma once
 
 #include <cstdint>
