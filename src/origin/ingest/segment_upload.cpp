@@ -68,27 +68,39 @@ class part_sink final : public http::body_sink, public std::enable_shared_from_t
     }
   }
 
-  /// The segment stays open, since the encoder may repeat it here or at another origin.
-  void on_abort() override { respond_ = nullptr; }
+  /// Every whole part is kept, and the segment stays open, since the encoder may repeat it here or elsewhere.
+  void on_abort() override {
+    while (submit_part()) {
+    }
+    respond_ = nullptr;
+  }
 
  private:
   void seal_next_part() {
-    if (!respond_ || sealing_ || taken_parts_ + 1 == label_.planned_parts) {
-      return;
+    if (!sealing_) {
+      submit_part();
+    }
+  }
+
+  /// False if there is none to seal.
+  bool submit_part() {
+    if (!respond_ || taken_parts_ + 1 == label_.planned_parts) {
+      return false;
     }
     std::string_view rest = std::string_view(body_).substr(taken_bytes_);
     const auto part = media::take_part(rest);
     if (!part) {
-      return;
+      return false;
     }
     if (const auto refusal = refuse_container(media::identify(*part))) {
       refuse(*refusal);
-      return;
+      return false;
     }
     sealing_ = true;
     taken_bytes_ += part->size();
     queue_.submit(put_part(queue_, match_, label_, taken_parts_++, std::string(*part)),
                   [self = shared_from_this()](const publish_result& result) { self->on_sealed(result); });
+    return true;
   }
 
   void on_sealed(const publish_result& result) {
