@@ -36,7 +36,7 @@ test: test-tools everything
 	$(CTEST) $(RELEASE)
 
 sanitize: test-tools sanitize-build
-	$(CTEST) $(SANITIZE)
+	scripts/fail-on-reports $(CTEST) $(SANITIZE)
 
 sanitize-build: test-tools
 	cmake -S . -B $(SANITIZE) -G Ninja -DCMAKE_BUILD_TYPE=Sanitize
