@@ -40,7 +40,7 @@ class bands : public ::testing::Test, protected banded_match {
         .Value();
   }
   static void render_all(const render::prepared_source& from, std::vector<render::buffer_chain>& out) {
-    for (std::uint16_t index = 0; index < 4 * 7 * 2; ++index) {
+    for (int index = 0; index < 4 * 7 * 2; ++index) {
       out.push_back(
           from.render({static_cast<std::uint16_t>(index % 4), static_cast<std::uint16_t>(index / 4 % 7),
                        static_cast<std::uint16_t>(index / 28)}));
