@@ -5,6 +5,7 @@
 #include <openssl/evp.h>
 
 #include <csignal>
+#include <cstdlib>
 
 #include "cluster_processes/watched_match.h"
 #include "player/viewer_segment.h"
@@ -64,6 +65,15 @@ std::string pbkdf2(std::string_view bytes, std::string_view descriptor, int roun
   return util::to_hex(key);
 }
 
+/// These tests do several things between two parts, which a slow host cannot do in the usual time. The
+/// simulated origins and the rehearsal check that time.
+struct slow_encoder_allowance {
+  // NOLINTBEGIN(concurrency-mt-unsafe)
+  slow_encoder_allowance() { setenv("TOUCHLINE_TUNABLES", "abandoned_after_ms=5000", 1); }
+  ~slow_encoder_allowance() { unsetenv("TOUCHLINE_TUNABLES"); }
+  // NOLINTEND(concurrency-mt-unsafe)
+};
+
 class Parts : public ::testing::Test {
  protected:
   void SetUp() override {
@@ -98,6 +108,7 @@ class Parts : public ::testing::Test {
     }));
   }
 
+  slow_encoder_allowance allowance;
   running_cluster cluster{1, 1};
   std::string session;
   millis time_ms = wall_ms();

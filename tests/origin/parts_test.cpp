@@ -1,6 +1,7 @@
 // Segments that come in parts, at three simulated origins.
 #include <gmock/gmock.h>
 
+#include "model/tunables.h"
 #include "support/parts.h"
 #include "three_origins.h"
 
@@ -88,7 +89,7 @@ TEST(Parts, AnAbandonedSegmentClosesShortAndKeepsItsNumber) {
   rig.part(0, 0, 0);
   rig.part(0, 0, 1);
   rig.wipe(0);
-  rig.world.run_for(abandoned_after_ms - 50);
+  rig.world.run_for(tune::abandoned_after_ms() - 50);
   EXPECT_EQ(rig.next(1), 0U);
   rig.world.run_for(200);
   EXPECT_EQ(rig.base(2, 0), first_parts(2));

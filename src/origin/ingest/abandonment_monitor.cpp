@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "model/tunables.h"
 #include "origin/ingest/closing.h"
 
 namespace touchline::origin {
@@ -14,7 +15,7 @@ constexpr millis long_part_grace_ms = 700;
 constexpr millis max_silence_ms = 10'000;
 
 millis allowed_silence_ms(const model::seal& open) {
-  return std::clamp(open.parts().rbegin()->duration_ms() + long_part_grace_ms, abandoned_after_ms,
+  return std::clamp(open.parts().rbegin()->duration_ms() + long_part_grace_ms, tune::abandoned_after_ms(),
                     max_silence_ms);
 }
 

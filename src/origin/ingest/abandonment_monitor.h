@@ -8,10 +8,6 @@
 
 namespace touchline::origin {
 
-/// How long after its newest part a segment closes short. Lateness runs from that part, and viewers must have
-/// the segment within 2 s of it.
-constexpr millis abandoned_after_ms = 1700;
-
 class abandonment_monitor {
  public:
   explicit abandonment_monitor(publish_queue& requests);
