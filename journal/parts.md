@@ -46,6 +46,7 @@ stand in front of the base, so each machine would have had to take opaque bytes 
 - **Closing an open segment could loop until its request timed out.** A request remembered one secured blob. One that
   had to close the last segment first needed two, and secured each in turn for ever. The named test passed, since the
   monitor closed the segment just inside the request's 3 s. The seeded test found it.
+- An upload that was cut off dropped whole parts that were waiting their turn to be sealed. A busy host showed it.
 - Found by reading: a preload hint for a part that never comes would have made its owner answer "unavailable", and be
   ejected for it. Every machine now drops such a part by itself.
 
@@ -60,6 +61,9 @@ a shared 32-core host with a load average of 43 to 72, so these show the directi
 | 2 | 147 ms | 53 ms | 8.3 s | 8.9 s |
 
 In the first run the checker had not been told of the parts, and rejected their proofs. The second had no violation.
+
+`scenarios/parts.toml` (400 viewers, five sites, nine faults in mid-segment) then ran with no violation and exact totals.
+Only the stalled encoder's segment closed short.
 
 Stock hls.js played the parts at its first try, 1.98 s behind with parts of 0.5 s, and went on at the same distance when
 its site was killed. The project's player is shown no parts: its failover and receipts work a segment at a time.

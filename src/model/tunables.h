@@ -26,8 +26,9 @@ using count = util::tunable<std::uint32_t>;
 inline duration render_deadline_ms({"render_deadline_ms", promised_ms - 500, "ms", 100, 60'000,
                                     "A live segment goes out plain this long after its base arrived. The "
                                     "rest of the promise is for the network."});
-inline duration abandoned_after_ms({"abandoned_after_ms", 2000 - on_time_ms, "ms", 500, 10'000,
-  "Origins close an open segment short this long after its newest part, from which lateness runs."});
+inline duration abandoned_after_ms(
+    {"abandoned_after_ms", 2000 - on_time_ms, "ms", 500, 10'000,
+     "Origins close an open segment short this long after its newest part, from which lateness runs."});
 inline duration backlog_step_ms(
     {"backlog_step_ms", 250, "ms", 0, 1000,
      "What each later segment of a backlog takes off that deadline, since viewers fetch them in turn."});

@@ -92,6 +92,7 @@ class Parts : public ::testing::Test {
     const auto got = player::split_segment(body);
     ASSERT_TRUE(got);
     std::vector<std::string> proofs;
+    proofs.reserve(count);
     for (std::size_t index = 0; index < count; ++index) {
       proofs.push_back(pbkdf2(nth_part(index), got->descriptor, index % 2 == 0 ? 2 : 3));
     }

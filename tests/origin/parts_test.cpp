@@ -45,7 +45,7 @@ TEST(Parts, TheFirstFixesTheEventsAndEachTakesOneWrite) {
   const std::size_t before = rig.stored.writes;
   for (std::uint32_t index = 1; index < planned; ++index) {
     rig.world.run_for(part_ms);
-    EXPECT_EQ(rig.feed(2).head(rig.first_match)->open->parts_size(), index);
+    EXPECT_EQ(rig.feed(2).head(three_origins::first_match)->open->parts_size(), index);
     EXPECT_EQ(rig.next(2), 0U);
     EXPECT_EQ(rig.part(0, 0, index).status, 201);
   }
@@ -136,65 +136,86 @@ TEST(Parts, WhateverFollowsAnOpenSegmentClosesItFirst) {
 }
 
 /// Two encoders send parts to any origin while origins die, and every view that any origin shows is recorded.
+class contested_match {
+ public:
+  explicit contested_match(std::uint64_t seed) : rig_(seed) {}
+
+  void play_turn() {
+    const auto id = static_cast<node_id>(rig_.world.between(0, 2));
+    send_next(encoders_.at(rig_.world.between(0, 5) / 5), id);
+    rig_.send(id, post_events(rig_.at(id), "final", notes(1, ++seq_, 0)));
+    if (rig_.world.between(0, 12) == 0) {
+      rig_.world.run_for(rig_.world.between(0, 8));
+      rig_.kill(id);
+      rig_.world.run_for(rig_.world.between(0, 1) * 3500);
+      rig_.start(id);
+    }
+    rig_.world.run_for(rig_.world.between(5, 60));
+    for (node_id each = 0; each < 3; ++each) {
+      if (const auto head = rig_.feed(each).head(three_origins::first_match); head && head->open) {
+        record(*head->open);
+      }
+    }
+  }
+
+  void check_what_closed() {
+    rig_.world.run_for(4000);
+    ASSERT_GT(rig_.next(0), 5U);
+    EXPECT_FALSE(rig_.feed(0).head(three_origins::first_match)->open);
+    for (segment_number number = 0; number < rig_.next(0); ++number) {
+      const model::seal sealed = rig_.seal(0, number);
+      record(sealed);
+      EXPECT_EQ(sealed.parts_size(), shown_.at(number).parts_size());
+      const std::string base = rig_.base(0, number);
+      EXPECT_THAT(base, ::testing::AnyOf(first_parts(sealed.parts_size()),
+                                         first_parts(sealed.parts_size(), "standby")));
+      EXPECT_TRUE(!confirmed_.contains(number) || base == first_parts(planned, confirmed_.at(number)));
+    }
+  }
+
+ private:
+  struct encoder {
+    std::string_view name;
+    segment_number number = 0;
+    std::uint32_t index = 0;
+    three_origins::pending sent;
+  };
+
+  void send_next(encoder& one, node_id id) {
+    if (one.sent) {
+      const publish_result result = one.sent->value_or(publish_result{503});
+      const bool finished = result.status < 300 && one.index + 1 == planned;
+      EXPECT_TRUE(!finished || confirmed_.try_emplace(one.number, one.name).first->second == one.name);
+      one.number = result.expected.value_or(one.number + (finished ? 1 : 0));
+      one.index = result.status < 300 && !finished ? one.index + 1 : 0;
+    }
+    one.sent = rig_.send_part(id, one.number, one.index, one.name);
+  }
+
+  void record(const model::seal& sealed) {
+    model::seal& before = shown_.try_emplace(sealed.number(), sealed).first->second;
+    EXPECT_EQ(sealed.feed_seq(), before.feed_seq());
+    for (int index = 0; index < std::min(before.parts_size(), sealed.parts_size()); ++index) {
+      EXPECT_EQ(sealed.parts(index).hash(), before.parts(index).hash());
+    }
+    before = sealed.parts_size() > before.parts_size() ? sealed : before;
+  }
+
+  parted_origins rig_;
+  std::array<encoder, 2> encoders_{{{"main"}, {"standby"}}};
+  std::uint64_t seq_ = 0;
+  std::map<segment_number, model::seal> shown_;
+  std::map<segment_number, std::string> confirmed_;  // to which encoder
+};
+
 TEST(Parts, NothingThatAnyOriginHasShownIsEverReplaced) {
   for (std::uint64_t seed = 1; seed <= 25; ++seed) {
     SCOPED_TRACE(seed);
-    parted_origins rig(seed);
-    std::map<segment_number, model::seal> shown;
-    std::map<segment_number, std::string> closed;
-    const auto record = [&shown](const model::seal& sealed) {
-      model::seal& before = shown.try_emplace(sealed.number(), sealed).first->second;
-      EXPECT_EQ(sealed.feed_seq(), before.feed_seq());
-      for (int index = 0; index < std::min(before.parts_size(), sealed.parts_size()); ++index) {
-        EXPECT_EQ(sealed.parts(index).hash(), before.parts(index).hash());
-      }
-      before = sealed.parts_size() > before.parts_size() ? sealed : before;
-    };
-    struct encoder {
-      std::string_view name;
-      segment_number number = 0;
-      std::uint32_t index = 0;
-      three_origins::pending sent;
-    };
-    std::array<encoder, 2> encoders{{{"main"}, {"standby"}}};
-    std::uint64_t seq = 0;
+    contested_match match(seed);
     for (int turn = 0; turn < 150; ++turn) {
-      const auto id = static_cast<node_id>(rig.world.between(0, 2));
-      encoder& one = encoders.at(rig.world.between(0, 5) / 5);
-      if (one.sent) {
-        const publish_result result = one.sent->value_or(publish_result{503});
-        const bool finished = result.status < 300 && one.index + 1 == planned;
-        EXPECT_TRUE(!finished || closed.try_emplace(one.number, one.name).first->second == one.name);
-        one.number = result.expected.value_or(one.number + (finished ? 1 : 0));
-        one.index = result.status < 300 && !finished ? one.index + 1 : 0;
-      }
-      one.sent = rig.send_part(id, one.number, one.index, one.name);
-      rig.send(id, post_events(rig.at(id), "final", notes(1, ++seq, 0)));
-      if (rig.world.between(0, 12) == 0) {
-        rig.world.run_for(rig.world.between(0, 8));
-        rig.kill(id);
-        rig.world.run_for(rig.world.between(0, 1) * 3500);
-        rig.start(id);
-      }
-      rig.world.run_for(rig.world.between(5, 60));
-      for (node_id each = 0; each < 3; ++each) {
-        if (const auto head = rig.feed(each).head(rig.first_match); head && head->open) {
-          record(*head->open);
-        }
-      }
+      match.play_turn();
     }
-    rig.world.run_for(4000);
-    ASSERT_GT(rig.next(0), 5U);
-    EXPECT_FALSE(rig.feed(0).head(rig.first_match)->open);
-    for (segment_number number = 0; number < rig.next(0); ++number) {
-      const model::seal sealed = rig.seal(0, number);
-      record(sealed);
-      EXPECT_EQ(sealed.parts_size(), shown.at(number).parts_size());
-      const std::string base = rig.base(0, number);
-      EXPECT_THAT(base, ::testing::AnyOf(first_parts(sealed.parts_size()),
-                                         first_parts(sealed.parts_size(), "standby")));
-      EXPECT_TRUE(!closed.contains(number) || base == first_parts(planned, closed.at(number)));
-    }
+    match.check_what_closed();
   }
 }
 
