@@ -47,6 +47,7 @@ stand in front of the base, so each machine would have had to take opaque bytes 
   had to close the last segment first needed two, and secured each in turn for ever. The named test passed, since the
   monitor closed the segment just inside the request's 3 s. The seeded test found it.
 - An upload that was cut off dropped whole parts that were waiting their turn to be sealed. A busy host showed it.
+  The first mend queued them all at once, which let a refused encoder's second part follow another's first.
 - Found by reading: a preload hint for a part that never comes would have made its owner answer "unavailable", and be
   ejected for it. Every machine now drops such a part by itself.
 

@@ -180,6 +180,16 @@ TEST_F(Parts, CloseShortWhenTheirOriginFreezesAndStaySoWhenItWakes) {
   expect_parts(0, 2);
 }
 
+TEST_F(Parts, OfARivalThatDiesAreNotAddedToAnothersFirstPart) {
+  upload put(cluster, "origin0", 0, time_ms);
+  put.send(first_parts(1));
+  await_composited(1);
+  cluster.signal("origin1", SIGSTOP);  // so that it reads the parts and the end of the connection at once
+  upload(cluster, "origin1", 0, time_ms).send(first_parts(3, "rival"));
+  cluster.signal("origin1", SIGCONT);
+  expect_parts(0, 1);
+}
+
 TEST_F(Parts, CloseShortWithoutTheHalfPartOfAnEncoderThatDied) {
   upload(cluster, "origin0", 0, time_ms).send(first_parts(3) + nth_part(3).substr(0, 10));
   expect_parts(0, 3);

@@ -70,37 +70,31 @@ class part_sink final : public http::body_sink, public std::enable_shared_from_t
 
   /// Every whole part is kept, and the segment stays open, since the encoder may repeat it here or elsewhere.
   void on_abort() override {
-    while (submit_part()) {
+    if (respond_) {
+      respond_ = [](const publish_result&) {};
+      seal_next_part();
     }
-    respond_ = nullptr;
   }
 
  private:
+  /// Only after the one before is confirmed, or it could follow another encoder's.
   void seal_next_part() {
-    if (!sealing_) {
-      submit_part();
-    }
-  }
-
-  /// False if there is none to seal.
-  bool submit_part() {
-    if (!respond_ || taken_parts_ + 1 == label_.planned_parts) {
-      return false;
+    if (!respond_ || sealing_ || taken_parts_ + 1 == label_.planned_parts) {
+      return;
     }
     std::string_view rest = std::string_view(body_).substr(taken_bytes_);
     const auto part = media::take_part(rest);
     if (!part) {
-      return false;
+      return;
     }
     if (const auto refusal = refuse_container(media::identify(*part))) {
       refuse(*refusal);
-      return false;
+      return;
     }
     sealing_ = true;
     taken_bytes_ += part->size();
     queue_.submit(put_part(queue_, match_, label_, taken_parts_++, std::string(*part)),
                   [self = shared_from_this()](const publish_result& result) { self->on_sealed(result); });
-    return true;
   }
 
   void on_sealed(const publish_result& result) {
@@ -108,7 +102,7 @@ class part_sink final : public http::body_sink, public std::enable_shared_from_t
     if (result.status >= 400) {
       refuse(result);
     } else {
-      next_part_.once(0, [this] { seal_next_part(); });
+      queue_.context().clock.after(0, [self = shared_from_this()] { self->seal_next_part(); });
     }
   }
 
