@@ -21,10 +21,10 @@ the meter that the load bound read. Parts, tracks and a second compositor had no
 | Pausing the compositing thread | Priority classes: the next batch starts in the class after writes | `compositing_waits_while_there_are_responses_to_write` |
 
 `delivery_core` has no sockets, threads or clock, so `tests/edge` runs it whole on the simulator, with reads, writes,
-composites and the link each given a cost. It is 27 cases on three seeds in about 15 s, and it has no replicas or HTTP parser:
+composites and the link each given a cost. It is 25 cases on three seeds in about 15 s, and it has no replicas or HTTP parser:
 those have simulations and tests of their own.
 
-There are about 40 tunables. Limits that only bound memory, and the periods of gossip, stayed beside their code.
+There are 46 tunables. Limits that only bound memory, and the periods of gossip, stayed beside their code.
 
 ## Choices
 
