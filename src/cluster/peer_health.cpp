@@ -53,14 +53,16 @@ std::optional<millis> peer_health::last_keepalive_ms(node_id peer) const {
 millis peer_health::keepalives_unbroken_ms(node_id peer) const {
   const auto found = keepalives_.find(peer);
   const millis running_ms = clock_.running_ms();
-  const bool unbroken = found != keepalives_.end() && in_service(peer) && !found->second.overloaded &&
+  const bool unbroken = found != keepalives_.end() && in_service(peer) &&
+                        !found->second.overloaded_since_ms &&
                         running_ms - found->second.last_ms <= tune::max_peer_timeout_ms();
   return unbroken ? running_ms - found->second.first_ms : 0;
 }
 
 bool peer_health::overloaded(node_id peer) const {
   const auto found = keepalives_.find(peer);
-  return found != keepalives_.end() && found->second.overloaded;
+  return found != keepalives_.end() && found->second.overloaded_since_ms &&
+         clock_.running_ms() - *found->second.overloaded_since_ms >= segment_period_ms;
 }
 
 millis peer_health::timeout_ms() const {
@@ -101,9 +103,11 @@ void peer_health::receive(node_id from, std::string_view message) {
     peers_.send(from, rpc::channel::health, pong);
   } else if (message == keepalive || message == keepalive_overloaded) {
     const millis running_ms = clock_.running_ms();
-    const keepalive_run run{running_ms - keepalives_unbroken_ms(from), running_ms,
-                            message == keepalive_overloaded};
-    keepalives_[from] = run;
+    const millis first_ms = running_ms - keepalives_unbroken_ms(from);
+    keepalive_run& run = keepalives_[from];
+    const auto overloaded_since_ms = run.overloaded_since_ms.value_or(running_ms);
+    run = {first_ms, running_ms,
+           message == keepalive_overloaded ? std::optional(overloaded_since_ms) : std::nullopt};
     if (on_keepalive_) {
       on_keepalive_(from);
     }

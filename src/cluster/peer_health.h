@@ -42,6 +42,7 @@ class peer_health {
   void send_keepalives_to(std::vector<node_id> fallbacks) { fallbacks_ = std::move(fallbacks); }
   /// Keepalives say whether their sender is overloaded.
   void report_overload(std::function<bool()> overloaded) { overloaded_ = std::move(overloaded); }
+  /// It has said so for a whole period. By then this machine knows whether it is any better off.
   [[nodiscard]] bool overloaded(node_id peer) const;
   void on_keepalive(std::function<void(node_id)> handler) { on_keepalive_ = std::move(handler); }
 
@@ -61,7 +62,7 @@ class peer_health {
   struct keepalive_run {
     millis first_ms = 0;
     millis last_ms = 0;
-    bool overloaded = false;
+    std::optional<millis> overloaded_since_ms;
   };
   absl::flat_hash_map<node_id, keepalive_run> keepalives_;
   std::vector<node_id> fallbacks_;

@@ -93,7 +93,7 @@ TEST_P(delivery, a_hedge_from_an_overloaded_machine_is_served_by_a_fallback_with
   simulated_network& net = start({.sites = 3, .machines = 1}, 1000);
   const simulated_network::viewer& who = net.viewers.front();
   net.edges[who.at].costs.write_us = 500;
-  net.run_s(4);
+  net.run_s(6);
   simulated_connection& hedge = request(who.urls.at(1), "wait=3000&hedge=1");
   net.run_s(2);
   EXPECT_EQ(hedge.last.value().status, 200);
