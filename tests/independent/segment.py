@@ -18,7 +18,7 @@ class Segment:
     viewer: Json
     descriptor: bytes
     overlay: Json
-    proof: str
+    proof: str | None
     base: bytes
 
 
@@ -52,16 +52,18 @@ def _emsg(data: bytes) -> tuple[dict[str, bytes], bytes]:
     return _text_frames(tag), data[size:]
 
 
-def parse(data: bytes) -> Segment:
+def parse(data: bytes, pixels: bool = False) -> Segment:
+    """A segment of a pixels match must have no proof, and any other must have one."""
     try:
         own, rest = _emsg(data)
         shared, base = _emsg(rest)
         descriptor = shared["touchline.overlay"]
+        _require(not (pixels and "touchline.proof" in shared), "a proof in a pixels match")
         return Segment(
             json.loads(own["touchline.viewer"]),
             descriptor,
             json.loads(descriptor),
-            shared["touchline.proof"].decode(),
+            None if pixels else shared["touchline.proof"].decode(),
             base,
         )
     except (KeyError, ValueError, struct.error) as error:

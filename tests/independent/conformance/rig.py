@@ -173,7 +173,7 @@ class Case(unittest.TestCase):
         )  # A sixth join by one would end a session.
         return self.expect(status, "POST", self.at_edge("/sessions", edge), choices, token).json()
 
-    def fetch(self, url: str, number: int) -> segment.Segment:
+    def fetch(self, url: str, number: int, pixels: bool = False) -> segment.Segment:
         """The viewer's own overlay, even if a slow host first gives a plain one."""
 
         def attempt() -> segment.Segment | None:
@@ -181,7 +181,7 @@ class Case(unittest.TestCase):
             answer = ask_once("GET", f"{url}/{number}.m4s?wait=2000")
             self.check_form(answer)
             url = answer.headers.get("location", f"{url}/").split("?")[0].rsplit("/", 1)[0]
-            return segment.parse(answer.content) if answer.status == 200 else None
+            return segment.parse(answer.content, pixels) if answer.status == 200 else None
 
         found: segment.Segment = until(attempt, lambda parts: parts and not parts.overlay["plain"])
         return found

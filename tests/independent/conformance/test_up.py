@@ -51,7 +51,9 @@ class Up(Case):
                 "sponsor": choices["sponsors"][0],
             }
         )
-        self.assertEqual(self.fetch(joined["urls"][0], joined["next_segment"]).overlay["match"], "final")
+        self.assertEqual(choices["compositor"], "pixels")
+        overlay = self.fetch(joined["urls"][0], joined["next_segment"], pixels=True).overlay
+        self.assertEqual((overlay["match"], overlay["compositor"]), ("final", "pixels"))
         self.stop(process, signal.SIGINT)
 
     def test_a_dead_node_stays_dead_and_up_reopens_what_was_stored(self) -> None:
