@@ -82,18 +82,19 @@ int likeness(std::string_view a, std::string_view b) {
   return static_cast<int>(same(a, b)) + static_cast<int>(same(primary(a), primary(b)));
 }
 
-/// Failing the viewer's language, the encoder's first.
-track_id default_commentary(const ladder& tracks, std::string_view language) {
-  return std::ranges::max_element(
-             tracks.commentaries, {},
-             [language](const rendition& each) {
-               return each.track.language().empty() ? 0 : likeness(each.track.language(), language);
-             })
-      ->id;
+/// The viewer's language comes first, and failing that the encoder's first. Shaka plays the first that is
+/// listed, whichever is marked as the default.
+void put_default_first(std::vector<rendition>& commentaries, std::string_view language) {
+  const auto chosen = std::ranges::max_element(commentaries, {}, [language](const rendition& each) {
+    return each.track.language().empty() ? 0 : likeness(each.track.language(), language);
+  });
+  if (chosen != commentaries.end()) {
+    std::rotate(commentaries.begin(), chosen, chosen + 1);
+  }
 }
 
 void append_commentaries(std::string& text, const ladder& tracks, const std::string& session_url,
-                         const std::string& group, std::string_view language) {
+                         const std::string& group) {
   std::vector<std::string> languages;
   for (const auto& [id, track] : tracks.commentaries) {
     const auto earlier = std::ranges::count(languages, track.language());
@@ -104,8 +105,7 @@ void append_commentaries(std::string& text, const ladder& tracks, const std::str
         "#EXT-X-MEDIA:TYPE=AUDIO,GROUP-ID=\"{}\",NAME=\"{}\",{}DEFAULT={},AUTOSELECT={},URI=\"{}\"\n", group,
         earlier == 0 ? label : fmt::format("{} {}", label, earlier + 1),
         track.language().empty() ? "" : fmt::format("LANGUAGE=\"{}\",", track.language()),
-        id == default_commentary(tracks, language) ? "YES" : "NO", earlier == 0 ? "YES" : "NO",
-        playlist_url(session_url, id));
+        languages.size() == 1 ? "YES" : "NO", earlier == 0 ? "YES" : "NO", playlist_url(session_url, id));
   }
 }
 
@@ -142,7 +142,8 @@ std::string attributes_of(const model::track& variant, const ladder& tracks, mil
 
 std::string master_playlist(const feed::match& match, const std::vector<std::string>& session_urls,
                             std::string_view language) {
-  const ladder tracks = ladder_of(match);
+  ladder tracks = ladder_of(match);
+  put_default_first(tracks.commentaries, language);
   const millis period_ms = period_of(match);
   std::string text = "#EXTM3U\n#EXT-X-VERSION:6\n";
   // Left to itself a player starts three target durations behind, which is more than it needs.
@@ -152,7 +153,7 @@ std::string master_playlist(const feed::match& match, const std::vector<std::str
   }
   for (std::size_t route = 0; route < session_urls.size(); ++route) {
     const std::string group = fmt::format("audio-{}", route + 1);
-    append_commentaries(text, tracks, session_urls[route], group, language);
+    append_commentaries(text, tracks, session_urls[route], group);
     for (const auto& [id, track] : tracks.variants) {
       text += fmt::format("#EXT-X-STREAM-INF:{}{}\n{}\n", attributes_of(track, tracks, period_ms),
                           tracks.commentaries.empty() ? "" : fmt::format(",AUDIO=\"{}\"", group),

@@ -85,7 +85,7 @@ class Ladder(unittest.TestCase):
         self.assertEqual([each["RESOLUTION"] for each in self.variants], SIZES)
         self.assertEqual(self.variants[0]["URI"], f"{self.session}/live.m3u8")
         self.assertEqual(
-            [(each["LANGUAGE"], each["DEFAULT"]) for each in self.commentaries], [("en", "NO"), ("es", "YES")]
+            [(each["LANGUAGE"], each["DEFAULT"]) for each in self.commentaries], [("es", "YES"), ("en", "NO")]
         )
         audio_bits_per_s = 0.0
         for index, commentary in enumerate(self.commentaries):
