@@ -121,7 +121,7 @@ class Case(unittest.TestCase):
         master = self.get(self.session + "/master.m3u8").decode()
         audio = re.findall(r'TYPE=AUDIO(?=.*LANGUAGE="(.*?)").*URI="(.*?)"', master)
         rungs = [decode(uri) for uri in re.findall(r"^[^#\n].*", master, re.M)]
-        return sorted(rungs, key=lambda rung: -rung["height"]), {
+        return sorted(rungs, key=lambda rung: -int(rung["height"])), {
             language: decode(uri) for language, uri in audio
         }
 
@@ -131,7 +131,7 @@ class Inputs(Case):
         source = self.make(
             "broadcast.ts",
             "-f lavfi -i testsrc2=size=480x360:rate=30000/1001 -f lavfi -i sine -f lavfi -i sine=880:r=32000 "
-            "-t 6 -map 0 -map 1 -map 2 -vf setsar=4/3,setfield=tff -pix_fmt yuv422p -c:v mpeg2video "
+            "-t 6.07 -map 0 -map 1 -map 2 -vf setsar=4/3,setfield=tff -pix_fmt yuv422p -c:v mpeg2video "
             "-flags +ildct+ilme -c:a:0 mp2 -c:a:1 ac3 -ac:a:1 6 "
             "-metadata:s:a:0 language=eng -metadata:s:a:1 language=spa",
         )
@@ -142,7 +142,7 @@ class Inputs(Case):
         )
         for each in rungs:
             self.assertEqual((each["pix_fmt"], each["field_order"]), ("yuv420p", "progressive"))
-            self.assertAlmostEqual(int(each["nb_read_frames"]), 180, delta=1)
+            self.assertAlmostEqual(int(each["nb_read_frames"]), 182, delta=1)  # the last segment has two
         self.assertEqual({key: each["channels"] for key, each in commentaries.items()}, {"en": 2, "es": 2})
 
     def test_an_odd_size_at_60_frames_a_second_with_no_audio(self) -> None:

@@ -168,7 +168,9 @@ bool followers_are_ready(encoder_state& state, const media_span& led) {
     }
     const std::vector<queued_segment> share = share_of(state, *run, led);
     if (share.empty()) {
-      return run->has_sealed() && run->sealed().end_ms() >= led.end_ms() - media::max_hole_ms;
+      // An encoder's last segment can be shorter than a hole.
+      return run->has_sealed() &&
+             run->sealed().end_ms() >= led.end_ms() - std::min(media::max_hole_ms, duration_ms(led) / 2);
     }
     const media_span& last = share.back().span;
     return last.end_ms() >= led.end_ms() - media::max_hole_ms ||
