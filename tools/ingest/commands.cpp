@@ -61,10 +61,11 @@ struct outputs {
 
 void add_video(const ladder& plan, outputs& out) {
   // Missing frames are filled in, so that a segment's place on the timeline follows from its index.
+  // NUT carries no colour matrix, so the size decides, as it does in players.
+  const bool standard_definition = plan.source.height <= max_standard_definition_height;
   std::string common = fmt::format(
-      "[0:v]fps={}/{}:start_time=0,setparams=range=tv:colorspace={},split={}", plan.rate.frames,
-      plan.rate.seconds, plan.source.height > max_standard_definition_height ? "bt709" : "smpte170m",
-      plan.rungs.size());
+      "[0:v]fps={}/{}:start_time=0,{}setparams=range=tv:colorspace=bt709,split={}", plan.rate.frames,
+      plan.rate.seconds, standard_definition ? "colormatrix=bt601:bt709," : "", plan.rungs.size());
   for (std::size_t index = 0; index < plan.rungs.size(); ++index) {
     const rung& each = plan.rungs[index];
     const pixels::base_encoding encoding =
@@ -87,7 +88,7 @@ void add_audio(const ladder& plan, outputs& out) {
   for (std::size_t index = 0; index < plan.languages.size(); ++index) {
     const std::string& language = plan.languages[index];
     out.filters.push_back(fmt::format("[0:a:{0}]aresample=async=1:first_pts=0[a{0}]", index));
-    append(out.options, fmt::format("-map [a{0}] -c:a:{0} aac -b:a:{0} 128k", index));
+    append(out.options, fmt::format("-map [a{0}] -c:a:{0} aac -b:a:{0} 128k -aac_coder:a:{0} fast", index));
     out.variants.push_back(fmt::format("a:{0},name:a{0},agroup:commentary{1}{2}", index,
                                        language.empty() ? "" : ",language:" + language,
                                        index == 0 ? ",default:yes" : ""));
@@ -126,9 +127,10 @@ words decoder_command(const input_options& input) {
   command.insert(command.end(),
                  {"-i", std::filesystem::exists(input.url, not_a_file) ? "file:" + input.url : input.url});
   append(command, "-map 0:V:0 -c copy -flush_packets 1 -f framecrc pipe:3");
+  // An odd last line or column goes: 4:2:0 has no place for it, and colormatrix would write past the frame.
   append(command,
-         "-map 0:V:0 -map 0:a? -map_chapters -1 -vf "
-         "bwdif=mode=send_frame:deint=interlaced,scale=out_range=tv,format=yuv420p "
+         "-map 0:V:0 -map 0:a? -map_chapters -1 -vf bwdif=mode=send_frame:deint=interlaced,"
+         "crop=2*trunc(iw/2):2*trunc(ih/2),scale=out_range=tv,format=yuv420p "
          "-vsync vfr -c:v rawvideo -c:a pcm_s16le -ac 2 -ar 48000");
   append(command, loose_interleaving);
   append(command, "-f nut pipe:1");

@@ -89,16 +89,17 @@ bool publish(const ingest_options& options, const destination& to, const ingest:
   }
   io::loop loop;
   std::string failure;
+  const auto note = [&failure](std::string error) { failure = failure.empty() ? std::move(error) : failure; };
   publishing::origin_client origins(loop, to.origins, to.http);
   ingest::uploader uploader(loop, origins, std::move(upload), [&](std::string error) {
-    failure = error.empty() ? failure : std::move(error);
+    note(std::move(error));
     loop.stop();
   });
   ingest::transcoder transcoder(loop, name, options.input, ladder,
                                 {.file = [&](ingest::hls_file file) { uploader.add(std::move(file)); },
                                  .finished =
                                      [&](std::string error) {
-                                       failure = std::move(error);
+                                       note(std::move(error));
                                        uploader.finish();
                                      }});
   bool interrupted = false;
