@@ -66,12 +66,13 @@ export async function startCluster(t, sites, ...options) {
     token,
     watchLink: printed.match(/http\S+watch\.html\S+/)?.[0],
     command: (name, ...args) => run(PROGRAM, name, "--cluster", dir, ...args),
+    start: (name, ...args) => start(name, "--cluster", dir, ...args),
     startFeed: (...args) => start("feed", "--cluster", dir, ...args),
-    async join(match) {
+    async join(match, choices = {}) {
       const init = {
         method: "POST",
         headers: { Authorization: `Bearer ${token}` },
-        body: JSON.stringify(CHOICES),
+        body: JSON.stringify({ ...CHOICES, ...choices }),
       };
       return eventually("a join", async () => {
         const answer = await fetch(`${edges[0].url}/v1/matches/${match}/sessions`, init);
