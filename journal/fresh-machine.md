@@ -41,3 +41,17 @@ once. The mends belong to the links between nodes and to the choice of keepers, 
 - The test of every origin being down failed with "no join was placed on s2-m1". Its set-up joined and left until a
   viewer landed on the wanted machine. Since joins prefer the maker of their combination, an empty site gave every
   one of them to the same machine. The set-up now keeps the misplaced joins until one is seated. No assertion changed.
+
+## What the run on the merged features found
+
+- `.ci/run` began with `make`, which a minimal Debian lacks. It now installs first. Every system header and library of the build was
+  checked against what apt would install on an empty machine.
+- Two web suites failed on Node.js 18, which has neither a global `crypto` nor `toSorted`. The development machine's 20 hid both.
+- An upload in parts whose encoder died kept two of its three whole parts, if the host was busy. That was the origin's fault and not
+  the test's: parts that were waiting for the seal before them were dropped with the connection.
+- A sanitizer's report from a node counted only if a test noticed the node. Any report from any process now fails the stage.
+- ThreadSanitizer on a pixels match gave 13 reports, all inside ffmpeg, GLib and Fontconfig, whose atomics it cannot see.
+
+On a busy 32-core host clang-tidy took 120 minutes of CPU and the sanitizer's build 45, while the tests, about 25 minutes end to end, mostly
+wait. So from 16 cores the compilers of later stages run, at the lowest priority, beside the tests of an earlier one. Two stages never
+compile at once, because the number of compilers is set by memory. The browser suites and the planted bugs left the sanitizer's run.
