@@ -70,6 +70,8 @@ void routes::handle(const http::request& request, http::response_handle reply) {
   const auto page = path.size() == 2 && path[0] == "ui" ? find_asset(path[1]) : std::nullopt;
   if (request.verb == http::method::del && of_match && path.size() == 5 && path[3] == "sessions") {
     revoke(request, path, reply);
+  } else if (request.verb == http::method::post && of_match && path.size() == 5 && path[3] == "members" && path[4] == "erase") {
+    erase_member(request, path[2], reply);
   } else if (request.verb != http::method::get) {
     reply.problem(
         404,
@@ -141,6 +143,31 @@ void routes::revoke(const http::request& request, const path_parts& path,
         reply.problem(503, "Too few of that session's replicas answered. Check its id, and try again.");
       }
     });
+  });
+}
+
+void routes::erase_member(const http::request& request, std::string_view match_name, const http::response_handle& reply) {
+  if (!authorise(request, reply, secrets_.operator_token, "operator")) {
+    return;
+  }
+  const std::optional<member_id> member = members_.member_named_in(request.body);
+  if (!member) {
+    reply.problem(400, R"(The body must name the member as their tokens do: {"sub": "alice"}.)");
+    return;
+  }
+  const auto answer = [reply](std::optional<std::size_t> ended) {
+    if (ended) {
+      reply.json(200, util::dump({{"erased", true}, {"sessions_ended", *ended}}));
+    } else {
+      reply.problem(503, "This node cannot reach enough of the member's replicas. Try again, which is safe.", "Retry-After: 1\r\n");
+    }
+  };
+  node_.with_match(match_name, reply, [this, member, answer](const model::match_info& match) {
+    if (const std::optional<millis> now_ms = node_.time.now_ms()) {
+      accounts_.erase_member(match.id(), match.shard_count(), *member, *now_ms, answer);
+    } else {
+      answer(std::nullopt);
+    }
   });
 }
 

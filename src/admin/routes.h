@@ -55,6 +55,7 @@ class routes {
   void logo(const http::request& request, const path_parts& path, const http::response_handle& reply);
   void catalogue(const http::request& request, const path_parts& path, http::response_handle reply);
   void revoke(const http::request& request, const path_parts& path, const http::response_handle& reply);
+  void erase_member(const http::request& request, std::string_view match_name, const http::response_handle& reply);
   void impressions(const http::request& request, const path_parts& path, const http::response_handle& reply);
 
   const cluster::keys& secrets_;

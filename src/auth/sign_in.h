@@ -26,6 +26,11 @@ class sign_in {
     check(token, match, reply, allowed, true);
   }
 
+  /// The member that an operator's request names, as in `{"sub": "alice"}`.
+  [[nodiscard]] std::optional<member_id> member_named_in(std::string_view body) const {
+    return auth::member_named_in(util::parse_json(body).value_or(nullptr), node_.settings.owner.cluster_id);
+  }
+
  private:
   void check(std::string_view token, std::string_view match, const http::response_handle& reply,
              const on_member& allowed, bool may_refresh);

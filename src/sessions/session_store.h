@@ -151,6 +151,9 @@ struct session_page {
   std::optional<std::uint64_t> next;  // the next page's cursor
 };
 
+/// How many sessions were ended. Nothing means that some replicas did not answer.
+using erasure_callback = std::function<void(std::optional<std::size_t>)>;
+
 /// What operators read, at an edge or an origin.
 class accounts {
  public:
@@ -173,6 +176,9 @@ class accounts {
   /// Ends the session, and refuses every receipt that it has not had counted. False if no majority stored
   /// that.
   virtual void revoke(match_id match, session_id session, std::function<void(bool)> done) = 0;
+  /// Revokes the member's sessions in the match, and forgets whose they were. `shard_count` is the match's,
+  /// or 0 if it has none. `now_ms` is cluster time.
+  virtual void erase_member(match_id match, std::uint32_t shard_count, member_id member, millis now_ms, erasure_callback done) = 0;
 };
 
 }  // namespace touchline::sessions

@@ -96,6 +96,41 @@ TEST(SignIn, AnOperatorRevokesASessionOrAMemberAndWhatWasCountedStays) {
   EXPECT_TRUE(eventually([&] { return join_with(cluster, token).status == 201; }));
 }
 
+TEST(SignIn, ErasingAMemberEndsAndForgetsTheirSessionsInEveryMatchAndTotalsStay) {
+  running_cluster cluster(3, 1);
+  for (const char* match : {"final", "other"}) {
+    cluster.create_match(match);
+    cluster.publish_segment(match, 0, "video");
+  }
+  const std::string token = hs256_token(claims_with({{"sub", "ana"}}), cluster.file().member_secret);
+  const std::string bystander = cluster.join("s0-m0", "final").at("urls").at(0);
+  const std::string first = join_with(cluster, token).json().at("urls").at(0);
+  const std::string second =
+      http("POST", cluster.url("s1-m0") + "/v1/matches/other/sessions", token, "{}").json().at("urls").at(0);
+  const std::string receipts = util::dump({{"receipts", {receipt_in(http("GET", first + "/0.m4s").body)}}});
+  ASSERT_EQ(http("POST", first + "/acks", "", receipts).status, 200);
+
+  const std::string route = cluster.url("s2-m0") + "/v1/matches/final/members/erase";
+  EXPECT_EQ(http("POST", route, cluster.file().monitor_token, R"({"sub":"ana"})").status, 401);
+  EXPECT_EQ(http("POST", route, cluster.file().operator_token, R"({"name":"ana"})").status, 400);
+  ASSERT_EQ(run_program({"erase", "--cluster", cluster.dir(), "--member", "ana"}).status, 0);
+  EXPECT_TRUE(eventually([&] {
+    return http("GET", first + "/0.m4s").status == 403 && http("GET", second + "/0.m4s").status == 403;
+  }));
+  EXPECT_EQ(http("GET", bystander + "/0.m4s").status, 200);
+
+  cluster.restart("s0-m0");
+  cluster.wait_until_healthy();
+  const auto erase_again = [&] {
+    return http("POST", route, cluster.file().operator_token, R"({"sub":"ana"})").json().at("sessions_ended");
+  };
+  EXPECT_EQ(erase_again(), 0) << "nothing lists the sessions any more";
+  EXPECT_TRUE(eventually(
+      [&] { return cluster.operate("s1-m0", "/v1/matches/final/impressions").json().value("total", 0) == 1; }));
+  EXPECT_TRUE(eventually([&] { return join_with(cluster, token).status == 201; }));
+  EXPECT_EQ(erase_again(), 1);
+}
+
 TEST(SignIn, AProvidersKeysRotateAndOutliveAnOutageAndARestart) {
   const scratch_folder provider;
   const auto keys_file = provider.path() / "jwks.json";

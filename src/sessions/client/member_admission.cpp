@@ -4,21 +4,10 @@
 #include <memory>
 
 #include "sessions/client/batches.h"
-#include "util/bytes.h"
+#include "sessions/client/member_record.h"
 
 namespace touchline::sessions {
 namespace {
-
-/// Members' records lie in this many shards, spread over the network. With all of them, every edge would need
-/// a link to every other.
-constexpr std::uint64_t max_member_shards = 64;
-
-/// Where a member's record lies, as if it were a session's.
-session_id address_of(member_id member, std::uint64_t shard_count) {
-  const std::uint64_t used = std::min(shard_count, max_member_shards);
-  return {.shard = static_cast<shard_id>(util::stable_hash(member, 0) % used * shard_count / used),
-          .random_low = util::stable_hash(member, 1)};
-}
 
 /// In the order in which sessions are chosen to be ended.
 enum class activity : std::uint8_t { ended, idle, watching, unknown };
@@ -45,26 +34,17 @@ class admission : public std::enable_shared_from_this<admission> {
  private:
   using step = void (admission::*)();
 
-  [[nodiscard]] wire::batch batch_with(member_sessions update) const {
-    wire::batch batch =
-        batch_of(request_.match, address_, {.control = control_ref({.member = std::move(update)})});
-    batch.set_query(wire::whole_records);
-    return batch;
-  }
-
   void add_and_read(step next) {
     seen_.open.clear();
     const auto self = shared_from_this();
-    quorum_.call(address_.shard, batch_with({.open = {own_}}),
+    quorum_.call(address_.shard, member_batch(request_.match, address_, {.open = {own_}}),
                  {.on_answer =
                       [self](const wire::answer& answer) {
-                        if (record_reader reader(answer.records()); reader.next()) {
-                          self->seen_.merge(reader.value().control->member);
-                        }
-                      },
+merge_answer(self->seen_, answer);                      },
                   .on_read =
                       [self, next](bool answered) {
-                        answered ? (*self.*next)() : self->finish(admission_status::no_quorum);
+                        // A join that an erasure has overtaken is not on the record, so it must be made again.
+ answered && !self->seen_.erases(self->own_) ? (*self.*next)() : self->finish(admission_status::no_quorum);
                       }});
   }
 
@@ -146,7 +126,7 @@ class admission : public std::enable_shared_from_this<admission> {
     }
     if (!removed_.empty()) {
       quorum_.call(address_.shard,
-                   batch_with({.first_unclaimed = seen_.first_unclaimed, .removed = removed_}),
+                   member_batch(request_.match, address_, {.first_unclaimed = seen_.first_unclaimed, .removed = removed_, .erased_ms = seen_.erased_ms}),
                    {.on_read = [](bool /*answered*/) {}});
     }
     done_(result);

@@ -1,6 +1,7 @@
 #include "sessions/model/member_sessions.h"
 
 #include <algorithm>
+#include <tuple>
 
 namespace touchline::sessions {
 namespace {
@@ -30,7 +31,7 @@ std::vector<member_session> read(const wire_list& listed) {
 }  // namespace
 
 void member_sessions::merge(const member_sessions& update) {
-  first_unclaimed = std::max(first_unclaimed, update.first_unclaimed);
+  std::tie(erased_ms, first_unclaimed) = std::max(std::tuple(erased_ms, first_unclaimed), std::tuple(update.erased_ms, update.first_unclaimed));
   for (const member_session& each : update.open) {
     if (const auto place = std::ranges::lower_bound(open, each); place == open.end() || *place != each) {
       open.insert(place, each);
@@ -39,6 +40,7 @@ void member_sessions::merge(const member_sessions& update) {
   for (const member_session& each : update.removed) {
     std::erase(open, each);
   }
+  std::erase_if(open, [this](const member_session& each) { return erases(each); });
 }
 
 wire::member_sessions to_wire(const member_sessions& sessions) {
@@ -46,11 +48,12 @@ wire::member_sessions to_wire(const member_sessions& sessions) {
   write(sessions.open, *message.mutable_open());
   message.set_first_unclaimed(sessions.first_unclaimed);
   write(sessions.removed, *message.mutable_removed());
+  message.set_erased_ms(sessions.erased_ms);
   return message;
 }
 
 member_sessions from_wire(const wire::member_sessions& message) {
-  return {read(message.open()), message.first_unclaimed(), read(message.removed())};
+  return {read(message.open()), message.first_unclaimed(), read(message.removed()), message.erased_ms()};
 }
 
 }  // namespace touchline::sessions

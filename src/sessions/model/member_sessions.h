@@ -26,9 +26,12 @@ struct member_sessions {
   segment_number first_unclaimed = 0;
   /// To take out of `open`. Only an update has these: merging does not keep them.
   std::vector<member_session> removed;
+  /// Cluster time of the last erasure, or 0. Nothing from before it is kept, so repair cannot bring it back.
+  millis erased_ms = 0;
 
   void merge(const member_sessions& update);
-  [[nodiscard]] bool empty() const { return open.empty() && first_unclaimed == 0 && removed.empty(); }
+  [[nodiscard]] bool empty() const { return open.empty() && first_unclaimed == 0 && removed.empty() && erased_ms == 0; }
+  [[nodiscard]] bool erases(const member_session& each) const { return erased_ms != 0 && each.joined_ms <= erased_ms; }
   bool operator==(const member_sessions&) const = default;
 };
 

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "sessions/client/member_erasure.h"
+#include "sessions/client/member_record.h"
 #include "sessions/totals/interval_survey.h"
 #include "sessions/totals/loss_detector.h"
 #include "sessions/totals/session_export.h"
@@ -27,6 +29,11 @@ void accounts_reader::revoke(match_id match, session_id session, std::function<v
   session_client(quorum_).end(
       match, session, 0,
       [done = std::move(done)](const std::optional<end_result>& result) { done(result.has_value()); });
+}
+
+void accounts_reader::erase_member(match_id match, std::uint32_t shard_count, member_id member, millis now_ms, erasure_callback done) {
+  const std::uint32_t shards = shard_count != 0 ? shard_count : std::max(1, view_.map().shards_size());
+  erase_member_record(quorum_, match, address_of(member, shards), now_ms, std::move(done));
 }
 
 void accounts_reader::stretches_of(match_id match, std::function<void(std::optional<stretch_table>)> done) {

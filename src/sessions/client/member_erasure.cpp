@@ -1,0 +1,63 @@
+#include "sessions/client/member_erasure.h"
+
+#include <memory>
+
+#include "sessions/client/member_record.h"
+#include "sessions/client/session_client.h"
+
+namespace touchline::sessions {
+namespace {
+
+class erasure : public std::enable_shared_from_this<erasure> {
+ public:
+  erasure(quorum_client& quorum, match_id match, session_id address, millis now_ms, erasure_callback done)
+      : quorum_(quorum), match_(match), address_(address), erased_ms_(now_ms), done_(std::move(done)) {}
+
+  void start() {
+    quorum_.call(address_.shard, member_batch(match_, address_, {}),
+                 {.on_answer = [self = shared_from_this()](const wire::answer& answer) { merge_answer(self->seen_, answer); },
+                  .on_read = std::bind_front(&erasure::end_next, shared_from_this())});
+  }
+
+ private:
+  void end_next(bool succeeded) {
+    if (!succeeded) {
+      done_(std::nullopt);
+    } else if (ended_ == seen_.open.size()) {
+      empty_record();
+    } else {
+      const member_session& next = seen_.open[ended_++];
+      erased_ms_ = std::max(erased_ms_, next.joined_ms);  // its edge's clock may be ahead
+      session_client(quorum_).end(match_, next.session, 0,
+                                  [self = shared_from_this()](const std::optional<end_result>& result) {
+                                    self->end_next(result.has_value());
+                                  });
+    }
+  }
+
+  void empty_record() {
+    wire::batch batch = member_batch(match_, address_, {.erased_ms = std::max(erased_ms_, seen_.erased_ms + 1)});
+    batch.set_query(wire::no_query);
+    batch.set_flush(wire::flush_now);
+    quorum_.call(address_.shard, std::move(batch), {.on_stored = [self = shared_from_this()](bool stored) {
+                   self->done_(stored ? std::optional(self->ended_) : std::nullopt);
+                 }});
+  }
+
+  quorum_client& quorum_;
+  match_id match_;
+  session_id address_;
+  millis erased_ms_;
+  erasure_callback done_;
+  member_sessions seen_;
+  std::size_t ended_ = 0;
+};
+
+}  // namespace
+
+void erase_member_record(quorum_client& quorum, match_id match, session_id address, millis now_ms,
+                         erasure_callback done) {
+  std::make_shared<erasure>(quorum, match, address, now_ms, std::move(done))->start();
+}
+
+}  // namespace touchline::sessions

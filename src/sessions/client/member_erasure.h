@@ -1,0 +1,14 @@
+// Ends a member's sessions in one match, and then empties the record that lists them. In that order, an
+// erasure that fails part of the way can be repeated.
+#pragma once
+
+#include "sessions/client/quorum_client.h"
+#include "sessions/session_store.h"
+
+namespace touchline::sessions {
+
+/// `address` is that of the member's record, and `now_ms` is cluster time.
+void erase_member_record(quorum_client& quorum, match_id match, session_id address, millis now_ms,
+                         erasure_callback done);
+
+}  // namespace touchline::sessions
