@@ -52,11 +52,24 @@ std::optional<util::json> survey_json(const model::match_info& match, sessions::
   return shown;
 }
 
+void serve_totals(sessions::accounts& accounts, const model::match_info& match, const std::optional<util::json>& shown,
+                  bool with_deliveries, const http::response_handle& reply) {
+  if (!shown || !with_deliveries || !match.choices().pixels()) {
+    answer(reply, shown, 0);
+    return;
+  }
+  accounts.deliveries_of(match.id(), [reply, match, totals = *shown](const auto& table) {
+    util::json both = totals;
+    both["delivered"] = deliveries_json(match, table);
+    answer(reply, std::move(both), 0);
+  });
+}
+
 }  // namespace
 
 std::optional<impression_query> read_impression_query(const http::request& request, std::string_view resource,
                                                       const http::response_handle& reply) {
-  impression_query query{.partial = request.parameter("partial") == "true"};
+  impression_query query{.partial = request.parameter("partial") == "true", .with_deliveries = request.parameter("delivered") != "false"};
   const std::string by = request.parameter("by").value_or("sponsor");
   const auto cursor = parse_number(request.parameter("cursor").value_or("0"));
   const auto session = parse_session(resource);
@@ -85,7 +98,7 @@ void serve_impressions(sessions::accounts& accounts, const model::match_info& ma
                        const impression_query& query, const http::response_handle& reply) {
   const std::optional<sessions::totals> counted = showable_totals(accounts, match);
   if (query.wants == subject::by_sponsor && counted) {
-    answer(reply, totals_json(match, *counted), 0);
+    serve_totals(accounts, match, totals_json(match, *counted), query.with_deliveries, reply);
     return;
   }
   const std::uint64_t lost = accounts.lost(

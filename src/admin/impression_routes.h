@@ -19,6 +19,8 @@ struct impression_query {
   std::uint64_t cursor = 0;
   /// The operator takes what is left of a match that has lost impressions.
   bool partial = false;
+  /// For the totals of a match with the sponsor in the picture. It asks every shard.
+  bool with_deliveries = true;
 };
 
 /// `resource` is what follows `impressions/` in the path. Answers 400 itself if it returns nothing.

@@ -63,6 +63,7 @@ segment_handler::segment_handler(const edge_context& edge, const render::render_
       held_(edge.clock, [this](id which) { on_deadline(which); }),
       cache_(rendering, *this),
       responses_(edge),
+      deliveries_(edge.clock, edge.sessions),
       queue_(edge.clock, link, load, *this),
       burst_timer_(edge.clock),
       started_ms_(edge.clock.now_ms()) {
@@ -316,6 +317,9 @@ void segment_handler::send(id which, const render::delivery& ready) {
       viewer, *request.match, *seal, chosen,
       plain || !completes ? std::nullopt : std::optional(ready.variant->sponsor), request.part);
   response.chain = ready.body;
+  if (chosen && !plain) {
+    response.on_delivered = deliveries_.callback_for(request, {request.number, ready.variant->sponsor, chosen->version}, completes);
+  }
   request.reply.respond(response);
   const millis wait_ms = std::max<millis>(now_ms - seal->arrived_local_ms, 0);
   if (completes) {

@@ -13,6 +13,7 @@
 
 #include <absl/container/flat_hash_map.h>
 
+#include "edge/delivery_counter.h"
 #include "edge/delivery_queue.h"
 #include "edge/delivery_stats.h"
 #include "edge/response_builder.h"
@@ -81,6 +82,7 @@ class segment_handler final : render::delivery_sink, delivery_queue::writer {
   std::size_t early_count_ = 0;
   render::render_cache cache_;
   response_builder responses_;
+  delivery_counter deliveries_;
   delivery_queue queue_;
   util::timer burst_timer_;
   millis started_ms_;

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <cstdint>
+#include <functional>
 #include <optional>
 #include <span>
 #include <string>
@@ -50,6 +51,9 @@ struct response {
   buffer_chain chain;
   /// The client only keeps this connection in reserve, so it is closed if half of `max_connections` are open.
   bool standby = false;
+  /// For respond(): runs some time after the client's host has acknowledged the last byte of the body. It
+  /// never runs for HEAD, or if the connection ends before that is known. It must not use the connection.
+  std::function<void()> on_delivered;
   /// The client's next request is read before others, most of which will only be held.
   bool read_next_promptly = false;
 

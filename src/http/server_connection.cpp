@@ -115,6 +115,8 @@ void server_connection::discard_input() {
 }
 
 void server_connection::close() {
+  deliveries_.report(stream_, phase_ == phase::closing);
+  deliveries_ = {};
   stream_.close();
   phase_ = phase::unused;
   discard_input();
@@ -127,6 +129,7 @@ void server_connection::settle() {
   if (in_on_ready_) {
     return;
   }
+  deliveries_.note_written(stream_);
   if (phase_ == phase::closing) {
     discard_input();
   }
@@ -232,8 +235,11 @@ millis server_connection::time_limit_ms() const {
 }
 
 void server_connection::enforce_deadline(millis running_ms) {
-  if (phase_ == phase::unused || phase_ == phase::submitted ||
-      running_ms - waiting_since_ms_ < time_limit_ms()) {
+  if (phase_ == phase::unused || phase_ == phase::submitted) {
+    return;
+  }
+  deliveries_.report(stream_, phase_ == phase::closing);
+  if (running_ms - waiting_since_ms_ < time_limit_ms()) {
     return;
   }
   if (waiting_for_ == wait::rest_of_request || waiting_for_ == wait::handler) {

@@ -18,6 +18,7 @@
 
 #include "http/arrival_tracker.h"
 #include "http/content_coding.h"
+#include "http/delivery_watch.h"
 #include "http/drain_meter.h"
 #include "http/http_reader.h"
 #include "http/http_server.h"
@@ -131,6 +132,7 @@ class server_connection final : public io::watcher, public responder {
   arrival_tracker arrival_;
   std::shared_ptr<body_sink> sink_;
   std::function<void()> on_drained_;
+  delivery_watch deliveries_;
   std::uint64_t serial_ = 0;
   millis input_after_ms_ = 0;    // what is read now came no earlier than this
   millis waiting_since_ms_ = 0;  // on the running clock

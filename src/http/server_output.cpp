@@ -44,12 +44,16 @@ void server_connection::respond(const response& whole) {
     abort();  // it is too late for another status
     return;
   }
+  deliveries_.report(stream_, false);
   prepare_response(whole);
   head_buffer head;
   format_head(whole, style_, framing::length, head);
   piece_list pieces{view_of(head)};
   if (!style_.head_only && status_has_body(whole.status)) {
     count_sent(head.size() + whole.body_bytes());
+    if (whole.on_delivered) {
+      deliveries_.add(whole.on_delivered);
+    }
     if (whole.tail || !whole.chain.empty()) {
       if (server_.writers != nullptr && !in_on_ready_) {
         phase_ = phase::submitted;

@@ -28,6 +28,16 @@ void warn_if_partial(const util::json& answer) {
   }
 }
 
+void print_deliveries(const util::json& delivered) {
+  if (delivered.is_null()) {
+    fmt::print("\nThe segments that were delivered without a receipt cannot be read just now.\n");
+    return;
+  }
+  ctl::table rows = ctl::sponsor_table(delivered);
+  rows.heading.back() = "delivered";
+  fmt::print("\n{}\n{} delivered without a receipt, and not in the totals above.\n", rows.to_text(), delivered.at("total").dump());
+}
+
 void print_totals(const ctl::cluster_file& cluster, const impressions_options& options) {
   const util::json totals = ctl::request_cluster(cluster, "GET", target_for(options));
   warn_if_partial(totals);
@@ -43,6 +53,9 @@ void print_totals(const ctl::cluster_file& cluster, const impressions_options& o
     fmt::print("{}\n{} in all, complete as of {:%F %T} UTC\nThe totals of match {} are {}.\n", rows.to_text(),
                totals.at("total").dump(), fmt::gmtime(as_of_s), totals.at("match").dump(),
                totals.at("final").get<bool>() ? "final" : "not final yet");
+    if (totals.contains("delivered")) {
+      print_deliveries(totals.at("delivered"));
+    }
   }
 }
 

@@ -1,5 +1,6 @@
 #include "sessions/edge_sessions.h"
 
+#include "sessions/client/delivery_writer.h"
 #include "sessions/client/lease_table.h"
 #include "sessions/client/member_admission.h"
 #include "sessions/client/preference_change.h"
@@ -27,6 +28,7 @@ class edge_sessions_impl final : public edge_sessions {
         channel_(context.clock, context.peers, shards_, context.random),
         quorum_(context.clock, channel_, shards_),
         leases_(context.clock, quorum_),
+        deliveries_(context.clock, quorum_),
         client_(quorum_),
         random_(context.random),
         replicas_(context, shards_, channel_, quorum_, *disk_, limits),
@@ -75,6 +77,9 @@ class edge_sessions_impl final : public edge_sessions {
               std::function<void(outcome)> done) override {
     client_.record(session, seen, std::move(done));
   }
+  void note_delivery(match_id match, session_id session, impression delivered) override {
+    deliveries_.add(match, session, delivered);
+  }
   void end(match_id match, session_id session, segment_number from,
            std::function<void(std::optional<end_result>)> done) override {
     client_.end(match, session, from, std::move(done));
@@ -96,6 +101,7 @@ class edge_sessions_impl final : public edge_sessions {
   rpc_channel channel_;
   quorum_client quorum_;
   lease_table leases_;
+  delivery_writer deliveries_;
   session_client client_;
   std::mt19937_64 random_;
   replica_server replicas_;

@@ -58,7 +58,7 @@ struct preferences_result {
 using preferences_callback = std::function<void(const preferences_result&)>;
 
 struct end_result {
-  segment_number next_unearned = 0;  // one past the highest impression at any replica that answered
+  segment_number next_unearned = 0;  // one past the highest impression or delivery at any replica that answered
   bool all_answered = false;
 };
 
@@ -122,6 +122,9 @@ class session_store {
   virtual void read(const session_claims& session, preferences_callback done) = 0;
   virtual void record(const session_claims& session, std::vector<impression> seen,
                       std::function<void(outcome)> done) = 0;
+  /// The segment has reached the player whole, with the sponsor in the picture. It is stored some seconds
+  /// later, and nothing confirms that.
+  virtual void note_delivery(match_id match, session_id session, impression delivered) = 0;
   /// The session gets no more leases, and no new impression from segment `from` on. It keeps those that it
   /// has. Nothing means that no majority stored the end.
   virtual void end(match_id match, session_id session, segment_number from,
@@ -167,6 +170,8 @@ class accounts {
   // These ask the replicas, and give what they hold now. Nothing means that a shard did not answer.
   /// It asks every shard, so it is for occasional use.
   virtual void stretches_of(match_id match, std::function<void(std::optional<stretch_table>)> done) = 0;
+  /// The same for segments that were delivered and not acknowledged.
+  virtual void deliveries_of(match_id match, std::function<void(std::optional<stretch_table>)> done) = 0;
   /// Some of the sessions that have impressions. The first cursor is 0, and no session is on two pages.
   virtual void export_page(match_id match, std::uint64_t cursor,
                            std::function<void(std::optional<session_page>)> done) = 0;

@@ -2,6 +2,7 @@
 
 #include "media/fmp4.h"
 #include "pixels/real_video.h"
+#include "support/program.h"
 #include "support/running_cluster.h"
 
 namespace touchline::testing {
@@ -52,6 +53,46 @@ TEST(pixels, only_video_that_takes_bands_is_sealed_and_edges_serve_the_composite
     EXPECT_THAT(master, HasSubstr("RESOLUTION=640x360"));
     EXPECT_GE(std::stoul(master.substr(master.find("BANDWIDTH=") + 10)), got.body.size() * 8 / 2);
   }
+}
+
+TEST(pixels, a_segment_delivered_without_a_receipt_counts_once_in_a_figure_of_its_own) {
+  const running_cluster cluster(3, 1);
+  cluster.create_match("final", catalogue);
+  const hls_output base = encode_hls(pixels::moving_picture(25, 8) + " " + pixels::base_arguments(360));
+  const auto put = [&](const std::string& path, std::string_view bytes) {
+    return cluster.ask_origins("PUT", "/v1/matches/final" + path, cluster.file().publisher_token, bytes,
+                     fmt::format("Touchline-Time: {}\r\n", wall_ms())).status;
+  };
+  ASSERT_EQ(put("/init", base.init), 201);
+  for (int number = 0; number < 4; ++number) {
+    ASSERT_EQ(put(fmt::format("/segments/{}", number), base.segments.at(number)), 201);
+  }
+  const std::vector<std::string> urls = cluster.join("s0-m0", "final")["urls"];
+  const auto fetch = [&](std::size_t url, int number) {
+    std::string receipt;
+    EXPECT_TRUE(eventually([&] {
+      receipt = receipt_in(http("GET", fmt::format("{}/{}.m4s", urls.at(url), number)).body);
+      return !receipt.empty();
+    }));
+    return receipt;
+  };
+  const auto acknowledge = [&](const std::string& receipt) {
+    return http("POST", urls.at(0) + "/acks", "", util::dump({{"receipts", {receipt}}})).status;
+  };
+  const auto totals_are = [&](int acknowledged, int delivered) {
+    const util::json totals = cluster.operate("s1-m0", "/v1/matches/final/impressions").json();
+    return totals.value("total", -1) == acknowledged &&
+           totals.at("delivered") == util::json{{"total", delivered}, {"sponsors", {{"aurora", delivered}}}};
+  };
+  EXPECT_EQ(http("HEAD", urls.at(0) + "/3.m4s").status, 200);
+  fetch(1, 0);
+  fetch(0, 0);
+  ASSERT_EQ(acknowledge(fetch(0, 1)), 200);
+  const std::string late_receipt = fetch(0, 2);
+  ASSERT_TRUE(eventually([&] { return totals_are(1, 2); }));
+  ASSERT_EQ(acknowledge(late_receipt), 200);
+  EXPECT_TRUE(eventually([&] { return totals_are(2, 1); }));
+  EXPECT_THAT(run_program({"impressions", "--cluster", cluster.dir()}).output, HasSubstr("1 delivered without"));
 }
 
 }  // namespace

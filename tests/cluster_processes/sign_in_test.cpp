@@ -104,9 +104,10 @@ TEST(SignIn, ErasingAMemberEndsAndForgetsTheirSessionsInEveryMatchAndTotalsStay)
   }
   const std::string token = hs256_token(claims_with({{"sub", "ana"}}), cluster.file().member_secret);
   const std::string bystander = cluster.join("s0-m0", "final").at("urls").at(0);
+  ASSERT_TRUE(cluster.join("s1-m0", "other").contains("urls"));  // so that edge has heard of the match
   const std::string first = join_with(cluster, token).json().at("urls").at(0);
   const std::string second =
-      http("POST", cluster.url("s1-m0") + "/v1/matches/other/sessions", token, "{}").json().at("urls").at(0);
+      http("POST", cluster.url("s1-m0") + "/v1/matches/other/sessions", token, usual_choice).json().at("urls").at(0);
   const std::string receipts = util::dump({{"receipts", {receipt_in(http("GET", first + "/0.m4s").body)}}});
   ASSERT_EQ(http("POST", first + "/acks", "", receipts).status, 200);
 

@@ -33,6 +33,7 @@ class fake_session_store final : public sessions::session_store {
   bool replicas_answer = true;
   bool all_ended = false;
   std::size_t attached = 0;
+  std::vector<segment_number> delivered;
 
   sessions::lease_id attach(const session_claims& session, bool just_joined) override {
     ++attached;
@@ -57,6 +58,7 @@ class fake_session_store final : public sessions::session_store {
     on_change_ = std::move(handler);
   }
   void acknowledge(sessions::lease_id, impression) override {}
+  void note_delivery(match_id, session_id, impression shown) override { delivered.push_back(shown.segment); }
   void take_confirmed(sessions::lease_id, std::vector<segment_number>&) override {}
   void change(const session_claims&, sessions::change_request, sessions::preferences_callback) override {}
   void read(const session_claims&, sessions::preferences_callback) override {}

@@ -13,6 +13,12 @@ void unite_with_answer(run_list& runs, const wire::answer& answer) {
   }
 }
 
+void unite_with_earned(run_list& runs, const wire::answer& answer) {
+  if (record_reader reader(answer.records()); reader.next()) {
+    runs = united(united(runs, reader.value().runs), reader.value().control->delivered);
+  }
+}
+
 /// An end is reported once it is stored and the slower replicas have had time to answer.
 struct pending_end {
   std::function<void(std::optional<end_result>)> done;
@@ -86,7 +92,7 @@ void session_client::end(match_id match, session_id session, segment_number from
   };
   quorum_.call(
       session.shard, std::move(batch),
-      {.on_answer = [pending](const wire::answer& answer) { unite_with_answer(pending->runs, answer); },
+      {.on_answer = [pending](const wire::answer& answer) { unite_with_earned(pending->runs, answer); },
        .on_stored = note(&pending_end::stored),
        .on_all_answered = note(&pending_end::all_answered)});
 }

@@ -74,6 +74,21 @@ run_list runs_before(std::span<const run> runs, segment_number end) {
   return before;
 }
 
+run_list runs_without(std::span<const run> runs, std::span<const run> others) {
+  run_list left;
+  for (const run& each : runs) {
+    for (std::uint64_t from = each.first; from <= each.last;) {
+      const std::uint64_t covered = advance(others, from);
+      if (covered > from) {
+        const auto last = static_cast<segment_number>(std::min<std::uint64_t>(each.last, covered - 1));
+        left.push_back({static_cast<segment_number>(from), last, each.version, each.sponsor});
+      }
+      from = covered == never ? never : std::uint64_t{others.front().last} + 1;
+    }
+  }
+  return left;
+}
+
 std::vector<impression_run> runs_by_sponsor(std::span<const run> runs) {
   std::vector<impression_run> joined;
   for (const run& each : runs) {

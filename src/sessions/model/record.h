@@ -3,13 +3,12 @@
 // count twice.
 #pragma once
 
-#include <absl/container/inlined_vector.h>
-
 #include <algorithm>
 #include <cstdint>
 #include <span>
 
 #include "model/types.h"
+#include "sessions/model/run.h"
 #include "sessions/model/session_control.h"
 #include "sessions/session_store.h"
 
@@ -27,21 +26,6 @@ struct session_key {
     return H::combine(std::move(state), key.low);
   }
 };
-
-/// Consecutive segments, all acknowledged under one version of the preferences.
-struct run {
-  segment_number first = 0;
-  segment_number last = 0;
-  std::uint64_t version = 0;
-  std::uint16_t sponsor = 0;
-
-  static run of(const impression& seen) { return {seen.segment, seen.segment, seen.version, seen.sponsor}; }
-  [[nodiscard]] std::uint64_t length() const { return std::uint64_t{last} - first + 1; }
-  bool operator==(const run&) const = default;
-};
-
-/// In order, without overlaps, and joined wherever they can be: equal sets have equal lists.
-using run_list = absl::InlinedVector<run, 1>;
 
 struct record {
   preferences chosen;  // all zero until the first change: version 0 is in the session's claims
@@ -69,6 +53,8 @@ run_list united(std::span<const run> a, std::span<const run> b);
 void insert(run_list& runs, const impression& seen);
 /// The part of the list before segment `end`.
 run_list runs_before(std::span<const run> runs, segment_number end);
+/// The part of the list that `others` does not cover.
+run_list runs_without(std::span<const run> runs, std::span<const run> others);
 /// Joins the runs that differ only in version.
 std::vector<impression_run> runs_by_sponsor(std::span<const run> runs);
 

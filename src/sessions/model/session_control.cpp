@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "sessions/model/record.h"
 #include "sessions/sessions.pb.h"
 
 namespace touchline::sessions {
@@ -41,6 +42,8 @@ session_control merged(session_control a, const session_control& b) {
     merge_attempt(a.attempts, attempt);
   }
   a.member.merge(b.member);
+  const run_list delivered = united(a.delivered, b.delivered);
+  a.delivered.assign(delivered.begin(), delivered.end());
   return a;
 }
 
@@ -60,6 +63,13 @@ std::string encode(const session_control& control) {
   if (!control.member.empty()) {
     *message.mutable_member() = to_wire(control.member);
   }
+  for (const run& each : control.delivered) {
+    wire::delivered_run& added = *message.add_delivered();
+    added.set_first(each.first);
+    added.set_last(each.last);
+    added.set_version(each.version);
+    added.set_sponsor(each.sponsor);
+  }
   return message.SerializeAsString();
 }
 
@@ -73,6 +83,12 @@ bool decode(std::string_view bytes, session_control& out) {
          .member = from_wire(message.member())};
   for (const wire::last_attempt& each : message.attempts()) {
     merge_attempt(out.attempts, {each.sender(), each.number(), each.request_id(), each.version()});
+  }
+  for (const wire::delivered_run& each : message.delivered()) {
+    if (each.first() > each.last() || (!out.delivered.empty() && each.first() <= out.delivered.back().last)) {
+      return false;
+    }
+    out.delivered.push_back({each.first(), each.last(), each.version(), static_cast<std::uint16_t>(each.sponsor())});
   }
   return true;
 }

@@ -1,5 +1,6 @@
 // The part of a session's record that decides which later writes are admitted: the versions that have been
-// reserved, each sender's last attempt, and the session's end. Like the rest of the record, it only grows.
+// reserved, each sender's last attempt, and the session's end. It also holds what most sessions lack, so that
+// their records stay small. Like the rest of the record, it only grows.
 #pragma once
 
 #include <cstdint>
@@ -11,6 +12,7 @@
 
 #include "model/types.h"
 #include "sessions/model/member_sessions.h"
+#include "sessions/model/run.h"
 
 namespace touchline::sessions {
 
@@ -34,10 +36,12 @@ struct session_control {
   std::uint64_t reserved_version = 0;
   std::vector<last_attempt> attempts;  // in order of sender
   member_sessions member;              // only in a member's record, which has nothing else
+  /// Segments that reached the player whole with the sponsor in the picture. Ordered as a run_list is.
+  std::vector<run> delivered;
 
   [[nodiscard]] bool ended() const { return ended_from != never_ended; }
   [[nodiscard]] bool empty() const {
-    return !ended() && reserved_version == 0 && attempts.empty() && member.empty();
+    return !ended() && reserved_version == 0 && attempts.empty() && member.empty() && delivered.empty();
   }
   /// Another request has used this attempt's number or a higher one.
   [[nodiscard]] bool supersedes(const last_attempt& attempt) const;

@@ -161,6 +161,8 @@ void replica_server::merge(node_id from, const wire::request& request, bool coun
     answer.set_records(partitions_.open(name)->pack_named(batch.records()));
   } else if (batch.query() == wire::stretch_counts) {
     partitions_.open(name)->count_stretches(answer);
+  } else if (batch.query() == wire::delivery_counts) {
+    partitions_.open(name)->count_deliveries(answer);
   } else if (batch.query() == wire::all_runs) {
     partitions_.open(name)->list_runs(batch.first_bucket(), answer);
   }

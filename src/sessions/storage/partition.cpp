@@ -53,6 +53,14 @@ std::optional<segment_number> refusal_of(const run_list& given, const record& he
   return from;
 }
 
+/// Fresh deliveries are refused where fresh acknowledgements would be.
+control_ref admitted_part(const control_ref& given, const record& held, bool receipts_closed) {
+  session_control admitted = *given;
+  const run_list in_time = runs_before(given->delivered, receipts_closed ? 0 : held.control.ended_from());
+  admitted.delivered.assign(in_time.begin(), in_time.end());
+  return control_ref(std::move(admitted));
+}
+
 void add_to_stretches(const run& counted, wire::answer& out) {
   for (std::uint64_t first = counted.first; first <= counted.last;) {
     const auto stretch = static_cast<std::uint32_t>(first / stretch_segments);
@@ -77,7 +85,9 @@ bool partition::merge(std::string_view records, const merge_options& options) {
       continue;
     }
     record& held = found->second;
-    learned |= merge_control(reader.key(), held.control, given.control);
+    learned |= options.from_viewers && !given.control.empty()
+        ? merge_control(reader.key(), held.control, admitted_part(given.control, held, options.receipts_closed))
+        : merge_control(reader.key(), held.control, given.control);
     learned |= merge_preferences(reader.key(), held.chosen, given.chosen);
     const auto refused_from =
         options.from_viewers ? refusal_of(given.runs, held, options.receipts_closed) : std::nullopt;
@@ -223,6 +233,16 @@ void partition::count_stretches(wire::answer& out) const {
   for (const auto& bucket : buckets_) {
     for (const auto& [key, held] : bucket) {
       for (const run& each : held.runs) {
+        add_to_stretches(each, out);
+      }
+    }
+  }
+}
+
+void partition::count_deliveries(wire::answer& out) const {
+  for (const auto& bucket : buckets_) {
+    for (const auto& [key, held] : bucket) {
+      for (const run& each : runs_without(held.control->delivered, held.runs)) {
         add_to_stretches(each, out);
       }
     }

@@ -53,6 +53,8 @@ class partition {
   /// Answers an all_runs query.
   void list_runs(std::size_t first_bucket, wire::answer& out) const;
   void count_stretches(wire::answer& out) const;
+  /// The same for segments that were delivered and not acknowledged.
+  void count_deliveries(wire::answer& out) const;
 
  private:
   bool merge_control(const session_key& key, control_ref& held, const control_ref& given);

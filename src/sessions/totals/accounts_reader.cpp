@@ -38,7 +38,11 @@ void accounts_reader::erase_member(match_id match, std::uint32_t shard_count, me
 
 void accounts_reader::stretches_of(match_id match, std::function<void(std::optional<stretch_table>)> done) {
   // Before the first map, shard 0 is asked in vain, which is the right answer.
-  survey_stretches(quorum_, std::max(1, view_.map().shards_size()), match, std::move(done));
+  survey_stretches(quorum_, std::max(1, view_.map().shards_size()), match, wire::stretch_counts, std::move(done));
+}
+
+void accounts_reader::deliveries_of(match_id match, std::function<void(std::optional<stretch_table>)> done) {
+  survey_stretches(quorum_, std::max(1, view_.map().shards_size()), match, wire::delivery_counts, std::move(done));
 }
 
 void accounts_reader::export_page(match_id match, std::uint64_t cursor,

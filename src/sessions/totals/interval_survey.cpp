@@ -19,15 +19,15 @@ std::uint64_t total_of(const wire::answer& answer) {
 }
 
 struct survey : std::enable_shared_from_this<survey> {
-  survey(quorum_client& client, std::size_t shards, match_id wanted,
+  survey(quorum_client& client, std::size_t shards, match_id wanted, wire::query_kind kind,
          std::function<void(std::optional<stretch_table>)> on_done)
-      : quorum(client), shard_count(shards), match(wanted), done(std::move(on_done)) {}
+      : quorum(client), shard_count(shards), match(wanted), query(kind), done(std::move(on_done)) {}
 
   /// Takes the fullest answer of a read quorum. Repair rounds make them all the same soon after load stops.
   void query_next() {
     wire::batch batch;
     batch.set_match(match);
-    batch.set_query(wire::stretch_counts);
+    batch.set_query(query);
     const auto best = std::make_shared<wire::answer>();
     const auto keep_fullest = [best](const wire::answer& answer) {
       if (total_of(answer) > total_of(*best)) {
@@ -65,6 +65,7 @@ struct survey : std::enable_shared_from_this<survey> {
   quorum_client& quorum;
   std::size_t shard_count;
   match_id match;
+  wire::query_kind query;
   std::function<void(std::optional<stretch_table>)> done;
   shard_id next_shard = 0;
   std::size_t answered = 0;
@@ -73,9 +74,9 @@ struct survey : std::enable_shared_from_this<survey> {
 
 }  // namespace
 
-void survey_stretches(quorum_client& quorum, std::size_t shard_count, match_id match,
+void survey_stretches(quorum_client& quorum, std::size_t shard_count, match_id match, wire::query_kind query,
                       std::function<void(std::optional<stretch_table>)> done) {
-  const auto running = std::make_shared<survey>(quorum, shard_count, match, std::move(done));
+  const auto running = std::make_shared<survey>(quorum, shard_count, match, query, std::move(done));
   while (running->next_shard < std::min(shard_count, shards_at_once)) {
     running->query_next();
   }

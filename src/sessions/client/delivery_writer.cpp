@@ -1,0 +1,58 @@
+#include "sessions/client/delivery_writer.h"
+
+#include <utility>
+
+#include "sessions/model/record_codec.h"
+#include "util/log.h"
+
+namespace touchline::sessions {
+namespace {
+
+constexpr millis period_ms = 5000;
+constexpr int max_attempts = 12;
+
+}  // namespace
+
+void delivery_writer::add(match_id match, session_id session, impression delivered) {
+  insert(this_period_[{session.shard, match}][session_key::of(session)], delivered);
+  schedule();
+}
+
+void delivery_writer::schedule() {
+  if (!timer_.pending()) {
+    timer_.every(period_ms, [this] { write_due(); });
+  }
+}
+
+void delivery_writer::write_due() {
+  for (pending_batch& each : std::exchange(failed_, {})) {
+    send(std::move(each));
+  }
+  for (const auto& [place, sessions] : std::exchange(last_period_, std::exchange(this_period_, {}))) {
+    pending_batch pending{.shard = place.first};
+    pending.batch.set_match(place.second);
+    pending.batch.set_from_viewers(true);
+    pending.batch.set_flush(wire::flush_soon);
+    for (const auto& [key, runs] : sessions) {
+      pack(*pending.batch.mutable_records(), key, record{.control = control_ref({.delivered = {runs.begin(), runs.end()}})});
+    }
+    send(std::move(pending));
+  }
+  if (last_period_.empty()) {
+    timer_.stop();
+  }
+}
+
+void delivery_writer::send(pending_batch pending) {
+  ++pending.attempts;
+  quorum_.call(pending.shard, pending.batch, {.on_stored = [this, pending](bool stored) {
+                 if (!stored && pending.attempts < max_attempts) {
+                   failed_.push_back(pending);
+                   schedule();
+                 } else if (!stored) {
+                   log::warn("deliveries may not be counted, as no majority of replicas stored them", {{"shard", pending.shard}});
+                 }
+               }});
+}
+
+}  // namespace touchline::sessions

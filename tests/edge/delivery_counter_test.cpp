@@ -1,0 +1,48 @@
+#include "edge/delivery_counter.h"
+
+#include <gmock/gmock.h>
+
+#include "edge/simulated_edge.h"
+#include "io/loop.h"
+
+namespace touchline::edge {
+namespace {
+
+struct counting_deliveries : ::testing::Test {
+  counting_deliveries() { match.info.mutable_choices()->set_pixels(true); }
+
+  /// Segments have three parts, and part 0 is the whole.
+  std::function<void()> callback(segment_number number, std::uint16_t part, std::uint16_t sponsor = 0) {
+    return counter.callback_for({.viewer = &viewer, .match = &match, .number = number, .part = part},
+                                {number, sponsor, 0}, part == 0 || part == 3);
+  }
+
+  io::loop clock;
+  testing::fake_session_store store{clock};
+  delivery_counter counter{clock, store};
+  viewer_slot viewer;
+  feed::match match;
+};
+
+TEST_F(counting_deliveries, parts_count_once_all_have_come_with_one_sponsor) {
+  for (const std::uint16_t part : {3, 1, 1, 2}) {
+    callback(7, part)();
+  }
+  for (const std::uint16_t part : {2, 2, 3}) {
+    callback(8, part)();
+  }
+  callback(8, 1, 1)();
+  callback(9, 0)();
+  EXPECT_THAT(store.delivered, ::testing::ElementsAre(7, 9));
+}
+
+TEST_F(counting_deliveries, nothing_is_followed_without_pixels_or_before_the_first_receipt) {
+  viewer.place.session.first_receipt = 5;
+  EXPECT_FALSE(callback(4, 0));
+  EXPECT_TRUE(callback(5, 0));
+  match.info.mutable_choices()->set_pixels(false);
+  EXPECT_FALSE(callback(5, 0));
+}
+
+}  // namespace
+}  // namespace touchline::edge

@@ -1,0 +1,34 @@
+#include "http/server_fixture.h"
+
+namespace touchline::http {
+namespace {
+
+struct delivery : server_fixture {
+  /// Returns the client that asked. The response is far larger than the sockets' buffers.
+  raw_client answer(std::string_view method, std::string name) {
+    raw_client client = client_that_sent(fmt::format("{} /v1/hold HTTP/1.1\r\nConnection: close\r\n\r\n", method));
+    EXPECT_TRUE(holds(held.size() + 1));
+    held.back().respond({.tail = large, .on_delivered = [this, name = std::move(name)] { delivered.push_back(name); }});
+    return client;
+  }
+
+  std::vector<std::string> delivered;
+};
+
+TEST_F(delivery, only_a_body_that_arrives_whole_is_reported) {
+  start();
+  answer("HEAD", "head").receive_all();
+  raw_client gone = answer("GET", "abandoned");
+  gone.close();
+  raw_client stalled = answer("GET", "stalled");
+  answer("GET", "whole").receive_all();
+  ASSERT_TRUE(run_until(events, [&] { return !delivered.empty(); }));
+  EXPECT_THAT(delivered, ::testing::ElementsAre("whole"));
+
+  stalled.receive_all();
+  ASSERT_TRUE(run_until(events, [&] { return delivered.size() > 1; }));
+  EXPECT_THAT(delivered, ::testing::ElementsAre("whole", "stalled"));
+}
+
+}  // namespace
+}  // namespace touchline::http

@@ -1,0 +1,52 @@
+#include <gtest/gtest.h>
+
+#include "sessions/model/record_codec.h"
+#include "sessions/storage/partition.h"
+
+namespace touchline::sessions {
+namespace {
+
+void write(partition& into, const record& update, bool receipts_closed = false) {
+  std::string packed;
+  pack(packed, {1, 2}, update);
+  wire::answer answer;
+  into.merge(packed, {.answer = &answer, .from_viewers = true, .receipts_closed = receipts_closed});
+}
+
+record delivery(segment_number first, segment_number last) {
+  return {.control = control_ref({.delivered = {{first, last}}})};
+}
+
+std::uint64_t delivered_in(const partition& contents) {
+  wire::answer answer;
+  contents.count_deliveries(answer);
+  return answer.stretches().empty() ? 0 : answer.stretches().at(0).by_sponsor(0);
+}
+
+TEST(deliveries, count_once_and_only_while_unacknowledged) {
+  partition held;
+  write(held, delivery(0, 6));
+  write(held, delivery(4, 9));
+  write(held, delivery(12, 14));
+  EXPECT_EQ(delivered_in(held), 13U);
+  EXPECT_EQ(held.summary().by_sponsor_size(), 0);
+  write(held, {.runs = {{2, 3}, {9, 12}}});
+  EXPECT_EQ(delivered_in(held), 9U);
+
+  partition copy;
+  copy.merge(held.pack_all());
+  EXPECT_EQ(delivered_in(copy), 9U);
+  EXPECT_EQ(copy.digests(), held.digests());
+}
+
+TEST(deliveries, are_refused_where_receipts_are) {
+  partition held;
+  write(held, delivery(0, 1), true);
+  EXPECT_EQ(delivered_in(held), 0U);
+  write(held, {.control = control_ref({.ended_from = 5})});
+  write(held, delivery(3, 9));
+  EXPECT_EQ(delivered_in(held), 2U);
+}
+
+}  // namespace
+}  // namespace touchline::sessions
