@@ -52,8 +52,9 @@ std::optional<util::json> survey_json(const model::match_info& match, sessions::
   return shown;
 }
 
-void serve_totals(sessions::accounts& accounts, const model::match_info& match, const std::optional<util::json>& shown,
-                  bool with_deliveries, const http::response_handle& reply) {
+void serve_totals(sessions::accounts& accounts, const model::match_info& match,
+                  const std::optional<util::json>& shown, bool with_deliveries,
+                  const http::response_handle& reply) {
   if (!shown || !with_deliveries || !match.choices().pixels()) {
     answer(reply, shown, 0);
     return;
@@ -69,7 +70,8 @@ void serve_totals(sessions::accounts& accounts, const model::match_info& match, 
 
 std::optional<impression_query> read_impression_query(const http::request& request, std::string_view resource,
                                                       const http::response_handle& reply) {
-  impression_query query{.partial = request.parameter("partial") == "true", .with_deliveries = request.parameter("delivered") != "false"};
+  impression_query query{.partial = request.parameter("partial") == "true",
+                         .with_deliveries = request.parameter("delivered") != "false"};
   const std::string by = request.parameter("by").value_or("sponsor");
   const auto cursor = parse_number(request.parameter("cursor").value_or("0"));
   const auto session = parse_session(resource);

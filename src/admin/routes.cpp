@@ -63,19 +63,28 @@ bool authorise_read(const http::request& request, const http::response_handle& r
          authorise(request, reply, secrets.operator_token, "operator or monitor");
 }
 
+void routes::handle_write(const http::request& request, const path_parts& path,
+                          const http::response_handle& reply) {
+  const bool within_match = path.size() == 5 && path[0] == "v1" && path[1] == "matches";
+  if (request.verb == http::method::del && within_match && path[3] == "sessions") {
+    revoke(request, path, reply);
+  } else if (request.verb == http::method::post && within_match && path[3] == "members" &&
+             path[4] == "erase") {
+    erase_member(request, path[2], reply);
+  } else {
+    reply.problem(
+        404,
+        "This node has no such route for that method. Publishers talk to origins, and viewers to edges.");
+  }
+}
+
 void routes::handle(const http::request& request, http::response_handle reply) {
   const path_parts path = split_path(request.path);
   const bool of_match = path.size() >= 3 && path[0] == "v1" && path[1] == "matches";
   const bool of_impressions = of_match && (path.size() == 4 || path.size() == 5) && path[3] == "impressions";
   const auto page = path.size() == 2 && path[0] == "ui" ? find_asset(path[1]) : std::nullopt;
-  if (request.verb == http::method::del && of_match && path.size() == 5 && path[3] == "sessions") {
-    revoke(request, path, reply);
-  } else if (request.verb == http::method::post && of_match && path.size() == 5 && path[3] == "members" && path[4] == "erase") {
-    erase_member(request, path[2], reply);
-  } else if (request.verb != http::method::get) {
-    reply.problem(
-        404,
-        "This node has no such route for that method. Publishers talk to origins, and viewers to edges.");
+  if (request.verb != http::method::get) {
+    handle_write(request, path, reply);
   } else if (request.path == "/v1/standby") {
     reply.respond({.status = 204, .headers = http::no_store, .standby = true});
   } else if (request.path == "/healthz") {
@@ -146,7 +155,8 @@ void routes::revoke(const http::request& request, const path_parts& path,
   });
 }
 
-void routes::erase_member(const http::request& request, std::string_view match_name, const http::response_handle& reply) {
+void routes::erase_member(const http::request& request, std::string_view match_name,
+                          const http::response_handle& reply) {
   if (!authorise(request, reply, secrets_.operator_token, "operator")) {
     return;
   }
@@ -159,7 +169,8 @@ void routes::erase_member(const http::request& request, std::string_view match_n
     if (ended) {
       reply.json(200, util::dump({{"erased", true}, {"sessions_ended", *ended}}));
     } else {
-      reply.problem(503, "This node cannot reach enough of the member's replicas. Try again, which is safe.", "Retry-After: 1\r\n");
+      reply.problem(503, "This node cannot reach enough of the member's replicas. Try again, which is safe.",
+                    "Retry-After: 1\r\n");
     }
   };
   node_.with_match(match_name, reply, [this, member, answer](const model::match_info& match) {

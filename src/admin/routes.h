@@ -52,10 +52,12 @@ class routes {
   void handle(const http::request& request, http::response_handle reply);
 
  private:
+  void handle_write(const http::request& request, const path_parts& path, const http::response_handle& reply);
   void logo(const http::request& request, const path_parts& path, const http::response_handle& reply);
   void catalogue(const http::request& request, const path_parts& path, http::response_handle reply);
   void revoke(const http::request& request, const path_parts& path, const http::response_handle& reply);
-  void erase_member(const http::request& request, std::string_view match_name, const http::response_handle& reply);
+  void erase_member(const http::request& request, std::string_view match_name,
+                    const http::response_handle& reply);
   void impressions(const http::request& request, const path_parts& path, const http::response_handle& reply);
 
   const cluster::keys& secrets_;

@@ -76,12 +76,14 @@ std::optional<util::json> export_json(const model::match_info& match, const sess
   return shown;
 }
 
-util::json deliveries_json(const model::match_info& match, const std::optional<sessions::stretch_table>& counted) {
+util::json deliveries_json(const model::match_info& match,
+                           const std::optional<sessions::stretch_table>& counted) {
   if (!counted) {
     return nullptr;
   }
   const std::vector<std::uint64_t> by_sponsor = sum_of(*counted);
-  return std::ssize(by_sponsor) > match.choices().sponsors_size() ? util::json() : counts_json(match, by_sponsor);
+  return std::ssize(by_sponsor) > match.choices().sponsors_size() ? util::json()
+                                                                  : counts_json(match, by_sponsor);
 }
 
 std::vector<std::uint64_t> sum_of(const sessions::stretch_table& counted) {

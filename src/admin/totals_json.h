@@ -19,7 +19,8 @@ std::optional<util::json> export_json(const model::match_info& match, const sess
                                       const sessions::session_page& page);
 
 /// Null if they could not be read, or name a sponsor that this node has not heard of.
-util::json deliveries_json(const model::match_info& match, const std::optional<sessions::stretch_table>& counted);
+util::json deliveries_json(const model::match_info& match,
+                           const std::optional<sessions::stretch_table>& counted);
 
 std::vector<std::uint64_t> sum_of(const sessions::stretch_table& counted);
 

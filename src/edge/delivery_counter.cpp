@@ -7,7 +7,8 @@ constexpr millis abandoned_after_ms = 30'000;
 
 }  // namespace
 
-std::function<void()> delivery_counter::callback_for(const segment_request& request, impression shown, bool completes) {
+std::function<void()> delivery_counter::callback_for(const segment_request& request, impression shown,
+                                                     bool completes) {
   const session_claims& claims = request.viewer->place.session;
   if (!request.match->info.choices().pixels() || shown.segment < claims.first_receipt) {
     return nullptr;

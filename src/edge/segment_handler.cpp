@@ -318,7 +318,8 @@ void segment_handler::send(id which, const render::delivery& ready) {
       plain || !completes ? std::nullopt : std::optional(ready.variant->sponsor), request.part);
   response.chain = ready.body;
   if (chosen && !plain) {
-    response.on_delivered = deliveries_.callback_for(request, {request.number, ready.variant->sponsor, chosen->version}, completes);
+    response.on_delivered = deliveries_.callback_for(
+        request, {request.number, ready.variant->sponsor, chosen->version}, completes);
   }
   request.reply.respond(response);
   const millis wait_ms = std::max<millis>(now_ms - seal->arrived_local_ms, 0);

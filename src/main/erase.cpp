@@ -17,10 +17,14 @@ int run(const erase_options& options) {
   const util::json matches = ctl::request_cluster(cluster, "GET", "/v1/matches").at("matches");
   std::size_t ended = 0;
   for (const util::json& match : matches) {
-    const std::string target = fmt::format("/v1/matches/{}/members/erase", match.at("match").get<std::string>());
-    ended += ctl::request_cluster(cluster, "POST", target, util::dump({{"sub", options.member}})).at("sessions_ended").get<std::size_t>();
+    const std::string target =
+        fmt::format("/v1/matches/{}/members/erase", match.at("match").get<std::string>());
+    ended += ctl::request_cluster(cluster, "POST", target, util::dump({{"sub", options.member}}))
+                 .at("sessions_ended")
+                 .get<std::size_t>();
   }
-  fmt::print("The member is erased from every match. Matches: {}. Sessions ended: {}.\n", matches.size(), ended);
+  fmt::print("The member is erased from every match. Matches: {}. Sessions ended: {}.\n", matches.size(),
+             ended);
   return 0;
 }
 

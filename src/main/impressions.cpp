@@ -35,7 +35,8 @@ void print_deliveries(const util::json& delivered) {
   }
   ctl::table rows = ctl::sponsor_table(delivered);
   rows.heading.back() = "delivered";
-  fmt::print("\n{}\n{} delivered without a receipt, and not in the totals above.\n", rows.to_text(), delivered.at("total").dump());
+  fmt::print("\n{}\n{} delivered without a receipt, and not in the totals above.\n", rows.to_text(),
+             delivered.at("total").dump());
 }
 
 void print_totals(const ctl::cluster_file& cluster, const impressions_options& options) {

@@ -58,7 +58,8 @@ struct preferences_result {
 using preferences_callback = std::function<void(const preferences_result&)>;
 
 struct end_result {
-  segment_number next_unearned = 0;  // one past the highest impression or delivery at any replica that answered
+  segment_number next_unearned =
+      0;  // one past the highest impression or delivery at any replica that answered
   bool all_answered = false;
 };
 
@@ -183,7 +184,8 @@ class accounts {
   virtual void revoke(match_id match, session_id session, std::function<void(bool)> done) = 0;
   /// Revokes the member's sessions in the match, and forgets whose they were. `shard_count` is the match's,
   /// or 0 if it has none. `now_ms` is cluster time.
-  virtual void erase_member(match_id match, std::uint32_t shard_count, member_id member, millis now_ms, erasure_callback done) = 0;
+  virtual void erase_member(match_id match, std::uint32_t shard_count, member_id member, millis now_ms,
+                            erasure_callback done) = 0;
 };
 
 }  // namespace touchline::sessions

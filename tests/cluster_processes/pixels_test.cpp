@@ -60,8 +60,10 @@ TEST(pixels, a_segment_delivered_without_a_receipt_counts_once_in_a_figure_of_it
   cluster.create_match("final", catalogue);
   const hls_output base = encode_hls(pixels::moving_picture(25, 8) + " " + pixels::base_arguments(360));
   const auto put = [&](const std::string& path, std::string_view bytes) {
-    return cluster.ask_origins("PUT", "/v1/matches/final" + path, cluster.file().publisher_token, bytes,
-                     fmt::format("Touchline-Time: {}\r\n", wall_ms())).status;
+    return cluster
+        .ask_origins("PUT", "/v1/matches/final" + path, cluster.file().publisher_token, bytes,
+                     fmt::format("Touchline-Time: {}\r\n", wall_ms()))
+        .status;
   };
   ASSERT_EQ(put("/init", base.init), 201);
   for (int number = 0; number < 4; ++number) {
@@ -92,7 +94,8 @@ TEST(pixels, a_segment_delivered_without_a_receipt_counts_once_in_a_figure_of_it
   ASSERT_TRUE(eventually([&] { return totals_are(1, 2); }));
   ASSERT_EQ(acknowledge(late_receipt), 200);
   EXPECT_TRUE(eventually([&] { return totals_are(2, 1); }));
-  EXPECT_THAT(run_program({"impressions", "--cluster", cluster.dir()}).output, HasSubstr("1 delivered without"));
+  EXPECT_THAT(run_program({"impressions", "--cluster", cluster.dir()}).output,
+              HasSubstr("1 delivered without"));
 }
 
 }  // namespace

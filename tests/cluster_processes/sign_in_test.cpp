@@ -107,7 +107,10 @@ TEST(SignIn, ErasingAMemberEndsAndForgetsTheirSessionsInEveryMatchAndTotalsStay)
   ASSERT_TRUE(cluster.join("s1-m0", "other").contains("urls"));  // so that edge has heard of the match
   const std::string first = join_with(cluster, token).json().at("urls").at(0);
   const std::string second =
-      http("POST", cluster.url("s1-m0") + "/v1/matches/other/sessions", token, usual_choice).json().at("urls").at(0);
+      http("POST", cluster.url("s1-m0") + "/v1/matches/other/sessions", token, usual_choice)
+          .json()
+          .at("urls")
+          .at(0);
   const std::string receipts = util::dump({{"receipts", {receipt_in(http("GET", first + "/0.m4s").body)}}});
   ASSERT_EQ(http("POST", first + "/acks", "", receipts).status, 200);
 
@@ -126,8 +129,9 @@ TEST(SignIn, ErasingAMemberEndsAndForgetsTheirSessionsInEveryMatchAndTotalsStay)
     return http("POST", route, cluster.file().operator_token, R"({"sub":"ana"})").json().at("sessions_ended");
   };
   EXPECT_EQ(erase_again(), 0) << "nothing lists the sessions any more";
-  EXPECT_TRUE(eventually(
-      [&] { return cluster.operate("s1-m0", "/v1/matches/final/impressions").json().value("total", 0) == 1; }));
+  EXPECT_TRUE(eventually([&] {
+    return cluster.operate("s1-m0", "/v1/matches/final/impressions").json().value("total", 0) == 1;
+  }));
   EXPECT_TRUE(eventually([&] { return join_with(cluster, token).status == 201; }));
   EXPECT_EQ(erase_again(), 1);
 }

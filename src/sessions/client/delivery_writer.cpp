@@ -34,7 +34,8 @@ void delivery_writer::write_due() {
     pending.batch.set_from_viewers(true);
     pending.batch.set_flush(wire::flush_soon);
     for (const auto& [key, runs] : sessions) {
-      pack(*pending.batch.mutable_records(), key, record{.control = control_ref({.delivered = {runs.begin(), runs.end()}})});
+      pack(*pending.batch.mutable_records(), key,
+           record{.control = control_ref({.delivered = {runs.begin(), runs.end()}})});
     }
     send(std::move(pending));
   }
@@ -50,7 +51,8 @@ void delivery_writer::send(pending_batch pending) {
                    failed_.push_back(pending);
                    schedule();
                  } else if (!stored) {
-                   log::warn("deliveries may not be counted, as no majority of replicas stored them", {{"shard", pending.shard}});
+                   log::warn("deliveries may not be counted, as no majority of replicas stored them",
+                             {{"shard", pending.shard}});
                  }
                }});
 }

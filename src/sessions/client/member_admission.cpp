@@ -38,13 +38,14 @@ class admission : public std::enable_shared_from_this<admission> {
     seen_.open.clear();
     const auto self = shared_from_this();
     quorum_.call(address_.shard, member_batch(request_.match, address_, {.open = {own_}}),
-                 {.on_answer =
-                      [self](const wire::answer& answer) {
-merge_answer(self->seen_, answer);                      },
+                 {.on_answer = [self](const wire::answer& answer) { merge_answer(self->seen_, answer); },
                   .on_read =
                       [self, next](bool answered) {
-                        // A join that an erasure has overtaken is not on the record, so it must be made again.
- answered && !self->seen_.erases(self->own_) ? (*self.*next)() : self->finish(admission_status::no_quorum);
+                        // A join that an erasure has overtaken is not on the record, so it must be made
+                        // again.
+                        answered && !self->seen_.erases(self->own_)
+                            ? (*self.*next)()
+                            : self->finish(admission_status::no_quorum);
                       }});
   }
 
@@ -125,9 +126,12 @@ merge_answer(self->seen_, answer);                      },
       removed_.push_back(own_);
     }
     if (!removed_.empty()) {
-      quorum_.call(address_.shard,
-                   member_batch(request_.match, address_, {.first_unclaimed = seen_.first_unclaimed, .removed = removed_, .erased_ms = seen_.erased_ms}),
-                   {.on_read = [](bool /*answered*/) {}});
+      quorum_.call(
+          address_.shard,
+          member_batch(
+              request_.match, address_,
+              {.first_unclaimed = seen_.first_unclaimed, .removed = removed_, .erased_ms = seen_.erased_ms}),
+          {.on_read = [](bool /*answered*/) {}});
     }
     done_(result);
   }

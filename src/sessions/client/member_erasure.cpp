@@ -15,7 +15,8 @@ class erasure : public std::enable_shared_from_this<erasure> {
 
   void start() {
     quorum_.call(address_.shard, member_batch(match_, address_, {}),
-                 {.on_answer = [self = shared_from_this()](const wire::answer& answer) { merge_answer(self->seen_, answer); },
+                 {.on_answer = [self = shared_from_this()](
+                                   const wire::answer& answer) { merge_answer(self->seen_, answer); },
                   .on_read = std::bind_front(&erasure::end_next, shared_from_this())});
   }
 
@@ -36,7 +37,8 @@ class erasure : public std::enable_shared_from_this<erasure> {
   }
 
   void empty_record() {
-    wire::batch batch = member_batch(match_, address_, {.erased_ms = std::max(erased_ms_, seen_.erased_ms + 1)});
+    wire::batch batch =
+        member_batch(match_, address_, {.erased_ms = std::max(erased_ms_, seen_.erased_ms + 1)});
     batch.set_query(wire::no_query);
     batch.set_flush(wire::flush_now);
     quorum_.call(address_.shard, std::move(batch), {.on_stored = [self = shared_from_this()](bool stored) {

@@ -31,7 +31,8 @@ std::vector<member_session> read(const wire_list& listed) {
 }  // namespace
 
 void member_sessions::merge(const member_sessions& update) {
-  std::tie(erased_ms, first_unclaimed) = std::max(std::tuple(erased_ms, first_unclaimed), std::tuple(update.erased_ms, update.first_unclaimed));
+  std::tie(erased_ms, first_unclaimed) =
+      std::max(std::tuple(erased_ms, first_unclaimed), std::tuple(update.erased_ms, update.first_unclaimed));
   for (const member_session& each : update.open) {
     if (const auto place = std::ranges::lower_bound(open, each); place == open.end() || *place != each) {
       open.insert(place, each);

@@ -30,8 +30,12 @@ struct member_sessions {
   millis erased_ms = 0;
 
   void merge(const member_sessions& update);
-  [[nodiscard]] bool empty() const { return open.empty() && first_unclaimed == 0 && removed.empty() && erased_ms == 0; }
-  [[nodiscard]] bool erases(const member_session& each) const { return erased_ms != 0 && each.joined_ms <= erased_ms; }
+  [[nodiscard]] bool empty() const {
+    return open.empty() && first_unclaimed == 0 && removed.empty() && erased_ms == 0;
+  }
+  [[nodiscard]] bool erases(const member_session& each) const {
+    return erased_ms != 0 && each.joined_ms <= erased_ms;
+  }
   bool operator==(const member_sessions&) const = default;
 };
 

@@ -88,7 +88,8 @@ bool decode(std::string_view bytes, session_control& out) {
     if (each.first() > each.last() || (!out.delivered.empty() && each.first() <= out.delivered.back().last)) {
       return false;
     }
-    out.delivered.push_back({each.first(), each.last(), each.version(), static_cast<std::uint16_t>(each.sponsor())});
+    out.delivered.push_back(
+        {each.first(), each.last(), each.version(), static_cast<std::uint16_t>(each.sponsor())});
   }
   return true;
 }

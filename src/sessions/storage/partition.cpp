@@ -86,8 +86,9 @@ bool partition::merge(std::string_view records, const merge_options& options) {
     }
     record& held = found->second;
     learned |= options.from_viewers && !given.control.empty()
-        ? merge_control(reader.key(), held.control, admitted_part(given.control, held, options.receipts_closed))
-        : merge_control(reader.key(), held.control, given.control);
+                   ? merge_control(reader.key(), held.control,
+                                   admitted_part(given.control, held, options.receipts_closed))
+                   : merge_control(reader.key(), held.control, given.control);
     learned |= merge_preferences(reader.key(), held.chosen, given.chosen);
     const auto refused_from =
         options.from_viewers ? refusal_of(given.runs, held, options.receipts_closed) : std::nullopt;

@@ -31,18 +31,21 @@ void accounts_reader::revoke(match_id match, session_id session, std::function<v
       [done = std::move(done)](const std::optional<end_result>& result) { done(result.has_value()); });
 }
 
-void accounts_reader::erase_member(match_id match, std::uint32_t shard_count, member_id member, millis now_ms, erasure_callback done) {
+void accounts_reader::erase_member(match_id match, std::uint32_t shard_count, member_id member, millis now_ms,
+                                   erasure_callback done) {
   const std::uint32_t shards = shard_count != 0 ? shard_count : std::max(1, view_.map().shards_size());
   erase_member_record(quorum_, match, address_of(member, shards), now_ms, std::move(done));
 }
 
 void accounts_reader::stretches_of(match_id match, std::function<void(std::optional<stretch_table>)> done) {
   // Before the first map, shard 0 is asked in vain, which is the right answer.
-  survey_stretches(quorum_, std::max(1, view_.map().shards_size()), match, wire::stretch_counts, std::move(done));
+  survey_stretches(quorum_, std::max(1, view_.map().shards_size()), match, wire::stretch_counts,
+                   std::move(done));
 }
 
 void accounts_reader::deliveries_of(match_id match, std::function<void(std::optional<stretch_table>)> done) {
-  survey_stretches(quorum_, std::max(1, view_.map().shards_size()), match, wire::delivery_counts, std::move(done));
+  survey_stretches(quorum_, std::max(1, view_.map().shards_size()), match, wire::delivery_counts,
+                   std::move(done));
 }
 
 void accounts_reader::export_page(match_id match, std::uint64_t cursor,

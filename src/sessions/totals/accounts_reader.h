@@ -21,7 +21,8 @@ class accounts_reader final : public accounts {
   void export_page(match_id match, std::uint64_t cursor,
                    std::function<void(std::optional<session_page>)> done) override;
   void revoke(match_id match, session_id session, std::function<void(bool)> done) override;
-  void erase_member(match_id match, std::uint32_t shard_count, member_id member, millis now_ms, erasure_callback done) override;
+  void erase_member(match_id match, std::uint32_t shard_count, member_id member, millis now_ms,
+                    erasure_callback done) override;
 
  private:
   const cluster::map_view& view_;
