@@ -13,7 +13,7 @@ CHOICES = ("language", "stats", "sponsor")
 def judge(history: History) -> Iterator[Finding]:
     yield from history.malformed
     for match in history.matches.values():
-        variants: dict[tuple[int, bytes, str], Delivery] = {}
+        variants: dict[tuple[int, bytes, str | None], Delivery] = {}
         for viewer in (viewer for viewer in history.viewers.values() if viewer.match is match):
             for delivery in viewer.deliveries:
                 yield from _judge_copy(history, viewer, delivery)
