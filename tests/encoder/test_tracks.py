@@ -110,8 +110,8 @@ class Ladder(unittest.TestCase):
             self.assertEqual(frame_numbers(played), list(range(SECONDS * 25)))
         self.expect_impressions(receipts, len(bodies))
 
-    def probe(self, video: bytes) -> str:
-        command = "ffprobe -v error -select_streams v -show_streams -of json -".split()
+    def probe(self, video: bytes, only: str = "") -> str:
+        command = f"ffprobe -v error {only} -show_streams -of json -".split()
         (stream,) = json.loads(subprocess.run(command, input=video, capture_output=True).stdout)["streams"]
         return f"{stream['width']}x{stream['height']}"
 
@@ -145,7 +145,7 @@ class Ladder(unittest.TestCase):
         self.assertEqual(self.commentaries, [])
         for variant in self.variants:
             init, bodies, _ = self.fetch(variant["URI"])
-            self.assertEqual(self.probe(init + b"".join(bodies)), variant["RESOLUTION"])
+            self.assertEqual(self.probe(init + b"".join(bodies), "-select_streams v"), variant["RESOLUTION"])
 
     def test_players_that_cannot_fail_over_are_offered_one_site(self) -> None:
         def variants(headers: dict[str, str]) -> int:

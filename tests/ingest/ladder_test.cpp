@@ -83,7 +83,8 @@ millis offset_after(millis max_backlog_ms, const std::vector<millis>& arrivals_m
   EXPECT_EQ(clock.arrival_ms(0), std::nullopt);
   int ticks = 0;
   for (const millis arrived_ms : arrivals_ms) {
-    clock.observe(fmt::format("0, {0:10}, {0:10},     3600,    31621, 0xa2ce040a", ticks), arrived_ms);
+    clock.observe(fmt::format("0, {:10}, {:10},     3600,    31621, 0xa2ce040a", ticks, ticks + 3600),
+                  arrived_ms);
     ticks += 90'000;
   }
   return clock.arrival_ms(7000).value_or(0) - 7000;
