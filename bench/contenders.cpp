@@ -33,23 +33,47 @@ std::string write_config(const stage& on, std::string_view name,
 }
 
 struct nginx_tuning {
-  bool holds = false;  // or else the backend does
-  std::string lock;
+  std::string lock_timeout;  // of nginx's own cache lock, if that is used
+  bool waking_lock = false;  // the one in nginx_hold.lua
+  bool pinned = true;
   bool static_file = false;
+  bool https = false;
 };
+
+std::string lock_directives(const nginx_tuning& tuning) {
+  if (tuning.waking_lock) {
+    return R"(log_by_lua_block { require("nginx_hold").unlock() })";
+  }
+  return tuning.lock_timeout.empty()
+             ? ""
+             : fmt::format("proxy_cache_lock on; proxy_cache_lock_timeout {};", tuning.lock_timeout);
+}
+
+/// One worker for each of the server's cores.
+std::string affinity_directive(const workload& load) {
+  std::string directive = "worker_cpu_affinity";
+  for (const int core : load.server_cores) {
+    directive += " 1" + std::string(core, '0');
+  }
+  return directive + ";";
+}
 
 void start_nginx(const nginx_tuning& tuning, stage& on, std::size_t viewers) {
   // With no lock, a viewer may need a connection to a backend as well as its own.
-  const std::size_t files = tuning.lock.empty() && !tuning.static_file ? viewers * 2 : viewers * 5 / 4;
+  const bool unlocked = lock_directives(tuning).empty() && !tuning.static_file;
+  const std::size_t workers = processes_for(on.load(), unlocked ? viewers * 2 : viewers * 5 / 4);
+  if (tuning.https) {
+    on.issue_certificate();
+  }
   std::string backends;
   for (const std::string& address :
-       on.start_backends(tuning.static_file ? 1 : processes_for(on.load(), viewers))) {
+       on.start_backends(tuning.static_file ? 1 : processes_for(on.load(), viewers), tuning.pinned)) {
     backends += fmt::format("server {} max_fails=0;\n", address);
   }
   std::string listeners;
   for (std::size_t port = 0; port <= viewers / viewers_a_port; ++port) {
     const std::string address = on.new_address();
-    listeners += fmt::format("listen {} reuseport backlog=4096;\n", address);
+    listeners += fmt::format("listen {} {} reuseport backlog=4096;\n", address, tuning.https ? "ssl" : "");
     on.add_edge(address);
   }
   const std::string segments = on.memory("segments");
@@ -59,16 +83,16 @@ void start_nginx(const nginx_tuning& tuning, stage& on, std::size_t viewers) {
       {{"@SCRATCH@", on.path("")},
        {"@SEGMENTS@", segments},
        {"@CACHE@", on.memory("cache")},
-       {"@WORKERS@", std::to_string(processes_for(on.load(), files))},
+       {"@WORKERS@", std::to_string(workers)},
+       {"@AFFINITY@", tuning.pinned && can_pin(on.load(), workers) ? affinity_directive(on.load()) : ""},
+       {"@CERTIFICATE@", tuning.https ? "ssl_certificate certificate.pem; ssl_certificate_key key.pem;" : ""},
        {"@FILES@", std::to_string(file_limit())},
        {"@BACKENDS@", backends},
        {"@LISTENERS@", listeners},
-       {"@HOLD@", tuning.holds ? R"(access_by_lua_block { require("nginx_hold").wait() })" : ""},
+       {"@HOLD@", tuning.waking_lock ? "wait_and_lock" : "wait"},
        {"@SOURCE@",
         tuning.static_file ? fmt::format("alias {}/$number.m4s;", segments) : "proxy_pass http://backends;"},
-       {"@LOCK@", tuning.lock.empty()
-                      ? ""
-                      : fmt::format("proxy_cache_lock on; proxy_cache_lock_timeout {};", tuning.lock)}});
+       {"@LOCK@", lock_directives(tuning)}});
   on.start({installed("nginx"), "-c", config});
 }
 
@@ -76,7 +100,7 @@ void start_nginx(const nginx_tuning& tuning, stage& on, std::size_t viewers) {
 void start_varnish(int rush_exponent, stage& on, std::size_t viewers) {
   std::string backends;
   std::string add_backends;
-  for (const std::string& address : on.start_backends(on.load().server_cores.size())) {
+  for (const std::string& address : on.start_backends(on.load().server_cores.size(), true)) {
     const auto [host, port] = io::split_endpoint(address);
     backends += fmt::format("backend b{0} {{ .host = \"{1}\"; .port = \"{0}\"; }}\n", port, host);
     add_backends += fmt::format("compositors.add_backend(b{}, 1);\n", port);
@@ -114,8 +138,11 @@ void start_varnish(int rush_exponent, stage& on, std::size_t viewers) {
   }
 }
 
-contender nginx(std::string tuning, nginx_tuning settings) {
-  return {"nginx", std::move(tuning), std::bind_front(start_nginx, std::move(settings))};
+contender nginx(std::string tuning, const nginx_tuning& settings) {
+  return {.name = "nginx",
+          .tuning = std::move(tuning),
+          .start = std::bind_front(start_nginx, settings),
+          .https = settings.https};
 }
 
 }  // namespace
@@ -123,27 +150,29 @@ contender nginx(std::string tuning, nginx_tuning settings) {
 std::vector<contender> all_contenders() {
   return {
       {"touchline", "defaults"},
-      nginx("backend holds, lock on", {.lock = "5s"}),
-      nginx("backend holds, lock off", {}),
-      nginx("nginx holds, lock on", {.holds = true, .lock = "5s"}),
-      nginx("nginx holds, lock off", {.holds = true}),
-      nginx("nginx holds, lock 20 ms", {.holds = true, .lock = "20ms"}),
-      nginx("nginx holds, lock 100 ms", {.holds = true, .lock = "100ms"}),
+      {.name = "touchline", .tuning = "defaults", .https = true},
+      nginx("waking lock", {.waking_lock = true}),
+      nginx("waking lock, not pinned", {.waking_lock = true, .pinned = false}),
+      nginx("no lock", {}),
+      nginx("20 ms lock", {.lock_timeout = "20ms"}),
+      nginx("100 ms lock", {.lock_timeout = "100ms"}),
+      nginx("waking lock", {.waking_lock = true, .https = true}),
+      nginx("100 ms lock", {.lock_timeout = "100ms", .https = true}),
       {"varnish", "rush 3", std::bind_front(start_varnish, 3)},
       {"varnish", "rush 100", std::bind_front(start_varnish, 100)},
-      {"nginx_static", "nginx holds, one file",
-       std::bind_front(start_nginx, nginx_tuning{.holds = true, .static_file = true}), true},
+      {"nginx_static", "one file", std::bind_front(start_nginx, nginx_tuning{.static_file = true}), true},
   };
 }
 
 contender file_server(std::string name, const std::vector<std::string>& command, std::size_t processes) {
   const auto start = [command, processes](stage& on, std::size_t viewers) {
     on.start_backends(0);
-    for (auto left = processes > 0 ? processes : processes_for(on.load(), viewers); left > 0; --left) {
+    const std::size_t count = processes > 0 ? processes : processes_for(on.load(), viewers);
+    for (std::size_t index = 0; index < count; ++index) {
       std::vector<std::string> argv = command;
       on.add_edge(argv.emplace_back(on.new_address()));
       argv.emplace_back(on.memory("segments"));
-      on.start(argv);
+      on.start(argv, can_pin(on.load(), count) ? std::optional(index) : std::nullopt);
     }
   };
   return {std::move(name), "one file", start, true};

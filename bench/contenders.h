@@ -14,6 +14,10 @@ struct contender {
   std::function<void(stage&, std::size_t viewers)> start;
   /// It only delivers a file, so all its viewers make the same choices.
   bool one_combination = false;
+  bool https = false;
+
+  /// Its row in the results.
+  [[nodiscard]] std::string row() const { return https ? name + "_https" : name; }
 };
 
 std::vector<contender> all_contenders();

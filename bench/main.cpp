@@ -4,6 +4,7 @@
 #include <CLI/CLI.hpp>
 #include <algorithm>
 #include <iostream>
+#include <map>
 
 #include "io/loop.h"
 #include "results.h"
@@ -16,19 +17,21 @@ namespace touchline::bench {
 namespace {
 
 constexpr std::size_t max_server_cores = 12;
+constexpr std::size_t max_floor_measurements = 3;
 
 /// Only where a search starts. It should be near the answer, since that is where tunings are compared.
 std::size_t first_viewers_a_core(std::string_view name) {
-  if (name == "nginx") {
-    return 1800;
-  }
-  return name == "varnish" ? 900 : 6000;
+  static const std::map<std::string_view, std::size_t> guesses{
+      {"nginx", 1800}, {"varnish", 900}, {"touchline_https", 4000}, {"nginx_https", 1500}};
+  const auto found = guesses.find(name);
+  return found != guesses.end() ? found->second : 6000;
 }
 
 struct options {
   workload load;
   std::size_t cores = 0;
-  std::vector<std::string> only{"touchline", "nginx", "varnish", "nginx_static", "floor"};
+  std::vector<std::string> only{"touchline",       "nginx",       "varnish", "nginx_static",
+                                "touchline_https", "nginx_https", "floor"};
   std::string tuning;
   search_plan plan;
   std::string server;
@@ -48,6 +51,11 @@ void declare(CLI::App& app, options& chosen) {
   app.add_option("--seconds", chosen.load.peak_s, "Length of a trial once everyone has joined");
   app.add_option("--segment-bytes", chosen.load.match.max_segment_bytes, "Size of a base segment");
   app.add_option("--cost", chosen.load.match.cost, "Rounds of the compositing transform");
+  app.add_option("--parts", chosen.load.match.parts,
+                 "Send each segment in this many parts; not for the peers");
+  app.add_option("--languages", chosen.load.match.languages, "In the catalogue");
+  app.add_option("--stats", chosen.load.match.stats, "Stats layers in the catalogue");
+  app.add_option("--sponsors", chosen.load.match.sponsors, "In the catalogue");
   app.add_option("--choice-skew", chosen.load.choice_skew, "Zipf exponent of the choices; 0 is flat");
   app.add_option("--seed", chosen.load.match.seed, "Of the match and the viewers");
   app.add_option("--server", chosen.server,
@@ -89,18 +97,24 @@ results measure(const options& chosen) {
     return found;
   }
   std::size_t largest_audience = plan_for(chosen, "floor").first_viewers;
+  const bool wants_floor = std::ranges::count(chosen.only, "floor") > 0;
   for (const std::string& name : chosen.only) {
     std::vector<contender> tunings = all_contenders();
     std::erase_if(tunings, [&](const contender& each) {
-      return each.name != name || each.tuning.find(chosen.tuning) == std::string::npos;
+      return each.row() != name || each.tuning.find(chosen.tuning) == std::string::npos;
     });
-    if (name == "floor") {
-      found.floor = measure_floor(chosen.load, largest_audience);
-    } else if (!tunings.empty()) {
-      const trial* best =
-          best_of(found.searches.emplace_back(search(chosen.load, tunings, plan_for(chosen, name))));
-      largest_audience = std::max(largest_audience, best != nullptr ? best->viewers : 0);
+    if (tunings.empty()) {
+      continue;
     }
+    const trial* best =
+        best_of(found.searches.emplace_back(search(chosen.load, tunings, plan_for(chosen, name))));
+    largest_audience = std::max(largest_audience, best != nullptr ? best->viewers : 0);
+    if (wants_floor && found.floors.size() < max_floor_measurements) {
+      found.floors.push_back(measure_floor(chosen.load, largest_audience));
+    }
+  }
+  if (wants_floor && found.floors.empty()) {
+    found.floors.push_back(measure_floor(chosen.load, largest_audience));
   }
   return found;
 }
@@ -110,6 +124,11 @@ int run(options& chosen) {
   const io::loop raises_the_file_limit;
   share_out_cores(chosen);
   workload& load = chosen.load;
+  const auto is_product = [](const std::string& name) { return name.starts_with("touchline"); };
+  if (load.match.parts > 1 && (!chosen.server.empty() || !std::ranges::all_of(chosen.only, is_product))) {
+    throw std::runtime_error(
+        "the peers and the floor take whole segments: with --parts, give --only touchline");
+  }
   load.match.min_segment_bytes = load.match.max_segment_bytes;
   load.programs = ctl::server_program().parent_path();
   const bool keep_scratch = !load.scratch.empty();

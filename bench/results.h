@@ -7,7 +7,7 @@ namespace touchline::bench {
 
 struct results {
   std::vector<std::vector<trial>> searches;  // one for each server, and none empty
-  std::optional<floor_figures> floor;
+  std::vector<floor_figures> floors;         // measured at different times, since the machine's speed drifts
 };
 
 std::string results_table(const workload& load, const results& found);

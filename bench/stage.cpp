@@ -3,9 +3,11 @@
 #include <fmt/format.h>
 #include <sys/resource.h>
 
+#include "cluster/config/certificates.h"
 #include "ctl/stop_request.h"
 #include "http/http_client.h"
 #include "util/bytes.h"
+#include "util/files.h"
 
 namespace touchline::bench {
 namespace {
@@ -58,19 +60,32 @@ std::string stage::new_address() {
   return addresses_.emplace_back(fmt::format("{}:{}", host_, first_port + addresses_.size()));
 }
 
-std::filesystem::path stage::start(const std::vector<std::string>& argv) {
+std::filesystem::path stage::start(const std::vector<std::string>& argv,
+                                   std::optional<std::size_t> pinned_as) {
   auto log = path(
       fmt::format("{}-{}.log", std::filesystem::path(argv.at(0)).filename().string(), processes_.size()));
-  processes_.emplace_back(ctl::child_options{.argv = argv, .log = log, .cores = load_.server_cores});
+  const std::vector<int> cores =
+      pinned_as ? std::vector{load_.server_cores.at(*pinned_as)} : load_.server_cores;
+  processes_.emplace_back(ctl::child_options{.argv = argv, .log = log, .cores = cores});
   return log;
 }
 
-std::vector<std::string> stage::start_backends(std::size_t count) {
+void stage::issue_certificate() {
+  const cluster::certified_key authority = cluster::make_authority();
+  const cluster::certified_key own = cluster::issue_certificate(authority, {host_});
+  util::write_file(path("ca.pem"), authority.certificate);
+  util::write_file(path("certificate.pem"), own.certificate);
+  util::write_file(path("key.pem"), own.key);
+  cluster_.ca_file = path("ca.pem");
+}
+
+std::vector<std::string> stage::start_backends(std::size_t count, bool pinned) {
   const std::string program = load_.programs / "touchline_bench_backend";
   std::vector<std::string> addresses;
   std::vector<std::string> origin{program, new_address(), "--folder", memory("segments")};
   for (std::size_t i = 0; i < count; ++i) {
-    start({program, addresses.emplace_back(new_address())});
+    start({program, addresses.emplace_back(new_address())},
+          pinned && can_pin(load_, count) ? std::optional(i) : std::nullopt);
     origin.insert(origin.end(), {"--forward", "http://" + addresses.back()});
   }
   start(origin);
@@ -82,7 +97,7 @@ std::vector<std::string> stage::start_backends(std::size_t count) {
 void stage::add_edge(const std::string& address) {
   cluster_.nodes.push_back({.name = fmt::format("s0-m{}", edges()),
                             .site = "s0",
-                            .url = (load_.ca_file.empty() ? "http://" : "https://") + address});
+                            .url = (cluster_.ca_file.empty() ? "http://" : "https://") + address});
 }
 
 std::filesystem::path stage::describe() {
@@ -104,6 +119,10 @@ std::size_t file_limit() {
   rlimit files{};
   getrlimit(RLIMIT_NOFILE, &files);
   return std::min<std::size_t>(files.rlim_max, 100'000);
+}
+
+bool can_pin(const workload& load, std::size_t processes) {
+  return processes == load.server_cores.size();
 }
 
 std::size_t processes_for(const workload& load, std::size_t files, bool fewest) {

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <list>
+#include <optional>
 
 #include "ctl/child_process.h"
 #include "ctl/cluster_file.h"
@@ -19,9 +20,13 @@ class stage {
   /// A new host:port on loopback.
   std::string new_address();
   /// Returns the file that takes its output.
-  std::filesystem::path start(const std::vector<std::string>& argv);
+  /// With `pinned_as`, it is the nth of its kind, and keeps to the nth core.
+  std::filesystem::path start(const std::vector<std::string>& argv,
+                              std::optional<std::size_t> pinned_as = {});
+  /// Edges that are added after this speak HTTPS, with path("certificate.pem") and path("key.pem").
+  void issue_certificate();
   /// One compositing backend for each of `count` cores, and one more to take the feed. Returns the former.
-  std::vector<std::string> start_backends(std::size_t count);
+  std::vector<std::string> start_backends(std::size_t count, bool pinned = false);
   /// Viewers will be spread evenly over these.
   void add_edge(const std::string& address);
   [[nodiscard]] std::size_t edges() const { return cluster_.nodes.size() - 1; }
@@ -51,5 +56,7 @@ void pause_for(millis duration_ms);
 /// `fewest`, as few as the file limit allows.
 std::size_t processes_for(const workload& load, std::size_t files, bool fewest = false);
 std::size_t file_limit();
+/// The product's rule: processes are pinned if there is exactly one for each core.
+bool can_pin(const workload& load, std::size_t processes);
 
 }  // namespace touchline::bench

@@ -10,20 +10,23 @@ namespace touchline::bench {
 namespace {
 
 constexpr std::size_t joins_a_core_second = 2000;
+constexpr std::size_t https_joins_a_core_second = 500;
 constexpr std::size_t min_ramp_s = 4;
 
 std::string scenario_text(const workload& load, const contender& server, std::size_t viewers,
                           std::size_t machines) {
-  const std::size_t ramp_s = std::max(min_ramp_s, viewers / load.server_cores.size() / joins_a_core_second);
+  const std::size_t join_rate = server.https ? https_joins_a_core_second : joins_a_core_second;
+  const std::size_t ramp_s = std::max(min_ramp_s, viewers / load.server_cores.size() / join_rate);
+  const auto choices = [&](std::size_t count) { return server.one_combination ? 1 : count; };
+  const publishing::match_settings& match = load.match;
   return fmt::format(
       "name = \"bench\"\nseed = {}\nduration_s = {}\n"
-      "[network]\nsites = 1\nmachines_per_site = {}\ncapacity = {}\n"
-      "[match]\nsegment_bytes = {}\ncost = {}\n{}"
+      "[network]\nsites = 1\nmachines_per_site = {}\ncapacity = {}\nhttps = {}\n"
+      "[match]\nsegment_bytes = {}\ncost = {}\nparts = {}\nlanguages = {}\nstats = {}\nsponsors = {}\n"
       "[audience]\nviewers = [[0, 0], [{}, {}]]\nchoice_skew = {:.2f}\n",
-      load.match.seed, ramp_s + load.peak_s, machines, viewers * 21 / 20 / machines + 10,
-      load.match.max_segment_bytes, load.match.cost,
-      server.one_combination ? "languages = 1\nstats = 1\nsponsors = 1\n" : "", ramp_s, viewers,
-      load.choice_skew);
+      match.seed, ramp_s + load.peak_s, machines, viewers * 21 / 20 / machines + 10, server.https,
+      match.max_segment_bytes, match.cost, match.parts, choices(match.languages), choices(match.stats),
+      choices(match.sponsors), ramp_s, viewers, load.choice_skew);
 }
 
 std::string why_unusable(const util::json& report, std::size_t viewers) {
@@ -77,7 +80,7 @@ trial run_trial(const workload& load, const contender& server, std::size_t viewe
   util::write_file(on.path("scenario.toml"), scenario_text(load, server, viewers, machines));
   rehearse(load, server, on);
 
-  trial result{server.name, server.tuning, viewers};
+  trial result{server.name, server.tuning, viewers, server.https};
   if (std::filesystem::exists(on.path("report.json"))) {
     result.report = util::json::parse(util::read_file(on.path("report.json")));
     result.fault = why_unusable(result.report, viewers);
@@ -88,7 +91,7 @@ trial run_trial(const workload& load, const contender& server, std::size_t viewe
     const std::string log = util::read_file(on.path("rehearse.log"));
     result.fault = "no report: " + log.substr(log.size() - std::min<std::size_t>(log.size(), 300));
   }
-  std::cout << fmt::format("{} ({}), {} viewers: {} {}\n", server.name, server.tuning, viewers,
+  std::cout << fmt::format("{} ({}), {} viewers: {} {}\n", server.row(), server.tuning, viewers,
                            figures_in(result.report), result.fault)
             << std::flush;
   return result;

@@ -12,6 +12,7 @@ struct trial {
   std::string name;
   std::string tuning;
   std::size_t viewers = 0;
+  bool https = false;
   std::optional<double> headline_ms;  // nothing if over 1% never arrived
   std::string fault;                  // why the run does not count, whatever its speed
   util::json report;
