@@ -63,6 +63,19 @@ test("the watch page", async (t) => {
     );
   });
 
+  await t.test("repeats the bands below the picture on an upright phone", async (t) => {
+    const page = await openPage(t, cluster.watchLink);
+    await page.setViewportSize({ width: 390, height: 800 });
+    await page.waitForSelector(".scorebug");
+    const opacity = () => window.getComputedStyle(document.getElementById("overlay")).opacity;
+    assert.equal(await page.evaluate(opacity), "1");
+    const picture = await page.locator("#video").boundingBox();
+    for (const part of [".scorebug", ".sponsor", ".layer"]) {
+      const { y } = await page.locator(part).boundingBox();
+      assert.ok(y >= picture.y + picture.height, `${part} covers the picture`);
+    }
+  });
+
   await t.test("keeps markup in names as text", async (t) => {
     const [catalogue, events] = ["catalogue.json", "events.jsonl"].map((name) => join(cluster.dir, name));
     const lists = { languages: ["x-none"], stats: [`player:${MARKUP}`], sponsors: [MARKUP] };
