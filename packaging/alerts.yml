@@ -114,7 +114,7 @@ groups:
         for: 20s
         labels: { severity: warning }
         annotations:
-          summary: "Impression totals are {{ $value | humanizeDuration }} old. A shard lacks most of its keepers."
+          summary: "Impression totals are {{ $value | humanizeDuration }} old. A shard lacks most of its replicas."
 
       - alert: TouchlineImpressionsLost
         expr: max(touchline_impressions_lost) > 0
