@@ -14,7 +14,7 @@ that, and the first has the earliest deadline.
 
 | Option | Outcome |
 |---|---|
-| Order every seated viewer's combination for the whole backlog at once | Our first plan, and not built. A maker is never idle during a backlog, so earlier orders could not add throughput. |
+| Order every placed viewer's combination for the whole backlog at once | Our first plan, and not built. A maker is never idle during a backlog, so earlier orders could not add throughput. |
 | **Oldest segment first, and the most watched within it** | No plain while the work fits in 2 s. A unit test fills 1.5 s. |
 | Stock players and slow viewers behind the backlog, as before | Stock players waited 404 ms at the 99th percentile |
 | **Those ahead of it**, since their queue is limited to 250 ms of work | 53 ms |

@@ -13,7 +13,7 @@ in what happens after a fault.
 |---|---|---|
 | Plain ring | The successors on one ring of sites, each near the last | Takes everyone |
 | Bounded ring | The same | Redirects to its successor |
-| Scatter | The session's keepers, in a dozen sites | Takes everyone |
+| Scatter | The session's replicas, in a dozen sites | Takes everyone |
 | The product | The same | Serves at once, reserves a place elsewhere, then redirects once |
 
 ## In simulation: 40 sites of 25, 1.2 million viewers
@@ -133,7 +133,7 @@ The control shows that 183,000 refusals cost the viewers nothing. The collapse i
 
 One edge, driven by `wrk -t2 -c64 -d4s -s experiments/placement/joins.lua` on the virtual machine, three runs each,
 admits 31,000 to 39,600 joins a second by itself and places 27,000 to 28,800 over a site of six. With the network full
-it refuses 37,900 to 40,600 a second, having given out exactly the 600 seats that there were.
+it refuses 37,900 to 40,600 a second, having given out exactly the 600 slots that there were.
 
 ## What failed, and what it found
 
@@ -141,9 +141,9 @@ it refuses 37,900 to 40,600 a second, having given out exactly the 600 seats tha
    the viewer's next request, so the machine where it landed carried it through one burst. Now its held request is
    redirected as soon as a place is found, and displaced viewers are written last.
 2. **A slow machine shed too many,** which then drifted back. It judged an old burst by its present viewers.
-3. **Failovers left seats behind.** In `overload.toml` on a starved host (151,955 `delay` violations), viewers went
-   round their URLs and held a seat at each for 30 s. Joins were refused with the network half empty. A machine that
-   takes in a viewer now tells the other keepers to free its place.
+3. **Failovers left slots behind.** In `overload.toml` on a starved host (151,955 `delay` violations), viewers went
+   round their URLs and held a slot at each for 30 s. Joins were refused with the network half empty. A machine that
+   takes in a viewer now tells the other replicas to free its place.
 4. **Correcting by lateness caused the cascade that it was meant to prevent.** This was our worst guess. At first a
    machine gave up viewers after three bursts over 300 ms, to any machine under its bound. One run made 2,306 such moves
    for nothing. Requiring the target to be within 240 ms was not enough: `cascade.toml` on seed 202 had 2,924 of them,
@@ -153,8 +153,8 @@ it refuses 37,900 to 40,600 a second, having given out exactly the 600 seats tha
    must be past 600 ms and the target within 200 ms, and 2% move a second. The price is that a machine can stay between
    300 and 600 ms with nothing done about it.
 5. **The cure for 3 admitted too many.** Three floods at once starved the load generator, whose loops fell up to 2.8 s
-   behind, so its viewers timed out and went round their URLs. All their seats were then freed and given to joiners:
-   42,800 viewers held 36,000 seats, and the runs never recovered. Old seats now go only when a machine still has the
+   behind, so its viewers timed out and went round their URLs. All their slots were then freed and given to joiners:
+   42,800 viewers held 36,000 slots, and the runs never recovered. Old slots now go only when a machine still has the
    viewer. A simulated test shows the fault and the fix. The flood at 8 sites of 3 has since passed with a
    machine for each site, where the generator was not starved, so only the simulation has tried the fix itself.
 

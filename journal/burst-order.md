@@ -126,7 +126,7 @@ whole burst, and before viewers were placed by combination.
 | 280 to 380 ms | 17% | 40% | 23% | 5% |
 
 Three quarters of a burst is the composite and the kernel's send. In our own share, the largest item was the first
-touch of each viewer's request, seat, lease and connection, so each is now fetched a few viewers ahead, while the kernel
+touch of each viewer's request, slot, lease and connection, so each is now fetched a few viewers ahead, while the kernel
 sends. That is simpler than touching them 32 at a time, as we first did, and no quicker: our share of a burst stayed at 11%. The
 first version was slower, because g++ drops calls to a function that only prefetches. A fifth of a composite is `malloc` and `free` inside OpenSSL. Another allocator would
 shrink it, but that would be making the transform cheaper, so we did not try.

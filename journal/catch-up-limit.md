@@ -6,7 +6,7 @@ Three fault runs that shared one busy host all fell behind after a stalled encod
 behind at the end ([fault-runs.md](fault-runs.md)). At the live edge 3,600 viewers of a site share about 1,300
 composites. Once they are spread over many old segments, nearly every request needs a composite of its own. Each
 was allowed a second before it went plain, so requests took 500 to 900 ms or timed out, and only about a hundred a
-second went plain. A bug in the seats of moved viewers, mended separately, was in those runs too: without it
+second went plain. A bug in the slots of moved viewers, mended separately, was in those runs too: without it
 recovery is slow, but it comes.
 
 ## Options

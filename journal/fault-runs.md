@@ -38,7 +38,7 @@ Acknowledged, confirmed and counted were equal at the end of every run, and no r
    had, but the session's lease had lapsed. Each request began a refresh, its `wait` ran out before the refresh
    failed, and so the viewer was never sent on. Waits reached 12.9 s. Mended in the edge.
 3. **`complete_as_of` went back by 12 s when a frozen site woke**, at nodes that had never been frozen. A woken
-   keeper dated its rows by stale bulletins. Mended in the ledger.
+   replica dated its rows by stale bulletins. Mended in the ledger.
 4. **73 plain segments beside a restarted machine.** A site-mate ordered composites from it a second after it came
    back, and they were neither made nor covered. Mended in assembly.
 5. **The backlog after a stalled encoder was late.** Five segments arrive together, and each viewer fetches them in
@@ -55,7 +55,7 @@ Acknowledged, confirmed and counted were equal at the end of every run, and no r
 8. **Viewers who fell behind stayed behind.** Three clusters and some compilers shared the host, and the 99th
    percentile was 0.6 to 1.4 s between faults. Up to the encoder's stall, the runs had a few late segments and
    displaced waits just over 1,200 ms. After its flush they never recovered. Two causes were mended: a moved
-   viewer's seat could be corrupted (it showed as 429s), and catching up had no limit
+   viewer's slot could be corrupted (it showed as 429s), and catching up had no limit
    ([catch-up-limit.md](catch-up-limit.md), which lists twelve more runs, most with late segments).
 9. **The last segment of a backlog could be held past the promise.** A viewer who reached it 1,980 ms after the
    flush was still allowed the 350 ms meant for a newcomer. It now gets 125 ms, like the rest of the backlog. All

@@ -32,7 +32,7 @@ layer before it. Generated sources now have targets of their own.
 The launcher was expected to be the slow part, and was not: the edges that were sampled had all started within
 17 s. The first run still was not healthy after 180 s. The logs held 312,538 calls that gave no hello in time
 and 42,485 that reached their peer: handshakes timed out while they queued for a core, and were made again at
-once. The mends belong to the links between nodes and to the choice of keepers, and are in their own files here.
+once. The mends belong to the links between nodes and to the choice of replicas, and are in their own files here.
 
 ## What the first whole CI run found
 
@@ -40,7 +40,7 @@ once. The mends belong to the links between nodes and to the choice of keepers, 
   token is now refused before the library sees it.
 - The test of every origin being down failed with "no join was placed on s2-m1". Its set-up joined and left until a
   viewer landed on the wanted machine. Since joins prefer the maker of their combination, an empty site gave every
-  one of them to the same machine. The set-up now keeps the misplaced joins until one is seated. No assertion changed.
+  one of them to the same machine. The set-up now keeps the misplaced joins until one is placed. No assertion changed.
 
 ## What the run on the merged features found
 

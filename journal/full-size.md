@@ -51,7 +51,7 @@ clocks differed by up to 647 ms inside a site, so trust only its `from_publish_p
 2. **Reading requests after the burst ate the player's patience.** `wait` was counted from the reading, up to 350 ms
    after the sending, so a 204 could come later than the 500 ms that a player allows. It is now counted from the
    viewer's last answer.
-3. **A moved viewer could corrupt another's seat.** It had no request yet, and "no request" was also the name of a
+3. **A moved viewer could corrupt another's slot.** It had no request yet, and "no request" was also the name of a
    spare slot. Run 2 shows it as a single 429. The independent check found it.
 4. **A lost SYN costs a whole fallback.** TCP repeats it after 1 s, and a viewer waits 0.9 s. The four late segments
    that run 3 printed were of viewers who heard nothing from two fallbacks in a row, as 37,000 dialled at once.

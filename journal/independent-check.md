@@ -144,7 +144,7 @@ when they were measured, for seeds 201 and 202. A power loss there drops whateve
   and counted, and none of 18,828 confirmed changes was lost. No segment was plain, and the longest wait within the model was 949 ms.
 - **Seed 205,** 600 viewers for 428 s, with distance emulated: power loss of a site, twice of two sites and an origin machine, and twice of all 15
   hosts; sites frozen for 9 s and 2 s, a site cut off in one direction, and a site's disks at 10 operations a second, later with other writers too.
-  Both slow keepers logged "the ledger's flush was too slow to confirm anything", with times of 1,080 to 2,808 ms. All 125,541 acknowledged impressions
+  Both slow replicas logged "the ledger's flush was too slow to confirm anything", with times of 1,080 to 2,808 ms. All 125,541 acknowledged impressions
   were confirmed and, by the later reading in (13), counted. None of 19,082 confirmed changes was lost. No segment was plain, and the longest wait within
   the model was 886 ms.
 - **Seed 205 again,** on 7920f51, 600 viewers for 428 s: the same nine faults at the same places and times. The direction of the cut and the other writers' load
@@ -178,15 +178,15 @@ On a third VM, c132f15 gave 49.2% and 1,947 ms, and the build with 63eee14's cha
 1. **The judge was wrong.** It wanted each number in `Touchline-Acked` to come from a request that *began* earlier. A slow
    request can rightly be answered with a number that a later one carried. Now the receipt must have been sent before the answer
    *ended*, and such an answer binds the totals like any other. Someone else checked that this is as strict.
-2. **Two sites die soon after two others came back.** Repair had shrunk shards to three keepers, and they grew back slowly while
+2. **Two sites die soon after two others came back.** Repair had shrunk shards to three replicas, and they grew back slowly while
    every node said that it was healthy. Many shards then had no majority. Nothing was lost in these runs, which made me
    wrongly withdraw that explanation. Fixed in e8ced75; see [ledger-handover.md](ledger-handover.md). It became the case
    `sites_return_as_repair_starts`.
 3. **Endless 204s.** An edge that had the segment but no lease gave up only after longer than the viewer's `wait`, and began
    again with each request. Fixed in 61a9dde.
-4. **Viewers bounce while a shard has no majority.** An edge redirects to a keeper that is cut off, the player goes on to its
+4. **Viewers bounce while a shard has no majority.** An edge redirects to a replica that is cut off, the player goes on to its
    next URL, and the count of hops is lost. It takes (2) or a fault beyond the model, and went away with (2).
-5. **A moved viewer corrupted another's seat,** during the flush after an encoder stall: an empty request name matched a spare
+5. **A moved viewer corrupted another's slot,** during the flush after an encoder stall: an empty request name matched a spare
    slot. It showed three times in 115,924 exchanges. Fixed in 595493b.
 6. **An edge with a fast clock** called fresh segments five minutes old. The first fix (595493b) dropped the clock, and a
    stalled or ended match's segments were then still served after 315 s. edbed84 uses the network's time: 200 at 285 s, and 410 at 315 s.

@@ -2,7 +2,7 @@
 
 ## The problem
 
-Keepers must find what each other lack, and a total must say how recently it was known to be complete. The usual tool, a
+Replicas must find what each other lack, and a total must say how recently it was known to be complete. The usual tool, a
 tree of hashes, assumes that most data is at rest. Here nearly all of it changes in every round.
 
 ## Options
@@ -17,10 +17,10 @@ Only the last was built; the others were rejected on paper.
 | Digests by session, compared *between* rounds | Costs a whole shard if it collides with a round |
 
 Data changes constantly, but in step: all rounds leave about 550 ms after a segment arrives. Audits run at about 300 and
-1,300 ms, when keepers agree. Each book keeps 64 running digests, updated by subtracting a run's old hash and adding its new one.
+1,300 ms, when replicas agree. Each book keeps 64 running digests, updated by subtracting a run's old hash and adding its new one.
 
 `experiments/stores/ledger_cost` runs six machines in one process, without sockets or a real disk, for 40 segments. Figures are for
-one viewer, one keeper and one segment, on a loaded host:
+one viewer, one replica and one segment, on a loaded host:
 
 | Viewers a machine | Changes an hour | Displaced | Acknowledging at any moment | CPU | Fetched by audits |
 |---|---|---|---|---|---|
@@ -30,7 +30,7 @@ one viewer, one keeper and one segment, on a loaded host:
 | 12,000 | 120 | 20% | 10% | 1.17 µs | 0.1 B |
 
 The surprise was preference changes. At the default rate they are one operation in 300, but each takes two round trips to five
-keepers and an urgent flush: at 12,000 viewers they are most of a machine's 616 messages and 112 flushes a segment.
+replicas and an urgent flush: at 12,000 viewers they are most of a machine's 616 messages and 112 flushes a segment.
 
 On real processes (6 × 1 on an 8-core VM, 9,000 viewers a machine, cost 1), the ledger's, SQLite's and Protocol Buffers' own functions were 10% of the
 edges' CPU samples, and the disk thread with its kernel time 7%; the two overlap in SQLite. The largest function was the merge, at 2.3%. Prefetching
@@ -39,9 +39,9 @@ for all five copies and the lease, early in a match. Each preference change adds
 
 ## What a row may count
 
-The first idea was to report whatever the keeper held after merging from a majority. That includes unconfirmed impressions,
+The first idea was to report whatever the replica held after merging from a majority. That includes unconfirmed impressions,
 which can then be lost. An origin that keeps the highest row would hold a count that no later row reaches, or one with the right
-total and the wrong sponsors. So an audit also pushes, and reports only what a majority has flushed. When the keepers agree
+total and the wrong sponsors. So an audit also pushes, and reports only what a majority has flushed. When the replicas agree
 and their disks are idle, that takes no extra message.
 
 Rows are dated by the origins' clock, as the last bulletin gave it plus the monotonic time since. That is never ahead of the origins,
@@ -49,7 +49,7 @@ whatever an edge's own clock says.
 
 ## Wrong turns
 
-- An audit reported the counts from its start if no keeper differed. But a repeated request describes the books afresh, so a keeper
+- An audit reported the counts from its start if no replica differed. But a repeated request describes the books afresh, so a replica
   could agree with a *later* state. Found by reading, before the first run.
 - Every row of every match was reported each second, which for a season of matches at full size would be about 100 MB/s at each origin
   (arithmetic, not a run). Finished matches are now stood for by one digest, and take turns, eight at a time, for origins that have restarted.

@@ -2,13 +2,13 @@
 
 ## The problem
 
-Every viewer acknowledges a segment every 2 s, and five keepers must store it. A machine with 12,000 viewers therefore
+Every viewer acknowledges a segment every 2 s, and five replicas must store it. A machine with 12,000 viewers therefore
 flushes 60,000 changed sessions a round. A bare write to a viewer was known to cost about 13 µs, so anything near a microsecond a
 record would be a large share of the whole machine. A test host also runs 1,000 of these processes.
 
 ## Options
 
-`experiments/stores/compare_stores` makes 60 flushed commits, each one round of one keeper. *Rows* updates a row a
+`experiments/stores/compare_stores` makes 60 flushed commits, each one round of one replica. *Rows* updates a row a
 session. *Log* appends the round's 20 batches as they arrived, and from time to time writes snapshots and erases the log.
 One run each, on a host heavily loaded by other work, so the commit times are rough.
 
@@ -38,7 +38,7 @@ error, which is what lets a node keep serving video on a bad disk. That differen
 side was tested. RocksDB's memory and threads count against it at 1,000 processes.
 
 Merges are idempotent, which keeps the rest simple. A snapshot may overlap the log by any amount, so books are saved one at a
-time between bursts, with no pause and no copy. After a failed write the keeper drops its log rows, confirms nothing, and
+time between bursts, with no pause and no copy. After a failed write the replica drops its log rows, confirms nothing, and
 catches up with an ordinary checkpoint once the disk works. One trap: a repeated acknowledgement changes nothing in memory, and
 must still wait for the flush of the first. Every confirmation therefore waits for all that was logged before it.
 

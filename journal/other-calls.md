@@ -13,8 +13,8 @@ them, so it always said 400. That was the worst finding, and a one-line fix. The
 
 | Call | Seen | Cause | Done |
 |---|---|---|---|
-| A preference change or an acknowledgement, in a loop | 10 to 20 ms, and only 3,200 changes a second from 64 clients | A keeper spaces urgent flushes 20 ms apart, and a client that asks again at once always meets that spacing | Nothing. We had measured the loop. After a pause it takes 4 to 6 ms, and 1,000 clients get over 15,000 a second. |
-| Restarting an edge | 1.13 s, to within 10 ms every time | A keeper waits 1 s before it merges, so that a flush that it has forgotten cannot complete a write | Nothing: safety needs it. |
+| A preference change or an acknowledgement, in a loop | 10 to 20 ms, and only 3,200 changes a second from 64 clients | A replica spaces urgent flushes 20 ms apart, and a client that asks again at once always meets that spacing | Nothing. We had measured the loop. After a pause it takes 4 to 6 ms, and 1,000 clients get over 15,000 a second. |
+| Restarting an edge | 1.13 s, to within 10 ms every time | A replica waits 1 s before it merges, so that a flush that it has forgotten cannot complete a write | Nothing: safety needs it. |
 | 1,000 receipts in one POST | About 1 ms of the edge's loop | Each receipt is parsed and its MAC checked | Nothing. It is the dearest call that a viewer can make, and the reason for the limit of 1,000. |
 | Stock players | About 0.15 ms more of the edges' CPU a segment than a live viewer | A playlist poll and POSTed receipts, with no burst to batch them | Nothing. A profile was flat: 52% in the kernel, led by waking and switching, and no function of ours over 1%. |
 | Starting one edge | 1.4 to 2.7 s, often longer than twelve | Not found | Nothing. |

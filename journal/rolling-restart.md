@@ -1,10 +1,10 @@
 # Restarting everything during a match
 
 **Problem.** Viewers survive a killed machine, but they wait for it: up to 1.2 s. An upgrade should cost them
-nothing, and should not use up the faults that the keepers are meant to survive.
+nothing, and should not use up the faults that the replicas are meant to survive.
 
 **Chosen.** `touchline restart` drains each wave before it stops it, so viewers move between segments and the
-wave's shards have a full set of other keepers. A wave takes one machine from each of several sites. Taking a site
+wave's shards have a full set of other replicas. A wave takes one machine from each of several sites. Taking a site
 at a time would need fewer waves, but sends its viewers far away and needs a site's worth of room next door. Simply
 restarting without a drain would be quicker still; neither was built.
 

@@ -14,7 +14,7 @@ more than the cores can do. We confined the servers to a few vCPUs, gave the vie
 | 6 sites of 3, 12,960 asking to join | 1 | everything | 3,058 | 121,236 |
 
 In a repeat of the third, 21 of the 25 accept queues stood full, at about 4,096 connections. A viewer gives up after 0.9 s and
-dials again, so every connection had been closed by the time its turn came. Each was still given a seat, a lease and
+dials again, so every connection had been closed by the time its turn came. Each was still given a slot, a lease and
 a composite, and joins were granted to nobody.
 
 ## What we tried

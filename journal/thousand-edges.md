@@ -29,7 +29,7 @@ repaired 24.6 s after the kill, and all 1,000 edges, killed together, were healt
    that grows with the sites. An idle edge's feed traffic was 4.8 kB/s at 4 sites and 16.4 at 40. With one origin
    and one relay it is 3.5 and 5.7. It still grows, by about 60 bytes a second for each site.
 4. **The ledger** sent most of the messages: 177 of 219 a second at 20 sites, because a machine's four shards each
-   had keepers of their own. They have shared them since. The table below is from before that change.
+   had replicas of their own. They have shared them since. The table below is from before that change.
 
 ## By size
 
@@ -52,12 +52,12 @@ The median edge, with the highest in brackets; the highest is a relay. Traffic c
 | Worst 10 s, p99 in ms | 60 | 94 | 531 | over 1% never on time |
 | Violations | 0 | 0 | 0 | 109,008 |
 
-The step from 4 sites to 10 is five keepers a shard taking the place of three. An ordinary idle edge meets the goal
+The step from 4 sites to 10 is five replicas a shard taking the place of three. An ordinary idle edge meets the goal
 of 1% of a core. The two relays of a site do not: each handles over 300 messages a second.
 
 ## On a quiet host
 
-Run 4, with shared keepers. It agrees with the smaller networks above, so run 3's growth was starvation.
+Run 4, with shared replicas. It agrees with the smaller networks above, so run 3's growth was starvation.
 
 | 40 sites: the median edge (the highest) | Idle | Playing |
 |---|---|---|

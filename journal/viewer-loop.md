@@ -41,7 +41,7 @@ viewers' sockets are muted, unless an answer is waiting for its client to read.
 
 ## Many cores
 
-A loop for each core would have split seats, leases and composites between threads, and we did not build it. Instead
+A loop for each core would have split slots, leases and composites between threads, and we did not build it. Instead
 only the write, with its encryption, goes to other threads, 64 answers at a time. The loop then spends about 1 µs on an
 answer instead of 9, and eight threads finish 18,000 answers 3.5 times sooner than one. That is far from eight, and the
 whole process spends 1 to 4 µs more on each. We did not find out how much of the rest is the generator's.
