@@ -145,7 +145,11 @@ async function watchInBrowser(t, cluster, name, session) {
     async assertSmooth(sponsors) {
       const { samples, metadata } = await read();
       assert.ok(metadata > 0, `${name} got no timed metadata`);
-      assert.deepEqual(withoutRepeats(samples.map(({ rgb }) => sponsorOf(rgb))), sponsors, name);
+      assert.deepEqual(
+        withoutRepeats(samples.map(({ rgb, time }) => sponsorOf(rgb) ?? `${rgb} at ${time} s`)),
+        sponsors,
+        name,
+      );
       const moving = samples.filter(({ time }, index) => time !== samples[index - 1]?.time);
       moving.slice(1).forEach((now, index) => {
         const lostS = now.at - moving[index].at - (now.time - moving[index].time);
