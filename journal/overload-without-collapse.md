@@ -65,3 +65,30 @@ place and sent the whole crowd to the fifth, which had come back empty and had m
 but it refuses a test or a kickoff that joins a few hundred HD viewers at once on a fast one.
 
 The busy time alone is not enough: viewers on slow links of their own, each in their own time, keep some socket draining always.
+
+## On real machines
+
+Six sites of three 2-vCPU VMs, three origins, and 21,600 hedging viewers on six other VMs 30 ms away, over HTTPS, with 4 KB stand-in segments. The
+build is 9984563. Each row is one run. Totals were exact in all, and there was no wrong answer. With no fault the slowest 1% waited 250 to 300 ms.
+
+| Condition | Goal | Result | Met |
+|---|---|---|---|
+| One site silent | 600 ms | Longest displaced wait 1,061 ms; none late | No |
+| Two neighbours silent | 1,000 ms | 982 ms; none late | Yes |
+| 90% of every edge's processor taken | None late | 25 late of 674,000, from the early takeover above. Overlays were back in 9 s. | No; not run after the mend |
+| 80% taken at 4,800 viewers an edge | None late | None late. These VMs also sent 37,000 plain before the fault, in the last of the ramp. | Yes |
+| Origins' disks at 20 operations a second | No moves | No moves. A publish took up to 14 s, so video was late, and a tenth of it plain. | Yes |
+| Viewers cannot hear a healthy site | They stay | 3,657 moved once, waiting up to 1,928 ms, and none went back in 80 s | Yes |
+| A site cut off | Joins succeed in 1 s | 11 of 30,877 joins took longer, all as the cut began | Nearly |
+| One site at a quarter of its speed | It spills until under 300 ms | 345 of its 3,650 viewers left, and it stayed near 500 ms | No |
+| 500 KB on links capped at 400 Mbit/s | None late | 25 late while half full, then 6,702 as the crowd came. Joins went on to 168 viewers an edge, where 120 was meant. | No |
+
+**One silent site.** A player learns its margin from how late its own segments come. On these VMs a rare combination takes 250 ms with no fault, so its
+viewers do not hedge until after 500 ms. On one host, with cheap composites, the same players took at most 531 ms.
+
+**The slow site** gives viewers only to machines whose slowest 1% are under 150 ms. Few here were, which is the rule working, but it leaves the row unshown.
+
+**Thin links** behave differently here than under HTB on one host. Viewers moved by the hundred with no fault, and each move sends a segment twice. We guessed that
+keepalives were queueing behind video, and made the fallback's timeout follow their recent gaps (df1e026). The run after that had 9,454 late
+and more moves, so it was taken out. The next guess, not tried, is that this link is one queue, in which a viewer at the back gets no byte for over a second and
+declares its machine unreachable. That would call for sending a few responses at a time, with every head first.

@@ -50,12 +50,6 @@ std::optional<millis> peer_health::last_keepalive_ms(node_id peer) const {
   return found == keepalives_.end() ? std::nullopt : std::optional(found->second.last_ms);
 }
 
-millis peer_health::takeover_after_ms(node_id peer) const {
-  const auto found = keepalives_.find(peer);
-  const auto worst_gap_ms = found == keepalives_.end() ? 0 : static_cast<millis>(found->second.worst_gap_ms);
-  return std::max(tune::takeover_after_ms(), worst_gap_ms + tune::keepalive_every_ms());
-}
-
 millis peer_health::keepalives_unbroken_ms(node_id peer) const {
   const auto found = keepalives_.find(peer);
   const millis running_ms = clock_.running_ms();
@@ -112,11 +106,8 @@ void peer_health::receive(node_id from, std::string_view message) {
     const millis first_ms = running_ms - keepalives_unbroken_ms(from);
     keepalive_run& run = keepalives_[from];
     const auto overloaded_since_ms = run.overloaded_since_ms.value_or(running_ms);
-    const auto gap_ms = static_cast<double>(first_ms < running_ms ? running_ms - run.last_ms : 0);
-    const double fading = 1 - (gap_ms / static_cast<double>(tune::estimate_life_ms()));
     run = {first_ms, running_ms,
-           message == keepalive_overloaded ? std::optional(overloaded_since_ms) : std::nullopt,
-           std::max(run.worst_gap_ms * fading, gap_ms)};
+           message == keepalive_overloaded ? std::optional(overloaded_since_ms) : std::nullopt};
     if (on_keepalive_) {
       on_keepalive_(from);
     }

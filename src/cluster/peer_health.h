@@ -33,9 +33,6 @@ class peer_health {
   [[nodiscard]] std::optional<millis> suspected_ms(node_id peer) const;
   /// When its last keepalive came, on the clock that leaves out stalls. Nothing if none ever has.
   [[nodiscard]] std::optional<millis> last_keepalive_ms(node_id peer) const;
-  /// The gap in its keepalives after which it is taken to have failed. It grows with the gaps that it has
-  /// come back from, as when its keepalives queue behind video on a full link.
-  [[nodiscard]] millis takeover_after_ms(node_id peer) const;
   /// For how long it has been in service with its keepalives coming, and not overloaded.
   [[nodiscard]] millis keepalives_unbroken_ms(node_id peer) const;
   /// The silence that makes a site peer a suspect. It grows when this machine's own timers run late, since
@@ -66,7 +63,6 @@ class peer_health {
     millis first_ms = 0;
     millis last_ms = 0;
     std::optional<millis> overloaded_since_ms;
-    double worst_gap_ms = 0;  // of the last few seconds
   };
   absl::flat_hash_map<node_id, keepalive_run> keepalives_;
   std::vector<node_id> fallbacks_;

@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include "model/tunables.h"
+
 namespace touchline::edge {
 namespace {
 
@@ -49,7 +51,7 @@ bool segment_admission::hold_hedge(const session_request& request,
   const node_id machine = previous_machine(request);
   const auto last_keepalive_ms = edge_.health.last_keepalive_ms(machine);
   const millis left_ms =
-      edge_.health.takeover_after_ms(machine) - (edge_.clock.running_ms() - last_keepalive_ms.value_or(0));
+      tune::takeover_after_ms() - (edge_.clock.running_ms() - last_keepalive_ms.value_or(0));
   const bool better_here = edge_.health.overloaded(machine) && edge_.placement.has_time_in_hand();
   if (!last_keepalive_ms || left_ms <= 0 || !edge_.health.in_service(machine) || better_here) {
     taken_over_.Increment();

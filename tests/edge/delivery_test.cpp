@@ -293,25 +293,6 @@ TEST_P(delivery, a_hedge_is_told_to_stay_at_no_cost_until_the_viewers_machine_fa
   EXPECT_EQ(second.last->status, 200);
 }
 
-TEST_P(delivery, keepalives_that_queue_behind_every_burst_are_not_taken_for_a_failure) {
-  simulated_network& net = start({.sites = 3, .machines = 1}, 1);
-  const node_id own = net.viewers.front().at;
-  bool queued = false;
-  net.world.filter = [&](node_id from, node_id, rpc::channel, std::string_view) {
-    return !queued || from != own;
-  };
-  for (int burst = 0; burst < 3; ++burst) {
-    queued = true;
-    net.world.run_for(300);
-    const simulated_connection* hedge =
-        burst > 0 ? &request(net.viewers.front().urls.at(1), "wait=3000&hedge=1") : nullptr;
-    net.world.run_for(100);
-    queued = false;
-    net.world.run_for(1600);
-    EXPECT_TRUE(hedge == nullptr || hedge->last.value().headers.find("Touchline-Stay") != std::string::npos);
-  }
-}
-
 TEST_P(delivery, a_viewer_who_cannot_reach_a_healthy_machine_is_served_and_not_sent_back) {
   simulated_network& net = start({.sites = 3, .machines = 1}, 1);
   simulated_network::viewer& who = net.viewers.front();
