@@ -275,6 +275,49 @@ about time was broken.
 
 With every origin down, all joins got 503 (172 of 172, and 73 of 73 on a79dc75), though the page on overload said that they work.
 
+## After real video, parts and the new delivery core
+
+The three suites and `python3 -m encoder` ran side by side on a shared 32-core host. The suites had 6 sites of 2, `--partitions` and
+`--faketime`, and nothing was excused for a busy host. Each ran once. The longest wait includes faults beyond the model.
+
+| Commit | Seed | Suite | Segments | Impressions confirmed | Longest wait | Plain | Result |
+|---|---|---|---|---|---|---|---|
+| 6009bd5 | 1201 | `sites`, 3 random | 55,181 | 50,666 | 1,810 ms | 1 | Passed |
+| 6009bd5 | 1202 | `viewers`, 8 random | 57,430 | 52,525 | 1,332 ms | 0 | Passed |
+| 6009bd5 | 1203 | `origins`, 10 random | 58,245 | 53,505 | 1,376 ms | 0 | Passed |
+| 73dc723 | 1211 | `sites`, 3 random | 53,369 | 49,000 | 810 ms | 1 | Passed |
+| 73dc723 | 1212 | `viewers`, 8 random | 64,444 | 58,990 | 1,395 ms | 0 | Passed |
+| 73dc723 | 1213 | `origins`, 10 random | 54,169 | 49,626 | 1,004 ms | 1 | Passed |
+
+Each `sites` run had 3 slow exchanges beyond the model, and each `origins` run 6, which are not judged. The plain segments of `sites` came while
+every origin was down. That of seed 1213 came within the model, with one origin frozen on a busy host. It breaks no rule, and its cause was not found.
+Two silent sites cost up to 1,395 ms, which is still over the goal.
+
+| Commit | Real encoder for | Frames | Own times, after the picture | Impressions at each origin | Result |
+|---|---|---|---|---|---|
+| 6009bd5 | 120 s | 3,000 of 3,000 | -23 to 58 ms | 720 of 720 | Passed |
+| 73dc723 | 600 s | 15,000 of 15,000 | -4 to 160 ms | 3,600 of 3,600 | Passed |
+
+A first start of the four runs on 6009bd5 ended before any cluster was up: the program had been copied without `touchline-tools`.
+
+`independent.up` had failed since `up` began to play a pixels match, which has no proof. It now requires that match to have none. Every other
+segment must still have one.
+
+### Tests that others changed, from 6c5eb99 to 73dc723
+
+| Change | Verdict |
+|---|---|
+| The faults of the rehearsals in parts moved inside segments | Stricter: before, they met no open segment |
+| `rehearse` times a segment that closed short from its last kept part | Justified. A segment cannot be late before its bytes were sent, and the check of those bytes became exact. |
+| The process tests of parts wait 5 s to abandon a segment | Justified. They assert no time, and the rehearsal does: with `abandoned_after_ms=2500` it had 40 late segments, and with the default none. |
+| A fallback takes an overloaded machine's viewer after 6 s, not 4 | Follows a deliberate wait of 2 s in the product. The test now also requires that an early hedge is told to stay. |
+| A rendition could have a second stream unnoticed | Weaker; mended in a914edd |
+| The capture clock's test no longer told decoding from presentation times | Weaker; mended in a914edd |
+| The arbiter's shares, the order of commentaries, the play's place in the picture, a longer source for `ingest` | As strict, with new exact values |
+
+The rest were additions or changed no assertion. One gap remains: `rehearse` reports segments that closed short but never objects to them, and its
+test sets no upper limit. A run that cut a healthy encoder's segments short would pass.
+
 ## Goals that are missed
 
 These are not promises, so the judge only reports them.
