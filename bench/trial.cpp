@@ -10,7 +10,8 @@ namespace touchline::bench {
 namespace {
 
 constexpr std::size_t joins_a_core_second = 2000;
-constexpr std::size_t https_joins_a_core_second = 500;
+/// Slow enough that the handshakes of those who join do not decide the figure for those who watch.
+constexpr std::size_t https_joins_a_core_second = 150;
 constexpr std::size_t min_ramp_s = 4;
 
 std::string scenario_text(const workload& load, const contender& server, std::size_t viewers,
