@@ -130,3 +130,25 @@ The five seeds on 0b98ae5, and the three after the next fix, meet the goals for 
 host's: a backlog is out here in 0.5 to 0.8 s, and (14) still holds on a slower one. The headline is mostly set while one machine runs at a tenth of its speed,
 and most bystanders waited just over 300 ms. The others were viewers that had stopped reading for over 10 s and then gave up their machine.
 In seed 901, where we looked, every refused join was sent while one site was cut off. Such a site can reach no other, and says 503.
+
+## After the delivery core was rebuilt
+
+Commit 73dc723, each run alone on an 8-vCPU Zen 5 VM, with new seeds. Every run counted its impressions exactly, and none had a wrong
+answer. The only violations were late segments in `starved`.
+
+| Scenario | Runs | Late segments | Longest displaced wait, ms | Headline, ms | Bystanders hurt |
+|---|---|---|---|---|---|
+| `faults`, 6 × 3 at half the density and cost 100, seeds 1100 to 1102 | 3 | 0 | 661, 587, 689 | 440, 246, 299 | 302, 68, 233 |
+| `final` | 1 | 0 | 174 | 167 | 0 |
+| `cascade` | 1 | 0 | 765 | 192 | 0 |
+| `overload` | 1 | 0 | | 21% plain | 0 |
+| `two-at-once` | 1 | 0 | 1,269 | 105 | 0 |
+| `mid-seal` | 1 | 0 | 950 | 167 | 0 |
+| The seven `cases` | 7 | 0 | at most 1,361 | | |
+| `silent` | 3 | 0 | 893, 953, 849 | 95, 104, 162 | 17, 5, 52 |
+| `thin-links` | 2 | 0 | 1,430, 1,596 | 1,518, 1,549 | 479, 470 |
+| `starved`, 5 × 1 | 3 | **0, 8, 1,280** | 0, 0, 2,067 | 17 to 21% plain | 3,202, 5,184, 5,306 |
+
+The `starved` run with 1,280 late segments, of 1.6 million, also took up to 29 s to confirm a preference change.
+[overload-without-collapse.md](overload-without-collapse.md#a-starved-loop) says why plain barely fits there.
+`clocks` was not among these, because the VMs lack libfaketime.
