@@ -35,3 +35,15 @@ stopping the cluster, emptying the edges and starting it again showed 0 with no 
 
 An auditor's export is paged by a cursor and streamed by the command, and is not one long response. No node holds more than a page,
 and a failed page is asked for again at another node, where a broken stream would start over.
+
+To try it at size on 73dc723, we ran a rehearsal whose viewers left after a few seconds, against `touchline up --capacity 40000`.
+Each row is one run, with six edges, three origins and the load generator on one 8-vCPU Zen 5 VM.
+
+| Joins offered a second | Sessions exported | Time | Impressions: acknowledged, counted, and summed from the export | Memory, all nodes | Late segments |
+|---|---|---|---|---|---|
+| 3,500, with 25,000 watching | 1,444,211 | 28 s | 6,422,974 | 2.9 GiB | 0 |
+| 5,100, with 28,000 | 1,404,931 | 25 s | 5,105,098 | 2.7 GiB | 0 |
+| 4,700, with 40,000 | 1,035,922 | 21 s | 5,215,364 | 1.8 GiB | **8,075** |
+
+All three were past what that VM could carry, and refused joins. In the last, 4,000 first joins a second came on top for the first 10 s,
+and the edges refused too late: segments were late from second 10 to second 18, and never afterwards. That breaks promise 4, and is not mended.

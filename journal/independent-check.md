@@ -303,6 +303,26 @@ A first start of the four runs on 6009bd5 ended before any cluster was up: the p
 `independent.up` had failed since `up` began to play a pixels match, which has no proof. It now requires that match to have none. Every other
 segment must still have one.
 
+### On real hosts, with power loss
+
+Commit 73dc723 over HTTPS: three origins, five sites of one, and the recorder on another VM 30 ms away. One edge lost power at second 30,
+two edges and an origin at 70, and every host at 151.
+
+| Recorders | Seeds | Segments | Impressions confirmed | Result |
+|---|---|---|---|---|
+| One, of 300 viewers | 1202 | 46,112 | 42,096 | **Failed:** 428 late segments, 15 late confirmations, 5 matches never closed; no wrong answer |
+| Four, of 100 each | 1202 to 1205 | 77,371 | 65,845 | Passed |
+
+The first recorder was overloaded before any fault. Its timer was late for 90 to 100% of the first 150 s, at 250 to 420 ms a turn. A handshake takes
+several turns, so viewers gave up on it and began another: 5,016 of the first 11,542 requests never had a connection. Nodes gave no 5xx before the
+last fault, and first requests took 119 to 145 ms. We did not time handshakes at the nodes, so their innocence is inferred. The five open matches
+were a second mistake: viewers of a short match that ran out of time went on acknowledging. They now stop.
+
+A reviewer who had written neither found the replacement as strict. It has the same faults, limits and judge, and a third more viewers. It loses three
+things: a match has 40 viewers and not 120, each judge compares a quarter of them, and the accidental storm of handshakes is gone.
+The longest waits were 867 ms with one edge down and 1,213 ms with two and an origin. After every host lost power, which is beyond the model for
+delay only, they were 4,140 ms for video and 13.9 s for a publisher.
+
 ### Tests that others changed, from 6c5eb99 to 73dc723
 
 | Change | Verdict |

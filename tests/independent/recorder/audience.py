@@ -43,10 +43,12 @@ class Audience:
         session = player.session
         self.watching.append(player)
         fidgeting = self._stage.spawn(_fidget(session))
-        while (more := await player.step()) and now_ms() < leaves_at:
-            pass
-        self.watching.remove(player)
-        fidgeting.cancel()
+        try:
+            while (more := await player.step()) and now_ms() < leaves_at:
+                pass
+        finally:
+            self.watching.remove(player)
+            fidgeting.cancel()
         await session.settle_receipts()
         if session.dice.random() < 0.5:
             await session.aside.ask("DELETE", session.urls[0], patience_ms=1000)
