@@ -1,7 +1,7 @@
 # Speed after the delivery core was rewritten
 
 The rewrite had to be no slower than a79dc75. It was slower, and part of that is mended. Every timed run below is from a Zen 3 VM
-with 32 vCPUs, old and new in turn, with a new seed for each pair and every answer checked. None had a violation. `bench/compare`
+with 32 vCPUs, old and new in turn, with a new seed for each pair and every answer checked. None had a violation. `bench/compare.sh`
 repeats them. A star marks a run in which the VM's cores waited over 10 s in all for their host.
 
 | Headline, ms | a79dc75 | The candidate |

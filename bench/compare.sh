@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
 # Prints one line for each of the main figures of a build, at a fixed audience, so that two builds can be timed
-# in turn. Usage: bench/compare BUILD_FOLDER SEED [site|core|idle ...]
+# in turn. Usage: bench/compare.sh BUILD_FOLDER SEED [site|core|idle ...]
 # VIEWERS is the audience of `core`, which should be near the limit of this machine.
 set -euo pipefail
 
