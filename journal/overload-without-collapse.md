@@ -24,6 +24,7 @@ profile the loop was never idle at a tenth: writes 31%, reads 21%, other nodes' 
 | **6. They are also answered first** | **0, 0** | **1,589** | **1,652** | | |
 
 Steps 4a and 4b were not kept. They are step 5 with its flag turned round: set on responses to viewers who long-poll, for a class after `reads`.
+`experiments/long_polls_last/change.patch` applies the idea to commit 7d28be3.
 
 - **The signal flapped (3).** The cost of a write came from the last thousand. At the end of a burst those trickle out just after the process wakes, and look cheap. So
   some viewers were held to 1.8 s, and hedged: 1,700 hedges a period, each an accept, a read, a write and a close.

@@ -9,8 +9,8 @@ repeats them. A star marks a run in which the VM's cores waited over 10 s in all
 | Site of 25, 061d086 | 105, 117, 123 | 122, 130, 121 |
 | 66,000 viewers on 12 cores, 061d086 | 255, 263, 264 | 288, 275, 296, and only about 64,000 got in |
 | 66,000 viewers, 8d3d73c | 287, 265, 282 | 303\*, 294, 348\* |
-| Site of 25, d7aae96 | 115, 113, 112 | 115, 133\*, 136 |
-| 66,000 viewers, d7aae96 | 264, 272, 273 | 266, 268\*, 282 |
+| Site of 25, ea1660e | 115, 113, 112 | 115, 133\*, 136 |
+| 66,000 viewers, ea1660e | 264, 272, 273 | 266, 268\*, 282 |
 
 Viewers a core is now within the old range, by the median. The full site is not shown to be as quick: one run tied and two were
 18% slower. The server's CPU is 28 to 45% higher in runs this short, which are mostly joins, and about 20% higher once all have joined.
@@ -52,7 +52,7 @@ Measured on ea2cd37, with the peers pinned. One trial each, of 10 s.
 | The same, 36,000 combinations and flat choices | 6,600 | 361 |
 | nginx over HTTPS, 100 ms lock | 20,224; 19,080; 18,000 | 319; 290; 297 |
 | Touchline Edge over HTTPS, 500 joins a second a core | 42,000; 21,000; 16,307 | 959, with 39,988 in; 367; 162 |
-| The same at 150 joins a second a core, on d7aae96 | 40,000; 32,000 | 270\*; 219 |
+| The same at 150 joins a second a core, on ea1660e | 40,000; 32,000 | 270\*; 219 |
 
 We expected the waking lock to win. A worker cannot wake another's requests, so each of twelve workers fetches each composite,
 which presumably costs more than the polling that it saves. We did not time the 20 ms lock, no lock or Varnish again.
