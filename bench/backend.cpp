@@ -15,9 +15,9 @@
 #include "admin/numbers.h"
 #include "http/http_client.h"
 #include "http/http_server.h"
-#include "overlay/catalogue.h"
 #include "overlay/compositor.h"
-#include "overlay/match_tracker.h"
+#include "overlay/input/catalogue.h"
+#include "overlay/match/match_tracker.h"
 #include "segment_folder.h"
 #include "util/memory.h"
 

@@ -7,7 +7,7 @@
 #include <numeric>
 
 #include "overlay/compositor.h"
-#include "overlay/match_tracker.h"
+#include "overlay/match/match_tracker.h"
 #include "util/cores.h"
 
 namespace touchline::bench {

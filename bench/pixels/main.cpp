@@ -9,7 +9,7 @@
 #include <CLI/CLI.hpp>
 #include <numeric>
 
-#include "overlay/match_tracker.h"
+#include "overlay/match/match_tracker.h"
 #include "pixels/base_encoding.h"
 #include "pixels/verification.h"
 #include "publishing/match_generator.h"

@@ -7,7 +7,7 @@
 
 #include "overlay/compositor.h"
 #include "overlay/descriptors.h"
-#include "overlay/match_tracker.h"
+#include "overlay/match/match_tracker.h"
 #include "publishing/match_generator.h"
 
 namespace touchline {

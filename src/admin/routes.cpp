@@ -7,8 +7,8 @@
 #include "admin/assets.h"
 #include "admin/impression_routes.h"
 #include "model/session_text.h"
-#include "overlay/catalogue.h"
-#include "overlay/sponsors.h"
+#include "overlay/input/catalogue.h"
+#include "overlay/input/sponsors.h"
 #include "util/json.h"
 #include "util/metrics.h"
 

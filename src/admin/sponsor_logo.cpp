@@ -2,7 +2,7 @@
 
 #include <fmt/format.h>
 
-#include "overlay/sponsors.h"
+#include "overlay/input/sponsors.h"
 #include "util/bytes.h"
 
 namespace touchline::admin {

@@ -28,7 +28,7 @@ struct edge_figures {
   std::uint64_t joins = 0;
   std::uint64_t joins_refused = 0;
   bool current = false;
-  bool cut_off = false;  // see feed/outage_monitor.h
+  bool cut_off = false;  // see feed/relay/outage_monitor.h
   /// From the sealing of the newest segment to its arrival here.
   millis feed_lag_ms = 0;
 };

@@ -1,5 +1,5 @@
 // Cluster time: the one Unix time that origins and edges decide things by, whatever their own wall clocks
-// say. It is the median of the origins' clocks (feed/origin_clock_sync.h), reaches the edges with the
+// say. It is the median of the origins' clocks (feed/origin/origin_clock_sync.h), reaches the edges with the
 // heartbeats, and runs on each node's monotonic clock in between, so a node that has learnt it keeps it
 // through any cut.
 //

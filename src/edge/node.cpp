@@ -3,10 +3,10 @@
 #include <sys/resource.h>
 
 #include "admin/status.h"
-#include "edge/backup_routes.h"
-#include "edge/delivery_core.h"
-#include "edge/router.h"
-#include "feed/edge_feed.h"
+#include "edge/delivery/delivery_core.h"
+#include "edge/routes/backup_routes.h"
+#include "edge/routes/router.h"
+#include "feed/subscriber/edge_feed.h"
 #include "render/match_compositor.h"
 #include "render/thread_executor.h"
 #include "sessions/edge_sessions.h"

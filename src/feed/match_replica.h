@@ -9,7 +9,7 @@
 #include <set>
 
 #include "cluster/cluster_clock.h"
-#include "feed/blob_cache.h"
+#include "feed/blobs/blob_cache.h"
 #include "feed/follower.h"
 #include "feed/update_builder.h"
 #include "model/types.h"

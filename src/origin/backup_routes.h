@@ -2,7 +2,7 @@
 #pragma once
 
 #include "cluster/config/settings.h"
-#include "feed/source.h"
+#include "feed/origin/source.h"
 #include "http/http_server.h"
 #include "origin/etcd/etcd.h"
 

@@ -2,7 +2,7 @@
 
 #include "admin/origin_status.h"
 #include "admin/routes.h"
-#include "feed/feed_publisher.h"
+#include "feed/origin/feed_publisher.h"
 #include "origin/backup_routes.h"
 #include "origin/controller/cluster_routes.h"
 #include "origin/encoder/status.h"

@@ -3,10 +3,10 @@
 #include <absl/strings/str_cat.h>
 #include <fmt/format.h>
 
-#include "overlay/catalogue.h"
+#include "overlay/input/catalogue.h"
+#include "overlay/input/sponsors.h"
 #include "overlay/layers.h"
-#include "overlay/match_clock.h"
-#include "overlay/sponsors.h"
+#include "overlay/match/match_clock.h"
 #include "util/json.h"
 #include "util/log.h"
 

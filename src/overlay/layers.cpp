@@ -6,7 +6,7 @@
 #include <array>
 #include <vector>
 
-#include "overlay/catalogue.h"
+#include "overlay/input/catalogue.h"
 #include "util/json.h"
 
 namespace touchline::overlay {

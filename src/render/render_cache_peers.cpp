@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "overlay/catalogue.h"
+#include "overlay/input/catalogue.h"
 #include "render/render_cache.h"
 #include "util/log.h"
 

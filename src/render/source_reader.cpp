@@ -2,7 +2,7 @@
 
 #include <ranges>
 
-#include "feed/base_reader.h"
+#include "feed/blobs/base_reader.h"
 #include "model/tracks.h"
 
 namespace touchline::render {

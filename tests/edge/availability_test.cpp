@@ -1,4 +1,4 @@
-#include "edge/availability.h"
+#include "edge/delivery/availability.h"
 
 #include <gtest/gtest.h>
 

@@ -1,4 +1,4 @@
-#include "edge/delivery_counter.h"
+#include "edge/delivery/delivery_counter.h"
 
 #include <gmock/gmock.h>
 

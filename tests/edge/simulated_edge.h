@@ -4,7 +4,7 @@
 
 #include <deque>
 
-#include "edge/delivery_core.h"
+#include "edge/delivery/delivery_core.h"
 #include "support/fake_rendering.h"
 
 namespace touchline::testing {

@@ -1,6 +1,6 @@
 #include <gmock/gmock.h>
 
-#include "feed/origin_clock_sync.h"
+#include "feed/origin/origin_clock_sync.h"
 #include "feed/simulated_feed.h"
 
 namespace touchline::feed {

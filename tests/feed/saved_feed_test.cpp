@@ -1,4 +1,4 @@
-#include "feed/saved_feed.h"
+#include "feed/subscriber/saved_feed.h"
 
 #include <gtest/gtest.h>
 

@@ -6,8 +6,8 @@
 #include <string>
 #include <vector>
 
-#include "feed/feed_publisher.h"
-#include "feed/feed_subscriber.h"
+#include "feed/origin/feed_publisher.h"
+#include "feed/subscriber/feed_subscriber.h"
 #include "model/types.h"
 #include "support/fake_world.h"
 #include "util/bytes.h"

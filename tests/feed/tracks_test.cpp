@@ -1,6 +1,6 @@
 #include <gtest/gtest.h>
 
-#include "feed/base_reader.h"
+#include "feed/blobs/base_reader.h"
 #include "feed/simulated_feed.h"
 #include "model/tracks.h"
 

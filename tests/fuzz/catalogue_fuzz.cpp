@@ -1,6 +1,6 @@
 // An accepted catalogue survives its JSON form, and an accepted choice is inside the catalogue.
 #include "harness.h"
-#include "overlay/catalogue.h"
+#include "overlay/input/catalogue.h"
 
 void fuzz_one(std::string_view input) {
   namespace overlay = touchline::overlay;

@@ -1,8 +1,8 @@
 // Whatever is accepted as events has a stable canonical text, and folds into descriptors that are JSON.
 #include "harness.h"
-#include "overlay/catalogue.h"
 #include "overlay/descriptors.h"
-#include "overlay/match_tracker.h"
+#include "overlay/input/catalogue.h"
+#include "overlay/match/match_tracker.h"
 #include "util/json.h"
 
 void fuzz_one(std::string_view input) {

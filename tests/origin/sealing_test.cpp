@@ -1,6 +1,6 @@
 #include <gmock/gmock.h>
 
-#include "overlay/match_tracker.h"
+#include "overlay/match/match_tracker.h"
 #include "three_origins.h"
 
 namespace touchline::origin {

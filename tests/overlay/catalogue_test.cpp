@@ -1,4 +1,4 @@
-#include "overlay/catalogue.h"
+#include "overlay/input/catalogue.h"
 
 #include <gmock/gmock.h>
 

@@ -1,4 +1,4 @@
-#include "overlay/events.h"
+#include "overlay/input/events.h"
 
 #include <fmt/format.h>
 #include <gmock/gmock.h>

@@ -3,10 +3,10 @@
 
 #include <fmt/format.h>
 
-#include "overlay/catalogue.h"
 #include "overlay/descriptors.h"
+#include "overlay/input/catalogue.h"
 #include "overlay/layers.h"
-#include "overlay/match_tracker.h"
+#include "overlay/match/match_tracker.h"
 #include "util/json.h"
 
 namespace touchline::overlay {

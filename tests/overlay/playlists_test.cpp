@@ -1,8 +1,8 @@
-#include "overlay/playlists.h"
+#include "overlay/hls/playlists.h"
 
 #include <gmock/gmock.h>
 
-#include "overlay/master_playlist.h"
+#include "overlay/hls/master_playlist.h"
 #include "util/files.h"
 
 namespace touchline::overlay {

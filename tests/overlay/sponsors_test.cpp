@@ -1,4 +1,4 @@
-#include "overlay/sponsors.h"
+#include "overlay/input/sponsors.h"
 
 #include <gmock/gmock.h>
 

@@ -5,7 +5,7 @@
 #include <map>
 #include <set>
 
-#include "overlay/catalogue.h"
+#include "overlay/input/catalogue.h"
 #include "publishing/play_simulation.h"
 #include "util/json.h"
 

@@ -9,7 +9,7 @@
 
 #include "cluster/gossip.h"
 #include "feed/follower.h"
-#include "feed/outage_monitor.h"
+#include "feed/relay/outage_monitor.h"
 #include "render/render_scheduler.h"
 #include "support/fake_world.h"
 

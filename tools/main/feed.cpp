@@ -7,7 +7,7 @@
 #include "main/destination.h"
 #include "main/tool_summaries.h"
 #include "media/parts.h"
-#include "overlay/catalogue.h"
+#include "overlay/input/catalogue.h"
 #include "publishing/folder_video.h"
 #include "publishing/match_generator.h"
 #include "publishing/pitch_video.h"

@@ -8,7 +8,7 @@
 #include "main/command.h"
 #include "main/destination.h"
 #include "main/tool_summaries.h"
-#include "overlay/catalogue.h"
+#include "overlay/input/catalogue.h"
 #include "util/bytes.h"
 #include "util/log.h"
 

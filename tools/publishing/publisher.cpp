@@ -6,7 +6,7 @@
 #include <limits>
 
 #include "media/parts.h"
-#include "overlay/catalogue.h"
+#include "overlay/input/catalogue.h"
 #include "publishing/origin_client.h"
 #include "util/log.h"
 

@@ -7,7 +7,7 @@
 #include <set>
 #include <stdexcept>
 
-#include "overlay/event_spelling.h"
+#include "overlay/input/event_spelling.h"
 #include "util/log.h"
 
 namespace touchline::publishing {

@@ -7,7 +7,7 @@
 #include <vector>
 
 #include "model/types.h"
-#include "overlay/events.h"
+#include "overlay/input/events.h"
 
 namespace touchline::publishing {
 

@@ -6,7 +6,7 @@
 #include <memory>
 
 #include "cluster/node_context.h"
-#include "feed/feed_publisher.h"
+#include "feed/origin/feed_publisher.h"
 #include "http/http_server.h"
 
 namespace touchline::origin {

@@ -6,7 +6,7 @@
 #include "origin/encoder/inits.h"
 #include "origin/encoder/ladder.h"
 #include "origin/encoder/listings.h"
-#include "overlay/playlists.h"
+#include "overlay/hls/playlists.h"
 
 namespace touchline::origin::encoder {
 namespace {

@@ -10,7 +10,7 @@
 #include "origin/encoder/runs.h"
 #include "origin/encoder/staging.h"
 #include "origin/ingest/sealing.h"
-#include "overlay/playlists.h"
+#include "overlay/hls/playlists.h"
 #include "pixels/verification.h"
 #include "util/json.h"
 #include "util/log.h"

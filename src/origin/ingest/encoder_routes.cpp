@@ -9,7 +9,7 @@
 #include "origin/encoder/staging.h"
 #include "origin/ingest/encoder_requests.h"
 #include "origin/ingest/requests.h"
-#include "overlay/event_time.h"
+#include "overlay/input/event_time.h"
 #include "util/json.h"
 
 namespace touchline::origin {

@@ -3,7 +3,7 @@
 
 #include "origin/ingest/requests.h"
 #include "origin/metadata/fingerprints.h"
-#include "overlay/events.h"
+#include "overlay/input/events.h"
 
 namespace touchline::origin {
 namespace {

@@ -3,7 +3,7 @@
 #include "origin/ingest/closing.h"
 #include "origin/ingest/requests.h"
 #include "origin/ingest/seal_draft.h"
-#include "overlay/catalogue.h"
+#include "overlay/input/catalogue.h"
 #include "pixels/verification.h"
 #include "util/json.h"
 

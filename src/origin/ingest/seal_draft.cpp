@@ -6,7 +6,7 @@
 
 #include "feed/follower.h"
 #include "origin/metadata/fingerprints.h"
-#include "overlay/playlists.h"
+#include "overlay/hls/playlists.h"
 
 namespace touchline::origin {
 namespace {

@@ -7,7 +7,7 @@
 #include "admin/numbers.h"
 #include "media/parts.h"
 #include "origin/ingest/requests.h"
-#include "overlay/event_time.h"
+#include "overlay/input/event_time.h"
 
 namespace touchline::origin {
 namespace {

@@ -3,7 +3,7 @@
 #include <fmt/format.h>
 
 #include "origin/ingest/seal_draft.h"
-#include "overlay/sponsors.h"
+#include "overlay/input/sponsors.h"
 
 namespace touchline::origin {
 namespace {

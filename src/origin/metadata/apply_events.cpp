@@ -3,7 +3,7 @@
 #include <algorithm>
 
 #include "origin/metadata/fingerprints.h"
-#include "overlay/match_tracker.h"
+#include "overlay/match/match_tracker.h"
 
 namespace touchline::origin {
 namespace {

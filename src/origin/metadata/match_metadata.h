@@ -11,7 +11,7 @@
 #include <string>
 #include <vector>
 
-#include "feed/source.h"
+#include "feed/origin/source.h"
 #include "model/types.h"
 #include "origin/metadata/record_keys.h"
 #include "origin/records.pb.h"

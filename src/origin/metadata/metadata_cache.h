@@ -13,7 +13,7 @@
 #include <vector>
 
 #include "cluster/map_view.h"
-#include "feed/source.h"
+#include "feed/origin/source.h"
 #include "model/types.h"
 #include "origin/blobs/replicated_blob_store.h"
 #include "origin/etcd/etcd.h"

@@ -1,0 +1,76 @@
+#include "edge/delivery/availability.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <ranges>
+
+#include "edge/edge_context.h"
+
+namespace touchline::edge {
+namespace {
+
+/// The media from the start of a held segment to the start of the newest.
+millis media_behind_ms(const feed::match& match, std::uint64_t number) {
+  millis behind_ms = 0;
+  for (const auto& held :
+       match.seals | std::views::reverse | std::views::take(match.next() - number) | std::views::drop(1)) {
+    behind_ms += held->sealed.duration_ms();
+  }
+  return behind_ms;
+}
+
+}  // namespace
+
+availability availability_of(const feed::match& match, std::uint64_t number, bool current) {
+  constexpr segment_number max_ahead = 3;
+  const bool ended = match.info.ended_ms() != 0;
+  if (ended && number >= match.info.segment_count()) {
+    return availability::after_the_end;
+  }
+  if (number < match.next()) {
+    const auto held = match.find(number);
+    if (held && media_behind_ms(match, number) <= feed::retention_ms) {
+      return availability::present;
+    }
+    return held || current ? availability::too_old : availability::unknown;
+  }
+  if (!current) {
+    return availability::unknown;
+  }
+  if (ended && match.seals.empty()) {
+    return availability::too_old;
+  }
+  return number > newest(match) + max_ahead ? availability::too_far_ahead : availability::coming;
+}
+
+millis default_hold_ms(const feed::match& match) {
+  constexpr int recent_segments = 8;
+  millis longest_ms = std::max(segment_period_ms, millis{match.info.choices().max_segment_s()} * 1000);
+  for (const auto& held : match.seals | std::views::reverse | std::views::take(recent_segments)) {
+    longest_ms = std::max<millis>(longest_ms, held->sealed.duration_ms());
+  }
+  return std::min(3 * longest_ms, max_hold_ms);
+}
+
+void refuse(const http::response_handle& reply, availability why, const feed::match& match) {
+  switch (why) {
+    case availability::too_far_ahead:
+      reply.problem(
+          404, fmt::format("The newest segment is {}. Ask for one at most three past it.", newest(match)));
+      break;
+    case availability::too_old:
+      reply.problem(
+          410, fmt::format("That segment is more than five minutes behind the newest, {}. Ask for that one.",
+                           newest(match)));
+      break;
+    case availability::after_the_end:
+      reply.problem(410, fmt::format("The match has ended, after {} segments. Stop asking.",
+                                     match.info.segment_count()));
+      break;
+    default:
+      refuse_not_current(reply);
+  }
+}
+
+}  // namespace touchline::edge

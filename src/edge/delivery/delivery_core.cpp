@@ -1,0 +1,110 @@
+#include "edge/delivery/delivery_core.h"
+
+#include <set>
+
+#include "placement/failover_policy.h"
+
+namespace touchline::edge {
+
+delivery_core::delivery_core(const delivery_context& context)
+    : clock_(context.clock),
+      outage_(context.outage),
+      health_(context.clock, context.peers, context.view, context.gossip),
+      urls_(context.view, context.signer),
+      viewers_(context.clock, context.sessions),
+      load_(context.clock, context.link, viewers_),
+      stats_(context.clock, context.on_wait),
+      feed_waiters_(context.clock, util::priority::reads),
+      placement_(placement::make_placement_service(context.clock, context.peers, context.view, context.gossip,
+                                                   health_, *this, context.placement)),
+      edge_{context.clock,    context.view, context.feed, context.outage, feed_waiters_, health_,
+            context.sessions, context.time, *placement_,  context.signer, urls_,         viewers_},
+      segments_(edge_,
+                {context.clock, context.peers, context.view, context.gossip, health_, context.feed,
+                 context.compositor, context.run, context.threads, context.placement.cores},
+                context.link, load_, stats_),
+      keepalive_targets_timer_(context.clock) {
+  health_.report_overload([this] { return load_.overloaded(); });
+  context.feed.watch([this](const feed::match& match) {
+    segments_.match_changed(match);
+    feed_waiters_.notify();
+  });
+  context.outage.watch_feed([this] {
+    segments_.feed_changed();
+    feed_waiters_.notify();
+    choose_keepalive_targets();
+  });
+  keepalive_targets_timer_.every(segment_period_ms / 4, [this] { choose_keepalive_targets(); });
+}
+
+/// A machine that has lost the feed sends none, so that its viewers' hedges are served.
+void delivery_core::choose_keepalive_targets() {
+  std::set<node_id> fallbacks;
+  for (const auto& [shard, viewers] : viewers_.by_shard()) {
+    const std::vector<node_id> route = placement::route_of(edge_.view, {.shard = shard}, edge_.view.self());
+    fallbacks.insert(route.begin() + 1, serving() ? route.end() : route.begin() + 1);
+  }
+  health_.send_keepalives_to({fallbacks.begin(), fallbacks.end()});
+}
+
+placement::pressure delivery_core::take_window() {
+  const render::render_cache& cache = segments_.cache();
+  placement::pressure window = load_.take_window();
+  window.compose_ms = static_cast<millis>(cache.busy_ms() - std::exchange(busy_before_ms_, cache.busy_ms()));
+  window.combinations = static_cast<std::uint32_t>(
+      cache.burst_objects_total() - std::exchange(objects_before_, cache.burst_objects_total()));
+  return window;
+}
+
+void delivery_core::reserve(const placement::viewer_slot& viewer, bool just_joined) {
+  viewer_slot* slot = viewers_.find(viewer.session.session);
+  if (slot == nullptr) {
+    slot = &viewers_.take(viewer.session, just_joined);
+    slot->place.choice = viewer.choice;
+  }
+  slot->moving_to.reset();
+  slot->place.displaced = false;
+  slot->place.avoids = viewer.avoids;
+  slot->place.since_ms = slot->heard_ms = clock_.now_ms();
+}
+
+void delivery_core::move(const session_id& session, node_id to) {
+  if (viewer_slot* viewer = viewers_.find(session)) {
+    viewer->moving_to = to;
+    if (viewer->place.displaced) {  // or this machine would carry it through the next burst
+      segments_.redirect_now(*viewer);
+    }
+  }
+}
+
+void delivery_core::settle(const session_id& session) {
+  viewer_slot* viewer = viewers_.find(session);
+  if (viewer == nullptr) {
+    return;
+  }
+  viewer->place.displaced = false;
+  // If the machine that it left had a fault, the viewer can go back once that has passed. If that machine was
+  // well all along, the fault is between the two of them, and nobody else can see when it ends.
+  const millis away_ms = clock_.now_ms() - viewer->place.since_ms;
+  if (health_.keepalives_unbroken_ms(viewer->came_from) < away_ms + segment_period_ms) {
+    viewer->place.avoids.reset();
+  }
+}
+
+void delivery_core::release(const session_id& session) {
+  viewer_slot* viewer = viewers_.find(session);
+  if (viewer != nullptr && viewer->requests == 0 &&
+      (!viewer->connected || clock_.now_ms() - viewer->heard_ms > segment_period_ms)) {
+    viewers_.release(*viewer);
+  }
+}
+
+bool delivery_core::vacate(const session_id& session) {
+  viewer_slot* viewer = viewers_.find(session);
+  if (viewer != nullptr) {
+    viewers_.release(*viewer);
+  }
+  return viewer != nullptr;
+}
+
+}  // namespace touchline::edge

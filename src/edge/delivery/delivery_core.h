@@ -1,0 +1,73 @@
+// All of an edge that stands between the feed and the viewers: their slots, placement, the cache and the
+// segment handler. It has no sockets, threads or clock of its own, so the simulator runs it whole.
+#pragma once
+
+#include "edge/delivery/segment_handler.h"
+
+namespace touchline::edge {
+
+struct delivery_context {
+  util::scheduler& clock;
+  rpc::transport& peers;
+  cluster::map_view& view;
+  cluster::gossip& gossip;
+  feed::follower& feed;
+  feed::outage_monitor& outage;
+  sessions::session_store& sessions;
+  const cluster::cluster_clock& time;
+  const auth::credentials& signer;
+  viewer_link& link;
+  render::compositor& compositor;
+  render::executor run;
+  std::uint32_t threads = 1;
+  placement::options placement;
+  /// Hears the wait of every request that was held until its segment came.
+  std::function<void(millis)> on_wait;
+};
+
+class delivery_core final : placement::viewer_host {
+ public:
+  explicit delivery_core(const delivery_context& context);
+
+  /// For the edge's other routes.
+  [[nodiscard]] const edge_context& context() const { return edge_; }
+  segment_handler& segments() { return segments_; }
+  [[nodiscard]] const delivery_stats& stats() const { return stats_; }
+
+ private:
+  // This machine as placement sees it.
+  [[nodiscard]] std::uint32_t viewer_count() const override { return viewers_.count(); }
+  [[nodiscard]] bool serving() const override { return !outage_.cut_off(); }
+  [[nodiscard]] bool overloaded() const override { return load_.overloaded(); }
+  placement::pressure take_window() override;
+  [[nodiscard]] std::optional<node_id> owner_of(match_id match, combination choice) const override {
+    return segments_.cache().owner_of(match, choice);
+  }
+  void for_each_slot(const std::function<bool(const placement::viewer_slot&)>& visit) const override {
+    viewers_.for_each(visit);
+  }
+  void reserve(const placement::viewer_slot& viewer, bool just_joined) override;
+  void move(const session_id& session, node_id to) override;
+  void settle(const session_id& session) override;
+  void release(const session_id& session) override;
+  bool vacate(const session_id& session) override;
+
+  void choose_keepalive_targets();
+
+  util::scheduler& clock_;
+  const feed::outage_monitor& outage_;
+  cluster::peer_health health_;
+  session_urls urls_;
+  viewer_table viewers_;
+  load_meter load_;
+  delivery_stats stats_;
+  util::condition_waiters feed_waiters_;
+  std::unique_ptr<placement::placement_service> placement_;
+  edge_context edge_;
+  segment_handler segments_;
+  double busy_before_ms_ = 0;
+  std::uint64_t objects_before_ = 0;
+  util::timer keepalive_targets_timer_;
+};
+
+}  // namespace touchline::edge

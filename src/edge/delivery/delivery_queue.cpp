@@ -1,0 +1,120 @@
+#include "edge/delivery/delivery_queue.h"
+
+#include <algorithm>
+#include <ranges>
+
+namespace touchline::edge {
+
+delivery_queue::delivery_queue(util::scheduler& clock, viewer_link& link, load_meter& load, writer& to)
+    : clock_(clock),
+      link_(link),
+      load_(load),
+      writer_(to),
+      urgent_timer_(clock, util::priority::writes),
+      behind_timer_(clock, util::priority::upkeep) {}
+
+void delivery_queue::burst_began() {
+  // A burst of another match must not keep requests unread for longer.
+  if (clock_.now_ms() >= defer_until_ms_) {
+    defer_until_ms_ = clock_.now_ms() + answer_within_ms;
+  }
+  defer_reading();
+}
+
+void delivery_queue::defer_reading() {
+  if (!has_work(lane::displaced) && !writer_.in_burst()) {
+    defer_until_ms_ = 0;
+  }
+  link_.defer_reading(std::max<millis>(defer_until_ms_ - clock_.now_ms(), 0));
+}
+
+void delivery_queue::add(combination requested, render::delivery ready, bool prompt) {
+  const auto shared = std::make_shared<const render::delivery>(std::move(ready));
+  for (const util::wait_id request : shared->waiters) {
+    std::deque<item>& first = queue(lane::resident);
+    first.insert(prompt ? first.begin() : first.end(), {request, requested, shared});
+  }
+  wake();
+}
+
+void delivery_queue::add_expired(util::wait_id request) {
+  queue(lane::expired).push_back({request});
+  wake();
+}
+
+bool delivery_queue::has_work(lane last) const {
+  return !std::all_of(lanes_.begin(), lanes_.begin() + static_cast<int>(last) + 1,
+                      [](const auto& each) { return each.empty(); });
+}
+
+void delivery_queue::wake() {
+  if (!urgent_timer_.pending()) {
+    held_back_ = false;
+    // The wait for a first turn is the same for one response as for thousands, so it is no part of their
+    // cost.
+    urgent_timer_.once(0, [this] {
+      counted_until_ms_ = clock_.running_ms();
+      write_urgent();
+    });
+  }
+}
+
+void delivery_queue::write_urgent() {
+  if (held_back_) {
+    load_.held_back(clock_.running_ms() - std::exchange(counted_until_ms_, clock_.running_ms()));
+  }
+  const millis from_ms = counted_until_ms_;
+  const std::uint32_t written = write_slice(lane::resident, lane::expired);
+  counted_until_ms_ = clock_.running_ms();
+  load_.wrote(written, counted_until_ms_ - from_ms);
+  held_back_ = link_.saturated();
+  defer_reading();
+  if (has_work(lane::expired)) {
+    urgent_timer_.once(held_back_ ? 1 : 0, [this] { write_urgent(); });
+  }
+  if (!queue(lane::behind).empty() && !behind_timer_.pending()) {
+    behind_timer_.once(0, [this] { write_behind(); });
+  }
+}
+
+void delivery_queue::write_behind() {
+  write_slice(lane::behind, lane::behind);
+  if (!queue(lane::behind).empty()) {
+    behind_timer_.once(link_.saturated() ? 1 : 0, [this] { write_behind(); });
+  }
+}
+
+std::uint32_t delivery_queue::write_slice(lane first, lane last) {
+  const millis until_ms = clock_.now_ms() + (util::priority_arbiter::slice_us / 1000);
+  std::uint32_t written = 0;
+  for (lane from = first; from <= last; from = static_cast<lane>(static_cast<int>(from) + 1)) {
+    for (std::size_t preloaded = 0; !queue(from).empty(); --preloaded) {
+      if (clock_.now_ms() >= until_ms || link_.saturated()) {
+        return written;
+      }
+      if (preloaded == 0) {
+        preloaded = preload(from);
+      }
+      item next = std::move(queue(from).front());
+      queue(from).pop_front();
+      // A request is sorted into its lane only now, when its memory is about to be touched anyway.
+      const std::optional<lane> proper = writer_.lane_of(next.request);
+      if (proper && from == lane::resident && *proper != from) {
+        queue(*proper).push_back(std::move(next));
+      } else if (proper) {
+        written += writer_.write(next) ? 1 : 0;
+      }
+    }
+  }
+  return written;
+}
+
+std::size_t delivery_queue::preload(lane from) {
+  std::array<util::wait_id, preload_count> requests{};
+  const std::size_t count = std::min(requests.size(), queue(from).size());
+  std::ranges::transform(queue(from) | std::views::take(count), requests.begin(), &item::request);
+  writer_.preload(std::span(requests).first(count));
+  return count;
+}
+
+}  // namespace touchline::edge

@@ -1,0 +1,78 @@
+// Responses that are ready, written in short slices so that heartbeats and composites keep moving in a burst.
+// Viewers ask again as soon as they are answered, and those requests are left unread until the burst is out.
+#pragma once
+
+#include <array>
+#include <deque>
+#include <functional>
+#include <memory>
+#include <span>
+
+#include "edge/delivery/load_meter.h"
+#include "render/render_cache.h"
+#include "util/wait_list.h"
+
+namespace touchline::edge {
+
+class delivery_queue {
+ public:
+  /// In the order in which they are written.
+  enum class lane : std::uint8_t {
+    resident,
+    displaced,  // after the residents, so that their arrival makes nobody else late
+    expired,    // `wait` has run out; a segment that is ready is a better use of a write
+    behind,     // already late at an overloaded machine, so it gets only what time is left over
+  };
+  struct item {
+    util::wait_id request = 0;
+    combination requested;                          // what it was waiting for
+    std::shared_ptr<const render::delivery> ready;  // null in the lane `expired`
+  };
+
+  static constexpr std::size_t preload_count = 32;
+
+  class writer {
+   public:
+    virtual ~writer() = default;
+    /// These requests are next.
+    virtual void preload(std::span<const util::wait_id> requests) = 0;
+    /// Nothing if the request has been answered.
+    virtual std::optional<lane> lane_of(util::wait_id request) = 0;
+    /// False if it sent nothing, since the request must wait for something else first.
+    virtual bool write(const item& next) = 0;
+    /// More responses will be ready soon.
+    [[nodiscard]] virtual bool in_burst() const = 0;
+  };
+
+  delivery_queue(util::scheduler& clock, viewer_link& link, load_meter& load, writer& to);
+
+  void burst_began();
+  /// A `prompt` one goes to the front.
+  void add(combination requested, render::delivery ready, bool prompt);
+  void add_expired(util::wait_id request);
+
+ private:
+  std::deque<item>& queue(lane which) { return lanes_.at(static_cast<std::size_t>(which)); }
+  [[nodiscard]] bool has_work(lane last) const;
+  void wake();
+  void write_urgent();
+  void write_behind();
+  /// Returns how many it wrote.
+  std::uint32_t write_slice(lane first, lane last);
+  /// Returns how many of the lane's first requests it named to the writer.
+  std::size_t preload(lane from);
+  void defer_reading();
+
+  util::scheduler& clock_;
+  viewer_link& link_;
+  load_meter& load_;
+  writer& writer_;
+  std::array<std::deque<item>, 4> lanes_;
+  util::timer urgent_timer_;
+  util::timer behind_timer_;
+  millis counted_until_ms_ = 0;  // on the clock that leaves out stalls
+  bool held_back_ = false;
+  millis defer_until_ms_ = 0;
+};
+
+}  // namespace touchline::edge

@@ -1,0 +1,92 @@
+#include "edge/delivery/load_meter.h"
+
+#include <numeric>
+
+#include "util/log.h"
+
+namespace touchline::edge {
+namespace {
+
+constexpr double min_responses_remembered = 1000;
+
+}  // namespace
+
+load_meter::load_meter(util::scheduler& clock, const viewer_link& link, const viewer_table& viewers)
+    : clock_(clock), link_(link), viewers_(viewers) {}
+
+void load_meter::wrote(std::uint32_t responses, millis elapsed_ms) {
+  write_ms_ += elapsed_ms;
+  recent_responses_ += responses;
+  recent_write_ms_ += static_cast<double>(elapsed_ms);
+  const double responses_remembered = std::max(min_responses_remembered, viewers_.count() / 2.0);
+  if (recent_responses_ > responses_remembered) {
+    recent_write_ms_ *= responses_remembered / recent_responses_;
+    recent_responses_ = responses_remembered;
+  }
+  if (writes_too_slow()) {
+    note_overload();
+  }
+}
+
+/// It lasts into the next burst, whose first writes would otherwise have to show it again.
+void load_meter::note_overload() {
+  overloaded_until_ms_ = clock_.now_ms() + segment_period_ms + on_time_ms;
+}
+
+bool load_meter::writes_too_slow() const {
+  return time_to_write_ms(viewers_.count()) > tune::overload_write_ms();
+}
+
+void load_meter::request_read(millis age_ms) {
+  // Requests that waited through a freeze say nothing about the load.
+  if (age_ms > tune::overload_lag_ms() &&
+      age_ms - clock_.lag_ms(util::priority::peers) > tune::overload_lag_ms()) {
+    note_overload();
+  }
+}
+
+void load_meter::segment_sent(millis wait_ms) {
+  ++waits_.at(static_cast<std::size_t>(std::min(wait_ms, promised_ms) / bucket_ms));
+}
+
+millis load_meter::time_to_write_ms(std::size_t responses) const {
+  return static_cast<millis>(static_cast<double>(responses) * recent_write_ms_ / recent_responses_);
+}
+
+bool load_meter::overloaded() const {
+  return writes_too_slow() || clock_.now_ms() < overloaded_until_ms_;
+}
+
+millis load_meter::slowest_percent_ms() const {
+  std::uint32_t forgiven = std::reduce(waits_.begin(), waits_.end()) / 100;
+  std::size_t bucket = waits_.size() - 1;
+  for (; bucket > 0 && waits_.at(bucket) <= forgiven; --bucket) {
+    forgiven -= waits_.at(bucket);
+  }
+  return static_cast<millis>(bucket) * bucket_ms;
+}
+
+placement::pressure load_meter::take_window() {
+  const http::drain_stats drain = link_.drain();
+  // A full link is busy for about twice the median, if it takes responses in turn, or for the median itself.
+  // Viewers who are slow each in their own time keep it busy for far longer, and do not fill it.
+  const millis draining_ms =
+      std::min(drain.busy_ms - std::exchange(busy_before_ms_, drain.busy_ms), 2 * drain.median_ms);
+  const placement::pressure window{
+      .write_ms = std::exchange(write_ms_, 0),
+      .late_ms = slowest_percent_ms(),
+      .link_ms = std::exchange(held_back_ms_, 0) + draining_ms,
+      .bytes = drain.total_bytes - std::exchange(bytes_before_, drain.total_bytes)};
+  waits_ = {};
+  if (window.bytes == 0) {
+    recent_write_ms_ /= 2;  // or a machine that is sent nothing would stay overloaded
+  }
+  overloaded_gauge_.Set(overloaded() ? 1 : 0);
+  if (overloaded()) {
+    log::warn("overloaded: taking no joins, and sending plain sooner",
+              {{"viewers", viewers_.count()}, {"write_ms", time_to_write_ms(viewers_.count())}});
+  }
+  return window;
+}
+
+}  // namespace touchline::edge

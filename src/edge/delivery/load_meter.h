@@ -1,0 +1,60 @@
+// How this machine is coping, for all matches together: at this moment, for the requests that it holds, and
+// over windows of time, for placement.
+//
+// Costs are elapsed time and not processor time, so they rise when a neighbour takes the processor away.
+#pragma once
+
+#include <array>
+
+#include "edge/delivery/viewer_link.h"
+#include "edge/delivery/viewer_table.h"
+#include "model/tunables.h"
+
+namespace touchline::edge {
+
+class load_meter {
+ public:
+  load_meter(util::scheduler& clock, const viewer_link& link, const viewer_table& viewers);
+
+  /// The delivery queue had work for that long, and wrote that many responses.
+  void wrote(std::uint32_t responses, millis elapsed_ms);
+  /// It had work, and waited for the link or the write threads.
+  void held_back(millis elapsed_ms) { held_back_ms_ += elapsed_ms; }
+  void request_read(millis age_ms);
+  /// A held request got its segment this long after the base arrived.
+  void segment_sent(millis wait_ms);
+
+  [[nodiscard]] millis time_to_write_ms(std::size_t responses) const;
+  /// Reading and writing alone take so much of the loop that it can afford nothing optional.
+  [[nodiscard]] bool overloaded() const;
+
+  /// Since the last call. The caller knows about compositing.
+  placement::pressure take_window();
+
+ private:
+  static constexpr millis bucket_ms = 10;
+
+  void note_overload();
+  [[nodiscard]] bool writes_too_slow() const;
+  [[nodiscard]] millis slowest_percent_ms() const;
+
+  util::scheduler& clock_;
+  const viewer_link& link_;
+  const viewer_table& viewers_;
+
+  // About the last half of a burst. It starts with some that cost nothing, so that a few set no limit.
+  double recent_responses_ = 500;
+  double recent_write_ms_ = 0;
+  millis overloaded_until_ms_ = 0;
+
+  millis write_ms_ = 0;
+  millis held_back_ms_ = 0;
+  millis busy_before_ms_ = 0;
+  std::uint64_t bytes_before_ = 0;
+  std::array<std::uint32_t, (promised_ms / bucket_ms) + 1> waits_{};
+
+  prometheus::Gauge& overloaded_gauge_ =
+      util::gauge("touchline_overloaded", "1 while the loop can afford only plain segments and no joins.");
+};
+
+}  // namespace touchline::edge

@@ -1,0 +1,104 @@
+#include "edge/delivery/response_builder.h"
+
+#include <fmt/format.h>
+
+#include "overlay/compositor.h"
+#include "overlay/input/catalogue.h"
+
+namespace touchline::edge {
+namespace {
+
+void append_number(std::string& out, std::uint64_t number) {
+  const fmt::format_int digits(number);
+  out.append(digits.data(), digits.size());
+}
+
+void append_preferences(std::string& out, std::uint64_t version, std::string_view choice_members) {
+  out += R"({"version":)";
+  append_number(out, version);
+  out += ',';
+  out += choice_members;
+  out += '}';
+}
+
+}  // namespace
+
+std::string preferences_json(const feed::match& match, const sessions::preferences& chosen) {
+  std::string text;
+  append_preferences(text, chosen.version, overlay::choice_members(match.info.choices(), chosen.choice));
+  return text;
+}
+
+response_builder::response_builder(const edge_context& edge)
+    : signer_(edge.signer),
+      sessions_(edge.sessions),
+      common_headers_(fmt::format("{}Touchline-Site: {}\r\n", http::no_store,
+                                  edge.urls.sites_of({edge.view.self()}).at(0))) {}
+
+http::response response_builder::segment(const viewer_slot& viewer, const feed::match& match,
+                                         const feed::held_seal& held,
+                                         const std::optional<sessions::preferences>& chosen,
+                                         std::optional<std::uint16_t> sponsor_shown, int part) {
+  const session_id& session = viewer.place.session.session;
+  json_ = R"({"session":")";
+  json_.append(viewer.session_text.data(), viewer.session_text.size());
+  json_ += R"(","segment":)";
+  append_number(json_, held.sealed.number());
+  json_ += R"(,"preferences":)";
+  if (chosen) {
+    const std::pair wanted(match.info.id(), chosen->choice);
+    if (std::exchange(described_, wanted) != wanted) {
+      choice_members_ = overlay::choice_members(match.info.choices(), chosen->choice);
+    }
+    append_preferences(json_, chosen->version, choice_members_);
+  } else {
+    json_ += "null";
+  }
+  if (chosen && sponsor_shown && held.sealed.number() >= viewer.place.session.first_receipt) {
+    json_ += R"(,"receipt":")";
+    signer_.append_receipt(json_, session, {held.sealed.number(), *sponsor_shown, chosen->version});
+    json_ += '"';
+  }
+  json_ += '}';
+  box_.clear();
+  overlay::append_viewer_box(box_, held.sealed, json_, part);
+
+  headers_ = common_headers_;
+  headers_ += "Touchline-Arrived: ";
+  append_number(headers_, held.arrived_ms);
+  headers_ += "\r\n";
+  append_confirmed(viewer);
+  return {.content_type = "video/mp4",
+          .headers = headers_,
+          .body = box_,
+          .read_next_promptly = !viewer.place.movable};
+}
+
+http::response response_builder::audio(const viewer_slot& viewer) {
+  headers_ = common_headers_;
+  append_confirmed(viewer);
+  return {.content_type = "audio/mp4", .headers = headers_, .read_next_promptly = !viewer.place.movable};
+}
+
+http::response response_builder::nothing_yet(const viewer_slot& viewer) {
+  headers_ = common_headers_;
+  append_confirmed(viewer);
+  return {.status = 204, .headers = headers_};
+}
+
+void response_builder::append_confirmed(const viewer_slot& viewer) {
+  confirmed_.clear();
+  sessions_.take_confirmed(viewer.lease, confirmed_);
+  // A receipt whose confirmation does not fit is repeated by the player, and confirmed then.
+  confirmed_.resize(std::min(confirmed_.size(), max_receipts));
+  std::string_view separator = "Touchline-Acked: ";
+  for (const segment_number number : confirmed_) {
+    headers_ += std::exchange(separator, ",");
+    append_number(headers_, number);
+  }
+  if (!confirmed_.empty()) {
+    headers_ += "\r\n";
+  }
+}
+
+}  // namespace touchline::edge

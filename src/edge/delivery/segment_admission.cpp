@@ -1,0 +1,121 @@
+#include "edge/delivery/segment_admission.h"
+
+#include <fmt/format.h>
+
+#include "model/tunables.h"
+
+namespace touchline::edge {
+namespace {
+
+constexpr std::size_t max_held_hedges = 20'000;
+
+prometheus::Counter& hedge_counter(const char* outcome) {
+  return util::counter("touchline_hedges_total", "Hedged requests from other machines' viewers.",
+                       {{"outcome", outcome}});
+}
+
+}  // namespace
+
+prometheus::Counter& redirect_counter(const char* why) {
+  return util::counter("touchline_viewers_sent_on_total",
+                       "Segment requests redirected or refused for another machine to take.", {{"why", why}});
+}
+
+segment_admission::segment_admission(const edge_context& edge)
+    : edge_(edge),
+      hedges_(edge.clock, util::priority::reads),
+      stayed_(hedge_counter("stay")),
+      taken_over_(hedge_counter("served")),
+      placed_elsewhere_(redirect_counter("placement")) {
+  edge_.health.on_keepalive([this](node_id /*from*/) { hedges_.notify(); });
+}
+
+node_id segment_admission::previous_machine(const session_request& request) const {
+  if (const auto from = request.http.parameter("from")) {
+    const std::string ending = "//" + *from;
+    for (node_id machine = 0; edge_.view.knows(machine); ++machine) {
+      const cluster::node_entry& entry = edge_.view.node(machine);
+      if (entry.state() != cluster::removed && std::string_view(entry.public_url()).ends_with(ending)) {
+        return machine;
+      }
+    }
+  }
+  return edge_.view.map().shards(static_cast<int>(request.session.session.shard)).home();
+}
+
+bool segment_admission::hold_hedge(const session_request& request,
+                                   std::function<void(const session_request&)> retry) {
+  if (request.http.parameter("hedge") != "1" || hedges_.size() >= max_held_hedges) {
+    return false;
+  }
+  const node_id machine = previous_machine(request);
+  const auto last_keepalive_ms = edge_.health.last_keepalive_ms(machine);
+  const millis left_ms =
+      tune::takeover_after_ms() - (edge_.clock.running_ms() - last_keepalive_ms.value_or(0));
+  const bool better_here = edge_.health.overloaded(machine) && edge_.placement.has_time_in_hand();
+  if (!last_keepalive_ms || left_ms <= 0 || !edge_.health.in_service(machine) || better_here) {
+    taken_over_.Increment();
+    return false;
+  }
+  // Only a keepalive that comes after the hedge counts, since the machine may have failed a moment ago.
+  const auto heard_again = [this, machine, last_keepalive_ms] {
+    return edge_.health.last_keepalive_ms(machine) != last_keepalive_ms;
+  };
+  hedges_.wait(
+      heard_again, left_ms,
+      [this, heard_again, retry = std::move(retry), query = std::string(request.http.query),
+       reply = request.reply, session = request.session, &match = request.match, track = request.track] {
+        if (heard_again()) {
+          stayed_.Increment();
+          reply.respond({.status = 204, .headers = "Cache-Control: no-store\r\nTouchline-Stay: 1\r\n"});
+        } else if (reply.open()) {
+          retry({{.query = query}, reply, session, match, track});
+        }
+      });
+  return true;
+}
+
+viewer_slot* segment_admission::admit(const session_request& request, segment_number number) {
+  viewer_slot* viewer = edge_.viewers.find(request.session.session);
+  std::optional<node_id> elsewhere;
+  node_id previous = 0;
+  std::optional<site_id> avoids;
+  if (viewer == nullptr) {
+    previous = previous_machine(request);
+    if (const site_id site = edge_.view.node(previous).site(); site != edge_.view.own_site()) {
+      avoids = site;
+    }
+    elsewhere = edge_.placement.redirect_unplaced(request.session, avoids);
+  } else if (number >= request.match.next() || !viewer->place.movable) {  // a move waits for the live edge
+    elsewhere = viewer->moving_to;
+  }
+  if (elsewhere && edge_.view.knows(*elsewhere)) {
+    placed_elsewhere_.Increment();
+    redirect(request.reply, request.session, *elsewhere, request.track, number, request.http.query);
+    return nullptr;
+  }
+  if (viewer == nullptr) {
+    viewer = &edge_.viewers.take(request.session, false);
+    viewer->place.displaced = true;
+    viewer->place.avoids = avoids;
+    viewer->came_from = previous;
+  }
+  if (!std::exchange(viewer->connected,
+                     true)) {  // a reservation lacks the claims that are fixed after placement
+    viewer->place.session = request.session;
+  }
+  viewer->heard_ms = edge_.clock.now_ms();
+  viewer->place.movable = !viewer->uses_playlist && (viewer->place.movable || request.http.parameter("wait"));
+  return viewer;
+}
+
+void segment_admission::redirect(const http::response_handle& reply, const session_claims& session,
+                                 node_id to, track_id track, segment_number number, std::string_view query) {
+  const std::string folder = track == 0 ? "" : fmt::format("tracks/{}/", track);
+  edge_.urls.redirect(reply, session, to, fmt::format("{}{}.m4s", folder, number), query);
+  if (viewer_slot* viewer = edge_.viewers.find(session.session)) {
+    edge_.viewers.release(*viewer);
+  }
+}
+
+}  // namespace touchline::edge

@@ -1,0 +1,41 @@
+// One GET {n}.m4s that has been admitted and not yet answered.
+#pragma once
+
+#include "edge/delivery/viewer_table.h"
+#include "feed/follower.h"
+#include "http/response_handle.h"
+#include "model/tracks.h"
+#include "render/object_key.h"
+
+namespace touchline::edge {
+
+struct segment_request {
+  enum class step : std::uint8_t {
+    await_lease,   // the segment exists, and the viewer's preferences are being confirmed
+    await_object,  // the cache has it as a waiter
+    send,          // its response is ready, and waits for an overloaded machine to have time
+  };
+
+  http::response_handle reply;
+  viewer_slot* viewer = nullptr;
+  const feed::match* match = nullptr;
+  millis arrived_ms = 0;  // at this host
+  millis wait_ends_ms = 0;
+  segment_number number = 0;
+  track_id track = 0;
+  std::uint16_t part = 0;  // counted from 1; 0 is the whole segment
+  combination variant;     // what it waits for
+  step now = step::await_object;
+  bool has_wait = false;
+  bool early = false;     // it came before the segment did
+  std::uint8_t hops = 0;  // times that machines have redirected it for want of a lease
+
+  [[nodiscard]] bool segment_exists() const { return match->has_come(number, part); }
+  [[nodiscard]] std::shared_ptr<const feed::held_seal> seal() const {
+    return part == 0 ? match->find(number) : match->find_or_open(number);
+  }
+  [[nodiscard]] bool is_audio() const { return model::is_separate_audio(match->newest_seal(), track); }
+  [[nodiscard]] render::object_key key() const { return {{match->info.id(), number, track, part}, variant}; }
+};
+
+}  // namespace touchline::edge

@@ -1,0 +1,90 @@
+#include "edge/delivery/viewer_table.h"
+
+#include "model/session_text.h"
+
+namespace touchline::edge {
+namespace {
+
+constexpr millis silence_ms = 30'000;
+constexpr millis sweep_every_ms = 1000;
+
+}  // namespace
+
+viewer_table::viewer_table(util::scheduler& clock, sessions::session_store& sessions)
+    : clock_(clock),
+      sessions_(sessions),
+      sweep_(clock),
+      viewers_(util::gauge("touchline_viewers", "Viewers who hold a place on this machine.")) {
+  sweep_.every(sweep_every_ms, [this] { release_silent(); });
+}
+
+viewer_slot* viewer_table::find(const session_id& session) {
+  const auto found = by_session_.find(session);
+  return found == by_session_.end() ? nullptr : found->second;
+}
+
+viewer_slot& viewer_table::take(const session_claims& session, bool just_joined) {
+  if (spare_.empty()) {
+    spare_.push_back(&all_.emplace_back());
+  }
+  viewer_slot& taken = *spare_.back();
+  spare_.pop_back();
+  const millis now_ms = clock_.now_ms();
+  taken = {.place = {.session = session, .choice = session.first_choice, .since_ms = now_ms},
+           .lease = sessions_.attach(session, just_joined),
+           .taken = true,
+           .heard_ms = now_ms};
+  session_text(session.session).copy(taken.session_text.data(), taken.session_text.size());
+  by_session_.emplace(session.session, &taken);
+  by_lease_.resize(std::max<std::size_t>(by_lease_.size(), taken.lease + 1));
+  by_lease_[taken.lease] = &taken;
+  ++by_nearest_site_[session.nearest_site];
+  ++by_shard_[session.session.shard];
+  viewers_.Set(count());
+  return taken;
+}
+
+void viewer_table::release(viewer_slot& held) {
+  if (!std::exchange(held.taken, false)) {
+    return;
+  }
+  by_session_.erase(held.place.session.session);
+  --by_nearest_site_[held.place.session.nearest_site];
+  if (const shard_id shard = held.place.session.session.shard; --by_shard_[shard] == 0) {
+    by_shard_.erase(shard);
+  }
+  viewers_.Set(count());
+  recycle_if_done(held);
+}
+
+void viewer_table::request_ended(viewer_slot& held) {
+  --held.requests;
+  recycle_if_done(held);
+}
+
+void viewer_table::recycle_if_done(viewer_slot& held) {
+  if (!held.taken && held.requests == 0) {
+    by_lease_[held.lease] = nullptr;
+    sessions_.detach(held.lease);
+    spare_.push_back(&held);
+  }
+}
+
+void viewer_table::for_each(const std::function<bool(const placement::viewer_slot&)>& visit) const {
+  for (const viewer_slot& each : all_) {
+    if (each.taken && !each.moving_to && !visit(each.place)) {
+      return;
+    }
+  }
+}
+
+void viewer_table::release_silent() {
+  const millis since_ms = clock_.now_ms() - silence_ms;
+  for (viewer_slot& each : all_) {
+    if (each.taken && each.heard_ms <= since_ms) {
+      release(each);
+    }
+  }
+}
+
+}  // namespace touchline::edge

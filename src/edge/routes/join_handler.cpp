@@ -1,0 +1,182 @@
+#include "edge/routes/join_handler.h"
+
+#include <fmt/format.h>
+
+#include "edge/delivery/availability.h"
+#include "edge/delivery/response_builder.h"
+#include "model/session_text.h"
+#include "overlay/input/catalogue.h"
+#include "util/bytes.h"
+#include "util/json.h"
+
+namespace touchline::edge {
+namespace {
+
+constexpr millis heartbeat_allowance_ms = 400;
+/// A stock player starts three segments behind the newest. Anything much older was never on this screen.
+constexpr segment_number max_receipts_before_join = 5;
+
+prometheus::Counter& join_counter(const char* outcome) {
+  return util::counter("touchline_join_requests_total", "Valid joins that this machine was asked for.",
+                       {{"outcome", outcome}});
+}
+
+void refuse_sponsor(const http::response_handle& reply) {
+  reply.problem(403, "The member token does not allow that sponsor. Choose one that its 'sponsors' lists.");
+}
+
+}  // namespace
+
+bool authorise_sponsor(const sponsor_filter& sponsors, const feed::match& match, combination choice,
+                       const http::response_handle& reply) {
+  const bool allowed = sponsors.allows(match.info.choices().sponsors(choice.sponsor));
+  if (!allowed) {
+    refuse_sponsor(reply);
+  }
+  return allowed;
+}
+
+void refuse_ended(const http::response_handle& reply) {
+  reply.problem(403,
+                "This session has ended: its member has joined on too many other devices, or the operator "
+                "has revoked it. Join again to watch here.");
+}
+
+join_handler::join_handler(const edge_context& edge, std::uint32_t max_sessions)
+    : edge_(edge),
+      max_sessions_(max_sessions),
+      joined_(join_counter("joined")),
+      refused_(join_counter("refused")),
+      over_limit_(join_counter("over_member_limit")),
+      ended_(util::counter("touchline_sessions_ended_total",
+                           "Sessions that joins here ended, to keep their members within the limit.")) {}
+
+void join_handler::join(const feed::match& match, const auth::member& member, std::string_view body,
+                        http::response_handle reply) {
+  const overlay::parsed_choice parsed = overlay::parse_choice(match.info.choices(), body);
+  if (!parsed.error.empty()) {
+    reply.problem(parsed.status, parsed.error);
+    return;
+  }
+  if (!auth::allows(member.sponsors, match.info.choices().sponsors(parsed.choice.sponsor))) {
+    refuse_sponsor(reply);
+    return;
+  }
+  pending_join join{{.match = match.info.id(), .first_choice = parsed.choice, .member = member.id}, reply};
+  for (const std::string& name : member.sponsors.value_or(std::vector<std::string>())) {
+    join.claims.sponsors.add(name);
+  }
+  // Only a current node knows the newest segment. One that has missed a heartbeat is given time for the next.
+  edge_.feed_waiters.wait([this] { return edge_.feed.current(); }, heartbeat_allowance_ms,
+                          [this, join] {
+                            if (edge_.feed.current()) {
+                              place(join);
+                            } else {
+                              refer_elsewhere(join.reply,
+                                              "This machine has lost the feed or is catching up.");
+                            }
+                          });
+}
+
+void join_handler::refer_elsewhere(const http::response_handle& reply, std::string_view cause) {
+  refused_.Increment();
+  reply.problem_with(503, fmt::format("{} Join at one of `edges`, or try again.", cause),
+                     {{"edges", edge_.urls.other_edges(util::random_u64())}}, "Retry-After: 1\r\n");
+}
+
+void join_handler::place(const pending_join& join) {
+  if (std::uint32_t& in_flight = in_flight_[join.claims.member]; in_flight < max_sessions_) {
+    ++in_flight;
+  } else {
+    refuse_too_many(join.reply);
+    return;
+  }
+  edge_.placement.join(join.claims.match, join.claims.first_choice,
+                       [this, join = join](std::optional<placement::placed> place) mutable {
+                         if (place && edge_.view.knows(place->machine)) {
+                           join.claims.session = place->session.session;
+                           join.claims.nearest_site = place->session.nearest_site;
+                           join.machine = place->machine;
+                           admit(join);
+                           return;
+                         }
+                         count_out(join.claims.member);
+                         refused_.Increment();
+                         join.reply.problem(
+                             503,
+                             "No site has room for another viewer. Try again after the time in Retry-After.",
+                             fmt::format("Retry-After: {}\r\n", edge_.placement.retry_after_s()));
+                       });
+}
+
+void join_handler::admit(const pending_join& join) {
+  const feed::match* match = edge_.feed.find(join.claims.match);
+  const std::optional<millis> now_ms = edge_.time.now_ms();
+  const auto shard_count = static_cast<std::uint32_t>(edge_.view.map().shards_size());
+  // Nobody would learn the URL of an abandoned join, so it must not end another session.
+  if (match == nullptr || !now_ms || shard_count == 0 || !join.reply.open()) {
+    conclude(join, {});
+    return;
+  }
+  // Adding machines in mid-match must not move a member's record. Only an older match lacks this count.
+  const std::uint32_t founding_shards = match->info.shard_count();
+  edge_.sessions.admit({.match = join.claims.match,
+                        .member = join.claims.member,
+                        .session = join.claims.session,
+                        .max_sessions = max_sessions_,
+                        .shard_count = founding_shards != 0 ? founding_shards : shard_count,
+                        .newest = newest(*match),
+                        .first_receipt = newest(*match) - std::min(newest(*match), max_receipts_before_join),
+                        .now_ms = *now_ms},
+                       std::bind_front(&join_handler::conclude, this, join));
+}
+
+void join_handler::conclude(pending_join join, const sessions::admission_result& result) {
+  count_out(join.claims.member);
+  for (const session_id& ended : result.ended) {
+    ended_.Increment();
+    edge_.placement.leave(ended);
+  }
+  const feed::match* match = edge_.feed.find(join.claims.match);
+  if (result.status == sessions::admission_status::admitted && match != nullptr) {
+    join.claims.first_receipt = result.first_receipt;
+    welcome(join, *match);
+    return;
+  }
+  edge_.placement.leave(join.claims.session);
+  if (result.status == sessions::admission_status::too_many) {
+    refuse_too_many(join.reply);
+  } else {
+    refer_elsewhere(join.reply, "Too few of the replicas that count this member's sessions answered.");
+  }
+}
+
+void join_handler::count_out(member_id member) {
+  if (--in_flight_.at(member) == 0) {
+    in_flight_.erase(member);
+  }
+}
+
+void join_handler::refuse_too_many(const http::response_handle& reply) {
+  over_limit_.Increment();
+  reply.problem(
+      429,
+      fmt::format("This member is joining more than {} times at once. Try again in a moment.", max_sessions_),
+      "Retry-After: 1\r\n");
+}
+
+void join_handler::welcome(const pending_join& join, const feed::match& match) {
+  joined_.Increment();
+  const std::vector<node_id> route = edge_.placement.route(join.claims, join.machine);
+  const auto urls = edge_.urls.on(join.claims, route);
+  join.reply.json(
+      201,
+      fmt::format(
+          R"({{"session":"{}","next_segment":{},"urls":{},"sites":{},"playlist":{},"preferences":{}}})",
+          session_text(join.claims.session), newest(match), util::dump(urls),
+          util::dump(edge_.urls.sites_of(route)), util::dump(urls.at(0) + "/master.m3u8"),
+          preferences_json(match, {0, join.claims.first_choice})),
+      http::no_store);
+}
+
+}  // namespace touchline::edge

@@ -1,0 +1,148 @@
+#include "edge/routes/playlist_handler.h"
+
+#include <fmt/format.h>
+
+#include "admin/numbers.h"
+#include "edge/delivery/availability.h"
+#include "model/tracks.h"
+#include "overlay/hls/master_playlist.h"
+#include "overlay/hls/part_tags.h"
+#include "overlay/hls/playlists.h"
+#include "util/bytes.h"
+
+namespace touchline::edge {
+namespace {
+
+constexpr std::string_view playlist_type = "application/vnd.apple.mpegurl";
+constexpr std::size_t max_blocked = 50'000;
+
+bool satisfied(const feed::match& match, std::uint64_t until_segment, std::optional<std::uint64_t> part) {
+  return (part ? overlay::lists_part(match, until_segment, *part) : until_segment < match.next()) ||
+         match.info.ended_ms() != 0;
+}
+
+/// ffmpeg and Chromium's own <video> never fail over. They take every variant for a rung, and would use other
+/// sites with nothing wrong. No form of playlist stops that and still lets video.js fail over.
+bool mistakes_fallbacks_for_rungs(const http::request& request) {
+  const std::string_view agent = request.header("User-Agent");
+  const bool from_media_element = !request.header("Range").empty();  // scripts ask for a playlist whole
+  return agent.starts_with("Lavf/") ||
+         (from_media_element && agent.find("Chrome/") != std::string_view::npos);
+}
+
+}  // namespace
+
+void playlist_handler::mark_stock_player(const session_request& request) const {
+  viewer_slot* viewer = edge_.viewers.find(request.session.session);
+  // A player that remembers redirects says so.
+  if (viewer != nullptr && !request.http.parameter("movable")) {
+    viewer->uses_playlist = true;
+    viewer->place.movable = false;
+    viewer->heard_ms = edge_.clock.now_ms();
+  }
+}
+
+std::string_view playlist_handler::language_of(const session_request& request) const {
+  const viewer_slot* viewer = edge_.viewers.find(request.session.session);
+  const combination choice =
+      viewer != nullptr ? edge_.sessions.last_known(viewer->lease).choice : request.session.first_choice;
+  const auto& languages = request.match.info.choices().languages();
+  return choice.language < languages.size() ? languages[choice.language] : std::string_view();
+}
+
+void playlist_handler::master(const session_request& request) {
+  mark_stock_player(request);
+  auto urls = edge_.urls.on(request.session, edge_.placement.route(request.session, edge_.view.self()));
+  if (urls.size() > 1 && mistakes_fallbacks_for_rungs(request.http)) {
+    urls.resize(1);
+  }
+  request.reply.respond({.content_type = playlist_type,
+                         .headers = http::no_store,
+                         .body = overlay::master_playlist(request.match, urls, language_of(request))});
+}
+
+void playlist_handler::live(const session_request& request) {
+  mark_stock_player(request);
+  const auto wanted = admin::parse_number(request.http.parameter("_HLS_msn").value_or("0"));
+  const auto part = admin::parse_number(request.http.parameter("_HLS_part").value_or(""));
+  const feed::match& match = request.match;
+  if (edge_.outage.cut_off()) {  // its playlist could be behind one that the player has seen elsewhere
+    refuse_not_current(request.reply);
+    return;
+  }
+  if (!wanted || (!satisfied(match, *wanted, part) && *wanted > newest(match) + 2)) {
+    request.reply.problem(
+        400,
+        fmt::format("'_HLS_msn' must be a segment number at most two past the newest, {}.", newest(match)));
+    return;
+  }
+  if (!satisfied(match, *wanted, part) && edge_.feed_waiters.size() >= max_blocked) {
+    request.reply.problem(503, "Too many playlist requests are waiting here. Ask the next URL.");
+    return;
+  }
+  edge_.feed_waiters.wait(
+      [this, &match, wanted, part] { return satisfied(match, *wanted, part) || edge_.outage.cut_off(); },
+      default_hold_ms(match),
+      [this, &match, wanted, part, reply = request.reply, track = request.track] {
+        if (satisfied(match, *wanted, part)) {
+          send(reply, match, track);
+        } else if (edge_.outage.cut_off()) {
+          refuse_not_current(reply);
+        } else {
+          reply.problem(503, "That segment has not come yet. Ask again.", "Retry-After: 1\r\n");
+        }
+      });
+}
+
+void playlist_handler::init(const session_request& request) {
+  const auto answer = [reply = request.reply, &match = request.match](shared_bytes bytes) {
+    if (bytes) {
+      reply.respond({.content_type = "video/mp4",
+                     .headers = http::no_store,
+                     .tail = overlay::served_init(match.info.choices(), std::move(bytes))});
+    } else {
+      reply.problem(
+          404,
+          "There is no such initialisation segment. Use the name in the playlist, once one is published.");
+    }
+  };
+  const auto version = request.http.parameter("v");
+  const std::string hash = version ? util::from_hex(*version).value_or("")
+                                   : model::init_hash(request.match.newest_seal(), request.track);
+  const auto uses_it = [&](const auto& held) {
+    return model::has_track(held->sealed, request.track) &&
+           model::init_hash(held->sealed, request.track) == hash;
+  };
+  if (!version && request.track == 0 && request.match.newest_init) {
+    answer(request.match.newest_init);
+  } else if (!hash.empty() && std::ranges::any_of(request.match.seals, uses_it)) {
+    if (shared_bytes bytes = edge_.feed.held(hash)) {
+      answer(std::move(bytes));
+    } else {
+      edge_.feed.fetch(hash, answer);
+    }
+  } else if (edge_.feed.current()) {
+    answer(nullptr);
+  } else {
+    refuse_not_current(request.reply);
+  }
+}
+
+void playlist_handler::match_changed(const feed::match& match) {
+  playlists_.erase(match.info.id());
+}
+
+void playlist_handler::send(const http::response_handle& reply, const feed::match& match, track_id track) {
+  shared_bytes& text = playlists_[match.info.id()][track];
+  if (!text) {
+    text = share(overlay::live_playlist(match, track));
+  }
+  const cluster::node_entry& self = edge_.view.node(edge_.view.self());
+  const std::string headers =
+      fmt::format("{}Touchline-Node: {}\r\nTouchline-Site: {}\r\n", http::no_store, self.name(),
+                  edge_.view.map().sites(static_cast<int>(self.site())).name());
+  reply.respond(
+      {.content_type = playlist_type, .headers = headers, .tail = text, .read_next_promptly = true});
+}
+
+}  // namespace touchline::edge

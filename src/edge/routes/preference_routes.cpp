@@ -1,0 +1,108 @@
+#include "edge/routes/preference_routes.h"
+
+#include <limits>
+
+#include "edge/delivery/response_builder.h"
+#include "edge/routes/join_handler.h"
+#include "overlay/input/catalogue.h"
+#include "util/bytes.h"
+#include "util/json.h"
+
+namespace touchline::edge {
+namespace {
+
+constexpr std::size_t max_sender_bytes = 64;
+constexpr std::string_view retry_soon = "Retry-After: 1\r\n";
+
+/// Leaves `out` empty if the attempt is not numbered. False if the fields are malformed.
+bool read_attempt(const util::json& body, std::optional<sessions::attempt_id>& out) {
+  const util::json sender = body.value("sender", util::json());
+  const util::json number = body.value("attempt", util::json());
+  if (sender.is_null() && number.is_null()) {
+    return true;
+  }
+  const std::string name = sender.is_string() ? sender.get<std::string>() : "";
+  if (name.empty() || name.size() > max_sender_bytes || !number.is_number_unsigned() ||
+      number.get<std::uint64_t>() > std::numeric_limits<std::uint32_t>::max()) {
+    return false;
+  }
+  out = {util::stable_hash(name), number.get<std::uint32_t>()};
+  return true;
+}
+
+sessions::preferences_callback answer_with_preferences(const session_request& request) {
+  return [reply = request.reply, match = &request.match](const sessions::preferences_result& result) {
+    if (result.status != sessions::outcome::confirmed) {
+      refuse_unconfirmed(reply, result.status);
+    } else if (!overlay::in_catalogue(match->info.choices(), result.chosen.choice)) {
+      refuse_not_current(reply);
+    } else {
+      reply.json(200, preferences_json(*match, result.chosen), http::no_store);
+    }
+  };
+}
+
+}  // namespace
+
+void get_preferences(const edge_context& edge, const session_request& request) {
+  edge.sessions.read(request.session, answer_with_preferences(request));
+}
+
+void put_preferences(const edge_context& edge, const session_request& request) {
+  const overlay::parsed_choice parsed =
+      overlay::parse_choice(request.match.info.choices(), request.http.body);
+  if (!parsed.error.empty()) {
+    request.reply.problem(parsed.status, parsed.error);
+    return;
+  }
+  if (!authorise_sponsor(request.session.sponsors, request.match, parsed.choice, request.reply)) {
+    return;
+  }
+  sessions::change_request change{.choice = parsed.choice,
+                                  .arrived_ms = request.reply.arrived_ms(),
+                                  .client_gone = [reply = request.reply] { return reply.client_gone(); }};
+  if (!read_attempt(util::parse_json(request.http.body).value_or(util::json::object()), change.attempt)) {
+    request.reply.problem(
+        400, R"(To number an attempt, give both "sender", text of 1 to 64 bytes, and "attempt", )"
+             "a whole number below 2^32.");
+    return;
+  }
+  if (!change.attempt) {
+    change.client_known_ms = request.reply.probe_client();
+  }
+  edge.sessions.change(request.session, std::move(change),
+                       [&edge, session = request.session.session, answer = answer_with_preferences(request)](
+                           const sessions::preferences_result& result) {
+                         // If the viewer is served here, its very next segment can show the change.
+                         if (const viewer_slot* viewer = edge.viewers.find(session)) {
+                           edge.sessions.refresh(viewer->lease, [](bool /*renewed*/) {});
+                         }
+                         answer(result);
+                       });
+}
+
+void refuse_unconfirmed(const http::response_handle& reply, sessions::outcome status) {
+  switch (status) {
+    case sessions::outcome::too_late:
+      reply.problem(503,
+                    "The request waited so long at this machine that it might undo a later one, so it was "
+                    "dropped. Repeat it at the next URL.",
+                    retry_soon);
+      break;
+    case sessions::outcome::superseded:
+      reply.problem(409,
+                    "This sender has already used that attempt number or a higher one. If the choice still "
+                    "stands, send it under a new number.");
+      break;
+    case sessions::outcome::session_ended:
+      reply.problem(403, "This session has ended, so nothing is confirmed. Join again.");
+      break;
+    default:
+      reply.problem(
+          503,
+          "Too few of this session's replicas answered, so nothing is confirmed. Repeat it at the next URL.",
+          retry_soon);
+  }
+}
+
+}  // namespace touchline::edge

@@ -1,0 +1,171 @@
+#include "edge/routes/router.h"
+
+#include "admin/numbers.h"
+#include "cluster/revocations.h"
+#include "edge/delivery/availability.h"
+#include "sessions/model/receipt_window.h"
+
+namespace touchline::edge {
+namespace {
+
+constexpr std::string_view session_prefix = "/v1/s/";
+constexpr std::string_view track_prefix = "tracks/";
+constexpr std::string_view segment_suffix = ".m4s";
+constexpr std::string_view challenge = "WWW-Authenticate: Bearer\r\n";
+constexpr millis new_match_allowance_ms = 300;
+
+/// A session works, and its receipts are taken, until an hour after the match ends.
+bool answered_if_closed(const session_request& request, const edge_context& edge) {
+  if (request.match.info.deleted()) {
+    request.reply.problem(404, "The match has been deleted, and its sessions with it.");
+    return true;
+  }
+  if (request.match.info.ended_ms() == 0) {
+    return false;
+  }
+  const std::optional<millis> now_ms = edge.time.earliest_ms();
+  if (!now_ms) {
+    refuse_not_current(request.reply);
+    return true;
+  }
+  const bool closed = sessions::receipts_closed(request.match.info, *now_ms);
+  if (closed) {
+    request.reply.problem(410, "The match ended over an hour ago, and its sessions have closed.");
+  }
+  return closed;
+}
+
+void refuse_unknown_match(const feed::follower& feed, const http::response_handle& reply) {
+  if (feed.current()) {
+    reply.problem(404, "There is no such match. Check its name, or have the operator create it.");
+  } else {
+    refuse_not_current(reply);
+  }
+}
+
+}  // namespace
+
+void router::handle(const http::request& request, http::response_handle reply) {
+  if (request.verb == http::method::get && reply.drop_if_abandoned()) {
+    return;
+  }
+  if (request.path.starts_with(session_prefix)) {
+    of_session(request, request.path.substr(session_prefix.size()), reply);
+    return;
+  }
+  const admin::path_parts path = admin::split_path(request.path);
+  if (request.verb == http::method::post && path.size() == 4 && path[0] == "v1" && path[1] == "matches" &&
+      path[3] == "sessions") {
+    join(request, path[2], reply);
+  } else {
+    to_.operations.handle(request, reply);
+  }
+}
+
+void router::with_match(std::string_view name, http::response_handle reply,
+                        std::function<void(const feed::match&)> found) {
+  const auto find = [this, name = std::string(name)] { return edge_.feed.find(name); };
+  edge_.feed_waiters.wait([find] { return find() != nullptr; }, new_match_allowance_ms,
+                          [this, find, reply, found = std::move(found)] {
+                            if (const feed::match* match = find()) {
+                              found(*match);
+                            } else {
+                              refuse_unknown_match(edge_.feed, reply);
+                            }
+                          });
+}
+
+void router::join(const http::request& request, std::string_view match, http::response_handle reply) {
+  if (reply.drop_if_abandoned()) {
+    return;
+  }
+  members_.authorise(
+      request.bearer(), match, reply,
+      [this, name = std::string(match), body = std::string(request.body), reply](const auth::member& member) {
+        with_match(name, reply, [this, member, body, reply](const feed::match& found) {
+          to_.joins.join(found, member, body, reply);
+        });
+      });
+}
+
+void router::of_session(const http::request& request, std::string_view rest, http::response_handle reply) {
+  const std::string_view token = rest.substr(0, rest.find('/'));
+  const auto session = edge_.signer.read_token(token);
+  // Tokens are signed for one store. With an empty or old disk, only the feed shows that this node is in it.
+  if (!session && !edge_.feed.current()) {
+    refuse_not_current(reply);
+    return;
+  }
+  if (!session) {
+    reply.problem(401, "This cluster did not issue that session URL. Join again.", challenge);
+    return;
+  }
+  if (cluster::is_revoked(edge_.view.map(), session->member)) {
+    edge_.placement.leave(session->session);
+    auth::refuse_revoked(reply);
+    return;
+  }
+  // The token proves that the match and the shard exist, so if they are not known here this node is behind.
+  const feed::match* match = edge_.feed.find(session->match);
+  if (match == nullptr || std::cmp_greater_equal(session->session.shard, edge_.view.map().shards_size())) {
+    refuse_not_current(reply);
+    return;
+  }
+  const session_request checked{request, reply, *session, *match};
+  if (!answered_if_closed(checked, edge_)) {
+    dispatch(checked, rest.substr(std::min(rest.size(), token.size() + 1)));
+  }
+}
+
+void router::segment(const session_request& request, std::string_view name) {
+  const auto number = admin::parse_number(name);
+  if (!number) {
+    request.reply.problem(400, "A segment's name is its number, such as 17.m4s.");
+  } else {
+    to_.segments.get(request, *number);
+  }
+}
+
+void router::of_track(session_request request, std::string_view rest) {
+  const std::string_view name = rest.substr(0, rest.find('/'));
+  const std::uint64_t track = admin::parse_number(name).value_or(0);
+  if (track > 0 && std::cmp_less(track, request.match.newest_seal().tracks_size())) {
+    request.track = static_cast<track_id>(track);
+    dispatch(request, rest.substr(std::min(rest.size(), name.size() + 1)));
+  } else if (edge_.feed.current()) {
+    request.reply.problem(404, "The match has no such track. Use the URLs in master.m3u8.");
+  } else {
+    refuse_not_current(request.reply);
+  }
+}
+
+void router::dispatch(const session_request& request, std::string_view resource) {
+  using enum http::method;
+  const http::method verb = request.http.verb;
+  if (verb == get && request.track == 0 && resource.starts_with(track_prefix)) {
+    of_track(request, resource.substr(track_prefix.size()));
+  } else if (verb == get && resource.ends_with(segment_suffix)) {
+    segment(request, resource.substr(0, resource.size() - segment_suffix.size()));
+  } else if (verb == get && resource == "live.m3u8") {
+    to_.playlists.live(request);
+  } else if (verb == get && resource == "master.m3u8") {
+    to_.playlists.master(request);
+  } else if (verb == get && resource == "init.mp4") {
+    to_.playlists.init(request);
+  } else if (verb == put && resource == "preferences") {
+    to_.sessions.put_preferences(request);
+  } else if (verb == get && resource == "preferences") {
+    to_.sessions.get_preferences(request);
+  } else if (verb == post && resource == "acks") {
+    to_.sessions.post_acks(request);
+  } else if (verb == del && resource.empty()) {
+    to_.sessions.leave(request);
+  } else {
+    request.reply.problem(
+        404,
+        "A session has GET {n}.m4s, master.m3u8, live.m3u8 and init.mp4, GET and PUT preferences, "
+        "POST acks, and DELETE on its own URL.");
+  }
+}
+
+}  // namespace touchline::edge

@@ -1,0 +1,44 @@
+// Sends each request at an edge to the code that answers it, once its token and match have been checked.
+#pragma once
+
+#include "admin/routes.h"
+#include "auth/sign_in.h"
+#include "edge/delivery/segment_handler.h"
+#include "edge/routes/join_handler.h"
+#include "edge/routes/playlist_handler.h"
+#include "edge/routes/session_routes.h"
+
+namespace touchline::edge {
+
+class router {
+ public:
+  struct handlers {
+    segment_handler& segments;
+    playlist_handler& playlists;
+    join_handler& joins;
+    session_routes& sessions;
+    admin::routes& operations;
+  };
+
+  router(const edge_context& edge, auth::sign_in& members, handlers to)
+      : edge_(edge), members_(members), to_(to) {}
+
+  void handle(const http::request& request, http::response_handle reply);
+
+  /// Calls back with the match, or answers 404 or 503. A match made a moment ago is given time to arrive.
+  void with_match(std::string_view name, http::response_handle reply,
+                  std::function<void(const feed::match&)> found);
+
+ private:
+  void join(const http::request& request, std::string_view match, http::response_handle reply);
+  void of_session(const http::request& request, std::string_view rest, http::response_handle reply);
+  void segment(const session_request& request, std::string_view name);
+  void of_track(session_request request, std::string_view rest);
+  void dispatch(const session_request& request, std::string_view resource);
+
+  edge_context edge_;
+  auth::sign_in& members_;
+  handlers to_;
+};
+
+}  // namespace touchline::edge

@@ -1,0 +1,56 @@
+#include "feed/blobs/blob_fetcher.h"
+
+#include "util/log.h"
+
+namespace touchline::feed {
+namespace {
+
+constexpr std::size_t max_fetches = 512;
+constexpr millis retry_ms = 330;
+constexpr millis timeout_ms = 3 * retry_ms;
+
+}  // namespace
+
+void blob_fetcher::fetch(std::string_view hash, callback done) {
+  const std::string key(hash);
+  shared_bytes bytes = blobs_.find(hash);
+  if (bytes || (fetches_.size() == max_fetches && !fetches_.contains(key))) {
+    done(std::move(bytes));
+    return;
+  }
+  pending_fetch& pending = fetches_[key];
+  pending.waiting.push_back(std::move(done));
+  if (!pending.call) {
+    pending.call.emplace(clock_, peers_, call_for(key), [this, key] { give_up(key); });
+  }
+}
+
+rpc::call_options blob_fetcher::call_for(const std::string& hash) const {
+  wire::packet packet;
+  packet.mutable_wanted()->set_hash(hash);
+  return {.on = rpc::channel::feed,
+          .request = packet.SerializeAsString(),
+          .peers = [this] { return beats_.upstreams(); },
+          .retry_ms = retry_ms,
+          .timeout_ms = timeout_ms,
+          .expected_reply_bytes = last_base_bytes_};
+}
+
+void blob_fetcher::give_up(const std::string& hash) {
+  log::warn("no site peer or origin supplied a base segment");
+  failures_.Increment();
+  arrived(hash, nullptr);
+}
+
+void blob_fetcher::arrived(const std::string& hash, const shared_bytes& bytes) {
+  if (bytes) {
+    last_base_bytes_ = bytes->size();
+  }
+  if (auto found = fetches_.extract(hash)) {
+    for (const callback& done : found.mapped().waiting) {
+      done(bytes);
+    }
+  }
+}
+
+}  // namespace touchline::feed

@@ -1,0 +1,312 @@
+#include "feed/origin/feed_publisher.h"
+
+#include <absl/container/btree_map.h>
+
+#include "feed/origin/origin_clock_sync.h"
+#include "feed/relay/gossip_messages.h"
+#include "feed/relay/last_seen_table.h"
+#include "feed/subscriber_table.h"
+#include "feed/update_builder.h"
+#include "model/tracks.h"
+#include "util/metrics.h"
+
+namespace touchline::feed {
+namespace {
+
+/// Changes that come close together share one extra heartbeat.
+constexpr millis extra_beat_delay_ms = 5;
+constexpr millis upkeep_period_ms = 1000;
+
+wire::head head_of(const match_head& head) {
+  wire::head at;
+  at.set_match(head.info.id());
+  at.set_first(head.first);
+  at.set_next(head.next);
+  at.set_init_revision(head.init_revision);
+  at.set_catalogue_revision(head.info.choices().revision());
+  return at;
+}
+
+/// How many parts of that segment the head names.
+int open_parts(const match_head& head, segment_number number) {
+  return head.open && head.open->number() == number ? head.open->parts_size() : 0;
+}
+
+}  // namespace
+
+class feed_publisher::state final : public update_source {
+ public:
+  state(util::scheduler& clock, rpc::transport& peers, cluster::map_view& view, cluster::cluster_clock& time,
+        source& feed)
+      : clock_(clock), peers_(peers), view_(view), time_(time), source_(feed) {
+    listen(peers_, [this](node_id from, wire::packet& packet) { receive(from, packet); });
+    source_.watch([this](match_id id) {
+      if (std::optional<match_head> head = source_.head(id)) {
+        ship_change(std::move(*head));
+      }
+    });
+    view_.watch([this] {
+      updates_.send_map(subscribers_.wanting_updates());
+      // Or their sites would hear of it before they had read it from etcd.
+      updates_.send_map(other_origins(view_));
+      beat_soon();
+    });
+    ship_changes();
+    beats_.every(heartbeat_period_ms, [this] { beat(); });
+    upkeep_.every(upkeep_period_ms, [this] {
+      ship_changes();
+      share_last_seen();
+    });
+  }
+
+  [[nodiscard]] std::string clock_problem() const { return clock_sync_.problem(); }
+  gossip_inbox& reports() { return reports_; }
+  void announce(cluster::topic about, std::string bytes) {
+    broadcasts_.put(writer_.write(about, std::move(bytes)));
+  }
+  void report_to_origins(cluster::topic about, std::string bytes) {
+    wire::packet packet;
+    *packet.mutable_origin_report() = writer_.write(about, std::move(bytes));
+    send(peers_, other_origins(view_), packet);
+  }
+  [[nodiscard]] std::optional<millis> last_heard_ms(node_id edge) const {
+    return std::max(heard_here_.last_ms(edge), heard_elsewhere_.last_ms(edge));
+  }
+
+  [[nodiscard]] std::vector<match_id> matches() const override {
+    std::vector<match_id> ids;
+    for (const auto& [id, head] : heads_) {
+      ids.push_back(id);
+    }
+    return ids;
+  }
+
+  [[nodiscard]] std::optional<wire::match_entry> entry(match_id match) const override {
+    const auto found = heads_.find(match);
+    if (found == heads_.end()) {
+      return std::nullopt;
+    }
+    wire::match_entry entry;
+    *entry.mutable_at() = head_of(found->second);
+    *entry.mutable_info() = found->second.info;
+    entry.set_init_hash(found->second.init_hash);
+    return entry;
+  }
+
+  [[nodiscard]] std::optional<wire::shipped_seal> sealed(match_id match,
+                                                         segment_number number) const override {
+    const std::shared_ptr<const model::seal> found = source_.find(match, number);
+    if (!found) {
+      return std::nullopt;
+    }
+    wire::shipped_seal shipped;
+    *shipped.mutable_sealed() = *found;
+    return shipped;
+  }
+
+ private:
+  void receive(node_id from, const wire::packet& packet) {
+    if (!view_.knows(from)) {
+      return;
+    }
+    if (packet.has_up()) {
+      hear(from, packet.up());
+    } else if (packet.has_wanted()) {
+      requests_.Increment();
+      ship_changes();  // retention moves `first` without a word from the source
+      updates_.answer(from, packet.wanted());
+    } else if (packet.has_news()) {
+      adopt_map(view_, packet.news());
+    } else if (packet.has_heard()) {
+      heard_elsewhere_.heard(from);
+      heard_elsewhere_.merge(packet.heard());
+    } else if (packet.has_origin_report()) {
+      reports_.deliver(packet.origin_report());
+    } else if (packet.has_clock_probe()) {
+      clock_sync_.on_probe(from, packet.clock_probe());
+    } else if (packet.has_clock_reading()) {
+      clock_sync_.on_reading(from, packet.clock_reading());
+    }
+  }
+
+  void hear(node_id from, const wire::pulse& pulse) {
+    pulses_.Increment();
+    if (pulse.has_cluster_ms()) {
+      clock_sync_.on_edge_time(pulse.cluster_ms());
+    }
+    heard_here_.heard(from);
+    heard_here_.merge(pulse.last_seen());
+    if (subscribers_.admit(from, pulse)) {
+      wire::packet packet = beat_packet();
+      subscribers_.send_beat(from, packet, vouched_ms());
+    }
+    for (const wire::note& report : pulse.reports()) {
+      if (view_.knows(report.from())) {
+        reports_.deliver(report);
+      }
+    }
+  }
+
+  void ship_changes() {
+    for (match_head& head : source_.heads()) {
+      ship_change(std::move(head));
+    }
+  }
+
+  void ship_change(match_head head) {
+    const match_id id = head.info.id();
+    const auto [place, added] = heads_.try_emplace(id);
+    const match_head before = std::exchange(place->second, std::move(head));
+    const match_head& now = place->second;
+    if (added || now.init_revision != before.init_revision ||
+        now.info.choices().revision() != before.info.choices().revision() ||
+        now.info.ended_ms() != before.info.ended_ms() || now.info.deleted() != before.info.deleted()) {
+      updates_.send_match(subscribers_.wanting_updates(), id, now.next);
+      beat_soon();
+    }
+    ship_segments(now, added ? now.next : before.next, before);
+    for (int index = open_parts(before, now.next); index < open_parts(now, now.next); ++index) {
+      updates_.send_part(subscribers_.wanting_updates(), *now.open, index);
+    }
+  }
+
+  void ship_segments(const match_head& head, segment_number from, const match_head& before) {
+    if (from >= head.next) {
+      return;
+    }
+    beat_soon();
+    note_base_size(head);
+    // An origin that is catching up has nothing new to tell: sites that lack anything will ask.
+    if (!source_.current() || head.next - from > max_pushed_at_once) {
+      return;
+    }
+    const std::vector<node_id> sites = subscribers_.wanting_updates();
+    for (; from < head.next && !sites.empty(); ++from) {
+      if (const int sent_parts = open_parts(before, from); sent_parts > 0) {
+        updates_.send_last_parts(sites, head.info.id(), from, sent_parts);
+      } else {
+        updates_.send_segment(sites, head.info.id(), from);
+      }
+      shipped_.Increment(static_cast<double>(sites.size()));
+    }
+  }
+
+  void note_base_size(const match_head& head) {
+    if (const std::shared_ptr<const model::seal> newest = source_.find(head.info.id(), head.next - 1)) {
+      std::vector<std::string> hashes = model::track_blobs(*newest);
+      hashes.push_back(newest->base_hash());
+      const auto total = std::make_shared<std::uint64_t>();
+      for (const std::string& hash : hashes) {
+        source_.read(hash, [this, total, id = head.info.id()](const shared_bytes& blob) {
+          base_bytes_[id] = *total += blob ? blob->size() : 0;
+        });
+      }
+    }
+  }
+
+  [[nodiscard]] std::optional<millis> vouched_ms() const {
+    const millis now_ms = clock_.now_ms();  // read first, in case the process freezes in between
+    return source_.current() && view_.map().epoch() != 0 && time_.offset() ? std::optional(now_ms)
+                                                                           : std::nullopt;
+  }
+
+  [[nodiscard]] wire::packet beat_packet() const {
+    wire::packet packet;
+    wire::position& held = *packet.mutable_down()->mutable_held();
+    held.set_map_epoch(view_.map().epoch());
+    for (const auto& [id, head] : heads_) {
+      const bool ended = head.info.ended_ms() != 0;
+      held.set_listing_version(held.listing_version() + (ended ? 2 : 1) + (head.info.deleted() ? 1 : 0));
+      if (!ended) {
+        *held.add_running() = head_of(head);
+        const auto size = base_bytes_.find(id);
+        held.set_base_bytes(std::max(held.base_bytes(), size == base_bytes_.end() ? 0 : size->second));
+      }
+    }
+    return packet;
+  }
+
+  void beat() {
+    subscribers_.prune();
+    wire::packet packet = beat_packet();
+    *packet.mutable_down()->mutable_broadcasts() = broadcasts_.take();
+    const std::optional<millis> vouched = vouched_ms();
+    const std::vector<node_id> relays = subscribers_.regular_subscribers();
+    for (const node_id relay : relays) {
+      subscribers_.send_beat(relay, packet, vouched);
+    }
+    relays_.Set(static_cast<double>(relays.size()));
+  }
+
+  void beat_soon() {
+    if (!extra_beat_.pending()) {
+      extra_beat_.once(extra_beat_delay_ms, [this] { beat(); });
+    }
+  }
+
+  /// So that a machine which any origin can hear is dead to none.
+  void share_last_seen() {
+    wire::packet packet;
+    *packet.mutable_heard() = heard_here_.last_seen();
+    send(peers_, other_origins(view_), packet);
+  }
+
+  static constexpr segment_number max_pushed_at_once = 16;
+
+  util::scheduler& clock_;
+  rpc::transport& peers_;
+  cluster::map_view& view_;
+  cluster::cluster_clock& time_;
+  source& source_;
+  origin_clock_sync clock_sync_{clock_, peers_, view_, time_};
+  absl::btree_map<match_id, match_head> heads_;
+  absl::btree_map<match_id, std::uint64_t> base_bytes_;  // of each match's newest
+  subscriber_table subscribers_{clock_, peers_, time_};
+  update_builder updates_{peers_, view_, *this, std::bind_front(&source::read, &source_)};
+  last_seen_table heard_here_{clock_};
+  last_seen_table heard_elsewhere_{clock_};
+  gossip_writer writer_{clock_, view_.self()};
+  gossip_outbox broadcasts_;
+  gossip_inbox reports_{clock_};
+  util::timer beats_{clock_};
+  util::timer extra_beat_{clock_};
+  util::timer upkeep_{clock_};
+
+  prometheus::Counter& shipped_ =
+      util::counter("touchline_base_segments_shipped_total", "Base segments pushed to sites.");
+  prometheus::Counter& pulses_ = util::counter("touchline_feed_pulses_total", "Pulses heard from relays.");
+  prometheus::Counter& requests_ =
+      util::counter("touchline_feed_requests_total", "Requests from relays that lacked part of the feed.");
+  prometheus::Gauge& relays_ = util::gauge("touchline_feed_relays", "Relays that take heartbeats from here.");
+};
+
+feed_publisher::feed_publisher(const cluster::node_context& node, source& feed)
+    : feed_publisher(node.loop, node.peers, node.view, node.time, feed) {}
+
+feed_publisher::feed_publisher(util::scheduler& clock, rpc::transport& peers, cluster::map_view& view,
+                               cluster::cluster_clock& time, source& feed)
+    : state_(std::make_unique<state>(clock, peers, view, time, feed)) {}
+
+feed_publisher::~feed_publisher() = default;
+
+void feed_publisher::on_report(cluster::topic about, cluster::gossip_handler handler) {
+  state_->reports().on(about, std::move(handler));
+}
+
+void feed_publisher::announce(cluster::topic about, std::string bytes) {
+  state_->announce(about, std::move(bytes));
+}
+
+void feed_publisher::report_to_origins(cluster::topic about, std::string bytes) {
+  state_->report_to_origins(about, std::move(bytes));
+}
+
+std::optional<millis> feed_publisher::last_heard_ms(node_id edge) const {
+  return state_->last_heard_ms(edge);
+}
+
+std::string feed_publisher::clock_problem() const {
+  return state_->clock_problem();
+}
+
+}  // namespace touchline::feed

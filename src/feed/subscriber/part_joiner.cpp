@@ -1,0 +1,21 @@
+#include "feed/subscriber/part_joiner.h"
+
+#include <ranges>
+
+namespace touchline::feed {
+
+shared_bytes join_parts(blob_cache& blobs, const wire::update& update) {
+  const model::seal& sealed = update.seals(0).sealed();
+  std::string base;
+  for (const model::part& part : sealed.parts() | std::views::take(update.omitted_parts())) {
+    const shared_bytes bytes = blobs.find(part.hash());
+    if (!bytes) {
+      return nullptr;
+    }
+    base += *bytes;
+  }
+  base += update.last_parts();
+  return blobs.put(sealed.base_hash(), std::move(base));
+}
+
+}  // namespace touchline::feed

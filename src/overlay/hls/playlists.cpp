@@ -1,0 +1,127 @@
+#include "overlay/hls/playlists.h"
+
+#include <absl/time/time.h>
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <ranges>
+
+#include "model/tracks.h"
+#include "overlay/hls/part_tags.h"
+#include "pixels/layout.h"
+#include "util/bytes.h"
+
+namespace touchline::overlay {
+namespace {
+
+/// A stock player skips ahead once it falls off the list, and every viewer reloads all of it.
+constexpr std::size_t max_listed_segments = 30;
+/// A segment can still be fetched for as long again after it has left the list, as HLS requires.
+constexpr millis max_listed_ms = feed::retention_ms / 2;
+/// Room for an encoder that misses two key frames.
+constexpr millis late_cut_allowance_ms = 2 * segment_period_ms;
+
+std::size_t listed_count(const feed::match& match, track_id track) {
+  std::size_t count = 0;
+  millis listed_ms = 0;
+  for (const auto& held : match.seals | std::views::reverse | std::views::take(max_listed_segments)) {
+    if (listed_ms > max_listed_ms || !model::has_track(held->sealed, track)) {
+      break;
+    }
+    ++count;
+    listed_ms += held->sealed.duration_ms();
+  }
+  return count;
+}
+
+void append_segment(std::string& text, const feed::match& match, const model::seal& sealed,
+                    const model::seal* previous, track_id track) {
+  auto out = std::back_inserter(text);
+  if (previous != nullptr && sealed.discontinuities() != previous->discontinuities()) {
+    text += "#EXT-X-DISCONTINUITY\n";
+  }
+  const std::string& init = model::init_hash(sealed, track);
+  if (!init.empty() && (previous == nullptr || init != model::init_hash(*previous, track))) {
+    fmt::format_to(out, "#EXT-X-MAP:URI=\"init.mp4?v={}\"\n", util::to_hex(init));
+  }
+  const model::track_media* media = sealed.tracks().empty() ? nullptr : &sealed.tracks(track).media();
+  if (media != nullptr && media->hashes().empty()) {
+    text += "#EXT-X-GAP\n";
+  }
+  const millis time_ms = sealed.time_ms() + (media != nullptr ? media->offset_ms() : 0);
+  const std::uint32_t duration_ms = media != nullptr ? media->duration_ms() : sealed.duration_ms();
+  const std::string date_time =
+      absl::FormatTime("%Y-%m-%dT%H:%M:%E3SZ", absl::FromUnixMillis(time_ms), absl::UTCTimeZone());
+  fmt::format_to(out, "#EXT-X-PROGRAM-DATE-TIME:{}\n", date_time);
+  if (is_low_latency(match)) {
+    append_parts(text, match, sealed);
+  }
+  if (sealed.number() < match.next()) {
+    fmt::format_to(out, "#EXTINF:{}.{:03},\n{}.m4s\n", duration_ms / 1000, duration_ms % 1000,
+                   sealed.number());
+  }
+}
+
+/// What follows CAN-BLOCK-RELOAD. HLS recommends holding back three parts.
+std::string part_timing(const feed::match& match) {
+  if (!is_low_latency(match)) {
+    return {};
+  }
+  const double target_s = static_cast<double>(part_target_ms(match)) / 1000;
+  return fmt::format(",PART-HOLD-BACK={:.3f}\n#EXT-X-PART-INF:PART-TARGET={:.3f}", 3 * target_s, target_s);
+}
+
+}  // namespace
+
+std::uint32_t choose_target_duration_s(const model::catalogue& choices, millis first_duration_ms,
+                                       bool variable) {
+  const millis allowance_ms = variable && choices.max_segment_s() == 0 ? late_cut_allowance_ms : 0;
+  const millis longest_ms = std::max(first_duration_ms, segment_period_ms) + allowance_ms;
+  return std::max(choices.max_segment_s(), static_cast<std::uint32_t>((longest_ms + 500) / 1000));
+}
+
+std::uint32_t target_duration_s(const feed::match& match) {
+  const model::seal& newest = match.newest_seal();
+  return newest.target_duration_s() != 0
+             ? newest.target_duration_s()
+             : choose_target_duration_s(match.info.choices(), newest.duration_ms(),
+                                        !newest.init_hash().empty());
+}
+
+std::uint64_t bits_per_s(std::size_t bytes, millis duration_ms) {
+  const auto over_ms = static_cast<std::uint64_t>(std::max<millis>(duration_ms, 1000));
+  return (bytes * 8000 + over_ms - 1) / over_ms;
+}
+
+std::string live_playlist(const feed::match& match, track_id track) {
+  const auto listed = match.seals | std::views::drop(match.seals.size() - listed_count(match, track));
+  const model::seal& first = listed.empty() ? model::seal::default_instance() : listed.front()->sealed;
+  std::string text = fmt::format(
+      "#EXTM3U\n#EXT-X-VERSION:6\n#EXT-X-TARGETDURATION:{}\n#EXT-X-SERVER-CONTROL:CAN-BLOCK-RELOAD=YES{}\n"
+      "#EXT-X-MEDIA-SEQUENCE:{}\n#EXT-X-DISCONTINUITY-SEQUENCE:{}\n",
+      target_duration_s(match), part_timing(match), first.number(), first.discontinuities());
+  if (first.init_hash().empty() && match.newest_init) {
+    text += "#EXT-X-MAP:URI=\"init.mp4\"\n";  // it was published after these segments
+  }
+  const model::seal* previous = nullptr;
+  for (const auto& held : listed) {
+    append_segment(text, match, held->sealed, previous, track);
+    previous = &held->sealed;
+  }
+  // A node can hear of the end before it holds the last segments.
+  if (match.info.ended_ms() != 0 && (match.seals.empty() || match.next() >= match.info.segment_count())) {
+    text += "#EXT-X-ENDLIST\n";
+  } else if (is_low_latency(match)) {
+    if (match.open_parts() > 0) {
+      append_segment(text, match, match.open->sealed, previous, track);
+    }
+    append_preload_hint(text, match);
+  }
+  return text;
+}
+
+shared_bytes served_init(const model::catalogue& choices, shared_bytes published) {
+  return published && choices.pixels() ? share(pixels::composite_init(*published)) : std::move(published);
+}
+
+}  // namespace touchline::overlay

@@ -1,0 +1,272 @@
+#include "overlay/input/catalogue.h"
+
+#include <absl/container/flat_hash_set.h>
+#include <absl/strings/ascii.h>
+#include <absl/strings/match.h>
+#include <absl/strings/str_split.h>
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <cmath>
+
+#include "overlay/input/labels.h"
+#include "overlay/input/sponsors.h"
+#include "overlay/layers.h"
+#include "util/json.h"
+
+namespace touchline::overlay {
+namespace {
+
+using util::json;
+using name_list = google::protobuf::RepeatedPtrField<std::string>;
+
+constexpr std::size_t max_named_players = 128;
+constexpr std::uint32_t max_declared_segment_s = 60;
+
+/// The shape of a BCP 47 tag. The language need not exist.
+bool is_language(const std::string& text) {
+  const std::vector<std::string> subtags = absl::StrSplit(text, '-');
+  const auto valid = [](const std::string& subtag) {
+    return !subtag.empty() && subtag.size() <= 8 && std::ranges::all_of(subtag, absl::ascii_isalnum);
+  };
+  return is_name(text) && std::ranges::all_of(subtags, valid) && absl::ascii_isalpha(text.front());
+}
+
+bool is_stats(const std::string& text) {
+  return is_name(text) && is_layer(text);
+}
+
+struct list_rule {
+  const char* list_key;    // in a catalogue
+  const char* choice_key;  // in a viewer's preferences
+  bool (*allows)(const std::string&);
+  const char* allowed;
+  bool ignores_case;
+};
+
+constexpr list_rule language_rule{"languages", "language", is_language, R"(a BCP 47 tag, such as "es-MX")",
+                                  true};
+constexpr list_rule stats_rule{"stats", "stats", is_stats,
+                               "none, score, possession, distance, speed, radar or player:ID", false};
+constexpr list_rule sponsor_rule{"sponsors", "sponsor", is_name, name_rule.allowed, false};
+
+std::string read_list(const json& object, const list_rule& rule, name_list& out) {
+  const auto list = object.find(rule.list_key);
+  if (list == object.end() || !list->is_array() || list->empty() || list->size() > max_catalogue_entries) {
+    return fmt::format(R"("{}" must be a list of 1 to {} entries)", rule.list_key, max_catalogue_entries);
+  }
+  absl::flat_hash_set<std::string> seen;
+  for (const json& entry : *list) {
+    std::string name = entry.is_string() ? entry.get<std::string>() : "";
+    if (!rule.allows(name)) {
+      return fmt::format(R"("{}" has {}, which is not {})", rule.list_key, excerpt(entry), rule.allowed);
+    }
+    if (!seen.insert(rule.ignores_case ? absl::AsciiStrToLower(name) : name).second) {
+      return fmt::format(R"("{}" has {} twice; list it once)", rule.list_key, excerpt(entry));
+    }
+    out.Add(std::move(name));
+  }
+  return {};
+}
+
+/// Leaves `out` alone if the member is absent.
+std::string read_count(const json& object, const char* key, const char* unit, std::uint32_t max,
+                       std::uint32_t& out) {
+  const auto count = object.find(key);
+  if (count == object.end()) {
+    return {};
+  }
+  const double number = count->is_number() ? count->get<double>() : 0;
+  if (number < 1 || number > max || number != std::trunc(number)) {
+    return fmt::format(R"("{}" must be a whole number of {}, from 1 to {})", key, unit, max);
+  }
+  out = static_cast<std::uint32_t>(number);
+  return {};
+}
+
+std::string read_team(const json& teams, const char* side, model::team& out) {
+  const json team = teams.is_object() ? teams.value(side, json::object()) : json::object();
+  return first_error({check_keys(team, fmt::format("the {} team", side), {"name", "short", "colour"}),
+                      read_text(team, "name", name_rule, *out.mutable_name()),
+                      read_text(team, "short", name_rule, *out.mutable_short_name()),
+                      read_text(team, "colour", colour_rule, *out.mutable_colour())});
+}
+
+std::string read_teams(const json& object, model::catalogue& out) {
+  const json teams = object.value("teams", json::object());
+  return first_error({check_keys(teams, R"("teams")", {"home", "away"}),
+                      read_team(teams, "home", *out.mutable_home()),
+                      read_team(teams, "away", *out.mutable_away())});
+}
+
+std::string read_players(const json& object, model::catalogue& out) {
+  const json players = object.value("players", json::object());
+  if (!players.is_object() || players.size() > max_named_players) {
+    return fmt::format(R"("players" must give up to {} names by id, as in {{"h9": "Ana Silva"}})",
+                       max_named_players);
+  }
+  for (const auto& [id, name] : players.items()) {
+    if (!is_name(id) || !name.is_string() || !is_name(name.get<std::string>())) {
+      return fmt::format(R"("players" has {}: {}, but each must be {})", excerpt(id), excerpt(name),
+                         name_rule.allowed);
+    }
+    model::player& added = *out.add_players();
+    added.set_id(id);
+    added.set_name(name.get<std::string>());
+  }
+  std::sort(out.mutable_players()->begin(), out.mutable_players()->end(),
+            [](const auto& a, const auto& b) { return a.id() < b.id(); });
+  return {};
+}
+
+std::string read_compositor(const json& object, model::catalogue& out) {
+  const json name = object.value("compositor", json("metadata"));
+  out.set_pixels(name == "pixels");
+  return out.pixels() || name == "metadata"
+             ? ""
+             : fmt::format(R"("compositor" is {}, but must be "pixels" or "metadata")", excerpt(name));
+}
+
+/// Once every sponsor is withdrawn they can all be chosen, since a viewer must name one to get plain video.
+name_list open_sponsors(const model::catalogue& choices) {
+  name_list names;
+  for (int index = 0; index < choices.sponsors_size(); ++index) {
+    if (!is_withdrawn(choices, index)) {
+      *names.Add() = choices.sponsors(index);
+    }
+  }
+  return names.empty() ? choices.sponsors() : names;
+}
+
+model::catalogue as_created(model::catalogue choices) {
+  const auto added = static_cast<int>(choices.added_sponsors());
+  choices.mutable_sponsors()->DeleteSubrange(choices.sponsors_size() - added, added);
+  choices.clear_sponsor_records();
+  return choices;
+}
+
+/// A malformed member (400) takes precedence over a value outside the catalogue (422).
+std::uint16_t read_choice(const json& object, const list_rule& rule, const name_list& names,
+                          parsed_choice& result) {
+  const auto value = object.find(rule.choice_key);
+  if (value == object.end() || !value->is_string()) {
+    result.status = 400;
+    result.error = fmt::format(R"("{}" is missing or is not text; send "language", "stats" and "sponsor")",
+                               rule.choice_key);
+    return 0;
+  }
+  const auto& wanted = value->get_ref<const std::string&>();
+  const auto found = std::find_if(names.begin(), names.end(), [&](const std::string& name) {
+    return rule.ignores_case ? absl::EqualsIgnoreCase(name, wanted) : name == wanted;
+  });
+  if (found == names.end() && result.status == 200) {
+    constexpr int max_suggested = 12;
+    result.status = 422;
+    result.error = fmt::format(
+        "{} {} is not in this match's catalogue; choose from: {}{}", rule.choice_key, excerpt(*value),
+        fmt::join(names.begin(), names.begin() + std::min(names.size(), max_suggested), ", "),
+        names.size() > max_suggested ? " and more" : "");
+  }
+  return found == names.end() ? 0 : static_cast<std::uint16_t>(found - names.begin());
+}
+
+}  // namespace
+
+parsed_catalogue parse_catalogue(std::string_view body) {
+  const auto object = util::parse_json(body);
+  if (!object || !object->is_object()) {
+    return {.error = R"(the catalogue must be a JSON object with "languages", "stats" and "sponsors")"};
+  }
+  model::catalogue choices;
+  std::uint32_t cost = default_cost;
+  std::uint32_t max_segment_s = 0;
+  std::string error = first_error(
+      {check_keys(
+           *object, "the catalogue",
+           {"languages", "stats", "sponsors", "cost", "teams", "players", "max_segment_s", "compositor"}),
+       read_list(*object, language_rule, *choices.mutable_languages()),
+       read_list(*object, stats_rule, *choices.mutable_stats()),
+       read_list(*object, sponsor_rule, *choices.mutable_sponsors()),
+       read_count(*object, "cost", "rounds", max_cost, cost),
+       read_count(*object, "max_segment_s", "seconds", max_declared_segment_s, max_segment_s),
+       read_teams(*object, choices), read_players(*object, choices), read_compositor(*object, choices)});
+  if (!error.empty()) {
+    return {.error = std::move(error)};
+  }
+  choices.set_cost(cost);
+  choices.set_max_segment_s(max_segment_s);
+  return {.choices = std::move(choices)};
+}
+
+std::string catalogue_json(const model::catalogue& choices) {
+  json object = {{"languages", choices.languages()},
+                 {"stats", choices.stats()},
+                 {"sponsors", open_sponsors(choices)},
+                 {"cost", choices.cost()}};
+  if (json teams = teams_json(choices); !teams.empty()) {
+    object["teams"] = std::move(teams);
+  }
+  for (const model::player& player : choices.players()) {
+    object["players"][player.id()] = player.name();
+  }
+  if (choices.max_segment_s() != 0) {
+    object["max_segment_s"] = choices.max_segment_s();
+  }
+  if (choices.pixels()) {
+    object["compositor"] = "pixels";
+  }
+  return util::dump(object);
+}
+
+bool same_catalogue(const model::catalogue& a, const model::catalogue& b) {
+  return catalogue_json(as_created(a)) == catalogue_json(as_created(b));
+}
+
+parsed_choice parse_choice(const model::catalogue& choices, std::string_view body) {
+  const auto object = util::parse_json(body);
+  if (!object || !object->is_object()) {
+    return {.status = 400,
+            .error = R"(the body must be a JSON object with "language", "stats" and "sponsor")"};
+  }
+  parsed_choice result;
+  result.choice.language = read_choice(*object, language_rule, choices.languages(), result);
+  result.choice.stats = read_choice(*object, stats_rule, choices.stats(), result);
+  result.choice.sponsor = read_choice(*object, sponsor_rule, choices.sponsors(), result);
+  if (result.status == 200 && is_withdrawn(choices, result.choice.sponsor)) {
+    read_choice(*object, sponsor_rule, open_sponsors(choices), result);
+  }
+  return result;
+}
+
+bool in_catalogue(const model::catalogue& choices, combination choice) {
+  return choice.language < choices.languages_size() && choice.stats < choices.stats_size() &&
+         choice.sponsor < choices.sponsors_size();
+}
+
+std::string choice_members(const model::catalogue& choices, combination choice) {
+  return fmt::format(R"("language":{},"stats":{},"sponsor":{})",
+                     util::dump(choices.languages(choice.language)), util::dump(choices.stats(choice.stats)),
+                     util::dump(choices.sponsors(choice.sponsor)));
+}
+
+json teams_json(const model::catalogue& choices) {
+  json teams = json::object();
+  for (const auto& [side, team] : {std::pair{"home", &choices.home()}, {"away", &choices.away()}}) {
+    json members =
+        texts_json({{"name", team->name()}, {"short", team->short_name()}, {"colour", team->colour()}});
+    if (!members.empty()) {
+      teams[side] = std::move(members);
+    }
+  }
+  return teams;
+}
+
+std::string player_name_member(const model::catalogue& choices, std::string_view key, std::string_view id) {
+  const auto found = std::partition_point(choices.players().begin(), choices.players().end(),
+                                          [id](const model::player& each) { return each.id() < id; });
+  return found == choices.players().end() || found->id() != id
+             ? ""
+             : fmt::format(R"(,"{}":{})", key, util::dump(found->name()));
+}
+
+}  // namespace touchline::overlay

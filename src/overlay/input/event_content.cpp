@@ -1,0 +1,155 @@
+#include "overlay/input/event_content.h"
+
+#include <fmt/format.h>
+
+#include <cmath>
+
+#include "overlay/input/events.h"
+#include "overlay/input/labels.h"
+
+namespace touchline::overlay {
+namespace {
+
+using util::json;
+
+constexpr double max_coordinate_m = 1000;
+
+/// A missing member and a null one mean the same.
+const json& member(const json& object, const char* key) {
+  static const json absent;
+  const auto found = object.find(key);
+  return found == object.end() ? absent : *found;
+}
+
+side side_named(const json& name) {
+  side named = no_side;
+  if (name.is_string()) {
+    side_Parse(name.get<std::string>() + "_side", &named);
+  }
+  return named;
+}
+
+/// Keeps the first error, so that each reading function can carry on as if all were well.
+class content_reader {
+ public:
+  event_content read(const json& object) && {
+    const json& type = member(object, "type");
+    incident::kind kind{};
+    if (!type.is_string()) {
+      fail(R"("type" must be text, such as "tracking", "goal", "card" or "retract")");
+    } else if (type == "tracking") {
+      content_.frame = read_frame(object);
+    } else if (type == "period") {
+      content_.period = read_period(member(object, "period"));
+    } else if (incident::kind_Parse(type.get<std::string>(), &kind)) {
+      content_.action = read_incident(object, kind);
+    }
+    return std::move(content_);
+  }
+
+ private:
+  void fail(std::string error) {
+    if (content_.error.empty()) {
+      content_.error = std::move(error);
+    }
+  }
+
+  std::string read_name(const json& value, std::string_view key) {
+    std::string name = value.is_string() ? value.get<std::string>() : "";
+    if (name.empty() || name.size() > max_name_bytes) {
+      fail(fmt::format(R"("{}" must be text of 1 to {} bytes)", key, max_name_bytes));
+    }
+    return name;
+  }
+
+  std::optional<spot> read_spot(const json& object) {
+    const json& x = member(object, "x");
+    const json& y = member(object, "y");
+    if (x.is_null() && y.is_null() && (object.is_null() || object.is_object())) {
+      return std::nullopt;
+    }
+    const auto valid = [](const json& value) {
+      return value.is_number() && std::abs(value.get<double>()) <= max_coordinate_m;
+    };
+    if (!valid(x) || !valid(y)) {
+      fail(fmt::format(R"(a position needs "x" and "y": numbers of metres from the centre spot, up to {})",
+                       max_coordinate_m));
+      return std::nullopt;
+    }
+    spot at;
+    at.set_x_cm(static_cast<std::int32_t>(std::lround(x.get<double>() * 100)));
+    at.set_y_cm(static_cast<std::int32_t>(std::lround(y.get<double>() * 100)));
+    return at;
+  }
+
+  tracking_frame read_frame(const json& object) {
+    tracking_frame frame{.ball = read_spot(member(object, "ball"))};
+    const json& players = member(object, "players");
+    if ((!players.is_null() && !players.is_array()) || players.size() > max_players_a_frame) {
+      fail(fmt::format(R"("players" must be a list of at most {})", max_players_a_frame));
+      return frame;
+    }
+    for (const json& player : players) {
+      std::string id = read_name(member(player, "id"), "id");
+      if (auto at = read_spot(player)) {
+        frame.players.push_back({std::move(id), side_named(member(player, "team")), std::move(*at)});
+      }
+    }
+    return frame;
+  }
+
+  period_state::kind read_period(const json& name) {
+    period_state::kind period{};
+    if (!name.is_string() || !period_state::kind_Parse(name.get<std::string>(), &period)) {
+      fail(R"("period" must be first_half, half_time, second_half, extra_first, extra_second, )"
+           "shootout or full_time");
+    }
+    return period;
+  }
+
+  incident read_incident(const json& object, incident::kind kind) {
+    incident action;
+    action.set_type(kind);
+    if (kind == incident::retract) {
+      const json& ref = member(object, "ref");
+      action.set_ref(ref.is_number_unsigned() ? ref.get<std::uint64_t>() : 0);
+      if (action.ref() == 0) {
+        fail(R"("ref" must be the seq of the goal or card to cancel)");
+      }
+      return action;
+    }
+    action.set_team(side_named(member(object, "team")));
+    if (action.team() == no_side) {
+      fail(R"("team" must be "home" or "away")");
+    }
+    if (kind == incident::substitution) {
+      action.set_off(read_name(member(object, "off"), "off"));
+      action.set_on(read_name(member(object, "on"), "on"));
+      return action;
+    }
+    if (kind == incident::shootout_kick) {
+      const json& scored = member(object, "scored");
+      action.set_scored(scored == true);
+      if (!scored.is_boolean()) {
+        fail(R"("scored" must be true or false)");
+      }
+    }
+    if (const json& player = member(object, "player"); !player.is_null()) {
+      action.set_player(read_name(player, "player"));
+    }
+    if (const json& colour = member(object, "colour"); kind == incident::card && !colour.is_null()) {
+      action.set_colour(read_name(colour, "colour"));
+    }
+    return action;
+  }
+
+  event_content content_;
+};
+
+}  // namespace
+
+event_content read_content(const json& object) {
+  return content_reader().read(object);
+}
+
+}  // namespace touchline::overlay

@@ -1,0 +1,157 @@
+#include "overlay/input/events.h"
+
+#include <absl/strings/str_split.h>
+#include <fmt/format.h>
+
+#include <cmath>
+
+#include "overlay/input/event_content.h"
+#include "overlay/input/event_spelling.h"
+#include "overlay/input/event_time.h"
+#include "util/json.h"
+
+namespace touchline::overlay {
+namespace {
+
+using util::json;
+
+constexpr std::string_view byte_order_mark = "\xEF\xBB\xBF";
+/// Up to here every JSON reader holds a whole number exactly.
+constexpr std::uint64_t max_exact_integer = std::uint64_t{1} << 53;
+
+/// Whole numbers lose their fraction, so that 4.0 and 4 are one value.
+void normalise_numbers(json& value) {
+  if (value.is_structured()) {
+    for (json& child : value) {
+      normalise_numbers(child);
+    }
+  } else if (value.is_number_float()) {
+    const auto number = value.get<double>();
+    if (number == std::trunc(number) && std::abs(number) <= static_cast<double>(max_exact_integer)) {
+      value = number < 0 ? json(static_cast<std::int64_t>(number)) : json(static_cast<std::uint64_t>(number));
+    }
+  }
+}
+
+std::optional<std::uint64_t> whole_member(const json& object, const char* key) {
+  const auto found = object.find(key);
+  if (found == object.end() || !found->is_number_unsigned() ||
+      found->get<std::uint64_t>() > max_exact_integer) {
+    return std::nullopt;
+  }
+  return found->get<std::uint64_t>();
+}
+
+std::string why_not_an_object(std::string_view line) {
+  try {
+    return nlohmann::json::parse(line).is_object()
+               ? fmt::format("it is nested more than {} deep", util::max_json_depth)
+               : "it is another kind of value; write each event as {...} on a line of its own";
+  } catch (const json::parse_error& error) {
+    constexpr std::size_t quoted_bytes = 24;
+    const std::size_t at = std::min(error.byte, line.size()) - 1;
+    return fmt::format("at byte {} it stops being JSON in UTF-8: {}", at + 1,
+                       util::dump(line.substr(at - std::min(at, quoted_bytes / 2), quoted_bytes)));
+  } catch (const json::out_of_range&) {
+    return "a number in it is too large";
+  }
+}
+
+class batch_reader {
+ public:
+  explicit batch_reader(numbering seqs) : seqs_(seqs) {}
+
+  /// Returns what is wrong with the line, if anything.
+  std::string add(std::string_view line) {
+    if (line.size() > max_event_bytes) {
+      return fmt::format("it is over {} bytes; put each event on a line of its own", max_event_bytes);
+    }
+    std::optional<json> object = util::parse_json(line);
+    if (!object || !object->is_object()) {
+      return fmt::format("expected one JSON object on the line, but {}", why_not_an_object(line));
+    }
+    normalise_numbers(*object);
+    if (std::string error = normalise_spelling(*object); !error.empty()) {
+      return error;
+    }
+    if (seqs_ == numbering::if_absent) {
+      if (std::string error = assign_seq(*object); !error.empty()) {
+        return error;
+      }
+    }
+    const std::uint64_t seq = whole_member(*object, "seq").value_or(0);
+    if (seq == 0) {
+      return R"("seq" must be a whole number from 1: the event's place in the feed)";
+    }
+    const parsed_stamp stamp = parse_stamp((*object)["time"]);
+    if (!stamp.error.empty()) {
+      error_status_ = stamp.status;
+      return stamp.error;
+    }
+    (*object)["time"] = stamp.time_ms;
+    if (std::string error = read_content(*object).error; !error.empty()) {
+      return error;
+    }
+    events_.push_back({seq, stamp.time_ms, nlohmann::json(*object).dump()});
+    return {};
+  }
+
+  [[nodiscard]] int error_status() const { return error_status_; }
+  std::vector<event> events() && { return std::move(events_); }
+
+ private:
+  std::string assign_seq(json& object) {
+    const std::uint64_t place = events_.size() + 1;
+    if (events_.empty()) {
+      numbered_ = object.contains("seq");
+    }
+    if (object.contains("seq") != numbered_) {
+      return R"(some events have a "seq" and some have none; number all of them or none)";
+    }
+    if (numbered_ && whole_member(object, "seq") != place) {
+      return fmt::format(R"("seq" should be {}; number the events from 1 with no gaps, or not at all)",
+                         place);
+    }
+    object["seq"] = place;
+    return {};
+  }
+
+  numbering seqs_;
+  bool numbered_ = false;
+  int error_status_ = 400;
+  std::vector<event> events_;
+};
+
+}  // namespace
+
+event_batch parse_events(std::string_view json_lines, numbering seqs) {
+  batch_reader reader(seqs);
+  std::vector<std::size_t> lines;
+  std::size_t line_number = 0;
+  for (const absl::string_view piece :
+       absl::StrSplit(absl::string_view(json_lines.data(), json_lines.size()), '\n')) {
+    ++line_number;
+    std::string_view line(piece.data(), piece.size());
+    if (line.starts_with(byte_order_mark)) {
+      line.remove_prefix(byte_order_mark.size());
+    }
+    if (line.find_first_not_of(" \t\r") == std::string_view::npos) {
+      continue;
+    }
+    if (const std::string error = reader.add(line); !error.empty()) {
+      return {.error = fmt::format("line {}: {}", line_number, error), .status = reader.error_status()};
+    }
+    lines.push_back(line_number);
+  }
+  return {.events = std::move(reader).events(), .lines = std::move(lines)};
+}
+
+std::optional<event> parse_event(std::string_view line) {
+  event_batch batch = parse_events(line);
+  if (batch.events.size() != 1) {
+    return std::nullopt;
+  }
+  return std::move(batch.events.front());
+}
+
+}  // namespace touchline::overlay

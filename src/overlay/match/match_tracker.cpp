@@ -1,0 +1,149 @@
+#include "overlay/match/match_tracker.h"
+
+#include <algorithm>
+#include <set>
+
+#include "overlay/input/event_content.h"
+#include "overlay/match/match_clock.h"
+#include "overlay/match/movement.h"
+#include "util/json.h"
+
+namespace touchline::overlay {
+namespace {
+
+constexpr std::uint32_t state_format = 1;
+constexpr int always_listed = 5;
+
+using incident_list = google::protobuf::RepeatedPtrField<incident>;
+
+template <class Counters>
+void add_to(Counters& counters, incident::kind type, int change) {
+  const auto changed = [change](std::uint32_t count) {
+    return static_cast<std::uint32_t>(std::max<std::int64_t>(std::int64_t{count} + change, 0));
+  };
+  if (type == incident::goal) {
+    counters.set_goals(changed(counters.goals()));
+  } else {
+    counters.set_cards(changed(counters.cards()));
+  }
+}
+
+void count(match_state& state, const incident& action, int change) {
+  if (action.type() != incident::goal && action.type() != incident::card) {
+    return;
+  }
+  if (team_state* team = team_of(state, action.team())) {
+    add_to(*team, action.type(), change);
+  }
+  if (action.has_player()) {
+    add_to(player_named(state, action.player()), action.type(), change);
+  }
+}
+
+incident_list& list_for(match_state& state, incident::kind type) {
+  if (type == incident::substitution) {
+    return *state.mutable_substitutions();
+  }
+  return type == incident::shootout_kick ? *state.mutable_kicks() : *state.mutable_incidents();
+}
+
+/// A retraction of anything but a standing goal, card, substitution or kick is listed, and changes nothing.
+void cancel(match_state& state, incident& retraction) {
+  for (incident_list* list :
+       {state.mutable_incidents(), state.mutable_substitutions(), state.mutable_kicks()}) {
+    const auto target = std::partition_point(
+        list->begin(), list->end(), [&](const incident& each) { return each.seq() < retraction.ref(); });
+    if (target != list->end() && target->seq() == retraction.ref() && target->type() != incident::retract &&
+        !target->retracted()) {
+      target->set_retracted(true);
+      retraction.set_cancels(target->type());
+      count(state, *target, -1);
+    }
+  }
+}
+
+/// Worked out afresh for each seal, because retracting a first yellow card undoes the second.
+void mark_second_yellows(incident_list& incidents) {
+  std::set<std::pair<side, std::string>> booked;
+  for (incident& each : incidents) {
+    const bool counts = each.colour() == "yellow" && each.has_player() && !each.retracted();
+    each.set_second_yellow(each.colour() == "second_yellow" ||
+                           (counts && !booked.emplace(each.team(), each.player()).second));
+  }
+}
+
+void total_kicks(match_state& state) {
+  for (const incident& kick : state.kicks()) {
+    shootout_score& score = *state.mutable_shootout();
+    if (kick.scored() && !kick.retracted()) {
+      kick.team() == home_side ? score.set_home(score.home() + 1) : score.set_away(score.away() + 1);
+    }
+  }
+  state.clear_kicks();
+}
+
+void keep_listed(incident_list& list, std::uint64_t previous_feed_seq) {
+  int unlisted = std::max(list.size() - always_listed, 0);
+  while (unlisted > 0 && list.Get(unlisted - 1).seq() > previous_feed_seq) {
+    --unlisted;
+  }
+  list.DeleteSubrange(0, unlisted);
+}
+
+}  // namespace
+
+match_tracker::match_tracker() {
+  state_.set_format(state_format);
+}
+
+std::optional<match_tracker> match_tracker::restore(std::string_view snapshot) {
+  match_tracker resumed;
+  if (!resumed.state_.ParseFromArray(snapshot.data(), static_cast<int>(snapshot.size())) ||
+      resumed.state_.format() != state_format) {
+    return std::nullopt;
+  }
+  return resumed;
+}
+
+void match_tracker::apply(const event& next) {
+  state_.set_feed_seq(next.seq);
+  event_content content = read_content(util::json::parse(next.canonical, nullptr, false));
+  if (!content.error.empty()) {
+    return;
+  }
+  if (content.frame) {
+    apply_frame(state_, next.time_ms, *content.frame);
+  } else if (content.period) {
+    begin_period(state_, *content.period, next.time_ms);
+  } else if (content.action) {
+    incident& action = *content.action;
+    action.set_seq(next.seq);
+    action.set_time_ms(next.time_ms);
+    if (action.type() == incident::retract) {
+      cancel(state_, action);
+    } else {
+      count(state_, action, 1);
+    }
+    incident_list& list = list_for(state_, action.type());
+    list.Add(std::move(action));
+  }
+}
+
+std::string match_tracker::figures(std::uint64_t previous_feed_seq) const {
+  match_state shown = state_;
+  mark_second_yellows(*shown.mutable_incidents());
+  total_kicks(shown);
+  keep_listed(*shown.mutable_incidents(), previous_feed_seq);
+  incident_list& substitutions = *shown.mutable_substitutions();
+  substitutions.erase(
+      std::remove_if(substitutions.begin(), substitutions.end(), std::mem_fn(&incident::retracted)),
+      substitutions.end());
+  keep_listed(substitutions, previous_feed_seq);
+  return shown.SerializeAsString();
+}
+
+std::string match_tracker::snapshot() const {
+  return state_.SerializeAsString();
+}
+
+}  // namespace touchline::overlay
