@@ -63,7 +63,7 @@ class Rig(ExitStack):
         super().__init__()
         self.folder = folder or Path(self.enter_context(tempfile.TemporaryDirectory()))
         self.folder.mkdir(parents=True, exist_ok=True)
-        port = port or launch.free_ports()
+        port = port or launch.reserve_ports()
         certificate, key = self.folder / "certificate.pem", self.folder / "key.pem"
         subprocess.run(
             "openssl req -x509 -newkey ec -pkeyopt ec_paramgen_curve:prime256v1 -nodes -subj /CN=localhost "

@@ -3,7 +3,6 @@ import json
 import os
 import re
 import signal
-import socket
 import subprocess
 import tempfile
 import time
@@ -13,6 +12,7 @@ from typing import Any
 from urllib.parse import urljoin
 
 from independent import segment
+from independent.faults.launch import reserve_ports
 
 from .camera import CODECS, FROM_CAMERA, Camera, frame_numbers
 from .rig import CATALOGUE, Rig, frozen, until
@@ -21,15 +21,7 @@ PROGRAM = Path(os.environ["TOUCHLINE_PROGRAM"])
 
 
 def start_rig() -> Rig:
-    return Rig(
-        PROGRAM, "--sites=1", "--machines=1", "--threads=1", port=int(os.environ.get("TOUCHLINE_PORT", 0))
-    )
-
-
-def free_port(kind: socket.SocketKind) -> int:
-    with socket.socket(type=kind) as probe:
-        probe.bind(("127.0.0.1", 0))
-        return int(probe.getsockname()[1])
+    return Rig(PROGRAM, "--sites=1", "--machines=1", "--threads=1")
 
 
 def is_bound(port: int, protocol: str) -> bool:
@@ -85,7 +77,7 @@ class Case(unittest.TestCase):
         self.assertIn(message, self.log(process))
 
     def ingest_live(self, seconds: int, *options: str, first_number: int = 0) -> tuple[Any, Camera]:
-        port = free_port(socket.SOCK_DGRAM)
+        port = reserve_ports()
         url = f"srt://127.0.0.1:{port}"
         process = self.ingest(url, "--listen", *options)
         until(lambda: is_bound(port, "udp"))
@@ -161,7 +153,7 @@ class Inputs(Case):
         self.assertEqual(streams_of(init + b"".join(segments))[0]["nb_read_frames"], "200")
 
     def test_rtmp(self) -> None:
-        port = free_port(socket.SOCK_STREAM)
+        port = reserve_ports()
         url = f"rtmp://127.0.0.1:{port}/live/secret-key"
         process = self.ingest(url, "--listen", "--end")
         until(lambda: is_bound(port, "tcp"))
@@ -189,7 +181,7 @@ class Mistakes(Case):
         sound = self.make("sound.wav", "-f lavfi -i sine -t 1")
         origin = f"--origin={self.rig.cluster.origins[0].url}"
         trust = f"--ca-file={self.rig.folder / 'certificate.pem'}"
-        nobody = f"srt://127.0.0.1:{free_port(socket.SOCK_DGRAM)}"
+        nobody = f"srt://127.0.0.1:{reserve_ports()}"
         for message, process in {
             "certificate": self.ingest(
                 video, origin, f"--publisher-token={self.rig.cluster.publisher_token}"

@@ -18,7 +18,7 @@ from .rig import Response, Rig, frozen, now_ms, until
 @functools.cache
 def shared_rig() -> Rig:
     options = ("--sites=1", "--machines=3", "--threads=1")
-    rig = Rig(Path(os.environ["TOUCHLINE_PROGRAM"]), *options, port=int(os.environ.get("TOUCHLINE_PORT", 0)))
+    rig = Rig(Path(os.environ["TOUCHLINE_PROGRAM"]), *options)
     unittest.addModuleCleanup(rig.close)
     return rig
 

@@ -66,7 +66,7 @@ def run(options: argparse.Namespace) -> bool:
         f"--sites={options.sites}",
         f"--machines={options.machines}",
         f"--capacity={options.viewers}",
-        f"--port={options.port or launch.free_ports()}",
+        f"--port={options.port or launch.reserve_ports()}",
     ):
         cluster = Cluster(folder)
     for edge, offset in zip(cluster.edges, ("+2h", "-2h") if options.faketime else ()):

@@ -44,7 +44,7 @@ def shared_cluster() -> Cluster:
     folder = Path(stack.enter_context(tempfile.TemporaryDirectory()))
     stack.enter_context(
         launch.up(
-            program(), folder, "--sites=3", "--machines=2", "--no-feed", f"--port={launch.free_ports()}"
+            program(), folder, "--sites=3", "--machines=2", "--no-feed", f"--port={launch.reserve_ports()}"
         )
     )
     return Cluster(folder)

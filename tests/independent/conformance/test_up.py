@@ -15,7 +15,7 @@ from .rig import CHOICES, OTHER_CHOICES, Case, ask_once, program, until
 class Up(Case):
     def setUp(self) -> None:
         self.folder = Path(self.enterContext(tempfile.TemporaryDirectory())).resolve()
-        self.port = launch.free_ports()
+        self.port = launch.reserve_ports()
 
     def up(self, *options: str, sites: int = 1, machines: int = 3) -> "subprocess.Popen[bytes]":
         shape = (f"--sites={sites}", f"--machines={machines}", f"--port={self.port}")

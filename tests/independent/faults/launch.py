@@ -1,5 +1,6 @@
 """Starts a cluster of the check's own with `touchline up`."""
-import random
+import atexit
+import socket
 import subprocess
 import time
 from contextlib import contextmanager
@@ -9,15 +10,27 @@ from typing import Iterator
 _START_S = 180
 
 
-def free_ports() -> int:
-    """The first of 100 ports, below the ephemeral ones, of which no socket here uses any."""
+def reserve_ports() -> int:
+    """The first of 100 unused ports, below the ephemeral ones, that are this process's until it ends.
+
+    Tests run side by side, and a cluster takes a while to bind its ports, so finding them unused is not
+    enough. The reservation is an abstract socket's name, which only one process can hold.
+    """
     used = {
         int(line.split()[1].rsplit(":", 1)[1], 16)
         for line in Path("/proc/net/tcp").read_text().splitlines()[1:]
     }
-    return random.choice(
-        [first for first in range(19_000, 28_000, 100) if used.isdisjoint(range(first, first + 100))]
-    )
+    for first in range(19_000, 28_000, 100):
+        if used.isdisjoint(range(first, first + 100)):
+            reservation = socket.socket(socket.AF_UNIX)
+            try:
+                reservation.bind(f"\0touchline-test-ports-{first}")
+            except OSError:
+                reservation.close()
+                continue
+            atexit.register(reservation.close)
+            return first
+    raise RuntimeError("every block of ports from 19,000 to 28,000 is in use")
 
 
 @contextmanager
