@@ -5,20 +5,13 @@
 //
 // A request usually comes before its segment does, and does all it can ahead, so that only `send` is left for
 // the burst. At any step its `wait` can run out (on_deadline), or the feed can be lost (feed_changed).
-//
-// Invariant: a segment is written only under a lease checked at that instant, in the variant that the lease
-// names. The exceptions are audio, which is the same for all, and a plain segment with no preferences, when
-// no machine can reach the replicas.
 #pragma once
 
-#include <absl/container/flat_hash_map.h>
-
-#include "edge/delivery/delivery_counter.h"
 #include "edge/delivery/delivery_queue.h"
-#include "edge/delivery/delivery_stats.h"
-#include "edge/delivery/response_builder.h"
+#include "edge/delivery/early_requests.h"
 #include "edge/delivery/segment_admission.h"
-#include "edge/delivery/segment_request.h"
+#include "edge/delivery/segment_query.h"
+#include "edge/delivery/segment_sender.h"
 
 namespace touchline::edge {
 
@@ -40,23 +33,23 @@ class segment_handler final : render::delivery_sink, delivery_queue::writer {
   using step = segment_request::step;
 
   void acknowledge(const session_request& request, const viewer_slot* viewer);
-  void hold(const session_request& request, viewer_slot& viewer, segment_number number, std::uint16_t part,
-            millis wait_ms, bool has_wait);
+  void hold(const session_request& request, viewer_slot& viewer, segment_number number,
+            const segment_query& query);
   void advance(id which);
   void await_lease(id which);
   void await_object(id which);
   void send(id which, const render::delivery& ready);
+  void refuse_cut_off(id which);
   void finish(id which);
 
-  [[nodiscard]] millis answer_from_ms(const segment_request& request) const;
-  [[nodiscard]] bool needs_plain(const segment_request& request) const;
+  [[nodiscard]] answer_deadlines deadlines() const;
   void watch_burst();
   void on_deadline(id which);
   void on_lease_timeout(id which);
   void on_wait_over(id which);
   void on_session_changed(sessions::lease_id lease);
-  /// Answers every request for a segment that does not exist with `refuse`, if that returns true.
-  void refuse_early(absl::FunctionRef<bool(const segment_request&)> refuse);
+  /// Every request for a segment that does not exist yet. `visit` may finish it.
+  void for_each_early(absl::FunctionRef<void(id, const segment_request&)> visit);
 
   // For the cache.
   [[nodiscard]] bool waiting(id which) const override { return held_.parked(which); }
@@ -69,20 +62,13 @@ class segment_handler final : render::delivery_sink, delivery_queue::writer {
   bool write(const delivery_queue::item& next) override;
   [[nodiscard]] bool in_burst() const override { return cache_.in_burst(); }
 
-  /// Since its segment reached the site.
-  [[nodiscard]] millis age_ms(const segment_request& request) const;
-
   edge_context edge_;
   load_meter& load_;
-  delivery_stats& stats_;
   segment_admission admission_;
   util::wait_list<segment_request> held_;
-  /// How many of those are for each segment that does not exist yet, and their sum.
-  absl::flat_hash_map<std::tuple<match_id, segment_number, std::uint16_t>, std::uint32_t> early_;
-  std::size_t early_count_ = 0;
+  early_requests early_;
   render::render_cache cache_;
-  response_builder responses_;
-  delivery_counter deliveries_;
+  segment_sender sender_;
   delivery_queue queue_;
   util::timer burst_timer_;
   millis started_ms_;

@@ -1,6 +1,7 @@
 // One GET {n}.m4s that has been admitted and not yet answered.
 #pragma once
 
+#include "edge/delivery/answer_deadlines.h"
 #include "edge/delivery/viewer_table.h"
 #include "feed/follower.h"
 #include "http/response_handle.h"
@@ -36,6 +37,14 @@ struct segment_request {
   }
   [[nodiscard]] bool is_audio() const { return model::is_separate_audio(match->newest_seal(), track); }
   [[nodiscard]] render::object_key key() const { return {{match->info.id(), number, track, part}, variant}; }
+  /// Since its segment reached the site.
+  [[nodiscard]] millis age_ms(millis now_ms) const;
+  /// What that segment shows a viewer with those choices. Until it is sealed, the newest seal is the best
+  /// guess.
+  [[nodiscard]] std::optional<combination> variant_for(combination chosen) const;
+  [[nodiscard]] answer_deadlines::waiting waiting(millis now_ms) const {
+    return {wait_ends_ms, segment_exists(), now == step::await_object, age_ms(now_ms)};
+  }
 };
 
 }  // namespace touchline::edge

@@ -10,6 +10,7 @@
 #include <optional>
 #include <vector>
 
+#include "edge/delivery/composite_quota.h"
 #include "model/types.h"
 #include "placement/placement_service.h"
 #include "sessions/session_store.h"
@@ -32,9 +33,7 @@ struct viewer_slot {
   std::optional<node_id> moving_to;
   millis heard_ms = 0;
   millis lease_wanted_ms = 0;  // 0 unless a segment is waiting for its lease
-  /// Each composite made for this viewer alone pushes this later. Far ahead of now, the viewer is over its
-  /// quota.
-  millis quota_used_until_ms = 0;
+  composite_quota quota;
   std::uint64_t newest_request = 0;
 };
 

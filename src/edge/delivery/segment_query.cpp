@@ -1,0 +1,35 @@
+#include "edge/delivery/segment_query.h"
+
+#include <fmt/format.h>
+
+#include "admin/numbers.h"
+#include "edge/delivery/availability.h"
+#include "media/parts.h"
+
+namespace touchline::edge {
+
+std::optional<segment_query> read_segment_query(const session_request& request) {
+  const auto wait_text = request.http.parameter("wait");
+  const auto wait_ms = wait_text ? admin::parse_number(*wait_text) : default_hold_ms(request.match);
+  if (!wait_ms) {
+    request.reply.problem(400, "'wait' is not a number. Give whole milliseconds, such as wait=2100.");
+    return std::nullopt;
+  }
+  const auto part_text = request.http.parameter("part");
+  const std::uint64_t index = part_text ? admin::parse_number(*part_text).value_or(media::max_parts) : 0;
+  if (index >= media::max_parts) {
+    request.reply.problem(400, "'part' is a part's index, counted from 0. Use the names in the playlist.");
+    return std::nullopt;
+  }
+  const std::uint64_t hops = admin::parse_number(request.http.parameter("hops").value_or("")).value_or(0);
+  return segment_query{.wait_ms = static_cast<millis>(std::min<std::uint64_t>(*wait_ms, max_hold_ms)),
+                       .has_wait = wait_text.has_value(),
+                       .part = static_cast<std::uint16_t>(part_text ? index + 1 : 0),
+                       .hops = static_cast<std::uint8_t>(std::min<std::uint64_t>(hops, max_hops))};
+}
+
+std::string with_part(std::uint16_t part, std::string query) {
+  return part == 0 ? std::move(query) : fmt::format("part={}&{}", part - 1, query);
+}
+
+}  // namespace touchline::edge

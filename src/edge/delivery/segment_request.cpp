@@ -1,0 +1,26 @@
+#include "edge/delivery/segment_request.h"
+
+#include "edge/delivery/availability.h"
+#include "overlay/input/sponsors.h"
+
+namespace touchline::edge {
+
+millis segment_request::age_ms(millis now_ms) const {
+  const auto held = seal();
+  return held ? now_ms - held->arrived_local_ms : 0;
+}
+
+std::optional<combination> segment_request::variant_for(combination chosen) const {
+  if (is_audio()) {
+    return combination{};
+  }
+  const model::catalogue& choices = match->info.choices();
+  const auto held = segment_exists() ? seal() : match->find(newest(*match));
+  const sponsor_filter& filter = viewer->place.session.sponsors;
+  return overlay::shown_combination(
+      choices, held ? held->sealed : model::seal::default_instance(), chosen, [&](std::uint16_t sponsor) {
+        return sponsor < choices.sponsors_size() && filter.allows(choices.sponsors(sponsor));
+      });
+}
+
+}  // namespace touchline::edge

@@ -1,0 +1,94 @@
+#include "edge/delivery/segment_sender.h"
+
+#include "overlay/input/catalogue.h"
+
+namespace touchline::edge {
+namespace {
+
+/// True if it answered with an error, since there is no such video to send.
+bool refuse_missing(const segment_request& request, const render::delivery& ready,
+                    const feed::held_seal* seal) {
+  if (request.match->lacks_part(request.number, request.part)) {
+    request.reply.problem(404, "The segment has closed without that part. Go on to the next segment.");
+  } else if (seal != nullptr && request.track != 0 &&
+             model::base_hashes(seal->sealed, request.track).empty()) {
+    request.reply.problem(404, "The encoder sent nothing for this track and number. Go on to the next.");
+  } else if (!request.reply.open() || ready.body.empty() || seal == nullptr) {
+    request.reply.problem(503, "This machine could not get that segment's video. Ask the next URL.");
+  } else {
+    return false;
+  }
+  return true;
+}
+
+}  // namespace
+
+segment_sender::segment_sender(const edge_context& edge, load_meter& load, delivery_stats& stats)
+    : clock_(edge.clock),
+      sessions_(edge.sessions),
+      load_(load),
+      stats_(stats),
+      responses_(edge),
+      deliveries_(edge.clock, edge.sessions) {}
+
+bool segment_sender::send(const segment_request& request, const render::delivery& ready) {
+  const viewer_slot& viewer = *request.viewer;
+  const auto seal = request.seal();
+  if (refuse_missing(request, ready, seal.get())) {
+    return true;
+  }
+  if (request.is_audio()) {
+    http::response response = responses_.audio(viewer);
+    response.chain = ready.body;
+    request.reply.respond(response);
+    return true;
+  }
+  const millis now_ms = clock_.now_ms();
+  const auto chosen = sessions_.leased(viewer.lease, now_ms);
+  const bool plain = !ready.variant;
+  if (chosen && !overlay::in_catalogue(request.match->info.choices(), chosen->choice)) {
+    refuse_not_current(request.reply);
+    return true;
+  }
+  if (chosen ? !plain && request.variant_for(chosen->choice) != ready.variant
+             : !plain || !viewer.quorum_lost || sessions_.ended(viewer.lease)) {
+    return false;
+  }
+  send_video(request, ready, *seal, chosen, now_ms);
+  return true;
+}
+
+void segment_sender::send_video(const segment_request& request, const render::delivery& ready,
+                                const feed::held_seal& seal,
+                                const std::optional<sessions::preferences>& chosen, millis now_ms) {
+  viewer_slot& viewer = *request.viewer;
+  const bool plain = !ready.variant;
+  viewer.quorum_lost = !chosen;
+  viewer.lease_wanted_ms = 0;
+  // Of a segment that is fetched in parts, only the last carries the receipt.
+  const bool completes = request.part == 0 ||
+                         (request.number < request.match->next() && request.part == seal.sealed.parts_size());
+  http::response response = responses_.segment(
+      viewer, *request.match, seal, chosen,
+      plain || !completes ? std::nullopt : std::optional(ready.variant->sponsor), request.part);
+  response.chain = ready.body;
+  if (chosen && !plain) {
+    response.on_delivered = deliveries_.callback_for(
+        request, {request.number, ready.variant->sponsor, chosen->version}, completes);
+  }
+  request.reply.respond(response);
+  const millis wait_ms = std::max<millis>(now_ms - seal.arrived_local_ms, 0);
+  if (completes) {
+    stats_.sent(plain, request.early ? std::optional(wait_ms) : std::nullopt);
+  }
+  if (wait_ms <= promised_ms && (request.early || viewer.told_to_retry)) {
+    load_.segment_sent(wait_ms);
+  }
+  viewer.told_to_retry = false;
+}
+
+void segment_sender::send_nothing_yet(const http::response_handle& reply, const viewer_slot& viewer) {
+  reply.respond(responses_.nothing_yet(viewer));
+}
+
+}  // namespace touchline::edge

@@ -1,0 +1,38 @@
+// The step `send` of a segment request: the last checks, the response, and the counts that follow from it.
+//
+// Invariant: a segment is written only under a lease checked at that instant, in the variant that the lease
+// names. The exceptions are audio, which is the same for all, and a plain segment with no preferences, when
+// no machine can reach the replicas.
+#pragma once
+
+#include "edge/delivery/delivery_counter.h"
+#include "edge/delivery/delivery_stats.h"
+#include "edge/delivery/load_meter.h"
+#include "edge/delivery/response_builder.h"
+#include "edge/delivery/segment_request.h"
+#include "render/render_cache.h"
+
+namespace touchline::edge {
+
+class segment_sender {
+ public:
+  segment_sender(const edge_context& edge, load_meter& load, delivery_stats& stats);
+
+  /// False if it gave no answer, because the lease has lapsed or names another variant.
+  bool send(const segment_request& request, const render::delivery& ready);
+  /// The 204 for a `wait` that has run out.
+  void send_nothing_yet(const http::response_handle& reply, const viewer_slot& viewer);
+
+ private:
+  void send_video(const segment_request& request, const render::delivery& ready, const feed::held_seal& seal,
+                  const std::optional<sessions::preferences>& chosen, millis now_ms);
+
+  util::scheduler& clock_;
+  sessions::session_store& sessions_;
+  load_meter& load_;
+  delivery_stats& stats_;
+  response_builder responses_;
+  delivery_counter deliveries_;
+};
+
+}  // namespace touchline::edge

@@ -1,0 +1,35 @@
+#include "edge/delivery/answer_deadlines.h"
+
+#include <gtest/gtest.h>
+
+namespace touchline::edge {
+namespace {
+
+/// Its segment came at 1,000 ms.
+constexpr answer_deadlines::waiting due(millis now_ms, millis wait_ends_ms) {
+  return {wait_ends_ms, true, true, now_ms - 1000};
+}
+
+TEST(answer_deadlines, a_wait_is_extended_only_for_a_segment_that_exists) {
+  const answer_deadlines idle{.now_ms = 1100, .time_to_answer_ms = 20};
+  EXPECT_EQ(idle.answer_from_ms({.wait_ends_ms = 1300}), 1300);
+  EXPECT_EQ(idle.answer_from_ms(due(1100, 1300)), 1300 + tune::wait_grace_ms() - 20);
+  EXPECT_FALSE(idle.burst_too_slow());
+}
+
+TEST(answer_deadlines, a_short_wait_costs_no_overlay_while_the_burst_is_on_time) {
+  EXPECT_FALSE(answer_deadlines({.now_ms = 1100, .time_to_answer_ms = 200}).needs_plain(due(1100, 1050)));
+  EXPECT_TRUE(answer_deadlines({.now_ms = 1400, .time_to_answer_ms = 200}).needs_plain(due(1400, 1050)));
+  EXPECT_FALSE(answer_deadlines({.now_ms = 1400, .time_to_answer_ms = 20}).needs_plain(due(1400, 1050)));
+}
+
+TEST(answer_deadlines, an_overloaded_machine_turns_to_plain_in_time_to_write_to_everyone) {
+  const answer_deadlines starved{.now_ms = 1010, .overloaded = true, .time_to_answer_ms = 400};
+  EXPECT_TRUE(starved.burst_too_slow());
+  EXPECT_TRUE(starved.needs_plain(due(1010, 9000)));
+  EXPECT_EQ(starved.answer_from_ms(due(1010, 9000)), 1000 + tune::overload_deadline_ms() - 400);
+  EXPECT_EQ(starved.answer_from_ms({.wait_ends_ms = 1300}), 1300);
+}
+
+}  // namespace
+}  // namespace touchline::edge
