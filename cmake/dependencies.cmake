@@ -1,7 +1,7 @@
 # Every third-party library, all from Debian 12.
 find_package(Threads REQUIRED)
 find_package(Boost 1.81 REQUIRED)
-find_package(OpenSSL 3 REQUIRED)
+find_package(OpenSSL 3.0.14 REQUIRED)  # before it, SSL_free_buffers could free a buffer in use
 find_package(CURL REQUIRED)
 find_package(Protobuf REQUIRED)
 find_package(absl REQUIRED)

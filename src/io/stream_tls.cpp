@@ -55,7 +55,16 @@ std::size_t stream::tls_layer::read(std::span<char> buffer) {
   if (SSL_get_error(session_.get(), 0) != SSL_ERROR_WANT_READ) {
     fail();
   }
+  release_buffers();
   return total;
+}
+
+/// Any handshake message, a ticket too, makes OpenSSL take 16 KB for each direction, and it frees one only
+/// after it has used it. An idle connection would keep the other. It declines if either holds bytes.
+void stream::tls_layer::release_buffers() {
+  if (can_encrypt()) {
+    SSL_free_buffers(session_.get());
+  }
 }
 
 void stream::tls_layer::fail() {
@@ -120,10 +129,13 @@ bool stream::tls_layer::encrypt_batch() {
 
 void stream::tls_layer::queue_session_ticket() {
   // Before TLS 1.3 the ticket is part of the handshake, and OpenSSL declines this call.
-  if (!std::exchange(ticket_sent_, true) && can_encrypt() && SSL_new_session_ticket(session_.get()) == 1 &&
-      SSL_do_handshake(session_.get()) != 1) {
+  if (std::exchange(ticket_sent_, true) || !can_encrypt() || SSL_new_session_ticket(session_.get()) != 1) {
+    return;
+  }
+  if (SSL_do_handshake(session_.get()) != 1) {
     fail();
   }
+  release_buffers();
 }
 
 bool stream::tls_layer::awaits_client_hello() const {

@@ -34,6 +34,7 @@ class stream::tls_layer {
   static const BIO_METHOD* socket_method();
   [[nodiscard]] bool can_encrypt() const;
   void encrypt(std::string_view bytes);
+  void release_buffers();
   void fail();
 
   stream& owner_;

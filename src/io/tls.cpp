@@ -36,6 +36,11 @@ tls_context make_context(int oldest_version) {
   SSL_CTX_set_options(context.get(), SSL_OP_NO_RENEGOTIATION | SSL_OP_IGNORE_UNEXPECTED_EOF);
   SSL_CTX_set_mode(context.get(), SSL_MODE_RELEASE_BUFFERS);
   SSL_CTX_set_read_ahead(context.get(), 1);
+  // Browsers' order. OpenSSL's own starts with AES-256 and SHA-384, which are slower.
+  require(
+      SSL_CTX_set_ciphersuites(
+          context.get(), "TLS_AES_128_GCM_SHA256:TLS_AES_256_GCM_SHA384:TLS_CHACHA20_POLY1305_SHA256") == 1,
+      "choose TLS ciphers");
   SSL_CTX_set_session_cache_mode(context.get(), SSL_SESS_CACHE_OFF);
   return context;
 }
@@ -136,6 +141,8 @@ tls_context tls_server::load() {
   // and its kernel would then reset the connection and discard the end of the upload.
   SSL_CTX_set_num_tickets(context.get(), 0);
   ticket_keys_.install(context.get());
+  // The file has the whole chain. Without this, each handshake searches an empty store for more of it.
+  SSL_CTX_set_mode(context.get(), SSL_MODE_NO_AUTO_CHAIN);
   use_identity(context.get(), certificate_file_, key_file_);
   return context;
 }
