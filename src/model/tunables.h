@@ -132,7 +132,7 @@ inline ratio viewers_per_core({"viewers_per_core", 4000, "viewers", 100, 1e6,
 inline duration late_above_ms(
     {"late_above_ms", on_time_ms, "ms", 50, 2000,
      "Three windows this late lower the load bound. It aims at 5/6 of this, rises again under 2/3, and a "
-     "machine under half takes others' viewers."});
+     "machine takes others' viewers up to 9/10."});
 inline duration max_write_ms({"max_write_ms", segment_period_ms / 2.0, "ms", 100, 2000,
                               "The join limit is the viewers that can be written to in this time."});
 inline ratio max_link_fill(

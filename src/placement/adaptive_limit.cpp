@@ -1,6 +1,7 @@
 #include "placement/adaptive_limit.h"
 
 #include <algorithm>
+#include <array>
 #include <cmath>
 #include <limits>
 #include <utility>
@@ -18,14 +19,19 @@ constexpr double steepest_rise = 1.15;
 constexpr std::uint32_t min_bound = 100;
 constexpr double unlimited = std::numeric_limits<double>::infinity();
 
-/// The viewers at which a burst would end a little inside the goal. Writing grows with viewers, and
+/// Shares of the goal. A late machine gives viewers up until it is at the first, and others take them up to
+/// the second. Between that and the goal nothing moves.
+constexpr double shedding_aim = 5.0 / 6;
+constexpr double taking_aim = 0.9;
+
+/// The viewers at which a burst would take `aim` times the goal. Writing grows with viewers, and
 /// compositing only with those who bring a new combination. The measured lateness scales that prediction.
-double viewers_on_time(const pressure& window, std::uint32_t viewers) {
+double viewers_on_time(const pressure& window, std::uint32_t viewers, double aim) {
   const double novelty = std::min(1.0, static_cast<double>(window.combinations) / std::max(viewers, 1U));
   const auto write_ms = static_cast<double>(window.write_ms + 1);
   const auto compose_ms = static_cast<double>(window.compose_ms);
   const double growing_share = (write_ms + (compose_ms * novelty)) / (write_ms + compose_ms);
-  const double aim_ms = static_cast<double>(tune::late_above_ms()) * 5 / 6;
+  const double aim_ms = static_cast<double>(tune::late_above_ms()) * aim;
   const double slack = (aim_ms / static_cast<double>(window.late_ms + 1)) - 1;
   return viewers * (1 + (slack / growing_share));
 }
@@ -60,7 +66,10 @@ void adaptive_limit::observe(const pressure& window, std::uint32_t viewers, doub
   // Those who were moved during the window were still served in it.
   const std::uint32_t before = std::exchange(last_viewers_, viewers);
   const std::uint32_t served = std::max(viewers, before);
-  recent_.push_back({window.late_ms, viewers_on_time(window, served), viewers_written(window, served),
+  const std::uint32_t throughout = std::min(viewers, before);
+  recent_.push_back({window.late_ms, viewers_on_time(window, served, shedding_aim),
+                     throughout < min_bound ? unlimited : viewers_on_time(window, throughout, taking_aim),
+                     viewers_written(window, served),
                      viewers_carried(window, std::max(1.0, (viewers + before) / 2.0), link_share)});
   // A link's speed is steady, so one window is enough to go by.
   double carried = 0;
@@ -68,22 +77,21 @@ void adaptive_limit::observe(const pressure& window, std::uint32_t viewers, doub
     carried = each.carried == unlimited ? carried : std::max({carried, each.carried, 1.0});
   }
   link_limit_ = carried < capacity_ ? static_cast<std::uint32_t>(carried) : 0;
-  viewers_carried_ = std::min(viewers, before);
+  viewers_carried_ = throughout;
   if (recent_.size() <= windows_remembered) {
     return;
   }
   recent_.pop_front();
 
-  // A move saves little compositing here and adds some there, so viewers go only to a machine that is twice
-  // as quick, and between the two thresholds nothing changes.
   const auto [soonest, latest] = std::ranges::minmax(recent_, {}, &estimate::late_ms);
-  const auto [fewest, most] = std::ranges::minmax(recent_, {}, &estimate::on_time);
-  running_late_ = soonest.late_ms > tune::late_above_ms();
-  at_ease_ = latest.late_ms < tune::late_above_ms() / 2;
+  const bool all_on_time = latest.late_ms <= tune::late_above_ms();
+  running_late_ = running_late_ ? !all_on_time : soonest.late_ms > tune::late_above_ms();
+  takes_up_to_ = all_on_time ? within_range(median(&estimate::takes)) : 0;
   if (running_late_) {
-    bound_ = std::min(bound_, within_range(std::max(most.on_time, served * steepest_fall)));
+    bound_ = std::min(bound_, within_range(std::max(median(&estimate::on_time), served * steepest_fall)));
   } else if (latest.late_ms < tune::late_above_ms() * 2 / 3) {
-    const double predicted = served < min_bound ? capacity_ : fewest.on_time;
+    const double predicted =
+        served < min_bound ? capacity_ : std::ranges::min(recent_, {}, &estimate::on_time).on_time;
     bound_ = std::max(bound_, within_range(std::min(predicted, bound_ * steepest_rise)));
   }
   limit_ = within_range(std::ranges::max(recent_, {}, &estimate::written).written);
@@ -96,6 +104,13 @@ std::uint32_t adaptive_limit::limit() const {
   }
   return assumed_link_limit_ == 0 ? limit_
                                   : std::min(limit_, std::max(assumed_link_limit_, 2 * viewers_carried_));
+}
+
+double adaptive_limit::median(double estimate::* figure) const {
+  std::array<double, windows_remembered> figures{};
+  std::ranges::transform(recent_, figures.begin(), figure);
+  std::ranges::sort(figures);
+  return figures[windows_remembered / 2];
 }
 
 std::uint32_t adaptive_limit::within_range(double viewers) const {

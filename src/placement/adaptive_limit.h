@@ -21,7 +21,8 @@ std::uint32_t safe_capacity(double cores, std::uint64_t file_limit);
 
 class adaptive_limit {
  public:
-  explicit adaptive_limit(std::uint32_t capacity) : capacity_(capacity), limit_(capacity), bound_(capacity) {}
+  explicit adaptive_limit(std::uint32_t capacity)
+      : capacity_(capacity), limit_(capacity), bound_(capacity), takes_up_to_(capacity) {}
 
   /// Once a segment period. Joins may fill `link_share` of the link.
   void observe(const pressure& window, std::uint32_t viewers, double link_share = 1);
@@ -34,30 +35,32 @@ class adaptive_limit {
   /// What other machines have measured, or 0. Without a figure of its own, this one starts from theirs and
   /// at most doubles its viewers in a window: or a machine that comes back empty would take a whole crowd.
   void assume_link_limit(std::uint32_t viewers) { assumed_link_limit_ = viewers; }
-  /// Every one of the last few windows was late.
+  /// From when all of the last few windows were late, until none of them was.
   [[nodiscard]] bool running_late() const { return running_late_; }
-  /// Every one of them had time in hand.
-  [[nodiscard]] bool at_ease() const { return at_ease_; }
+  /// Viewers who need not move may come until it has this many, with which it expects still to be on time.
+  [[nodiscard]] std::uint32_t takes_up_to() const { return takes_up_to_; }
 
  private:
   /// The viewers that one window says the machine can serve.
   struct estimate {
     millis late_ms = 0;
     double on_time = 0;
+    double takes = 0;
     double written = 0;
     double carried = 0;
   };
 
+  [[nodiscard]] double median(double estimate::* figure) const;
   [[nodiscard]] std::uint32_t within_range(double viewers) const;
 
   std::uint32_t capacity_;
   std::uint32_t limit_;
   std::uint32_t bound_;
+  std::uint32_t takes_up_to_;
   std::uint32_t link_limit_ = 0;
   std::uint32_t assumed_link_limit_ = 0;
   std::uint32_t viewers_carried_ = 0;  // throughout the last window
   bool running_late_ = false;
-  bool at_ease_ = true;
   std::uint32_t last_viewers_ = 0;
   std::deque<estimate> recent_;
 };

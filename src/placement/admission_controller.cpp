@@ -72,8 +72,8 @@ load admission_controller::own_load() const {
   if (!machine_.serving()) {
     return {.viewers = viewers, .bound = bound, .room = {0, 0, 0, slots}};
   }
-  const std::uint32_t welcome = bounds_.at_ease() ? optional_moves_.available(clock_.now_ms()) : 0;
-  const std::uint32_t roomy = std::min(under(roomy_below(bound)), welcome);
+  const std::uint32_t roomy = std::min<std::uint32_t>(
+      under(std::min(roomy_below(bound), bounds_.takes_up_to())), optional_moves_.available(clock_.now_ms()));
   return {.viewers = viewers,
           .bound = bound,
           .machines = 1,

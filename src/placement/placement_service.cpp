@@ -21,7 +21,7 @@ prometheus::Counter& joins_counter(const char* outcome) {
   return util::counter("touchline_joins_total", "Joins that this machine received.", {{"outcome", outcome}});
 }
 
-/// A join leaves a site that has slots only if that site is very late, and then only for one that is at ease.
+/// A join leaves a site that has slots only if that site is very late, and then only for one that is on time.
 plan join_plan(const load& own_site) {
   const pass first = own_site.full_by_lateness() ? pass{.wanted = need::roomy}
                                                  : pass{.wanted = need::on_time, .own_site_only = true};

@@ -25,9 +25,9 @@ std::size_t a_second(double moves) {
   return std::max<std::size_t>(1, static_cast<std::size_t>(moves));
 }
 
-/// Viewers of a late machine leave its site only if the whole site is late.
+/// Viewers of a late machine leave its site only if no machine there can take them and stay on time.
 plan relief_plan(const load& own_site) {
-  return {{.wanted = need::roomy, .own_site_only = own_site.room_for(need::on_time) > 0}};
+  return {{.wanted = need::roomy, .own_site_only = own_site.room_for(need::roomy) > 0}};
 }
 
 }  // namespace
@@ -138,7 +138,7 @@ void rebalancer::relocate_displaced() {
 }
 
 /// Those with the rarest combinations go first, since each takes a composite with it. They go only to a
-/// machine that is at ease: when all are late, a move is one more cost and no relief.
+/// machine that will still be on time: when all are late, a move is one more cost and no relief.
 void rebalancer::shed() {
   const std::size_t excess = staying_over(admission_.bounds().bound());
   if (excess == 0) {

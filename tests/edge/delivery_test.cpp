@@ -63,6 +63,26 @@ TEST_P(delivery, a_second_match_does_not_hide_that_a_machine_is_late) {
   EXPECT_LT(net.edges[0].core.context().placement.bound(), 1000);
 }
 
+TEST_P(delivery, a_late_site_spills_until_it_is_on_time_to_others_that_have_little_time_in_hand) {
+  simulated_network& net = start({.sites = 6, .machines = 1}, 400, {.write_us = 50, .render_ms = 1.2});
+  EXPECT_GT(net.run_s(20).longest_ms, 200);
+  net.edges[0].costs.slowdown = 2.3;
+  EXPECT_GT(net.run_s(4).longest_ms, 450);
+  const auto spilling = net.run_s(60);
+  const auto settled = net.run_s(30);
+  EXPECT_LT(settled.longest_ms, on_time_ms + simulated_connection::one_way_ms);
+  EXPECT_EQ(settled.redirects, 0);
+  EXPECT_EQ(spilling.redirects, 400 - net.edges[0].core.context().viewers.count());
+  EXPECT_LT(spilling.redirects, 280);
+}
+
+TEST_P(delivery, a_late_site_keeps_its_viewers_if_they_would_make_the_others_late) {
+  simulated_network& net = start({.sites = 3, .machines = 1}, 400, {.write_us = 690, .render_ms = 0.01});
+  net.edges[0].costs.slowdown = 2;
+  EXPECT_LT(net.run_s(60).redirects, 20);
+  EXPECT_EQ(net.edges[1].core.context().placement.bound(), 10'000);
+}
+
 TEST_P(delivery, with_a_tenth_of_the_processor_video_stays_on_time_and_overlays_come_back) {
   simulated_network& net = start({.sites = 3, .machines = 1}, 4000, {.render_ms = 0.6});
   net.set_costs({.render_ms = 0.6, .slowdown = 10});

@@ -146,11 +146,26 @@ TEST_P(moves, relieve_one_slow_machine_inside_its_site) {
   EXPECT_EQ(day.audience.away_from_home(), 0);
 }
 
-TEST_P(moves, neither_move_nor_spill_to_a_site_that_is_only_somewhat_quicker) {
+TEST_P(moves, fill_a_somewhat_quicker_site_only_as_far_as_it_stays_on_time) {
   match_day day({.capacity = 1000, .seed = GetParam()});
   day.fill(600);
   day.run_s(30);
   const std::array times{11.0, 5.5, 4.0, 4.0};  // bursts of 660, 330 and 240 ms
+  for (node_id id = 0; id < day.sites.count(); ++id) {
+    slow_down(day.sites[id], times.at(day.sites.site_of(id)));
+  }
+  day.run_s(120);
+  EXPECT_GT(day.audience.seen.moves, 300);
+  EXPECT_LE(day.max_moves(), 1);
+  EXPECT_LT(day.fullest_machine(), 700);  // a burst of 280 ms
+  EXPECT_LE(day.sites.viewers_at(1), 1800);
+}
+
+TEST_P(moves, neither_move_nor_spill_to_a_site_that_is_only_just_on_time) {
+  match_day day({.capacity = 1000, .seed = GetParam()});
+  day.fill(600);
+  day.run_s(30);
+  const std::array times{11.0, 5.5, 4.8, 4.8};  // bursts of 660, 330 and 288 ms
   for (node_id id = 0; id < day.sites.count(); ++id) {
     slow_down(day.sites[id], times.at(day.sites.site_of(id)));
   }
