@@ -54,7 +54,7 @@ touchline_library(tools/publishing http overlay)
 touchline_library(tools/local ctl)
 touchline_library(tools/ingest publishing ctl)
 touchline_library(tools/faults local)
-touchline_library(tools/rehearsal faults player publishing render)
+touchline_library(tools/rehearsal faults ingest player render)
 
 add_library(command_line OBJECT src/main/main.cpp)
 target_link_libraries(command_line PUBLIC touchline_util)

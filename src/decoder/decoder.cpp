@@ -25,7 +25,7 @@ void check(bool succeeded) {
   }
 }
 
-decoded_picture summarise(const AVFrame& frame, int split) {
+decoded_picture summarise(const AVFrame& frame, int split, bool first) {
   decoded_picture picture{.black_at_split = true};
   for (int plane = 0; plane < 3; ++plane) {
     const int shift = plane == 0 ? 0 : 1;
@@ -36,6 +36,9 @@ decoded_picture summarise(const AVFrame& frame, int split) {
           frame.width >> shift);
       std::uint64_t& hash = line < split >> shift ? picture.above : picture.below;
       hash = XXH3_64bits_withSeed(samples.data(), samples.size(), hash);
+      if (first && plane == 0 && line >= split) {
+        picture.luma_below.append(samples.begin(), samples.end());
+      }
       if (line + 1 == split >> shift) {
         picture.black_at_split &= std::ranges::count(samples, black) == std::ssize(samples);
       }
@@ -72,7 +75,7 @@ class session {
       if (frame_->decode_error_flags != 0 || (frame_->flags & AV_FRAME_FLAG_CORRUPT) != 0) {
         return false;
       }
-      out.push_back(summarise(*frame_, split));
+      out.push_back(summarise(*frame_, split, out.empty()));
     }
     return result == AVERROR(EAGAIN);
   }

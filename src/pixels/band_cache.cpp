@@ -8,14 +8,10 @@
 #include "util/metrics.h"
 
 namespace touchline::pixels {
-namespace {
 
 using media::h264::macroblock_pixels;
 
-encoded_band draw_and_encode(const layout& places, const area& where, std::string_view content,
-                             std::string_view logo) {
-  static prometheus::Counter& encoded =
-      util::counter("touchline_bands_encoded_total", "Bands that this machine has drawn and encoded.");
+image draw_band(const layout& places, const area& where, std::string_view content, std::string_view logo) {
   const std::uint32_t right = std::min((where.column + where.columns) * macroblock_pixels, places.width);
   const std::uint32_t bottom = std::min((where.row + where.rows) * macroblock_pixels,
                                         (places.band_rows * macroblock_pixels) - places.crop_bottom);
@@ -28,18 +24,20 @@ encoded_band draw_and_encode(const layout& places, const area& where, std::strin
                         .height = static_cast<int>(bottom - (where.row * macroblock_pixels)),
                         .scale = places.width / 1280.0,
                         .divided = where.column > 0});
-  encoded.Increment();
-  return encode_band(band);
+  return band;
 }
-
-}  // namespace
 
 std::shared_ptr<const encoded_band> band_cache::get(const layout& places, const area& where,
                                                     const util::json& content, std::string_view logo) {
+  static prometheus::Counter& encoded =
+      util::counter("touchline_bands_encoded_total", "Bands that this machine has drawn and encoded.");
   const std::string text = util::dump(content);
   const std::shared_ptr<entry> band =
       find_or_add(fmt::format("{} {} {} {} {}", places.width, where.column, where.row, where.rows, text));
-  return {band, &band->get([&] { return draw_and_encode(places, where, text, logo); })};
+  return {band, &band->get([&] {
+            encoded.Increment();
+            return encode_band(draw_band(places, where, text, logo));
+          })};
 }
 
 std::shared_ptr<band_cache::entry> band_cache::find_or_add(const std::string& key) {

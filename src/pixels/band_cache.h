@@ -33,6 +33,9 @@ class lazy {
   std::optional<Value> value_;
 };
 
+/// `content` is as band_content.h makes it, and `logo` an image file or empty.
+image draw_band(const layout& places, const area& where, std::string_view content, std::string_view logo);
+
 class band_cache {
  public:
   std::shared_ptr<const encoded_band> get(const layout& places, const area& where, const util::json& content,

@@ -222,6 +222,11 @@ json radar(const json& descriptor) {
 
 }  // namespace
 
+number_style style_in(const std::map<std::string, std::string, std::less<>>& phrases) {
+  const auto phrase = [&phrases](const char* key) { return json::parse(phrases.at(key)).get<std::string>(); };
+  return {phrase("direction") == "rtl", phrase("decimal_mark"), phrase("km"), phrase("kmh")};
+}
+
 json score_caption(const json& descriptor, const number_style& style) {
   const json* event = latest_event(descriptor);
   std::vector<json> items;

@@ -15,6 +15,7 @@
 //   logo    the image that goes with the job, which `hash` names, at most `width` wide
 #pragma once
 
+#include <map>
 #include <string>
 
 #include "util/json.h"
@@ -30,6 +31,9 @@ struct number_style {
 
   bool operator==(const number_style&) const = default;
 };
+
+/// From a language's phrases, each of which is a JSON string.
+number_style style_in(const std::map<std::string, std::string, std::less<>>& phrases);
 
 /// The period, and the latest event.
 util::json score_caption(const util::json& descriptor, const number_style& style);

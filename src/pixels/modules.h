@@ -4,6 +4,7 @@
 
 #include <cstdint>
 #include <span>
+#include <string>
 #include <string_view>
 #include <vector>
 
@@ -31,6 +32,7 @@ struct decoded_picture {
   std::uint64_t above = 0;
   std::uint64_t below = 0;
   bool black_at_split = false;  // the last line above it, exactly and in every plane
+  std::string luma_below;       // of the first picture only, line after line
 };
 
 class decoder {

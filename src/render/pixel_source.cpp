@@ -16,12 +16,6 @@ using pixels::band_column;
 using pixels::band_part;
 using band_list = absl::InlinedVector<const pixels::placed_band*, 5>;
 
-pixels::number_style style_of(std::string_view language) {
-  const overlay::phrasebook& book = overlay::phrasebook_for(language);
-  const auto phrase = [&book](const char* key) { return util::json::parse(book.at(key)).get<std::string>(); };
-  return {phrase("direction") == "rtl", phrase("decimal_mark"), phrase("km"), phrase("kmh")};
-}
-
 /// A band's place, and the choices that it depends on. The others are 0.
 struct band_key {
   band_column column;
@@ -46,7 +40,7 @@ class pixel_source final : public prepared_source {
         logos_(std::move(logos)),
         cache_(std::move(cache)) {
     for (const std::string& language : match.choices().languages()) {
-      styles_.push_back(style_of(language));
+      styles_.push_back(pixels::style_in(overlay::phrasebook_for(language)));
       first_with_style_.push_back(
           static_cast<std::uint16_t>(std::ranges::find(styles_, styles_.back()) - styles_.begin()));
     }

@@ -81,6 +81,13 @@ void declare_resizing(CLI::App& app, rehearsal::resizing& to) {
   app.add_option("--cost", to.cost, "Rounds of the compositing transform")->check(CLI::Range(1, 100'000'000));
   app.add_option("--parts", to.parts, "Send each segment in this many parts")
       ->check(CLI::Range(1U, media::max_parts));
+  app.add_option("--ladder", to.ladder,
+                 "Play real video at these heights, each perhaps with its kbit/s: 720,360:500")
+      ->delimiter(',')
+      ->allow_extra_args(false);
+  app.add_option("--commentaries", to.commentaries, "Audio tracks beside a ladder (2)");
+  app.add_flag("--pixels", to.pixels,
+               "Put the overlay in a ladder's picture, and decode a sample of the answers");
   app.add_option("--seed", to.seed, "Replaces the file's seed")->check(CLI::NonNegativeNumber);
 }
 
@@ -120,6 +127,7 @@ action declare(CLI::App& app) {
 
 Examples:
   touchline rehearse scenarios/final.toml --sites 6 --machines 3 --capacity 1800 --duration 180
+  touchline rehearse scenarios/faults.toml --sites 5 --machines 2 --density 0.1 --ladder 360,240,180 --pixels
   touchline rehearse scenarios/steady.toml --cluster /tmp/touchline --report steady.json
   touchline rehearse scenarios/final.toml --cluster cluster.json --listen 0.0.0.0:7900 --workers 200)");
   return [options] { return run(*options); };

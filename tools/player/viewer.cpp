@@ -37,6 +37,10 @@ std::optional<playlist_span> read_playlist(std::string_view text) {
   return text.starts_with("#EXTM3U") ? std::optional(span) : std::nullopt;
 }
 
+std::string track_folder(track_id track) {
+  return track == 0 ? "" : fmt::format("tracks/{}/", track);
+}
+
 viewer::viewer(viewer_group& group, viewer_observer& observer, player_kind kind)
     : group_(group),
       observer_(observer),
@@ -103,7 +107,8 @@ void viewer::request_next() {
 std::string& viewer::segment_target(millis wait_ms) {
   static thread_local std::string target;
   target.assign(session_.path());
-  fmt::format_to(std::back_inserter(target), FMT_COMPILE("/{}.m4s?wait={}"), next_, wait_ms);
+  fmt::format_to(std::back_inserter(target), FMT_COMPILE("/{}{}.m4s?wait={}"), track_folder(track_), next_,
+                 wait_ms);
   session_.append_acks(target);
   return target;
 }
@@ -136,14 +141,16 @@ void viewer::request_stock_segment() {
   }
   connect_stock();
   send<&viewer::segment_answered>(
-      {.target = fmt::format("{}/{}.m4s", session_.path(), next_), .timeout_ms = stock_timeout_ms});
+      {.target = fmt::format("{}/{}{}.m4s", session_.path(), track_folder(track_), next_),
+       .timeout_ms = stock_timeout_ms});
 }
 
 void viewer::request_playlist() {
   connect_stock();
   next_poll_ms_ = group_.loop().now_ms();
   send<&viewer::playlist_answered>(
-      {.target = session_.path() + "/live.m3u8", .timeout_ms = stock_timeout_ms});
+      {.target = fmt::format("{}/{}live.m3u8", session_.path(), track_folder(track_)),
+       .timeout_ms = stock_timeout_ms});
 }
 
 std::unique_ptr<edge_connection> viewer::open_connection(std::string origin) {

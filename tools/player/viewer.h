@@ -18,6 +18,9 @@ namespace touchline::player {
 /// Nothing if it is not an HLS media playlist whose segments are named by consecutive numbers.
 std::optional<playlist_span> read_playlist(std::string_view text);
 
+/// Where a track's files are under the session's URL: empty, or ending in a slash.
+std::string track_folder(track_id track);
+
 enum class player_kind : std::uint8_t {
   live,      // holds a request at the live edge, with the receipts riding on it, and hedges on silence
   released,  // the same by the first release's rules: it abandons a silent request
@@ -38,6 +41,8 @@ class viewer : private hedger::owner {
   /// already sent are repeated until they are confirmed.
   void leave(bool goodbye);
 
+  /// The rendition to play from the next request on. Track 0 is the first.
+  void set_track(track_id track) { track_ = track; }
   /// As if the network had dropped the connection.
   void lose_connection();
   /// From the next request on, for this long, it either does not read the answer or does not ask.
@@ -113,6 +118,7 @@ class viewer : private hedger::owner {
   segment_number next_ = 0;
   segment_number playable_end_ = 0;  // stock players only
   unsigned failures_ = 0;            // in a row
+  track_id track_ = 0;
   player_kind kind_;
   stage stage_ = stage::joining;
   bool stall_reading_ = false;

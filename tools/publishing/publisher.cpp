@@ -8,12 +8,14 @@
 #include "media/parts.h"
 #include "overlay/input/catalogue.h"
 #include "publishing/origin_client.h"
+#include "util/json.h"
 #include "util/log.h"
 
 namespace touchline::publishing {
 namespace {
 
 constexpr millis event_poll_ms = 100;
+constexpr millis seal_poll_ms = 50;
 constexpr std::size_t batch_bytes = std::size_t{256} << 10;
 /// A backlog of events is drawn from its source this much of the match at a time.
 constexpr millis longest_draw_ms = 10'000;
@@ -42,6 +44,8 @@ class publisher::state {
         observer_(std::move(observer)),
         video_line_(owner, options_.origins, options_.http),
         event_line_(owner, options_.origins, options_.http),
+        seal_line_(owner, options_.origins, options_.http),
+        seal_timer_(owner),
         video_timer_(owner),
         event_timer_(owner) {
     video_timer_.once(0, [this] { create_match(); });
@@ -73,8 +77,10 @@ class publisher::state {
  private:
   enum class stage : std::uint8_t { preparing, playing, ending, over };
 
-  [[nodiscard]] millis video_delay_ms() const { return std::max<millis>(options_.feed_lead_ms, 0); }
-  [[nodiscard]] millis event_delay_ms() const { return std::max<millis>(-options_.feed_lead_ms, 0); }
+  [[nodiscard]] millis video_delay_ms() const {
+    return std::max(options_.feed_lead_ms, options_.min_video_delay_ms);
+  }
+  [[nodiscard]] millis event_delay_ms() const { return video_delay_ms() - options_.feed_lead_ms; }
 
   /// Never ahead of real time, which is how a faster clock ends.
   [[nodiscard]] millis running_match_ms() const {
@@ -119,6 +125,7 @@ class publisher::state {
 
   void conclude(const std::string& error) {
     stage_ = stage::over;
+    seal_timer_.stop();
     video_timer_.stop();
     event_timer_.stop();
     tell(observer_.finished, error);
@@ -156,7 +163,7 @@ class publisher::state {
   }
 
   void begin(segment_number next_segment, std::uint64_t next_seq) {
-    first_segment_ = next_segment_ = next_segment;
+    first_segment_ = next_segment_ = confirmed_end_ = next_segment;
     draw_segment();
     const double length_ms = static_cast<double>(options_.segments.value_or(0)) * segment_period_ms;
     began_ms_ = loop_.now_ms();
@@ -209,6 +216,10 @@ class publisher::state {
 
   void put_segment() {
     tell(observer_.segment_sending, next_segment_, own_time_ms_, segment_due_ms() <= backlog_until_ms_);
+    if (!segment_->files.empty()) {
+      put_file(0);
+      return;
+    }
     parts_ = media::split_parts(segment_->bytes, options_.parts);
     if (parts_.size() > 1) {
       put_in_parts();
@@ -217,6 +228,53 @@ class publisher::state {
     parts_.clear();
     ask(video_line_, segment_request(next_segment_, own_time_ms_, std::move(segment_->bytes)),
         [this](int, const std::string&) { segment_stored(); });
+  }
+
+  /// One at a time, as `touchline ingest` does. A 409 is for a track that came too late, and was replaced.
+  void put_file(std::size_t index) {
+    if (index == segment_->files.size()) {
+      advance();
+      await_seals();
+      send_video();
+      return;
+    }
+    encoder_file& file = segment_->files[index];
+    origin_request put = request("PUT", "/hls/" + file.name, std::move(file.bytes));
+    put.expected_refusal = 409;
+    if (file.media) {
+      put.headers += fmt::format("Touchline-Captured: {}\r\n", own_time_ms_);
+    }
+    ask(video_line_, std::move(put), [this, index](int, const std::string&) { put_file(index + 1); }, 409);
+  }
+
+  /// An upload under hls/ can be answered while it is only staged.
+  void await_seals() {
+    if (seal_line_.busy() || confirmed_end_ == next_segment_) {
+      return;
+    }
+    origin_request list = request("GET", "", {});
+    list.target = "/v1/matches";
+    ask(seal_line_, std::move(list), [this](int, const std::string& body) {
+      const util::json listed = util::json::parse(body);
+      for (const util::json& each : listed.at("matches")) {
+        if (each.at("match") == options_.match) {
+          confirm_through(std::min(each.at("segments").get<segment_number>(), next_segment_));
+        }
+      }
+      seal_timer_.once(seal_poll_ms, [this] { await_seals(); });
+    });
+  }
+
+  void confirm_through(segment_number end) {
+    while (confirmed_end_ < end) {
+      tell(observer_.segment_confirmed, confirmed_end_++);
+    }
+  }
+
+  void advance() {
+    ++next_segment_;
+    own_time_ms_ += segment_->duration_ms;
+    draw_segment();
   }
 
   void put_in_parts() {
@@ -256,10 +314,8 @@ class publisher::state {
   void segment_stored() {
     parts_.clear();
     sent_parts_ = 0;
-    const segment_number confirmed = next_segment_++;
-    own_time_ms_ += segment_->duration_ms;
-    draw_segment();
-    tell(observer_.segment_confirmed, confirmed);
+    advance();
+    confirm_through(next_segment_);
     send_video();
   }
 
@@ -274,7 +330,7 @@ class publisher::state {
     }
     if (!unsent_.empty()) {
       post_batch(drawn_until_ms_ < due_ms);
-    } else if (video_over() && !video_line_.busy()) {
+    } else if (video_over() && !video_line_.busy() && confirmed_end_ == next_segment_) {
       end_match();
     }
   }
@@ -314,6 +370,8 @@ class publisher::state {
   publisher_observer observer_;
   origin_client video_line_;
   origin_client event_line_;
+  origin_client seal_line_;
+  util::timer seal_timer_;
   util::timer video_timer_;
   util::timer event_timer_;
   stage stage_ = stage::preparing;
@@ -325,6 +383,7 @@ class publisher::state {
 
   segment_number first_segment_ = 0;
   segment_number next_segment_ = 0;
+  segment_number confirmed_end_ = 0;
   std::optional<base_segment> segment_;  // that of next_segment_
   std::vector<std::string_view> parts_;  // of segment_, while it is being sent in parts
   std::size_t sent_parts_ = 0;

@@ -32,6 +32,8 @@ struct publisher_options {
   std::optional<segment_number> segments;
   /// Above 1 needs `segments`: the match's clock then starts in the past, so that no stamp is in the future.
   double speed = 1;
+  /// The least time from a segment's own time to its PUT. Events are delayed too, to keep the lead.
+  millis min_video_delay_ms = 0;
   /// Above 1, a segment whose bytes mark parts is sent in up to this many, spread over its duration.
   std::uint32_t parts = 1;
   bool end_match = true;  // after the last segment
@@ -48,6 +50,7 @@ struct publisher_observer {
   std::function<void(segment_number number, bool backlog)> part_sending;
   /// The origins closed it with only its first parts. segment_confirmed follows.
   std::function<void(segment_number number, std::uint32_t parts_kept)> segment_closed_short;
+  /// A ladder's is confirmed once it is sealed, which may be after the next has begun.
   std::function<void(segment_number number)> segment_confirmed;
   /// Just before the first POST of these events. Each event is told once, in feed order.
   std::function<void(std::span<const overlay::event> events)> events_sending;

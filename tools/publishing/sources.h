@@ -11,10 +11,20 @@
 
 namespace touchline::publishing {
 
+/// What an HLS encoder uploads under hls/.
+struct encoder_file {
+  std::string name;
+  std::string bytes;
+  bool media = false;  // a segment, and not an init or a playlist
+};
+
 struct base_segment {
   std::string bytes;
   millis duration_ms = segment_period_ms;
   shared_bytes init;  // null unless the bytes are fMP4
+  /// A ladder's, in place of `bytes` and `init`. The origins number it, so it must be all of the match's
+  /// video.
+  std::vector<encoder_file> files;
 };
 
 class video_source {

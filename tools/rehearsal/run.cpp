@@ -169,6 +169,12 @@ std::vector<std::string> conditions_of(const scenario& settings, const run_optio
         "itself "
         "did not see them");
   }
+  if (!settings.ladder.rungs.empty()) {
+    conditions.emplace_back(
+        settings.match.pixels
+            ? "a ladder with pixels was played, so segment_bytes, parts and cost did not apply"
+            : "a ladder was played, so segment_bytes and parts did not apply");
+  }
   if (options.released_player) {
     conditions.emplace_back("live viewers followed the first release's rules, and did not hedge");
   }
@@ -227,7 +233,8 @@ std::optional<std::vector<int>> parse_cores(const std::string& text) {
 
 std::size_t workers_needed(const scenario& settings, std::size_t cores, std::size_t files_per_process) {
   constexpr std::size_t prompt_viewers = 2000;
-  const std::size_t connections = settings.network.https ? 2 : 1;  // for each viewer, with its standby
+  // For each viewer, with its standby and its commentary.
+  const std::size_t connections = (settings.network.https ? 2 : 1) + (settings.ladder.rungs.empty() ? 0 : 1);
   // The other files are for preference changes, posted receipts and failovers.
   const std::size_t max_viewers = std::min<std::size_t>(files_per_process, 20'000) * 3 / 4 / connections;
   const std::size_t viewers = std::max<std::size_t>(peak_audience(settings), 1);
@@ -258,6 +265,13 @@ util::json run_rehearsal(run_options options) {
   plan.listen = plan.many_hosts ? options.listen : plan.listen;
   print(fmt::format("{}: up to {} viewers for {} s, from {} workers", util::dump(settings.name),
                     peak_audience(settings), settings.duration_s, plan.workers));
+  if (!settings.ladder.rungs.empty()) {
+    if (options.peer) {
+      throw std::runtime_error("a peer serves no ladder; leave out --peer or the ladder");
+    }
+    print("encoding the ladder");
+    plan.ladder = std::make_shared<ladder_video>(settings);
+  }
   if (!options.cluster_file.empty()) {
     return run_coordinator(std::move(plan), options, options.cluster_file);
   }

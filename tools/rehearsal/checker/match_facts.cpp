@@ -66,6 +66,10 @@ bool match_facts::under_fault(node_index node, millis from_ms, millis to_ms) con
   });
 }
 
+bool match_facts::any_under_fault(const std::vector<node_index>& nodes, millis from_ms, millis to_ms) const {
+  return std::ranges::any_of(nodes, [&](node_index node) { return under_fault(node, from_ms, to_ms); });
+}
+
 bool match_facts::origins_lost(millis from_ms, millis to_ms) const {
   constexpr millis recovery_ms = 15'000;
   return std::ranges::any_of(faults_, [&](const auto& entry) {

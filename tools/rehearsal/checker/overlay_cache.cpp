@@ -3,6 +3,11 @@
 #include "rehearsal/checker/feed_log.h"
 
 namespace touchline::rehearsal {
+namespace {
+
+constexpr std::size_t samples_per_segment = 2;
+
+}  // namespace
 
 std::shared_ptr<cached_overlay> overlay_cache::keep(segment_number number,
                                                     const player::segment_parts& parts) {
@@ -10,18 +15,32 @@ std::shared_ptr<cached_overlay> overlay_cache::keep(segment_number number,
   const std::uint64_t base_digest = digest_of(parts.base);
   const std::uint64_t digest = digest_of(parts.descriptor, digest_of(parts.proof, base_digest));
   std::shared_ptr<cached_overlay>& kept = segment.overlays[digest];
-  if (!kept) {
-    shared_bytes& base = segment.bases[base_digest];
-    if (!base) {
-      base = share(std::string(parts.base));
+  if (kept) {
+    return kept;
+  }
+  kept = std::make_shared<cached_overlay>(cached_overlay{.digest = digest,
+                                                         .base_digest = base_digest,
+                                                         .descriptor = std::string(parts.descriptor),
+                                                         .proof = std::string(parts.proof)});
+  if (pixels_) {
+    kept->spliced = read_spliced(parts.base).value_or(spliced_video{});
+    kept->base_digest = kept->spliced->base_digest;
+    if (segment.sampled < 2 * samples_per_segment && is_sampled(number, digest)) {
+      ++segment.sampled;
+      kept->base = share(std::string(parts.base));
     }
-    kept = std::make_shared<cached_overlay>(cached_overlay{.digest = digest,
-                                                           .base_digest = base_digest,
-                                                           .base = base,
-                                                           .descriptor = std::string(parts.descriptor),
-                                                           .proof = std::string(parts.proof)});
+  } else {
+    shared_bytes& base = segment.bases[base_digest];
+    kept->base = base = base ? base : share(std::string(parts.base));
   }
   return kept;
+}
+
+/// Each distinct overlay has the same chance, early or late in the burst, common or rare.
+bool overlay_cache::is_sampled(segment_number number, std::uint64_t digest) const {
+  const auto before = segments_.find(number - 1);
+  const std::size_t expected = before == segments_.end() ? 0 : before->second.overlays.size();
+  return digest % ((expected / samples_per_segment) + 1) == 0;
 }
 
 std::shared_ptr<const cached_overlay> overlay_cache::find(segment_number number, std::uint64_t digest) const {

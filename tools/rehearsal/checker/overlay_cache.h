@@ -1,5 +1,6 @@
 // One copy of each distinct base and overlay that a worker has lately received, so that an answer costs two
-// hashes when it is read, and each descriptor is parsed once however many viewers got it.
+// hashes when it is read, and each descriptor is parsed once however many viewers got it. With pixels
+// every overlay has video of its own, so only a sample of that is kept.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
@@ -13,6 +14,7 @@
 #include "model/types.h"
 #include "player/viewer_segment.h"
 #include "rehearsal/checker/descriptor_check.h"
+#include "rehearsal/checker/spliced_video.h"
 
 namespace touchline::rehearsal {
 
@@ -25,6 +27,8 @@ struct cached_overlay {
   shared_bytes base;
   std::string descriptor;
   std::string proof;
+  std::optional<spliced_video> spliced;
+  std::uint32_t rendition = 0;
   std::optional<descriptor_verdict> verdict;
   absl::InlinedVector<std::uint16_t, 8> reported_sites;
 };
@@ -32,10 +36,13 @@ struct cached_overlay {
 struct cached_segment {
   absl::flat_hash_map<std::uint64_t, shared_bytes> bases;
   absl::flat_hash_map<std::uint64_t, std::shared_ptr<cached_overlay>> overlays;
+  std::size_t sampled = 0;
 };
 
 class overlay_cache {
  public:
+  explicit overlay_cache(bool pixels) : pixels_(pixels) {}
+
   std::shared_ptr<cached_overlay> keep(segment_number number, const player::segment_parts& parts);
   /// Null once it has been forgotten.
   [[nodiscard]] std::shared_ptr<const cached_overlay> find(segment_number number, std::uint64_t digest) const;
@@ -44,6 +51,9 @@ class overlay_cache {
   }
 
  private:
+  [[nodiscard]] bool is_sampled(segment_number number, std::uint64_t digest) const;
+
+  bool pixels_;
   std::map<segment_number, cached_segment> segments_;
 };
 

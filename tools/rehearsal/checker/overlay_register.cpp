@@ -33,7 +33,7 @@ bool overlay_register::enter(const wire::overlay_seen& seen, bool may_check) {
   }
   const bool plain = seen.combination() == plain_combination;
   segment_entry& segment = enter_segment(seen);
-  overlay_entry& overlay = segment.overlays[seen.combination()];
+  overlay_entry& overlay = segment.overlays[{seen.combination(), seen.rendition()}];
   if (overlay.sites.empty()) {
     overlay = {
         .digest = seen.digest(), .first_site = seen.site(), .sites = std::vector<bool>(names_.site_count())};

@@ -23,9 +23,9 @@ class overlay_register {
   /// Says whether the worker that saw it should check its proof. That is so once, and only if `may_check`.
   bool enter(const wire::overlay_seen& seen, bool may_check);
 
-  /// Distinct (segment, combination), plain included.
+  /// Distinct (segment, combination, rendition), plain included.
   [[nodiscard]] std::uint64_t overlays() const { return overlays_; }
-  /// Distinct (site, segment, combination), plain apart.
+  /// Distinct (site, segment, combination, rendition), plain apart.
   [[nodiscard]] std::uint64_t servings() const { return servings_; }
   /// The same, for one segment.
   [[nodiscard]] std::uint64_t servings(segment_number number) const;
@@ -41,7 +41,7 @@ class overlay_register {
   struct segment_entry {
     std::uint64_t feed_seq = 0;
     std::uint64_t servings = 0;
-    absl::flat_hash_map<std::uint64_t, overlay_entry> overlays;
+    absl::flat_hash_map<std::pair<std::uint64_t, std::uint32_t>, overlay_entry> overlays;  // and by rendition
   };
 
   segment_entry& enter_segment(const wire::overlay_seen& seen);

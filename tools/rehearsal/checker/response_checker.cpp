@@ -14,12 +14,14 @@ constexpr segment_number cached_segments = 6;
 }  // namespace
 
 response_checker::response_checker(const name_table& names, const match_facts& facts, counters& results,
-                                   std::string match, bool peer)
+                                   std::string match, bool peer, ladder_settings ladder, bool pixels)
     : names_(names),
       facts_(facts),
       results_(results),
       match_(std::move(match)),
       peer_(peer),
+      cache_(pixels),
+      tracks_(names, facts, results, std::move(ladder)),
       latency_(names, facts, results) {}
 
 void response_checker::take(viewer_record& who, const player::delivery& got) {
@@ -29,7 +31,8 @@ void response_checker::take(viewer_record& who, const player::delivery& got) {
                                                                     .wanted_ms = got.wanted_ms,
                                                                     .sent_ms = got.sent_ms,
                                                                     .received_ms = got.received_ms,
-                                                                    .misses = std::move(who.misses)});
+                                                                    .misses = std::move(who.misses),
+                                                                    .rendition = who.rendition});
   if (got.arrived_ms) {
     latency_.note_arrival(got.number, response.node, *got.arrived_ms);
   }
@@ -74,7 +77,11 @@ void response_checker::take_departure(viewer_record& who, millis left_ms) {
 bool response_checker::check_some(millis received_by_ms, bool publishing_ended) {
   for (int checked = 0; checked < responses_per_turn; ++checked) {
     if (waiting_.empty() || waiting_.front().received_ms > received_by_ms) {
-      cache_.forget_before(facts_.segment_count() - std::min(facts_.segment_count(), cached_segments));
+      const segment_number oldest =
+          facts_.segment_count() - std::min(facts_.segment_count(), cached_segments);
+      cache_.forget_before(oldest);
+      tracks_.forget_before(oldest);
+      tracks_.check_commentaries(publishing_ended);
       return false;
     }
     const response_record& response = waiting_.front();
@@ -102,11 +109,12 @@ void response_checker::check_response(const response_record& response) {
   }
   outcome got = outcome::wrong;
   if (response.overlay) {
-    const descriptor_verdict& verdict = verdict_on(*response.overlay, published);
+    const descriptor_verdict& verdict = verdict_on(response, published);
     if (const auto wrong = verdict.wrong ? verdict.wrong : check_personal(response, published)) {
       report_violation(response, *wrong);
     } else {
       got = verdict.choice ? outcome::own_overlay : outcome::plain;
+      count_rendition(response);
       report_overlay(response);
     }
   }
@@ -119,8 +127,9 @@ void response_checker::check_response(const response_record& response) {
   latency_.time_response(response, got);
 }
 
-const descriptor_verdict& response_checker::verdict_on(cached_overlay& overlay,
+const descriptor_verdict& response_checker::verdict_on(const response_record& response,
                                                        const wire::segment& published) {
+  cached_overlay& overlay = *response.overlay;
   if (overlay.verdict) {
     return *overlay.verdict;
   }
@@ -132,12 +141,17 @@ const descriptor_verdict& response_checker::verdict_on(cached_overlay& overlay,
   }
   descriptor_verdict& verdict = overlay.verdict.emplace(
       check_descriptor(overlay.descriptor, {facts_, names_, match_, published, previous_feed_seq, !peer_}));
-  if (!verdict.wrong && overlay.base_digest != published.base_digest()) {
+  if (!verdict.wrong && !published.renditions().empty()) {
+    verdict.wrong = tracks_.check_video(overlay, published);
+  } else if (!verdict.wrong && overlay.base_digest != published.base_digest()) {
     verdict.wrong = {topic::bytes,
                      fmt::format("its {} base bytes are not those published", overlay.base->size())};
   }
   if (!verdict.wrong) {
     feed_seqs_.try_emplace(number, verdict.feed_seq);
+    if (overlay.spliced && overlay.base) {
+      tracks_.sample(overlay, published, describe(response, names_, facts_));
+    }
   }
   return verdict;
 }
@@ -165,6 +179,12 @@ std::optional<violation> response_checker::check_personal(const response_record&
                                names_.describe(response.preferences->choice), violation_reason)};
 }
 
+/// The origins or an edge may put another rendition in the place of the one that was asked for.
+void response_checker::count_rendition(const response_record& response) {
+  results_.add(count::renditions, response.overlay->rendition);
+  results_.add(count::other_rendition, 0, response.overlay->rendition != response.rendition ? 1 : 0);
+}
+
 void response_checker::report_overlay(const response_record& response) {
   cached_overlay& overlay = *response.overlay;
   const auto site =
@@ -177,6 +197,7 @@ void response_checker::report_overlay(const response_record& response) {
   seen.set_segment(response.number);
   seen.set_combination(overlay.verdict->choice ? overlay.verdict->choice->packed() : plain_combination);
   seen.set_site(site);
+  seen.set_rendition(overlay.rendition);
   seen.set_digest(overlay.digest);
   seen.set_feed_seq(overlay.verdict->feed_seq);
 }

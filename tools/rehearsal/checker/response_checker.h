@@ -11,6 +11,7 @@
 #include "model/types.h"
 #include "player/viewer_observer.h"
 #include "rehearsal/checker/latency_checker.h"
+#include "rehearsal/checker/track_checker.h"
 
 namespace touchline::rehearsal {
 
@@ -18,7 +19,7 @@ class response_checker {
  public:
   /// A peer is another server, whose answers have no viewer box and whose overlays need show no events.
   response_checker(const name_table& names, const match_facts& facts, counters& results, std::string match,
-                   bool peer);
+                   bool peer, ladder_settings ladder = {}, bool pixels = false);
 
   /// `who` must outlive the checker. The delivery's times are by the coordinator's clock.
   void take(viewer_record& who, const player::delivery& got);
@@ -28,7 +29,8 @@ class response_checker {
   /// Checks a few of the answers received by this time. Says whether more are ready.
   /// `publishing_ended`: no more segments will be confirmed.
   bool check_some(millis received_by_ms, bool publishing_ended);
-  [[nodiscard]] bool idle() const { return waiting_.empty(); }
+  [[nodiscard]] bool idle() const { return waiting_.empty() && tracks_.idle(); }
+  track_checker& tracks() { return tracks_; }
 
   /// Overlays that it has seen at a site for the first time since the last call.
   std::vector<wire::overlay_seen> take_overlays_seen() { return std::exchange(overlays_seen_, {}); }
@@ -39,9 +41,10 @@ class response_checker {
   [[nodiscard]] std::optional<violation> read_box(const player::delivery& got,
                                                   response_record& response) const;
   void check_response(const response_record& response);
-  const descriptor_verdict& verdict_on(cached_overlay& overlay, const wire::segment& published);
+  const descriptor_verdict& verdict_on(const response_record& response, const wire::segment& published);
   [[nodiscard]] std::optional<violation> check_personal(const response_record& response,
                                                         const wire::segment& published) const;
+  void count_rendition(const response_record& response);
   void report_overlay(const response_record& response);
   void report_violation(const response_record& response, const violation& wrong);
 
@@ -51,6 +54,7 @@ class response_checker {
   std::string match_;
   bool peer_;
   overlay_cache cache_;
+  track_checker tracks_;
   latency_checker latency_;
   std::deque<response_record> waiting_;
   absl::flat_hash_map<segment_number, std::uint64_t> feed_seqs_;

@@ -47,6 +47,7 @@ struct viewer_record {
   millis join_sent_ms = 0;
   millis joined_ms = 0;
   preference_history preferences;
+  track_id rendition = 0;    // that it asks for
   std::vector<miss> misses;  // the last few since the last segment
 
   // As of the last answer that was checked.
@@ -69,6 +70,7 @@ struct response_record {
   std::shared_ptr<cached_overlay> overlay;  // null if the answer has already been found wrong
   std::optional<preference_state> preferences;
   std::vector<miss> misses;
+  track_id rendition = 0;  // that was asked for
   bool has_receipt = false;
   bool departure = false;  // not an answer: the viewer left at `received_ms`
 };

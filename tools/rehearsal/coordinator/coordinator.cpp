@@ -122,12 +122,14 @@ class coordinator::state {
     if (!workers_.problem().empty() || workers_.workers_lost() > 0) {
       abort(workers_.problem().empty() ? "a worker went silent before the start" : workers_.problem());
     } else if (std::ranges::all_of(matches_, ready) &&
-               loop_.wall_ms() >= options_.start_at_ms - lead_in_ms - publishing_delay_ms(0)) {
+               loop_.wall_ms() >= options_.start_at_ms - lead_in_ms -
+                                      (first_timed_segment(settings_) * segment_period_ms) -
+                                      publishing_delay_ms(0)) {
       enter(phase::starting);
       for (std::size_t index = 0; index < matches_.size(); ++index) {
         loop_.after(publishing_delay_ms(index), [this, &match = matches_[index]] {
           match.feed.emplace(
-              match.context, [this] { start_playing(); },
+              match.context, options_.ladder.get(), [this] { start_playing(); },
               [this, &match](const std::string& error) { feed_ended(match, error); });
         });
       }
@@ -141,13 +143,16 @@ class coordinator::state {
   }
 
   void start_playing() {
-    const auto on_started = [](const match_run& match) { return match.workers.facts().segment_count() > 0; };
+    const auto on_started = [this](const match_run& match) {
+      return match.workers.facts().segment_count() > first_timed_segment(settings_);
+    };
     if (!std::ranges::all_of(matches_, on_started)) {
       return;
     }
     enter(phase::playing);
     wire::update update;
-    update.set_start_ms(workers_.facts().segment(0)->published_ms() + lead_in_ms);
+    update.set_start_ms(workers_.facts().segment(first_timed_segment(settings_))->published_ms() +
+                        lead_in_ms);
     context_.print(fmt::format("match {}: second 0 is at Unix ms {}", context_.match, update.start_ms()));
     server_.broadcast(update);
     faults_.begin(matches_.front().feed.value());
@@ -204,6 +209,9 @@ class coordinator::state {
       fail(fmt::format("{} workers went silent, so their last records are missing", workers_.workers_lost()));
     } else if (results_.total(count::answers) == 0 && audience(settings_).slots() > 0) {
       fail("no viewer got a segment");
+    }
+    if (settings_.match.pixels && results_.total(count::decoded) == 0) {
+      context_.conditions.emplace_back("no answer was decoded");
     }
     note_generator_lag();
     for (match_run& match : matches_) {

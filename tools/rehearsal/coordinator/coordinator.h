@@ -9,6 +9,7 @@
 
 #include "http/http_client.h"
 #include "local/local_cluster.h"
+#include "rehearsal/coordinator/ladder_video.h"
 #include "rehearsal/scenario/scenario.h"
 #include "util/json.h"
 
@@ -17,6 +18,7 @@ namespace touchline::rehearsal {
 struct coordinator_options {
   std::string scenario_text;
   resizing changes;
+  std::shared_ptr<ladder_video> ladder;  // null if the scenario has none
   ctl::cluster_file cluster;
   local::local_cluster* own_cluster = nullptr;
   std::string listen = "127.0.0.1:0";

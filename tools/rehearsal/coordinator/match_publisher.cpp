@@ -1,12 +1,24 @@
 #include "rehearsal/coordinator/match_publisher.h"
 
+#include <fmt/format.h>
+
 #include "media/parts.h"
 
 namespace touchline::rehearsal {
+namespace {
 
-match_publisher::match_publisher(coordinator_context& context, std::function<void()> on_started,
+/// An encoder cannot send a segment before its last frame is filmed. The rest is for the error in clocks.
+constexpr millis encoding_delay_ms = segment_period_ms + 500;
+/// The origins wait 1.7 s for a segment's next part. They are not to blame if it took this long to be sent.
+constexpr millis long_silence_ms = 1200;
+
+}  // namespace
+
+match_publisher::match_publisher(coordinator_context& context, ladder_video* ladder,
+                                 std::function<void()> on_started,
                                  std::function<void(const std::string&)> feed_ended)
     : context_(context),
+      ladder_(ladder),
       on_started_(std::move(on_started)),
       video_(context.settings.match),
       events_(context.settings.match),
@@ -17,10 +29,12 @@ match_publisher::match_publisher(coordinator_context& context, std::function<voi
                   .match = context.match,
                   .choices = context.names.catalogue(),
                   .feed_lead_ms = context.settings.match.feed_lead_ms,
+                  .min_video_delay_ms = ladder != nullptr ? encoding_delay_ms : 0,
                   .parts = context.settings.match.parts,
                   .end_match = false,
                   .http = context.connections},
-                 video_, events_, observer(std::move(feed_ended))) {}
+                 ladder != nullptr ? static_cast<publishing::video_source&>(*ladder) : video_, events_,
+                 observer(std::move(feed_ended))) {}
 
 publishing::publisher_observer match_publisher::observer(std::function<void(const std::string&)> feed_ended) {
   return {.segment_sending = std::bind_front(&match_publisher::segment_sending, this),
@@ -58,21 +72,38 @@ void match_publisher::segment_closed_short(segment_number number, std::uint32_t 
   published.set_published_ms(parts_sent_ms_.at(parts_kept - 1));
   published.set_backlog(true);
   context_.results.add(count::closed_short, 0);
+  const millis now_ms = context_.loop.wall_ms();
+  const millis next_sent_ms = parts_kept < parts_sent_ms_.size() ? parts_sent_ms_[parts_kept] : now_ms;
+  if (next_sent_ms - published.published_ms() < long_silence_ms &&
+      !context_.workers.facts().any_under_fault(context_.names.origins(), parts_sent_ms_.front(), now_ms)) {
+    context_.results.find(topic::bytes, [&] {
+      return fmt::format(
+          "segment {} closed short with {} parts, though the next was sent {} ms later and no fault held an "
+          "origin",
+          number, parts_kept, next_sent_ms - published.published_ms());
+    });
+  }
 }
 
 void match_publisher::segment_confirmed(segment_number number) {
   wire::update update;
   wire::segment& published = *update.mutable_segment() = log_.segment_confirmed(number);
   const millis now_ms = context_.loop.wall_ms();
-  if (published.base_digest() == 0) {
+  if (ladder_ != nullptr) {
+    ladder_->describe(published);
+    published.set_disturbed(
+        context_.workers.facts().any_under_fault(context_.names.origins(), published.published_ms(), now_ms));
+  } else if (published.base_digest() == 0) {
     published.set_base_digest(digest_of(publishing::synthetic_base(context_.settings.match, number)));
   }
   // What piles up while the origins are down is flushed at once, like what an encoder held back.
   published.set_backlog(published.backlog() ||
                         context_.workers.facts().origins_lost(published.published_ms(), now_ms));
-  context_.results.time(timing::publish, now_ms - published.published_ms(), number);
+  if (number >= first_timed_segment(context_.settings)) {
+    context_.results.time(timing::publish, now_ms - published.published_ms(), number);
+  }
   context_.workers.broadcast(std::move(update));
-  if (number == 0) {
+  if (number == first_timed_segment(context_.settings)) {
     on_started_();
   }
 }

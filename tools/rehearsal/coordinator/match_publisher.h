@@ -8,14 +8,20 @@
 #include "publishing/publisher.h"
 #include "rehearsal/checker/feed_log.h"
 #include "rehearsal/coordinator/coordinator_context.h"
+#include "rehearsal/coordinator/ladder_video.h"
 
 namespace touchline::rehearsal {
 
+/// The origins hold an encoder's first segment until the second shows its pace.
+inline segment_number first_timed_segment(const scenario& settings) {
+  return settings.ladder.rungs.empty() ? 0 : 1;
+}
+
 class match_publisher {
  public:
-  /// `on_started` runs when the first segment is confirmed, and `feed_ended` last, with an error or empty
-  /// text.
-  match_publisher(coordinator_context& context, std::function<void()> on_started,
+  /// `on_started` runs when the first timed segment is confirmed, and `feed_ended` last, with an error or
+  /// empty text. Without a `ladder` it sends stand-in bytes.
+  match_publisher(coordinator_context& context, ladder_video* ladder, std::function<void()> on_started,
                   std::function<void(const std::string&)> feed_ended);
 
   publishing::publisher& publisher() { return publisher_; }
@@ -30,6 +36,7 @@ class match_publisher {
   void events_sending(std::span<const overlay::event> events);
 
   coordinator_context& context_;
+  const ladder_video* ladder_;
   std::function<void()> on_started_;
   feed_log log_;
   std::vector<millis> parts_sent_ms_;  // of the segment that is being sent

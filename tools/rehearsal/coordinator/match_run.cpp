@@ -19,6 +19,11 @@ wire::plan make_plan(const coordinator_options& options, const scenario& whole, 
   plan.set_duration_s(whole.duration_s);
   plan.set_cost(whole.match.cost);
   plan.set_segment_parts(whole.match.parts);
+  for (const std::string& rung : rung_names(whole.ladder)) {
+    plan.add_ladder(rung);
+  }
+  plan.set_commentaries(whole.ladder.commentaries);
+  plan.set_pixels(whole.match.pixels);
   plan.set_seed(whole.seed);
   plan.set_match("rehearsal-" + util::to_hex(util::random_bytes(4)));
   plan.set_match_index(index);

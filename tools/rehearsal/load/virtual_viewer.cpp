@@ -4,6 +4,8 @@
 
 #include <cmath>
 
+#include "rehearsal/checker/feed_log.h"
+
 namespace touchline::rehearsal {
 namespace {
 
@@ -34,6 +36,7 @@ virtual_viewer::virtual_viewer(viewer_context& shared, site_id nearest, rng own)
       rng_(own),
       record_{.nearest_site = nearest, .kind = draw_behaviour(shared, own)},
       viewer_(shared.group, *this, kind_of(record_.kind, shared.released_player)),
+      tracks_(shared.group, viewer_.session(), *this),
       join_timer_(shared.group.loop()),
       change_timer_(shared.group.loop()),
       stall_timer_(shared.group.loop()) {}
@@ -42,6 +45,9 @@ millis virtual_viewer::arrive() {
   const combination choice = first_choice(context_, record_.nearest_site, rng_);
   record_.preferences.confirmed.push_back({.choice = choice});
   record_.join_sent_ms = context_.time.now_ms();
+  if (!context_.settings.ladder.rungs.empty()) {
+    choose_rendition(rng_.fork(renditions));
+  }
   if (context_.peer) {
     const segment_number published = context_.facts.segment_count();
     viewer_.attach({join_origin(0) + peer_path(choice)}, published - std::min<segment_number>(published, 1));
@@ -66,6 +72,7 @@ void virtual_viewer::leave(bool goodbye) {
   change_timer_.stop();
   stall_timer_.stop();
   wanted_.reset();
+  tracks_.stop();
   viewer_.leave(goodbye && !context_.peer);
   if (std::exchange(present_, false)) {
     --context_.watching;
@@ -208,6 +215,9 @@ void virtual_viewer::delivered(const player::delivery& response) {
     got.arrived_ms = context_.time.from_server(context_.names.node_at(got.origin), *got.arrived_ms);
   }
   context_.checker.take(record_, got);
+  if (!context_.settings.ladder.rungs.empty()) {
+    follow_ladder(got.number);
+  }
   if (got.box && !got.box->receipt.empty() &&
       rng_.fork(repeats).fork(got.number).chance(context_.settings.audience.repeat_ack_share)) {
     context_.group.when_idle([this, number = got.number] { viewer_.session().repeat_ack(number); });
@@ -217,6 +227,56 @@ void virtual_viewer::delivered(const player::delivery& response) {
     change_confirmed(*std::exchange(wanted_, std::nullopt), record_.preferences.confirmed.size(),
                      got.received_ms);
   }
+}
+
+void virtual_viewer::choose_rendition(rng from) {
+  record_.rendition = static_cast<track_id>(from.below(context_.settings.ladder.rungs.size()));
+  viewer_.set_track(record_.rendition);
+  has_init_ = false;
+}
+
+void virtual_viewer::follow_ladder(segment_number delivered) {
+  if (!std::exchange(has_init_, true)) {
+    fetch_init();
+  }
+  if (context_.settings.ladder.commentaries > 0) {
+    fetch_commentary(delivered);
+  }
+  constexpr double segments_an_hour = 3.6e6 / segment_period_ms;
+  if (rng own = rng_.fork(renditions).fork(delivered);
+      own.chance(context_.settings.audience.rendition_changes_per_hour / segments_an_hour)) {
+    choose_rendition(own);
+  }
+}
+
+void virtual_viewer::fetch_init() {
+  tracks_.fetch(player::track_folder(record_.rendition) + "init.mp4",
+                [this](int status, std::string_view body, std::string_view origin) {
+                  if (status == 200) {
+                    context_.checker.tracks().take_init(body, context_.names.node_at(origin));
+                  } else if (status != 0) {
+                    report_finding(topic::bytes, origin, fmt::format("init.mp4 got {}", status));
+                  }
+                });
+}
+
+/// In the viewer's language if there is one, and otherwise the first.
+void virtual_viewer::fetch_commentary(segment_number number) {
+  const auto& [rungs, commentaries] = context_.settings.ladder;
+  const std::uint32_t language = record_.preferences.confirmed.back().choice.language;
+  commentary_answer answer{.session = record_.session,
+                           .number = number,
+                           .commentary = language < commentaries ? language : 0,
+                           .wanted_ms = context_.time.now_ms()};
+  const auto track = static_cast<track_id>(rungs.size() + answer.commentary);
+  tracks_.fetch(fmt::format("{}{}.m4s", player::track_folder(track), number),
+                [this, answer](int status, std::string_view body, std::string_view origin) mutable {
+                  answer.node = context_.names.node_at(origin);
+                  answer.status = status;
+                  answer.digest = digest_of(body);
+                  answer.received_ms = context_.time.now_ms();
+                  context_.checker.tracks().take_commentary(answer);
+                });
 }
 
 void virtual_viewer::note_miss(std::string_view origin, int status) {

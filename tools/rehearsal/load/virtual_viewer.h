@@ -10,6 +10,7 @@
 #include "player/viewer.h"
 #include "rehearsal/checker/response_checker.h"
 #include "rehearsal/load/clocks.h"
+#include "rehearsal/load/track_fetcher.h"
 
 namespace touchline::rehearsal {
 
@@ -64,7 +65,8 @@ class virtual_viewer final : private player::viewer_observer {
     stay,
     departure,
     devices,
-    member_id
+    member_id,
+    renditions
   };
 
   std::string join_origin(unsigned attempt) override;
@@ -89,6 +91,10 @@ class virtual_viewer final : private player::viewer_observer {
   static behaviour draw_behaviour(const viewer_context& shared, rng own);
   void plan_change(std::uint32_t nth);
   void plan_stall(std::uint32_t nth);
+  void choose_rendition(rng from);
+  void follow_ladder(segment_number delivered);
+  void fetch_init();
+  void fetch_commentary(segment_number number);
   void send_change();
   void change_confirmed(combination choice, std::uint64_t version, millis sent_ms);
   [[nodiscard]] std::string peer_path(combination choice) const;
@@ -99,12 +105,14 @@ class virtual_viewer final : private player::viewer_observer {
   rng rng_;
   viewer_record record_;
   player::viewer viewer_;
+  track_fetcher tracks_;
   util::timer join_timer_;
   util::timer change_timer_;
   util::timer stall_timer_;
   absl::InlinedVector<run, 1> runs_;
   std::optional<combination> wanted_;  // a change that has not been sent yet
   segment_number listed_end_ = 0;
+  bool has_init_ = false;  // of its rendition
   bool changing_ = false;
   bool present_ = false;  // it has joined and not left
 };

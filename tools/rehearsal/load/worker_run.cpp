@@ -4,6 +4,8 @@
 
 #include <ctime>
 
+#include "pixels/modules.h"
+
 namespace touchline::rehearsal {
 namespace {
 
@@ -19,7 +21,10 @@ scenario scenario_of(const wire::plan& plan) {
                   .duration_s = plan.duration_s(),
                   .cost = plan.cost(),
                   .parts = std::max(plan.segment_parts(), 1U),
-                  .seed = plan.seed()});
+                  .seed = plan.seed(),
+                  .ladder = {plan.ladder().begin(), plan.ladder().end()},
+                  .commentaries = plan.commentaries(),
+                  .pixels = plan.pixels()});
 }
 
 /// An address pair has only so many ports, so on loopback each worker connects from an address of its own.
@@ -40,8 +45,9 @@ worker_run::worker_run(io::loop& owner, const worker_options& options, const wir
       population_(settings_),
       group_(owner, plan.match(), connection_options(options, names_, plan.worker_number())),
       time_(owner, group_.side(), names_, plan.measure_clocks() ? &coordinator : nullptr),
-      checker_(names_, facts_, results_, plan.match(), plan.peer()),
+      checker_(names_, facts_, results_, plan.match(), plan.peer(), settings_.ladder, settings_.match.pixels),
       proofs_(owner, settings_.match, results_),
+      pictures_(owner, results_),
       context_{settings_,
                population_,
                names_,
@@ -57,6 +63,10 @@ worker_run::worker_run(io::loop& owner, const worker_options& options, const wir
       tick_timer_(owner),
       check_timer_(owner),
       ticked_ms_(owner.now_ms()) {
+  if (settings_.match.pixels) {  // a host that lacks them says so before the start
+    pixels::load_decoder();
+    pixels::load_painter();
+  }
   for (site_id site = 0; site < settings_.network.sites; ++site) {
     if (pool_.plays_at(site)) {
       sites_.push_back(site);
@@ -74,11 +84,16 @@ void worker_run::tick() {
   if (finish_ms_ != 0) {
     removed_ = pool_.remove_some();
   } else if (facts_.start_ms() != 0 && now_ms >= facts_.start_ms()) {
-    results_.time(timing::loop_lag, lag_ms, facts_.steps(now_ms + lead_in_ms, segment_period_ms));
+    results_.time(
+        timing::loop_lag, lag_ms,
+        static_cast<std::uint32_t>((now_ms - facts_.segment(0)->published_ms()) / segment_period_ms));
     pool_.follow_curve(
         std::min(static_cast<double>(now_ms - facts_.start_ms()) / 1000, settings_.duration_s));
   }
   check_some();
+  for (sampled_answer& answer : checker_.tracks().take_samples()) {
+    pictures_.check(std::move(answer));
+  }
 }
 
 void worker_run::check_some() {
@@ -108,7 +123,8 @@ void worker_run::handle_reply(const wire::reply& reply) {
 
 bool worker_run::finished() const {
   return removed_ && checker_.idle() &&
-         ((context_.unconfirmed == 0 && proofs_.idle()) || loop_.now_ms() - finish_ms_ > settle_timeout_ms);
+         ((context_.unconfirmed == 0 && proofs_.idle() && pictures_.idle()) ||
+          loop_.now_ms() - finish_ms_ > settle_timeout_ms);
 }
 
 void worker_run::fill(wire::report& report) {
@@ -117,7 +133,7 @@ void worker_run::fill(wire::report& report) {
   for (wire::overlay_seen& seen : checker_.take_overlays_seen()) {
     *report.add_overlays_seen() = std::move(seen);
   }
-  report.set_proofs_wanted(finished() ? 0 : proofs_.spare_capacity());
+  report.set_proofs_wanted(finished() || settings_.match.pixels ? 0 : proofs_.spare_capacity());
   for (const auto& [node, viewers] : checker_.watch().viewers_by_node()) {
     (*report.mutable_viewers_by_node())[node] = viewers;
   }

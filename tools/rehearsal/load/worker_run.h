@@ -2,6 +2,7 @@
 // its own loop, so that a report can tell when the load generator was the bottleneck.
 #pragma once
 
+#include "rehearsal/checker/picture_sampler.h"
 #include "rehearsal/checker/proof_checker.h"
 #include "rehearsal/load/viewer_pool.h"
 #include "rehearsal/load/worker.h"
@@ -32,6 +33,7 @@ class worker_run {
   clocks time_;
   response_checker checker_;
   proof_checker proofs_;
+  picture_sampler pictures_;
   viewer_context context_;
   viewer_pool pool_;
   std::vector<site_id> sites_;

@@ -61,7 +61,11 @@ enum class count : std::uint8_t {
   hedges,               // by second: requests to a fallback while the first was still open
   false_alarms,         // by second: hedged requests that the viewer's own machine answered after all
   proofs_checked,
-  closed_short,  // segments
+  closed_short,     // segments
+  renditions,       // answers, by the rendition that they held
+  other_rendition,  // answers that held another than was asked for
+  commentary_answers,
+  decoded,  // answers
   kinds,
 };
 

@@ -196,6 +196,21 @@ json generator(const report_inputs& from) {
           {"from_publish_clock_error_ms", last.clock_error_ms}};
 }
 
+/// Empty if there is no ladder.
+json ladder(const report_inputs& from) {
+  const counters& results = from.context.results;
+  const std::vector<ingest::rung>& rungs = from.context.settings.ladder.rungs;
+  json answers = json::object();
+  for (std::uint32_t index = 0; index < rungs.size(); ++index) {
+    answers[std::to_string(rungs[index].height)] = results.at(count::renditions, index);
+  }
+  return rungs.empty() ? json::object()
+                       : json{{"answers_by_height", std::move(answers)},
+                              {"other_rendition", results.total(count::other_rendition)},
+                              {"commentary_answers", results.total(count::commentary_answers)},
+                              {"decoded", results.total(count::decoded)}};
+}
+
 json findings(const counters& results) {
   json all = json::array();
   for (const counters::note& note : results.notes()) {
@@ -293,6 +308,7 @@ json make_report(const report_inputs& from) {
       {"other_answers", other_answers(results)},
       {"moves", results.total(count::moves)},
       {"segments_closed_short", results.total(count::closed_short)},
+      {"ladder", ladder(from)},
       {"connections", results.total(count::connections)},
       {"hedges", results.total(count::hedges)},
       {"false_alarms", results.total(count::false_alarms)},

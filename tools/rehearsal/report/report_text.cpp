@@ -50,7 +50,8 @@ util::json happening_json(const happening& each) {
 }  // namespace
 
 util::json scenario_json(const scenario& settings) {
-  const auto& [name, seed, duration_s, network, match, other_matches, population, happenings] = settings;
+  const auto& [name, seed, duration_s, network, match, ladder, other_matches, population, happenings] =
+      settings;
   util::json curve = util::json::array();
   for (const audience_point& point : population.viewers) {
     curve.push_back({point.at_s, point.viewers});
@@ -72,6 +73,9 @@ util::json scenario_json(const scenario& settings) {
            {{"segment_bytes", {match.min_segment_bytes, match.max_segment_bytes}},
             {"cost", match.cost},
             {"parts", match.parts},
+            {"ladder", rung_names(ladder)},
+            {"commentaries", ladder.commentaries},
+            {"pixels", match.pixels},
             {"other_matches", other_matches},
             {"languages", match.languages},
             {"stats", match.stats},
@@ -87,6 +91,7 @@ util::json scenario_json(const scenario& settings) {
             {"choice_skew", population.choice_skew},
             {"local_taste", population.local_taste},
             {"changes_per_hour", population.changes_per_hour},
+            {"rendition_changes_per_hour", population.rendition_changes_per_hour},
             {"other_device_share", population.other_device_share},
             {"leaves_per_hour", population.leaves_per_hour},
             {"playlist_share", population.playlist_share},

@@ -1,11 +1,49 @@
 #include "rehearsal/scenario/scenario.h"
 
+#include <fmt/format.h>
+
 #include <algorithm>
 #include <cmath>
+#include <stdexcept>
 
 #include "util/bytes.h"
 
 namespace touchline::rehearsal {
+namespace {
+
+constexpr std::size_t max_tracks = 16;
+
+void apply_ladder(scenario& settings, const resizing& to) {
+  auto& [rungs, commentaries] = settings.ladder;
+  rungs = to.ladder.empty() ? rungs : plan_rungs(to.ladder);
+  commentaries = std::min<std::size_t>(to.commentaries.value_or(commentaries), settings.match.languages);
+  settings.match.pixels = settings.match.pixels || to.pixels;
+  if (rungs.empty() && settings.match.pixels) {
+    throw std::runtime_error("pixels need real video; give a ladder too, such as --ladder 720,480,360");
+  }
+  if (!rungs.empty() && rungs.size() + commentaries > max_tracks) {
+    throw std::runtime_error(fmt::format("a match has at most {} rungs and commentaries", max_tracks));
+  }
+  if (!rungs.empty()) {
+    settings.match.parts = 1;
+  }
+}
+
+}  // namespace
+
+std::vector<ingest::rung> plan_rungs(const std::vector<std::string>& rungs) {
+  ingest::ladder_options options;
+  std::ranges::transform(rungs, std::back_inserter(options.rungs), ingest::parse_rung);
+  const int highest = std::ranges::max(options.rungs, {}, &ingest::rung::height).height;
+  return ingest::plan_ladder({.height = highest}, options).rungs;
+}
+
+std::vector<std::string> rung_names(const ladder_settings& ladder) {
+  std::vector<std::string> names;
+  std::ranges::transform(ladder.rungs, std::back_inserter(names),
+                         [](ingest::rung each) { return fmt::format("{}:{}", each.height, each.kbit_s); });
+  return names;
+}
 
 scenario resized(scenario settings, const resizing& to) {
   const network_settings was = settings.network;
@@ -21,6 +59,7 @@ scenario resized(scenario settings, const resizing& to) {
   settings.seed = settings.match.seed = to.seed.value_or(settings.seed);
   settings.match.cost = to.cost.value_or(settings.match.cost);
   settings.match.parts = to.parts.value_or(settings.match.parts);
+  apply_ladder(settings, to);
   publishing::require_room_for_parts(settings.match);
   for (audience_point& point : settings.audience.viewers) {
     point.at_s *= longer;

@@ -7,6 +7,7 @@
 #include <string_view>
 #include <vector>
 
+#include "ingest/ladder.h"
 #include "publishing/match_generator.h"
 
 namespace touchline::rehearsal {
@@ -22,6 +23,17 @@ struct network_settings {
   bool https = false;
 };
 
+/// Real video, in place of stand-in bytes.
+struct ladder_settings {
+  std::vector<ingest::rung> rungs;  // highest first, each with its rate; empty if there is no ladder
+  std::uint32_t commentaries = 2;   // in the catalogue's first languages
+};
+
+/// From rungs as `touchline ingest` takes them. Throws if one is wrong.
+std::vector<ingest::rung> plan_rungs(const std::vector<std::string>& rungs);
+/// The reverse.
+std::vector<std::string> rung_names(const ladder_settings& ladder);
+
 struct audience_point {
   double at_s = 0;
   double viewers = 0;
@@ -33,6 +45,7 @@ struct audience_settings {
   double choice_skew = 1.1;
   double local_taste = 0;
   double changes_per_hour = 6;
+  double rendition_changes_per_hour = 120;
   double other_device_share = 0.1;
   double leaves_per_hour = 1;
   double playlist_share = 0;
@@ -99,6 +112,7 @@ struct scenario {
   double duration_s = 0;
   network_settings network;
   publishing::match_settings match;
+  ladder_settings ladder;
   std::uint32_t other_matches = 0;
   audience_settings audience;
   std::vector<happening> happenings;  // in the file's order
@@ -117,8 +131,12 @@ struct resizing {
   std::optional<std::uint32_t> cost;
   std::optional<std::uint32_t> parts;
   std::optional<std::uint64_t> seed;
+  std::vector<std::string> ladder;
+  std::optional<std::uint32_t> commentaries;
+  bool pixels = false;
 };
 
+/// Throws if the result cannot be played.
 scenario resized(scenario settings, const resizing& to);
 
 /// Index 0 is the scenario itself. Each other match has a fiftieth of its audience, another seed, and no

@@ -133,11 +133,28 @@ void read_network(const toml::node& node, network_settings& network) {
   table.flag("https", network.https);
 }
 
-void read_match(const toml::node& node, publishing::match_settings& match, std::uint32_t& other_matches) {
+std::vector<ingest::rung> read_ladder(const toml::node& node) {
+  if (!node.is_array() || node.as_array()->empty()) {
+    refuse(node.source(), R"(`ladder` lists heights, each perhaps with its kbit/s: [720, "360:500"])");
+  }
+  std::vector<std::string> rungs;
+  for (const toml::node& each : *node.as_array()) {
+    rungs.push_back(each.is_string() ? each.as_string()->get()
+                                     : std::to_string(number_in<int>(each, "ladder", 0, 10000)));
+  }
+  try {
+    return plan_rungs(rungs);
+  } catch (const std::runtime_error& error) {
+    refuse(node.source(), error.what());
+  }
+}
+
+void read_match(const toml::node& node, scenario& settings) {
+  publishing::match_settings& match = settings.match;
   const section table(node, "[match]",
                       {"segment_bytes", "cost", "parts", "languages", "stats", "sponsors", "tracking_hz",
                        "incidents_per_minute", "late_incident_share", "retracted_goal_share", "feed_lead_ms",
-                       "other_matches"});
+                       "other_matches", "ladder", "commentaries", "pixels"});
   table.range("segment_bytes", match.min_segment_bytes, match.max_segment_bytes, 1, 8 << 20);
   table.optional("cost", match.cost, 1, 1e8);
   table.optional("parts", match.parts, 1,
@@ -151,7 +168,12 @@ void read_match(const toml::node& node, publishing::match_settings& match, std::
   table.optional("late_incident_share", match.late_incident_share, 0, 1);
   table.optional("retracted_goal_share", match.retracted_goal_share, 0, 1);
   table.optional("feed_lead_ms", match.feed_lead_ms, -60000, 60000);
-  table.optional("other_matches", other_matches, 0, 100);
+  table.optional("other_matches", settings.other_matches, 0, 100);
+  if (const toml::node* ladder = table.find("ladder")) {
+    settings.ladder.rungs = read_ladder(*ladder);
+  }
+  table.optional("commentaries", settings.ladder.commentaries, 0, 15);
+  table.flag("pixels", match.pixels);
 }
 
 std::vector<audience_point> read_curve(const toml::node& node) {
@@ -173,12 +195,13 @@ void read_audience(const toml::node& node, audience_settings& audience) {
   const section table(
       node, "[audience]",
       {"viewers", "site_skew", "choice_skew", "local_taste", "changes_per_hour", "other_device_share",
-       "leaves_per_hour", "playlist_share", "slow_share", "repeat_ack_share"});
+       "leaves_per_hour", "playlist_share", "slow_share", "repeat_ack_share", "rendition_changes_per_hour"});
   audience.viewers = read_curve(table.at("viewers"));
   table.optional("site_skew", audience.site_skew, 0, 100);
   table.optional("choice_skew", audience.choice_skew, 0, 100);
   table.optional("local_taste", audience.local_taste, 0, 1);
   table.optional("changes_per_hour", audience.changes_per_hour, 0, 36000);
+  table.optional("rendition_changes_per_hour", audience.rendition_changes_per_hour, 0, 1800);
   table.optional("other_device_share", audience.other_device_share, 0, 1);
   table.optional("leaves_per_hour", audience.leaves_per_hour, 0, 3600);
   table.optional("playlist_share", audience.playlist_share, 0, 1);
@@ -276,7 +299,7 @@ scenario read_scenario(const toml::table& file) {
   read_network(top.at("network"), settings.network);
   read_audience(top.at("audience"), settings.audience);
   if (const toml::node* match = top.find("match")) {
-    read_match(*match, settings.match, settings.other_matches);
+    read_match(*match, settings);
   }
   if (const toml::node* list = top.find("happening")) {
     if (!list->is_array()) {

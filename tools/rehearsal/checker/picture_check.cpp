@@ -1,0 +1,139 @@
+#include "rehearsal/checker/picture_check.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <array>
+#include <cmath>
+
+#include "media/h264/avc_track.h"
+#include "media/segment_template.h"
+#include "media/unsupported.h"
+#include "overlay/phrases.h"
+#include "pixels/band_cache.h"
+#include "pixels/band_content.h"
+#include "pixels/modules.h"
+#include "util/bytes.h"
+
+namespace touchline::rehearsal {
+namespace {
+
+using media::h264::macroblock_pixels;
+using pixels::band_column;
+using pixels::band_part;
+using util::json;
+
+/// How far a luma sample may be from the drawing. The bands' encoder stays within half of this, and a stroke
+/// of text is three times as far from its background.
+constexpr double max_luma_error = 56;
+
+struct band {
+  band_column column;
+  band_part part;
+  json content;
+};
+
+std::vector<band> bands_of(const json& descriptor) {
+  if (descriptor.at("plain") == true) {
+    return {{band_column::score, band_part::whole, pixels::score_figures(descriptor)},
+            {band_column::stats, band_part::whole, pixels::empty_band()},
+            {band_column::sponsor, band_part::whole, pixels::empty_band()}};
+  }
+  const pixels::number_style style =
+      pixels::style_in(overlay::phrasebook_for(descriptor.at("language").get<std::string>()));
+  std::vector<band> bands{{band_column::score, band_part::figures, pixels::score_figures(descriptor)},
+                          {band_column::score, band_part::caption, pixels::score_caption(descriptor, style)},
+                          {band_column::sponsor, band_part::whole, pixels::sponsor_whole(descriptor, "")}};
+  if (pixels::is_whole_band(descriptor.at("stats").get<std::string>())) {
+    bands.push_back({band_column::stats, band_part::whole, pixels::stats_whole(descriptor)});
+  } else {
+    bands.push_back({band_column::stats, band_part::caption, pixels::stats_caption(descriptor, style)});
+    bands.push_back({band_column::stats, band_part::figures, pixels::stats_figures(descriptor, style)});
+  }
+  return bands;
+}
+
+/// BT.709, in limited range.
+double luma_of(std::uint32_t rgb) {
+  const auto level = [rgb](int shift) { return static_cast<double>((rgb >> shift) & 0xff); };
+  return 16 + (219.0 / 255 * ((0.2126 * level(16)) + (0.7152 * level(8)) + (0.0722 * level(0))));
+}
+
+/// `luma` is the picture from the top of the strip down.
+double largest_error(const band& expected, const pixels::layout& places, std::string_view luma) {
+  const pixels::area where = places.area_of(expected.column, expected.part);
+  const pixels::image drawn = pixels::draw_band(places, where, util::dump(expected.content), {});
+  const std::size_t width = std::size_t{where.columns} * macroblock_pixels;
+  double largest = 0;
+  for (std::size_t at = 0; at < drawn.pixels.size(); ++at) {
+    const std::size_t line = (std::size_t{pixels::strip_rows + where.row} * macroblock_pixels) + (at / width);
+    const std::size_t left = ((line * places.columns) + where.column) * macroblock_pixels;
+    const auto shown = static_cast<unsigned char>(luma.at(left + (at % width)));
+    largest = std::max(largest, std::abs(shown - luma_of(drawn.pixels[at])));
+  }
+  return largest;
+}
+
+std::vector<pixels::decoded_picture> decode(const media::h264::avc_track& track, std::string_view segment,
+                                            const pixels::layout& places) {
+  const std::vector<std::string_view> samples = media::samples_of(segment, track.id);
+  auto pictures = pixels::load_decoder().decode(
+      track.configuration, samples,
+      static_cast<int>((places.play_rows + pixels::guard_rows) * macroblock_pixels));
+  media::require(!pictures.empty() && pictures.size() == samples.size(), "it does not decode without errors");
+  return pictures;
+}
+
+std::uint64_t digest_of_play(const std::vector<pixels::decoded_picture>& pictures) {
+  std::uint64_t digest = 0;
+  for (const pixels::decoded_picture& each : pictures) {
+    digest = util::stable_hash(each.above, digest);
+  }
+  return digest;
+}
+
+std::optional<violation> check_bands(const json& descriptor, const pixels::layout& places,
+                                     std::string_view luma) {
+  for (const band& expected : bands_of(descriptor)) {
+    if (const double error = largest_error(expected, places, luma); error > max_luma_error) {
+      return violation{
+          promise_of(expected.column),
+          fmt::format("its {} band is not a drawing of its descriptor: luma is off by up to {:.0f}",
+                      name_of(expected.column), error)};
+    }
+  }
+  return std::nullopt;
+}
+
+}  // namespace
+
+std::string_view name_of(band_column column) {
+  constexpr std::array names{"score", "stats", "sponsor"};
+  return names.at(static_cast<std::size_t>(column));
+}
+
+std::uint64_t digest_of_base_pictures(std::string_view init, std::string_view base) {
+  const media::h264::avc_track track = media::h264::read_avc_track(init);
+  return digest_of_play(decode(track, base, pixels::layout(track.stream.sequence.width())));
+}
+
+std::optional<violation> check_pictures(const picture_sample& sample) {
+  try {
+    const media::h264::avc_track track = media::h264::read_avc_track(sample.init);
+    const pixels::layout places(track.stream.sequence.width());
+    media::require(track.stream.sequence.rows ==
+                       places.play_rows + pixels::guard_rows + pixels::strip_rows + places.band_rows,
+                   "its initialisation segment has no room for the bands");
+    const std::vector<pixels::decoded_picture> pictures = decode(track, sample.video, places);
+    media::require(digest_of_play(pictures) == sample.base_pictures,
+                   "its play does not decode as the base does");
+    media::require(std::ranges::count(pictures, pictures.front().below, &pixels::decoded_picture::below) ==
+                       std::ssize(pictures),
+                   "its bands change within the segment");
+    return check_bands(json::parse(sample.descriptor), places, pictures.front().luma_below);
+  } catch (const media::unsupported& cause) {
+    return violation{topic::bytes, cause.what()};
+  }
+}
+
+}  // namespace touchline::rehearsal

@@ -1,0 +1,34 @@
+// What a viewer sees of one answer with its overlay in the picture. The play must decode sample for sample as
+// the base does. The bands must stand still, and look like a fresh drawing of the answer's descriptor, made
+// here with none of the edge's caches, encoders or splicing. Both functions take a tenth of a second or more.
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <string_view>
+
+#include "pixels/layout.h"
+#include "rehearsal/checker/descriptor_check.h"
+
+namespace touchline::rehearsal {
+
+/// Throws if it does not decode.
+std::uint64_t digest_of_base_pictures(std::string_view init, std::string_view base);
+
+struct picture_sample {
+  std::string_view init;  // as the edge served it
+  std::string_view video;
+  std::string_view descriptor;  // has been found right
+  std::uint64_t base_pictures = 0;
+};
+
+/// Throws if this machine cannot decode or draw.
+std::optional<violation> check_pictures(const picture_sample& sample);
+
+/// The promise that a wrong band in this column breaks.
+constexpr topic promise_of(pixels::band_column column) {
+  return column == pixels::band_column::score ? topic::events : topic::preferences;
+}
+std::string_view name_of(pixels::band_column column);
+
+}  // namespace touchline::rehearsal

@@ -1,0 +1,43 @@
+#include "rehearsal/checker/picture_sampler.h"
+
+#include <fmt/format.h>
+#include <sys/resource.h>
+#include <unistd.h>
+
+#include "rehearsal/checker/picture_check.h"
+
+namespace touchline::rehearsal {
+namespace {
+
+constexpr unsigned max_waiting = 4;
+/// At the very lowest, a busy host would decode next to nothing.
+constexpr int low_priority = 10;
+
+}  // namespace
+
+picture_sampler::picture_sampler(io::loop& owner, counters& results)
+    : results_(results), thread_(owner, 1, "pictures") {
+  thread_.run([] { setpriority(PRIO_PROCESS, static_cast<id_t>(gettid()), low_priority); }, [] {});
+}
+
+void picture_sampler::check(sampled_answer answer) {
+  if (waiting_ == max_waiting) {
+    return;
+  }
+  ++waiting_;
+  const auto wrong = std::make_shared<std::optional<violation>>();
+  std::string label = std::move(answer.label);
+  thread_.run(
+      [answer = std::move(answer), wrong] {
+        *wrong = check_pictures({*answer.init, *answer.video, answer.descriptor, answer.base_pictures});
+      },
+      [this, wrong, label = std::move(label)] {
+        --waiting_;
+        results_.add(count::decoded);
+        if (*wrong) {
+          results_.find((*wrong)->about, [&] { return fmt::format("{}: {}", label, (*wrong)->detail); });
+        }
+      });
+}
+
+}  // namespace touchline::rehearsal

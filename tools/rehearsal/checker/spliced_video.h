@@ -1,0 +1,26 @@
+// A segment of H.264 with bands, told apart into the encoder's slices and the edge's without decoding it.
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <string_view>
+#include <vector>
+
+namespace touchline::rehearsal {
+
+struct added_slice {
+  std::uint32_t first_macroblock = 0;
+  std::uint64_t digest = 0;
+};
+
+struct spliced_video {
+  /// Of the timing and of the encoder's slices, so it is the same for a base and for all its composites.
+  std::uint64_t base_digest = 0;
+  std::vector<added_slice> key_frame;  // what was added to the first picture
+  std::uint64_t later_digest = 0;      // of what was added to the others
+};
+
+/// Nothing unless it is an fMP4 segment of one track.
+std::optional<spliced_video> read_spliced(std::string_view segment);
+
+}  // namespace touchline::rehearsal

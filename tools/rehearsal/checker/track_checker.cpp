@@ -1,0 +1,152 @@
+#include "rehearsal/checker/track_checker.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <array>
+
+#include "media/fmp4.h"
+#include "rehearsal/checker/latency_checker.h"
+#include "rehearsal/checker/picture_check.h"
+#include "util/bytes.h"
+
+namespace touchline::rehearsal {
+namespace {
+
+using pixels::band_column;
+
+constexpr std::size_t columns = 3;
+
+/// One for each column, and a last for what is the same for every viewer.
+std::array<std::uint64_t, columns + 1> digests_by_column(const spliced_video& video,
+                                                         const pixels::layout& places) {
+  const auto first_of = [&places](band_column column) {
+    return places.area_of(column, pixels::band_part::whole).column;
+  };
+  std::array<std::uint64_t, columns + 1> digests{0, 0, 0, video.later_digest};
+  for (const auto& [first_macroblock, digest] : video.key_frame) {
+    const std::uint32_t left = first_macroblock % places.columns;
+    std::size_t column = columns;
+    if (first_macroblock / places.columns >= places.play_rows + pixels::guard_rows + pixels::strip_rows) {
+      column =
+          (left >= first_of(band_column::stats) ? 1 : 0) + (left >= first_of(band_column::sponsor) ? 1 : 0);
+    }
+    digests.at(column) = util::stable_hash(digest, digests.at(column));
+  }
+  return digests;
+}
+
+std::array<std::uint64_t, columns + 1> choices_by_column(const std::optional<combination>& choice) {
+  if (!choice) {
+    return {plain_combination, plain_combination, plain_combination, 0};
+  }
+  return {choice->language, combination{choice->language, choice->stats}.packed(), choice->sponsor, 0};
+}
+
+}  // namespace
+
+std::uint32_t track_checker::width_of(std::uint32_t rendition) const {
+  return pixels::width_for_height(ladder_.rungs.at(rendition).height);
+}
+
+std::optional<violation> track_checker::check_video(cached_overlay& overlay, const wire::segment& published) {
+  const auto found = std::ranges::find(published.renditions(), overlay.base_digest, &wire::track::digest);
+  if (found == published.renditions().end()) {
+    return violation{topic::bytes, "its video is not that of any published rendition"};
+  }
+  overlay.rendition = static_cast<std::uint32_t>(found - published.renditions().begin());
+  return overlay.spliced ? compare_bands(overlay, published.number()) : std::nullopt;
+}
+
+std::optional<violation> track_checker::compare_bands(const cached_overlay& overlay, segment_number number) {
+  const auto digests = digests_by_column(*overlay.spliced, pixels::layout(width_of(overlay.rendition)));
+  const auto choices = choices_by_column(overlay.verdict->choice);
+  if (std::ranges::count(digests, 0) > 0) {
+    return violation{topic::bytes, "its picture lacks a band"};
+  }
+  for (std::size_t column = 0; column <= columns; ++column) {
+    const band_key key(overlay.rendition, column, choices.at(column));
+    if (bands_[number].try_emplace(key, digests.at(column)).first->second == digests.at(column)) {
+      continue;
+    }
+    if (column == columns) {
+      return violation{topic::bytes, "the slices between its bands differ from another viewer's"};
+    }
+    const auto differing = static_cast<band_column>(column);
+    return violation{
+        promise_of(differing),
+        fmt::format("its {} band differs from that of a viewer with the same choice", name_of(differing))};
+  }
+  return std::nullopt;
+}
+
+void track_checker::sample(cached_overlay& overlay, const wire::segment& published,
+                           const std::string& label) {
+  shared_bytes video = std::exchange(overlay.base, nullptr);
+  if (const auto init = inits_.find(width_of(overlay.rendition)); init != inits_.end()) {
+    samples_.push_back({label, init->second, std::move(video), overlay.descriptor,
+                        published.renditions(static_cast<int>(overlay.rendition)).pictures()});
+  }
+}
+
+void track_checker::take_init(std::string_view bytes, node_index node) {
+  const std::uint32_t width = media::read_init(bytes).value_or(media::init_info{}).width;
+  const bool of_a_rung = std::ranges::any_of(ladder_.rungs, [width](const ingest::rung& each) {
+    return pixels::width_for_height(each.height) == width;
+  });
+  shared_bytes& known = inits_[width];
+  if (!known) {
+    known = share(std::string(bytes));
+  }
+  if (!of_a_rung || *known != bytes) {
+    results_.find(topic::bytes, [&] {
+      return fmt::format("{} gave an initialisation segment {} pixels wide that is not the ladder's",
+                         names_.name(node), width);
+    });
+  }
+}
+
+void track_checker::check_commentaries(bool publishing_ended) {
+  for (; !commentaries_.empty(); commentaries_.pop_front()) {
+    const commentary_answer& answer = commentaries_.front();
+    if (answer.number >= facts_.segment_count() && !publishing_ended) {
+      return;
+    }
+    results_.add(count::commentary_answers, 0, answer.status == 200 ? 1 : 0);
+    if (const auto wrong = check_commentary(answer)) {
+      results_.find(wrong->about, [&] {
+        return fmt::format("segment {} of commentary {} from {} at {:.3f} s, session {}: {}", answer.number,
+                           answer.commentary, names_.name(answer.node),
+                           static_cast<double>(answer.received_ms - facts_.start_ms()) / 1000, answer.session,
+                           wrong->detail);
+      });
+    }
+  }
+}
+
+std::optional<violation> track_checker::check_commentary(const commentary_answer& answer) const {
+  const wire::segment* published = facts_.segment(answer.number);
+  if (published == nullptr) {
+    return violation{topic::sequence, "no such segment was published"};
+  }
+  const millis taken_ms = answer.received_ms - answer.wanted_ms;
+  if (taken_ms > promised_video_ms && !facts_.origins_lost(answer.wanted_ms, answer.received_ms)) {
+    return violation{topic::delay, fmt::format("it {} {} ms",
+                                               answer.status == 0 ? "had not come after" : "took", taken_ms)};
+  }
+  const auto found = std::ranges::find(published->commentaries(), answer.digest, &wire::track::digest);
+  if (answer.status == 0 || found - published->commentaries().begin() == answer.commentary) {
+    return std::nullopt;
+  }
+  if (answer.status == 200 && found == published->commentaries().end()) {
+    return violation{topic::bytes, "its bytes are not those published"};
+  }
+  // The origins wait only so long for a track, and then put another commentary or a gap in its place.
+  if (published->disturbed()) {
+    return std::nullopt;
+  }
+  return answer.status == 200 ? violation{topic::preferences, "it is another language's"}
+                              : violation{topic::sequence, fmt::format("it got {}", answer.status)};
+}
+
+}  // namespace touchline::rehearsal

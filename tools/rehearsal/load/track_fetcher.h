@@ -1,0 +1,49 @@
+// What a player of a ladder fetches beside its video, in order and on a connection of its own: each
+// rendition's initialisation segment, and the commentary. It asks the machine that serves the video, and on
+// an error or on silence the session's fallbacks.
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "player/edge_connection.h"
+#include "player/viewer_session.h"
+
+namespace touchline::rehearsal {
+
+class track_fetcher {
+ public:
+  /// The status is 200, a refusal that no other machine would mend, or 0 after stop().
+  using callback = std::function<void(int status, std::string_view body, std::string_view origin)>;
+
+  track_fetcher(player::viewer_group& group, player::viewer_session& session,
+                player::viewer_observer& observer)
+      : group_(group), session_(session), observer_(observer), timer_(group.loop()) {}
+
+  /// `file` is under the session's URL.
+  void fetch(std::string file, callback done);
+  /// Gives up all that is waiting, and frees the connection.
+  void stop();
+
+ private:
+  struct request {
+    std::string file;
+    callback done;
+  };
+
+  void send(const std::string& origin);
+  void on_response(const http::client_response& response);
+  void retry(const std::string& failed, const std::string& location);
+
+  player::viewer_group& group_;
+  player::viewer_session& session_;
+  player::viewer_observer& observer_;
+  std::unique_ptr<player::edge_connection> connection_;
+  std::vector<request> waiting_;
+  util::timer timer_;
+  unsigned failures_ = 0;  // in a row
+};
+
+}  // namespace touchline::rehearsal
