@@ -12,11 +12,6 @@
 
 namespace touchline::rehearsal {
 
-/// The origins hold an encoder's first segment until the second shows its pace.
-inline segment_number first_timed_segment(const scenario& settings) {
-  return settings.ladder.rungs.empty() ? 0 : 1;
-}
-
 class match_publisher {
  public:
   /// `on_started` runs when the first timed segment is confirmed, and `feed_ended` last, with an error or

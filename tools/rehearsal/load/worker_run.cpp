@@ -84,9 +84,8 @@ void worker_run::tick() {
   if (finish_ms_ != 0) {
     removed_ = pool_.remove_some();
   } else if (facts_.start_ms() != 0 && now_ms >= facts_.start_ms()) {
-    results_.time(
-        timing::loop_lag, lag_ms,
-        static_cast<std::uint32_t>((now_ms - facts_.segment(0)->published_ms()) / segment_period_ms));
+    results_.time(timing::loop_lag, lag_ms,
+                  first_timed_segment(settings_) + facts_.steps(now_ms + lead_in_ms, segment_period_ms));
     pool_.follow_curve(
         std::min(static_cast<double>(now_ms - facts_.start_ms()) / 1000, settings_.duration_s));
   }

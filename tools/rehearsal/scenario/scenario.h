@@ -118,6 +118,11 @@ struct scenario {
   std::vector<happening> happenings;  // in the file's order
 };
 
+/// Second 0 follows this segment. The origins hold an encoder's first until the second shows its pace.
+inline segment_number first_timed_segment(const scenario& settings) {
+  return settings.ladder.rungs.empty() ? 0 : 1;
+}
+
 /// Throws std::runtime_error, naming `source`, the line, the cause and the mend.
 scenario parse_scenario(std::string_view text, const std::string& source);
 
