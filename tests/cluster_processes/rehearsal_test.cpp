@@ -133,6 +133,20 @@ happening = [{ at_s = 4.2, do = "stall_video", for_s = 5 }, { at_s = 12.2, do = 
   EXPECT_THAT(run.output(), HasSubstr("with 4 parts"));
 }
 
+TEST(Rehearsal, ALadderWithPixelsKeepsEveryPromiseWhileAMachineDies) {
+  const scratch_folder folder;
+  program_run run(
+      {"rehearse",
+       scenario_with(folder, R"(happening = [{ at_s = 6, do = "kill", target = "machine:busiest" }])"),
+       "--ladder", "200:60,180:50", "--pixels", "--density", "0.2", "--capacity", "100"});
+  expect_every_promise_kept(run);
+  const util::json ladder = run.report()["ladder"];
+  EXPECT_GT(ladder["answers_by_height"]["200"], 0);
+  EXPECT_GT(ladder["answers_by_height"]["180"], 0);
+  EXPECT_GT(ladder["commentary_answers"], 0);
+  EXPECT_GT(ladder["decoded"], 0);
+}
+
 TEST(Rehearsal, OverHttpsEachViewerKeepsAStandbyConnection) {
   const scratch_folder folder;
   const std::filesystem::path file = folder.path() / "scenario.toml";

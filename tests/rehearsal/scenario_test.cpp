@@ -103,6 +103,16 @@ TEST(Scenario, ResizingKeepsViewersPerMachineAndTheShapeOfTheSchedule) {
   EXPECT_EQ(resized(settings, {.density = 2, .capacity = 10}).network.capacity, 10);
 }
 
+TEST(Scenario, AnyFileCanBePlayedAsALadder) {
+  const scenario file = parse_scenario(min + "[match]\nparts = 4\nlanguages = 1", "a.toml");
+  const scenario played = resized(file, {.ladder = {"360:500", "720"}, .pixels = true});
+  EXPECT_THAT(rung_names(played.ladder), ElementsAre("720:3000", "360:500"));
+  EXPECT_EQ(played.ladder.commentaries, 1);
+  EXPECT_EQ(played.match.parts, 1);
+  EXPECT_THROW(resized(file, {.pixels = true}), std::runtime_error);
+  EXPECT_THAT(refusal(min + "[match]\nladder = [721]"), AllOf(HasSubstr("line 11"), HasSubstr("not a rung")));
+}
+
 TEST(Audience, FollowsTheCurveAndSkewsAsTold) {
   const scenario settings = parse_scenario(min + "site_skew = 1", "");
   const audience population(settings);

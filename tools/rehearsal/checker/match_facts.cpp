@@ -84,4 +84,14 @@ bool match_facts::soon_after_fault(millis at_ms) const {
   });
 }
 
+bool closing_short_is_explained(const match_facts& facts, const std::vector<node_index>& origins,
+                                const std::vector<millis>& parts_sent_ms, std::size_t parts_kept,
+                                millis now_ms) {
+  // The origins wait 1.7 s. The rest is left for the part to reach them.
+  constexpr millis late_part_ms = 1200;
+  const millis next_sent_ms = parts_kept < parts_sent_ms.size() ? parts_sent_ms[parts_kept] : now_ms;
+  return next_sent_ms - parts_sent_ms.at(parts_kept - 1) >= late_part_ms ||
+         facts.any_under_fault(origins, parts_sent_ms.front(), now_ms);
+}
+
 }  // namespace touchline::rehearsal

@@ -61,4 +61,10 @@ class match_facts {
   std::map<std::uint32_t, wire::fault> faults_;
 };
 
+/// Whether the origins had cause to close a segment with only `parts_kept`: a fault held one of them, or the
+/// publisher was late with the next part.
+bool closing_short_is_explained(const match_facts& facts, const std::vector<node_index>& origins,
+                                const std::vector<millis>& parts_sent_ms, std::size_t parts_kept,
+                                millis now_ms);
+
 }  // namespace touchline::rehearsal

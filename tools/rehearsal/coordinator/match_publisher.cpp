@@ -9,8 +9,6 @@ namespace {
 
 /// An encoder cannot send a segment before its last frame is filmed. The rest is for the error in clocks.
 constexpr millis encoding_delay_ms = segment_period_ms + 500;
-/// The origins wait 1.7 s for a segment's next part. They are not to blame if it took this long to be sent.
-constexpr millis long_silence_ms = 1200;
 
 }  // namespace
 
@@ -72,15 +70,13 @@ void match_publisher::segment_closed_short(segment_number number, std::uint32_t 
   published.set_published_ms(parts_sent_ms_.at(parts_kept - 1));
   published.set_backlog(true);
   context_.results.add(count::closed_short, 0);
-  const millis now_ms = context_.loop.wall_ms();
-  const millis next_sent_ms = parts_kept < parts_sent_ms_.size() ? parts_sent_ms_[parts_kept] : now_ms;
-  if (next_sent_ms - published.published_ms() < long_silence_ms &&
-      !context_.workers.facts().any_under_fault(context_.names.origins(), parts_sent_ms_.front(), now_ms)) {
+  if (!closing_short_is_explained(context_.workers.facts(), context_.names.origins(), parts_sent_ms_,
+                                  parts_kept, context_.loop.wall_ms())) {
     context_.results.find(topic::bytes, [&] {
       return fmt::format(
-          "segment {} closed short with {} parts, though the next was sent {} ms later and no fault held an "
+          "segment {} closed short with {} parts, though the next was sent on time and no fault held an "
           "origin",
-          number, parts_kept, next_sent_ms - published.published_ms());
+          number, parts_kept);
     });
   }
 }

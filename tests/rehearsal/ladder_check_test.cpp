@@ -1,0 +1,256 @@
+// Each test takes a real answer with its overlay in the picture, plants one fault, and sees just that caught.
+#include <gmock/gmock.h>
+
+#include "media/fmp4.h"
+#include "pixels/real_video.h"
+#include "rehearsal/checker/picture_check.h"
+#include "rehearsal/checker/response_checker.h"
+#include "rehearsal/coordinator/ladder_video.h"
+#include "rehearsal/small_cluster.h"
+#include "support/handmade_segment.h"
+
+namespace touchline::rehearsal {
+namespace {
+
+using ::testing::HasSubstr;
+using ::testing::StartsWith;
+using util::json;
+
+const scenario& settings() {
+  static const scenario parsed = resized(parse_scenario(R"(name = ""
+seed = 1
+duration_s = 10
+network = { sites = 2, machines_per_site = 2, capacity = 1 }
+match = { ladder = ["180:100", 360], pixels = true }
+audience = { viewers = [[0, 1]] })",
+                                                        "ladder.toml"),
+                                         {});
+  return parsed;
+}
+
+ladder_video& ladder() {
+  static ladder_video encoded(settings());
+  return encoded;
+}
+
+std::string file(segment_number number, const std::string& name) {
+  const auto files = ladder().segment(number)->files;
+  return std::ranges::find(files, name, &publishing::encoder_file::name)->bytes;
+}
+
+std::string init(int rung) {
+  return file(0, fmt::format("v{}_init.mp4", rung));
+}
+
+std::string base(int rung, segment_number number = 0) {
+  return file(number, fmt::format("v{}_{}.m4s", rung, number));
+}
+
+/// One goal is stamped before segment 0, and one a second into it.
+struct LadderCheck : ::testing::Test {
+  static constexpr millis own_time_ms = 1799100002000;
+  static constexpr combination chosen{0, 3, 0};
+
+  struct answer {
+    std::string descriptor;
+    std::string video;
+    combination choice = chosen;
+  };
+
+  LadderCheck() {
+    tell_start(facts);
+    match.info.set_name("final");
+    *match.info.mutable_choices() = names.catalogue();
+    feed_log log;
+    const std::string goal = R"("type":"goal","team":"home","player":"h9")";
+    wire::update update;
+    *update.mutable_incident() = *log.event_sending(
+        own_time_ms - 60'000, fmt::format(R"({{"seq":1,"time":{},{}}})", own_time_ms - 60'000, goal));
+    facts.apply(update);
+    match.add(own_time_ms - 60'000, goal);
+    later = match;
+    later.add(own_time_ms + 1000, goal);
+    wire::segment segment;
+    segment.set_own_time_ms(own_time_ms);
+    segment.set_published_ms(kick_off_ms);
+    ladder().describe(segment);
+    log.segment_sending(segment);
+    *update.mutable_segment() = log.segment_confirmed(0);
+    facts.apply(update);
+    start_afresh();
+  }
+
+  void start_afresh() {
+    results = counters();
+    checker.emplace(names, facts, results, "final", false, settings().ladder, true);
+    checker->tracks().take_init(pixels::composite_init(init(0)), 0);
+    checker->tracks().take_init(pixels::composite_init(init(1)), 0);
+  }
+
+  static answer rendered(const pixels::banded_match& from, std::optional<combination> choice, int rung = 0,
+                         segment_number number = 0) {
+    model::seal sealed = from.seal();
+    sealed.set_number(0);
+    const auto source = render::make_pixel_source(
+        from.info, sealed, pixels::splicer(init(rung), base(rung, number)), {}, from.cache);
+    const std::string bytes = pixels::join(choice ? source->render(*choice) : source->plain());
+    const player::segment_parts parts = player::split_segment(bytes).value();
+    return {std::string(parts.descriptor), std::string(parts.base), choice.value_or(chosen)};
+  }
+
+  [[nodiscard]] answer with_video(std::string video) const {
+    return {rendered(match, chosen).descriptor, std::move(video)};
+  }
+
+  /// What was found, by reading and by decoding.
+  std::string hand_in(const answer& given) {
+    const auto [language, stats, sponsor] = names.names(given.choice);
+    json box{
+        {"session", "S"},
+        {"segment", 0},
+        {"preferences", {{"version", 0}, {"language", language}, {"stats", stats}, {"sponsor", sponsor}}}};
+    if (json::parse(given.descriptor)["plain"] == false) {
+      box["receipt"] = "R";
+    }
+    const std::string bytes = testing::handmade_segment(util::dump(box), given.descriptor, "", given.video);
+    player::delivery got{
+        0, "http://s0-m0", kick_off_ms, kick_off_ms, kick_off_ms, {}, player::split_segment(bytes)};
+    got.box = player::read_viewer_box(got.parts->viewer_json);
+    viewer_record& who = viewers.emplace_back(viewer_record{.session = "S", .node = 0});
+    who.preferences.confirmed.push_back({.choice = given.choice});
+    checker->take(who, got);
+    checker->check_some(never, true);
+    for (const sampled_answer& each : checker->tracks().take_samples()) {
+      ++decoded;
+      if (const auto wrong = check_pictures({*each.init, *each.video, each.descriptor, each.base_pictures})) {
+        results.find(wrong->about, [&] { return wrong->detail; });
+      }
+    }
+    return findings();
+  }
+
+  std::string commentary(int status, const std::string& bytes, millis taken_ms = 0) {
+    start_afresh();
+    checker->tracks().take_commentary(
+        {"S", 0, 1, 0, status, digest_of(bytes), kick_off_ms, kick_off_ms + taken_ms});
+    checker->check_some(never, true);
+    return broken(results);
+  }
+
+  [[nodiscard]] std::string findings() const {
+    return results.violations() == 0 ? "none" : broken(results) + ": " + results.notes().back().text;
+  }
+
+  name_table names{small_cluster(), publishing::generate_catalogue(settings().match)};
+  pixels::banded_match match;
+  pixels::banded_match later;
+  match_facts facts;
+  counters results;
+  std::deque<viewer_record> viewers;
+  std::optional<response_checker> checker;
+  int decoded = 0;
+};
+
+TEST_F(LadderCheck, PassesEveryLayerAndPlainAtEitherRung) {
+  for (std::uint16_t stats = 0; stats < 7; ++stats) {
+    start_afresh();
+    const auto language = static_cast<std::uint16_t>(stats + 3);  // with Arabic, Chinese and Hindi
+    EXPECT_EQ(hand_in(rendered(match, combination{language, stats, stats}, stats % 2)), "none");
+  }
+  EXPECT_EQ(hand_in(rendered(match, std::nullopt, 1)), "none");
+  EXPECT_EQ(decoded, 8);
+  EXPECT_EQ(results.total(count::other_rendition), 1);
+}
+
+TEST_F(LadderCheck, CatchesAGoalThatIsInTheBandBeforeThePicture) {
+  EXPECT_THAT(hand_in(with_video(rendered(later, chosen).video)), StartsWith("events 1: its score band"));
+  start_afresh();
+  EXPECT_THAT(hand_in(rendered(later, chosen)), HasSubstr("its feed_seq must be from 0 to 1"));
+}
+
+TEST_F(LadderCheck, CatchesOneWrongDigitAtTheLowestRung) {
+  answer plain = rendered(match, std::nullopt, 1);
+  plain.video = rendered(later, std::nullopt, 1).video;
+  EXPECT_THAT(hand_in(plain), StartsWith("events 1: its score band"));
+}
+
+TEST_F(LadderCheck, CatchesAnotherViewersBands) {
+  for (const auto& [other, band] :
+       {std::pair{combination{1, 3, 0}, "stats"}, std::pair{combination{0, 4, 0}, "stats"},
+        std::pair{combination{0, 3, 1}, "sponsor"}}) {
+    start_afresh();
+    EXPECT_THAT(hand_in(with_video(rendered(match, other, 1).video)),
+                StartsWith(fmt::format("preferences 1: its {} band is not a drawing", band)));
+  }
+}
+
+TEST_F(LadderCheck, CatchesAWrongBandWithoutDecodingIfAnotherViewerHadTheRightOne) {
+  ASSERT_EQ(hand_in(rendered(match, combination{1, 2, 0})), "none");
+  EXPECT_THAT(hand_in(with_video(rendered(match, combination{0, 3, 1}).video)),
+              HasSubstr("its sponsor band differs from that of a viewer with the same choice"));
+  EXPECT_EQ(decoded, 1);
+}
+
+TEST_F(LadderCheck, CatchesVideoThatIsNotWhatWasPublished) {
+  std::string damaged = rendered(match, chosen).video;
+  damaged[damaged.find("mdat") + 2000] ^= 1;
+  // Segment 4 has the same pictures as segment 0, at another time.
+  for (const std::string& video :
+       {damaged, rendered(match, chosen, 0, 1).video, rendered(match, chosen, 0, 4).video,
+        damaged.substr(0, damaged.size() / 2)}) {
+    start_afresh();
+    EXPECT_THAT(hand_in(with_video(video)), HasSubstr("not that of any published rendition"));
+  }
+  start_afresh();
+  EXPECT_THAT(hand_in(with_video(base(0))), HasSubstr("lacks a band"));
+}
+
+TEST_F(LadderCheck, CatchesPicturesThatDoNotDecodeAsTheBaseDoes) {
+  const answer right = rendered(match, chosen);
+  const std::string served_init = pixels::composite_init(init(0));
+  const std::uint64_t pictures = facts.segment(0)->renditions(0).pictures();
+  const auto verdict = [&](const std::string& with_init, const std::string& video) {
+    return check_pictures({with_init, video, right.descriptor, pictures}).value_or(violation{}).detail;
+  };
+  EXPECT_EQ(verdict(served_init, right.video), "");
+  EXPECT_EQ(verdict(served_init, rendered(match, chosen, 0, 1).video),
+            "its play does not decode as the base does");
+  EXPECT_THAT(verdict(init(0), right.video), HasSubstr("no room for the bands"));
+  std::string damaged = right.video;
+  damaged.replace(damaged.size() - 3, 3, "\xff\xff\xff");  // the last picture's bands
+  EXPECT_NE(verdict(served_init, damaged), "");
+}
+
+TEST_F(LadderCheck, CatchesAnInitThatDiffersBetweenViewers) {
+  checker->tracks().take_init(pixels::composite_init(init(1)), 1);
+  EXPECT_EQ(broken(results), "none");
+  checker->tracks().take_init(init(1), 1);
+  checker->tracks().take_init("rubbish", 1);
+  EXPECT_EQ(broken(results), "bytes 2");
+}
+
+TEST_F(LadderCheck, CatchesACommentaryThatIsWrongMissingOrLate) {
+  EXPECT_EQ(commentary(200, file(0, "a1_0.m4s")), "none");
+  EXPECT_EQ(commentary(200, file(0, "a0_0.m4s")), "preferences 1");
+  EXPECT_EQ(commentary(200, file(1, "a1_1.m4s")), "bytes 1");
+  EXPECT_EQ(commentary(404, ""), "sequence 1");
+  EXPECT_EQ(commentary(200, file(0, "a1_0.m4s"), 2301), "delay 1");
+  EXPECT_EQ(commentary(0, "", 2301), "delay 1");
+  EXPECT_EQ(commentary(0, "", 100), "none");
+}
+
+TEST(LadderVideo, LoopsWithNoHoleInAnyTrack) {
+  for (const std::string track : {"v0", "v1", "a0", "a1"}) {
+    const media::init_info info = media::read_init(file(0, track + "_init.mp4")).value();
+    const auto timing = [&](segment_number number) {
+      return media::read_segment(file(number, fmt::format("{}_{}.m4s", track, number)), info).value();
+    };
+    for (segment_number number = 0; number < 9; ++number) {
+      EXPECT_EQ(timing(number).decode_time + timing(number).duration, timing(number + 1).decode_time)
+          << track;
+    }
+  }
+}
+
+}  // namespace
+}  // namespace touchline::rehearsal
