@@ -2,15 +2,27 @@
 #include "harness.h"
 #include "sessions/model/record_codec.h"
 
-void fuzz_one(std::string_view input) {
-  namespace sessions = touchline::sessions;
-  for (sessions::record_reader reader(input); reader.next();) {
-    std::string stored;
+namespace sessions = touchline::sessions;
+
+namespace {
+
+std::string stored_form(const sessions::record_reader& reader) {
+  std::string stored;
+  if (const auto& member = reader.member()) {
+    sessions::pack_member(stored, reader.key(), member->added, member->removed);
+  } else {
     sessions::pack(stored, reader.key(), reader.value());
+  }
+  return stored;
+}
+
+}  // namespace
+
+void fuzz_one(std::string_view input) {
+  for (sessions::record_reader reader(input); reader.next();) {
+    const std::string stored = stored_form(reader);
     sessions::record_reader again(stored);
     require(again.next() && again.key() == reader.key());
-    std::string stored_again;
-    sessions::pack(stored_again, again.key(), again.value());
-    require(stored_again == stored && !again.next());
+    require(stored_form(again) == stored && !again.next());
   }
 }

@@ -131,6 +131,30 @@ TEST(Merge, ASnapshotInFormat1KeepsItsContentsAndItsDigest) {
   EXPECT_EQ(held.find({1, 2})->highest_version(), 259920480366594);
 }
 
+TEST(Merge, AMembersRecordSurvivesASnapshotAndLeavesNothingOnceEmpty) {
+  const member_session first{3, 1'800'000'000'000, {70'000, 5, 6}};
+  const member_session second{4, 1'800'000'000'001, {1, 7, 8}};
+  const auto update = [](const member_sessions& added, const member_session_list& removed = {}) {
+    std::string records;
+    pack_member(records, {1, 0}, added, removed);
+    return records;
+  };
+  partition held;
+  EXPECT_TRUE(held.merge(update({.open = {second}}) + update({.open = {first}})));
+  EXPECT_FALSE(held.merge(update({.open = {first}})));
+  EXPECT_EQ(held.pack_named(update({})), update({.open = {first, second}}));
+
+  partition copy;
+  copy.merge(held.pack_all());
+  EXPECT_EQ(copy.digests(), held.digests());
+  EXPECT_TRUE(copy.merge(update({.first_unclaimed = 9})));
+  EXPECT_NE(copy.digests(), held.digests());
+
+  EXPECT_TRUE(held.merge(update({}, {first, second})));
+  EXPECT_EQ(held.pack_all(), "");
+  EXPECT_EQ(held.digests(), bucket_digests{});
+}
+
 TEST(Merge, AskingAboutASessionStoresNothing) {
   std::string records;
   pack(records, {1, 2}, record{});

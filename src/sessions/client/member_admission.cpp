@@ -60,7 +60,7 @@ class admission : public std::enable_shared_from_this<admission> {
     } else if (std::cmp_greater_equal(newer, request_.max_sessions)) {
       finish(admission_status::too_many);
     } else {
-      std::erase(seen_.open, own_);
+      seen_.merge({}, {&own_, 1});
       for (const member_session& other : seen_.open) {
         probe(other);
       }
@@ -128,9 +128,8 @@ class admission : public std::enable_shared_from_this<admission> {
     if (!removed_.empty()) {
       quorum_.call(
           address_.shard,
-          member_batch(
-              request_.match, address_,
-              {.first_unclaimed = seen_.first_unclaimed, .removed = removed_, .erased_ms = seen_.erased_ms}),
+          member_batch(request_.match, address_,
+                       {.first_unclaimed = seen_.first_unclaimed, .erased_ms = seen_.erased_ms}, removed_),
           {.on_read = [](bool /*answered*/) {}});
     }
     done_(result);

@@ -18,15 +18,19 @@ inline session_id address_of(member_id member, std::uint64_t shard_count) {
 }
 
 /// Merges the update, and asks for the whole record.
-inline wire::batch member_batch(match_id match, const session_id& address, member_sessions update) {
-  wire::batch batch = batch_of(match, address, {.control = control_ref({.member = std::move(update)})});
+inline wire::batch member_batch(match_id match, const session_id& address, const member_sessions& added,
+                                std::span<const member_session> removed = {}) {
+  wire::batch batch;
+  batch.set_match(match);
+  pack_member(*batch.mutable_records(), session_key::of(address), added, removed);
   batch.set_query(wire::whole_records);
   return batch;
 }
 
 inline void merge_answer(member_sessions& seen, const wire::answer& answer) {
-  if (record_reader reader(answer.records()); reader.next()) {
-    seen.merge(reader.value().control->member);
+  record_reader reader(answer.records());
+  if (const std::optional<member_update>& held = reader.member(); reader.next() && held) {
+    seen.merge(held->added);
   }
 }
 

@@ -4,11 +4,12 @@
 // can therefore bring back a session that has ended. That is harmless: the next join ends it again.
 #pragma once
 
+#include <absl/container/inlined_vector.h>
+
 #include <compare>
-#include <vector>
+#include <span>
 
 #include "model/types.h"
-#include "sessions/sessions.pb.h"
 
 namespace touchline::sessions {
 
@@ -20,26 +21,29 @@ struct member_session {
   auto operator<=>(const member_session&) const = default;
 };
 
+/// Most members have one session, which then needs no allocation.
+using member_session_list = absl::InlinedVector<member_session, 1>;
+
 struct member_sessions {
-  std::vector<member_session> open;  // in order
+  member_session_list open;  // in order
   /// No session that has left `open` has an impression for this segment or a later one, or can get one.
   segment_number first_unclaimed = 0;
-  /// To take out of `open`. Only an update has these: merging does not keep them.
-  std::vector<member_session> removed;
   /// Cluster time of the last erasure, or 0. Nothing from before it is kept, so repair cannot bring it back.
   millis erased_ms = 0;
 
-  void merge(const member_sessions& update);
-  [[nodiscard]] bool empty() const {
-    return open.empty() && first_unclaimed == 0 && removed.empty() && erased_ms == 0;
-  }
+  /// Adds what `other` has, and then takes `removed` out of `open`.
+  void merge(const member_sessions& other, std::span<const member_session> removed = {});
+  [[nodiscard]] bool empty() const { return open.empty() && first_unclaimed == 0 && erased_ms == 0; }
   [[nodiscard]] bool erases(const member_session& each) const {
     return erased_ms != 0 && each.joined_ms <= erased_ms;
   }
   bool operator==(const member_sessions&) const = default;
 };
 
-wire::member_sessions to_wire(const member_sessions& sessions);
-member_sessions from_wire(const wire::member_sessions& message);
+/// A member's record as it travels and is logged.
+struct member_update {
+  member_sessions added;
+  member_session_list removed;
+};
 
 }  // namespace touchline::sessions

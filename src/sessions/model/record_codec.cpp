@@ -10,6 +10,7 @@ using output = google::protobuf::io::CodedOutputStream;
 using scratch = std::array<std::uint8_t, 48>;
 
 constexpr std::uint64_t control_marker = std::uint64_t{1} << 53;
+constexpr std::uint64_t member_marker = control_marker + 1;
 
 void append_used(std::string& out, const scratch& bytes, const std::uint8_t* end) {
   out.append(reinterpret_cast<const char*>(bytes.data()), static_cast<std::size_t>(end - bytes.data()));
@@ -21,11 +22,24 @@ void pack_key(std::string& out, const session_key& key) {
   append_used(out, bytes, output::WriteLittleEndian32ToArray(key.high, end));
 }
 
+void pack_numbers(std::string& out, std::initializer_list<std::uint64_t> numbers) {
+  for (const std::uint64_t number : numbers) {
+    scratch bytes;
+    append_used(out, bytes, output::WriteVarint64ToArray(number, bytes.data()));
+  }
+}
+
+void pack_list(std::string& out, std::span<const member_session> sessions) {
+  pack_numbers(out, {sessions.size()});
+  for (const member_session& each : sessions) {
+    pack_numbers(out, {each.joined_segment, static_cast<std::uint64_t>(each.joined_ms), each.session.shard});
+    pack_key(out, session_key::of(each.session));
+  }
+}
+
 void pack_control(std::string& out, const session_control& control) {
   const std::string encoded = encode(control);
-  scratch bytes;
-  std::uint8_t* end = output::WriteVarint64ToArray(control_marker, bytes.data());
-  append_used(out, bytes, output::WriteVarint64ToArray(encoded.size(), end));
+  pack_numbers(out, {control_marker, encoded.size()});
   out += encoded;
 }
 
@@ -62,16 +76,75 @@ void pack(std::string& out, const session_key& key, const record& whole) {
   pack_body(out, whole.chosen, whole.runs);
 }
 
+void pack_member(std::string& out, const session_key& key, const member_sessions& added,
+                 std::span<const member_session> removed) {
+  pack_key(out, key);
+  pack_numbers(out, {member_marker, static_cast<std::uint64_t>(added.erased_ms), added.first_unclaimed});
+  pack_list(out, added.open);
+  pack_list(out, removed);
+}
+
 record_reader::record_reader(std::string_view packed)
     : input_(reinterpret_cast<const std::uint8_t*>(packed.data()), static_cast<int>(packed.size())) {}
 
 bool record_reader::next() {
-  std::uint32_t runs = 0;
-  if (!input_.ReadLittleEndian64(&key_.low) || !input_.ReadLittleEndian32(&key_.high) || !read_control() ||
-      !read_preferences() || !input_.ReadVarint32(&runs)) {
+  value_.chosen = {};
+  value_.runs.resize(0);  // clear() would free the memory
+  value_.control = {};
+  member_.reset();
+  std::uint64_t marker_or_version = 0;
+  if (!read_key(key_) || !input_.ReadVarint64(&marker_or_version)) {
     return false;
   }
-  value_.runs.resize(0);  // clear() would free the memory
+  if (marker_or_version == member_marker) {
+    return read_member();
+  }
+  if (marker_or_version == control_marker && !(read_control() && input_.ReadVarint64(&marker_or_version))) {
+    return false;
+  }
+  return read_session(marker_or_version);
+}
+
+bool record_reader::read_key(session_key& key) {
+  return input_.ReadLittleEndian64(&key.low) && input_.ReadLittleEndian32(&key.high);
+}
+
+bool record_reader::read_member() {
+  member_update& update = member_.emplace();
+  std::uint64_t erased_ms = 0;
+  const bool whole = input_.ReadVarint64(&erased_ms) && input_.ReadVarint32(&update.added.first_unclaimed) &&
+                     read_list(update.added.open) && read_list(update.removed);
+  update.added.erased_ms = static_cast<millis>(erased_ms);
+  return whole;
+}
+
+bool record_reader::read_list(member_session_list& sessions) {
+  std::uint32_t count = 0;
+  if (!input_.ReadVarint32(&count)) {
+    return false;
+  }
+  for (; count > 0; --count) {
+    segment_number joined_segment = 0;
+    std::uint64_t joined_ms = 0;
+    shard_id shard = 0;
+    session_key key;
+    if (!input_.ReadVarint32(&joined_segment) || !input_.ReadVarint64(&joined_ms) ||
+        !input_.ReadVarint32(&shard) || !read_key(key)) {
+      return false;
+    }
+    sessions.push_back({joined_segment, static_cast<millis>(joined_ms), {shard, key.high, key.low}});
+  }
+  return true;
+}
+
+bool record_reader::read_session(std::uint64_t version) {
+  std::uint64_t choice = 0;
+  std::uint32_t runs = 0;
+  if (version >= control_marker || (version != 0 && !input_.ReadVarint64(&choice)) ||
+      !input_.ReadVarint32(&runs)) {
+    return false;
+  }
+  value_.chosen = {version, combination::unpack(choice)};
   for (std::uint64_t from = 0; runs > 0; --runs) {
     if (!read_run(from)) {
       return false;
@@ -80,16 +153,7 @@ bool record_reader::next() {
   return true;
 }
 
-/// Also reads the version, which is how a record without control shows.
 bool record_reader::read_control() {
-  value_.control = {};
-  std::uint64_t& version = value_.chosen.version;
-  if (!input_.ReadVarint64(&version)) {
-    return false;
-  }
-  if (version != control_marker) {
-    return true;
-  }
   int length = 0;
   std::string encoded;
   session_control control;
@@ -98,16 +162,6 @@ bool record_reader::read_control() {
     return false;
   }
   value_.control = control_ref(std::move(control));
-  return input_.ReadVarint64(&version);
-}
-
-bool record_reader::read_preferences() {
-  std::uint64_t choice = 0;
-  const std::uint64_t version = value_.chosen.version;
-  if (version >= control_marker || (version != 0 && !input_.ReadVarint64(&choice))) {
-    return false;
-  }
-  value_.chosen.choice = combination::unpack(choice);
   return true;
 }
 

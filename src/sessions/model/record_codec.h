@@ -5,15 +5,22 @@
 //   control = 2^53 (which no version reaches), length, a wire::session_control
 //   run     = gap since the last run, length - 1, version XOR the record's, sponsor
 //
-// Numbers are varints. Format 1 is the same without `control`.
+// A member's record lies among the sessions' records:
+//
+//   member  = key:12 bytes, 2^53 + 1, erased_ms, first_unclaimed, list of open, list of removed
+//   list    = number of entries, (joined_segment, joined_ms, the session's shard, its key:12 bytes)...
+//
+// Numbers are varints. Format 1 is the same without `control` and `member`.
 #pragma once
 
 #include <google/protobuf/io/coded_stream.h>
 
+#include <optional>
 #include <span>
 #include <string>
 #include <string_view>
 
+#include "sessions/model/member_sessions.h"
 #include "sessions/model/record.h"
 #include "sessions/sessions.pb.h"
 
@@ -24,6 +31,8 @@ constexpr std::size_t packed_key_bytes = 12;
 void pack(std::string& out, const session_key& key, const preferences& chosen,
           std::span<const run> runs = {});
 void pack(std::string& out, const session_key& key, const record& whole);
+void pack_member(std::string& out, const session_key& key, const member_sessions& added,
+                 std::span<const member_session> removed = {});
 
 /// The replica did not take some of the batch's runs.
 inline bool has_refusal(const wire::answer& answer) {
@@ -37,16 +46,23 @@ class record_reader {
   /// False at the end, and at the first malformed record.
   bool next();
   [[nodiscard]] const session_key& key() const { return key_; }
+  /// Empty for a member's record.
   [[nodiscard]] const record& value() const { return value_; }
+  /// Nothing for a session's record.
+  [[nodiscard]] const std::optional<member_update>& member() const { return member_; }
 
  private:
+  bool read_key(session_key& key);
+  bool read_member();
+  bool read_list(member_session_list& sessions);
+  bool read_session(std::uint64_t version);
   bool read_control();
-  bool read_preferences();
   bool read_run(std::uint64_t& from);
 
   google::protobuf::io::CodedInputStream input_;
   session_key key_;
   record value_;
+  std::optional<member_update> member_;
 };
 
 }  // namespace touchline::sessions

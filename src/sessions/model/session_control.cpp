@@ -41,7 +41,6 @@ session_control merged(session_control a, const session_control& b) {
   for (const last_attempt& attempt : b.attempts) {
     merge_attempt(a.attempts, attempt);
   }
-  a.member.merge(b.member);
   const run_list delivered = united(a.delivered, b.delivered);
   a.delivered.assign(delivered.begin(), delivered.end());
   return a;
@@ -60,9 +59,6 @@ std::string encode(const session_control& control) {
     added.set_request_id(attempt.request_id);
     added.set_version(attempt.version);
   }
-  if (!control.member.empty()) {
-    *message.mutable_member() = to_wire(control.member);
-  }
   for (const run& each : control.delivered) {
     wire::delivered_run& added = *message.add_delivered();
     added.set_first(each.first);
@@ -79,8 +75,7 @@ bool decode(std::string_view bytes, session_control& out) {
     return false;
   }
   out = {.ended_from = message.has_ended_from() ? message.ended_from() : never_ended,
-         .reserved_version = message.reserved_version(),
-         .member = from_wire(message.member())};
+         .reserved_version = message.reserved_version()};
   for (const wire::last_attempt& each : message.attempts()) {
     merge_attempt(out.attempts, {each.sender(), each.number(), each.request_id(), each.version()});
   }

@@ -11,7 +11,6 @@
 #include <vector>
 
 #include "model/types.h"
-#include "sessions/model/member_sessions.h"
 #include "sessions/model/run.h"
 
 namespace touchline::sessions {
@@ -35,13 +34,12 @@ struct session_control {
   segment_number ended_from = never_ended;
   std::uint64_t reserved_version = 0;
   std::vector<last_attempt> attempts;  // in order of sender
-  member_sessions member;              // only in a member's record, which has nothing else
   /// Segments that reached the player whole with the sponsor in the picture. Ordered as a run_list is.
   std::vector<run> delivered;
 
   [[nodiscard]] bool ended() const { return ended_from != never_ended; }
   [[nodiscard]] bool empty() const {
-    return !ended() && reserved_version == 0 && attempts.empty() && member.empty() && delivered.empty();
+    return !ended() && reserved_version == 0 && attempts.empty() && delivered.empty();
   }
   /// Another request has used this attempt's number or a higher one.
   [[nodiscard]] bool supersedes(const last_attempt& attempt) const;

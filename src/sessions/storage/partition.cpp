@@ -31,6 +31,19 @@ std::uint64_t digest_of(const session_key& key, const session_control& control) 
   return control.empty() ? 0 : util::stable_hash(encode(control), key.low ^ key.high);
 }
 
+std::uint64_t digest_of(const session_key& key, const member_sessions& member) {
+  if (member.empty()) {
+    return 0;
+  }
+  std::uint64_t digest =
+      hash_words({key.low, key.high, static_cast<std::uint64_t>(member.erased_ms), member.first_unclaimed});
+  for (const auto& [joined_segment, joined_ms, session] : member.open) {
+    digest = hash_words({digest + joined_segment, static_cast<std::uint64_t>(joined_ms), session.random_low,
+                         std::uint64_t{session.shard} << 32 | session.random_high});
+  }
+  return digest;
+}
+
 void add_update(wire::answer& answer, std::uint32_t index, const record& held,
                 std::optional<segment_number> refused_from) {
   wire::record_update& update = *answer.add_updates();
@@ -78,6 +91,10 @@ bool partition::merge(std::string_view records, const merge_options& options) {
   bool learned = false;
   record_reader reader(records);
   for (std::uint32_t index = 0; reader.next(); ++index) {
+    if (const std::optional<member_update>& update = reader.member()) {
+      learned |= merge_member(reader.key(), *update);
+      continue;
+    }
     const record& given = reader.value();
     auto& bucket = buckets_[bucket_of(reader.key())];
     const auto found = given.empty() ? bucket.find(reader.key()) : bucket.try_emplace(reader.key()).first;
@@ -114,6 +131,19 @@ std::optional<wire::conflict> partition::conflict_with(std::string_view records)
   conflict.set_session_ended(held->control.ended());
   const bool taken = wanted.reserved_version <= held->highest_version();
   return taken || conflict.superseded() || conflict.session_ended() ? std::optional(conflict) : std::nullopt;
+}
+
+bool partition::merge_member(const session_key& key, const member_update& given) {
+  auto& bucket = members_[bucket_of(key)];
+  const auto held = bucket.try_emplace(key).first;
+  const std::uint64_t before = digest_of(key, held->second);
+  held->second.merge(given.added, given.removed);
+  const std::uint64_t after = digest_of(key, held->second);
+  digests_[bucket_of(key)] += after - before;
+  if (held->second.empty()) {
+    bucket.erase(held);
+  }
+  return after != before;
 }
 
 bool partition::merge_control(const session_key& key, control_ref& held, const control_ref& given) {
@@ -189,15 +219,15 @@ wire::summary partition::summary() const {
   return brief;
 }
 
-std::size_t partition::size() const {
-  return std::transform_reduce(buckets_.begin(), buckets_.end(), std::size_t{0}, std::plus{},
-                               [](const auto& bucket) { return bucket.size(); });
-}
-
 std::string partition::pack_named(std::string_view records) const {
   std::string packed;
   for (record_reader reader(records); reader.next();) {
-    if (const record* held = find(reader.key())) {
+    if (reader.member()) {
+      const auto& bucket = members_[bucket_of(reader.key())];
+      if (const auto held = bucket.find(reader.key()); held != bucket.end()) {
+        pack_member(packed, reader.key(), held->second);
+      }
+    } else if (const record* held = find(reader.key())) {
       pack(packed, reader.key(), *held);
     }
   }
@@ -207,6 +237,9 @@ std::string partition::pack_named(std::string_view records) const {
 void partition::pack_bucket(std::size_t bucket, std::string& out) const {
   for (const auto& [key, held] : buckets_[bucket]) {
     pack(out, key, held);
+  }
+  for (const auto& [key, held] : members_[bucket]) {
+    pack_member(out, key, held);
   }
 }
 

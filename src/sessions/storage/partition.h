@@ -1,4 +1,4 @@
-// The sessions of one match in one shard.
+// The records of sessions and of members, for one match in one shard.
 // Counts by sponsor and a digest of each bucket of sessions are kept up as records merge. So reporting totals
 // reads no session, and two replicas that agree find that out in half a kilobyte.
 #pragma once
@@ -11,6 +11,7 @@
 #include <string_view>
 #include <vector>
 
+#include "sessions/model/member_sessions.h"
 #include "sessions/model/record.h"
 #include "sessions/sessions.pb.h"
 
@@ -44,9 +45,8 @@ class partition {
   [[nodiscard]] const record* find(const session_key& key) const;
   [[nodiscard]] const bucket_digests& digests() const { return digests_; }
   [[nodiscard]] wire::summary summary() const;
-  [[nodiscard]] std::size_t size() const;
 
-  /// What is held for the sessions that `records` name.
+  /// What is held for the sessions and members that `records` name.
   [[nodiscard]] std::string pack_named(std::string_view records) const;
   void pack_bucket(std::size_t bucket, std::string& out) const;
   [[nodiscard]] std::string pack_all() const;
@@ -57,6 +57,7 @@ class partition {
   void count_deliveries(wire::answer& out) const;
 
  private:
+  bool merge_member(const session_key& key, const member_update& given);
   bool merge_control(const session_key& key, control_ref& held, const control_ref& given);
   bool merge_preferences(const session_key& key, preferences& held, const preferences& given);
   bool merge_runs(const session_key& key, run_list& held, const run_list& given);
@@ -64,6 +65,7 @@ class partition {
   void account(const session_key& key, const run& counted, int sign);
 
   std::array<absl::flat_hash_map<session_key, record>, bucket_count> buckets_;
+  std::array<absl::flat_hash_map<session_key, member_sessions>, bucket_count> members_;
   bucket_digests digests_{};
   std::vector<std::uint64_t> by_sponsor_;
 };
