@@ -44,15 +44,18 @@ std::size_t stream::tls_layer::read(std::span<char> buffer) {
   std::size_t total = 0;
   std::size_t got = 0;
   ERR_clear_error();  // or another caller's old error would be taken for ours
-  while (total < buffer.size() &&
-         SSL_read_ex(session_.get(), &buffer[total], buffer.size() - total, &got) == 1) {
-    total += got;
-  }
+  bool succeeded = true;
+  // One more call, only to be told that nothing is left, would allocate a buffer again.
+  do {
+    succeeded = SSL_read_ex(session_.get(), &buffer[total], buffer.size() - total, &got) == 1;
+    total += succeeded ? got : 0;
+  } while (succeeded && total < buffer.size() &&
+           (owner_.status_.readable || SSL_has_pending(session_.get()) == 1));
   owner_.status_.tls_unread = total == buffer.size();
   if (owner_.status_.tls_unread) {
     return total;
   }
-  if (SSL_get_error(session_.get(), 0) != SSL_ERROR_WANT_READ) {
+  if (!succeeded && SSL_get_error(session_.get(), 0) != SSL_ERROR_WANT_READ) {
     fail();
   }
   release_buffers();

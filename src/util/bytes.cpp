@@ -1,7 +1,6 @@
 #include "util/bytes.h"
 
 #include <absl/strings/escaping.h>
-#include <openssl/hmac.h>
 #include <openssl/sha.h>
 #include <sodium.h>
 #define XXH_INLINE_ALL
@@ -68,8 +67,11 @@ std::string sha256(std::string_view bytes) {
 
 std::string hmac_sha256(std::string_view key, std::string_view bytes) {
   std::string digest(SHA256_DIGEST_LENGTH, '\0');
-  HMAC(EVP_sha256(), key.data(), static_cast<int>(key.size()), unsigned_data(bytes), bytes.size(),
-       unsigned_buffer(digest), nullptr);
+  // OpenSSL looks its algorithms up by name at each call, which for a token costs more than the hashing.
+  crypto_auth_hmacsha256_state state;
+  crypto_auth_hmacsha256_init(&state, unsigned_data(key), key.size());
+  crypto_auth_hmacsha256_update(&state, unsigned_data(bytes), bytes.size());
+  crypto_auth_hmacsha256_final(&state, unsigned_buffer(digest));
   return digest;
 }
 
