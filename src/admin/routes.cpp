@@ -85,8 +85,6 @@ void routes::handle(const http::request& request, http::response_handle reply) {
   const auto page = path.size() == 2 && path[0] == "ui" ? find_asset(path[1]) : std::nullopt;
   if (request.verb != http::method::get) {
     handle_write(request, path, reply);
-  } else if (request.path == "/v1/standby") {
-    reply.respond({.status = 204, .headers = http::no_store, .standby = true});
   } else if (request.path == "/healthz") {
     serve_health(reply, node_);
   } else if (page) {

@@ -1,6 +1,7 @@
 #include "cluster/peer_health.h"
 
 #include <algorithm>
+#include <set>
 
 #include "model/tunables.h"
 
@@ -48,6 +49,29 @@ std::optional<millis> peer_health::suspected_ms(node_id peer) const {
 std::optional<millis> peer_health::last_keepalive_ms(node_id peer) const {
   const auto found = keepalives_.find(peer);
   return found == keepalives_.end() ? std::nullopt : std::optional(found->second.last_ms);
+}
+
+millis peer_health::alarm_after_ms(node_id peer) const {
+  const auto found = keepalives_.find(peer);
+  const millis usual_ms =
+      std::max(tune::keepalive_every_ms(), found == keepalives_.end() ? 0 : found->second.gaps.usual_ms());
+  return static_cast<millis>(static_cast<double>(usual_ms) * tune::alarm_after_gaps());
+}
+
+bool peer_health::just_cut_off() const {
+  std::set<site_id> stopped;
+  for (const auto& [peer, run] : keepalives_) {
+    const site_id site = view_.node(peer).site();
+    const millis silent_ms = clock_.running_ms() - run.last_ms;
+    if (site == view_.own_site() || silent_ms > segment_period_ms / 2) {
+      continue;
+    }
+    if (silent_ms < alarm_after_ms(peer)) {
+      return false;
+    }
+    stopped.insert(site);
+  }
+  return stopped.size() >= 2;
 }
 
 millis peer_health::keepalives_unbroken_ms(node_id peer) const {
@@ -106,8 +130,9 @@ void peer_health::receive(node_id from, std::string_view message) {
     const millis first_ms = running_ms - keepalives_unbroken_ms(from);
     keepalive_run& run = keepalives_[from];
     const auto overloaded_since_ms = run.overloaded_since_ms.value_or(running_ms);
-    run = {first_ms, running_ms,
-           message == keepalive_overloaded ? std::optional(overloaded_since_ms) : std::nullopt};
+    run.gaps.add(running_ms - std::exchange(run.last_ms, running_ms), running_ms);
+    run.first_ms = first_ms;
+    run.overloaded_since_ms = message == keepalive_overloaded ? std::optional(overloaded_since_ms) : std::nullopt;
     if (on_keepalive_) {
       on_keepalive_(from);
     }

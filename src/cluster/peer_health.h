@@ -12,6 +12,7 @@
 #include <vector>
 
 #include "cluster/gossip.h"
+#include "cluster/keepalive_gaps.h"
 #include "cluster/map_view.h"
 #include "rpc/transport.h"
 #include "util/scheduler.h"
@@ -33,6 +34,11 @@ class peer_health {
   [[nodiscard]] std::optional<millis> suspected_ms(node_id peer) const;
   /// When its last keepalive came, on the clock that leaves out stalls. Nothing if none ever has.
   [[nodiscard]] std::optional<millis> last_keepalive_ms(node_id peer) const;
+  /// A gap between its keepalives that is clearly longer than those which recur.
+  [[nodiscard]] millis alarm_after_ms(node_id peer) const;
+  /// Keepalives were coming from several other sites, and all have just stopped. So it is this site that has
+  /// been cut off, which the feed takes longer to show.
+  [[nodiscard]] bool just_cut_off() const;
   /// For how long it has been in service with its keepalives coming, and not overloaded.
   [[nodiscard]] millis keepalives_unbroken_ms(node_id peer) const;
   /// The silence that makes a site peer a suspect. It grows when this machine's own timers run late, since
@@ -63,6 +69,7 @@ class peer_health {
     millis first_ms = 0;
     millis last_ms = 0;
     std::optional<millis> overloaded_since_ms;
+    keepalive_gaps gaps;
   };
   absl::flat_hash_map<node_id, keepalive_run> keepalives_;
   std::vector<node_id> fallbacks_;

@@ -43,6 +43,17 @@ std::vector<std::string> session_urls::other_edges(std::uint64_t random) const {
   return found;
 }
 
+std::optional<node_id> session_urls::machine_at(std::string_view host_and_port) const {
+  const std::string ending = fmt::format("//{}", host_and_port);
+  for (node_id machine = 0; view_.knows(machine); ++machine) {
+    const cluster::node_entry& entry = view_.node(machine);
+    if (entry.state() != cluster::removed && std::string_view(entry.public_url()).ends_with(ending)) {
+      return machine;
+    }
+  }
+  return std::nullopt;
+}
+
 void session_urls::redirect(const http::response_handle& reply, const session_claims& session, node_id to,
                             std::string_view resource, std::string_view query) const {
   // The query came through the HTTP parser, so it holds no control character.

@@ -24,6 +24,8 @@ class session_urls {
   /// The addresses of a few other machines that a joiner could try, in the nearest other sites if there are
   /// any.
   [[nodiscard]] std::vector<std::string> other_edges(std::uint64_t random) const;
+  /// The machine that a player names in `from`.
+  [[nodiscard]] std::optional<node_id> machine_at(std::string_view host_and_port) const;
   /// 307 to `resource` and `query` under the session's URL on that machine, which must be known.
   void redirect(const http::response_handle& reply, const session_claims& session, node_id to,
                 std::string_view resource, std::string_view query) const;

@@ -36,6 +36,10 @@ bool response_handle::client_gone() const {
   return !open() || responder_->client_gone();
 }
 
+bool response_handle::has_room_for_standby() const {
+  return open() && responder_->has_room_for_standby();
+}
+
 millis response_handle::probe_client() const {
   return open() ? responder_->probe_client() : 0;
 }

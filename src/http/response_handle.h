@@ -20,6 +20,7 @@ class responder {
   [[nodiscard]] virtual millis completed_ms() = 0;
   [[nodiscard]] virtual bool pipelined() const { return false; }
   [[nodiscard]] virtual bool client_gone() const = 0;
+  [[nodiscard]] virtual bool has_room_for_standby() const { return true; }
   [[nodiscard]] virtual millis probe_client() = 0;
   virtual void respond(const response& whole) = 0;
   virtual void begin(const response& start) = 0;
@@ -62,6 +63,8 @@ class response_handle {
   /// Closes the connection if its client closed it too while the request lay unread, and says whether it did.
   /// Working on such requests is what keeps an overloaded server from catching up.
   [[nodiscard]] bool drop_if_abandoned() const;
+  /// Whether the server would keep a connection that is only in reserve: see response::standby.
+  [[nodiscard]] bool has_room_for_standby() const;
 
   /// A whole response. A status of 400 or more gets `no-store`, unless the headers have a Cache-Control.
   void respond(const response& whole) const;

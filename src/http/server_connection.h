@@ -63,6 +63,9 @@ class server_connection final : public io::watcher, public responder {
   [[nodiscard]] millis completed_ms() override { return arrival_.last_bytes_ms(stream_.fd(), now_ms()); }
   [[nodiscard]] bool pipelined() const override { return arrival_.pipelined(); }
   [[nodiscard]] bool client_gone() const override;
+  [[nodiscard]] bool has_room_for_standby() const override {
+    return server_.open_connections <= server_.options.max_connections / 2;
+  }
   [[nodiscard]] millis probe_client() override;
   void respond(const response& whole) override;
   void begin(const response& start) override;

@@ -26,7 +26,7 @@ void add_body(const response& content, piece_list& pieces) {
 void server_connection::prepare_response(const response& head) {
   read_promptly_ = head.read_next_promptly;
   last_was_503_ = head.status == 503 && !stream_.hung_up();
-  style_.keep_alive &= !head.standby || server_.open_connections <= server_.options.max_connections / 2;
+  style_.keep_alive &= !head.standby || has_room_for_standby();
   style_.keep_alive &= phase_ != phase::receiving;  // the rest of the body stands before the next request
   sink_ = nullptr;
   stream_.queue_session_ticket();

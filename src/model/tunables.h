@@ -96,6 +96,9 @@ inline duration keepalive_every_ms({"keepalive_every_ms", 100, "ms", 10, 1000,
 inline duration takeover_after_ms(
     {"takeover_after_ms", 250, "ms", 50, 2000,
      "A fallback tells a hedging viewer to stay until it has had no keepalive for this long."});
+inline ratio alarm_after_gaps(
+    {"alarm_after_gaps", 1.7, "times", 1.1, 1000,
+     "A fallback tells standby requests that a machine is silent after this many of its usual gaps."});
 inline ratio hedge_share({"hedge_share", 0.1, "of all work", 0, 1,
                           "The budget for rendering a late peer's work again."});
 inline ratio hedge_burst({"hedge_burst", 100, "composites", 0, 100'000,

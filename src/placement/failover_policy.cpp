@@ -14,9 +14,15 @@ constexpr millis forget_period_ms = 10'000;
 constexpr int max_redirects = 3;
 constexpr millis redirect_span_ms = 500;
 constexpr millis wrap_span_ms = 10'000;
+constexpr std::size_t replicas_for_two_losses = 5;
 
 bool in_service(const cluster::map_view& map, node_id machine) {
   return map.node(machine).state() == cluster::active;
+}
+
+/// Two different sites, of which one is the nearest to the other.
+bool are_neighbours(const cluster::cluster_map& map, site_id one, site_id other) {
+  return cluster::sites_near(map, one).front() == other || cluster::sites_near(map, other).front() == one;
 }
 
 }  // namespace
@@ -40,6 +46,22 @@ std::vector<node_id> route_of(const cluster::map_view& map, const session_id& se
     return std::tuple(!in_service(map, replica), map.node(replica).site() == site,
                       std::ranges::find(shard->replicas(), replica));
   });
+  return route;
+}
+
+std::vector<node_id> route_for_player(const cluster::map_view& map, const session_id& session, node_id machine) {
+  std::vector<node_id> route = route_of(map, session, machine);
+  if (route.size() < replicas_for_two_losses) {
+    return route;
+  }
+  const site_id own = map.node(machine).site();
+  const auto apart = std::find_if(route.begin() + 1, route.end(), [&](node_id replica) {
+    const site_id site = map.node(replica).site();
+    return in_service(map, replica) && site != own && !are_neighbours(map.map(), own, site);
+  });
+  if (apart != route.end()) {
+    std::rotate(route.begin() + 1, apart, apart + 1);
+  }
   return route;
 }
 

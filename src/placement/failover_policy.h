@@ -21,6 +21,10 @@ const cluster::shard_entry* shard_of(const cluster::map_view& map, const session
 /// The machine, then the session's other replicas: those in other sites first, and those out of service last.
 std::vector<node_id> route_of(const cluster::map_view& map, const session_id& session, node_id machine);
 
+/// The URLs of a join. Where two sites may be lost at once, the likeliest two are neighbours, so the first
+/// fallback is not the machine's.
+std::vector<node_id> route_for_player(const cluster::map_view& map, const session_id& session, node_id machine);
+
 class failover_policy {
  public:
   failover_policy(util::scheduler& clock, const cluster::peer_health& health, const cluster::map_view& map,

@@ -14,6 +14,8 @@ constexpr millis plain_deadline_ms = 1400;
 /// What a fallback may need to take a viewer over: a lease on the preferences, and a composite.
 constexpr millis takeover_ms = 100;
 constexpr millis hedge_wait_ms = 400;
+/// An alarm is heeded no earlier than this before a segment is due, so a stall between bursts moves nobody.
+constexpr millis alarm_lead_ms = 300;
 constexpr millis recheck_ms = 200;
 /// After this long without a byte, past `wait`, a request has failed.
 constexpr millis dead_ms = 10'000;
@@ -31,20 +33,42 @@ hedger::hedger(viewer_group& group, routes& urls, const timeouts& learnt, owner&
       viewer_(viewer),
       observer_(observer),
       timer_(clock_),
-      standby_(group, urls, std::bind_front(&owner::open_connection, &viewer)) {}
+      standby_(group, urls, std::bind_front(&owner::open_connection, &viewer), [this] { alarm_raised(); }) {}
 
 void hedger::watch(const edge_connection& own, const request_plan& plan, bool new_connection) {
   own_ = &own;
   wait_ends_ms_ = std::max(clock_.now_ms() + plan.wait_ms, plan.expected_ms);
   const millis silent_ms = wait_ends_ms_ + timeouts_.grace_ms() + (new_connection ? connect_ms : 0);
   deadline_ms_ = std::max(silent_ms, plan.expected_ms + plain_deadline_ms);
-  wake_at(std::min(silent_ms, plan.expected_ms + plain_deadline_ms));
+  expected_ms_ = plan.expected_ms;
+  // A hedge on a new connection waits until the standby has had time to raise the alarm.
+  const millis alarm_ms = standby_.watching() ? expected_ms_ + stall_ms() : 0;
+  wake_at(std::min(std::max(silent_ms, alarm_ms), expected_ms_ + plain_deadline_ms));
+  if (standby_.alarmed()) {
+    alarm_raised();
+  }
+}
+
+void hedger::alarm_raised() {
+  if (own_ != nullptr) {
+    timer_.once(std::max<millis>(expected_ms_ - alarm_lead_ms - clock_.now_ms(), 0), [this] { heed_alarm(); });
+  }
+}
+
+void hedger::heed_alarm() {
+  if (last_progress_ms() != 0 || clock_.now_ms() >= deadline_ms_) {
+    suspect();
+    return;
+  }
+  send(standby_.origin(), claim::silent);
+  wake_at(std::min(std::max(clock_.now_ms(), wait_ends_ms_) + stall_ms(), deadline_ms_));
 }
 
 void hedger::own_answered() {
   if (!hedges_.empty() || !failed_.empty()) {
     observer_.false_alarm();
   }
+  standby_.clear_alarm();
   stop();
 }
 
@@ -67,7 +91,7 @@ void hedger::close() {
 
 void hedger::segment_delivered() {
   budget_ = std::min(budget_ + budget_per_segment, max_budget);
-  standby_.segment_delivered();
+  standby_.refresh_soon();
 }
 
 void hedger::wake_at(millis at_ms) {
@@ -116,7 +140,7 @@ void hedger::suspect() {
       send(origin, stay_at_.empty() ? claim::silent : claim::unreachable);
     }
     wake_at(now_ms + (stall_ms() << std::min(late_hedges_++, 3U)));
-  } else if (!origin.empty() && stay_at_.empty() && budget_ >= 1 && pending() < max_early_hedges) {
+  } else if (!origin.empty() && stay_at_.empty() && budget_ >= 1 && pending() + (standby_.watching() ? 1 : 0) < max_early_hedges) {
     --budget_;
     wake_at(now_ms + (send(origin, claim::silent) ? timeouts_.grace_ms() + takeover_ms : stall_ms()));
   } else {
@@ -126,6 +150,9 @@ void hedger::suspect() {
 
 std::string hedger::next_fallback() const {
   std::vector<std::string> origins = routes_.fallbacks(clock_.now_ms());
+  if (standby_.watching()) {  // it has raised no alarm, so it would say "stay" or is silent itself
+    std::ranges::stable_partition(origins, [&](const std::string& each) { return each != standby_.origin(); });
+  }
   origins.insert(origins.begin(), stay_at_);
   std::erase_if(origins, [&](const std::string& origin) {
     return origin.empty() || std::ranges::any_of(hedges_, [&](const auto& each) {
@@ -147,9 +174,10 @@ bool hedger::send(const std::string& origin, claim reason, unsigned redirects) {
     sent = hedges_.insert(hedges_.end(), ready ? std::move(ready) : viewer_.open_connection(origin));
   }
   const bool was_open = (*sent)->is_open();
-  const std::string_view own = own_->origin();
-  std::string& target = viewer_.segment_target(hedge_wait_ms);
-  target += fmt::format("&hedge={}&from={}", static_cast<int>(reason), own.substr(own.rfind('/') + 1));
+  // A 204 from a fallback moves the viewer, so it must not come before that of a machine that is alive.
+  std::string& target =
+      viewer_.segment_target(hedge_wait_ms + std::max<millis>(wait_ends_ms_ - clock_.now_ms(), 0));
+  target += fmt::format("&hedge={}&from={}", static_cast<int>(reason), host_of(own_->origin()));
   observer_.hedged(origin);
   (*sent)->send({.target = target, .timeout_ms = request_timeout_ms},
                 std::bind_front(&hedger::answered, this, sent, reason, redirects));
@@ -183,7 +211,7 @@ void hedger::stay(const std::string& origin) {
   const millis now_ms = clock_.now_ms();
   const bool first = std::exchange(stay_at_, origin).empty();
   deadline_ms_ = std::max(deadline_ms_, now_ms + timeouts_.grace_ms());
-  if (!first || now_ms + recheck_ms >= deadline_ms_) {
+  if (!first || standby_.watching() || now_ms + recheck_ms >= deadline_ms_) {
     wake_at(deadline_ms_);
     return;
   }

@@ -45,6 +45,8 @@ class hedger {
   /// The viewer has left.
   void close();
   void segment_delivered();
+  /// The viewer has joined, or has been redirected and has finished with that connection.
+  void machine_assigned(std::unique_ptr<edge_connection> old = nullptr) { standby_.refresh(std::move(old)); }
 
  private:
   /// What a hedge says of the viewer's own machine.
@@ -52,6 +54,8 @@ class hedger {
   using hedge = std::list<std::unique_ptr<edge_connection>>::iterator;
   static constexpr double max_budget = 3;
 
+  void alarm_raised();
+  void heed_alarm();
   void suspect();
   [[nodiscard]] millis last_progress_ms() const;
   [[nodiscard]] millis stall_ms() const;
@@ -80,6 +84,7 @@ class hedger {
   std::list<std::unique_ptr<edge_connection>> hedges_;  // one that was told to stay is kept open, and idle
   std::vector<std::string> failed_;
   std::string stay_at_;  // the fallback that last said "stay"
+  millis expected_ms_ = 0;
   millis wait_ends_ms_ = 0;
   millis deadline_ms_ = 0;  // from then on hedges need no budget, and a "stay" is overruled
   unsigned late_hedges_ = 0;

@@ -11,6 +11,11 @@
 
 namespace touchline::player {
 
+/// How a request's `from` names a machine.
+inline std::string_view host_of(std::string_view origin) {
+  return origin.substr(origin.rfind('/') + 1);
+}
+
 class routes {
  public:
   /// In the join's order. `site` is empty if the join did not say.

@@ -1,37 +1,61 @@
 #include "player/standby.h"
 
+#include <fmt/format.h>
+
 namespace touchline::player {
 namespace {
 
 /// Edges close a connection that has been idle for a minute.
-constexpr millis keepalive_ms = 45'000;
+constexpr millis wait_ms = 45'000;
+constexpr millis silence_ms = 5000;
 
 }  // namespace
 
-void standby::segment_delivered() {
+void standby::refresh_soon() {
   if (routes_.current().starts_with("https:") && !timer_.pending()) {
     timer_.once(segment_period_ms / 4 + static_cast<millis>(group_.below(segment_period_ms / 2)),
                 [this] { refresh(); });
   }
 }
 
-void standby::refresh() {
+void standby::refresh(std::unique_ptr<edge_connection> spare) {
   const millis now_ms = group_.loop().now_ms();
   const std::vector<std::string> fallbacks = routes_.fallbacks(now_ms);
-  if (fallbacks.empty() || (fallbacks.front() == origin_ && now_ms - refreshed_ms_ < keepalive_ms)) {
+  if (!routes_.current().starts_with("https:") || fallbacks.empty() || alarmed()) {
+    return;
+  }
+  if (fallbacks.front() == origin_ && routes_.current() == watched_ && (watching() || now_ms < ask_again_ms_)) {
     return;
   }
   origin_ = fallbacks.front();
-  refreshed_ms_ = now_ms;
+  watched_ = routes_.current();
+  ask_again_ms_ = now_ms + wait_ms - silence_ms;
   connection_ = take(origin_);
   if (!connection_) {
-    connection_ = open_(origin_);
+    connection_ = spare && spare->origin() == origin_ ? std::move(spare) : open_(origin_);
   }
-  connection_->send({.target = "/v1/standby"}, [this](const http::client_response& response) {
-    if (response.status == 0) {
-      routes_.mark_failed(origin_, group_.loop().now_ms());
-    }
-  });
+  state_ = state::held;
+  connection_->send({.target = fmt::format("/v1/standby?wait={}&from={}", wait_ms, host_of(watched_)),
+                     .timeout_ms = wait_ms + silence_ms},
+                    std::bind_front(&standby::answered, this));
+}
+
+void standby::answered(const http::client_response& response) {
+  state_ = response.header("Touchline-Silent").empty() ? state::idle : state::alarmed;
+  if (response.status == 0) {
+    routes_.mark_failed(origin_, group_.loop().now_ms());
+  } else if (state_ == state::idle) {
+    refresh();
+  } else if (alarmed()) {
+    ask_again_ms_ = 0;
+    on_alarm_();
+  }
+}
+
+void standby::clear_alarm() {
+  if (state_ == state::alarmed) {
+    state_ = state::idle;
+  }
 }
 
 std::unique_ptr<edge_connection> standby::take(const std::string& origin) {
@@ -50,6 +74,7 @@ void standby::give_back(std::unique_ptr<edge_connection> connection) {
 void standby::close() {
   timer_.stop();
   connection_.reset();
+  state_ = state::idle;
 }
 
 }  // namespace touchline::player

@@ -1,6 +1,7 @@
-// An idle connection to a viewer's first fallback. A hedge sent on it pays for no handshake, and a site that
-// fails does not bring all its viewers' handshakes to its neighbours at once. It is kept only over HTTPS:
-// plain HTTP would save one round trip for the same cost. web/standby.js is the same for browsers.
+// A request held at a viewer's first fallback, which answers it when the viewer's own machine goes silent.
+// The hedge that follows uses the same connection, so it pays for no handshake, and a site that fails does not
+// bring all its viewers' handshakes to its neighbours at once. It is kept only over HTTPS, where a new
+// connection costs most. web/standby.js is the same for browsers.
 #pragma once
 
 #include <functional>
@@ -17,11 +18,26 @@ class standby {
  public:
   using opener = std::function<std::unique_ptr<edge_connection>(std::string origin)>;
 
-  standby(viewer_group& group, routes& urls, opener open)
-      : group_(group), routes_(urls), open_(std::move(open)), timer_(group.loop()) {}
+  standby(viewer_group& group, routes& urls, opener open, std::function<void()> on_alarm)
+      : group_(group),
+        routes_(urls),
+        open_(std::move(open)),
+        on_alarm_(std::move(on_alarm)),
+        timer_(group.loop()) {}
 
-  /// Soon, between two bursts, opens the connection or keeps it alive, if either is needed.
-  void segment_delivered();
+  /// Has the first fallback watch the current machine, unless it is doing so. `spare` is a connection that
+  /// the viewer has finished with, and may be null.
+  void refresh(std::unique_ptr<edge_connection> spare = nullptr);
+  /// The same between two bursts.
+  void refresh_soon();
+
+  [[nodiscard]] const std::string& origin() const { return origin_; }
+  /// A request that watches the current machine is open, so no news is good news.
+  [[nodiscard]] bool watching() const { return state_ == state::held && watched_ == routes_.current(); }
+  /// The fallback has said that the current machine is silent.
+  [[nodiscard]] bool alarmed() const { return state_ == state::alarmed && watched_ == routes_.current(); }
+  void clear_alarm();
+
   /// Null unless it is to this origin and ready.
   std::unique_ptr<edge_connection> take(const std::string& origin);
   /// Keeps the connection of a hedge that is no longer wanted, if it is to the first fallback.
@@ -29,15 +45,20 @@ class standby {
   void close();
 
  private:
-  void refresh();
+  enum class state : std::uint8_t { idle, held, alarmed };
+
+  void answered(const http::client_response& response);
 
   viewer_group& group_;
   routes& routes_;
   opener open_;
+  std::function<void()> on_alarm_;
   util::timer timer_;
   std::unique_ptr<edge_connection> connection_;
   std::string origin_;
-  millis refreshed_ms_ = 0;
+  std::string watched_;
+  millis ask_again_ms_ = 0;  // a fallback that does not hold the request is asked no more often than one that does
+  state state_ = state::idle;
 };
 
 }  // namespace touchline::player

@@ -257,6 +257,7 @@ void viewer::take_failure(const http::client_response& response) {
   const std::string location =
       response.status == 307 ? http::split_url(response.header("Location")).origin : "";
   const int status = response.status;
+  std::unique_ptr<edge_connection> old = std::move(connection_);
   disconnect();
   observer_.undelivered(next_, status, origin);
   if (is_final_refusal(status)) {
@@ -271,6 +272,9 @@ void viewer::take_failure(const http::client_response& response) {
   } else {
     session_.urls().move_to(location);
     history_.failed_over = true;
+    if (kind_ == player_kind::live && watching()) {
+      hedger_.machine_assigned(std::move(old));
+    }
   }
   retry();
 }

@@ -106,6 +106,9 @@ bool viewer::accept_join(std::string_view body) {
   if (kind_ == player_kind::stock) {
     next_ -= std::min(next_, stock_lag_segments);
   }
+  if (kind_ == player_kind::live) {
+    hedger_.machine_assigned();
+  }
   observer_.joined(session, session_.origin(), next_);
   request_soon();
   return true;

@@ -3,6 +3,7 @@
 #pragma once
 
 #include "edge/delivery/segment_handler.h"
+#include "edge/delivery/standby_handler.h"
 
 namespace touchline::edge {
 
@@ -32,6 +33,7 @@ class delivery_core final : placement::viewer_host {
   /// For the edge's other routes.
   [[nodiscard]] const edge_context& context() const { return edge_; }
   segment_handler& segments() { return segments_; }
+  standby_handler& standbys() { return standbys_; }
   [[nodiscard]] const delivery_stats& stats() const { return stats_; }
 
  private:
@@ -65,6 +67,7 @@ class delivery_core final : placement::viewer_host {
   std::unique_ptr<placement::placement_service> placement_;
   edge_context edge_;
   segment_handler segments_;
+  standby_handler standbys_{edge_, [this] { return load_.overloaded(); }};
   double busy_before_ms_ = 0;
   std::uint64_t objects_before_ = 0;
   util::timer keepalive_targets_timer_;

@@ -31,16 +31,9 @@ segment_admission::segment_admission(const edge_context& edge)
 }
 
 node_id segment_admission::previous_machine(const session_request& request) const {
-  if (const auto from = request.http.parameter("from")) {
-    const std::string ending = "//" + *from;
-    for (node_id machine = 0; edge_.view.knows(machine); ++machine) {
-      const cluster::node_entry& entry = edge_.view.node(machine);
-      if (entry.state() != cluster::removed && std::string_view(entry.public_url()).ends_with(ending)) {
-        return machine;
-      }
-    }
-  }
-  return edge_.view.map().shards(static_cast<int>(request.session.session.shard)).home();
+  const auto from = request.http.parameter("from");
+  return (from ? edge_.urls.machine_at(*from) : std::nullopt)
+      .value_or(edge_.view.map().shards(static_cast<int>(request.session.session.shard)).home());
 }
 
 bool segment_admission::hold_hedge(const session_request& request,

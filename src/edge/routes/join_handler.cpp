@@ -13,6 +13,7 @@ namespace touchline::edge {
 namespace {
 
 constexpr millis heartbeat_allowance_ms = 400;
+constexpr millis review_every_ms = 50;
 /// A stock player starts three segments behind the newest. Anything much older was never on this screen.
 constexpr segment_number max_receipts_before_join = 5;
 
@@ -45,6 +46,7 @@ void refuse_ended(const http::response_handle& reply) {
 join_handler::join_handler(const edge_context& edge, std::uint32_t max_sessions)
     : edge_(edge),
       max_sessions_(max_sessions),
+      unanswered_(edge.clock, [this](util::wait_id which) { review(which); }),
       joined_(join_counter("joined")),
       refused_(join_counter("refused")),
       over_limit_(join_counter("over_member_limit")),
@@ -66,8 +68,9 @@ void join_handler::join(const feed::match& match, const auth::member& member, st
   for (const std::string& name : member.sponsors.value_or(std::vector<std::string>())) {
     join.claims.sponsors.add(name);
   }
+  unanswered_.park(reply, edge_.clock.now_ms());
   // Only a current node knows the newest segment. One that has missed a heartbeat is given time for the next.
-  edge_.feed_waiters.wait([this] { return edge_.feed.current(); }, heartbeat_allowance_ms,
+  edge_.feed_waiters.wait([this] { return edge_.feed.current() || edge_.outage.cut_off(); }, heartbeat_allowance_ms,
                           [this, join] {
                             if (edge_.feed.current()) {
                               place(join);
@@ -79,9 +82,19 @@ void join_handler::join(const feed::match& match, const auth::member& member, st
 }
 
 void join_handler::refer_elsewhere(const http::response_handle& reply, std::string_view cause) {
-  refused_.Increment();
+  refused_.Increment(reply.open() ? 1 : 0);
   reply.problem_with(503, fmt::format("{} Join at one of `edges`, or try again.", cause),
                      {{"edges", edge_.urls.other_edges(util::random_u64())}}, "Retry-After: 1\r\n");
+}
+
+void join_handler::review(util::wait_id which) {
+  if (!unanswered_.find(which)->open()) {
+    unanswered_.release(which);
+  } else if (edge_.health.just_cut_off()) {
+    refer_elsewhere(unanswered_.release(which), "This site cannot hear the others.");
+  } else {
+    unanswered_.set_deadline(which, edge_.clock.now_ms() + review_every_ms);
+  }
 }
 
 void join_handler::place(const pending_join& join) {
@@ -138,7 +151,7 @@ void join_handler::conclude(pending_join join, const sessions::admission_result&
     edge_.placement.leave(ended);
   }
   const feed::match* match = edge_.feed.find(join.claims.match);
-  if (result.status == sessions::admission_status::admitted && match != nullptr) {
+  if (result.status == sessions::admission_status::admitted && match != nullptr && join.reply.open()) {
     join.claims.first_receipt = result.first_receipt;
     welcome(join, *match);
     return;

@@ -36,6 +36,7 @@ class join_handler {
   };
 
   void refer_elsewhere(const http::response_handle& reply, std::string_view cause);
+  void review(util::wait_id which);
   void place(const pending_join& join);
   void admit(const pending_join& join);
   void conclude(pending_join join, const sessions::admission_result& result);
@@ -47,6 +48,8 @@ class join_handler {
   std::uint32_t max_sessions_;
   /// Joins that hold a slot, or are looking for one, and have not been counted yet.
   absl::flat_hash_map<member_id, std::uint32_t> in_flight_;
+  /// Joins that depend on other machines, which cannot answer if this site has been cut off.
+  util::wait_list<http::response_handle> unanswered_;
   prometheus::Counter& joined_;
   prometheus::Counter& refused_;
   prometheus::Counter& over_limit_;

@@ -57,6 +57,8 @@ void router::handle(const http::request& request, http::response_handle reply) {
   if (request.verb == http::method::post && path.size() == 4 && path[0] == "v1" && path[1] == "matches" &&
       path[3] == "sessions") {
     join(request, path[2], reply);
+  } else if (request.verb == http::method::get && request.path == "/v1/standby") {
+    to_.standbys.get(request, reply);
   } else {
     to_.operations.handle(request, reply);
   }

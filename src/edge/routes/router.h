@@ -4,6 +4,7 @@
 #include "admin/routes.h"
 #include "auth/sign_in.h"
 #include "edge/delivery/segment_handler.h"
+#include "edge/delivery/standby_handler.h"
 #include "edge/routes/join_handler.h"
 #include "edge/routes/playlist_handler.h"
 #include "edge/routes/session_routes.h"
@@ -14,6 +15,7 @@ class router {
  public:
   struct handlers {
     segment_handler& segments;
+    standby_handler& standbys;
     playlist_handler& playlists;
     join_handler& joins;
     session_routes& sessions;

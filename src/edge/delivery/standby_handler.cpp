@@ -1,0 +1,78 @@
+#include "edge/delivery/standby_handler.h"
+
+#include "admin/numbers.h"
+#include "model/tunables.h"
+
+namespace touchline::edge {
+namespace {
+
+constexpr std::size_t max_held = 200'000;
+/// Proxies end a request that has been silent for a minute.
+constexpr std::uint64_t max_wait_ms = 55'000;
+constexpr std::string_view alarm_headers = "Cache-Control: no-store\r\nTouchline-Silent: 1\r\n";
+
+void answer(const http::response_handle& reply, bool silent) {
+  reply.respond({.status = 204, .headers = silent ? alarm_headers : http::no_store, .standby = !silent});
+}
+
+}  // namespace
+
+standby_handler::standby_handler(const edge_context& edge, std::function<bool()> overloaded)
+    : edge_(edge),
+      overloaded_(std::move(overloaded)),
+      held_(edge.clock, util::priority::writes),
+      review_timer_(edge.clock) {}
+
+void standby_handler::get(const http::request& request, http::response_handle reply) {
+  const std::optional<std::uint64_t> wait_ms = admin::parse_number(request.parameter("wait").value_or("0"));
+  if (!wait_ms) {
+    reply.problem(400, "'wait' is not a number. Give whole milliseconds, such as wait=45000.");
+    return;
+  }
+  const std::optional<node_id> machine = edge_.urls.machine_at(request.parameter("from").value_or(""));
+  if (!machine || held_.size() >= max_held || !reply.has_room_for_standby()) {
+    answer(reply, false);
+    return;
+  }
+  std::shared_ptr<watch>& watching = watches_[*machine];
+  if (!watching) {
+    watching = std::make_shared<watch>(watch{.since_ms = edge_.clock.running_ms()});
+    review_timer_.once(0, [this] { review(); });
+  }
+  held_.wait([watching] { return watching->silent; }, static_cast<millis>(std::min(*wait_ms, max_wait_ms)),
+             [this, watching, reply] {
+               alarms_.Increment(watching->silent && reply.open() ? 1 : 0);
+               answer(reply, watching->silent);
+             });
+}
+
+void standby_handler::review() {
+  millis next_ms = tune::keepalive_every_ms();
+  bool alarm = false;
+  for (const auto& [machine, watching] : watches_) {
+    if (const millis left_ms = patience_ms(machine, *watching); left_ms > 0) {
+      next_ms = std::min(next_ms, left_ms);
+    } else {
+      alarm = watching->silent = true;
+    }
+  }
+  absl::erase_if(watches_, [](const auto& each) { return each.second->silent || each.second.use_count() == 1; });
+  if (alarm) {
+    held_.notify();
+  }
+  if (!watches_.empty()) {
+    review_timer_.once(next_ms, [this] { review(); });
+  }
+}
+
+millis standby_handler::patience_ms(node_id machine, const watch& watching) const {
+  // A machine sends keepalives only to its viewers' fallbacks, so their absence means nothing unless they came.
+  const std::optional<millis> heard_ms = edge_.health.last_keepalive_ms(machine);
+  if (!heard_ms || *heard_ms < watching.since_ms - segment_period_ms || overloaded_() ||
+      edge_.health.overloaded(machine)) {
+    return tune::keepalive_every_ms();
+  }
+  return *heard_ms + edge_.health.alarm_after_ms(machine) - edge_.clock.running_ms();
+}
+
+}  // namespace touchline::edge

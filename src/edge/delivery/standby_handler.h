@@ -1,0 +1,44 @@
+// GET /v1/standby?from=HOST:PORT&wait=MS, with which a player watches its own machine from a fallback. The
+// request is held until that machine's keepalives stop, and is then answered with `Touchline-Silent: 1`.
+//
+// A viewer cannot tell a silent machine from a slow composite until its segment is well overdue. A fallback
+// can, and it costs nothing while all is well. The alarm is only a hint: the hedge that follows is judged
+// afresh by segment_admission.
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <memory>
+
+#include "edge/edge_context.h"
+
+namespace touchline::edge {
+
+class standby_handler {
+ public:
+  /// An `overloaded` machine raises no alarm, as it could not serve the viewers who would come.
+  standby_handler(const edge_context& edge, std::function<bool()> overloaded);
+
+  void get(const http::request& request, http::response_handle reply);
+
+ private:
+  /// Shared by all the requests that watch one machine.
+  struct watch {
+    millis since_ms = 0;  // on the clock that leaves out stalls
+    bool silent = false;
+  };
+
+  void review();
+  /// How much longer the machine may stay silent before the alarm.
+  [[nodiscard]] millis patience_ms(node_id machine, const watch& watching) const;
+
+  edge_context edge_;
+  std::function<bool()> overloaded_;
+  absl::flat_hash_map<node_id, std::shared_ptr<watch>> watches_;
+  util::condition_waiters held_;
+  util::timer review_timer_;
+  prometheus::Counter& alarms_ = util::counter("touchline_standby_alarms_total",
+                                               "Viewers who were told that their machine had gone silent.");
+};
+
+}  // namespace touchline::edge
