@@ -22,6 +22,8 @@ import { CONNECT_MS, PLAIN_DEADLINE_MS } from "./timeouts.js";
  */
 
 const HEDGE_WAIT_MS = 400;
+/** An alarm is heeded no earlier than this before a segment is due, so a stall between bursts moves nobody. */
+const ALARM_LEAD_MS = 300;
 /** What a fallback may need to take a viewer over: a lease on the preferences, and a composite. */
 const TAKEOVER_MS = 100;
 const MAX_EARLY_HEDGES = 2;
@@ -43,12 +45,13 @@ export class HedgedReader {
    * @param {Routes} routes
    * @param {Timeouts} timeouts
    * @param {(reachable: boolean) => void} onReachable
+   * @param {AbortSignal} left Aborted when the viewer leaves.
    */
-  constructor(routes, timeouts, onReachable) {
+  constructor(routes, timeouts, onReachable, left) {
     this.#onReachable = onReachable;
     this.routes = routes;
     this.timeouts = timeouts;
-    this.standby = new Standby(routes);
+    this.standby = new Standby(routes, left);
   }
 
   /**
@@ -58,6 +61,7 @@ export class HedgedReader {
    * @returns {Promise<Result>}
    */
   async read(read, signal) {
+    if (!this.connectedTo) this.standby.refresh();
     for (let failures = 0; ; failures++) {
       await backOff(failures, this.routes.count, signal);
       const url = this.routes.current;
@@ -76,7 +80,7 @@ export class HedgedReader {
 
   segmentDelivered() {
     this.budget = Math.min(this.budget + BUDGET_PER_SEGMENT, MAX_BUDGET);
-    this.standby.segmentDelivered();
+    this.standby.refreshSoon();
   }
 }
 
@@ -98,6 +102,9 @@ class HedgedRequest {
   #failed = new Set();
   /** From then on hedges need no budget, and a "stay" is overruled. */
   #deadline;
+  #waitEndsAt;
+  /** Some of a 200 has come. */
+  #begun = false;
   /** The fallback that last said "stay". */
   #stayAt = "";
   #lateHedges = 0;
@@ -119,7 +126,14 @@ class HedgedRequest {
     const connected = reader.connectedTo === this.#own;
     const silentAt = now + waitMs + reader.timeouts.graceMs + (connected ? 0 : CONNECT_MS);
     this.#deadline = Math.max(silentAt, expectedAt + PLAIN_DEADLINE_MS);
-    this.#wakeAt(Math.min(silentAt, expectedAt + PLAIN_DEADLINE_MS));
+    this.#waitEndsAt = now + waitMs;
+    // A hedge on a new connection waits until the standby has had time to raise the alarm.
+    const alarmAt = reader.standby.watching ? expectedAt + this.#stallMs : 0;
+    this.#wakeAt(Math.min(Math.max(silentAt, alarmAt), expectedAt + PLAIN_DEADLINE_MS));
+    // A playlist may be read while a segment is awaited, and it is the segment that moves the viewer.
+    const onAlarm = () => this.#begun || this.#wakeAt(expectedAt - ALARM_LEAD_MS, () => this.#heedAlarm());
+    if (read.isSegment) reader.standby.onAlarm = onAlarm;
+    if (reader.standby.alarmed) onAlarm();
     this.#send(this.#own, read.path(waitMs), waitMs).then((answer) => {
       if (answer && connected) reader.timeouts.answered(answer.beganAt - now - waitMs, answer.status === 204);
       this.#finish(this.#own, answer);
@@ -147,6 +161,7 @@ class HedgedRequest {
   /** A body that is arriving needs no hedge, however slowly it comes. */
   #noteProgress() {
     const now = performance.now();
+    this.#begun = true;
     this.#deadline = Math.max(this.#deadline, now + PLAIN_DEADLINE_MS);
     this.#wakeAt(now + this.#stallMs);
   }
@@ -160,19 +175,27 @@ class HedgedRequest {
     if (!this.#signal.aborted) this.#timer = setTimeout(task, Math.ceil(at - performance.now()));
   }
 
+  #heedAlarm() {
+    const now = performance.now();
+    if (now >= this.#deadline) return this.#suspect();
+    this.#hedge(this.#reader.standby.url, 1);
+    this.#wakeAt(Math.min(Math.max(now, this.#waitEndsAt) + this.#stallMs, this.#deadline));
+  }
+
   /** Nothing has come in time, from the viewer's own machine or from the last fallback asked. */
   #suspect() {
     const now = performance.now();
     const late = now >= this.#deadline;
     const url = this.#nextFallback();
+    const { standby, timeouts } = this.#reader;
+    const open = this.#pending.size + Number(standby.watching);
     if (late) {
       if (!url || this.#failed.has(url)) this.#reader.setReachable(false);
       if (url) this.#hedge(url, this.#stayAt ? 2 : 1);
       this.#wakeAt(now + this.#stallMs * 2 ** Math.min(this.#lateHedges++, 3));
-    } else if (url && !this.#stayAt && this.#reader.budget >= 1 && this.#pending.size < MAX_EARLY_HEDGES) {
+    } else if (url && !this.#stayAt && this.#reader.budget >= 1 && open < MAX_EARLY_HEDGES) {
       this.#reader.budget--;
       this.#hedge(url, 1);
-      const { standby, timeouts } = this.#reader;
       this.#wakeAt(now + (standby.isReadyAt(url) ? timeouts.graceMs + TAKEOVER_MS : this.#stallMs));
     } else {
       this.#wakeAt(this.#deadline);
@@ -180,7 +203,10 @@ class HedgedRequest {
   }
 
   #nextFallback() {
-    const urls = [this.#stayAt, ...this.#reader.routes.fallbacks(this.#own)];
+    const { routes, standby } = this.#reader;
+    // A standby that has raised no alarm would say "stay", or is silent itself.
+    const rank = (/** @type {string} */ url) => Number(standby.watching && url === standby.url);
+    const urls = [this.#stayAt, ...routes.fallbacks(this.#own).sort((a, b) => rank(a) - rank(b))];
     const free = urls.filter((url) => url && !this.#pending.has(url));
     return free.find((url) => !this.#failed.has(url)) ?? free[0];
   }
@@ -190,10 +216,12 @@ class HedgedRequest {
    * @param {1 | 2} level 2 says that the viewer cannot reach its own machine, whatever the fallback hears.
    */
   async #hedge(url, level) {
-    const path = this.#read.path(HEDGE_WAIT_MS);
+    // A 204 from a fallback moves the viewer, so it must not come before that of a machine that is alive.
+    const waitMs = HEDGE_WAIT_MS + Math.max(Math.round(this.#waitEndsAt - performance.now()), 0);
+    const path = this.#read.path(waitMs);
     const query = `${path.includes("?") ? "&" : "?"}hedge=${level}&from=${new URL(this.#own).host}`;
     this.#pending.add(url);
-    const answer = await this.#send(url, path + query, HEDGE_WAIT_MS);
+    const answer = await this.#send(url, path + query, waitMs);
     this.#pending.delete(url);
     if (this.#signal.aborted) return;
     if (answer?.headers.has("Touchline-Stay")) this.#stay(url);
@@ -207,7 +235,8 @@ class HedgedRequest {
     const first = !this.#stayAt;
     this.#stayAt = url;
     this.#deadline = Math.max(this.#deadline, now + this.#reader.timeouts.graceMs);
-    if (!first || now + RECHECK_MS >= this.#deadline) return this.#wakeAt(this.#deadline);
+    if (!first || this.#reader.standby.watching || now + RECHECK_MS >= this.#deadline)
+      return this.#wakeAt(this.#deadline);
     // A machine may have gone silent so lately that the fallback did not know yet.
     this.#wakeAt(now + RECHECK_MS, () => {
       this.#hedge(url, 1);
@@ -246,6 +275,8 @@ class HedgedRequest {
       }
       reader.routes.servedBy(url, answer);
       reader.connectedTo = reader.routes.current;
+      if (!failedOver) reader.standby.clearAlarm();
+      if (reader.routes.current !== url) reader.standby.refresh(); // it has been redirected
     }
     this.#resolve(answer && { ...answer, failedOver });
   }

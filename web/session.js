@@ -112,8 +112,11 @@ export class Session {
     this.id = joined.session;
     this.preferences = joined.preferences;
     this.#routes = new Routes(joined.urls, joined.sites);
-    this.#reader = new HedgedReader(this.#routes, this.#timeouts, (connected) =>
-      this.onConnection(connected),
+    this.#reader = new HedgedReader(
+      this.#routes,
+      this.#timeouts,
+      (connected) => this.onConnection(connected),
+      this.#left.signal,
     );
     this.#newest = joined.next_segment - 1;
     this.#receipts = new Map(joined.receipts);
@@ -236,21 +239,28 @@ export class Session {
   async #awaitSegment(number, signal) {
     const atLiveEdge = number > this.#newest;
     const firstSentAt = performance.now();
+    let polled = false;
     /** @type {import('./hedging.js').Read} */
     const read = {
       isSegment: true,
-      plan: (now) => (atLiveEdge ? this.#timeouts.planLive(now) : this.#timeouts.planNow(now)),
+      plan: (now) => (atLiveEdge ? this.#timeouts.planLive(now, polled) : this.#timeouts.planNow(now)),
       path: (waitMs) => {
         const receipts = this.#oldestReceipts(RECEIPTS_A_REQUEST).join(",");
         return `/${number}.m4s?wait=${waitMs}${receipts && `&ack=${receipts}`}`;
       },
     };
-    for (let polled = false; ; polled = true) {
+    for (; ; polled = true) {
       const answer = await this.#reader.read(read, this.#until(signal));
       this.#confirm(answer.headers.get("Touchline-Acked")?.split(",").map(Number) ?? []);
       if (answer.status === 204) continue;
       if (atLiveEdge && answer.status === 200) {
-        this.#timeouts.delivered(answer.beganAt, { firstSentAt, polled, failedOver: answer.failedOver });
+        const ageMs = Number(answer.headers.get("Touchline-Age") ?? Infinity);
+        this.#timeouts.delivered(answer.beganAt, {
+          firstSentAt,
+          polled,
+          failedOver: answer.failedOver,
+          ageMs,
+        });
         this.#reader.segmentDelivered();
       }
       return answer;

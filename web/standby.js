@@ -1,44 +1,95 @@
-// Keeps an idle connection to a viewer's first fallback in the browser's pool. A hedge sent on it pays for no
-// handshake, and a site that fails does not bring all its viewers' handshakes to its neighbours at once. It is
-// kept only over HTTPS: plain HTTP would save one round trip for the same cost. tools/player/standby.h is the
-// same in C++.
+// Holds a request at a viewer's first fallback, which answers it when the viewer's own machine goes silent.
+// The hedge that follows finds that connection in the browser's pool, so it pays for no handshake, and a site
+// that fails does not bring all its viewers' handshakes to its neighbours at once. It is kept only over HTTPS,
+// where a new connection costs most. tools/player/standby.h is the same in C++.
 
 import { attempt } from "./routes.js";
 
 /** Edges close a connection that has been idle for a minute. */
-const KEEPALIVE_MS = 45000;
+const WAIT_MS = 45000;
 const SILENCE_MS = 5000;
 
 export class Standby {
-  #routes;
-  #url = "";
-  #refreshedAt = 0;
-  #ready = false;
+  /** The first fallback's URL. */
+  url = "";
+  /** @type {() => void} */
+  onAlarm = () => {};
 
-  /** @param {import('./routes.js').Routes} routes */
-  constructor(routes) {
+  #routes;
+  #left;
+  #watched = "";
+  /** @type {"closed" | "held" | "idle" | "alarmed"} */
+  #state = "closed";
+  #request = new AbortController();
+  /** A fallback that does not hold the request is asked no more often than one that does. */
+  #askAgainAt = 0;
+
+  /**
+   * @param {import('./routes.js').Routes} routes
+   * @param {AbortSignal} left Aborted when the viewer leaves.
+   */
+  constructor(routes, left) {
     this.#routes = routes;
+    this.#left = left;
+    left.addEventListener("abort", () => this.#request.abort());
   }
 
-  /** Soon, between two bursts, opens the connection or keeps it alive, if either is needed. */
-  segmentDelivered() {
-    if (this.#routes.current.startsWith("https:"))
-      setTimeout(() => this.#refresh(), 500 + 1000 * Math.random());
+  /** A request that watches the current machine is open, so no news is good news. */
+  get watching() {
+    return this.#state === "held" && this.#watched === this.#routes.current;
+  }
+
+  /** The fallback has said that the current machine is silent. */
+  get alarmed() {
+    return this.#state === "alarmed" && this.#watched === this.#routes.current;
+  }
+
+  clearAlarm() {
+    if (this.#state === "alarmed") this.#state = "idle";
   }
 
   /** @param {string} url */
   isReadyAt(url) {
-    return this.#ready && url === this.#url;
+    return url === this.url && ["idle", "alarmed"].includes(this.#state);
   }
 
-  async #refresh() {
-    const [url] = this.#routes.fallbacks(this.#routes.current);
-    if (!url || (url === this.#url && performance.now() - this.#refreshedAt < KEEPALIVE_MS)) return;
-    this.#url = url;
-    this.#ready = false;
-    this.#refreshedAt = performance.now();
-    const target = url.replace(/\/v1\/s\/.*/, "/v1/standby");
-    this.#ready = (await attempt(target, {}, 0, SILENCE_MS).catch(() => null)) !== null;
-    if (!this.#ready) this.#routes.markFailed(url);
+  /** The same as refresh(), between two bursts. */
+  refreshSoon() {
+    if (this.#routes.current.startsWith("https:"))
+      setTimeout(() => this.refresh(), 500 + 1000 * Math.random());
+  }
+
+  /** Has the first fallback watch the current machine, unless it is doing so. */
+  refresh() {
+    const { current } = this.#routes;
+    const [url] = this.#routes.fallbacks(current);
+    if (!current.startsWith("https:") || !url || this.alarmed || this.#left.aborted) return;
+    const unchanged = url === this.url && current === this.#watched;
+    if (unchanged && (this.watching || performance.now() < this.#askAgainAt)) return;
+    this.url = url;
+    this.#watched = current;
+    this.#hold();
+  }
+
+  async #hold() {
+    this.#request.abort();
+    const { signal } = (this.#request = new AbortController());
+    this.#askAgainAt = performance.now() + WAIT_MS - SILENCE_MS;
+    this.#state = "held";
+    const path = `/v1/standby?wait=${WAIT_MS}&from=${new URL(this.#watched).host}`;
+    const target = this.url.replace(/\/v1\/s\/.*/, path);
+    const answer = await attempt(target, { signal }, WAIT_MS, SILENCE_MS).catch(() => null);
+    if (signal.aborted) return;
+    if (!answer) {
+      this.#state = "closed";
+      this.#routes.markFailed(this.url);
+    } else if (answer.headers.has("Touchline-Silent")) {
+      this.#state = "alarmed";
+      this.#askAgainAt = 0;
+      if (this.alarmed) this.onAlarm();
+    } else {
+      this.#state = "idle";
+      this.refresh();
+    }
   }
 }

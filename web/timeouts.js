@@ -69,9 +69,12 @@ export class Timeouts {
   /**
    * For a request for the next segment.
    * @param {number} now
+   * @param {boolean} polled It has had a 204.
    * @returns {Plan}
    */
-  planLive(now) {
+  planLive(now, polled) {
+    // Only a 204 shows the round trip, and on a steady stream none would ever come.
+    if (this.#phaseKnown && this.#roundTripMs === Infinity && !polled) return { waitMs: 0, expectedAt: now };
     if (this.#phaseKnown && now < this.#dueAt) {
       return { waitMs: Math.round(this.#dueAt + this.#marginMs - now), expectedAt: this.#dueAt };
     }
@@ -101,12 +104,16 @@ export class Timeouts {
   /**
    * The next segment began to arrive.
    * @param {number} at
-   * @param {{firstSentAt: number, polled: boolean, failedOver: boolean}} request `polled`: it had a 204 first.
+   * @param {{firstSentAt: number, polled: boolean, failedOver: boolean, ageMs: number}} request `polled`: it
+   *   had a 204 first. `ageMs`: the answer's Touchline-Age, or Infinity.
    */
-  delivered(at, { firstSentAt, polled, failedOver }) {
+  delivered(at, { firstSentAt, polled, failedOver, ageMs }) {
     const lateMs = at - this.#dueAt;
-    if (!this.#phaseKnown || lateMs < -SEGMENT_MS / 2 || (polled && lateMs > SEGMENT_MS)) {
-      // Only a segment that was waited for shows when segments appear.
+    if (!this.#phaseKnown && ageMs < SEGMENT_MS) {
+      this.#phaseKnown = true;
+      this.#dueAt = at - ageMs;
+    } else if (!this.#phaseKnown || lateMs < -SEGMENT_MS / 2 || (polled && lateMs > SEGMENT_MS)) {
+      // Otherwise only a segment that was waited for shows when segments appear.
       this.#phaseKnown = polled && !failedOver;
       this.#dueAt = at;
     } else if (!failedOver && firstSentAt < this.#dueAt) {

@@ -18,7 +18,9 @@ class keepalive_gaps {
     const millis passed = std::min<millis>(period - std::exchange(period_, period), periods_kept);
     std::shift_right(longest_ms_.begin(), longest_ms_.end(), passed);
     std::fill_n(longest_ms_.begin(), passed, 0);
-    longest_ms_.front() = std::max(longest_ms_.front(), gap_ms);
+    if (gap_ms <= segment_period_ms) {  // a longer one is an outage, or the time before the first keepalive
+      longest_ms_.front() = std::max(longest_ms_.front(), gap_ms);
+    }
   }
 
   [[nodiscard]] millis usual_ms() const {

@@ -132,7 +132,8 @@ void peer_health::receive(node_id from, std::string_view message) {
     const auto overloaded_since_ms = run.overloaded_since_ms.value_or(running_ms);
     run.gaps.add(running_ms - std::exchange(run.last_ms, running_ms), running_ms);
     run.first_ms = first_ms;
-    run.overloaded_since_ms = message == keepalive_overloaded ? std::optional(overloaded_since_ms) : std::nullopt;
+    run.overloaded_since_ms =
+        message == keepalive_overloaded ? std::optional(overloaded_since_ms) : std::nullopt;
     if (on_keepalive_) {
       on_keepalive_(from);
     }

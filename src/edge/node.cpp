@@ -78,7 +78,8 @@ class node final : viewer_link {
         backups_(context, *session_store_),
         sign_in_(context),
         operations_(context.settings.secrets, sign_in_, session_store_->impressions(), facts(context.time)),
-        router_(edge_, sign_in_, {core_.segments(), core_.standbys(), playlists_, joins_, sessions_, operations_}) {
+        router_(edge_, sign_in_,
+                {core_.segments(), core_.standbys(), playlists_, joins_, sessions_, operations_}) {
     feed_->watch([this](const feed::match& match) {
       playlists_.match_changed(match);
       if (!match.seals.empty()) {

@@ -10,7 +10,7 @@ namespace {
 constexpr std::string_view cors_headers =
     "Access-Control-Allow-Origin: *\r\n"
     "Access-Control-Expose-Headers: Touchline-Arrived, Touchline-Acked, Touchline-Node, Touchline-Site, "
-    "Touchline-State, Touchline-Stay, Touchline-Silent, Retry-After, Location\r\n";
+    "Touchline-State, Touchline-Age, Touchline-Stay, Touchline-Silent, Retry-After, Location\r\n";
 
 constexpr std::string_view preflight_headers =
     "Access-Control-Allow-Methods: GET, HEAD, PUT, POST, DELETE, OPTIONS\r\n"

@@ -49,7 +49,8 @@ std::vector<node_id> route_of(const cluster::map_view& map, const session_id& se
   return route;
 }
 
-std::vector<node_id> route_for_player(const cluster::map_view& map, const session_id& session, node_id machine) {
+std::vector<node_id> route_for_player(const cluster::map_view& map, const session_id& session,
+                                      node_id machine) {
   std::vector<node_id> route = route_of(map, session, machine);
   if (route.size() < replicas_for_two_losses) {
     return route;

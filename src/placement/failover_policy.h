@@ -23,7 +23,8 @@ std::vector<node_id> route_of(const cluster::map_view& map, const session_id& se
 
 /// The URLs of a join. Where two sites may be lost at once, the likeliest two are neighbours, so the first
 /// fallback is not the machine's.
-std::vector<node_id> route_for_player(const cluster::map_view& map, const session_id& session, node_id machine);
+std::vector<node_id> route_for_player(const cluster::map_view& map, const session_id& session,
+                                      node_id machine);
 
 class failover_policy {
  public:

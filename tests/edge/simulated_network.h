@@ -41,6 +41,12 @@ class simulated_connection final : public http::responder {
     });
   }
 
+  /// For a request that the test hands to its handler itself.
+  http::response_handle open(simulated_edge& at) {
+    at_ = &at;
+    return {*this, ++serial};
+  }
+
   std::uint64_t serial = 0;
   std::optional<answer> last;
   std::function<void()> on_response = [] {};

@@ -257,8 +257,22 @@ TEST(routes, put_replicas_that_are_out_of_service_last) {
   day.fill(1);
   const auto& who = day.audience.viewers.front();
   day.sites.set_state({who.urls[1]}, cluster::dead);
-  EXPECT_EQ(day.sites[0].service->route(who.session, who.at),
-            (std::vector{who.urls[0], who.urls[2], who.urls[3], who.urls[4], who.urls[1]}));
+  const std::vector<node_id> route = day.sites[0].service->route(who.session, who.at);
+  EXPECT_TRUE(std::ranges::is_permutation(route, who.urls));
+  EXPECT_EQ(route.front(), who.urls[0]);
+  EXPECT_EQ(route.back(), who.urls[1]);
+}
+
+TEST(routes, never_begin_with_a_site_and_the_one_nearest_to_it) {
+  match_day day({.sites = 12});
+  day.fill(1);
+  const cluster::map_view& view = day.sites[0].view;
+  for (const auto& who : day.audience.viewers) {
+    const site_id own = view.node(who.urls[0]).site();
+    const site_id fallback = view.node(who.urls[1]).site();
+    EXPECT_NE(cluster::sites_near(view.map(), own).front(), fallback);
+    EXPECT_NE(cluster::sites_near(view.map(), fallback).front(), own);
+  }
 }
 
 }  // namespace

@@ -17,8 +17,11 @@ struct Timeouts : ::testing::Test {
     constexpr millis round_trip_ms = 30;
     request_history history{.first_sent_ms = now_ms};
     for (int requests = 1;; ++requests) {
-      const millis wait_ends_ms = now_ms + learnt.plan(now_ms).wait_ms;
+      const millis wait_ends_ms = now_ms + learnt.plan(now_ms, history).wait_ms;
       const bool ran_out = appears_ms > wait_ends_ms + round_trip_ms;
+      if (edge_tells_age && appears_ms < now_ms) {
+        history.age_ms = now_ms + round_trip_ms - appears_ms;
+      }
       now_ms = ran_out ? wait_ends_ms + round_trip_ms : std::max(appears_ms, now_ms + round_trip_ms);
       learnt.answered(now_ms - wait_ends_ms, ran_out);
       if (!ran_out) {
@@ -39,10 +42,11 @@ struct Timeouts : ::testing::Test {
   }
   /// How long after the next segment appears silence would be noticed.
   [[nodiscard]] millis detection_ms() const {
-    return now_ms + learnt.plan(now_ms).wait_ms + learnt.grace_ms() - next_ms;
+    return now_ms + learnt.plan(now_ms, {}).wait_ms + learnt.grace_ms() - next_ms;
   }
 
   timeouts learnt;
+  bool edge_tells_age = false;
   millis now_ms = 1'000'000;
   millis next_ms = now_ms - 700;
 };
@@ -50,6 +54,12 @@ struct Timeouts : ::testing::Test {
 TEST_F(Timeouts, SettleOnOneRequestASegmentAndNoticeSilenceSoon) {
   watch(4);
   EXPECT_EQ(watch(20), 20);
+  EXPECT_LT(detection_ms(), 200);
+}
+
+TEST_F(Timeouts, ANewViewerWhoIsToldItsFirstSegmentsAgeNeedsOneExtraRequest) {
+  edge_tells_age = true;
+  EXPECT_EQ(watch(20), 21);
   EXPECT_LT(detection_ms(), 200);
 }
 

@@ -214,7 +214,7 @@ test("it says when no URL answers, and when one does again", async (t) => {
 test("over HTTPS it opens a standby connection to the first fallback that answers", async (t) => {
   const fetched = new EventEmitter();
   t.mock.method(globalThis, "fetch", async (url) => {
-    fetched.emit(url);
+    setImmediate(() => fetched.emit(url));
     if (url.startsWith("https://b/")) throw new TypeError("Failed to fetch");
     return new Response("video");
   });
@@ -222,6 +222,35 @@ test("over HTTPS it opens a standby connection to the first fallback that answer
   const session = new Session({ session: "s", next_segment: 7, urls });
   for (const host of ["b", "c"]) {
     await session.segment(7, signal);
-    await once(fetched, `https://${host}/v1/standby`);
+    await once(fetched, `https://${host}/v1/standby?wait=45000&from=a`);
   }
+});
+
+/** Three HTTPS nodes. `answer` gives a response to "HOST PATH?QUERY", or nothing to stay silent. */
+function secureSession(t, answer) {
+  const asked = [];
+  t.mock.method(globalThis, "fetch", (url, init) => {
+    asked.push(url.replace(/https:\/\/(\w)(\/v1\/s\/TOKEN)?/, "$1 ").replace(/wait=\d+&?|&?from=a/g, ""));
+    const response = answer(asked.at(-1));
+    if (response) return Promise.resolve(response);
+    return new Promise((_, reject) => init.signal?.addEventListener("abort", reject));
+  });
+  const urls = ["a", "b", "c"].map((host) => `https://${host}${PATH}`);
+  const session = new Session({ session: "s", next_segment: 7, urls });
+  t.after(() => session.leave());
+  return { session, asked };
+}
+
+test("when the standby raises the alarm, it hedges there", async (t) => {
+  const alarm = new Response(null, { status: 204, headers: { "Touchline-Silent": "1" } });
+  const answers = { "b /v1/standby?": alarm, "b /5.m4s?hedge=1": new Response("video") };
+  const { session, asked } = secureSession(t, (request) => answers[request]);
+  assert.equal(text(await session.segment(5, signal)), "video");
+  assert.deepEqual(asked, ["b /v1/standby?", "a /5.m4s?", "b /5.m4s?hedge=1"]);
+});
+
+test("when the standby is silent too, it hedges at the next fallback", async (t) => {
+  const { session, asked } = secureSession(t, (request) => request.startsWith("c ") && new Response("video"));
+  assert.equal(text(await session.segment(5, signal)), "video");
+  assert.deepEqual(asked, ["b /v1/standby?", "a /5.m4s?", "c /5.m4s?hedge=1"]);
 });

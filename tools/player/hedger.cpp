@@ -51,7 +51,8 @@ void hedger::watch(const edge_connection& own, const request_plan& plan, bool ne
 
 void hedger::alarm_raised() {
   if (own_ != nullptr) {
-    timer_.once(std::max<millis>(expected_ms_ - alarm_lead_ms - clock_.now_ms(), 0), [this] { heed_alarm(); });
+    timer_.once(std::max<millis>(expected_ms_ - alarm_lead_ms - clock_.now_ms(), 0),
+                [this] { heed_alarm(); });
   }
 }
 
@@ -140,7 +141,8 @@ void hedger::suspect() {
       send(origin, stay_at_.empty() ? claim::silent : claim::unreachable);
     }
     wake_at(now_ms + (stall_ms() << std::min(late_hedges_++, 3U)));
-  } else if (!origin.empty() && stay_at_.empty() && budget_ >= 1 && pending() + (standby_.watching() ? 1 : 0) < max_early_hedges) {
+  } else if (!origin.empty() && stay_at_.empty() && budget_ >= 1 &&
+             pending() + (standby_.watching() ? 1 : 0) < max_early_hedges) {
     --budget_;
     wake_at(now_ms + (send(origin, claim::silent) ? timeouts_.grace_ms() + takeover_ms : stall_ms()));
   } else {
@@ -151,7 +153,8 @@ void hedger::suspect() {
 std::string hedger::next_fallback() const {
   std::vector<std::string> origins = routes_.fallbacks(clock_.now_ms());
   if (standby_.watching()) {  // it has raised no alarm, so it would say "stay" or is silent itself
-    std::ranges::stable_partition(origins, [&](const std::string& each) { return each != standby_.origin(); });
+    std::ranges::stable_partition(origins,
+                                  [&](const std::string& each) { return each != standby_.origin(); });
   }
   origins.insert(origins.begin(), stay_at_);
   std::erase_if(origins, [&](const std::string& origin) {

@@ -24,7 +24,8 @@ void standby::refresh(std::unique_ptr<edge_connection> spare) {
   if (!routes_.current().starts_with("https:") || fallbacks.empty() || alarmed()) {
     return;
   }
-  if (fallbacks.front() == origin_ && routes_.current() == watched_ && (watching() || now_ms < ask_again_ms_)) {
+  if (fallbacks.front() == origin_ && routes_.current() == watched_ &&
+      (watching() || now_ms < ask_again_ms_)) {
     return;
   }
   origin_ = fallbacks.front();

@@ -1,6 +1,6 @@
 // A request held at a viewer's first fallback, which answers it when the viewer's own machine goes silent.
-// The hedge that follows uses the same connection, so it pays for no handshake, and a site that fails does not
-// bring all its viewers' handshakes to its neighbours at once. It is kept only over HTTPS, where a new
+// The hedge that follows uses the same connection, so it pays for no handshake, and a site that fails does
+// not bring all its viewers' handshakes to its neighbours at once. It is kept only over HTTPS, where a new
 // connection costs most. web/standby.js is the same for browsers.
 #pragma once
 
@@ -57,7 +57,8 @@ class standby {
   std::unique_ptr<edge_connection> connection_;
   std::string origin_;
   std::string watched_;
-  millis ask_again_ms_ = 0;  // a fallback that does not hold the request is asked no more often than one that does
+  millis ask_again_ms_ =
+      0;  // a fallback that does not hold the request is asked no more often than one that does
   state state_ = state::idle;
 };
 

@@ -30,7 +30,11 @@ millis timeouts::margin_ms() const {
   return std::min(lateness_.bound_ms(), max_poll_ms);
 }
 
-request_plan timeouts::plan(millis now_ms) const {
+request_plan timeouts::plan(millis now_ms, const request_history& request) const {
+  // Only a 204 shows the round trip, and on a steady stream none would ever come.
+  if (phase_known_ && !round_trip_ms_ && !request.polled) {
+    return {.wait_ms = 0, .expected_ms = now_ms};
+  }
   const millis due_ms = due_ms_.value_or(now_ms);
   if (phase_known_ && now_ms < due_ms) {
     return {.wait_ms = due_ms + margin_ms() - now_ms, .expected_ms = due_ms};
@@ -51,8 +55,12 @@ void timeouts::answered(millis overrun_ms, bool wait_ran_out) {
 void timeouts::delivered(millis at_ms, const request_history& request) {
   millis due_ms = due_ms_.value_or(at_ms);
   const millis late_ms = at_ms - due_ms;
-  if (!phase_known_ || late_ms < -segment_period_ms / 2 || (request.polled && late_ms > segment_period_ms)) {
-    // Only a segment that was waited for shows when segments appear.
+  if (!phase_known_ && request.age_ms.value_or(segment_period_ms) < segment_period_ms) {
+    phase_known_ = true;
+    due_ms = at_ms - *request.age_ms;
+  } else if (!phase_known_ || late_ms < -segment_period_ms / 2 ||
+             (request.polled && late_ms > segment_period_ms)) {
+    // Otherwise only a segment that was waited for shows when segments appear.
     phase_known_ = request.polled && !request.failed_over;
     due_ms = at_ms;
   } else if (!request.failed_over && request.first_sent_ms < due_ms) {

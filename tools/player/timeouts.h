@@ -36,12 +36,13 @@ struct request_history {
   millis first_sent_ms = 0;
   bool polled = false;  // it had a 204 first
   bool failed_over = false;
+  std::optional<millis> age_ms;  // Touchline-Age: how long it had been at the site when it was sent
 };
 
 class timeouts {
  public:
   /// For a request for the next segment.
-  [[nodiscard]] request_plan plan(millis now_ms) const;
+  [[nodiscard]] request_plan plan(millis now_ms, const request_history& request) const;
   /// How long after the end of `wait` the viewer's own machine may still be silent.
   [[nodiscard]] millis grace_ms() const;
 

@@ -122,7 +122,7 @@ void viewer::request_live_segment(millis unread_ms) {
          .timeout_ms = std::max(wait_ms, unread_ms) + released_timeouts::silence_ms});
   } else {
     const millis now_ms = group_.loop().now_ms();
-    request_plan plan = timeouts_.plan(now_ms);
+    request_plan plan = timeouts_.plan(now_ms, history_);
     plan.expected_ms = std::max(plan.expected_ms, now_ms + unread_ms);
     wait_ends_ms_ = new_connection || unread_ms > 0 ? std::nullopt : std::optional(now_ms + plan.wait_ms);
     send<&viewer::live_request_answered>(
@@ -228,6 +228,7 @@ void viewer::take_segment(const http::client_response& response) {
     session_.keep_receipt(got.number, got.box->receipt, got.box->preferences->names.sponsor);
   }
   if (kind_ == player_kind::live) {
+    history_.age_ms = to_millis(response.header("Touchline-Age"));
     timeouts_.delivered(connection_->first_input_ms(), history_);
     hedger_.segment_delivered();
   } else if (kind_ == player_kind::released) {

@@ -74,6 +74,13 @@ http::response response_builder::segment(const viewer_slot& viewer, const feed::
           .read_next_promptly = !viewer.place.movable};
 }
 
+void response_builder::add_age(http::response& segment, millis age_ms) {
+  headers_ += "Touchline-Age: ";
+  append_number(headers_, age_ms);
+  headers_ += "\r\n";
+  segment.headers = headers_;
+}
+
 http::response response_builder::audio(const viewer_slot& viewer) {
   headers_ = common_headers_;
   append_confirmed(viewer);

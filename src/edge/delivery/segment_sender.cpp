@@ -76,8 +76,11 @@ void segment_sender::send_video(const segment_request& request, const render::de
     response.on_delivered = deliveries_.callback_for(
         request, {request.number, ready.variant->sponsor, chosen->version}, completes);
   }
-  request.reply.respond(response);
   const millis wait_ms = std::max<millis>(now_ms - seal.arrived_local_ms, 0);
+  if (!request.early) {
+    responses_.add_age(response, wait_ms);
+  }
+  request.reply.respond(response);
   if (completes) {
     stats_.sent(plain, request.early ? std::optional(wait_ms) : std::nullopt);
   }

@@ -56,7 +56,8 @@ void standby_handler::review() {
       alarm = watching->silent = true;
     }
   }
-  absl::erase_if(watches_, [](const auto& each) { return each.second->silent || each.second.use_count() == 1; });
+  absl::erase_if(watches_,
+                 [](const auto& each) { return each.second->silent || each.second.use_count() == 1; });
   if (alarm) {
     held_.notify();
   }
@@ -66,7 +67,8 @@ void standby_handler::review() {
 }
 
 millis standby_handler::patience_ms(node_id machine, const watch& watching) const {
-  // A machine sends keepalives only to its viewers' fallbacks, so their absence means nothing unless they came.
+  // A machine sends keepalives only to its viewers' fallbacks, so their absence means nothing unless they
+  // came.
   const std::optional<millis> heard_ms = edge_.health.last_keepalive_ms(machine);
   if (!heard_ms || *heard_ms < watching.since_ms - segment_period_ms || overloaded_() ||
       edge_.health.overloaded(machine)) {

@@ -70,15 +70,15 @@ void join_handler::join(const feed::match& match, const auth::member& member, st
   }
   unanswered_.park(reply, edge_.clock.now_ms());
   // Only a current node knows the newest segment. One that has missed a heartbeat is given time for the next.
-  edge_.feed_waiters.wait([this] { return edge_.feed.current() || edge_.outage.cut_off(); }, heartbeat_allowance_ms,
-                          [this, join] {
-                            if (edge_.feed.current()) {
-                              place(join);
-                            } else {
-                              refer_elsewhere(join.reply,
-                                              "This machine has lost the feed or is catching up.");
-                            }
-                          });
+  edge_.feed_waiters.wait(
+      [this] { return edge_.feed.current() || edge_.outage.cut_off(); }, heartbeat_allowance_ms,
+      [this, join] {
+        if (edge_.feed.current()) {
+          place(join);
+        } else {
+          refer_elsewhere(join.reply, "This machine has lost the feed or is catching up.");
+        }
+      });
 }
 
 void join_handler::refer_elsewhere(const http::response_handle& reply, std::string_view cause) {
