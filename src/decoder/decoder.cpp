@@ -47,9 +47,10 @@ decoded_picture summarise(const AVFrame& frame, int split, bool first) {
   return picture;
 }
 
-class session {
+class session final : public stream_decoder {
  public:
-  explicit session(std::string_view configuration) {
+  /// Each thread after the first holds back one picture.
+  session(std::string_view configuration, int split, int threads) : split_(split) {
     check(context_ && packet_ && frame_);
     context_->extradata =
         static_cast<std::uint8_t*>(av_mallocz(configuration.size() + AV_INPUT_BUFFER_PADDING_SIZE));
@@ -58,13 +59,17 @@ class session {
     context_->extradata_size = static_cast<int>(configuration.size());
     context_->err_recognition = AV_EF_EXPLODE;
     context_->apply_cropping = 0;
-    context_->thread_count = frame_threads;
+    context_->thread_count = threads;
     context_->thread_type = FF_THREAD_FRAME;
     check(avcodec_open2(context_.get(), nullptr, nullptr) == 0);
   }
 
+  bool decode(std::span<const std::string_view> samples, std::vector<decoded_picture>& out) override {
+    return std::ranges::all_of(samples, [&](std::string_view sample) { return send(sample, out); });
+  }
+
   /// An empty sample is the end. False after an error.
-  bool decode(std::string_view sample, int split, std::vector<decoded_picture>& out) {
+  bool send(std::string_view sample, std::vector<decoded_picture>& out) {
     av_packet_unref(packet_.get());
     if (!sample.empty()) {
       check(av_new_packet(packet_.get(), static_cast<int>(sample.size())) == 0);
@@ -75,12 +80,13 @@ class session {
       if (frame_->decode_error_flags != 0 || (frame_->flags & AV_FRAME_FLAG_CORRUPT) != 0) {
         return false;
       }
-      out.push_back(summarise(*frame_, split, out.empty()));
+      out.push_back(summarise(*frame_, split_, out.empty()));
     }
     return result == AVERROR(EAGAIN);
   }
 
  private:
+  int split_;
   owned<AVCodecContext, avcodec_free_context> context_{
       avcodec_alloc_context3(avcodec_find_decoder(AV_CODEC_ID_H264))};
   owned<AVPacket, av_packet_free> packet_{av_packet_alloc()};
@@ -94,12 +100,17 @@ class avcodec_decoder final : public decoder {
   [[nodiscard]] std::vector<decoded_picture> decode(std::string_view configuration,
                                                     std::span<const std::string_view> samples,
                                                     int split) const override {
-    session stream(configuration);
+    session stream(configuration, split, frame_threads);
     std::vector<decoded_picture> pictures;
-    if (std::ranges::all_of(samples, [&](auto sample) { return stream.decode(sample, split, pictures); })) {
-      stream.decode({}, split, pictures);
+    if (stream.decode(samples, pictures)) {
+      stream.send({}, pictures);
     }
     return pictures;
+  }
+
+  [[nodiscard]] std::unique_ptr<stream_decoder> open(std::string_view configuration,
+                                                     int split) const override {
+    return std::make_unique<session>(configuration, split, 1);
   }
 };
 

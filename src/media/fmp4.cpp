@@ -110,18 +110,20 @@ class fragment_reader {
     found_.absolute_offsets = found_.absolute_offsets || (flags & has_base_offset) != 0;
     header.skip(width_if(flags & has_base_offset, 8) + width_if(flags & has_description_index));
     const std::uint64_t default_duration = header.number(width_if(flags & has_default_duration));
-    note_flags(*track,
-               header.skip(width_if(flags & has_default_size)).number(width_if(flags & has_default_flags)));
+    const std::uint64_t default_size = header.number(width_if(flags & has_default_size));
+    note_flags(*track, header.number(width_if(flags & has_default_flags)));
     if (is_empty(*track)) {
       field_reader start(find_box(traf, {"tfdt"}));
       const bool wide = start.number(1) == 1;
       track->decode_time = start.skip(3).number(wide ? 8 : 4);
       damaged_ = damaged_ || start.overran();
     }
-    for_each_box(traf, "trun", [&](std::string_view trun) { read_trun(trun, default_duration, *track); });
+    for_each_box(traf, "trun",
+                 [&](std::string_view trun) { read_trun(trun, default_duration, default_size, *track); });
   }
 
-  void read_trun(std::string_view trun, std::uint64_t default_duration, track_samples& track) {
+  void read_trun(std::string_view trun, std::uint64_t default_duration, std::uint64_t default_size,
+                 track_samples& track) {
     field_reader fields(trun);
     const std::uint64_t flags = fields.skip(1).number(3);
     const std::uint64_t samples = fields.u32();
@@ -132,12 +134,15 @@ class fragment_reader {
     const std::uint64_t entries = has_entries ? samples : std::min<std::uint64_t>(samples, 1);
     for (std::uint64_t index = 0; index < entries && !fields.overran(); ++index) {
       track.duration += fields.number(width_if(flags & has_durations));
-      note_flags(track, fields.skip(width_if(flags & has_sizes)).number(width_if(flags & has_sample_flags)));
+      track.bytes += fields.number(width_if(flags & has_sizes));
+      note_flags(track, fields.number(width_if(flags & has_sample_flags)));
       const auto offset = static_cast<std::int32_t>(fields.number(width_if(flags & has_composition_offsets)));
       if (first_run && index == 0) {
         track.presentation_time = track.decode_time + static_cast<std::uint64_t>(std::max(offset, 0));
       }
     }
+    track.samples += samples;
+    track.bytes += (flags & has_sizes) == 0 ? samples * default_size : 0;
     if ((flags & has_durations) == 0) {
       track.duration += samples * default_duration;
       track.untimed_samples += default_duration == 0 ? samples : 0;

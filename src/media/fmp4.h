@@ -50,6 +50,8 @@ struct track_samples {
   std::uint64_t duration = 0;         // of the samples that give theirs
   std::uint64_t untimed_samples = 0;  // these have the initialisation segment's default duration
   bool has_delta_frames = false;      // audio has none
+  std::uint64_t samples = 0;
+  std::uint64_t bytes = 0;  // of the samples whose size the segment gives
 };
 
 struct fragments {

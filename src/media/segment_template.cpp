@@ -4,6 +4,7 @@
 
 #include "media/box_writer.h"
 #include "media/fragment_flags.h"
+#include "media/multiplex.h"
 #include "media/unsupported.h"
 
 namespace touchline::media {
@@ -23,8 +24,14 @@ void copy_field(field_reader& from, std::string& out, std::size_t width_bytes) {
 /// Writes each fragment afresh, with every size and offset explicit, and with its runs' data in their order.
 class segment_template::builder {
  public:
-  builder(std::string_view segment, std::uint32_t track_id, sample_rewriter rewrite)
-      : segment_(segment), track_id_(track_id), rewrite_(rewrite), unclaimed_bytes_(segment.size()) {}
+  enum class other_tracks : std::uint8_t { kept, dropped };
+
+  builder(std::string_view segment, std::uint32_t track_id, sample_rewriter rewrite, other_tracks others)
+      : segment_(segment),
+        track_id_(track_id),
+        rewrite_(rewrite),
+        separates_(others == other_tracks::dropped),
+        unclaimed_bytes_(segment.size()) {}
 
   std::vector<piece> build() {
     std::string_view rest = segment_;
@@ -62,12 +69,17 @@ class segment_template::builder {
     append_box(head_, "moof", [&] {
       for (std::string_view rest = moof.content; const auto child = take_box(rest);) {
         if (child->type == "traf") {
-          append_box(head_, "traf", [&] { write_traf(child->content); });
+          write_or_drop_traf(child->content);
         } else {
           head_ += child->whole;
         }
       }
     });
+    if (separates_ && data_bytes_ == 0) {
+      head_.clear();
+      offset_fields_.clear();
+      return;
+    }
     for (const std::size_t at : std::exchange(offset_fields_, {})) {
       add_to_u32(head_, at, head_.size() + box_header_bytes);
     }
@@ -93,6 +105,17 @@ class segment_template::builder {
     }
   }
 
+  /// One that is dropped is read all the same, since the next one's samples may follow its own.
+  void write_or_drop_traf(std::string_view traf) {
+    const std::size_t head_bytes = head_.size();
+    const std::size_t runs = offset_fields_.size();
+    append_box(head_, "traf", [&] { write_traf(traf); });
+    if (separates_ && field_reader(find_box(traf, {"tfhd"})).skip(4).u32() != track_id_) {
+      head_.resize(head_bytes);
+      offset_fields_.resize(runs);
+    }
+  }
+
   void write_traf(std::string_view traf) {
     field_reader fields(find_box(traf, {"tfhd"}));
     const std::uint64_t flags = fields.skip(1).number(3);
@@ -109,7 +132,10 @@ class segment_template::builder {
       } else if (child->type == "tfhd") {
         append_box(head_, "tfhd", [&] {
           append_number(head_, flags | base_is_moof, 4);
-          head_ += field_reader(child->content).skip(4).rest();
+          field_reader header(child->content);
+          const std::uint32_t id = header.skip(4).u32();
+          append_number(head_, separates_ ? separate_track_id : id, 4);
+          head_ += header.rest();
         });
       } else {
         head_ += child->whole;
@@ -150,7 +176,7 @@ class segment_template::builder {
     const std::size_t gaps_before = gaps_;
     if (rewritten) {
       gaps_ += rewrite_(sample, out) ? 1 : 0;
-    } else {
+    } else if (!separates_) {
       out += sample;
     }
     data_bytes_ += out.size() - start;
@@ -169,6 +195,7 @@ class segment_template::builder {
   std::string_view segment_;
   std::uint32_t track_id_;
   sample_rewriter rewrite_;
+  bool separates_;
   std::size_t unclaimed_bytes_;  // so that runs which overlap cannot multiply the size
   std::size_t samples_ = 0;
   std::size_t gaps_ = 0;
@@ -187,7 +214,7 @@ class segment_template::builder {
 };
 
 segment_template::segment_template(std::string_view segment, std::uint32_t track_id, sample_rewriter rewrite)
-    : pieces_(builder(segment, track_id, rewrite).build()) {}
+    : pieces_(builder(segment, track_id, rewrite, builder::other_tracks::kept).build()) {}
 
 segment_template::buffers segment_template::fill(std::span<const buffers> gaps) const {
   std::vector<std::size_t> bytes_before{0};
@@ -227,6 +254,18 @@ std::vector<std::string_view> samples_of(std::string_view segment, std::uint32_t
     return false;
   });
   return samples;
+}
+
+std::string separate_track(std::string_view multiplex, std::uint32_t track_id) {
+  using builder = segment_template::builder;
+  bool has_samples = false;
+  const auto copy = [&has_samples](std::string_view sample, std::string& out) {
+    has_samples = true;
+    out += sample;
+    return false;
+  };
+  const auto pieces = builder(multiplex, track_id, copy, builder::other_tracks::dropped).build();
+  return has_samples ? *pieces.front().bytes : std::string();
 }
 
 }  // namespace touchline::media

@@ -39,11 +39,16 @@ class segment_template {
     bool gap_follows = false;
   };
   class builder;
+  friend std::string separate_track(std::string_view multiplex, std::uint32_t track_id);
 
   std::vector<piece> pieces_;
 };
 
 /// One track's samples, in decoding order. Throws `unsupported`.
 std::vector<std::string_view> samples_of(std::string_view segment, std::uint32_t track_id);
+
+/// The fragments of one track of a multiplex (multiplex.h), which go with its separate init. Empty if it has
+/// none. Throws `unsupported`.
+std::string separate_track(std::string_view multiplex, std::uint32_t track_id);
 
 }  // namespace touchline::media

@@ -21,6 +21,19 @@ std::vector<std::string> base_hashes(const seal& sealed, track_id id) {
   return {hashes.begin(), hashes.end()};
 }
 
+std::uint32_t id_in_multiplex(const seal& sealed, track_id id) {
+  return id < sealed.tracks_size() ? sealed.tracks(id).media().id_in_multiplex() : 0;
+}
+
+bool is_gap(const seal& sealed, track_id id, int part) {
+  if (id != 0 && (!has_track(sealed, id) || sealed.tracks(id).media().hashes().empty())) {
+    return true;
+  }
+  const std::uint32_t wanted = id_in_multiplex(sealed, id);
+  return wanted != 0 && part > 0 && part <= sealed.parts_size() &&
+         std::ranges::count(sealed.parts(part - 1).track_ids(), wanted) == 0;
+}
+
 const std::string& init_hash(const seal& sealed, track_id id) {
   return id == 0 ? sealed.init_hash() : sealed.tracks(id).media().init_hash();
 }

@@ -19,6 +19,12 @@ bool is_separate_audio(const seal& sealed, track_id id);
 /// The blobs that, joined, are the track's base. Empty if it has none for this number.
 std::vector<std::string> base_hashes(const seal& sealed, track_id id);
 
+/// The id under which the track's samples are in its base, if that is a multiplex, and otherwise 0.
+std::uint32_t id_in_multiplex(const seal& sealed, track_id id);
+
+/// Whether there is nothing for the track to play in that part, counted from 1, or in the segment for 0.
+bool is_gap(const seal& sealed, track_id id, int part = 0);
+
 /// The track must be known.
 const std::string& init_hash(const seal& sealed, track_id id);
 

@@ -88,12 +88,15 @@ compositor::compositor(const model::match_info& match, const model::seal& sealed
   auto made =
       std::make_unique<prepared>(descriptors(match, sealed), timing_of(sealed, box_kind::overlay, part),
                                  std::move(base), match.choices().cost());
-  std::string_view rest = *made->base;
-  for (int index = std::max(part - 1, 0); index < sealed.parts_size() && !rest.empty(); ++index) {
-    const std::string_view bytes = rest.substr(0, sealed.parts(index).size());
-    rest.remove_prefix(bytes.size());
-    made->parts.push_back({static_cast<std::size_t>(index), bytes,
-                           std::max(media::part_share(made->cost, index, sealed.planned_parts()), 1U)});
+  // The seal's sizes are no guide, since they may be those of a multiplex.
+  std::vector<std::string_view> parts{*made->base};
+  if (part == 0 && sealed.parts_size() != 1) {
+    parts = media::split_parts(*made->base, sealed.parts_size());
+  }
+  for (auto index = static_cast<std::uint32_t>(std::max(part - 1, 0)); const std::string_view bytes : parts) {
+    made->parts.push_back(
+        {index, bytes, std::max(media::part_share(made->cost, index, sealed.planned_parts()), 1U)});
+    ++index;
   }
   made->proofs = proofs ? std::move(proofs) : std::make_shared<part_proofs>();
   prepared_ = std::move(made);
@@ -111,9 +114,9 @@ std::string compositor::plain() const {
   return prepared_->assemble(descriptor, transform(*prepared_->base, descriptor, 1));
 }
 
-std::string overlay_box(const model::seal& sealed, std::string_view descriptor) {
+std::string overlay_box(const model::seal& sealed, std::string_view descriptor, int part) {
   std::string out;
-  media::append_emsg(out, timing_of(sealed, box_kind::overlay), {{"touchline.overlay", descriptor}});
+  media::append_emsg(out, timing_of(sealed, box_kind::overlay, part), {{"touchline.overlay", descriptor}});
   return out;
 }
 

@@ -31,7 +31,7 @@ class compositor {
 };
 
 /// emsg(overlay) with the descriptor alone, for a segment that has its overlay in the picture.
-std::string overlay_box(const model::seal& sealed, std::string_view descriptor);
+std::string overlay_box(const model::seal& sealed, std::string_view descriptor, int part = 0);
 
 /// Appends emsg(viewer) holding this JSON. It runs once a viewer a segment, so it allocates nothing.
 void append_viewer_box(std::string& out, const model::seal& sealed, std::string_view viewer_json,

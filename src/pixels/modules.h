@@ -3,6 +3,7 @@
 #pragma once
 
 #include <cstdint>
+#include <memory>
 #include <span>
 #include <string>
 #include <string_view>
@@ -35,6 +36,15 @@ struct decoded_picture {
   std::string luma_below;       // of the first picture only, line after line
 };
 
+/// Decodes a stream a run of samples at a time, on the caller's thread.
+class stream_decoder {
+ public:
+  virtual ~stream_decoder() = default;
+  /// Appends the pictures that are due for display, and so holds back those that the stream reorders. False
+  /// after an error.
+  virtual bool decode(std::span<const std::string_view> samples, std::vector<decoded_picture>& out) = 0;
+};
+
 class decoder {
  public:
   virtual ~decoder() = default;
@@ -43,6 +53,8 @@ class decoder {
   [[nodiscard]] virtual std::vector<decoded_picture> decode(std::string_view configuration,
                                                             std::span<const std::string_view> samples,
                                                             int split) const = 0;
+  [[nodiscard]] virtual std::unique_ptr<stream_decoder> open(std::string_view configuration,
+                                                             int split) const = 0;
 };
 
 /// Each throws, naming what to install, if its module cannot be loaded.

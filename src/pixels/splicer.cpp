@@ -23,11 +23,12 @@ struct splicer::fillers {
   h264::slice_data skip_in_b;
 };
 
-splicer::splicer(std::string_view init, std::string_view segment)
+splicer::splicer(std::string_view init, std::string_view segment, std::size_t earlier_intra_pictures)
     : track_(h264::read_avc_track(init)),
       places_(track_.stream.sequence.width()),
+      intra_count_(earlier_intra_pictures),
       segment_(rewrite(segment)) {
-  require(!intra_pictures_.empty(), "it has no samples of the video track");
+  require(intra_count_ > 0, "it has no samples of the video track");
 }
 
 media::segment_template splicer::rewrite(std::string_view segment) {
@@ -53,7 +54,7 @@ bool splicer::rewrite_picture(std::string_view sample, const fillers& added, std
     add(row, added.black_row);
   }
   intra_pictures_.push_back(picture);
-  require(intra_pictures_.size() <= max_intra_pictures, "a segment has more than 12 key frames");
+  require(++intra_count_ <= max_intra_pictures, "a segment has more than 12 key frames");
   return true;
 }
 
@@ -66,7 +67,7 @@ h264::slice_header splicer::copy_picture(std::string_view sample, std::string& o
                 (type != h264::nal_type::pps || nal == track_.pps),
             "its parameter sets differ from those of the initialisation segment");
     if (h264::is_slice(nal)) {
-      require(!intra_pictures_.empty() || type == h264::nal_type::idr_slice,
+      require(intra_count_ > 0 || type == h264::nal_type::idr_slice,
               "a segment does not start with an IDR picture");
       h264::slice_header slice = h264::read_slice_header(nal, track_.stream);
       require(!last || last->type == slice.type, "a picture has slices of several types");

@@ -22,10 +22,13 @@ struct placed_band {
 /// Its methods may be called from many threads at once.
 class splicer {
  public:
-  /// Throws media::unsupported if the headers show that the video cannot take bands.
-  splicer(std::string_view init, std::string_view segment);
+  /// Throws media::unsupported if the headers show that the video cannot take bands. `segment` may be one
+  /// part, with `earlier_intra_pictures` in the parts before it.
+  splicer(std::string_view init, std::string_view segment, std::size_t earlier_intra_pictures = 0);
 
   [[nodiscard]] const layout& places() const { return places_; }
+  /// With none, it only repeats the bands of the part before, and needs none of its own.
+  [[nodiscard]] std::size_t intra_pictures() const { return intra_pictures_.size(); }
   [[nodiscard]] placed_band place(const encoded_band& band, const area& where) const;
   /// The composite. The bands must cover their rows exactly, and come in order from the left.
   [[nodiscard]] std::vector<shared_bytes> splice(std::span<const placed_band* const> bands) const;
@@ -38,6 +41,7 @@ class splicer {
 
   media::h264::avc_track track_;
   layout places_;
+  std::size_t intra_count_;  // with those of earlier parts
   std::vector<media::h264::slice_header> intra_pictures_;
   media::segment_template segment_;
 };

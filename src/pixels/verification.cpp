@@ -43,10 +43,13 @@ std::string splice_noise(const splicer& base) {
     const area where = base.places().area_of(column, band_part::whole);
     return base.place(encode_band(noise(where)), where);
   };
-  const std::array bands{band_in(band_column::score), band_in(band_column::stats),
-                         band_in(band_column::sponsor)};
+  std::array<placed_band, 3> bands;
+  if (base.intra_pictures() > 0) {
+    bands = {band_in(band_column::score), band_in(band_column::stats), band_in(band_column::sponsor)};
+  }
   std::string composite;
-  for (const shared_bytes& buffer : base.splice(std::array{&bands.at(0), &bands.at(1), &bands.at(2)})) {
+  for (const shared_bytes& buffer :
+       base.splice(std::array<const placed_band*, 3>{&bands.at(0), &bands.at(1), &bands.at(2)})) {
     composite += *buffer;
   }
   return composite;
@@ -60,7 +63,104 @@ std::vector<decoded_picture> decode(std::string_view init, std::string_view segm
   return pictures;
 }
 
+/// The first line below the base.
+std::uint32_t split_of(std::string_view init) {
+  return h264::read_avc_track(init).stream.sequence.rows * h264::macroblock_pixels;
+}
+
+void compare(const std::vector<decoded_picture>& without, const std::vector<decoded_picture>& with_bands) {
+  const bool exact =
+      std::ranges::equal(without, with_bands, {}, &decoded_picture::above, &decoded_picture::above);
+  require(exact || std::ranges::all_of(without, &decoded_picture::black_at_split),
+          "its last 16 lines are not exactly black");
+  require(exact, "its motion vectors reach into the bands");
+  require(std::ranges::count(with_bands, with_bands.front().below, &decoded_picture::below) ==
+              std::ssize(with_bands),
+          "its pictures do not carry the bands forward");
+}
+
+void verify(std::string_view init, std::string_view segment) {
+  const std::string resized_init = composite_init(init);
+  const splicer base(init, segment);
+  auto alone = std::async(std::launch::async, decode, init, segment, split_of(init));
+  const std::vector<decoded_picture> with_bands = decode(resized_init, splice_noise(base), split_of(init));
+  compare(alone.get(), with_bands);
+}
+
+/// One segment's pictures, as far as its parts have come.
+class decoded_parts {
+ public:
+  decoded_parts(std::string_view init, std::uint32_t split)
+      : track_(h264::read_avc_track(init)),
+        decoder_(load_decoder().open(track_.configuration, static_cast<int>(split))) {}
+
+  /// False if the decoder is holding back any picture.
+  bool add(std::string_view part) {
+    const std::vector<std::string_view> samples = media::samples_of(part, track_.id);
+    require(decoder_->decode(samples, pictures_), "it does not decode without errors");
+    samples_ += samples.size();
+    return pictures_.size() == samples_;
+  }
+  [[nodiscard]] const std::vector<decoded_picture>& pictures() const { return pictures_; }
+
+ private:
+  h264::avc_track track_;
+  std::unique_ptr<stream_decoder> decoder_;
+  std::vector<decoded_picture> pictures_;
+  std::size_t samples_ = 0;
+};
+
 }  // namespace
+
+class part_verifier::progress {
+ public:
+  explicit progress(std::string_view init)
+      : init_(init), without_(init, split_of(init)), with_bands_(composite_init(init), split_of(init)) {}
+
+  void add(std::string_view part) {
+    so_far_ += part;
+    if (!reordered_ && add_to_decoders(part)) {
+      compare(without_.pictures(), with_bands_.pictures());
+    } else {
+      // With B-frames a decoder gives up a part's last pictures only when it is told that the stream has
+      // ended.
+      reordered_ = true;
+      verify(init_, so_far_);
+    }
+  }
+
+ private:
+  bool add_to_decoders(std::string_view part) {
+    const splicer base(init_, part, intra_pictures_);
+    intra_pictures_ += base.intra_pictures();
+    auto alone = std::async(std::launch::async, [&] { return without_.add(part); });
+    const bool complete = with_bands_.add(splice_noise(base));
+    return alone.get() && complete;
+  }
+
+  std::string_view init_;
+  decoded_parts without_;
+  decoded_parts with_bands_;
+  std::string so_far_;
+  std::size_t intra_pictures_ = 0;
+  bool reordered_ = false;
+};
+
+part_verifier::part_verifier(std::string init) : init_(std::move(init)) {}
+
+part_verifier::~part_verifier() = default;
+
+std::optional<std::string> part_verifier::verify_next(std::string_view part) {
+  if (!refusal_) {
+    refusal_ = refusal_from([this, part] {
+      if (!progress_) {
+        progress_ = std::make_unique<progress>(init_);
+      }
+      progress_->add(part);
+    });
+  }
+  return refusal_;
+}
 
 std::string refusal_for(std::string_view cause) {
   return fmt::format(
@@ -86,22 +186,7 @@ std::optional<std::string> check_slices(std::string_view segment) {
 }
 
 std::optional<std::string> verify_segment(std::string_view init, std::string_view segment) {
-  return refusal_from([init, segment] {
-    const std::string resized_init = composite_init(init);
-    const splicer base(init, segment);
-    const std::uint32_t split = h264::read_avc_track(init).stream.sequence.rows * h264::macroblock_pixels;
-    auto alone = std::async(std::launch::async, decode, init, segment, split);
-    const std::vector<decoded_picture> with_bands = decode(resized_init, splice_noise(base), split);
-    const std::vector<decoded_picture> without = alone.get();
-    const bool exact =
-        std::ranges::equal(without, with_bands, {}, &decoded_picture::above, &decoded_picture::above);
-    require(exact || std::ranges::all_of(without, &decoded_picture::black_at_split),
-            "its last 16 lines are not exactly black");
-    require(exact, "its motion vectors reach into the bands");
-    require(std::ranges::count(with_bands, with_bands.front().below, &decoded_picture::below) ==
-                std::ssize(with_bands),
-            "its pictures do not carry the bands forward");
-  });
+  return refusal_from([init, segment] { verify(init, segment); });
 }
 
 }  // namespace touchline::pixels

@@ -35,7 +35,7 @@ std::shared_ptr<overlay::part_proofs> metadata_compositor::proofs_for(const sour
     return nullptr;
   }
   std::erase_if(proofs_, [](const auto& each) { return each.second.expired(); });
-  std::weak_ptr<overlay::part_proofs>& kept = proofs_[{key.match, key.sequence}];
+  std::weak_ptr<overlay::part_proofs>& kept = proofs_[{key.match, key.sequence, key.track}];
   const auto proofs = kept.expired() ? std::make_shared<overlay::part_proofs>() : kept.lock();
   kept = proofs;
   return proofs;

@@ -18,7 +18,7 @@ class metadata_compositor final : public compositor {
   std::shared_ptr<overlay::part_proofs> proofs_for(const source_key& key, const model::seal& sealed);
 
   /// Each lasts as long as a source of its segment does.
-  std::map<std::pair<match_id, segment_number>, std::weak_ptr<overlay::part_proofs>> proofs_;
+  std::map<source_key, std::weak_ptr<overlay::part_proofs>> proofs_;
 };
 
 }  // namespace touchline::render

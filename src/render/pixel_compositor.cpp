@@ -64,7 +64,7 @@ shared_bytes pixel_compositor::bytes_of(const std::string& hash) const {
   return found == blobs_.end() ? nullptr : found->second.bytes;
 }
 
-std::shared_ptr<const prepared_source> pixel_compositor::prepare(const source_key& /*key*/,
+std::shared_ptr<const prepared_source> pixel_compositor::prepare(const source_key& key,
                                                                  const model::match_info& match,
                                                                  const model::seal& sealed,
                                                                  shared_bytes base) {
@@ -78,7 +78,9 @@ std::shared_ptr<const prepared_source> pixel_compositor::prepare(const source_ke
       logos[sponsor.index()] = {sponsor.logo_hash(), std::move(bytes)};
     }
   }
-  return make_pixel_source(match, sealed, pixels::splicer(*init, *base), std::move(logos), bands_);
+  // The origin has counted the key frames. All that matters here is that the first part had one.
+  return make_pixel_source(match, sealed, pixels::splicer(*init, *base, key.part > 1 ? 1 : 0),
+                           std::move(logos), bands_, key.part);
 }
 
 }  // namespace touchline::render

@@ -33,8 +33,9 @@ struct band_key {
 class pixel_source final : public prepared_source {
  public:
   pixel_source(const model::match_info& match, const model::seal& sealed, pixels::splicer base,
-               logo_table logos, std::shared_ptr<pixels::band_cache> cache)
+               logo_table logos, std::shared_ptr<pixels::band_cache> cache, int part)
       : sealed_(sealed),
+        part_(part),
         descriptors_(match, sealed),
         base_(std::move(base)),
         logos_(std::move(logos)),
@@ -82,7 +83,8 @@ class pixel_source final : public prepared_source {
                                       std::initializer_list<band_key> keys) const {
     std::optional<util::json> parsed;
     band_list shown;
-    for (const band_key& key : keys) {
+    // A part with no intra picture repeats whatever bands the player already has.
+    for (const band_key& key : std::span(keys).first(base_.intra_pictures() > 0 ? keys.size() : 0)) {
       shown.push_back(&entry_for(key)
                            .get([&] {
                              return make_band(
@@ -91,7 +93,7 @@ class pixel_source final : public prepared_source {
                            .placed);
     }
     std::vector<shared_bytes> video = base_.splice(shown);
-    buffer_chain chain{share(overlay::overlay_box(sealed_, descriptor))};
+    buffer_chain chain{share(overlay::overlay_box(sealed_, descriptor, part_))};
     chain.insert(chain.end(), std::make_move_iterator(video.begin()), std::make_move_iterator(video.end()));
     return chain;
   }
@@ -135,6 +137,7 @@ class pixel_source final : public prepared_source {
   }
 
   model::seal sealed_;
+  int part_;
   overlay::descriptors descriptors_;
   pixels::splicer base_;
   logo_table logos_;
@@ -153,8 +156,10 @@ class pixel_source final : public prepared_source {
 std::shared_ptr<const prepared_source> make_pixel_source(const model::match_info& match,
                                                          const model::seal& sealed, pixels::splicer base,
                                                          logo_table logos,
-                                                         std::shared_ptr<pixels::band_cache> cache) {
-  return std::make_shared<pixel_source>(match, sealed, std::move(base), std::move(logos), std::move(cache));
+                                                         std::shared_ptr<pixels::band_cache> cache,
+                                                         int part) {
+  return std::make_shared<pixel_source>(match, sealed, std::move(base), std::move(logos), std::move(cache),
+                                        part);
 }
 
 }  // namespace touchline::render

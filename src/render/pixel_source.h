@@ -16,9 +16,11 @@ struct logo {
 /// By the sponsor's index.
 using logo_table = std::map<std::uint32_t, logo>;
 
+/// `part` counts from 1, and `base` is then made of that part alone; 0 is the whole segment.
 std::shared_ptr<const prepared_source> make_pixel_source(const model::match_info& match,
                                                          const model::seal& sealed, pixels::splicer base,
                                                          logo_table logos,
-                                                         std::shared_ptr<pixels::band_cache> cache);
+                                                         std::shared_ptr<pixels::band_cache> cache,
+                                                         int part = 0);
 
 }  // namespace touchline::render

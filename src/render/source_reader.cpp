@@ -3,16 +3,41 @@
 #include <ranges>
 
 #include "feed/blobs/base_reader.h"
+#include "media/segment_template.h"
+#include "media/unsupported.h"
 #include "model/tracks.h"
+#include "util/log.h"
 
 namespace touchline::render {
 
-void read_source(feed::follower& feed, const feed::match& match, const source_key& key,
-                 std::function<void(shared_bytes)> done) {
+namespace {
+
+using read_callback = std::function<void(shared_bytes)>;
+
+read_callback separating(std::uint32_t track_id, read_callback done) {
+  return [track_id, done = std::move(done)](const shared_bytes& multiplex) {
+    shared_bytes separate;
+    try {
+      separate = multiplex ? share(media::separate_track(*multiplex, track_id)) : nullptr;
+    } catch (const media::unsupported& cause) {
+      log::error("a track could not be taken out of its multiplex", {{"cause", cause.what()}});
+    }
+    done(std::move(separate));
+  };
+}
+
+}  // namespace
+
+void read_source(feed::follower& feed, const feed::match& match, const source_key& key, read_callback done) {
   const auto held = match.find_or_open(key.sequence);
-  if (!held || key.part > held->sealed.parts_size()) {
+  if (!held || key.part > held->sealed.parts_size() || model::is_gap(held->sealed, key.track, key.part)) {
     done(nullptr);
-  } else if (key.part == 0) {
+    return;
+  }
+  if (const std::uint32_t track_id = model::id_in_multiplex(held->sealed, key.track); track_id != 0) {
+    done = separating(track_id, std::move(done));
+  }
+  if (key.part == 0) {
     feed::read_joined(feed, model::base_hashes(held->sealed, key.track), std::move(done));
   } else if (key.sequence == match.next()) {
     feed::read_joined(feed, {held->sealed.parts(key.part - 1).hash()}, std::move(done));

@@ -52,12 +52,12 @@ class Encoder : public ::testing::Test {
   }
   void init_at(millis at_ms, const encoder_process& from) {
     upload_at(at_ms, fmt::format("init {}", from.stream), [from](const publish_queue& at) {
-      return upload_init(at, "final", from.init_path, stream(from.stream).init);
+      return upload_init(at, "final", {from.init_path}, stream(from.stream).init);
     });
   }
   void segment_at(millis at_ms, const encoder_process& from, int number) {
     upload_at(at_ms, names(from.stream, number, number), [from, number](const publish_queue& at) {
-      return upload_segment(at, "final", fmt::format("{}{}.m4s", from.prefix, number), from.delay_ms,
+      return upload_segment(at, "final", {fmt::format("{}{}.m4s", from.prefix, number), from.delay_ms},
                             stream(from.stream).segments.at(number));
     });
     if (from.resends_init) {
@@ -239,7 +239,7 @@ TEST_F(Encoder, TimestampsThatJumpAreAnchoredAfresh) {
     upload_at(main.due_ms(number), "", [number](const publish_queue& at) {
       std::string bytes = stream('A').segments.at(number);
       bytes.at(bytes.find("tfdt") + 11) = 1;
-      return upload_segment(at, "final", fmt::format("live{}.m4s", number), std::nullopt, bytes);
+      return upload_segment(at, "final", {fmt::format("live{}.m4s", number)}, bytes);
     });
   }
   EXPECT_EQ(play(0).substr(0, 14), "A0 A1 A2 | ? ?");
@@ -339,8 +339,8 @@ TEST_F(Encoder, AStatedCaptureTimeCountsUnlessItIsLaterThanIsPossible) {
   for (int number = 0; number < 6; ++number) {
     const millis captured_ms = began_ms + (millis{2000} * number) + (number < 3 ? -1500 : 60'000);
     upload_at(main.due_ms(number), names('A', number, number), [=](const publish_queue& at) {
-      return upload_segment(at, "final", fmt::format("live{}.m4s", number), std::nullopt,
-                            stream('A').segments.at(number), captured_ms);
+      return upload_segment(at, "final", {fmt::format("live{}.m4s", number), {}, captured_ms},
+                            stream('A').segments.at(number));
     });
   }
   EXPECT_EQ(play(), names('A', 0, 5));
@@ -351,8 +351,7 @@ TEST_F(Encoder, AStatedCaptureTimeCountsUnlessItIsLaterThanIsPossible) {
 TEST_F(Encoder, AStagedSegmentOutlivesItsOriginAndTheEndWaitsForIt) {
   on_time(main, 0, 1);
   play(100);
-  const auto staged =
-      upload_segment(rig.at(1), "final", "live3.m4s", std::nullopt, stream('A').segments.at(3));
+  const auto staged = upload_segment(rig.at(1), "final", {"live3.m4s"}, stream('A').segments.at(3));
   EXPECT_EQ(rig.ask(1, staged).status, 201);
   rig.wipe(1);
   EXPECT_EQ(rig.end(0).status, 200);

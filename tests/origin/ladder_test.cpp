@@ -71,14 +71,14 @@ class Ladder : public ::testing::Test {
     const millis first_ms = from.started_ms + period_ms + 10 * static_cast<millis>(track);
     media::hls_playlist playlist{.init_uri = fmt::format("init_{}.mp4", track)};
     upload_at(first_ms - 1 + from.other_lateness_ms(), [=](const publish_queue& at) {
-      return upload_init(at, "final", from.folder + playlist.init_uri, stream(name).init);
+      return upload_init(at, "final", {from.folder + playlist.init_uri}, stream(name).init);
     });
     for (int number = 0; (number + 1) * period_ms <= seconds * 1000; ++number) {
       playlist.segment_uris.push_back(from.file(track, number));
       const millis due_ms = first_ms + number * period_ms;
       if (const auto late_ms = from.lateness_ms(name, number)) {
         upload_at(due_ms + *late_ms, [=](const publish_queue& at) {
-          return upload_segment(at, "final", from.folder + from.file(track, number), std::nullopt,
+          return upload_segment(at, "final", {from.folder + from.file(track, number)},
                                 stream(name).segments.at(number));
         });
       }

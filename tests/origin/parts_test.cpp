@@ -21,11 +21,14 @@ class parted_origins : public three_origins {
   pending send_part(node_id id, segment_number number, std::uint32_t index,
                     std::string_view encoder = "main") {
     if (index + 1 == planned) {
-      return send(
-          id, put_segment(at(id), "final", number, time_of(number), first_parts(planned, encoder), planned));
+      return send(id, put_segment(at(id), "final", number, time_of(number), first_parts(planned, encoder),
+                                  {planned}));
     }
-    return send(
-        id, put_part(at(id), "final", {number, time_of(number), planned}, index, nth_part(index, encoder)));
+    arrived_parts arrived{planned};
+    while (arrived.parts.size() <= index) {
+      arrived.parts.push_back(blob::of(nth_part(arrived.parts.size(), encoder)));
+    }
+    return send(id, put_part(at(id), "final", number, time_of(number), arrived));
   }
   publish_result part(node_id id, segment_number number, std::uint32_t index,
                       std::string_view encoder = "main") {

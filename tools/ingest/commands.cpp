@@ -21,6 +21,8 @@ constexpr int max_standard_definition_height = 576;
 constexpr const char* quiet_ffmpeg = "ffmpeg -nostdin -loglevel error";
 /// A stream that starts late or falls silent must not stop the others.
 constexpr const char* loose_interleaving = "-max_muxing_queue_size 2048 -max_interleave_delta 1000000";
+/// x264 would otherwise hold back about a dozen frames.
+constexpr const char* no_lookahead = ":rc-lookahead=0:sync-lookahead=0:mbtree=0";
 
 void append(words& command, std::string_view spaced) {
   const words more = absl::StrSplit(std::string(spaced), ' ');
@@ -76,7 +78,9 @@ void add_video(const ladder& plan, outputs& out) {
            fmt::format("-map [v{0}] -b:v:{0} {1}k -maxrate:v:{0} {1}k -bufsize:v:{0} {1}k -g:v:{0} {2}",
                        index, each.kbit_s, plan.segment_frames));
     for (const auto& [name, value] : encoding.options) {
-      out.options.insert(out.options.end(), {fmt::format("-{}:v:{}", name, index), value});
+      const bool prompt = plan.in_parts() && name == "x264-params";
+      out.options.insert(out.options.end(),
+                         {fmt::format("-{}:v:{}", name, index), prompt ? value + no_lookahead : value});
     }
     out.variants.push_back(
         fmt::format("v:{0},name:v{0}{1}", index, plan.languages.empty() ? "" : ",agroup:commentary"));
@@ -88,7 +92,8 @@ void add_audio(const ladder& plan, outputs& out) {
   for (std::size_t index = 0; index < plan.languages.size(); ++index) {
     const std::string& language = plan.languages[index];
     out.filters.push_back(fmt::format("[0:a:{0}]aresample=async=1:first_pts=0[a{0}]", index));
-    append(out.options, fmt::format("-map [a{0}] -c:a:{0} aac -b:a:{0} 128k -aac_coder:a:{0} fast", index));
+    append(out.options, fmt::format("-map [a{0}] -c:a:{0} aac -b:a:{0} {1}k -aac_coder:a:{0} fast", index,
+                                    commentary_kbit_s));
     out.variants.push_back(fmt::format("a:{0},name:a{0},agroup:commentary{1}{2}", index,
                                        language.empty() ? "" : ",language:" + language,
                                        index == 0 ? ",default:yes" : ""));
@@ -111,10 +116,13 @@ std::string input_options::shown() const {
   return scheme + "://" + authority.substr(authority.rfind('@') + 1);
 }
 
-words decoder_command(const input_options& input) {
+words decoder_command(const input_options& input, bool in_parts) {
   words command;
   append(command, quiet_ffmpeg);
   append(command, input.is_live() ? fmt::format("-analyzeduration {}", max_probe_ms * 1000) : "-re");
+  if (in_parts) {
+    append(command, "-threads 3");  // each after the first holds back a frame, and the default is up to 16
+  }
   if (input.listen) {
     append(command, scheme_of(input.url) == "srt" ? "-mode listener" : "-listen 1");
   }
@@ -147,6 +155,14 @@ words encoder_command(const ladder& plan, const std::filesystem::path& folder) {
   command.insert(command.end(), {"-filter_complex", absl::StrJoin(out.filters, ";")});
   command.insert(command.end(), out.options.begin(), out.options.end());
   append(command, loose_interleaving);
+  if (plan.in_parts()) {
+    // A microsecond short, so that rounding never adds a frame.
+    append(command,
+           fmt::format("-f mp4 -movflags frag_keyframe+empty_moov+delay_moov+default_base_moof+skip_trailer "
+                       "-frag_duration {} -flush_packets 1 pipe:1",
+                       (plan.part_frames * plan.rate.seconds * 1'000'000 / plan.rate.frames) - 1));
+    return command;
+  }
   append(command, fmt::format("-f hls -hls_time {}us -hls_segment_type fmp4 -master_pl_name master.m3u8",
                               plan.start_us(1)));
   // ffmpeg fills in %v there only if there are several tracks.

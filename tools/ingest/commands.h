@@ -28,8 +28,9 @@ struct input_options {
 };
 
 /// It writes NUT to descriptor 1, and a framecrc line to descriptor 3 for each video packet as it arrives.
-std::vector<std::string> decoder_command(const input_options& input);
-/// It reads the decoder's NUT from descriptor 0.
+std::vector<std::string> decoder_command(const input_options& input, bool in_parts = false);
+/// It reads the decoder's NUT from descriptor 0. For parts it writes one multiplex to descriptor 1, in place
+/// of the files.
 std::vector<std::string> encoder_command(const ladder& plan, const std::filesystem::path& folder);
 
 /// From the name of one of the encoder's files. Nothing unless it is a media segment.

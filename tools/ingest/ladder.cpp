@@ -78,6 +78,20 @@ std::vector<std::string> choose_languages(const source_info& source, const ladde
   return options.languages;
 }
 
+/// In parts, all tracks of a segment are one upload.
+void check_total_rate(const ladder& plan, int max_kbit_s) {
+  int kbit_s = commentary_kbit_s * static_cast<int>(plan.languages.size());
+  for (const rung& each : plan.rungs) {
+    kbit_s += each.kbit_s;
+  }
+  if (kbit_s > max_kbit_s) {
+    throw std::runtime_error(
+        fmt::format("the tracks take {} kbit/s together, so in parts a segment could pass 8 MiB. Stay within "
+                    "{} with --rungs, or shorten the segments",
+                    kbit_s, max_kbit_s));
+  }
+}
+
 }  // namespace
 
 rung parse_rung(const std::string& text) {
@@ -118,6 +132,10 @@ ladder plan_ladder(const source_info& source, const ladder_options& options) {
     if (each.kbit_s == 0) {
       each.kbit_s = std::min(usual_kbit_s(each.height, plan.rate), max_kbit_s);
     }
+  }
+  if (options.parts > 1) {
+    plan.part_frames = std::max<std::int64_t>((plan.segment_frames + options.parts - 1) / options.parts, 1);
+    check_total_rate(plan, max_kbit_s);
   }
   return plan;
 }

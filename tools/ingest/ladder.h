@@ -20,11 +20,14 @@ struct rung {
 /// "720", or "720:3000" with the rate in kbit/s. Throws if it is neither.
 rung parse_rung(const std::string& text);
 
+constexpr int commentary_kbit_s = 128;
+
 struct ladder_options {
   std::vector<rung> rungs;             // empty: the source's size, up to 1080, and two or three below it
   std::vector<std::string> languages;  // of the audio streams in order, in place of the source's own
   double segment_s = 2;
   bool pixels = false;  // the rungs must be able to take bands
+  int parts = 1;        // of each segment
 };
 
 struct ladder {
@@ -34,7 +37,10 @@ struct ladder {
   frame_rate rate;
   std::int64_t segment_frames = 0;
   bool pixels = false;
+  std::int64_t part_frames = 0;  // of all but a segment's last part; 0 for whole segments
 
+  [[nodiscard]] bool in_parts() const { return part_frames != 0; }
+  [[nodiscard]] std::int64_t parts() const { return (segment_frames + part_frames - 1) / part_frames; }
   /// Where a segment starts on the media timeline.
   [[nodiscard]] std::int64_t start_us(std::int64_t segment) const {
     return segment * segment_frames * rate.seconds * 1'000'000 / rate.frames;

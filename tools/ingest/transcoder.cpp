@@ -29,6 +29,7 @@ void log_plan(const ladder& plan) {
                          {"rungs", absl::StrJoin(plan.rungs, ",", describe)},
                          {"audio_streams", plan.languages.size()},
                          {"languages", absl::StrJoin(plan.languages, ",")},
+                         {"parts", plan.in_parts() ? plan.parts() : 1},
                          {"pixels", plan.pixels}});
 }
 
@@ -41,12 +42,13 @@ transcoder::transcoder(io::loop& owner, const std::string& name, input_options i
       options_(std::move(options)),
       observer_(std::move(observer)),
       folder_(owner, name,
-              [this](std::string file, std::string bytes) { on_file(std::move(file), std::move(bytes)); }),
+              [this](std::string file, std::string bytes) { on_file({std::move(file), std::move(bytes)}); }),
       clock_(input_.is_live() ? max_probe_ms + decoder_start_ms : 0),
       startup_(owner),
       silence_(owner) {
   channel packets;
-  start(decoder_, decoder_command(input_), {STDIN_FILENO, frames_.writing.get(), -1, packets.writing.get()});
+  start(decoder_, decoder_command(input_, options_.parts > 1),
+        {STDIN_FILENO, frames_.writing.get(), -1, packets.writing.get()});
   frames_.writing.reset();
   packets_ = std::make_unique<descriptor_reader>(
       loop_, std::move(packets.reading),
@@ -112,7 +114,12 @@ void transcoder::start_encoder(std::string_view first_bytes) {
   try {
     plan_ = plan_ladder(probe(first_bytes), options_);
     log_plan(plan_);
-    start(encoder_, encoder_command(plan_, folder_.path()), {frames_.reading.get(), STDOUT_FILENO, -1});
+    channel output;
+    start(encoder_, encoder_command(plan_, folder_.path()),
+          {frames_.reading.get(), output.writing.get(), -1});
+    cutter_.emplace(plan_, [this](hls_file file) { on_file(std::move(file)); });
+    multiplex_ = std::make_unique<descriptor_reader>(loop_, std::move(output.reading),
+                                                     [this](std::string_view bytes) { cutter_->add(bytes); });
     frames_.reading.reset();
   } catch (const std::runtime_error& error) {
     observer_.finished(error.what());
@@ -129,8 +136,7 @@ source_info transcoder::probe(std::string_view first_bytes) const {
   return parse_probe(util::read_file(prober.log));
 }
 
-void transcoder::on_file(std::string name, std::string bytes) {
-  hls_file file{std::move(name), std::move(bytes)};
+void transcoder::on_file(hls_file file) {
   if (const auto index = segment_index(file.name)) {
     const millis arrived_ms = clock_.arrival_ms(plan_.start_us(*index) / 1000).value_or(loop_.now_ms());
     file.arrived_ms = loop_.wall_ms() - (loop_.now_ms() - arrived_ms);
@@ -140,6 +146,7 @@ void transcoder::on_file(std::string name, std::string bytes) {
 
 void transcoder::on_encoder_exit() {
   folder_.drain();
+  multiplex_->drain();
   if (encoder_.status != 0 && !stopped_) {
     observer_.finished(fmt::format("ffmpeg stopped encoding, with status {}. It needs libx264 and AAC.{}",
                                    encoder_.status.value_or(0), encoder_.complaints));

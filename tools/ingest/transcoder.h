@@ -9,16 +9,10 @@
 #include "ctl/child_process.h"
 #include "ingest/capture_clock.h"
 #include "ingest/commands.h"
+#include "ingest/multiplex_cutter.h"
 #include "ingest/output_folder.h"
 
 namespace touchline::ingest {
-
-struct hls_file {
-  std::string name;
-  std::string bytes;
-  /// Media segments only: the Unix time at which the first frame reached this host.
-  std::optional<millis> arrived_ms;
-};
 
 struct transcoder_observer {
   std::function<void(hls_file)> file;
@@ -50,7 +44,7 @@ class transcoder {
   void await_first_frames();
   void start_encoder(std::string_view first_bytes);
   [[nodiscard]] source_info probe(std::string_view first_bytes) const;
-  void on_file(std::string name, std::string bytes);
+  void on_file(hls_file file);
   void on_encoder_exit();
   [[nodiscard]] std::string input_error() const;
 
@@ -61,6 +55,8 @@ class transcoder {
   output_folder folder_;
   channel frames_;  // from the decoder to the encoder
   std::unique_ptr<descriptor_reader> packets_;
+  std::optional<multiplex_cutter> cutter_;  // these two get nothing unless segments are in parts
+  std::unique_ptr<descriptor_reader> multiplex_;
   capture_clock clock_;
   ladder plan_;
   stage decoder_;

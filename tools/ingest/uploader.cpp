@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "ingest/commands.h"
 #include "util/log.h"
 
 namespace touchline::ingest {
@@ -15,11 +16,25 @@ uploader::uploader(util::scheduler& clock, publishing::origin_client& origins, u
       final_timeout_(clock) {}
 
 void uploader::add(hls_file file) {
+  if (file.continues) {
+    continue_file(file);
+    return;
+  }
   drop_stale_files();
   // A playlist supersedes its earlier versions.
   std::erase_if(queue_, [&file](const waiting_file& each) { return each.file.name == file.name; });
   queue_.push_back({std::move(file), clock_.now_ms()});
   send_next();
+}
+
+/// The rest of a file that has been refused or dropped goes nowhere.
+void uploader::continue_file(const hls_file& more) {
+  if (!queue_.empty() && queue_.back().file.name == more.name) {
+    queue_.back().file.bytes += more.bytes;
+    queue_.back().file.unfinished = more.unfinished;
+  } else if (origins_.busy() && sending_ == more.name) {
+    origins_.append(more.bytes, !more.unfinished);
+  }
 }
 
 void uploader::finish() {
@@ -51,7 +66,8 @@ void uploader::send_next() {
   }
   hls_file file = std::move(queue_.front().file);
   queue_.pop_front();
-  std::string headers = options_.headers;
+  sending_ = file.name;
+  std::string headers = options_.headers + file.headers;
   if (file.arrived_ms) {
     headers += fmt::format("Touchline-Captured: {}\r\n", *file.arrived_ms - options_.delay_ms);
   }
@@ -60,7 +76,8 @@ void uploader::send_next() {
        .target = options_.folder + file.name,
        .headers = std::move(headers),
        .body = std::move(file.bytes),
-       .expected_refusal = 409},
+       .expected_refusal = 409,
+       .unfinished = file.unfinished},
       [this, name = file.name](int status, const std::string& body) { on_answer(name, status, body); });
 }
 
@@ -71,7 +88,7 @@ void uploader::on_answer(const std::string& name, int status, const std::string&
     conclude(role_ == role::unknown ? problem.detail : "");
   } else if (status != 409 && status / 100 != 2) {
     conclude(fmt::format("the origins refused {} with {}: {}", name, status, problem.detail));
-  } else if (segment_index(name) && is_top_rung(name)) {
+  } else if (segment_index(name) && is_top_rung(name) && problem.parts_kept == 0) {
     const role now = status == 409 ? role::standby : role::live;
     if (std::exchange(role_, now) != now) {
       status == 409 ? log::info("standing by", {{"cause", problem.detail}}) : log::info("publishing");

@@ -6,7 +6,7 @@
 #include <optional>
 #include <string>
 
-#include "ingest/transcoder.h"
+#include "ingest/hls_file.h"
 #include "publishing/origin_client.h"
 
 namespace touchline::ingest {
@@ -39,6 +39,7 @@ class uploader {
     millis since_ms = 0;
   };
 
+  void continue_file(const hls_file& more);
   void drop_stale_files();
   void send_next();
   void on_answer(const std::string& name, int status, const std::string& body);
@@ -49,6 +50,7 @@ class uploader {
   upload_options options_;
   callback done_;
   std::deque<waiting_file> queue_;
+  std::string sending_;  // the name of the last file to leave the queue
   util::timer final_timeout_;
   role role_ = role::unknown;
 };

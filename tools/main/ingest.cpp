@@ -26,6 +26,8 @@ the same match stands by, and takes over when the first stops.)";
 constexpr millis request_timeout_ms = 10'000;
 /// Covers SRT's own latency and a contribution encoder's, which cannot be seen from here.
 constexpr millis default_live_delay_ms = 1000;
+/// Shorter ones gain little, and could be too short to hold any sound.
+constexpr int max_parts = 10;
 
 struct ingest_options {
   destination to;
@@ -135,6 +137,9 @@ action declare(CLI::App& app) {
   app.add_option("--segment-seconds", options->ladder.segment_s, "The length of a segment")
       ->capture_default_str()
       ->check(CLI::Range(1.0, 6.0));
+  app.add_option("--parts", options->ladder.parts,
+                 "Send each segment in this many parts, for low-latency HLS: 5")
+      ->check(CLI::Range(1, max_parts));
   app.add_option("--languages", options->ladder.languages,
                  "Of the input's audio streams, in order: en,es. Further streams are left out")
       ->delimiter(',')

@@ -65,8 +65,10 @@ bool belongs(encoder_state& state, const encoder_run& leader, const encoder_run&
   const auto is_same_track = [&run](const encoder_run* each) {
     return each->init().path() == run.init().path();
   };
-  return keeps_step(run, leader, track_wait_ms) && std::ssize(ladder) < max_tracks &&
-         std::ranges::none_of(ladder, is_same_track) && !is_of_another_encoder(state, leader, run) &&
+  // A multiplex is a whole ladder by itself.
+  return !is_multiplex(leader) && !is_multiplex(run) && keeps_step(run, leader, track_wait_ms) &&
+         std::ssize(ladder) < max_tracks && std::ranges::none_of(ladder, is_same_track) &&
+         !is_of_another_encoder(state, leader, run) &&
          (!run.init().video() || share_a_master(state, leader, run).has_value() ||
           is_new_rendition(ladder, leader, run));
 }

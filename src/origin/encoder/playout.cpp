@@ -62,7 +62,9 @@ std::optional<due_segment> take_due_segment(encoder_state& state, millis now_ms)
     due.break_cause = cause_of_start(*run);
   } else if (!adjoins(run->sealed(), queue.span)) {
     const bool none_missing = due.segment.first_sequence() == run->sealed_sequence() + 1;
-    if (!none_missing && now_ms - queue.waiting_since_ms < reorder_window_ms) {
+    // An encoder that sends parts sends them in order, and the hole is the rest of one that closed short.
+    if (!none_missing && due.segment.planned_parts() == 0 &&
+        now_ms - queue.waiting_since_ms < reorder_window_ms) {
       return std::nullopt;
     }
     due.break_cause = none_missing ? "timestamps_jumped" : "numbers_skipped";

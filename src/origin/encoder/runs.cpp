@@ -26,7 +26,7 @@ constexpr double twin_cost = 0.15;
 
 bool has_bytes(const encoder_run& run, const staged_segment& segment) {
   return std::ranges::any_of(run.spans(), [&segment](const media_span& span) {
-    return segment.hash().starts_with(span.fingerprint());
+    return identity_of(segment).starts_with(span.fingerprint());
   });
 }
 
@@ -239,7 +239,7 @@ void assign_run(encoder_state& state, staged_segment& segment, millis now_ms) {
 
 void revise_init(encoder_state& state, const staged_segment& segment) {
   encoder_run* run = find_run(state, segment.run());
-  if (run == nullptr || run->has_sealed() || !segment.hash().starts_with(run->spans(0).fingerprint())) {
+  if (run == nullptr || run->has_sealed() || !identity_of(segment).starts_with(run->spans(0).fingerprint())) {
     return;
   }
   if (is_listed_otherwise(state, segment, run->init())) {

@@ -178,6 +178,7 @@ staged_segment describe_segment(std::string hash, std::string_view bytes) {
     track.set_duration(samples.duration);
     track.set_untimed_samples(samples.untimed_samples);
     track.set_has_delta_frames(samples.has_delta_frames);
+    track.set_bytes(samples.bytes);
   }
   return segment;
 }

@@ -47,7 +47,7 @@ std::optional<media_span> span_of(const staged_segment& segment, const encoder_i
   span.set_start_ms(media::to_millis(timing->decode_time, init.timescale()));
   span.set_end_ms(span.start_ms() + std::max<millis>(timing->duration_ms, 1));
   span.set_arrived_ms(segment.arrived_ms());
-  span.set_fingerprint(segment.hash().substr(0, fingerprint_bytes));
+  span.set_fingerprint(identity_of(segment).substr(0, fingerprint_bytes));
   return span;
 }
 

@@ -10,6 +10,7 @@
 //   staging   which segments are kept, and which run viewers get
 //   playout   which segment is sealed next, and when
 //   tracks    what each track plays in that seal
+//   parts     when a segment is sealed before all of it has come
 //
 // This header has what they share.
 #pragma once
@@ -57,6 +58,15 @@ encoder_run* find_run(encoder_state& state, std::uint32_t id);
 
 /// With its last '/', or empty.
 std::string_view folder_of(std::string_view path);
+
+/// What a run knows the segment by.
+inline const std::string& identity_of(const staged_segment& segment) {
+  return segment.first_part_hash().empty() ? segment.hash() : segment.first_part_hash();
+}
+
+inline bool is_multiplex(const encoder_run& run) {
+  return !run.init().members().empty();
+}
 
 /// Nothing if the segment cannot have been made with this init.
 std::optional<media::segment_timing> timing_of(const staged_segment& segment, const encoder_init& init);

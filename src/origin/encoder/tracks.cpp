@@ -26,20 +26,68 @@ std::vector<queued_segment> share_of(const encoder_state& state, const encoder_r
   return share;
 }
 
+/// Of the segment, or of one track of a multiplex.
+std::size_t bytes_of(const staged_segment& segment, std::uint32_t id_in_multiplex) {
+  const encoder_track* track = find_in(
+      segment.tracks(), [&](const encoder_track& each) { return each.track_id() == id_in_multiplex; });
+  return track != nullptr ? track->bytes() : segment.size();
+}
+
 /// It has missed the last two segments, or they keep coming too late to wait for.
 bool has_dropped_out(const encoder_run& run, const encoder_run& leader, const media_span& led) {
   return newest_span(run).end_ms() + period_ms(run) + media::max_hole_ms < led.start_ms() ||
          run.anchor_ms() + run.lag_ms() > leader.anchor_ms() + leader.lag_ms() + track_wait_ms;
 }
 
-model::track describe(const encoder_state& state, const encoder_run& run) {
+/// What can supply one track: a run, or one member of a multiplex.
+struct supplier {
+  encoder_run* run = nullptr;
+  int member = -1;
+
+  [[nodiscard]] const encoder_init& init() const {
+    return member < 0 ? run->init() : run->init().members(member);
+  }
+  [[nodiscard]] std::uint32_t id_in_multiplex() const { return member < 0 ? 0 : init().track_id(); }
+  [[nodiscard]] bool supplies(const published_track& known) const {
+    return known.run() == run->id() && known.id_in_multiplex() == id_in_multiplex();
+  }
+};
+
+std::vector<supplier> suppliers_in(const std::vector<encoder_run*>& ladder) {
+  std::vector<supplier> suppliers;
+  for (encoder_run* run : ladder) {
+    for (int member = is_multiplex(*run) ? 0 : -1; member < run->init().members_size(); ++member) {
+      suppliers.push_back({run, member});
+    }
+  }
+  return suppliers;
+}
+
+/// Null if the live encoder does not make that track.
+const supplier* supplier_of(const std::vector<supplier>& suppliers, const published_track& known) {
+  return find_in(suppliers, [&known](const supplier& each) { return each.supplies(known); });
+}
+
+/// A member plays for as long as its multiplex does, unless its samples are missing or far out of step.
+std::vector<queued_segment> share_of(const encoder_state& state, const supplier& from,
+                                     const queued_segment& led) {
+  if (from.run->id() != state.active_run()) {
+    return share_of(state, *from.run, led.span);
+  }
+  const auto own = span_of(*led.segment, from.init());
+  return own && std::abs(own->start_ms() - led.span.start_ms()) <= track_wait_ms
+             ? std::vector{led}
+             : std::vector<queued_segment>{};
+}
+
+model::track describe(const encoder_state& state, const encoder_init& init) {
   model::track track;
-  track.set_video(run.init().video());
-  track.set_codecs(run.init().codecs());
-  track.set_width(run.init().width());
-  track.set_height(run.init().height());
-  track.set_language(run.init().language());
-  for (const encoder_playlist* entry : master_entries(state, run.init())) {
+  track.set_video(init.video());
+  track.set_codecs(init.codecs());
+  track.set_width(init.width());
+  track.set_height(init.height());
+  track.set_language(init.language());
+  for (const encoder_playlist* entry : master_entries(state, init)) {
     if (!entry->language().empty()) {
       track.set_language(entry->language());
     }
@@ -53,79 +101,82 @@ bool alike(const model::track& a, const model::track& b) {
 }
 
 /// Players know a track by its index, so a new encoder's runs take over the likest tracks of the last one's.
-void assign_tracks(encoder_state& state, const std::vector<encoder_run*>& ladder) {
-  using rule = std::function<bool(const published_track&, const encoder_run&)>;
-  const rule is_alike = [&](const published_track& known, const encoder_run& run) {
-    return alike(known.track(), describe(state, run));
+void assign_tracks(encoder_state& state, const std::vector<supplier>& suppliers) {
+  using rule = std::function<bool(const published_track&, const encoder_init&)>;
+  const rule is_alike = [&](const published_track& known, const encoder_init& init) {
+    return alike(known.track(), describe(state, init));
   };
-  const rule is_same = [&](const published_track& known, const encoder_run& run) {
-    return known.init_path() == run.init().path() && is_alike(known, run);
+  const rule is_same = [&](const published_track& known, const encoder_init& init) {
+    return known.init_path() == init.path() && is_alike(known, init);
   };
-  const rule can_serve = [&](const published_track& known, const encoder_run& run) {
-    return &known == &state.tracks(0) || (known.track().video() == run.init().video() &&
-                                          (run.init().video() || known.track().language().empty()));
+  const rule can_serve = [&](const published_track& known, const encoder_init& init) {
+    return &known == &state.tracks(0) ||
+           (known.track().video() == init.video() && (init.video() || known.track().language().empty()));
   };
-  const auto give = [](published_track& known, const encoder_run& run) {
-    known.set_run(run.id());
-    known.set_init_path(run.init().path());
+  const auto give = [](published_track& known, const supplier& from) {
+    known.set_run(from.run->id());
+    known.set_id_in_multiplex(from.id_in_multiplex());
+    known.set_init_path(from.init().path());
   };
-  const auto lacks_track = [&state](const encoder_run* run) {
-    return std::ranges::count(state.tracks(), run->id(), &published_track::run) == 0;
+  const auto lacks_track = [&state](const supplier& from) {
+    return std::ranges::none_of(state.tracks(), std::bind_front(&supplier::supplies, from));
   };
-  const auto is_free = [&ladder](const published_track& known) {
-    return std::ranges::count(ladder, known.run(), &encoder_run::id) == 0;
+  const auto is_free = [&suppliers](const published_track& known) {
+    return supplier_of(suppliers, known) == nullptr;
   };
   if (const encoder_run* first = state.tracks().empty() ? nullptr : find_run(state, state.tracks(0).run());
       first != nullptr && is_separate_audio(state, first->init())) {
     state.mutable_tracks(0)->clear_run();
   }
   for (const rule& suits : {is_same, is_alike, can_serve}) {
-    for (const encoder_run* run : ladder | std::views::filter(lacks_track)) {
+    for (const supplier& from : suppliers | std::views::filter(lacks_track)) {
       if (published_track* known = find_in(*state.mutable_tracks(), [&](const published_track& each) {
-            return is_free(each) && suits(each, *run) &&
-                   (&each != &state.tracks(0) || !is_separate_audio(state, run->init()));
+            return is_free(each) && suits(each, from.init()) &&
+                   (&each != &state.tracks(0) || !is_separate_audio(state, from.init()));
           })) {
-        give(*known, *run);
+        give(*known, from);
       }
     }
   }
-  for (const encoder_run* run : ladder | std::views::filter(lacks_track)) {
+  for (const supplier& from : suppliers | std::views::filter(lacks_track)) {
     give(state.tracks_size() < 2 * max_tracks ? *state.add_tracks()
                                               : *find_in(*state.mutable_tracks(), is_free),
-         *run);
+         from);
   }
   // Track 0 is never left without a run.
   if (is_free(state.tracks(0))) {
     for (published_track& known : *state.mutable_tracks()) {
-      known.set_run(known.run() == ladder.front()->id() ? 0 : known.run());
+      known.set_run(suppliers.front().supplies(known) ? 0 : known.run());
     }
-    give(*state.mutable_tracks(0), *ladder.front());
+    give(*state.mutable_tracks(0), suppliers.front());
   }
 }
 
-/// Gives the track the run's description and these segments, and notes that the run has had them sealed.
-void fill(encoder_state& state, model::track& track, encoder_run& run,
+/// Gives the track the supplier's description and these segments, and notes that its run has had them sealed.
+void fill(encoder_state& state, model::track& track, const supplier& from,
           const std::vector<queued_segment>& share, track_set& set) {
+  encoder_run& run = *from.run;
   if (const encoder_init* init =
           run.has_sealed() && !share.empty() ? unclaimed_init_before(state, run, *share[0].segment) : nullptr;
-      init != nullptr && init->path() == run.init().path()) {
+      init != nullptr && init->path() == run.init().path() && !is_multiplex(run) && init->members().empty()) {
     claim_init(state, run, *init);
   }
-  const model::track before = std::exchange(track, describe(state, run));
+  const model::track before = std::exchange(track, describe(state, from.init()));
   model::track_media& media = *track.mutable_media();
-  media.set_init_hash(run.init().hash());
-  media.set_timescale(run.init().timescale());
+  media.set_init_hash(from.init().hash());
+  media.set_timescale(from.init().timescale());
+  media.set_id_in_multiplex(from.id_in_multiplex());
   std::size_t bytes = 0;
   for (const auto& [segment, span] : share) {
     if (media.hashes().empty()) {
       media.set_media_time(
-          timing_of(*segment, run.init()).value_or(media::segment_timing{}).presentation_time);
+          timing_of(*segment, from.init()).value_or(media::segment_timing{}).presentation_time);
       media.set_offset_ms(static_cast<std::int32_t>(span.start_ms() - set.start_ms));
     }
     media.add_hashes(segment->hash());
     media.set_duration_ms(media.duration_ms() + static_cast<std::uint32_t>(duration_ms(span)));
-    bytes += segment->size();
-    set.taken.push_back({*segment, run.init(), span});
+    bytes += bytes_of(*segment, from.id_in_multiplex());
+    set.taken.push_back({*segment, from.init(), span});
     *run.mutable_sealed() = span;
     run.set_sealed_sequence(segment->last_sequence());
   }
@@ -179,18 +230,18 @@ bool followers_are_ready(encoder_state& state, const media_span& led) {
 }
 
 track_set take_tracks(encoder_state& state, const queued_segment& led) {
-  const std::vector<encoder_run*> ladder = active_ladder(state);
-  assign_tracks(state, ladder);
+  const std::vector<supplier> suppliers = suppliers_in(active_ladder(state));
+  assign_tracks(state, suppliers);
   const encoder_run& leader = *find_run(state, state.active_run());
   track_set set{.start_ms = led.span.start_ms()};
   std::vector<std::vector<queued_segment>> shares;
   for (const published_track& known : state.tracks()) {
-    const encoder_run* run = find_run(state, known.run());
+    const supplier* from = supplier_of(suppliers, known);
     auto& share = shares.emplace_back();
-    if (run != nullptr && in_active_ladder(state, *run)) {
-      share = run == &leader ? std::vector{led} : share_of(state, *run, led.span);
+    if (from != nullptr) {
+      share = share_of(state, *from, led);
     }
-    if (!share.empty() && run->init().video()) {
+    if (!share.empty() && from->init().video()) {
       set.start_ms = std::min(set.start_ms, share.front().span.start_ms());
     }
   }
@@ -199,16 +250,16 @@ track_set take_tracks(encoder_state& state, const queued_segment& led) {
   for (const published_track& known : state.tracks()) {
     const auto& share = shares[set.tracks.size()];
     model::track& track = set.tracks.emplace_back(known.track());
-    encoder_run* run = find_run(state, known.run());
-    const bool present = run != nullptr && in_active_ladder(state, *run);
+    const supplier* from = supplier_of(suppliers, known);
+    const bool present = from != nullptr;
     if (present) {
-      fill(state, track, *run, share, set);
+      fill(state, track, *from, share, set);
     } else {
       track.mutable_media()->clear_hashes();
       track.clear_substituted();
     }
     track.set_absent(set.tracks.size() > 1 &&
-                     (!present || (share.empty() && has_dropped_out(*run, leader, led.span))));
+                     (!present || (share.empty() && has_dropped_out(*from->run, leader, led.span))));
   }
   fill_gaps(set.tracks, led.span);
   if (set.tracks[0].media().hashes_size() != 1) {
@@ -233,6 +284,26 @@ track_set take_tracks(encoder_state& state, const queued_segment& led) {
     set.tracks.clear();
   }
   return set;
+}
+
+std::vector<model::track> extend_tracks(encoder_state& state, const staged_segment& grown, millis length_ms) {
+  std::vector<model::track> tracks;
+  for (published_track& known : *state.mutable_tracks()) {
+    model::track& track = *known.mutable_track();
+    model::track_media& media = *track.mutable_media();
+    media.set_duration_ms(static_cast<std::uint32_t>(length_ms));
+    if (!media.hashes().empty()) {
+      media.set_hashes(0, grown.hash());
+    }
+    if (!media.hashes().empty() && !track.substituted()) {
+      const std::size_t bytes = bytes_of(grown, media.id_in_multiplex());
+      track.set_peak_bits_per_s(
+          std::max(track.peak_bits_per_s(), overlay::bits_per_s(bytes, media.duration_ms())));
+    }
+    tracks.push_back(track);
+  }
+  tracks.resize(tracks.size() == 1 ? 0 : tracks.size());
+  return tracks;
 }
 
 }  // namespace touchline::origin::encoder

@@ -32,4 +32,7 @@ bool followers_are_ready(encoder_state& state, const media_span& led);
 /// Takes the leader's segment and the followers' shares out of staging.
 track_set take_tracks(encoder_state& state, const queued_segment& led);
 
+/// The tracks that were last taken, all from one segment's first part, now that it has grown to this.
+std::vector<model::track> extend_tracks(encoder_state& state, const staged_segment& grown, millis length_ms);
+
 }  // namespace touchline::origin::encoder

@@ -7,9 +7,14 @@
 namespace touchline::origin {
 namespace {
 
-publish_result verify(const std::string& init, const std::string& base) {
+publish_result verify(const std::string& init, const std::string& base, bool multiplex,
+                      std::shared_ptr<band_verifier> verifier) {
   try {
-    const auto refusal = pixels::verify_segment(init, base);
+    if (multiplex && !verifier) {
+      verifier = std::make_shared<band_verifier>();
+    }
+    const auto refusal =
+        verifier ? verifier->verify(init, multiplex, base) : pixels::verify_segment(init, base);
     return refusal ? publish_result{422, *refusal} : publish_result{};
   } catch (const std::exception& failure) {
     log::error("a segment could not be verified", {{"cause", failure.what()}});
@@ -19,8 +24,9 @@ publish_result verify(const std::string& init, const std::string& base) {
 
 }  // namespace
 
-bool sealing::takes_bands(const match_metadata& match, const std::string& init_hash, const blob& base,
+bool sealing::takes_bands(const match_metadata& match, const band_subject& subject,
                           const callback& on_refusal) {
+  const auto& [init_hash, multiplex, base, verifier] = subject;
   if (!match.video().info().choices().pixels()) {
     return true;
   }
@@ -40,7 +46,8 @@ bool sealing::takes_bands(const match_metadata& match, const std::string& init_h
   const shared_bytes bytes = init ? bytes_of(base) : nullptr;
   if (bytes) {
     compute(
-        context().verifier, [init, bytes] { return verify(*init, *bytes); },
+        context().verifier,
+        [init, bytes, subject] { return verify(*init, *bytes, subject.multiplex, subject.verifier); },
         then([this, key = init_hash + base.hash](publish_result verdict) {
           band_verdicts_[key] = std::move(verdict);
         }));
@@ -59,7 +66,7 @@ shared_bytes sealing::bytes_of(const blob& item) {
                          if (bytes) {
                            blobs_read_[hash] = std::move(bytes);
                          } else {
-                           answer({503, "This origin cannot read the video to verify it. Try another."});
+                           answer({503, "This origin cannot read the video that it needs. Try another."});
                          }
                        }));
   return nullptr;

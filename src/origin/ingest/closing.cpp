@@ -1,5 +1,9 @@
 #include "origin/ingest/closing.h"
 
+#include "media/parts.h"
+#include "origin/encoder/parts.h"
+#include "origin/encoder/staging.h"
+#include "util/bytes.h"
 #include "util/log.h"
 #include "util/metrics.h"
 
@@ -32,6 +36,29 @@ class abandonment final : public closing {
 
 }  // namespace
 
+model::part describe_part(const video_head& head, std::string_view bytes, std::uint32_t index,
+                          std::uint32_t planned) {
+  const auto timing = place_published(head, bytes, 0).timing;
+  model::part part;
+  part.set_hash(util::sha256(bytes));
+  part.set_size(static_cast<std::uint32_t>(bytes.size()));
+  part.set_duration_ms(timing ? static_cast<std::uint32_t>(timing->duration_ms)
+                              : media::part_share(segment_period_ms, index, planned));
+  for (const media::track_samples& track : media::read_fragments(bytes).tracks) {
+    part.add_track_ids(track.track_id);
+  }
+  return part;
+}
+
+std::vector<model::part> describe_parts(const video_head& head, std::string_view bytes,
+                                        std::uint32_t planned) {
+  std::vector<model::part> parts;
+  for (const std::string_view part : media::split_parts(bytes, planned)) {
+    parts.push_back(describe_part(head, part, parts.size(), planned));
+  }
+  return parts;
+}
+
 void closing::register_metrics() {
   closed_short();
 }
@@ -59,17 +86,29 @@ void closing::close_short(const match_metadata& match) {
   if (!secure(base)) {
     return;
   }
-  const segment_facts segment{.hash = base.hash,
-                              .bytes = base.bytes->size(),
-                              .place = place_published(match.video(), *base.bytes, open.time_ms()),
-                              .parts = {open.parts().begin(), open.parts().end()},
-                              .planned_parts = open.planned_parts()};
-  commit_and_go_on(match.id(), close_segment(match, {segment, cluster_time_ms()}),
+  commit_and_go_on(match.id(), close_as(match, base, {open.parts().begin(), open.parts().end()}),
                    [this, number = open.number(), parts = open.parts_size()] {
                      closed_short().Increment();
                      log::warn("a segment closed short",
                                {{"match", match_name()}, {"segment", number}, {"parts", parts}});
                    });
+}
+
+transaction closing::close_as(const match_metadata& match, const blob& base,
+                              std::vector<model::part> parts) const {
+  video_head head = match.video();
+  segment_facts segment{.hash = base.hash,
+                        .bytes = base.bytes->size(),
+                        .place = place_published(head, *base.bytes, head.open().time_ms()),
+                        .parts = std::move(parts),
+                        .planned_parts = head.open().planned_parts()};
+  if (head.encoders().open_run() != 0) {
+    segment.tracks = encoder::close_open_segment(
+        *head.mutable_encoders(), encoder::describe_segment(base.hash, *base.bytes),
+        segment.place.timing ? segment.place.timing->duration_ms : head.open().duration_ms(),
+        cluster_time_ms());
+  }
+  return close_segment(match, std::move(head), {std::move(segment), cluster_time_ms(), signature()});
 }
 
 submission close_abandoned(const publish_queue& at, std::string name, segment_number number, int parts) {

@@ -4,8 +4,10 @@
 
 #include <optional>
 #include <string>
+#include <vector>
 
 #include "media/dash_manifest.h"
+#include "origin/ingest/arrived_parts.h"
 #include "origin/ingest/publish_queue.h"
 
 namespace touchline::origin {
@@ -13,12 +15,25 @@ namespace touchline::origin {
 /// An encoder ignores answers and never repeats, so its requests wait out more trouble.
 constexpr millis encoder_timeout_ms = 30'000;
 
-submission upload_init(const publish_queue& at, std::string name, std::string path, std::string bytes);
-/// `delay_ms` is how long the picture takes from the camera to an origin. `captured_ms` is when the first
-/// frame was filmed.
-submission upload_segment(const publish_queue& at, std::string name, std::string path,
-                          std::optional<millis> delay_ms, std::string bytes,
-                          std::optional<millis> captured_ms = {});
+struct init_label {
+  std::string path;
+  bool multiplex = false;  // viewers are to get its tracks separately
+  std::vector<std::string>
+      languages;  // of a multiplex's sound tracks, in order; empty where the init is to say
+};
+submission upload_init(const publish_queue& at, std::string name, init_label label, std::string bytes);
+
+struct segment_label {
+  std::string path;
+  std::optional<millis> delay_ms;     // how long the picture takes from the camera to an origin
+  std::optional<millis> captured_ms;  // when the first frame was filmed
+};
+submission upload_segment(const publish_queue& at, std::string name, const segment_label& label,
+                          std::string bytes, arrived_parts arrived = {});
+/// Seals the newest of the parts, if it can be before the segment is whole (origin/encoder/parts.h).
+submission upload_part(const publish_queue& at, std::string name, const segment_label& label,
+                       arrived_parts arrived);
+
 submission upload_playlist(const publish_queue& at, std::string name, std::string path,
                            media::hls_playlist playlist);
 submission upload_manifest(const publish_queue& at, std::string name, std::string path,

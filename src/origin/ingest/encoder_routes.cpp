@@ -1,11 +1,14 @@
 #include "origin/ingest/encoder_routes.h"
 
+#include <absl/strings/ascii.h>
+#include <absl/strings/str_split.h>
 #include <fmt/format.h>
 
 #include <algorithm>
 #include <array>
 
 #include "admin/numbers.h"
+#include "media/language.h"
 #include "origin/encoder/staging.h"
 #include "origin/ingest/encoder_requests.h"
 #include "origin/ingest/requests.h"
@@ -28,8 +31,16 @@ publish_result not_fmp4(std::string_view what) {
           fmt::format("This is {}, and segments must be fMP4. Give ffmpeg -hls_segment_type fmp4.", what)};
 }
 
-parsed_request read_segment(const publish_queue& at, const http::request& request, std::string match,
-                            std::string file) {
+/// What a request says before its body.
+struct file_label {
+  std::string match;
+  segment_label segment;
+  init_label init;
+  std::uint32_t planned_parts = 1;
+  std::optional<publish_result> segment_refusal;  // other files may have any such headers
+};
+
+std::optional<publish_result> read_segment_headers(const http::request& request, file_label& label) {
   const std::string_view header = request.header("Touchline-Delay");
   const auto delay_ms = admin::parse_number(header);
   if (!header.empty() && (!delay_ms || *delay_ms > max_delay_ms)) {
@@ -40,8 +51,61 @@ parsed_request read_segment(const publish_queue& at, const http::request& reques
   if (!captured.empty() && (!captured_ms || static_cast<millis>(*captured_ms) < overlay::min_unix_ms)) {
     return publish_result{400, "Touchline-Captured is the time of the first frame, in Unix milliseconds."};
   }
-  return upload_segment(at, std::move(match), std::move(file), delay_ms, std::string(request.body),
-                        captured_ms);
+  const auto parts = read_planned_parts(request);
+  if (const auto* refusal = std::get_if<publish_result>(&parts)) {
+    return *refusal;
+  }
+  label.segment.delay_ms = delay_ms;
+  label.segment.captured_ms = captured_ms;
+  label.planned_parts = std::get<std::uint32_t>(parts);
+  return std::nullopt;
+}
+
+std::variant<file_label, publish_result> read_label(const http::request& request,
+                                                    const admin::path_parts& path) {
+  const std::string file(request.path.substr(static_cast<std::size_t>(path[4].data() - request.path.data())));
+  if (file.size() > encoder::max_path_bytes) {
+    return publish_result{
+        400, fmt::format("A file's path under hls/ has up to {} bytes.", encoder::max_path_bytes)};
+  }
+  const std::string_view tracks = request.header("Touchline-Tracks");
+  if (!tracks.empty() && tracks != "separate") {
+    return publish_result{400, "Touchline-Tracks is `separate`, or is left out."};
+  }
+  file_label label{.match = std::string(path[2]), .segment = {file}, .init = {file, !tracks.empty()}};
+  const std::string languages(request.header("Touchline-Languages"));
+  for (const absl::string_view name : absl::StrSplit(languages, ',')) {
+    label.init.languages.push_back(media::canonical_language(std::string(absl::StripAsciiWhitespace(name))));
+  }
+  label.segment_refusal = read_segment_headers(request, label);
+  return label;
+}
+
+parsed_request read_file(const publish_queue& at, const file_label& label, std::string_view body,
+                         const arrived_parts& arrived) {
+  const container kind = media::identify(body);
+  if (kind == container::fmp4_init) {
+    return upload_init(at, label.match, label.init, std::string(body));
+  }
+  if (kind == container::fmp4_segment) {
+    return label.segment_refusal ? parsed_request(*label.segment_refusal)
+                                 : upload_segment(at, label.match, label.segment, std::string(body), arrived);
+  }
+  if (kind == container::hls_playlist) {
+    return upload_playlist(at, label.match, label.segment.path, media::read_playlist(body));
+  }
+  if (auto manifest = kind == container::unknown ? media::read_manifest(body) : std::nullopt) {
+    return upload_manifest(at, label.match, label.segment.path, std::move(*manifest));
+  }
+  return refuse_container(kind).value_or(not_fmp4(body.empty() ? "an empty file" : "an unknown format"));
+}
+
+/// Whatever is wrong with a part is wrong with the whole file, and is refused then.
+parsed_request read_part(const publish_queue& at, const file_label& label, const arrived_parts& arrived) {
+  if (media::identify(*arrived.parts.back().bytes) != container::fmp4_segment) {
+    return publish_result{};
+  }
+  return upload_part(at, label.match, label.segment, arrived);
 }
 
 }  // namespace
@@ -59,30 +123,30 @@ parsed_request read_encoder_request(const publish_queue& at, const http::request
     return publish_result{
         404, "An encoder uploads with PUT, to /v1/matches/{match}/hls/live.m3u8. Viewers watch at an edge."};
   }
-  std::string match(path[2]);
-  std::string file(request.path.substr(static_cast<std::size_t>(path[4].data() - request.path.data())));
   if (request.verb == http::method::del) {
-    return look_up_match(at, std::move(match));
+    return look_up_match(at, std::string(path[2]));
   }
-  if (file.size() > encoder::max_path_bytes) {
-    return publish_result{
-        400, fmt::format("A file's path under hls/ has up to {} bytes.", encoder::max_path_bytes)};
+  const auto read = read_label(request, path);
+  const auto* label = std::get_if<file_label>(&read);
+  return label != nullptr ? read_file(at, *label, request.body, {label->planned_parts})
+                          : std::get<publish_result>(read);
+}
+
+std::shared_ptr<http::body_sink> stream_encoder_file(publish_queue& at, const http::request& request,
+                                                     const admin::path_parts& path,
+                                                     operation::callback respond) {
+  if (!is_under_hls(path) || request.verb == http::method::get || request.verb == http::method::del) {
+    return nullptr;
   }
-  const container kind = media::identify(request.body);
-  if (kind == container::fmp4_init) {
-    return upload_init(at, std::move(match), std::move(file), std::string(request.body));
+  const auto read = read_label(request, path);
+  const auto* label = std::get_if<file_label>(&read);
+  if (label == nullptr || label->planned_parts == 1) {
+    return nullptr;
   }
-  if (kind == container::fmp4_segment) {
-    return read_segment(at, request, std::move(match), std::move(file));
-  }
-  if (kind == container::hls_playlist) {
-    return upload_playlist(at, std::move(match), std::move(file), media::read_playlist(request.body));
-  }
-  if (auto manifest = kind == container::unknown ? media::read_manifest(request.body) : std::nullopt) {
-    return upload_manifest(at, std::move(match), std::move(file), std::move(*manifest));
-  }
-  return refuse_container(kind).value_or(
-      not_fmp4(request.body.empty() ? "an empty file" : "an unknown format"));
+  return make_part_sink(
+      at, label->planned_parts,
+      {std::bind_front(read_part, std::cref(at), *label), std::bind_front(read_file, std::cref(at), *label)},
+      std::move(respond));
 }
 
 parsed_request read_delay_request(const publish_queue& at, const http::request& request,

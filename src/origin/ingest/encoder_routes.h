@@ -4,23 +4,23 @@
 
 #include <optional>
 #include <string>
-#include <variant>
 
 #include "admin/routes.h"
 #include "http/http_server.h"
 #include "media/container.h"
-#include "origin/ingest/publish_queue.h"
+#include "origin/ingest/part_sink.h"
 
 namespace touchline::origin {
-
-/// Work for the queue, or the answer itself.
-using parsed_request = std::variant<submission, publish_result>;
 
 /// Under a match's hls/ folder, or plainly meant to be.
 bool is_encoder_request(const http::request& request, const admin::path_parts& path);
 
 parsed_request read_encoder_request(const publish_queue& at, const http::request& request,
                                     const admin::path_parts& path);
+/// For one whose head has come. Null unless it is a well-formed upload in parts. `respond` runs at most once.
+std::shared_ptr<http::body_sink> stream_encoder_file(publish_queue& at, const http::request& request,
+                                                     const admin::path_parts& path,
+                                                     operation::callback respond);
 parsed_request read_delay_request(const publish_queue& at, const http::request& request,
                                   const admin::path_parts& path);
 

@@ -6,6 +6,7 @@
 #include <string>
 
 #include "model/match.pb.h"
+#include "origin/ingest/arrived_parts.h"
 #include "origin/ingest/publish_queue.h"
 
 namespace touchline::origin {
@@ -25,16 +26,10 @@ submission post_events(const publish_queue& at, std::string name, std::string js
 submission put_init(const publish_queue& at, std::string name, std::string bytes,
                     std::optional<std::uint64_t> for_segment = std::nullopt);
 submission put_segment(const publish_queue& at, std::string name, std::uint64_t number, millis time_ms,
-                       std::string bytes, std::uint32_t planned_parts = 1);
-
-/// What a publisher says of a segment before its bytes.
-struct segment_label {
-  std::uint64_t number = 0;
-  millis time_ms = 0;
-  std::uint32_t planned_parts = 1;
-};
-/// Seals a part once those before it are confirmed. The last one goes to put_segment, with all the others.
-submission put_part(const publish_queue& at, std::string name, const segment_label& segment,
-                    std::uint32_t index, std::string bytes);
+                       std::string bytes, arrived_parts arrived = {});
+/// Seals the newest of the parts, once those before it are confirmed. The last goes to put_segment, with all
+/// the others.
+submission put_part(const publish_queue& at, std::string name, std::uint64_t number, millis time_ms,
+                    arrived_parts arrived);
 
 }  // namespace touchline::origin

@@ -173,9 +173,11 @@ operation::callback responder(const route& by, const http::request& request,
       const millis whole_ms = std::max(began_ms, reply.open() ? reply.completed_ms() : 0);
       confirmation_times(by).Observe(static_cast<double>(clock.now_ms() - whole_ms) / 1000);
       reply.json(result.status, result.text, http::no_store);
-    } else if (result.parts_kept > 0) {
+    } else if (result.parts_kept > 0 && result.expected) {
       reply.problem_with(result.status, result.text,
-                         {{"expected", result.expected.value_or(0)}, {"parts_kept", result.parts_kept}});
+                         {{"expected", *result.expected}, {"parts_kept", result.parts_kept}});
+    } else if (result.parts_kept > 0) {
+      reply.problem_with(result.status, result.text, {{"parts_kept", result.parts_kept}});
     } else {
       reply.problem(result.status, result.text, result.status == 503 ? "Retry-After: 1\r\n" : "",
                     result.expected);
@@ -222,9 +224,10 @@ std::shared_ptr<http::body_sink> publishing_routes::check_head(const http::reque
                                                                const http::response_handle& reply) const {
   const path_parts path = admin::split_path(request.path);
   if (const route* wanted = route_of(request, path)) {
-    if (authorise(secrets_, *wanted, request, reply) && wanted->read == read_segment) {
-      return stream_segment(queue_, request, path,
-                            responder(*wanted, request, reply, queue_.context().clock));
+    if (authorise(secrets_, *wanted, request, reply) &&
+        (wanted->read == read_segment || wanted == &encoder_route)) {
+      const auto stream = wanted == &encoder_route ? stream_encoder_file : stream_segment;
+      return stream(queue_, request, path, responder(*wanted, request, reply, queue_.context().clock));
     }
   } else if (!secrets_.publisher_token.accepts(request.bearer())) {
     admin::authorise(request, reply, secrets_.operator_token, "operator");

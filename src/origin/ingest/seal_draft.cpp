@@ -25,7 +25,9 @@ model::seal make_seal(const video_head& head, const seal_facts& facts, const eve
   sealed.set_figures(applied.figures);
   sealed.set_base_hash(facts.segment.hash);
   sealed.set_init_hash(head.init().hash());
-  sealed.set_discontinuities(head.previous().discontinuities() + (place.break_cause.empty() ? 0 : 1));
+  sealed.set_discontinuities(head.has_open()
+                                 ? head.open().discontinuities()
+                                 : head.previous().discontinuities() + (place.break_cause.empty() ? 0 : 1));
   sealed.set_sealed_ms(facts.now_ms);
   sealed.set_duration_ms(
       static_cast<std::uint32_t>(place.timing ? place.timing->duration_ms : segment_period_ms));
@@ -135,13 +137,12 @@ transaction seal_next(const match_metadata& match, video_head head, const seal_f
   return replace_head(match, head, std::move(work));
 }
 
-transaction close_segment(const match_metadata& match, const seal_facts& facts) {
-  const video_head& head = match.video();
-  return seal_next(match, head, facts,
-                   {.valid = true,
-                    .feed_seq = head.open().feed_seq(),
-                    .snapshot = head.snapshot(),
-                    .figures = head.open().figures()});
+transaction close_segment(const match_metadata& match, video_head head, const seal_facts& facts) {
+  const event_applier::result shown{.valid = true,
+                                    .feed_seq = head.open().feed_seq(),
+                                    .snapshot = head.snapshot(),
+                                    .figures = head.open().figures()};
+  return seal_next(match, std::move(head), facts, shown);
 }
 
 transaction replace_head(const match_metadata& match, const video_head& head, transaction along_with) {

@@ -33,8 +33,8 @@ struct seal_facts {
 transaction seal_next(const match_metadata& match, video_head head, const seal_facts& facts,
                       const event_applier::result& applied);
 
-/// Seals the open segment. What it shows was fixed when it opened.
-transaction close_segment(const match_metadata& match, const seal_facts& facts);
+/// Seals the open segment. What it shows, and whether it carries on, were fixed when it opened.
+transaction close_segment(const match_metadata& match, video_head head, const seal_facts& facts);
 
 /// Holds only if the video head has not changed since the copy saw it.
 transaction replace_head(const match_metadata& match, const video_head& head, transaction along_with = {});

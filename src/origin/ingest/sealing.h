@@ -8,6 +8,7 @@
 #include <functional>
 #include <map>
 
+#include "origin/ingest/arrived_parts.h"
 #include "origin/ingest/closing.h"
 #include "origin/ingest/seal_draft.h"
 
@@ -15,6 +16,14 @@ namespace touchline::origin {
 
 publish_result sealed(int status, std::uint64_t number);
 publish_result match_has_ended(const match_metadata& match);
+
+/// A segment that is to take bands, or its first parts.
+struct band_subject {
+  std::string init_hash;
+  bool multiplex = false;
+  blob base;                                // if it has no bytes, they are read from the blob store
+  std::shared_ptr<band_verifier> verifier;  // of its upload, if that is in parts
+};
 
 class sealing : public closing {
  public:
@@ -29,13 +38,19 @@ class sealing : public closing {
             std::function<void()> on_sealed = {});
 
   /// True if the match has no bands, or if the segment is known to take them. Otherwise it starts to find
-  /// out, or calls `on_refusal` with a 422. If `base` has no bytes they are read from the blob store.
-  bool takes_bands(const match_metadata& match, const std::string& init_hash, const blob& base,
-                   const callback& on_refusal);
-
- private:
+  /// out, or calls `on_refusal` with a 422.
+  bool takes_bands(const match_metadata& match, const band_subject& subject, const callback& on_refusal);
   /// Null while they are being read.
   shared_bytes bytes_of(const blob& item);
+
+  /// Adds the newest of these parts to the open segment, or confirms that it is there. False, with nothing
+  /// done, unless the open segment is made of these parts.
+  bool extend_open(const match_metadata& match, const arrived_parts& arrived);
+  /// The same for all of a segment's bytes, which close it.
+  bool close_open(const match_metadata& match, const blob& base, const arrived_parts& arrived);
+
+ private:
+  bool open_takes_bands(const match_metadata& match, const blob& so_far, const arrived_parts& arrived);
 
   std::map<std::string, publish_result> band_verdicts_;  // by the hashes of the init and of the base
   std::map<std::string, shared_bytes> blobs_read_;

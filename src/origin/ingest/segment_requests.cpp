@@ -3,7 +3,6 @@
 
 #include <algorithm>
 
-#include "media/parts.h"
 #include "origin/ingest/requests.h"
 #include "origin/ingest/sealing.h"
 #include "origin/metadata/fingerprints.h"
@@ -49,6 +48,13 @@ class numbered_upload : public sealing {
     return false;
   }
 
+  /// For a segment or its first part. If not, that is being seen to, or the request is being refused.
+  bool is_fit_and_secure(const match_metadata& match, const blob& bytes, const arrived_parts& arrived) {
+    return takes_bands(match, {match.video().init().hash(), false, bytes, arrived.verifier},
+                       [this](const auto& refusal) { answer_if_fresh(refusal); }) &&
+           secure(bytes);
+  }
+
   void refuse_conflict(const match_metadata& match) {
     const auto stored = match.seal(static_cast<segment_number>(number_));
     const bool closed_short = stored && stored->sealed().time_ms() == time_ms_ &&
@@ -65,25 +71,14 @@ class numbered_upload : public sealing {
   millis time_ms_;
 };
 
-model::part describe_part(const video_head& head, std::string_view bytes, std::uint32_t index,
-                          std::uint32_t planned) {
-  const auto timing = place_published(head, bytes, 0).timing;
-  model::part part;
-  part.set_hash(util::sha256(bytes));
-  part.set_size(static_cast<std::uint32_t>(bytes.size()));
-  part.set_duration_ms(timing ? static_cast<std::uint32_t>(timing->duration_ms)
-                              : media::part_share(segment_period_ms, index, planned));
-  return part;
-}
-
 /// All of a segment's bytes. If it is open, they close it.
 class published_segment final : public numbered_upload {
  public:
   published_segment(const publishing_context& context, std::string name, std::uint64_t number, millis time_ms,
-                    std::string bytes, std::uint32_t planned_parts)
+                    std::string bytes, arrived_parts arrived)
       : numbered_upload(context, std::move(name), number, time_ms),
         base_(blob::of(std::move(bytes))),
-        planned_parts_(planned_parts) {}
+        arrived_(std::move(arrived)) {}
 
  private:
   void step(const match_metadata& match) override {
@@ -91,34 +86,16 @@ class published_segment final : public numbered_upload {
     if (number() < head.next()) {
       check_repeat(match);
     } else if (number() < next_number(head)) {
-      close(match);
-    } else if (may_begin(match) &&
-               takes_bands(match, head.init().hash(), base_,
-                           [this](const auto& refusal) { answer_if_fresh(refusal); }) &&
-               secure(base_)) {
-      seal(match, head, facts(head, head.info().choices().pixels() ? 1 : planned_parts_));
-    }
-  }
-
-  [[nodiscard]] segment_facts facts(const video_head& head, std::uint32_t planned) const {
-    segment_facts segment{base_.hash, base_.bytes->size(), place_published(head, *base_.bytes, time_ms())};
-    for (const std::string_view part : media::split_parts(*base_.bytes, planned)) {
-      segment.parts.push_back(describe_part(head, part, segment.parts.size(), planned));
-      segment.planned_parts = planned;
-    }
-    return segment;
-  }
-
-  void close(const match_metadata& match) {
-    const model::seal& open = match.video().open();
-    const segment_facts segment = facts(match.video(), open.planned_parts());
-    const auto same =
-        std::ranges::mismatch(open.parts(), segment.parts, {}, &model::part::hash, &model::part::hash);
-    if (open.time_ms() != time_ms() || same.in1 != open.parts().end()) {
-      refuse_conflict(match);
-    } else if (secure(base_)) {
-      commit(match.id(), close_segment(match, {segment, cluster_time_ms(), signature()}),
-             sealed(201, number()));
+      if (head.open().time_ms() != time_ms() || !close_open(match, base_, arrived_)) {
+        refuse_conflict(match);
+      }
+    } else if (may_begin(match) && is_fit_and_secure(match, base_, arrived_)) {
+      segment_facts segment{.hash = base_.hash,
+                            .bytes = base_.bytes->size(),
+                            .place = place_published(head, *base_.bytes, time_ms()),
+                            .parts = describe_parts(head, *base_.bytes, arrived_.planned)};
+      segment.planned_parts = segment.parts.empty() ? 0 : arrived_.planned;
+      seal(match, head, segment);
     }
   }
 
@@ -140,73 +117,56 @@ class published_segment final : public numbered_upload {
   }
 
   blob base_;
-  std::uint32_t planned_parts_;
+  arrived_parts arrived_;
 };
 
-/// One part that is not the last. The first opens the segment.
+/// The newest of the parts that have arrived. The first opens the segment.
 class published_part final : public numbered_upload {
  public:
-  published_part(const publishing_context& context, std::string name, const segment_label& segment,
-                 std::uint32_t index, std::string bytes)
-      : numbered_upload(context, std::move(name), segment.number, segment.time_ms),
-        part_(blob::of(std::move(bytes))),
-        index_(static_cast<int>(index)),
-        planned_(segment.planned_parts) {}
+  published_part(const publishing_context& context, std::string name, std::uint64_t number, millis time_ms,
+                 arrived_parts arrived)
+      : numbered_upload(context, std::move(name), number, time_ms), arrived_(std::move(arrived)) {}
 
  private:
   void step(const match_metadata& match) override {
     const video_head& head = match.video();
-    // Only all of the bytes can tell a repeat from a conflict, or show that they can take bands.
-    if (number() < head.next() || head.info().choices().pixels()) {
+    const blob& part = arrived_.parts.back();
+    if (number() < head.next()) {  // only all of the bytes can tell a repeat from a conflict
       answer(sealed(200, number()));
     } else if (number() < next_number(head)) {
-      extend(match);
-    } else if (index_ > 0) {
+      if (head.open().time_ms() != time_ms() || !extend_open(match, arrived_)) {
+        refuse_conflict(match);
+      }
+    } else if (arrived_.parts.size() > 1) {
       refuse_conflict(match);
-    } else if (may_begin(match) && secure(part_)) {
+    } else if (may_begin(match) && is_fit_and_secure(match, part, arrived_)) {
       seal(match, head,
-           {.place = place_published(head, *part_.bytes, time_ms()),
-            .parts = {describe_part(head, *part_.bytes, 0, planned_)},
-            .planned_parts = planned_,
+           {.place = place_published(head, *part.bytes, time_ms()),
+            .parts = {describe_part(head, *part.bytes, 0, arrived_.planned)},
+            .planned_parts = arrived_.planned,
             .opens = true});
     }
   }
 
-  void extend(const match_metadata& match) {
-    const model::seal& open = match.video().open();
-    const bool stored = index_ < open.parts_size();
-    if (open.time_ms() != time_ms() || open.planned_parts() != planned_ || index_ > open.parts_size() ||
-        (stored && open.parts(index_).hash() != part_.hash)) {
-      refuse_conflict(match);
-    } else if (stored) {
-      answer(sealed(200, number()));
-    } else if (secure(part_)) {
-      video_head head = match.video();
-      *head.mutable_open()->add_parts() = describe_part(head, *part_.bytes, index_, planned_);
-      commit(match.id(), replace_head(match, head), sealed(201, number()));
-    }
-  }
-
-  blob part_;
-  int index_;
-  std::uint32_t planned_;
+  arrived_parts arrived_;
 };
 
 }  // namespace
 
 submission put_segment(const publish_queue& at, std::string name, std::uint64_t number, millis time_ms,
-                       std::string bytes, std::uint32_t planned_parts) {
+                       std::string bytes, arrived_parts arrived) {
   const std::size_t size = bytes.size();
   return {std::make_shared<published_segment>(at.context(), std::move(name), number, time_ms,
-                                              std::move(bytes), planned_parts),
+                                              std::move(bytes), std::move(arrived)),
           lane::video, size};
 }
 
-submission put_part(const publish_queue& at, std::string name, const segment_label& segment,
-                    std::uint32_t index, std::string bytes) {
-  const std::size_t size = bytes.size();
-  return {std::make_shared<published_part>(at.context(), std::move(name), segment, index, std::move(bytes)),
-          lane::video, size};
+submission put_part(const publish_queue& at, std::string name, std::uint64_t number, millis time_ms,
+                    arrived_parts arrived) {
+  const std::size_t size = arrived.parts.back().bytes->size();
+  return {
+      std::make_shared<published_part>(at.context(), std::move(name), number, time_ms, std::move(arrived)),
+      lane::video, size};
 }
 
 }  // namespace touchline::origin

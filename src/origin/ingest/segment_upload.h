@@ -1,5 +1,4 @@
-// PUT segments/{n} over HTTP. With the header Touchline-Parts its body is read as it arrives, and each part
-// is sealed as soon as it is whole. Without it the segment is one piece, however its body is framed.
+// PUT segments/{n} over HTTP, whole or in parts (part_sink.h).
 #pragma once
 
 #include <memory>

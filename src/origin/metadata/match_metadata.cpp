@@ -139,11 +139,15 @@ void match_metadata::list_blobs(std::set<std::string>& hashes) const {
   for (const staged_segment& segment : video_.encoders().staged()) {
     hashes.insert(segment.hash());
   }
-  for (const encoder_init& init : video_.encoders().inits()) {
+  const auto list_init = [&hashes](const encoder_init& init) {
     hashes.insert(init.hash());
-  }
+    for (const encoder_init& member : init.members()) {
+      hashes.insert(member.hash());
+    }
+  };
+  std::ranges::for_each(video_.encoders().inits(), list_init);
   for (const encoder_run& run : video_.encoders().runs()) {
-    hashes.insert(run.init().hash());
+    list_init(run.init());
   }
   for (const auto& [first, hash] : list_hashes_) {
     hashes.insert(hash);

@@ -4,6 +4,8 @@
 
 #include <algorithm>
 
+#include "model/tracks.h"
+
 namespace touchline::overlay {
 namespace {
 
@@ -14,7 +16,7 @@ constexpr segment_number segments_with_parts = 3;
 
 bool is_low_latency(const feed::match& match) {
   const model::seal& newest = match.newest_seal();
-  return !newest.parts().empty() && !newest.init_hash().empty() && newest.tracks().empty();
+  return !newest.parts().empty() && !newest.init_hash().empty();
 }
 
 millis part_target_ms(const feed::match& match) {
@@ -31,20 +33,33 @@ millis part_target_ms(const feed::match& match) {
   return longest_ms;
 }
 
-void append_parts(std::string& text, const feed::match& match, const model::seal& sealed) {
+void append_parts(std::string& text, const feed::match& match, const model::seal& sealed, track_id track) {
   if (sealed.number() + segments_with_parts < match.next()) {
     return;
   }
   for (int index = 0; index < sealed.parts_size(); ++index) {
-    fmt::format_to(std::back_inserter(text), "#EXT-X-PART:DURATION={:.3f},URI=\"{}.m4s?part={}\"{}\n",
+    fmt::format_to(std::back_inserter(text), "#EXT-X-PART:DURATION={:.3f},URI=\"{}.m4s?part={}\"{}{}\n",
                    sealed.parts(index).duration_ms() / 1000.0, sealed.number(), index,
-                   index == 0 ? ",INDEPENDENT=YES" : "");
+                   index == 0 || model::is_separate_audio(sealed, track) ? ",INDEPENDENT=YES" : "",
+                   model::is_gap(sealed, track, index + 1) ? ",GAP=YES" : "");
   }
 }
 
 void append_preload_hint(std::string& text, const feed::match& match) {
   fmt::format_to(std::back_inserter(text), "#EXT-X-PRELOAD-HINT:TYPE=PART,URI=\"{}.m4s?part={}\"\n",
                  match.next(), match.open_parts());
+}
+
+void append_rendition_reports(std::string& text, const feed::match& match, track_id own) {
+  const model::seal& latest = match.open_parts() > 0 ? match.open->sealed : match.newest_seal();
+  for (track_id id = 0; id < latest.tracks_size(); ++id) {
+    if (id != own && !latest.tracks(id).absent()) {
+      fmt::format_to(std::back_inserter(text),
+                     "#EXT-X-RENDITION-REPORT:URI=\"{}{}live.m3u8\",LAST-MSN={},LAST-PART={}\n",
+                     own == 0 ? "" : "../../", id == 0 ? "" : fmt::format("tracks/{}/", id), latest.number(),
+                     latest.parts_size() - 1);
+    }
+  }
 }
 
 bool lists_part(const feed::match& match, std::uint64_t number, std::uint64_t index) {

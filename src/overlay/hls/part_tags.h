@@ -15,9 +15,11 @@ bool is_low_latency(const feed::match& match);
 millis part_target_ms(const feed::match& match);
 
 /// Names each of the segment's parts `N.m4s?part=INDEX`, if it is near enough to the live edge to list them.
-void append_parts(std::string& text, const feed::match& match, const model::seal& sealed);
+void append_parts(std::string& text, const feed::match& match, const model::seal& sealed, track_id track);
 /// Names the part that is to come next.
 void append_preload_hint(std::string& text, const feed::match& match);
+/// Says how far the other tracks' playlists have got, which is always as far as this one.
+void append_rendition_reports(std::string& text, const feed::match& match, track_id own);
 
 /// Whether the playlist has that part or something later. A part past a segment's last is the next's first.
 bool lists_part(const feed::match& match, std::uint64_t number, std::uint64_t index);

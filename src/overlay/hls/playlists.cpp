@@ -54,7 +54,7 @@ void append_segment(std::string& text, const feed::match& match, const model::se
       absl::FormatTime("%Y-%m-%dT%H:%M:%E3SZ", absl::FromUnixMillis(time_ms), absl::UTCTimeZone());
   fmt::format_to(out, "#EXT-X-PROGRAM-DATE-TIME:{}\n", date_time);
   if (is_low_latency(match)) {
-    append_parts(text, match, sealed);
+    append_parts(text, match, sealed, track);
   }
   if (sealed.number() < match.next()) {
     fmt::format_to(out, "#EXTINF:{}.{:03},\n{}.m4s\n", duration_ms / 1000, duration_ms % 1000,
@@ -112,10 +112,11 @@ std::string live_playlist(const feed::match& match, track_id track) {
   if (match.info.ended_ms() != 0 && (match.seals.empty() || match.next() >= match.info.segment_count())) {
     text += "#EXT-X-ENDLIST\n";
   } else if (is_low_latency(match)) {
-    if (match.open_parts() > 0) {
+    if (match.open_parts() > 0 && model::has_track(match.open->sealed, track)) {
       append_segment(text, match, match.open->sealed, previous, track);
     }
     append_preload_hint(text, match);
+    append_rendition_reports(text, match, track);
   }
   return text;
 }

@@ -1,0 +1,53 @@
+#include "origin/encoder/parts.h"
+
+#include "origin/encoder/ladder.h"
+#include "origin/encoder/tracks.h"
+
+namespace touchline::origin::encoder {
+namespace {
+
+void extend_run(encoder_run& run, const staged_segment& closed, millis length_ms, millis now_ms) {
+  media_span grown = run.sealed();
+  const millis added_ms = std::max<millis>(length_ms - duration_ms(grown), 0);
+  // The rest counts as having come at its own pace, so a late close says nothing about the encoder.
+  const auto later = [&](millis at_ms) { return std::max(at_ms, std::min(at_ms + added_ms, now_ms)); };
+  grown.set_end_ms(grown.end_ms() + added_ms);
+  grown.set_arrived_ms(later(grown.arrived_ms()));
+  for (media_span& span : *run.mutable_spans()) {
+    if (span.start_ms() == grown.start_ms()) {
+      span = grown;
+    }
+  }
+  *run.mutable_sealed() = grown;
+  run.set_sealed_sequence(closed.last_sequence());
+  if (staged_segment& newest = *run.mutable_newest(); identity_of(newest).starts_with(grown.fingerprint())) {
+    newest.set_size(closed.size());
+    newest.set_last_sequence(closed.last_sequence());
+    newest.set_arrived_ms(grown.arrived_ms());
+    run.set_heard_ms(later(run.heard_ms()));
+  }
+}
+
+}  // namespace
+
+bool is_one_stream(encoder_state& state) {
+  return active_ladder(state).size() == 1;
+}
+
+bool may_open(encoder_state& state, std::uint64_t staged_id) {
+  const staged_segment* part =
+      find_in(state.staged(), [staged_id](const staged_segment& each) { return each.id() == staged_id; });
+  return part != nullptr && part->run() != 0 && part->run() == state.active_run() &&
+         part->run() == state.sealed_run() && is_one_stream(state);
+}
+
+std::vector<model::track> close_open_segment(encoder_state& state, const staged_segment& closed,
+                                             millis length_ms, millis now_ms) {
+  if (encoder_run* run = find_run(state, state.open_run())) {
+    extend_run(*run, closed, length_ms, now_ms);
+  }
+  state.clear_open_run();
+  return extend_tracks(state, closed, length_ms);
+}
+
+}  // namespace touchline::origin::encoder
