@@ -58,10 +58,11 @@ bool splicer::rewrite_picture(std::string_view sample, const fillers& added, std
   return true;
 }
 
-/// Returns the header of its last slice. Parameter sets are left out, since they give the base's height.
+/// Returns the header of its last slice. An SPS in the sample is given the composite's height, as the init's is.
 h264::slice_header splicer::copy_picture(std::string_view sample, std::string& out) const {
   std::optional<h264::slice_header> last;
-  for (const std::string_view nal : h264::split_sample(sample)) {
+  for (std::string_view nal : h264::split_sample(sample)) {
+    std::string resized_sps;
     const h264::nal_type type = h264::type_of(nal);
     require((type != h264::nal_type::sps || nal == track_.sps) &&
                 (type != h264::nal_type::pps || nal == track_.pps),
@@ -72,8 +73,11 @@ h264::slice_header splicer::copy_picture(std::string_view sample, std::string& o
       h264::slice_header slice = h264::read_slice_header(nal, track_.stream);
       require(!last || last->type == slice.type, "a picture has slices of several types");
       last = std::move(slice);
-    } else if (last || (type != h264::nal_type::sei && type != h264::nal_type::delimiter)) {
+    } else if (last || type < h264::nal_type::sei || type > h264::nal_type::delimiter) {
       continue;
+    } else if (type == h264::nal_type::sps) {
+      nal = resized_sps = h264::resize_sps(nal, track_.stream.sequence.rows + strip_rows + places_.band_rows,
+                                           places_.crop_bottom);
     }
     media::append_number(out, nal.size(), 4);
     out += nal;

@@ -82,6 +82,22 @@ INSTANTIATE_TEST_SUITE_P(
                      moving_picture(25, 6) + " -f lavfi -i sine=d=6", "-g 50", "", encode_chunks}),
     [](const auto& each) { return each.param.name; });
 
+TEST(base_encoding, lets_a_segment_stand_in_for_another_renditions_under_that_ones_init) {
+  const banded_match match;
+  const auto high = encode_hls(moving_picture(5, 6) + " " + base_arguments(360));
+  const auto low = encode_hls(moving_picture(5, 6) + " " + base_arguments(180));
+  const auto composite = [&match](const testing::hls_output& base, std::size_t number) {
+    return join(match.prepare(base.init, base.segments.at(number))->plain());
+  };
+  const auto frames = [](const std::string& stream) {
+    return decoded(stream, "-autoscale 0 -fps_mode passthrough -f rawvideo");
+  };
+  const std::string high_init = composite_init(high.init);
+  EXPECT_TRUE(frames(high_init + composite(high, 0) + composite(low, 1) + composite(high, 2)) ==
+              frames(high_init + composite(high, 0)) + frames(composite_init(low.init) + composite(low, 1)) +
+                  frames(high_init + composite(high, 2)));
+}
+
 TEST(base_encoding, scales_a_picture_of_any_shape_to_fit_and_crops_nothing) {
   // White, 4:3 and with wide pixels. At 360p the play is 272 lines, so it must be 362 wide.
   const auto base = encode_hls("-f lavfi -i color=white:s=240x240:d=0.04,setsar=4/3 " + base_arguments(360));

@@ -44,10 +44,11 @@ pixels::base_encoding ordinary_encoding(const source_info& source, int height) {
   return {.filter = fmt::format("scale={}:{}:out_color_matrix=bt709:out_range=tv,setsar=1",
                                 even(source.width * scale, source.width),
                                 even(source.height * scale, source.height)),
-          // Each thread and each B-frame would delay the picture by a frame.
+          // Each thread and each B-frame would delay the picture by a frame. Headers are repeated for the
+          // reason in base_encoding.cpp.
           .options = {{"c", "libx264"},
                       {"preset", "veryfast"},
-                      {"x264-params", fmt::format("threads={}:bframes=0:scenecut=0", height > 720 ? 4 : 2)},
+                      {"x264-params", fmt::format("threads={}:bframes=0:scenecut=0:repeat-headers=1", height > 720 ? 4 : 2)},
                       {"colorspace", "bt709"},
                       {"color_primaries", "bt709"},
                       {"color_trc", "bt709"},
