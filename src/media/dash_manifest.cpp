@@ -81,7 +81,8 @@ std::string expand(const std::string& pattern, const xmlNode* representation, se
 std::deque<segment_position> positions_in(xmlNode* pattern) {
   segment_position next{.number = number_attribute(pattern, "startNumber", 1)};
   xmlNode* timeline = last_child(pattern, "SegmentTimeline");
-  if (timeline == nullptr) {
+  // ffmpeg writes its first manifest before most tracks have a segment, which can then overtake it.
+  if (children(timeline, "S").empty()) {
     return {next};
   }
   std::deque<segment_position> newest;

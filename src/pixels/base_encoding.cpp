@@ -28,9 +28,9 @@ base_encoding base_encoding_for(std::uint32_t height) {
   // Only with several frame threads does x264 keep every vector within the strip's height of the picture.
   // Past a QP of 51, where a starved encoder would go, it weakens `addroi`. With its headers repeated, a
   // segment can stand in for another rendition's even in a player that reads only one init.
-  std::string x264 =
-      fmt::format("threads={}:sliced-threads=0:slice-max-mbs={}:bframes=0:weightp=0:scenecut=0:qpmax=51:repeat-headers=1",
-                  height > 720 ? 4 : 2, places.columns * places.play_rows);
+  std::string x264 = fmt::format(
+      "threads={}:sliced-threads=0:slice-max-mbs={}:bframes=0:weightp=0:scenecut=0:qpmax=51:repeat-headers=1",
+      height > 720 ? 4 : 2, places.columns * places.play_rows);
   return {.filter = std::move(filter),
           .options = {{"c", "libx264"},
                       {"preset", "veryfast"},

@@ -58,7 +58,8 @@ bool splicer::rewrite_picture(std::string_view sample, const fillers& added, std
   return true;
 }
 
-/// Returns the header of its last slice. An SPS in the sample is given the composite's height, as the init's is.
+/// Returns the header of its last slice. An SPS in the sample is given the composite's height, as the init's
+/// is.
 h264::slice_header splicer::copy_picture(std::string_view sample, std::string& out) const {
   std::optional<h264::slice_header> last;
   for (std::string_view nal : h264::split_sample(sample)) {

@@ -182,6 +182,23 @@ TEST_F(Ladder, ALateSegmentIsWaitedForOnlyBriefly) {
   EXPECT_LT(sealed_ms(4), 10'000 + 1800);
 }
 
+TEST_F(Ladder, ABacklogLosesNoTrack) {
+  // Segments 3 to 7 are held back until the last of them is due, and then go one file after another.
+  main.lateness_ms = [this](char name, int number) {
+    const auto turn = static_cast<millis>(main.streams.find(name)) + (5 * millis{number - 3});
+    return number < 3 || number > 7 ? 0 : (2000 * millis{7 - number}) + (30 * turn);
+  };
+  encode(main, 22);
+  EXPECT_EQ(play(), whole("HMLES", 10));
+}
+
+TEST_F(Ladder, ATrackThatKeepsComingTooLateIsNotWaitedFor) {
+  main.lateness_ms = [](char name, int number) { return name == 'M' && number > 2 ? 1800 : 0; };
+  encode(main, 20);
+  EXPECT_EQ(play().at(0), names('H', 0, 9));
+  EXPECT_NEAR(sealed_ms(8), 18'040, 100);
+}
+
 TEST_F(Ladder, ALostSegmentOfAnyTrackStopsNone) {
   main.lateness_ms = [](char name, int number) {
     const bool lost = std::string_view("MH.SL.E").at(number) == name;
@@ -266,6 +283,40 @@ TEST_P(ShuffledLadder, NeverMixesTracks) {
   main.lateness_ms = [this](char, int) { return main.other_lateness_ms(); };
   encode(main, 20);
   EXPECT_EQ(play(), whole("HMLES", 9));
+}
+
+/// ffmpeg's DASH muxer sends its inits as it starts, and a manifest after each segment of its first track. It
+/// does not wait for answers, so a round of uploads is taken in any order.
+TEST_P(ShuffledLadder, FromOneManifestLosesNoTrack) {
+  std::mt19937 random(GetParam());
+  const auto soon_after = [&random](millis at_ms) { return at_ms + static_cast<millis>(random() % 100); };
+  for (int number = 0; number < 4; ++number) {
+    const millis due_ms = 2000 * millis{number + 1};
+    std::string manifest = R"(<MPD type="dynamic"><Period>)";
+    for (std::size_t track = 0; track < main.streams.size(); ++track) {
+      const testing::hls_output& made = stream(main.streams[track]);
+      if (number == 0) {
+        upload_at(soon_after(0), [&made, track](const publish_queue& at) {
+          return upload_init(at, "final", {fmt::format("init{}.m4s", track)}, made.init);
+        });
+      }
+      upload_at(soon_after(due_ms), [&made, track, number](const publish_queue& at) {
+        return upload_segment(at, "final", {fmt::format("chunk{}-{}.m4s", track, number + 1)},
+                              made.segments.at(number));
+      });
+      const int listed = number + (track == 0 ? 1 : 0);
+      manifest += fmt::format(
+          R"(<AdaptationSet><Representation id="{}"><SegmentTemplate initialization="init$RepresentationID$.m4s"
+             media="chunk$RepresentationID$-$Number$.m4s"><SegmentTimeline>{}</SegmentTimeline></SegmentTemplate>
+             </Representation></AdaptationSet>)",
+          track, listed == 0 ? "" : fmt::format(R"(<S d="2" r="{}"/>)", listed - 1));
+    }
+    upload_at(soon_after(due_ms), [manifest](const publish_queue& at) {
+      return upload_manifest(at, "final", "live.mpd",
+                             media::read_manifest(manifest + "</Period></MPD>").value());
+    });
+  }
+  EXPECT_EQ(play(), whole("HMLES", 3));
 }
 
 INSTANTIATE_TEST_SUITE_P(, ShuffledLadder, ::testing::Range(0U, 40U));

@@ -48,7 +48,8 @@ pixels::base_encoding ordinary_encoding(const source_info& source, int height) {
           // reason in base_encoding.cpp.
           .options = {{"c", "libx264"},
                       {"preset", "veryfast"},
-                      {"x264-params", fmt::format("threads={}:bframes=0:scenecut=0:repeat-headers=1", height > 720 ? 4 : 2)},
+                      {"x264-params",
+                       fmt::format("threads={}:bframes=0:scenecut=0:repeat-headers=1", height > 720 ? 4 : 2)},
                       {"colorspace", "bt709"},
                       {"color_primaries", "bt709"},
                       {"color_trc", "bt709"},

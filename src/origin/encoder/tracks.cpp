@@ -33,10 +33,18 @@ std::size_t bytes_of(const staged_segment& segment, std::uint32_t id_in_multiple
   return track != nullptr ? track->bytes() : segment.size();
 }
 
+/// It is compared with the leader's for the same time, since all of a backlog comes late together.
+bool came_too_late(const media_span& span, const encoder_run& leader) {
+  const media_span* led =
+      find_in(leader.spans(), [&span](const media_span& each) { return !is_behind(each, span.start_ms()); });
+  return led != nullptr && transit_ms(span) > transit_ms(*led) + track_wait_ms;
+}
+
 /// It has missed the last two segments, or they keep coming too late to wait for.
 bool has_dropped_out(const encoder_run& run, const encoder_run& leader, const media_span& led) {
   return newest_span(run).end_ms() + period_ms(run) + media::max_hole_ms < led.start_ms() ||
-         run.anchor_ms() + run.lag_ms() > leader.anchor_ms() + leader.lag_ms() + track_wait_ms;
+         std::ranges::all_of(
+             recent_spans(run), [&leader](const media_span& span) { return came_too_late(span, leader); });
 }
 
 /// What can supply one track: a run, or one member of a multiplex.
