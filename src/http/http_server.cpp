@@ -87,6 +87,7 @@ struct http_server::state {
     connections_gauge.Set(static_cast<double>(context.open_connections));
     buffered_gauge.Set(static_cast<double>(context.buffered_bytes));
     unsent_gauge.Set(static_cast<double>(drained.unsent_bytes));
+    window_gauge.Set(static_cast<double>(context.bodies.window_bytes()));
     drain_gauge.Set(static_cast<double>(drained.median_ms) / 1000);
     if (tls) {
       tls->reload_if_changed();
@@ -95,8 +96,9 @@ struct http_server::state {
 
   [[nodiscard]] drain_stats drain() const {
     drain_stats stats = context.drain.stats();
-    stats.unsent_bytes += context.queued_bytes;
+    stats.unsent_bytes += context.queued_bytes + context.bodies.waiting_bytes();
     stats.blocked_connections = context.blocked_connections;
+    stats.large_bodies = context.bodies.total();
     stats.total_bytes = context.total_bytes;
     return stats;
   }
@@ -119,6 +121,8 @@ struct http_server::state {
                                                   "Memory held by unfinished requests and unsent responses.");
   prometheus::Gauge& unsent_gauge = util::gauge("touchline_http_unsent_bytes",
                                                 "Bytes of responses that clients have not acknowledged yet.");
+  prometheus::Gauge& window_gauge = util::gauge(
+      "touchline_http_window_bytes", "Bytes of large responses that may be on their way through the link.");
   prometheus::Gauge& drain_gauge =
       util::gauge("touchline_http_drain_seconds",
                   "The median time from writing a segment until its client has all of it.");

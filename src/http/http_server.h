@@ -10,6 +10,7 @@
 #include <string>
 #include <string_view>
 
+#include "http/body_scheduler.h"
 #include "http/response_handle.h"
 #include "io/loop.h"
 
@@ -44,6 +45,7 @@ struct drain_stats {
   std::uint64_t total_bytes = 0;
   /// Since the server started: the time for which more than a few stragglers have been under way.
   millis busy_ms = 0;
+  body_scheduler::totals large_bodies;
 };
 
 struct http_server_options {

@@ -42,7 +42,7 @@ void server_connection::open(io::unique_fd socket, io::tls_session session, mill
 }
 
 void server_connection::on_ready(std::uint32_t events) {
-  if (phase_ == phase::submitted) {
+  if (lent()) {
     missed_events_ |= events;
     return;
   }
@@ -126,7 +126,7 @@ void server_connection::close() {
 }
 
 void server_connection::settle() {
-  if (in_on_ready_) {
+  if (in_on_ready_ || lent()) {
     return;
   }
   deliveries_.note_written(stream_);
@@ -235,7 +235,7 @@ millis server_connection::time_limit_ms() const {
 }
 
 void server_connection::enforce_deadline(millis running_ms) {
-  if (phase_ == phase::unused || phase_ == phase::submitted) {
+  if (phase_ == phase::unused || lent()) {
     return;
   }
   deliveries_.report(stream_, phase_ == phase::closing);

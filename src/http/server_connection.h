@@ -17,6 +17,7 @@
 #include <vector>
 
 #include "http/arrival_tracker.h"
+#include "http/body_scheduler.h"
 #include "http/content_coding.h"
 #include "http/delivery_watch.h"
 #include "http/drain_meter.h"
@@ -37,6 +38,7 @@ struct server_context {
   http_server::head_handler on_head;
   http_server::refusal_handler on_refusal;
   io::pacer link{options.burst_mbit_s};
+  body_scheduler bodies{owner};
   drain_meter drain{owner};
   write_threads* writers = nullptr;
   std::vector<server_connection*> unused;
@@ -47,7 +49,7 @@ struct server_context {
   std::uint64_t total_bytes = 0;
 };
 
-class server_connection final : public io::watcher, public responder {
+class server_connection final : public io::watcher, public responder, body_scheduler::connection {
  public:
   explicit server_connection(server_context& server);
 
@@ -87,12 +89,20 @@ class server_connection final : public io::watcher, public responder {
     receiving,  // its body
     held,       // by the handler
     streaming,  // the response has begun
+    waiting,    // the head has been sent, and the body waits for the link
     submitted,  // to a write thread
     closing,
   };
   /// Whom or what the connection is waiting for. Each has its own time limit.
   enum class wait : std::uint8_t { first_request, next_request, rest_of_request, handler, reader, hang_up };
 
+  struct waiting_body {
+    std::string own;
+    std::vector<shared_bytes> shared;
+  };
+
+  /// The stream's events and time limits are put off until it comes back.
+  [[nodiscard]] bool lent() const { return phase_ == phase::waiting || phase_ == phase::submitted; }
   [[nodiscard]] bool has_request() const { return phase_ >= phase::receiving && phase_ <= phase::streaming; }
 
   // server_connection.cpp
@@ -124,6 +134,12 @@ class server_connection final : public io::watcher, public responder {
 
   // server_output.cpp
   void prepare_response(const response& head);
+  void write_whole(std::string_view head, const response& content);
+  void withhold_body(std::string_view head, const response& whole);
+  [[nodiscard]] bool body_is_arriving(std::uint64_t serial, std::size_t bytes) const override;
+  [[nodiscard]] millis least_round_trip_ms() const override;
+  void send_one_byte() override;
+  bool send_body() override;
   void write_chunk(std::string_view head, const response& content, bool last);
   void count_sent(std::size_t bytes);
   void response_ended();
@@ -135,13 +151,14 @@ class server_connection final : public io::watcher, public responder {
   arrival_tracker arrival_;
   std::shared_ptr<body_sink> sink_;
   std::function<void()> on_drained_;
+  std::unique_ptr<waiting_body> waiting_body_;
   delivery_watch deliveries_;
   std::uint64_t serial_ = 0;
   millis input_after_ms_ = 0;    // what is read now came no earlier than this
   millis waiting_since_ms_ = 0;  // on the running clock
   std::size_t accounted_bytes_ = 0;
   std::size_t accounted_queued_bytes_ = 0;
-  std::uint32_t missed_events_ = 0;  // while a write thread has the stream
+  std::uint32_t missed_events_ = 0;  // while it is lent
   phase phase_ = phase::unused;
   wait waiting_for_ = wait::first_request;
   response_style style_;

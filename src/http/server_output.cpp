@@ -2,6 +2,7 @@
 #include <absl/container/inlined_vector.h>
 
 #include "http/server_connection.h"
+#include "io/round_trip.h"
 
 namespace touchline::http {
 namespace {
@@ -48,24 +49,73 @@ void server_connection::respond(const response& whole) {
   prepare_response(whole);
   head_buffer head;
   format_head(whole, style_, framing::length, head);
-  piece_list pieces{view_of(head)};
-  if (!style_.head_only && status_has_body(whole.status)) {
-    count_sent(head.size() + whole.body_bytes());
-    if (whole.on_delivered) {
-      deliveries_.add(whole.on_delivered);
-    }
-    if (whole.tail || !whole.chain.empty()) {
-      if (server_.writers != nullptr && !in_on_ready_) {
-        phase_ = phase::submitted;
-        server_.writers->submit(*this, view_of(head), whole);
-        return;
-      }
-      server_.drain.handed_off(*this, serial_, server_.open_connections);
-    }
-    add_body(whole, pieces);
+  if (style_.head_only || !status_has_body(whole.status)) {
+    stream_.write({view_of(head)});
+    response_ended();
+    return;
   }
+  const std::size_t bytes = whole.body_bytes();
+  count_sent(head.size() + bytes);
+  if (whole.on_delivered) {
+    deliveries_.add(whole.on_delivered);
+  }
+  if (whole.tail || !whole.chain.empty()) {
+    server_.drain.handed_off(*this, serial_, server_.open_connections);
+  }
+  // Single bytes are taken from the response's own, so one without any cannot wait.
+  const std::size_t shared = bytes - whole.body.size();
+  if (shared >= body_scheduler::min_body_bytes && !whole.body.empty() &&
+      !server_.bodies.admit(*this, serial_, shared)) {
+    withhold_body(view_of(head), whole);
+  } else {
+    write_whole(view_of(head), whole);
+  }
+}
+
+void server_connection::write_whole(std::string_view head, const response& content) {
+  if (server_.writers != nullptr && !in_on_ready_ && (content.tail || !content.chain.empty())) {
+    phase_ = phase::submitted;
+    server_.writers->submit(*this, head, content);
+    return;
+  }
+  piece_list pieces{head};
+  add_body(content, pieces);
   stream_.write({pieces.data(), pieces.size()});
+  if (missed_events_ != 0) {
+    stream_.notice(std::exchange(missed_events_, 0));
+  }
   response_ended();
+}
+
+void server_connection::withhold_body(std::string_view head, const response& whole) {
+  phase_ = phase::waiting;
+  waiting_body_ = std::make_unique<waiting_body>(waiting_body{std::string(whole.body), {whole.tail}});
+  waiting_body_->shared.insert(waiting_body_->shared.end(), whole.chain.begin(), whole.chain.end());
+  stream_.write({head});
+}
+
+void server_connection::send_one_byte() {
+  stream_.write({std::string_view(waiting_body_->own).substr(0, 1)});
+  waiting_body_->own.erase(0, 1);
+}
+
+bool server_connection::send_body() {
+  const std::unique_ptr<waiting_body> rest = std::move(waiting_body_);
+  const bool has_client = !stream_.write_closed();
+  write_whole({}, {.body = rest->own, .chain = rest->shared});
+  return has_client;
+}
+
+bool server_connection::body_is_arriving(std::uint64_t serial, std::size_t bytes) const {
+  if (serial == serial_ && lent()) {
+    return false;
+  }
+  const std::optional<std::size_t> in_kernel = bytes_in_flight(serial);
+  return !in_kernel || *in_kernel + stream_.queued_bytes() < bytes;
+}
+
+millis server_connection::least_round_trip_ms() const {
+  return io::least_round_trip_ms(stream_.fd());
 }
 
 void server_connection::write_submitted(std::string_view bytes, buffer_chain shared) {
@@ -82,7 +132,6 @@ void server_connection::written(bool sent) {
     return;
   }
   stream_.notice(missed);
-  server_.drain.handed_off(*this, serial_, server_.open_connections);
   response_ended();
 }
 
@@ -162,6 +211,9 @@ void server_connection::response_ended() {
 std::optional<std::size_t> server_connection::bytes_in_flight(std::uint64_t serial) const {
   if (serial != serial_ || phase_ == phase::unused || waiting_for_ == wait::first_request) {
     return std::nullopt;  // the client has sent its next request, or has gone
+  }
+  if (lent()) {
+    return 0;
   }
   const std::size_t in_kernel = io::unacknowledged_bytes(stream_.fd());
   return in_kernel + stream_.queued_bytes() > 0 ? std::optional(in_kernel) : std::nullopt;

@@ -8,6 +8,8 @@ namespace touchline::http {
 namespace {
 
 constexpr std::size_t responses_per_batch = 64;
+/// A few large responses are worth a thread too, and the last of a batch waits for all the others.
+constexpr std::size_t bytes_per_batch = std::size_t{2} << 20;
 constexpr std::size_t max_batches_per_thread = 16;
 constexpr millis max_queued_ms = 400;
 
@@ -41,6 +43,7 @@ struct write_threads::batch {
   std::vector<entry> entries;
   std::string bytes;                  // every response's head and `body`, end to end
   std::vector<shared_bytes> buffers;  // likewise its `tail` and `chain`
+  std::size_t body_bytes = 0;
   std::size_t sent = 0;
 };
 
@@ -55,7 +58,8 @@ void write_threads::submit(server_connection& to, std::string_view head, const r
   filling_->buffers.push_back(whole.tail);
   filling_->buffers.insert(filling_->buffers.end(), whole.chain.begin(), whole.chain.end());
   filling_->entries.push_back({&to, head.size() + whole.body.size(), 1 + whole.chain.size()});
-  if (filling_->entries.size() == responses_per_batch) {
+  filling_->body_bytes += whole.body_bytes();
+  if (filling_->entries.size() == responses_per_batch || filling_->body_bytes >= bytes_per_batch) {
     hand_off();
   }
 }

@@ -44,13 +44,14 @@ double viewers_written(const pressure& window, double viewers) {
              : viewers * static_cast<double>(tune::max_write_ms()) / static_cast<double>(window.write_ms);
 }
 
-double viewers_carried(const pressure& window, double viewers, double link_share) {
-  if (window.link_ms < on_time_ms || window.bytes == 0) {
+double viewers_carried(const link_use& link, double link_share) {
+  if (link.busy_ms < on_time_ms || link.viewers == 0) {
     return unlimited;
   }
-  const double at_min_speed_ms = static_cast<double>(window.bytes) * 8 / (tune::min_link_mbit_s() * 1000);
-  return viewers * segment_period_ms * link_share /
-         std::min(static_cast<double>(window.link_ms), at_min_speed_ms);
+  const auto busy_ms = static_cast<double>(link.busy_ms);
+  const double at_min_speed_ms = static_cast<double>(link.bytes) * 8 / (tune::min_link_mbit_s() * 1000);
+  return link.viewers * segment_period_ms * link_share /
+         (link.queued ? busy_ms : std::min(busy_ms, at_min_speed_ms));
 }
 
 }  // namespace
@@ -69,8 +70,7 @@ void adaptive_limit::observe(const pressure& window, std::uint32_t viewers, doub
   const std::uint32_t throughout = std::min(viewers, before);
   recent_.push_back({window.late_ms, viewers_on_time(window, served, shedding_aim),
                      throughout < min_bound ? unlimited : viewers_on_time(window, throughout, taking_aim),
-                     viewers_written(window, served),
-                     viewers_carried(window, std::max(1.0, (viewers + before) / 2.0), link_share)});
+                     viewers_written(window, served), viewers_carried(window.link, link_share)});
   // A link's speed is steady, so one window is enough to go by.
   double carried = 0;
   for (const estimate& each : recent_) {

@@ -25,14 +25,22 @@ struct viewer_slot {
   std::optional<site_id> avoids;  // a healthy site that it could not hear
 };
 
+/// What was sent to viewers in one window of time.
+struct link_use {
+  millis busy_ms = 0;  // that the link needs to carry it
+  std::uint64_t bytes = 0;
+  /// Whom it would serve for a segment period. Slots are no guide, since many may have been taken just now.
+  double viewers = 0;
+  bool queued = false;  // some of it waited for the link, so `busy_ms` is no guess
+};
+
 /// How this machine coped in one window of time, for all matches together.
 struct pressure {
   std::uint32_t combinations = 0;  // distinct among its viewers
   millis write_ms = 0;             // spent writing
   millis compose_ms = 0;           // spent compositing, over the threads that did
   millis late_ms = 0;              // from a base arriving to the slowest 1% having their segment
-  millis link_ms = 0;              // for the link to carry what was written
-  std::uint64_t bytes = 0;
+  link_use link;
 };
 
 /// The machine that viewers are placed on.

@@ -78,6 +78,31 @@ TEST_F(Burst, TheServerIsSaturatedUntilTheLinkHasCarriedItsAnswers) {
   EXPECT_GE(events.now_ms() - began_ms, 198);
 }
 
+TEST_F(Burst, ABodyThatWaitsForTheLinkArrivesWholeAndItsConnectionGoesOn) {
+  start();
+  tail = share(util::random_bytes(300'000));
+  add_viewers(3);
+  // Nothing waits if this process stalls between the two responses, so it may take more than one round.
+  for (int round = 0; round < 5 && server->drain().large_bodies.bytes_that_waited == 0; ++round) {
+    ASSERT_TRUE(holds(3));
+    // A client that leaves one response unread acknowledges nothing of the next, which fills the window.
+    harness::raw_client stuck(events, address);
+    for (const shared_bytes& body : {tail, large}) {
+      stuck.send("GET /v1/hold HTTP/1.1\r\n\r\n");
+      ASSERT_TRUE(holds(4));
+      harness::run_for(events, 100);
+      held.back().respond({.body = "own", .tail = body});
+      held.pop_back();
+      bodies.pop_back();
+    }
+    answer_all();
+    ASSERT_TRUE(holds(3));
+  }
+  EXPECT_GT(server->drain().large_bodies.bytes_that_waited, 0);
+  EXPECT_GE(right, 3);
+  EXPECT_EQ(wrong, 0);
+}
+
 TEST(Pacer, SavesUpNothingWhileIdle) {
   io::pacer link(8);  // 1,000 bytes a millisecond
   link.sent(10'000, 5000);

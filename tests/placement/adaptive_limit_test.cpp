@@ -62,15 +62,21 @@ TEST(adaptive_limit, stops_joins_short_of_a_capacity_that_is_far_too_high) {
 TEST(adaptive_limit, stops_joins_where_the_link_has_room_left_for_lost_sites) {
   adaptive_limit bounds(1800);
   for (int window = 0; window < 5; ++window) {
-    bounds.observe({.link_ms = 1000, .bytes = 50'000'000}, 100, 0.6);
+    bounds.observe({.link = {.busy_ms = 1000, .bytes = 50'000'000, .viewers = 100}}, 100, 0.6);
   }
+  EXPECT_EQ(bounds.limit(), 120);
+}
+
+TEST(adaptive_limit, viewers_who_arrive_after_the_burst_do_not_raise_the_links_limit) {
+  adaptive_limit bounds(10'000);
+  bounds.observe({.link = {.busy_ms = 1000, .bytes = 50'000'000, .viewers = 100, .queued = true}}, 300, 0.6);
   EXPECT_EQ(bounds.limit(), 120);
 }
 
 TEST(adaptive_limit, does_not_take_a_few_slow_viewers_for_a_slow_link) {
   adaptive_limit bounds(1800);
   for (int window = 0; window < 5; ++window) {
-    bounds.observe({.link_ms = 1900, .bytes = 1'000'000}, 2, 0.6);
+    bounds.observe({.link = {.busy_ms = 1900, .bytes = 1'000'000, .viewers = 2}}, 2, 0.6);
   }
   EXPECT_GE(bounds.limit(), 30);
 }
@@ -80,7 +86,7 @@ TEST(adaptive_limit, starts_from_what_others_links_carry_until_its_own_shows_mor
   observe(bounds, 5, {}, 0);
   bounds.assume_link_limit(110);
   EXPECT_EQ(bounds.limit(), 110);
-  observe(bounds, 2, {.link_ms = 60, .bytes = 55'000'000}, 110);
+  observe(bounds, 2, {.link = {.busy_ms = 60, .bytes = 55'000'000, .viewers = 110}}, 110);
   EXPECT_EQ(bounds.limit(), 220);
 }
 

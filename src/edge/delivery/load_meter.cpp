@@ -67,18 +67,11 @@ millis load_meter::slowest_percent_ms() const {
 }
 
 placement::pressure load_meter::take_window() {
-  const http::drain_stats drain = link_.drain();
-  // A full link is busy for about twice the median, if it takes responses in turn, or for the median itself.
-  // Viewers who are slow each in their own time keep it busy for far longer, and do not fill it.
-  const millis draining_ms =
-      std::min(drain.busy_ms - std::exchange(busy_before_ms_, drain.busy_ms), 2 * drain.median_ms);
-  const placement::pressure window{
-      .write_ms = std::exchange(write_ms_, 0),
-      .late_ms = slowest_percent_ms(),
-      .link_ms = std::exchange(held_back_ms_, 0) + draining_ms,
-      .bytes = drain.total_bytes - std::exchange(bytes_before_, drain.total_bytes)};
+  placement::pressure window{
+      .write_ms = std::exchange(write_ms_, 0), .late_ms = slowest_percent_ms(), .link = link_.take_window()};
+  window.link.busy_ms += std::exchange(held_back_ms_, 0);
   waits_ = {};
-  if (window.bytes == 0) {
+  if (window.link.bytes == 0) {
     recent_write_ms_ /= 2;  // or a machine that is sent nothing would stay overloaded
   }
   overloaded_gauge_.Set(overloaded() ? 1 : 0);

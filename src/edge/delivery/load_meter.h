@@ -6,7 +6,7 @@
 
 #include <array>
 
-#include "edge/delivery/viewer_link.h"
+#include "edge/delivery/link_meter.h"
 #include "edge/delivery/viewer_table.h"
 #include "model/tunables.h"
 
@@ -20,6 +20,7 @@ class load_meter {
   void wrote(std::uint32_t responses, millis elapsed_ms);
   /// It had work, and waited for the link or the write threads.
   void held_back(millis elapsed_ms) { held_back_ms_ += elapsed_ms; }
+  link_meter& link() { return link_; }
   void request_read(millis age_ms);
   /// A held request got its segment this long after the base arrived.
   void segment_sent(millis wait_ms);
@@ -39,7 +40,7 @@ class load_meter {
   [[nodiscard]] millis slowest_percent_ms() const;
 
   util::scheduler& clock_;
-  const viewer_link& link_;
+  link_meter link_;
   const viewer_table& viewers_;
 
   // About the last half of a burst. It starts with some that cost nothing, so that a few set no limit.
@@ -49,8 +50,6 @@ class load_meter {
 
   millis write_ms_ = 0;
   millis held_back_ms_ = 0;
-  millis busy_before_ms_ = 0;
-  std::uint64_t bytes_before_ = 0;
   std::array<std::uint32_t, (promised_ms / bucket_ms) + 1> waits_{};
 
   prometheus::Gauge& overloaded_gauge_ =

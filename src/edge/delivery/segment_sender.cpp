@@ -82,6 +82,7 @@ void segment_sender::send_video(const segment_request& request, const render::de
   }
   request.reply.respond(response);
   if (completes) {
+    load_.link().segment_sent(seal.sealed.duration_ms());
     stats_.sent(plain, request.early ? std::optional(wait_ms) : std::nullopt);
   }
   if (wait_ms <= promised_ms && (request.early || viewer.told_to_retry)) {

@@ -1,0 +1,45 @@
+#include "edge/delivery/link_meter.h"
+
+#include <algorithm>
+#include <cmath>
+#include <utility>
+
+namespace touchline::edge {
+namespace {
+
+/// A shorter wait spans too few round trips to give a speed.
+constexpr double min_waiting_ms = 100;
+
+}  // namespace
+
+void link_meter::segment_sent(millis duration_ms) {
+  sent_ms_ += std::min(duration_ms, segment_period_ms);
+}
+
+placement::link_use link_meter::take_window() {
+  const http::drain_stats now = link_.drain();
+  const http::drain_stats before = std::exchange(before_, now);
+  placement::link_use use{.bytes = now.total_bytes - before.total_bytes,
+                          .viewers = static_cast<double>(std::exchange(sent_ms_, 0)) / segment_period_ms};
+  const std::uint64_t large_bytes = now.large_bodies.bytes - before.large_bodies.bytes;
+  waiting_ms_ =
+      (waiting_ms_ / 2) + static_cast<double>(now.large_bodies.waiting_ms - before.large_bodies.waiting_ms);
+  waited_bytes_ = (waited_bytes_ / 2) + static_cast<double>(now.large_bodies.bytes_that_waited -
+                                                            before.large_bodies.bytes_that_waited);
+  if (waiting_ms_ >= min_waiting_ms && waited_bytes_ > 0) {
+    const double bytes_per_ms = waited_bytes_ / waiting_ms_;
+    speed_gauge_.Set(std::round(bytes_per_ms * 8000));
+    use.busy_ms = std::lround(static_cast<double>(large_bytes) / bytes_per_ms);
+    use.queued = true;
+    return use;
+  }
+  // A full link is busy for about twice the median, if it takes responses in turn, or for the median itself.
+  // Viewers who are slow each in their own time keep it busy for far longer, and do not fill it.
+  const millis draining_ms = std::min(now.busy_ms - before.busy_ms, 2 * now.median_ms);
+  // Large bodies that did not wait take a few round trips on any link. Only much longer than that suggests
+  // one that drops what it cannot carry, without queueing it.
+  use.busy_ms = large_bytes > use.bytes / 2 && draining_ms < segment_period_ms / 2 ? 0 : draining_ms;
+  return use;
+}
+
+}  // namespace touchline::edge

@@ -1,0 +1,11 @@
+// Apart from socket.h, since it needs the kernel's own TCP header, which clashes with the C library's.
+#pragma once
+
+#include "util/types.h"
+
+namespace touchline::io {
+
+/// The shortest round trip that the kernel has seen on the connection in the last five minutes.
+millis least_round_trip_ms(int fd);
+
+}  // namespace touchline::io
