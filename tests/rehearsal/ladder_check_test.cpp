@@ -55,6 +55,7 @@ struct LadderCheck : ::testing::Test {
     std::string descriptor;
     std::string video;
     combination choice = chosen;
+    track_id requested = 0;
   };
 
   LadderCheck() {
@@ -118,6 +119,7 @@ struct LadderCheck : ::testing::Test {
     got.box = player::read_viewer_box(got.parts->viewer_json);
     viewer_record& who = viewers.emplace_back(viewer_record{.session = "S", .node = 0});
     who.preferences.confirmed.push_back({.choice = given.choice});
+    who.rendition = given.requested;
     checker->take(who, got);
     checker->check_some(never, true);
     for (const sampled_answer& each : checker->tracks().take_samples()) {
@@ -203,6 +205,12 @@ TEST_F(LadderCheck, CatchesVideoThatIsNotWhatWasPublished) {
   }
   start_afresh();
   EXPECT_THAT(hand_in(with_video(base(0))), HasSubstr("lacks a band"));
+}
+
+TEST_F(LadderCheck, CatchesAHigherRenditionThanWasAskedFor) {
+  answer higher = rendered(match, chosen);
+  higher.requested = 1;
+  EXPECT_THAT(hand_in(higher), HasSubstr("it is rendition 0 in place of 1"));
 }
 
 TEST_F(LadderCheck, CatchesPicturesThatDoNotDecodeAsTheBaseDoes) {

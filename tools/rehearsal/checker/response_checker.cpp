@@ -114,7 +114,7 @@ void response_checker::check_response(const response_record& response) {
       report_violation(response, *wrong);
     } else {
       got = verdict.choice ? outcome::own_overlay : outcome::plain;
-      count_rendition(response);
+      check_rendition(response, published);
       report_overlay(response);
     }
   }
@@ -179,10 +179,18 @@ std::optional<violation> response_checker::check_personal(const response_record&
                                names_.describe(response.preferences->choice), violation_reason)};
 }
 
-/// The origins or an edge may put another rendition in the place of the one that was asked for.
-void response_checker::count_rendition(const response_record& response) {
-  results_.add(count::renditions, response.overlay->rendition);
-  results_.add(count::other_rendition, 0, response.overlay->rendition != response.rendition ? 1 : 0);
+/// An edge that is short of bandwidth may send a lower rendition than was asked for. A higher one comes only
+/// from origins that gave up waiting for a track.
+void response_checker::check_rendition(const response_record& response, const wire::segment& published) {
+  const std::uint32_t sent = response.overlay->rendition;
+  results_.add(count::renditions, sent);
+  results_.add(count::other_rendition, 0, sent != response.rendition ? 1 : 0);
+  if (sent < response.rendition && !published.disturbed()) {
+    report_violation(
+        response,
+        {topic::bytes, fmt::format("it is rendition {} in place of {}, though no fault held an origin", sent,
+                                   response.rendition)});
+  }
 }
 
 void response_checker::report_overlay(const response_record& response) {

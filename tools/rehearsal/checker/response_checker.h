@@ -44,7 +44,7 @@ class response_checker {
   const descriptor_verdict& verdict_on(const response_record& response, const wire::segment& published);
   [[nodiscard]] std::optional<violation> check_personal(const response_record& response,
                                                         const wire::segment& published) const;
-  void count_rendition(const response_record& response);
+  void check_rendition(const response_record& response, const wire::segment& published);
   void report_overlay(const response_record& response);
   void report_violation(const response_record& response, const violation& wrong);
 
