@@ -53,10 +53,13 @@ const faults = {
   "goes silent with its first fallback": (_, ...edges) =>
     edges.forEach(({ pid }) => process.kill(pid, "SIGSTOP")),
 };
+faults["goes silent, over HTTPS"] = faults["goes silent"];
+faults["goes silent with its first fallback, over HTTPS"] = faults["goes silent with its first fallback"];
 
 for (const [fault, apply] of Object.entries(faults)) {
   test(`no segment is skipped, repeated or 2 s late when the site ${fault}`, async (t) => {
-    const cluster = await startCluster(t, fault.includes("fallback") ? 5 : 4);
+    const options = fault.includes("HTTPS") ? ["--https"] : [];
+    const cluster = await startCluster(t, fault.includes("fallback") ? 5 : 4, ...options);
     const { page, playMore } = await startPlaying(t, cluster, "final");
     const before = await playMore(3);
     const serving = cluster.edges.find(({ site }) => site === before.sites.at(-1));

@@ -37,6 +37,8 @@ export function assertConsecutive(numbers) {
 /** Runs `touchline up`, with one machine a site, until the test ends. */
 export async function startCluster(t, sites, ...options) {
   const dir = mkdtempSync(join(tmpdir(), "touchline-web-"));
+  // Node.js reads extra authorities only as it starts, and this cluster's does not exist yet.
+  if (options.includes("--https")) process.env.NODE_TLS_REJECT_UNAUTHORIZED = "0";
   const children = [];
   const start = (...args) => {
     children.unshift(spawn(PROGRAM, args, { stdio: ["ignore", "pipe", "inherit"] }));
