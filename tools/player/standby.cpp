@@ -28,6 +28,10 @@ void standby::refresh(std::unique_ptr<edge_connection> spare) {
       (watching() || now_ms < ask_again_ms_)) {
     return;
   }
+  if (group_.busy() && fallbacks.front() != origin_) {
+    refresh_soon();  // a handshake can wait
+    return;
+  }
   origin_ = fallbacks.front();
   watched_ = routes_.current();
   ask_again_ms_ = now_ms + wait_ms - silence_ms;

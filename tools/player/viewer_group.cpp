@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "model/tunables.h"
 #include "util/bytes.h"
 
 namespace touchline::player {
@@ -15,16 +16,25 @@ viewer_group::viewer_group(io::loop& owner, std::string match, const http::http_
       draws_(util::random_u64()) {}
 
 void viewer_group::when_idle(std::function<void()> task) {
-  waiting_.push_back(std::move(task));
+  waiting_.push_back({loop_.now_ms(), std::move(task)});
   if (!turn_.pending()) {
     turn_.once(0, [this] { run_some(); });
   }
 }
 
+millis viewer_group::longest_wait_ms() const {
+  return waiting_.empty() ? 0 : loop_.now_ms() - waiting_.front().since_ms;
+}
+
+bool viewer_group::busy() const {
+  constexpr millis queueing_ms = 20;
+  return longest_wait_ms() > queueing_ms;
+}
+
 void viewer_group::run_some() {
   constexpr int tasks_per_turn = 16;
-  for (int done = 0; done < tasks_per_turn && !waiting_.empty(); ++done) {
-    const std::function<void()> task = std::move(waiting_.front());
+  for (int done = 0; !waiting_.empty() && (done < tasks_per_turn || longest_wait_ms() > on_time_ms); ++done) {
+    const std::function<void()> task = std::move(waiting_.front().run);
     waiting_.pop_front();
     task();
   }

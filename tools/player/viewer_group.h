@@ -16,8 +16,11 @@ class viewer_group {
  public:
   viewer_group(io::loop& owner, std::string match, const http::http_client_options& http);
 
-  /// Runs the task soon, a few at a time, whenever no input is waiting.
+  /// Runs the task soon, a few at a time between reads. One that has outwaited a burst goes at once, or else
+  /// newcomers' handshakes would keep those who are watching from asking.
   void when_idle(std::function<void()> task);
+  /// Requests are queueing to be sent, so work that can wait should.
+  [[nodiscard]] bool busy() const;
   /// How long to stay away after this many whole rounds of failures. It doubles, and has jitter.
   millis backoff_ms(unsigned rounds);
   /// Uniform in [0, bound).
@@ -30,13 +33,19 @@ class viewer_group {
   [[nodiscard]] const http::http_client_options& http() const { return http_; }
 
  private:
+  struct waiting_task {
+    millis since_ms = 0;
+    std::function<void()> run;
+  };
+
   void run_some();
+  [[nodiscard]] millis longest_wait_ms() const;
 
   io::loop& loop_;
   std::string match_;
   http::http_client_options http_;
   http::http_client side_;
-  std::deque<std::function<void()>> waiting_;  // at most two for each viewer
+  std::deque<waiting_task> waiting_;  // at most two for each viewer
   util::timer turn_;
   std::uint64_t draws_;
 };
