@@ -5,6 +5,7 @@
 #include "cluster/cluster_clock.h"
 #include "cluster/map_view.h"
 #include "cluster/peer_health.h"
+#include "edge/delivery/rendition_cap.h"
 #include "edge/delivery/viewer_table.h"
 #include "edge/session_urls.h"
 #include "feed/follower.h"
@@ -30,6 +31,7 @@ struct edge_context {
   const auth::credentials& signer;
   const session_urls& urls;
   viewer_table& viewers;
+  rendition_cap& renditions;
 };
 
 /// A request under a session's URL whose token has been checked.

@@ -10,6 +10,7 @@ namespace {
 constexpr std::string_view cors_headers =
     "Access-Control-Allow-Origin: *\r\n"
     "Access-Control-Expose-Headers: Touchline-Arrived, Touchline-Acked, Touchline-Node, Touchline-Site, "
+    "Touchline-Track, "
     "Touchline-State, Touchline-Age, Touchline-Stay, Touchline-Silent, Retry-After, Location\r\n";
 
 constexpr std::string_view preflight_headers =

@@ -144,6 +144,12 @@ inline ratio max_link_fill(
 inline ratio min_link_mbit_s(
     {"min_link_mbit_s", 100, "Mbit/s", 0.1, 1e6,
      "Slower than this, sockets are taken to be draining at their viewers' speed, and not at the link's."});
+inline ratio lower_rendition_above({"lower_rendition_above", 0.85, "of the link", 0.1, 10,
+                                    "A ladder's top rung is withdrawn when the link is this full."});
+inline ratio raise_rendition_below({"raise_rendition_below", 0.75, "of the link", 0.05, 10,
+                                    "It comes back once the link would be less full than this with it."});
+inline duration raise_rendition_after_ms({"raise_rendition_after_ms", 20'000, "ms", 2000, 600'000,
+                                          "That must have been so for this long."});
 
 // Placement.
 inline duration search_hedge_ms({"search_hedge_ms", 80, "ms", 10, 1000,

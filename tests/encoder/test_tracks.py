@@ -110,6 +110,17 @@ class Ladder(unittest.TestCase):
             self.assertEqual(frame_numbers(played), list(range(SECONDS * 25)))
         self.expect_impressions(receipts, len(bodies))
 
+    def expect_other_renditions_by_name(self) -> None:
+        """These are the names that an edge with a full link puts in the top rung's playlist."""
+        lower = self.variants[-1]["URI"]
+        track = lower.split("/")[-2]
+        (init,) = re.findall(r'MAP:URI="(.*)"', self.get(lower).decode())
+        video = self.get(f"{self.session}/{init}") + self.get(f"{self.session}/0.m4s?rendition={track}")
+        self.assertEqual(self.probe(video), SIZES[-1])
+        for name, status, served in [(track, 200, track), ("any", 200, "0"), ("16", 400, None), ("", 400, None)]:
+            answer = self.rig.request("GET", f"{self.session}/0.m4s?rendition={name}")
+            self.assertEqual((answer.status, answer.headers.get("Touchline-Track")), (status, served))
+
     def probe(self, video: bytes, only: str = "") -> str:
         command = f"ffprobe -v error {only} -show_streams -of json -".split()
         (stream,) = json.loads(subprocess.run(command, input=video, capture_output=True).stdout)["streams"]
@@ -128,6 +139,7 @@ class Ladder(unittest.TestCase):
     def test_hls_in_one_folder(self) -> None:
         self.publish(HLS, "stream_%v.m3u8")
         self.expect_every_track()
+        self.expect_other_renditions_by_name()
 
     def test_hls_in_several_folders_with_short_segments(self) -> None:
         self.publish("-g 25 " + HLS.replace("-hls_time 2", "-hls_time 1"), "%v/live.m3u8", SECONDS)

@@ -109,6 +109,7 @@ std::string& viewer::segment_target(millis wait_ms) {
   target.assign(session_.path());
   fmt::format_to(std::back_inserter(target), FMT_COMPILE("/{}{}.m4s?wait={}"), track_folder(track_), next_,
                  wait_ms);
+  target += takes_any_rendition_ ? "&rendition=any" : "";
   session_.append_acks(target);
   return target;
 }
@@ -141,7 +142,7 @@ void viewer::request_stock_segment() {
   }
   connect_stock();
   send<&viewer::segment_answered>(
-      {.target = fmt::format("{}/{}{}.m4s", session_.path(), track_folder(track_), next_),
+      {.target = fmt::format("{}/{}{}.m4s{}", session_.path(), track_folder(track_), next_, takes_any_rendition_ ? "?rendition=any" : ""),
        .timeout_ms = stock_timeout_ms});
 }
 

@@ -41,8 +41,12 @@ class viewer : private hedger::owner {
   /// already sent are repeated until they are confirmed.
   void leave(bool goodbye);
 
-  /// The rendition to play from the next request on. Track 0 is the first.
-  void set_track(track_id track) { track_ = track; }
+  /// The rendition to play from the next request on. Track 0 is the first. After this call the viewer also
+  /// takes a lower one from an edge whose link is full.
+  void set_track(track_id track) {
+    track_ = track;
+    takes_any_rendition_ = true;
+  }
   /// As if the network had dropped the connection.
   void lose_connection();
   /// From the next request on, for this long, it either does not read the answer or does not ask.
@@ -121,6 +125,7 @@ class viewer : private hedger::owner {
   track_id track_ = 0;
   player_kind kind_;
   stage stage_ = stage::joining;
+  bool takes_any_rendition_ = false;
   bool stall_reading_ = false;
 };
 

@@ -18,7 +18,7 @@ delivery_core::delivery_core(const delivery_context& context)
       placement_(placement::make_placement_service(context.clock, context.peers, context.view, context.gossip,
                                                    health_, *this, context.placement)),
       edge_{context.clock,    context.view, context.feed, context.outage, feed_waiters_, health_,
-            context.sessions, context.time, *placement_,  context.signer, urls_,         viewers_},
+            context.sessions, context.time, *placement_,  context.signer, urls_,         viewers_, renditions_},
       segments_(edge_,
                 {context.clock, context.peers, context.view, context.gossip, health_, context.feed,
                  context.compositor, context.run, context.threads, context.placement.cores},
@@ -27,6 +27,7 @@ delivery_core::delivery_core(const delivery_context& context)
   health_.report_overload([this] { return load_.overloaded(); });
   context.feed.watch([this](const feed::match& match) {
     segments_.match_changed(match);
+    renditions_.match_changed(match);
     feed_waiters_.notify();
   });
   context.outage.watch_feed([this] {
@@ -50,6 +51,7 @@ void delivery_core::choose_keepalive_targets() {
 placement::pressure delivery_core::take_window() {
   const render::render_cache& cache = segments_.cache();
   placement::pressure window = load_.take_window();
+  window.link = renditions_.observe(window.link);
   window.compose_ms = static_cast<millis>(cache.busy_ms() - std::exchange(busy_before_ms_, cache.busy_ms()));
   window.combinations = static_cast<std::uint32_t>(
       cache.burst_objects_total() - std::exchange(objects_before_, cache.burst_objects_total()));

@@ -62,6 +62,7 @@ class delivery_core final : placement::viewer_host {
   session_urls urls_;
   viewer_table viewers_;
   load_meter load_;
+  rendition_cap renditions_;
   delivery_stats stats_;
   util::condition_waiters feed_waiters_;
   std::unique_ptr<placement::placement_service> placement_;

@@ -74,9 +74,9 @@ http::response response_builder::segment(const viewer_slot& viewer, const feed::
           .read_next_promptly = !viewer.place.movable};
 }
 
-void response_builder::add_age(http::response& segment, millis age_ms) {
-  headers_ += "Touchline-Age: ";
-  append_number(headers_, age_ms);
+void response_builder::add_header(http::response& segment, std::string_view name, std::uint64_t value) {
+  headers_.append(name).append(": ");
+  append_number(headers_, value);
   headers_ += "\r\n";
   segment.headers = headers_;
 }

@@ -77,8 +77,11 @@ void segment_sender::send_video(const segment_request& request, const render::de
         request, {request.number, ready.variant->sponsor, chosen->version}, completes);
   }
   const millis wait_ms = std::max<millis>(now_ms - seal.arrived_local_ms, 0);
-  if (!request.early) {
-    responses_.add_age(response, wait_ms);
+  if (!request.early) {  // it shows when the next is due
+    responses_.add_header(response, "Touchline-Age", wait_ms);
+  }
+  if (!seal.sealed.tracks().empty()) {
+    responses_.add_header(response, "Touchline-Track", request.track);
   }
   request.reply.respond(response);
   if (completes) {

@@ -21,12 +21,17 @@ bool satisfied(const feed::match& match, std::uint64_t until_segment, std::optio
          match.info.ended_ms() != 0;
 }
 
+/// ffmpeg keeps the rendition that it starts with, and ignores any later EXT-X-MAP.
+bool is_ffmpeg(const http::request& request) {
+  return request.header("User-Agent").starts_with("Lavf/");
+}
+
 /// ffmpeg and Chromium's own <video> never fail over. They take every variant for a rung, and would use other
 /// sites with nothing wrong. No form of playlist stops that and still lets video.js fail over.
 bool mistakes_fallbacks_for_rungs(const http::request& request) {
   const std::string_view agent = request.header("User-Agent");
   const bool from_media_element = !request.header("Range").empty();  // scripts ask for a playlist whole
-  return agent.starts_with("Lavf/") ||
+  return is_ffmpeg(request) ||
          (from_media_element && agent.find("Chrome/") != std::string_view::npos);
 }
 
@@ -56,9 +61,13 @@ void playlist_handler::master(const session_request& request) {
   if (urls.size() > 1 && mistakes_fallbacks_for_rungs(request.http)) {
     urls.resize(1);
   }
+  // Other players keep the whole ladder, and so have the top rung again as soon as the link has room.
+  const auto withdrawn = [&](track_id track) {
+    return is_ffmpeg(request.http) && edge_.renditions.is_withdrawn(request.match, track);
+  };
   request.reply.respond({.content_type = playlist_type,
                          .headers = http::no_store,
-                         .body = overlay::master_playlist(request.match, urls, language_of(request))});
+                         .body = overlay::master_playlist(request.match, urls, language_of(request), withdrawn)});
 }
 
 void playlist_handler::live(const session_request& request) {
@@ -83,9 +92,9 @@ void playlist_handler::live(const session_request& request) {
   edge_.feed_waiters.wait(
       [this, &match, wanted, part] { return satisfied(match, *wanted, part) || edge_.outage.cut_off(); },
       default_hold_ms(match),
-      [this, &match, wanted, part, reply = request.reply, track = request.track] {
+      [this, &match, wanted, part, reply = request.reply, track = request.track, keeps_init = is_ffmpeg(request.http)] {
         if (satisfied(match, *wanted, part)) {
-          send(reply, match, track);
+          send(reply, match, track, keeps_init);
         } else if (edge_.outage.cut_off()) {
           refuse_not_current(reply);
         } else {
@@ -110,8 +119,10 @@ void playlist_handler::init(const session_request& request) {
   const std::string hash = version ? util::from_hex(*version).value_or("")
                                    : model::init_hash(request.match.newest_seal(), request.track);
   const auto uses_it = [&](const auto& held) {
-    return model::has_track(held->sealed, request.track) &&
-           model::init_hash(held->sealed, request.track) == hash;
+    // A playlist may name another rendition's.
+    const auto is_its = [&](const model::track& each) { return each.media().init_hash() == hash; };
+    return std::ranges::any_of(held->sealed.tracks(), is_its) ||
+           (model::has_track(held->sealed, request.track) && model::init_hash(held->sealed, request.track) == hash);
   };
   if (!version && request.track == 0 && request.match.newest_init) {
     answer(request.match.newest_init);
@@ -132,10 +143,12 @@ void playlist_handler::match_changed(const feed::match& match) {
   playlists_.erase(match.info.id());
 }
 
-void playlist_handler::send(const http::response_handle& reply, const feed::match& match, track_id track) {
-  shared_bytes& text = playlists_[match.info.id()][track];
+void playlist_handler::send(const http::response_handle& reply, const feed::match& match, track_id track, bool keeps_init) {
+  shared_bytes& text = playlists_[match.info.id()][{track, keeps_init}];
   if (!text) {
-    text = share(overlay::live_playlist(match, track));
+    text = share(overlay::live_playlist(match, track, [&](segment_number number) {
+      return keeps_init ? track : edge_.renditions.track_for(match, number, track);
+    }));
   }
   const cluster::node_entry& self = edge_.view.node(edge_.view.self());
   const std::string headers =

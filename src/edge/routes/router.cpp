@@ -14,6 +14,22 @@ constexpr std::string_view segment_suffix = ".m4s";
 constexpr std::string_view challenge = "WWW-Authenticate: Bearer\r\n";
 constexpr millis new_match_allowance_ms = 300;
 
+/// The track to send. Nothing if the request names one that the match lacks.
+std::optional<track_id> rendition_for(const session_request& request, std::uint64_t number, rendition_cap& cap) {
+  const auto named = request.http.parameter("rendition");
+  if (!named) {
+    return request.track;
+  }
+  if (*named == "any") {
+    const auto known = static_cast<segment_number>(std::min<std::uint64_t>(number, request.match.next()));
+    return cap.track_for(request.match, known, request.track);
+  }
+  const auto track = admin::parse_number(*named);
+  return track && std::cmp_less(*track, request.match.newest_seal().tracks_size())
+             ? std::optional(static_cast<track_id>(*track))
+             : std::nullopt;
+}
+
 /// A session works, and its receipts are taken, until an hour after the match ends.
 bool answered_if_closed(const session_request& request, const edge_context& edge) {
   if (request.match.info.deleted()) {
@@ -119,12 +135,16 @@ void router::of_session(const http::request& request, std::string_view rest, htt
   }
 }
 
-void router::segment(const session_request& request, std::string_view name) {
+void router::segment(session_request request, std::string_view name) {
   const auto number = admin::parse_number(name);
   if (!number) {
     request.reply.problem(400, "A segment's name is its number, such as 17.m4s.");
-  } else {
+  } else if (const auto served = rendition_for(request, *number, edge_.renditions)) {
+    edge_.renditions.requested(request.match, request.track, *served);
+    request.track = *served;
     to_.segments.get(request, *number);
+  } else {
+    request.reply.problem(400, "'rendition' is 'any', or the number of a track. Use the names in the playlist.");
   }
 }
 

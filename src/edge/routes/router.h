@@ -34,7 +34,7 @@ class router {
  private:
   void join(const http::request& request, std::string_view match, http::response_handle reply);
   void of_session(const http::request& request, std::string_view rest, http::response_handle reply);
-  void segment(const session_request& request, std::string_view name);
+  void segment(session_request request, std::string_view name);
   void of_track(session_request request, std::string_view rest);
   void dispatch(const session_request& request, std::string_view resource);
 

@@ -141,8 +141,9 @@ std::string attributes_of(const model::track& variant, const ladder& tracks, mil
 }  // namespace
 
 std::string master_playlist(const feed::match& match, const std::vector<std::string>& session_urls,
-                            std::string_view language) {
+                            std::string_view language, const std::function<bool(track_id)>& withdrawn) {
   ladder tracks = ladder_of(match);
+  std::erase_if(tracks.variants, [&](const rendition& each) { return withdrawn && withdrawn(each.id); });
   put_default_first(tracks.commentaries, language);
   const millis period_ms = period_of(match);
   std::string text = "#EXTM3U\n#EXT-X-VERSION:6\n";

@@ -14,6 +14,10 @@ constexpr segment_number segments_with_parts = 3;
 
 }  // namespace
 
+std::string listed_track::parameter(char separator) const {
+  return served == wanted ? "" : fmt::format("{}rendition={}", separator, served);
+}
+
 bool is_low_latency(const feed::match& match) {
   const model::seal& newest = match.newest_seal();
   return !newest.parts().empty() && !newest.init_hash().empty();
@@ -33,21 +37,21 @@ millis part_target_ms(const feed::match& match) {
   return longest_ms;
 }
 
-void append_parts(std::string& text, const feed::match& match, const model::seal& sealed, track_id track) {
+void append_parts(std::string& text, const feed::match& match, const model::seal& sealed, listed_track track) {
   if (sealed.number() + segments_with_parts < match.next()) {
     return;
   }
   for (int index = 0; index < sealed.parts_size(); ++index) {
-    fmt::format_to(std::back_inserter(text), "#EXT-X-PART:DURATION={:.3f},URI=\"{}.m4s?part={}\"{}{}\n",
-                   sealed.parts(index).duration_ms() / 1000.0, sealed.number(), index,
-                   index == 0 || model::is_separate_audio(sealed, track) ? ",INDEPENDENT=YES" : "",
-                   model::is_gap(sealed, track, index + 1) ? ",GAP=YES" : "");
+    fmt::format_to(std::back_inserter(text), "#EXT-X-PART:DURATION={:.3f},URI=\"{}.m4s?part={}{}\"{}{}\n",
+                   sealed.parts(index).duration_ms() / 1000.0, sealed.number(), index, track.parameter('&'),
+                   index == 0 || model::is_separate_audio(sealed, track.served) ? ",INDEPENDENT=YES" : "",
+                   model::is_gap(sealed, track.served, index + 1) ? ",GAP=YES" : "");
   }
 }
 
-void append_preload_hint(std::string& text, const feed::match& match) {
-  fmt::format_to(std::back_inserter(text), "#EXT-X-PRELOAD-HINT:TYPE=PART,URI=\"{}.m4s?part={}\"\n",
-                 match.next(), match.open_parts());
+void append_preload_hint(std::string& text, const feed::match& match, listed_track track) {
+  fmt::format_to(std::back_inserter(text), "#EXT-X-PRELOAD-HINT:TYPE=PART,URI=\"{}.m4s?part={}{}\"\n",
+                 match.next(), match.open_parts(), track.parameter('&'));
 }
 
 void append_rendition_reports(std::string& text, const feed::match& match, track_id own) {

@@ -8,6 +8,15 @@
 
 namespace touchline::overlay {
 
+/// A playlist's own track, and the one that it lists for some segment.
+struct listed_track {
+  track_id wanted = 0;
+  track_id served = 0;
+
+  /// For the end of a name, after that separator. Empty if the two are the same.
+  [[nodiscard]] std::string parameter(char separator) const;
+};
+
 /// Whether the playlist lists parts.
 bool is_low_latency(const feed::match& match);
 
@@ -15,9 +24,9 @@ bool is_low_latency(const feed::match& match);
 millis part_target_ms(const feed::match& match);
 
 /// Names each of the segment's parts `N.m4s?part=INDEX`, if it is near enough to the live edge to list them.
-void append_parts(std::string& text, const feed::match& match, const model::seal& sealed, track_id track);
+void append_parts(std::string& text, const feed::match& match, const model::seal& sealed, listed_track track);
 /// Names the part that is to come next.
-void append_preload_hint(std::string& text, const feed::match& match);
+void append_preload_hint(std::string& text, const feed::match& match, listed_track track);
 /// Says how far the other tracks' playlists have got, which is always as far as this one.
 void append_rendition_reports(std::string& text, const feed::match& match, track_id own);
 

@@ -34,14 +34,21 @@ std::size_t listed_count(const feed::match& match, track_id track) {
   return count;
 }
 
-void append_segment(std::string& text, const feed::match& match, const model::seal& sealed,
-                    const model::seal* previous, track_id track) {
+struct entry {
+  const model::seal* sealed = nullptr;
+  listed_track track;
+};
+
+void append_segment(std::string& text, const feed::match& match, const entry& next, const entry& before) {
+  const model::seal& sealed = *next.sealed;
+  const model::seal* previous = before.sealed;
+  const track_id track = next.track.served;
   auto out = std::back_inserter(text);
   if (previous != nullptr && sealed.discontinuities() != previous->discontinuities()) {
     text += "#EXT-X-DISCONTINUITY\n";
   }
   const std::string& init = model::init_hash(sealed, track);
-  if (!init.empty() && (previous == nullptr || init != model::init_hash(*previous, track))) {
+  if (!init.empty() && (previous == nullptr || init != model::init_hash(*previous, before.track.served))) {
     fmt::format_to(out, "#EXT-X-MAP:URI=\"init.mp4?v={}\"\n", util::to_hex(init));
   }
   const model::track_media* media = sealed.tracks().empty() ? nullptr : &sealed.tracks(track).media();
@@ -54,11 +61,11 @@ void append_segment(std::string& text, const feed::match& match, const model::se
       absl::FormatTime("%Y-%m-%dT%H:%M:%E3SZ", absl::FromUnixMillis(time_ms), absl::UTCTimeZone());
   fmt::format_to(out, "#EXT-X-PROGRAM-DATE-TIME:{}\n", date_time);
   if (is_low_latency(match)) {
-    append_parts(text, match, sealed, track);
+    append_parts(text, match, sealed, next.track);
   }
   if (sealed.number() < match.next()) {
-    fmt::format_to(out, "#EXTINF:{}.{:03},\n{}.m4s\n", duration_ms / 1000, duration_ms % 1000,
-                   sealed.number());
+    fmt::format_to(out, "#EXTINF:{}.{:03},\n{}.m4s{}\n", duration_ms / 1000, duration_ms % 1000,
+                   sealed.number(), next.track.parameter('?'));
   }
 }
 
@@ -93,7 +100,7 @@ std::uint64_t bits_per_s(std::size_t bytes, millis duration_ms) {
   return (bytes * 8000 + over_ms - 1) / over_ms;
 }
 
-std::string live_playlist(const feed::match& match, track_id track) {
+std::string live_playlist(const feed::match& match, track_id track, const std::function<track_id(segment_number)>& stand_in) {
   const auto listed = match.seals | std::views::drop(match.seals.size() - listed_count(match, track));
   const model::seal& first = listed.empty() ? model::seal::default_instance() : listed.front()->sealed;
   std::string text = fmt::format(
@@ -103,19 +110,25 @@ std::string live_playlist(const feed::match& match, track_id track) {
   if (first.init_hash().empty() && match.newest_init) {
     text += "#EXT-X-MAP:URI=\"init.mp4\"\n";  // it was published after these segments
   }
-  const model::seal* previous = nullptr;
+  const auto track_at = [&](segment_number number) {
+    return listed_track{.wanted = track, .served = stand_in ? stand_in(number) : track};
+  };
+  entry previous;
+  const auto append = [&](const model::seal& sealed) {
+    const entry next{&sealed, track_at(sealed.number())};
+    append_segment(text, match, next, std::exchange(previous, next));
+  };
   for (const auto& held : listed) {
-    append_segment(text, match, held->sealed, previous, track);
-    previous = &held->sealed;
+    append(held->sealed);
   }
   // A node can hear of the end before it holds the last segments.
   if (match.info.ended_ms() != 0 && (match.seals.empty() || match.next() >= match.info.segment_count())) {
     text += "#EXT-X-ENDLIST\n";
   } else if (is_low_latency(match)) {
     if (match.open_parts() > 0 && model::has_track(match.open->sealed, track)) {
-      append_segment(text, match, match.open->sealed, previous, track);
+      append(match.open->sealed);
     }
-    append_preload_hint(text, match);
+    append_preload_hint(text, match, track_at(match.next()));
     append_rendition_reports(text, match, track);
   }
   return text;

@@ -1,0 +1,109 @@
+#include "edge/delivery/rendition_cap.h"
+
+#include <absl/container/inlined_vector.h>
+
+#include <algorithm>
+#include <cmath>
+
+#include "model/tunables.h"
+#include "util/log.h"
+
+namespace touchline::edge {
+namespace {
+
+/// The next segment may have been named already, and the one after must be fetched and measured.
+constexpr int windows_to_take_effect = 3;
+
+/// The video tracks, highest first.
+absl::InlinedVector<track_id, 8> ladder_of(const model::seal& sealed) {
+  absl::InlinedVector<track_id, 8> rungs;
+  for (track_id id = 0; id < sealed.tracks_size(); ++id) {
+    if (sealed.tracks(id).video() && !sealed.tracks(id).absent()) {
+      rungs.push_back(id);
+    }
+  }
+  std::ranges::sort(rungs, std::greater{}, [&](track_id id) {
+    return std::tuple(sealed.tracks(id).height(), sealed.tracks(id).peak_bits_per_s(), id);
+  });
+  return rungs;
+}
+
+track_id stand_in(const model::seal& sealed, track_id wanted, std::size_t withdrawn) {
+  if (withdrawn == 0) {
+    return wanted;
+  }
+  const auto rungs = ladder_of(sealed);
+  const auto rank = static_cast<std::size_t>(std::ranges::find(rungs, wanted) - rungs.begin());
+  return rank == rungs.size() ? wanted : rungs[std::clamp(withdrawn, rank, rungs.size() - 1)];
+}
+
+}  // namespace
+
+track_id rendition_cap::track_for(const feed::match& match, segment_number number, track_id wanted) {
+  if (match.newest_seal().tracks().empty()) {
+    return wanted;
+  }
+  history& past = histories_[match.info.id()];
+  if (number >= past.fixed_until) {
+    if (past.withdrawn_from.empty() || past.withdrawn_from.rbegin()->second != withdrawn_) {
+      past.withdrawn_from[past.fixed_until] = withdrawn_;
+    }
+    past.fixed_until = number + 1;
+  }
+  const auto held = match.find_or_open(number);
+  return stand_in(held ? held->sealed : match.newest_seal(), wanted,
+                  std::prev(past.withdrawn_from.upper_bound(number))->second);
+}
+
+bool rendition_cap::is_withdrawn(const feed::match& match, track_id track) const {
+  return stand_in(match.newest_seal(), track, withdrawn_) != track;
+}
+
+void rendition_cap::requested(const feed::match& match, track_id wanted, track_id served) {
+  const model::seal& newest = match.newest_seal();
+  if (newest.tracks().empty()) {
+    return;
+  }
+  const auto rate = [&](track_id id) { return static_cast<double>(newest.tracks(id).peak_bits_per_s()); };
+  demand_.served += rate(served);
+  demand_.wanted += rate(wanted);
+  demand_.one_rung_higher +=
+      rate(served == wanted ? wanted : stand_in(newest, wanted, std::max<std::size_t>(withdrawn_, 1) - 1));
+  demand_.most_rungs = std::max(demand_.most_rungs, ladder_of(newest).size());
+}
+
+void rendition_cap::match_changed(const feed::match& match) {
+  if (match.info.deleted()) {
+    histories_.erase(match.info.id());
+  }
+}
+
+placement::link_use rendition_cap::observe(placement::link_use link) {
+  const demand seen = std::exchange(demand_, {});
+  const double fill = static_cast<double>(link.busy_ms) / segment_period_ms;
+  const auto scaled = [&](double rates) { return seen.served > 0 ? rates / seen.served : 1; };
+  ++windows_since_change_;
+  windows_with_room_ = fill * scaled(seen.one_rung_higher) < tune::raise_rendition_below() ? windows_with_room_ + 1 : 0;
+  if (link.queued && fill > tune::lower_rendition_above() && withdrawn_ + 1 < seen.most_rungs &&
+      (withdrawn_ == 0 || windows_since_change_ >= windows_to_take_effect)) {
+    withdraw(withdrawn_ + 1, link.busy_ms);
+  } else if (withdrawn_ > 0 && windows_with_room_ * segment_period_ms >= tune::raise_rendition_after_ms()) {
+    withdraw(withdrawn_ - 1, link.busy_ms);
+  }
+  link.busy_ms = std::lround(static_cast<double>(link.busy_ms) * scaled(seen.wanted));
+  return link;
+}
+
+void rendition_cap::withdraw(std::size_t rungs, millis busy_ms) {
+  if (rungs > withdrawn_) {
+    log::warn("the link is full, so a lower rendition is sent", {{"withdrawn", rungs}, {"link_ms", busy_ms}});
+  } else {
+    log::info("the link has room for a higher rendition", {{"withdrawn", rungs}, {"link_ms", busy_ms}});
+  }
+  withdrawn_ = rungs;
+  withdrawn_gauge_.Set(static_cast<double>(rungs));
+  windows_since_change_ = 0;
+  windows_with_room_ = 0;
+}
+
+}  // namespace touchline::edge

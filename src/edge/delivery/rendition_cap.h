@@ -1,0 +1,56 @@
+// Lower renditions in place of late video. While the machine's link is nearly full, the top rungs of every
+// ladder are withdrawn, one at a time, and the highest that remains stands in for them. The lowest never goes.
+//
+// - The player is always told: a playlist names the rendition that stands in, with its init.
+// - What stands in for a segment number is fixed when it is first named, so a playlist only ever grows.
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <map>
+
+#include "feed/follower.h"
+#include "placement/placement_service.h"
+#include "util/metrics.h"
+
+namespace touchline::edge {
+
+class rendition_cap {
+ public:
+  /// For viewers of `wanted`, in that segment, which may be the next to come.
+  [[nodiscard]] track_id track_for(const feed::match& match, segment_number number, track_id wanted);
+  /// For a player that cannot change init within a playlist, and is to be offered only what remains.
+  [[nodiscard]] bool is_withdrawn(const feed::match& match, track_id track) const;
+  /// A viewer of `wanted` has asked for a segment of `served`.
+  void requested(const feed::match& match, track_id wanted, track_id served);
+  void match_changed(const feed::match& match);
+
+  /// Once a segment period. Returns what the link would have carried with no rung withdrawn, which is what joins
+  /// go by: or they would use up the room, and the top rung would never come back.
+  placement::link_use observe(placement::link_use link);
+
+ private:
+  struct history {
+    std::map<segment_number, std::size_t> withdrawn_from;
+    segment_number fixed_until = 0;
+  };
+  /// The sums of the bit rates of a window's requests.
+  struct demand {
+    double served = 0;
+    double one_rung_higher = 0;
+    double wanted = 0;
+    std::size_t most_rungs = 0;
+  };
+
+  void withdraw(std::size_t rungs, millis busy_ms);
+
+  std::size_t withdrawn_ = 0;
+  absl::flat_hash_map<match_id, history> histories_;
+  demand demand_;
+  int windows_since_change_ = 0;
+  int windows_with_room_ = 0;
+  prometheus::Gauge& withdrawn_gauge_ = util::gauge(
+      "touchline_renditions_withdrawn", "Top rungs that lower ones stand in for, since the link is full.");
+};
+
+}  // namespace touchline::edge

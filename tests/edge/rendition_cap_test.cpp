@@ -1,0 +1,127 @@
+#include "edge/delivery/rendition_cap.h"
+
+#include <gmock/gmock.h>
+
+#include <ranges>
+
+#include "overlay/hls/master_playlist.h"
+#include "overlay/hls/playlists.h"
+
+namespace touchline::edge {
+namespace {
+
+using ::testing::HasSubstr;
+using ::testing::Not;
+using ::testing::StartsWith;
+
+/// Track 0 is the top rung, 1 a commentary, 2 the lowest rung and 3 the middle one.
+struct lower_rendition : ::testing::Test {
+  lower_rendition() {
+    match.info.set_id(1);
+    publish();
+  }
+
+  void publish() {
+    auto held = std::make_shared<feed::held_seal>();
+    model::seal& sealed = held->sealed;
+    sealed.set_number(match.next());
+    sealed.set_duration_ms(segment_period_ms);
+    sealed.set_init_hash("A");
+    for (const auto& [height, kbit_s] : {std::pair(720, 2000), {0, 100}, {180, 500}, {360, 1000}}) {
+      model::track& track = *sealed.add_tracks();
+      track.set_video(height != 0);
+      track.set_height(height);
+      track.set_width(height * 16 / 9);
+      track.set_peak_bits_per_s(std::uint64_t{1000} * kbit_s);
+      track.mutable_media()->add_hashes("base");
+      track.mutable_media()->set_init_hash(std::string(1, static_cast<char>('@' + sealed.tracks_size())));
+    }
+    match.seals.push_back(held);
+  }
+
+  /// That many segments, for viewers who all want one track, on a link of 400 Mbit/s.
+  placement::link_use play(int segments, int viewers, track_id wanted = 0, bool queued = true) {
+    placement::link_use for_joins;
+    for (int segment = 0; segment < segments; ++segment) {
+      publish();
+      served = cap.track_for(match, match.next() - 1, wanted);
+      cap.requested(match, wanted, served);
+      const auto bits = static_cast<millis>(2 * match.newest_seal().tracks(served).peak_bits_per_s());
+      for_joins = cap.observe({.busy_ms = viewers * bits / 400'000, .queued = queued});
+    }
+    return for_joins;
+  }
+
+  std::string playlist(track_id track) {
+    return overlay::live_playlist(match, track,
+                                  [&](segment_number number) { return cap.track_for(match, number, track); });
+  }
+
+  feed::match match;
+  rendition_cap cap;
+  track_id served = 0;
+};
+
+TEST_F(lower_rendition, a_link_that_is_80_percent_full_keeps_the_top_rung) {
+  play(30, 160);
+  EXPECT_EQ(served, 0);
+}
+
+TEST_F(lower_rendition, rungs_go_one_at_a_time_and_the_lowest_stays) {
+  play(2, 300);
+  EXPECT_EQ(served, 3);
+  play(30, 300);
+  EXPECT_EQ(served, 3);
+  play(30, 3000);
+  EXPECT_EQ(served, 2);
+  EXPECT_EQ(cap.track_for(match, match.next(), 1), 1);
+}
+
+TEST_F(lower_rendition, the_top_rung_comes_back_only_when_it_has_fitted_for_a_while) {
+  play(2, 190);
+  play(30, 160);
+  EXPECT_EQ(served, 3);
+  play(5, 120);
+  EXPECT_EQ(served, 3);
+  play(7, 120);
+  EXPECT_EQ(served, 0);
+}
+
+TEST_F(lower_rendition, joins_go_by_what_viewers_wanted) {
+  EXPECT_EQ(play(5, 190).busy_ms, 1900);
+  EXPECT_EQ(served, 3);
+}
+
+TEST_F(lower_rendition, viewers_who_are_slow_by_themselves_cost_nobody_a_rung) {
+  play(10, 200, 0, false);
+  EXPECT_EQ(served, 0);
+}
+
+TEST_F(lower_rendition, a_playlist_names_what_stands_in_with_its_init_and_only_grows) {
+  std::string before = playlist(0);
+  for (const int viewers : {100, 190, 190, 190, 1, 1, 1, 1, 1, 1, 1, 1, 1, 1, 1, 1}) {
+    play(1, viewers);
+    EXPECT_THAT(playlist(0), StartsWith(std::exchange(before, playlist(0))));
+  }
+  std::string names;
+  for (const auto line : std::views::split(before, '\n')) {
+    const std::string_view text(line.begin(), line.end());
+    names += text.starts_with("#EXT-X-MAP") || !text.starts_with('#') ? std::string(text) + ' ' : "";
+  }
+  EXPECT_THAT(names, HasSubstr(R"(v=41" 0.m4s 1.m4s 2.m4s #EXT-X-MAP:URI="init.mp4?v=44" 3.m4s?rendition=3 4)"));
+  EXPECT_THAT(names, HasSubstr(R"(14.m4s?rendition=3 #EXT-X-MAP:URI="init.mp4?v=41" 15.m4s 16.m4s)"));
+  for (const track_id untouched : {1, 2, 3}) {
+    EXPECT_EQ(playlist(untouched), overlay::live_playlist(match, untouched));
+  }
+}
+
+TEST_F(lower_rendition, a_master_playlist_can_leave_out_what_is_withdrawn) {
+  play(1, 190);
+  const std::string master = overlay::master_playlist(
+      match, {"http://edge/s"}, {}, [&](track_id track) { return cap.is_withdrawn(match, track); });
+  EXPECT_THAT(master, Not(HasSubstr("x720")));
+  EXPECT_THAT(master, ::testing::AllOf(HasSubstr("x360"), HasSubstr("x180"), HasSubstr("TYPE=AUDIO")));
+}
+
+}  // namespace
+}  // namespace touchline::edge
