@@ -40,7 +40,12 @@ async function watch(t, cluster, name) {
   const read = () =>
     page.evaluate(() => {
       const { videoHeight: height, currentTime: time, error } = document.querySelector("video");
-      return { height, time, lag: performance.now() / 1000 - time, errors: [...window.errors, ...(error ? [error.message] : [])] };
+      return {
+        height,
+        time,
+        lag: performance.now() / 1000 - time,
+        errors: [...window.errors, ...(error ? [error.message] : [])],
+      };
     });
   await eventually(`${name} to play`, async () => (await read()).height > 0);
   await page.evaluate((height) => window.chooseHeight(height), TOP);
@@ -53,23 +58,36 @@ test("a lower rendition stands in while the link is thin", async (t) => {
   const [edge] = cluster.edges;
   await tc("qdisc add dev lo root handle 1: htb");
   await tc(`class add dev lo parent 1: classid 1:1 htb rate ${WIDE} quantum 65536`);
-  await tc(`filter add dev lo parent 1: protocol ip u32 match ip src ${new URL(edge.url).hostname} flowid 1:1`);
+  await tc(
+    `filter add dev lo parent 1: protocol ip u32 match ip src ${new URL(edge.url).hostname} flowid 1:1`,
+  );
   await startMatch(cluster);
   const names = Object.keys(PLAYERS);
   const players = await Promise.all(names.map((name) => watch(t, cluster, name)));
   await sleep(6000);
   const first = await Promise.all(players.map((read) => read()));
 
-  for (const [rate, seconds, height] of [[THIN, 40, LOWER], [WIDE, 44, TOP]]) {
+  for (const [rate, seconds, height] of [
+    [THIN, 40, LOWER],
+    [WIDE, 44, TOP],
+  ]) {
     await tc(`class change dev lo parent 1: classid 1:1 htb rate ${rate} quantum 65536`);
     let seen = first;
     for (let second = 4; second <= seconds; second += 4) {
       await sleep(4000);
       seen = await Promise.all(players.map((read) => read()));
-      const shown = seen.map((each, at) => `${names[at]} ${each.height}p, lost ${(each.lag - first[at].lag).toFixed(1)} s`);
+      const shown = seen.map(
+        (each, at) => `${names[at]} ${each.height}p, lost ${(each.lag - first[at].lag).toFixed(1)} s`,
+      );
       console.log(`${rate} +${second} s: ${shown.join("; ")}`);
     }
-    assert.deepEqual(seen.flatMap(({ errors }) => errors), []);
-    assert.deepEqual(seen.map((each) => each.height), names.map(() => height));
+    assert.deepEqual(
+      seen.flatMap(({ errors }) => errors),
+      [],
+    );
+    assert.deepEqual(
+      seen.map((each) => each.height),
+      names.map(() => height),
+    );
   }
 });

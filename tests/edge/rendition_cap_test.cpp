@@ -108,7 +108,8 @@ TEST_F(lower_rendition, a_playlist_names_what_stands_in_with_its_init_and_only_g
     const std::string_view text(line.begin(), line.end());
     names += text.starts_with("#EXT-X-MAP") || !text.starts_with('#') ? std::string(text) + ' ' : "";
   }
-  EXPECT_THAT(names, HasSubstr(R"(v=41" 0.m4s 1.m4s 2.m4s #EXT-X-MAP:URI="init.mp4?v=44" 3.m4s?rendition=3 4)"));
+  EXPECT_THAT(names,
+              HasSubstr(R"(v=41" 0.m4s 1.m4s 2.m4s #EXT-X-MAP:URI="init.mp4?v=44" 3.m4s?rendition=3 4)"));
   EXPECT_THAT(names, HasSubstr(R"(14.m4s?rendition=3 #EXT-X-MAP:URI="init.mp4?v=41" 15.m4s 16.m4s)"));
   for (const track_id untouched : {1, 2, 3}) {
     EXPECT_EQ(playlist(untouched), overlay::live_playlist(match, untouched));

@@ -117,7 +117,12 @@ class Ladder(unittest.TestCase):
         (init,) = re.findall(r'MAP:URI="(.*)"', self.get(lower).decode())
         video = self.get(f"{self.session}/{init}") + self.get(f"{self.session}/0.m4s?rendition={track}")
         self.assertEqual(self.probe(video), SIZES[-1])
-        for name, status, served in [(track, 200, track), ("any", 200, "0"), ("16", 400, None), ("", 400, None)]:
+        for name, status, served in [
+            (track, 200, track),
+            ("any", 200, "0"),
+            ("16", 400, None),
+            ("", 400, None),
+        ]:
             answer = self.rig.request("GET", f"{self.session}/0.m4s?rendition={name}")
             self.assertEqual((answer.status, answer.headers.get("Touchline-Track")), (status, served))
 

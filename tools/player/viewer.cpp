@@ -142,7 +142,8 @@ void viewer::request_stock_segment() {
   }
   connect_stock();
   send<&viewer::segment_answered>(
-      {.target = fmt::format("{}/{}{}.m4s{}", session_.path(), track_folder(track_), next_, takes_any_rendition_ ? "?rendition=any" : ""),
+      {.target = fmt::format("{}/{}{}.m4s{}", session_.path(), track_folder(track_), next_,
+                             takes_any_rendition_ ? "?rendition=any" : ""),
        .timeout_ms = stock_timeout_ms});
 }
 

@@ -83,7 +83,8 @@ placement::link_use rendition_cap::observe(placement::link_use link) {
   const double fill = static_cast<double>(link.busy_ms) / segment_period_ms;
   const auto scaled = [&](double rates) { return seen.served > 0 ? rates / seen.served : 1; };
   ++windows_since_change_;
-  windows_with_room_ = fill * scaled(seen.one_rung_higher) < tune::raise_rendition_below() ? windows_with_room_ + 1 : 0;
+  windows_with_room_ =
+      fill * scaled(seen.one_rung_higher) < tune::raise_rendition_below() ? windows_with_room_ + 1 : 0;
   if (link.queued && fill > tune::lower_rendition_above() && withdrawn_ + 1 < seen.most_rungs &&
       (withdrawn_ == 0 || windows_since_change_ >= windows_to_take_effect)) {
     withdraw(withdrawn_ + 1, link.busy_ms);

@@ -1,5 +1,6 @@
 // Lower renditions in place of late video. While the machine's link is nearly full, the top rungs of every
-// ladder are withdrawn, one at a time, and the highest that remains stands in for them. The lowest never goes.
+// ladder are withdrawn, one at a time, and the highest that remains stands in for them. The lowest never
+// goes.
 //
 // - The player is always told: a playlist names the rendition that stands in, with its init.
 // - What stands in for a segment number is fixed when it is first named, so a playlist only ever grows.
@@ -25,8 +26,8 @@ class rendition_cap {
   void requested(const feed::match& match, track_id wanted, track_id served);
   void match_changed(const feed::match& match);
 
-  /// Once a segment period. Returns what the link would have carried with no rung withdrawn, which is what joins
-  /// go by: or they would use up the room, and the top rung would never come back.
+  /// Once a segment period. Returns what the link would have carried with no rung withdrawn, which is what
+  /// joins go by: or they would use up the room, and the top rung would never come back.
   placement::link_use observe(placement::link_use link);
 
  private:

@@ -31,8 +31,7 @@ bool is_ffmpeg(const http::request& request) {
 bool mistakes_fallbacks_for_rungs(const http::request& request) {
   const std::string_view agent = request.header("User-Agent");
   const bool from_media_element = !request.header("Range").empty();  // scripts ask for a playlist whole
-  return is_ffmpeg(request) ||
-         (from_media_element && agent.find("Chrome/") != std::string_view::npos);
+  return is_ffmpeg(request) || (from_media_element && agent.find("Chrome/") != std::string_view::npos);
 }
 
 }  // namespace
@@ -65,9 +64,10 @@ void playlist_handler::master(const session_request& request) {
   const auto withdrawn = [&](track_id track) {
     return is_ffmpeg(request.http) && edge_.renditions.is_withdrawn(request.match, track);
   };
-  request.reply.respond({.content_type = playlist_type,
-                         .headers = http::no_store,
-                         .body = overlay::master_playlist(request.match, urls, language_of(request), withdrawn)});
+  request.reply.respond(
+      {.content_type = playlist_type,
+       .headers = http::no_store,
+       .body = overlay::master_playlist(request.match, urls, language_of(request), withdrawn)});
 }
 
 void playlist_handler::live(const session_request& request) {
@@ -92,7 +92,8 @@ void playlist_handler::live(const session_request& request) {
   edge_.feed_waiters.wait(
       [this, &match, wanted, part] { return satisfied(match, *wanted, part) || edge_.outage.cut_off(); },
       default_hold_ms(match),
-      [this, &match, wanted, part, reply = request.reply, track = request.track, keeps_init = is_ffmpeg(request.http)] {
+      [this, &match, wanted, part, reply = request.reply, track = request.track,
+       keeps_init = is_ffmpeg(request.http)] {
         if (satisfied(match, *wanted, part)) {
           send(reply, match, track, keeps_init);
         } else if (edge_.outage.cut_off()) {
@@ -122,7 +123,8 @@ void playlist_handler::init(const session_request& request) {
     // A playlist may name another rendition's.
     const auto is_its = [&](const model::track& each) { return each.media().init_hash() == hash; };
     return std::ranges::any_of(held->sealed.tracks(), is_its) ||
-           (model::has_track(held->sealed, request.track) && model::init_hash(held->sealed, request.track) == hash);
+           (model::has_track(held->sealed, request.track) &&
+            model::init_hash(held->sealed, request.track) == hash);
   };
   if (!version && request.track == 0 && request.match.newest_init) {
     answer(request.match.newest_init);
@@ -143,7 +145,8 @@ void playlist_handler::match_changed(const feed::match& match) {
   playlists_.erase(match.info.id());
 }
 
-void playlist_handler::send(const http::response_handle& reply, const feed::match& match, track_id track, bool keeps_init) {
+void playlist_handler::send(const http::response_handle& reply, const feed::match& match, track_id track,
+                            bool keeps_init) {
   shared_bytes& text = playlists_[match.info.id()][{track, keeps_init}];
   if (!text) {
     text = share(overlay::live_playlist(match, track, [&](segment_number number) {

@@ -15,7 +15,8 @@ constexpr std::string_view challenge = "WWW-Authenticate: Bearer\r\n";
 constexpr millis new_match_allowance_ms = 300;
 
 /// The track to send. Nothing if the request names one that the match lacks.
-std::optional<track_id> rendition_for(const session_request& request, std::uint64_t number, rendition_cap& cap) {
+std::optional<track_id> rendition_for(const session_request& request, std::uint64_t number,
+                                      rendition_cap& cap) {
   const auto named = request.http.parameter("rendition");
   if (!named) {
     return request.track;
@@ -144,7 +145,8 @@ void router::segment(session_request request, std::string_view name) {
     request.track = *served;
     to_.segments.get(request, *number);
   } else {
-    request.reply.problem(400, "'rendition' is 'any', or the number of a track. Use the names in the playlist.");
+    request.reply.problem(400,
+                          "'rendition' is 'any', or the number of a track. Use the names in the playlist.");
   }
 }
 

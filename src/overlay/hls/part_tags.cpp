@@ -37,7 +37,8 @@ millis part_target_ms(const feed::match& match) {
   return longest_ms;
 }
 
-void append_parts(std::string& text, const feed::match& match, const model::seal& sealed, listed_track track) {
+void append_parts(std::string& text, const feed::match& match, const model::seal& sealed,
+                  listed_track track) {
   if (sealed.number() + segments_with_parts < match.next()) {
     return;
   }

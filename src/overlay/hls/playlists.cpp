@@ -100,7 +100,8 @@ std::uint64_t bits_per_s(std::size_t bytes, millis duration_ms) {
   return (bytes * 8000 + over_ms - 1) / over_ms;
 }
 
-std::string live_playlist(const feed::match& match, track_id track, const std::function<track_id(segment_number)>& stand_in) {
+std::string live_playlist(const feed::match& match, track_id track,
+                          const std::function<track_id(segment_number)>& stand_in) {
   const auto listed = match.seals | std::views::drop(match.seals.size() - listed_count(match, track));
   const model::seal& first = listed.empty() ? model::seal::default_instance() : listed.front()->sealed;
   std::string text = fmt::format(

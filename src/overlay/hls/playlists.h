@@ -1,5 +1,5 @@
-// HLS media playlists. Each is a function of the seals alone, and its names are relative, so a player can change
-// node between two reloads. Only a node whose link is full lists anything else: a lower rendition.
+// HLS media playlists. Each is a function of the seals alone, and its names are relative, so a player can
+// change node between two reloads. Only a node whose link is full lists anything else: a lower rendition.
 #pragma once
 
 #include <functional>
@@ -20,8 +20,8 @@ std::uint32_t target_duration_s(const feed::match& match);
 std::uint64_t bits_per_s(std::size_t bytes, millis duration_ms);
 
 /// Names segments `N.m4s`, and each initialisation segment `init.mp4?v=HASH` (the seal's init_hash in hex).
-/// It starts no earlier than the track did. Where `stand_in` gives another rendition for a number, the playlist has
-/// that one's init, and adds `rendition=ID` to the names.
+/// It starts no earlier than the track did. Where `stand_in` gives another rendition for a number, the
+/// playlist has that one's init, and adds `rendition=ID` to the names.
 std::string live_playlist(const feed::match& match, track_id track = 0,
                           const std::function<track_id(segment_number)>& stand_in = {});
 
