@@ -12,7 +12,7 @@ import { fileURLToPath } from "node:url";
 import { parseArgs } from "node:util";
 import { callOrigin, readClusterFile } from "../../tests/web/publisher.js";
 import { PLAYERS } from "../../tests/web/stock_adapters.js";
-import { eventually, openPage, startCluster } from "../../tests/web/support.js";
+import { eventually, openPage, run, startCluster } from "../../tests/web/support.js";
 
 const text = (fallback) => ({ type: "string", default: fallback });
 const { values: options } = parseArgs({
@@ -199,4 +199,5 @@ test("camera to screen", async (t) => {
   }
   await sleep(Math.max(endMs - Date.now(), 0));
   await Promise.all(viewers.map((viewer) => report(viewer, filmedMs)));
+  console.log(await run("sh", "-c", `grep -rhE '"level":"(warn|error)"' ${cluster.dir}/logs | sort | head -40`));
 });

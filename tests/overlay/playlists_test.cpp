@@ -166,5 +166,36 @@ TEST(playlists, a_track_is_listed_from_its_first_seal_and_marks_a_gap) {
               HasSubstr("SEQUENCE:1\n#EXT-X-DISCONTINUITY-SEQUENCE:0\n#EXT-X-GAP\n"));
 }
 
+TEST(playlists, each_track_of_a_multiplex_lists_its_parts_and_reports_on_the_others) {
+  feed::match match;
+  model::seal& sealed = add_segment(match);
+  sealed.set_init_hash("\x01");
+  for (const std::uint32_t id : {1, 2, 3}) {
+    model::track& track = *sealed.add_tracks();
+    track.set_video(id < 3);
+    track.mutable_media()->add_hashes("base");
+    track.mutable_media()->set_id_in_multiplex(id);
+  }
+  for (const std::vector<std::uint32_t>& ids : {std::vector{1U, 2U, 3U}, {1, 2}}) {
+    model::part& part = *sealed.add_parts();
+    part.set_duration_ms(400);
+    part.mutable_track_ids()->Assign(ids.begin(), ids.end());
+  }
+  auto open = std::make_shared<feed::held_seal>(*match.seals.back());
+  open->sealed.set_number(1);
+  match.open = open;
+  EXPECT_THAT(live_playlist(match), EndsWith(R"(#EXT-X-PART:DURATION=0.400,URI="1.m4s?part=0",INDEPENDENT=YES
+#EXT-X-PART:DURATION=0.400,URI="1.m4s?part=1"
+#EXT-X-PRELOAD-HINT:TYPE=PART,URI="1.m4s?part=2"
+#EXT-X-RENDITION-REPORT:URI="tracks/1/live.m3u8",LAST-MSN=1,LAST-PART=1
+#EXT-X-RENDITION-REPORT:URI="tracks/2/live.m3u8",LAST-MSN=1,LAST-PART=1
+)"));
+  EXPECT_THAT(live_playlist(match, 2), EndsWith(R"(#EXT-X-PART:DURATION=0.400,URI="1.m4s?part=1",INDEPENDENT=YES,GAP=YES
+#EXT-X-PRELOAD-HINT:TYPE=PART,URI="1.m4s?part=2"
+#EXT-X-RENDITION-REPORT:URI="../../live.m3u8",LAST-MSN=1,LAST-PART=1
+#EXT-X-RENDITION-REPORT:URI="../../tracks/1/live.m3u8",LAST-MSN=1,LAST-PART=1
+)"));
+}
+
 }  // namespace
 }  // namespace touchline::overlay

@@ -1,0 +1,323 @@
+// A ladder that comes as one multiplex in parts, at three simulated origins.
+#include <gmock/gmock.h>
+
+#include "media/multiplex.h"
+#include "model/tracks.h"
+#include "origin/ingest/encoder_requests.h"
+#include "origin/ingest/part_sink.h"
+#include "pixels/real_video.h"
+#include "support/multiplex.h"
+#include "three_origins.h"
+
+namespace touchline::origin {
+namespace {
+
+using ::testing::ElementsAre;
+using testing::chunked_output;
+using ::testing::HasSubstr;
+
+constexpr int planned = chunked_output::parts;
+constexpr millis part_ms = segment_period_ms / planned;
+
+chunked_output encode_ladder(std::string_view pattern, std::string_view sizes, int second_sound_s = 60) {
+  return testing::encode_multiplex(fmt::format(
+      "-f lavfi -i {}=size=128x72:rate=5:d=60 -f lavfi -i sine=r=16000:d=60 -f lavfi -i sine=880:r=16000:d={} "
+      "-map 0 -map 0 -map 1 -map 2 {} -c:v libx264 -preset ultrafast -pix_fmt yuv420p -c:a aac",
+      pattern, second_sound_s, sizes));
+}
+
+/// B has its rungs in the other order. S's second commentary stops after 7 s. O has one track.
+const chunked_output& stream(char name) {
+  static const std::map<char, chunked_output> streams{
+      {'A', encode_ladder("testsrc", "-s:v:1 64x36")},
+      {'B', encode_ladder("testsrc2", "-s:v:0 64x36")},
+      {'S', encode_ladder("testsrc", "-s:v:1 64x36", 7)},
+      {'O', testing::encode_multiplex("-f lavfi -i testsrc=size=64x36:rate=5:d=20 -c:v libx264 -preset ultrafast")}};
+  return streams.at(name);
+}
+
+/// Streams each segment to two origins at once, as `touchline ingest` does.
+struct live_encoder {
+  struct upload {
+    node_id origin = 0;
+    std::shared_ptr<http::body_sink> sink;
+  };
+
+  const chunked_output& video;
+  std::string folder;
+  millis started_ms = 0;
+  int sent = 0;  // chunks
+  bool paused = false;
+  std::vector<upload> uploads;
+  std::map<int, publish_result> answers;  // the first for each segment
+};
+
+class multiplex_rig : public three_origins {
+ public:
+  using three_origins::three_origins;
+
+  live_encoder& add_encoder(const chunked_output& video, const std::string& folder) {
+    EXPECT_LT(ask(0, upload_init(at(0), match, {folder + "init.mp4", true, {"en", "pt-BR"}}, video.init)).status, 300);
+    return encoders.emplace_back(live_encoder{video, folder, wall_ms()});
+  }
+
+  /// Records every open segment that any origin shows.
+  void play(millis for_ms) {
+    for (const millis until_ms = wall_ms() + for_ms; wall_ms() < until_ms; world.run_for(20)) {
+      for (live_encoder& each : encoders) {
+        if (!each.paused && wall_ms() >= each.started_ms + ((each.sent + 1) * part_ms)) {
+          send_chunk(each);
+        }
+      }
+      for (node_id id = 0; id < machines.size(); ++id) {
+        if (const auto* known = machines.at(id).parts ? feed(id).match(match) : nullptr; known != nullptr && known->video().has_open()) {
+          record(known->video().open());
+        }
+      }
+    }
+  }
+
+  void crash(node_id id) {
+    for (live_encoder& each : encoders) {
+      std::erase_if(each.uploads, [id](const auto& one) { return one.origin == id; });
+    }
+    kill(id);
+  }
+
+  const video_head& head(node_id id = 0) { return feed(id).match(match)->video(); }
+  model::seal sealed(segment_number number) { return feed(0).match(match)->seal(number)->sealed(); }
+
+  /// Such as "A0 A1/2 | B3": a bar is a discontinuity, and A1 closed with two parts.
+  std::string describe(std::string_view names) {
+    std::string text;
+    for (segment_number number = 0; number < head().next(); ++number) {
+      const model::seal each = sealed(number);
+      const bool broken = number > 0 && each.discontinuities() != sealed(number - 1).discontinuities();
+      const auto [name, index] = source_of(each, names);
+      text += fmt::format("{}{}{}{}{}", number == 0 ? "" : " ", broken ? "| " : "", name, index,
+                          each.parts_size() == planned ? "" : fmt::format("/{}", each.parts_size()));
+    }
+    return text;
+  }
+
+  std::pair<char, int> source_of(const model::seal& each, std::string_view names) {
+    const std::string base = read(0, each.base_hash());
+    for (const char name : names) {
+      for (int index = 0; index < std::ssize(stream(name).chunks) / planned; ++index) {
+        if (stream(name).segment(index, each.parts_size()) == base) {
+          return {name, index};
+        }
+      }
+    }
+    return {'?', 0};
+  }
+
+  void record(const model::seal& seen) {
+    model::seal& before = shown.try_emplace(seen.number(), seen).first->second;
+    EXPECT_EQ(std::tuple(seen.time_ms(), seen.feed_seq(), seen.discontinuities(), seen.tracks_size()),
+              std::tuple(before.time_ms(), before.feed_seq(), before.discontinuities(), before.tracks_size()));
+    for (int index = 0; index < std::min(before.parts_size(), seen.parts_size()); ++index) {
+      EXPECT_EQ(seen.parts(index).hash(), before.parts(index).hash());
+    }
+    before = seen.parts_size() > before.parts_size() ? seen : before;
+  }
+
+  std::string match = "final";
+  std::size_t copies = 2;
+  std::deque<live_encoder> encoders;
+  std::map<segment_number, model::seal> shown;  // with the most parts
+
+ private:
+  void send_chunk(live_encoder& from) {
+    const int index = from.sent / planned;
+    const int part = from.sent++ % planned;
+    for (auto id = static_cast<node_id>(world.between(0, 2)); from.uploads.size() < copies; id = (id + 1) % 3) {
+      if (machines.at(id).parts && std::ranges::count(from.uploads, id, &live_encoder::upload::origin) == 0) {
+        from.uploads.push_back({id, open_upload(from, id, index)});
+        from.uploads.back().sink->on_data(from.video.segment(index, part));
+      }
+    }
+    for (const live_encoder::upload& each : from.uploads) {
+      each.sink->on_data(from.video.chunks.at(from.sent - 1));
+      if (part + 1 == planned) {
+        each.sink->on_end();
+      }
+    }
+    from.uploads.resize(part + 1 == planned ? 0 : copies);
+  }
+
+  std::shared_ptr<http::body_sink> open_upload(live_encoder& from, node_id id, int index) {
+    const segment_label label{fmt::format("{}{}.m4s", from.folder, index), {}, from.started_ms + (index * segment_period_ms)};
+    return make_part_sink(
+        at(id), planned,
+        {[=, this](const arrived_parts& arrived) { return upload_part(at(id), match, label, arrived); },
+         [=, this](std::string_view body, const arrived_parts& arrived) {
+           return upload_segment(at(id), match, label, std::string(body), arrived);
+         }},
+        [&from, index](const publish_result& result) { from.answers.try_emplace(index, result); });
+  }
+};
+
+TEST(Multiplex, EachPartOfAllTracksIsOneWriteAndIsSealedAsItComes) {
+  for (const char name : {'A', 'O'}) {
+    multiplex_rig rig;
+    rig.copies = 1;  // a second origin tries each write too, and one of the two loses
+    rig.add_encoder(stream(name), "a/");
+    rig.play(6200);
+    const std::size_t before = rig.stored.writes;
+    for (int parts = 1; parts < planned; ++parts) {
+      rig.play(part_ms);
+      EXPECT_EQ(rig.head(2).open().parts_size(), parts);
+    }
+    rig.play(part_ms);
+    EXPECT_EQ(rig.stored.writes - before, planned);
+    EXPECT_EQ(rig.describe({&name, 1}), testing::segment_names(name, 0, 3));
+  }
+}
+
+TEST(Multiplex, EveryTrackHasItsOwnInitLanguageAndRate) {
+  multiplex_rig rig;
+  rig.add_encoder(stream('A'), "a/");
+  rig.play(8200);
+  rig.wipe(0);
+  rig.encoders.clear();
+  rig.start(0);
+  ASSERT_TRUE(rig.becomes_healthy(0));
+  const model::seal closed = rig.sealed(3);
+  const auto inits = media::split_init(stream('A').init);
+  ASSERT_EQ(closed.tracks_size(), 4);
+  for (track_id id = 0; id < 4; ++id) {
+    EXPECT_TRUE(std::filesystem::exists(rig.file_of(0, inits.at(id).bytes)));
+    EXPECT_EQ(model::init_hash(closed, id), util::sha256(inits.at(id).bytes));
+    EXPECT_EQ(model::id_in_multiplex(closed, id), id + 1);
+    EXPECT_THAT(model::base_hashes(closed, id), ElementsAre(closed.base_hash()));
+    EXPECT_EQ(closed.tracks(id).media().duration_ms(), 2000U);
+  }
+  EXPECT_EQ(closed.tracks(1).width(), 64U);
+  EXPECT_EQ(closed.tracks(3).language(), "pt-BR");
+  EXPECT_LT(closed.tracks(1).peak_bits_per_s(), closed.tracks(0).peak_bits_per_s());
+  EXPECT_LT(closed.tracks(0).peak_bits_per_s(), closed.peak_bits_per_s());
+}
+
+TEST(Multiplex, AStalledEncodersSegmentClosesShortAndItsNextIsNotHeldBack) {
+  multiplex_rig rig;
+  live_encoder& encoder = rig.add_encoder(stream('A'), "a/");
+  rig.play(6900);
+  encoder.paused = true;
+  rig.play(2000);
+  EXPECT_EQ(rig.describe("A"), "A0 A1 A2 A3/2");
+  EXPECT_EQ(rig.sealed(3).tracks(2).media().duration_ms(), 800U);
+  encoder.paused = false;
+  rig.play(200);
+  EXPECT_EQ(rig.head().open().parts_size(), 2);
+  EXPECT_EQ(encoder.answers.at(3).status, 409);
+  EXPECT_EQ(encoder.answers.at(3).parts_kept, 2);
+  rig.play(3000);
+  EXPECT_EQ(rig.describe("A"), "A0 A1 A2 A3/2 | A4 A5");
+}
+
+TEST(Multiplex, AStandbyTakesOverFromAnEncoderThatDiesInMidSegmentAndEachTrackKeepsItsIndex) {
+  multiplex_rig rig;
+  live_encoder& live = rig.add_encoder(stream('A'), "a/");
+  rig.play(300);
+  const live_encoder& standby = rig.add_encoder(stream('B'), "b/");
+  rig.play(7000);
+  live.paused = true;
+  rig.play(9500);
+  EXPECT_EQ(standby.answers.at(2).status, 409);
+  EXPECT_EQ(rig.describe("AB"), "A0 A1 A2 A3/3 | B4 B5 B6 B7");
+  EXPECT_EQ(rig.sealed(6).tracks(0).width(), 128U);
+  EXPECT_EQ(model::id_in_multiplex(rig.sealed(6), 0), 2U);
+  EXPECT_TRUE(rig.head().has_open());
+}
+
+TEST(Multiplex, ACommentaryThatStopsLeavesAGapAndThenBorrowsAnother) {
+  multiplex_rig rig;
+  rig.add_encoder(stream('S'), "a/");
+  rig.play(10'200);
+  EXPECT_FALSE(model::is_gap(rig.sealed(3), 3, 1));
+  EXPECT_TRUE(model::is_gap(rig.sealed(3), 3, 5));
+  EXPECT_FALSE(model::is_gap(rig.sealed(4), 3, 5));
+  EXPECT_EQ(model::id_in_multiplex(rig.sealed(4), 3), 3U);
+}
+
+TEST(Multiplex, APartThatCannotTakeBandsInAnyRenditionIsNeverSealed) {
+  chunked_output video = testing::encode_multiplex(
+      fmt::format("{} -map 0 -map 0 {}", pixels::moving_picture(10, 8, "320x180"), pixels::base_arguments(180)));
+  std::string& spoilt = video.chunks.at((3 * planned) + 2);
+  const std::string_view sample = media::samples_of(spoilt, 2).at(1);
+  spoilt.replace(sample.data() - spoilt.data() + 20, 100, 100, '\xff');
+
+  multiplex_rig rig;
+  model::catalogue choices;
+  choices.set_pixels(true);
+  rig.ask(0, create_match(rig.at(0), rig.match = "banded", choices));
+  const live_encoder& encoder = rig.add_encoder(video, "a/");
+  rig.play(8100);
+  rig.world.run_for(2000);
+  EXPECT_EQ(encoder.answers.at(3).status, 422);
+  EXPECT_THAT(encoder.answers.at(3).text, HasSubstr("cannot take bands"));
+  ASSERT_EQ(rig.head().next(), 4U);
+  EXPECT_EQ(rig.shown.at(3).parts_size(), 2);
+  EXPECT_EQ(rig.read(0, rig.sealed(3).base_hash()), video.segment(3, 2));
+  EXPECT_EQ(rig.sealed(3).tracks(1).height(), 180U);
+}
+
+/// Origins crash in mid-segment, and if `stalls`, encoders stall and die too.
+void strike_at_random(multiplex_rig& rig, bool stalls) {
+  for (const millis until_ms = rig.wall_ms() + 40'000; rig.wall_ms() < until_ms;) {
+    rig.play(rig.world.between(100, 3000));
+    const auto id = static_cast<node_id>(rig.world.between(0, 2));
+    live_encoder& encoder = rig.encoders.at(rig.world.between(0, 1));
+    encoder.paused = stalls && rig.world.between(0, 2) == 0;
+    rig.world.run_for(rig.world.between(0, 8));
+    rig.crash(id);
+    rig.play(rig.world.between(100, 6000));
+    rig.start(id);
+    encoder.paused = false;
+  }
+  rig.world.run_for(8000);
+}
+
+class StruckMultiplex : public ::testing::TestWithParam<unsigned> {};
+
+TEST_P(StruckMultiplex, NothingShownIsReplacedOrRepeatedOrDatedLate) {
+  const bool stalls = GetParam() % 3 != 0;
+  multiplex_rig rig(GetParam());
+  if (GetParam() % 2 == 0) {
+    rig.drop_commit_notices();
+  }
+  rig.add_encoder(stream('A'), "a/");
+  rig.play(rig.world.between(200, 3000));
+  rig.add_encoder(stream('B'), "b/");
+  strike_at_random(rig, stalls);
+
+  ASSERT_GT(rig.head().next(), 10U);
+  EXPECT_FALSE(rig.head().has_open());
+  EXPECT_GT(rig.shown.size(), 4U) << "segments were opened";
+  std::map<char, int> newest{{'A', -1}, {'B', -1}};
+  std::pair<char, int> carries_on{'A', 0};
+  for (segment_number number = 0; number < rig.head().next(); ++number) {
+    const model::seal closed = rig.sealed(number);
+    rig.record(closed);
+    EXPECT_EQ(closed.parts_size(), rig.shown.at(number).parts_size());
+    const auto [name, index] = rig.source_of(closed, "AB");
+    ASSERT_NE(name, '?') << rig.describe("AB");
+    EXPECT_LT(std::exchange(newest[name], index), index);
+    const millis before_ms = number == 0 ? 0 : rig.sealed(number - 1).time_ms();
+    const millis filmed_ms = rig.encoders.at(name - 'A').started_ms + (index * segment_period_ms);
+    EXPECT_LE(closed.time_ms(), std::max(filmed_ms, before_ms + 1));
+    const bool marked = number > 0 && closed.discontinuities() != rig.sealed(number - 1).discontinuities();
+    EXPECT_TRUE(marked || number == 0 || std::pair(name, index) == carries_on) << rig.describe("AB");
+    carries_on = {closed.parts_size() == planned ? name : '?', index + 1};
+  }
+  if (!stalls) {
+    EXPECT_EQ(rig.describe("AB").find_first_of("|B"), std::string::npos) << rig.describe("AB");
+    EXPECT_GE(rig.head().next(), rig.encoders[0].sent / planned);
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(, StruckMultiplex, ::testing::Range(1U, 25U));
+
+}  // namespace
+}  // namespace touchline::origin
