@@ -1,0 +1,99 @@
+"""Parts from real encoders: `touchline ingest --parts`, and ffmpeg's own chunked uploads."""
+import os
+import re
+import shlex
+import signal
+import time
+from unittest import mock
+from urllib.parse import urljoin
+
+from independent import segment
+
+from .camera import CODECS, FROM_CAMERA, Camera, frame_numbers
+from .rig import CATALOGUE, frozen, until
+from .test_ingest import Case, streams_of
+
+PARTS = 5
+
+
+class PatientCase(Case):
+    """A busy test machine can hold up an encoder for longer than an origin usually waits for a part."""
+
+    @classmethod
+    def setUpClass(cls) -> None:
+        with mock.patch.dict(os.environ, TOUCHLINE_TUNABLES="abandoned_after_ms=10000"):
+            super().setUpClass()
+
+    def await_open_segment(self) -> None:
+        until(lambda: re.search(rb"#EXT-X-PART:.*\n#EXT-X-PRELOAD-HINT", self.get(self.session + "/live.m3u8")))
+
+
+class Parts(PatientCase):
+    def test_every_track_decodes_from_its_parts_as_from_its_segments(self) -> None:
+        source = self.make(
+            "ntsc.ts",
+            "-f lavfi -i testsrc2=size=426x240:rate=30000/1001 -f lavfi -i sine -f lavfi -i sine=880 -t 5 "
+            "-map 0 -map 1 -map 2 -pix_fmt yuv420p",
+        )
+        for pixels in (False, True):
+            self.match = self.rig.create_match(CATALOGUE | ({"compositor": "pixels"} if pixels else {}))
+            self.session = self.rig.join(self.match, self.rig.cluster.edges[0])["urls"][0]
+            self.expect_exit(self.ingest(source, "--end", f"--parts={PARTS}", "--languages=en,pt-BR"), 0)
+            rungs, commentaries = self.tracks()
+            self.assertEqual([(each["height"], each["nb_read_frames"]) for each in rungs], [(240, "150"), (180, "150")])
+            self.assertEqual(set(commentaries), {"en", "pt-BR"})
+            for path in ("", "/tracks/1", "/tracks/2", "/tracks/3"):
+                url = f"{self.session}{path}/live.m3u8"
+                playlist, init, segments = self.download(url)
+                parts = [self.get(urljoin(url, uri)) for uri in re.findall(r'PART:.*URI="(.*?)"', playlist)]
+                self.assertEqual(len(parts), 2 * PARTS + 3)
+                if path in ("", "/tracks/1"):
+                    parsed = [segment.parse(each, pixels) for each in parts]
+                    receipts = [index for index, each in enumerate(parsed) if "receipt" in each.viewer]
+                    self.assertEqual(receipts, [4, 9, 12])
+                    parts = [each.base for each in parsed]
+                    segments = [segment.parse(each, pixels).base for each in segments]
+                self.assertEqual(b"".join(parts), b"".join(segments))
+                self.assertEqual(len(streams_of(init + b"".join(parts))), 1)
+
+    def publish_dash(self, tracks: str) -> Camera:
+        header = f"Authorization: Bearer {self.rig.cluster.publisher_token}\r\nTouchline-Parts: {PARTS}\r\n"
+        return Camera(
+            f"ffmpeg -v error {FROM_CAMERA} -t 10 {CODECS} {tracks} -f dash -seg_duration 2 -streaming 1 "
+            "-frag_type duration -frag_duration 0.4 -method PUT -http_persistent 1 -http_opts "
+            + shlex.quote(f"headers='{header}'")
+            + f" {self.rig.cluster.origins[0].url}{self.match}/hls/live.mpd",
+            10,
+        )
+
+    def expect_every_frame(self, camera: Camera) -> str:
+        camera.join()
+        until(lambda: self.published() == 5)
+        self.rig.request_anywhere("POST", self.match + "/end", b"", self.rig.cluster.publisher_token)
+        playlist, init, segments = self.download(self.session + "/live.m3u8")
+        self.assertEqual(frame_numbers(init + b"".join(segments)), list(camera.numbers))
+        return playlist
+
+    def test_ffmpegs_chunks_of_one_track_are_parts(self) -> None:
+        playlist = self.expect_every_frame(self.publish_dash("-an"))
+        self.assertIn(f'URI="4.m4s?part={PARTS - 1}"', playlist)
+
+    def test_ffmpegs_chunks_of_tracks_in_separate_files_are_whole_segments(self) -> None:
+        self.assertNotIn("#EXT-X-PART", self.expect_every_frame(self.publish_dash("")))
+
+
+class Faults(PatientCase):
+    def test_every_frame_outlives_a_frozen_origin_and_a_killed_one_in_mid_segment(self) -> None:
+        process, camera = self.ingest_live(24, "--end", f"--parts={PARTS}")
+        self.await_open_segment()
+        with frozen(self.rig.cluster.origins[0]):
+            time.sleep(4)
+        time.sleep(3)
+        os.kill(self.rig.cluster.origins[1].pid, signal.SIGKILL)
+        self.expect_exit(process, 0)
+
+        playlist, init, segments = self.download(self.session + "/live.m3u8")
+        self.assertNotIn("#EXT-X-DISCONTINUITY\n", playlist)
+        self.assertEqual(sorted(set(frame_numbers(init + b"".join(segments)))), list(camera.numbers))
+        for each in map(segment.parse, segments):
+            self.assertLessEqual(each.overlay["time"], camera.filmed_ms(frame_numbers(init + each.base)[0]))
