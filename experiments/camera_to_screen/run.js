@@ -1,7 +1,7 @@
 // Times a live SRT source from its camera to the screen of stock players, with every encoder included. Each frame
 // shows its own number, and a page reads that back from each frame that it presents.
 // Usage: node experiments/camera_to_screen/run.js [--parts 5] [--players hls.js,Shaka,video.js] [--seconds 60]
-//        [--rungs 720,480,360] [--fault kill-origin|freeze-origin|kill-site|kill-ingest] [--no-changes]
+//        [--rungs 720,480,360] [--fault kill-origin|freeze-origin|kill-site|stall-ingest] [--no-changes]
 
 import { spawn } from "node:child_process";
 import { createSocket } from "node:dgram";
@@ -41,14 +41,13 @@ async function freeSrtUrl() {
 }
 
 /** A contribution encoder, whose picture has a row of bars: white, the frame's number, white. */
-function startCamera(t, urls) {
+function startCamera(t, url) {
   const [height] = HEIGHTS;
   const size = `${Math.round((height * 8) / 9) * 2}x${height}`;
-  const outputs = urls.map((url) => `[f=mpegts:pes_payload_size=0:onfail=ignore]${url}`).join("|");
   const command = `-v error -probesize 32 -f rawvideo -pix_fmt gray -s ${BITS + 2}x2 -r ${1000 / FRAME_MS} -i -
     -filter_complex testsrc2=s=${size}:r=25[play];[0]scale=${size.split("x")[0]}:${height / 9}:flags=neighbor[bars];[play][bars]overlay[v];sine=440:r=48000[en];sine=1760:r=48000[es]
     -map [v] -map [en] -map [es] -c:v libx264 -preset ultrafast -tune zerolatency -threads 2 -pix_fmt yuv420p -g 25 -b:v 8M
-    -c:a mp2 -metadata:s:a:0 language=eng -metadata:s:a:1 language=spa -f tee ${outputs}`;
+    -c:a mp2 -metadata:s:a:0 language=eng -metadata:s:a:1 language=spa -pes_payload_size 0 -f mpegts ${url}`;
   const encoder = spawn("ffmpeg", command.split(/\s+/), { stdio: ["pipe", "inherit", "inherit"] });
   encoder.stdin.on("error", () => {});
   const startedMs = Date.now();
@@ -128,10 +127,9 @@ async function change({ session, page, changes }, turn) {
 async function strike(cluster, viewers, ingest) {
   const origins = readClusterFile(cluster).nodes.filter(({ role }) => role === "origin");
   if (options.fault === "kill-origin") process.kill(origins[0].pid, "SIGKILL");
-  if (options.fault === "kill-ingest") ingest.kill("SIGKILL");
   if (options.fault === "kill-site")
     process.kill(cluster.edges.find(({ url }) => viewers[0].session.urls[0].startsWith(url)).pid, "SIGKILL");
-  for (const { pid } of options.fault === "freeze-origin" ? origins : []) {
+  for (const { pid } of { "freeze-origin": origins, "stall-ingest": [ingest] }[options.fault] ?? []) {
     process.kill(pid, "SIGSTOP");
     await sleep(3000);
     process.kill(pid, "SIGCONT");
@@ -180,20 +178,24 @@ test("camera to screen", async (t) => {
   });
   for (const name of sponsors) await operate(`/sponsors/${name}`, { text: name, colour: SPONSORS[name] });
 
-  const urls = await Promise.all(Array.from({ length: options.fault === "kill-ingest" ? 2 : 1 }, freeSrtUrl));
+  const url = await freeSrtUrl();
   const settings = ["--match", "live", "--listen", "--rungs", options.rungs, "--parts", options.parts];
-  const ingests = urls.map((url) => cluster.start("ingest", "--input", url, ...settings));
+  const ingest = cluster.start("ingest", "--input", url, ...settings);
   await sleep(2000);
-  const filmedMs = startCamera(t, urls);
-  const { urls: edges } = await cluster.join("live", { sponsor: "red" });
-  await eventually("six segments", async () =>
-    (await (await fetch(`${edges[0]}/live.m3u8`)).text()).includes("\n5.m4s"),
-  );
+  const filmedMs = startCamera(t, url);
+  const { urls } = await cluster.join("live", { sponsor: "red" });
+  // A player that joined while ingest was working off what it read to probe the input would stay that far behind.
+  await eventually("ingest to catch up", async () => {
+    const segment = Math.max(Math.ceil((Date.now() - filmedMs(0)) / 2000), 5);
+    await sleep(filmedMs(50 * segment + 50) + 1000 - Date.now());
+    return (await (await fetch(`${urls[0]}/live.m3u8`)).text()).includes(`\n${segment}.m4s`);
+  });
+  await sleep(Math.random() * 2000); // where in a part it joins decides a player's distance
 
   const viewers = await Promise.all(options.players.split(",").map((name) => watch(t, cluster, name)));
   const endMs = Date.now() + SETTLING_MS + options.seconds * 1000;
   await sleep(2 * SETTLING_MS);
-  await strike(cluster, viewers, ingests[0]);
+  await strike(cluster, viewers, ingest);
   for (let turn = 0; !options.fault && !options["no-changes"] && Date.now() < endMs - 8000; turn++) {
     await Promise.all(viewers.map((viewer) => change(viewer, turn)));
   }
