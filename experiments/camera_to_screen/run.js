@@ -201,5 +201,11 @@ test("camera to screen", async (t) => {
   }
   await sleep(Math.max(endMs - Date.now(), 0));
   await Promise.all(viewers.map((viewer) => report(viewer, filmedMs)));
-  console.log(await run("sh", "-c", `grep -rhE '"level":"(warn|error)"' --exclude=etcd* ${cluster.dir}/logs | sort | head -40`));
+  console.log(
+    await run(
+      "sh",
+      "-c",
+      `grep -rhE '"level":"(warn|error)"' --exclude=etcd* ${cluster.dir}/logs | sort | head -40`,
+    ),
+  );
 });

@@ -25,7 +25,9 @@ class PatientCase(Case):
             super().setUpClass()
 
     def await_open_segment(self) -> None:
-        until(lambda: re.search(rb"#EXT-X-PART:.*\n#EXT-X-PRELOAD-HINT", self.get(self.session + "/live.m3u8")))
+        until(
+            lambda: re.search(rb"#EXT-X-PART:.*\n#EXT-X-PRELOAD-HINT", self.get(self.session + "/live.m3u8"))
+        )
 
 
 class Parts(PatientCase):
@@ -40,7 +42,9 @@ class Parts(PatientCase):
             self.session = self.rig.join(self.match, self.rig.cluster.edges[0])["urls"][0]
             self.expect_exit(self.ingest(source, "--end", f"--parts={PARTS}", "--languages=en,pt-BR"), 0)
             rungs, commentaries = self.tracks()
-            self.assertEqual([(each["height"], each["nb_read_frames"]) for each in rungs], [(240, "150"), (180, "150")])
+            self.assertEqual(
+                [(each["height"], each["nb_read_frames"]) for each in rungs], [(240, "150"), (180, "150")]
+            )
             self.assertEqual(set(commentaries), {"en", "pt-BR"})
             for path in ("", "/tracks/1", "/tracks/2", "/tracks/3"):
                 url = f"{self.session}{path}/live.m3u8"

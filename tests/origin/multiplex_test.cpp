@@ -12,18 +12,19 @@
 namespace touchline::origin {
 namespace {
 
-using ::testing::ElementsAre;
 using testing::chunked_output;
+using ::testing::ElementsAre;
 using ::testing::HasSubstr;
 
 constexpr int planned = chunked_output::parts;
 constexpr millis part_ms = segment_period_ms / planned;
 
 chunked_output encode_ladder(std::string_view pattern, std::string_view sizes, int second_sound_s = 60) {
-  return testing::encode_multiplex(fmt::format(
-      "-f lavfi -i {}=size=128x72:rate=5:d=60 -f lavfi -i sine=r=16000:d=60 -f lavfi -i sine=880:r=16000:d={} "
-      "-map 0 -map 0 -map 1 -map 2 {} -c:v libx264 -preset ultrafast -pix_fmt yuv420p -c:a aac",
-      pattern, second_sound_s, sizes));
+  return testing::encode_multiplex(
+      fmt::format("-f lavfi -i {}=size=128x72:rate=5:d=60 -f lavfi -i sine=r=16000:d=60 -f lavfi -i "
+                  "sine=880:r=16000:d={} "
+                  "-map 0 -map 0 -map 1 -map 2 {} -c:v libx264 -preset ultrafast -pix_fmt yuv420p -c:a aac",
+                  pattern, second_sound_s, sizes));
 }
 
 /// B has its rungs in the other order. S's second commentary stops after 7 s. O has one track.
@@ -32,7 +33,8 @@ const chunked_output& stream(char name) {
       {'A', encode_ladder("testsrc", "-s:v:1 64x36")},
       {'B', encode_ladder("testsrc2", "-s:v:0 64x36")},
       {'S', encode_ladder("testsrc", "-s:v:1 64x36", 7)},
-      {'O', testing::encode_multiplex("-f lavfi -i testsrc=size=64x36:rate=5:d=20 -c:v libx264 -preset ultrafast")}};
+      {'O', testing::encode_multiplex(
+                "-f lavfi -i testsrc=size=64x36:rate=5:d=20 -c:v libx264 -preset ultrafast")}};
   return streams.at(name);
 }
 
@@ -57,7 +59,9 @@ class multiplex_rig : public three_origins {
   using three_origins::three_origins;
 
   live_encoder& add_encoder(const chunked_output& video, const std::string& folder) {
-    EXPECT_LT(ask(0, upload_init(at(0), match, {folder + "init.mp4", true, {"en", "pt-BR"}}, video.init)).status, 300);
+    EXPECT_LT(
+        ask(0, upload_init(at(0), match, {folder + "init.mp4", true, {"en", "pt-BR"}}, video.init)).status,
+        300);
     return encoders.emplace_back(live_encoder{video, folder, wall_ms()});
   }
 
@@ -70,7 +74,8 @@ class multiplex_rig : public three_origins {
         }
       }
       for (node_id id = 0; id < machines.size(); ++id) {
-        if (const auto* known = machines.at(id).parts ? feed(id).match(match) : nullptr; known != nullptr && known->video().has_open()) {
+        if (const auto* known = machines.at(id).parts ? feed(id).match(match) : nullptr;
+            known != nullptr && known->video().has_open()) {
           record(known->video().open());
         }
       }
@@ -114,8 +119,9 @@ class multiplex_rig : public three_origins {
 
   void record(const model::seal& seen) {
     model::seal& before = shown.try_emplace(seen.number(), seen).first->second;
-    EXPECT_EQ(std::tuple(seen.time_ms(), seen.feed_seq(), seen.discontinuities(), seen.tracks_size()),
-              std::tuple(before.time_ms(), before.feed_seq(), before.discontinuities(), before.tracks_size()));
+    EXPECT_EQ(
+        std::tuple(seen.time_ms(), seen.feed_seq(), seen.discontinuities(), seen.tracks_size()),
+        std::tuple(before.time_ms(), before.feed_seq(), before.discontinuities(), before.tracks_size()));
     for (int index = 0; index < std::min(before.parts_size(), seen.parts_size()); ++index) {
       EXPECT_EQ(seen.parts(index).hash(), before.parts(index).hash());
     }
@@ -131,7 +137,8 @@ class multiplex_rig : public three_origins {
   void send_chunk(live_encoder& from) {
     const int index = from.sent / planned;
     const int part = from.sent++ % planned;
-    for (auto id = static_cast<node_id>(world.between(0, 2)); from.uploads.size() < copies; id = (id + 1) % 3) {
+    for (auto id = static_cast<node_id>(world.between(0, 2)); from.uploads.size() < copies;
+         id = (id + 1) % 3) {
       if (machines.at(id).parts && std::ranges::count(from.uploads, id, &live_encoder::upload::origin) == 0) {
         from.uploads.push_back({id, open_upload(from, id, index)});
         from.uploads.back().sink->on_data(from.video.segment(index, part));
@@ -147,7 +154,8 @@ class multiplex_rig : public three_origins {
   }
 
   std::shared_ptr<http::body_sink> open_upload(live_encoder& from, node_id id, int index) {
-    const segment_label label{fmt::format("{}{}.m4s", from.folder, index), {}, from.started_ms + (index * segment_period_ms)};
+    const segment_label label{
+        fmt::format("{}{}.m4s", from.folder, index), {}, from.started_ms + (index * segment_period_ms)};
     return make_part_sink(
         at(id), planned,
         {[=, this](const arrived_parts& arrived) { return upload_part(at(id), match, label, arrived); },
@@ -231,6 +239,21 @@ TEST(Multiplex, AStandbyTakesOverFromAnEncoderThatDiesInMidSegmentAndEachTrackKe
   EXPECT_TRUE(rig.head().has_open());
 }
 
+TEST(Multiplex, DatesRunEvenlyWhenOwnTimesStep) {
+  multiplex_rig rig;
+  rig.add_encoder(stream('A'), "a/");
+  rig.play(6200);
+  rig.ask(0, correct_delay(rig.at(0), rig.match, 1500));
+  rig.play(6000);
+  const auto date_ms = [&rig](segment_number number) {
+    return rig.sealed(number).time_ms() + rig.sealed(number).date_offset_ms();
+  };
+  EXPECT_NEAR(rig.sealed(3).time_ms() - rig.sealed(2).time_ms(), 500, 50);
+  for (segment_number number = 3; number < 6; ++number) {
+    EXPECT_EQ(date_ms(number) - date_ms(number - 1), 1998);
+  }
+}
+
 TEST(Multiplex, ACommentaryThatStopsLeavesAGapAndThenBorrowsAnother) {
   multiplex_rig rig;
   rig.add_encoder(stream('S'), "a/");
@@ -242,8 +265,8 @@ TEST(Multiplex, ACommentaryThatStopsLeavesAGapAndThenBorrowsAnother) {
 }
 
 TEST(Multiplex, APartThatCannotTakeBandsInAnyRenditionIsNeverSealed) {
-  chunked_output video = testing::encode_multiplex(
-      fmt::format("{} -map 0 -map 0 {}", pixels::moving_picture(10, 8, "320x180"), pixels::base_arguments(180)));
+  chunked_output video = testing::encode_multiplex(fmt::format(
+      "{} -map 0 -map 0 {}", pixels::moving_picture(10, 8, "320x180"), pixels::base_arguments(180)));
   std::string& spoilt = video.chunks.at((3 * planned) + 2);
   const std::string_view sample = media::samples_of(spoilt, 2).at(1);
   spoilt.replace(sample.data() - spoilt.data() + 20, 100, 100, '\xff');

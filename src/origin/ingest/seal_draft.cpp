@@ -14,6 +14,22 @@ namespace {
 /// A little longer than the sites keep a segment, so that they never ask for one that is gone.
 constexpr millis kept_ms = feed::retention_ms + 10'000;
 constexpr segment_number max_kept_seals = 4096;
+/// Over a playlist's length, that keeps dates within a frame or so of the media.
+constexpr millis max_date_slew_divisor = 1000;
+
+/// An encoder's own times can step, as the origins learn its delay. A player that changes rendition finds its
+/// place by dates, and with only a few parts in hand it stalls if they have stepped. So dates follow gently.
+millis date_offset_ms(const video_head& head, const model::seal& sealed) {
+  const previous_segment& previous = head.previous();
+  if (sealed.planned_parts() == 0 || head.encoders().sealed_run() == 0 || head.next() == 0 ||
+      sealed.discontinuities() != previous.discontinuities()) {
+    return 0;
+  }
+  const millis even_ms =
+      previous.time_ms() + previous.date_offset_ms() + previous.duration_ms() - sealed.time_ms();
+  const millis slew_ms = previous.duration_ms() / max_date_slew_divisor;
+  return std::clamp<millis>(0, even_ms - slew_ms, even_ms + slew_ms);
+}
 
 model::seal make_seal(const video_head& head, const seal_facts& facts, const event_applier::result& applied) {
   const segment_position& place = facts.segment.place;
@@ -45,12 +61,14 @@ model::seal make_seal(const video_head& head, const seal_facts& facts, const eve
   *sealed.mutable_sponsors() = head.info().choices().sponsor_records();
   sealed.mutable_parts()->Add(facts.segment.parts.begin(), facts.segment.parts.end());
   sealed.set_planned_parts(facts.segment.planned_parts);
+  sealed.set_date_offset_ms(date_offset_ms(head, sealed));
   return sealed;
 }
 
 previous_segment as_previous(const model::seal& sealed, const segment_position& place) {
   previous_segment previous;
   previous.set_time_ms(sealed.time_ms());
+  previous.set_date_offset_ms(sealed.date_offset_ms());
   previous.set_feed_seq(sealed.feed_seq());
   previous.set_base_hash(sealed.base_hash());
   previous.set_init_hash(sealed.init_hash());

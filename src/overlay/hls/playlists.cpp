@@ -55,7 +55,8 @@ void append_segment(std::string& text, const feed::match& match, const entry& ne
   if (media != nullptr && media->hashes().empty()) {
     text += "#EXT-X-GAP\n";
   }
-  const millis time_ms = sealed.time_ms() + (media != nullptr ? media->offset_ms() : 0);
+  const millis time_ms =
+      sealed.time_ms() + sealed.date_offset_ms() + (media != nullptr ? media->offset_ms() : 0);
   const std::uint32_t duration_ms = media != nullptr ? media->duration_ms() : sealed.duration_ms();
   const std::string date_time =
       absl::FormatTime("%Y-%m-%dT%H:%M:%E3SZ", absl::FromUnixMillis(time_ms), absl::UTCTimeZone());
