@@ -3,7 +3,6 @@
 
 import assert from "node:assert/strict";
 import { spawn } from "node:child_process";
-import { createSocket } from "node:dgram";
 import { once } from "node:events";
 import { readFileSync } from "node:fs";
 import { join } from "node:path";
@@ -49,10 +48,8 @@ async function startMatch(t, cluster) {
     await operate(`/sponsors/${name}`, { text: name, colour: `#${Buffer.from(rgb).toString("hex")}` });
   }
 
-  const probe = createSocket("udp4").bind(0, "127.0.0.1");
-  await once(probe, "listening");
-  const url = `srt://127.0.0.1:${probe.address().port}?tlpktdrop=0`;
-  probe.close();
+  // No other cluster has this address.
+  const url = `srt://${new URL(cluster.edges[0].url).hostname}:9000?tlpktdrop=0`;
   cluster.start("ingest", "--match", "live", "--input", url, "--listen");
   startFfmpeg(
     t,

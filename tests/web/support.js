@@ -17,6 +17,22 @@ export const CHOICES = { language: "en", stats: "score", sponsor: "aurora" };
 /** `touchline feed` publishes each segment this long after its own time. */
 export const FEED_LEAD_MS = 3000;
 
+/**
+ * A node that is short of processor time sends plain overlays and closes segments short, within fractions of a second.
+ * These tests share their cores with browsers and encoders, and expect neither, so their nodes wait longer.
+ */
+const PATIENT_TUNABLES = [
+  "render_deadline_ms=20000",
+  "old_render_ms=20000",
+  "min_render_ms=2000",
+  "old_work_ms=2000",
+  "lease_timeout_ms=2000",
+  "overload_lag_ms=5000",
+  "overload_write_ms=2000",
+  "retry_round_ms=2000",
+  "abandoned_after_ms=10000",
+].join();
+
 export const run = async (program, ...args) => (await promisify(execFile)(program, args)).stdout;
 
 export async function eventually(what, condition, timeoutMs = 60_000) {
@@ -41,7 +57,8 @@ export async function startCluster(t, sites, ...options) {
   if (options.includes("--https")) process.env.NODE_TLS_REJECT_UNAUTHORIZED = "0";
   const children = [];
   const start = (...args) => {
-    children.unshift(spawn(PROGRAM, args, { stdio: ["ignore", "pipe", "inherit"] }));
+    const env = { ...process.env, TOUCHLINE_TUNABLES: PATIENT_TUNABLES };
+    children.unshift(spawn(PROGRAM, args, { env, stdio: ["ignore", "pipe", "inherit"] }));
     return children[0];
   };
   t.after(async () => {
