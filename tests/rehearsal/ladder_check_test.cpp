@@ -134,7 +134,7 @@ struct LadderCheck : ::testing::Test {
   std::string commentary(int status, const std::string& bytes, millis taken_ms = 0) {
     start_afresh();
     checker->tracks().take_commentary(
-        {"S", 0, 1, 0, status, digest_of(bytes), kick_off_ms, kick_off_ms + taken_ms});
+        {"S", 0, 1, 0, status, digest_of_sound(bytes), kick_off_ms, kick_off_ms + taken_ms});
     checker->check_some(never, true);
     return broken(results);
   }
@@ -245,6 +245,19 @@ TEST_F(LadderCheck, CatchesACommentaryThatIsWrongMissingOrLate) {
   EXPECT_EQ(commentary(200, file(0, "a1_0.m4s"), 2301), "delay 1");
   EXPECT_EQ(commentary(0, "", 2301), "delay 1");
   EXPECT_EQ(commentary(0, "", 100), "none");
+}
+
+TEST(LadderVideo, InPartsLoopsWithNoHoleInAnyTrack) {
+  ladder_video multiplex(resized(settings(), {.parts = 4, .ladder = {"180:50"}}));
+  for (segment_number number = 0; number < 9; ++number) {
+    const media::fragments now = media::read_fragments(multiplex.segment(number)->bytes);
+    const media::fragments next = media::read_fragments(multiplex.segment(number + 1)->bytes);
+    EXPECT_EQ(now.last_sequence + 1, next.first_sequence);
+    ASSERT_EQ(now.tracks.size(), 3U);
+    for (std::size_t index = 0; index < now.tracks.size(); ++index) {
+      EXPECT_EQ(now.tracks[index].decode_time + now.tracks[index].duration, next.tracks.at(index).decode_time);
+    }
+  }
 }
 
 TEST(LadderVideo, LoopsWithNoHoleInAnyTrack) {

@@ -108,7 +108,8 @@ TEST(Scenario, AnyFileCanBePlayedAsALadder) {
   const scenario played = resized(file, {.ladder = {"360:500", "720"}, .pixels = true});
   EXPECT_THAT(rung_names(played.ladder), ElementsAre("720:3000", "360:500"));
   EXPECT_EQ(played.ladder.commentaries, 1);
-  EXPECT_EQ(played.match.parts, 1);
+  EXPECT_EQ(played.match.parts, 4);
+  EXPECT_EQ(resized(file, {.ladder = {"360"}}).match.parts, 1);
   EXPECT_THROW(resized(file, {.pixels = true}), std::runtime_error);
   EXPECT_THAT(refusal(min + "[match]\nladder = [721]"), AllOf(HasSubstr("line 11"), HasSubstr("not a rung")));
 }

@@ -216,35 +216,43 @@ class publisher::state {
 
   void put_segment() {
     tell(observer_.segment_sending, next_segment_, own_time_ms_, segment_due_ms() <= backlog_until_ms_);
-    if (!segment_->files.empty()) {
-      put_file(0);
-      return;
+    put_file(0);
+  }
+
+  [[nodiscard]] bool under_hls() const { return !segment_->files.empty() || !segment_->name.empty(); }
+
+  [[nodiscard]] origin_request file_request(encoder_file file) const {
+    origin_request put = request("PUT", "/hls/" + file.name, std::move(file.bytes));
+    put.expected_refusal = 409;
+    put.headers += file.headers + (file.media ? fmt::format("Touchline-Captured: {}\r\n", own_time_ms_) : "");
+    return put;
+  }
+
+  [[nodiscard]] origin_request bytes_request(std::string bytes) const {
+    return under_hls() ? file_request({segment_->name, std::move(bytes), true})
+                       : segment_request(next_segment_, own_time_ms_, std::move(bytes));
+  }
+
+  /// One at a time, as `touchline ingest` does. A 409 is for a track that came too late, and was replaced.
+  void put_file(std::size_t index) {
+    if (index < segment_->files.size()) {
+      const auto put_next = [this, index](int, const std::string&) { put_file(index + 1); };
+      ask(video_line_, file_request(std::move(segment_->files[index])), put_next, 409);
+    } else if (under_hls() && segment_->name.empty()) {
+      segment_stored();
+    } else {
+      put_bytes();
     }
+  }
+
+  void put_bytes() {
     parts_ = media::split_parts(segment_->bytes, options_.parts);
     if (parts_.size() > 1) {
       put_in_parts();
       return;
     }
     parts_.clear();
-    ask(video_line_, segment_request(next_segment_, own_time_ms_, std::move(segment_->bytes)),
-        [this](int, const std::string&) { segment_stored(); });
-  }
-
-  /// One at a time, as `touchline ingest` does. A 409 is for a track that came too late, and was replaced.
-  void put_file(std::size_t index) {
-    if (index == segment_->files.size()) {
-      advance();
-      await_seals();
-      send_video();
-      return;
-    }
-    encoder_file& file = segment_->files[index];
-    origin_request put = request("PUT", "/hls/" + file.name, std::move(file.bytes));
-    put.expected_refusal = 409;
-    if (file.media) {
-      put.headers += fmt::format("Touchline-Captured: {}\r\n", own_time_ms_);
-    }
-    ask(video_line_, std::move(put), [this, index](int, const std::string&) { put_file(index + 1); }, 409);
+    ask(video_line_, bytes_request(std::move(segment_->bytes)), [this](int, const std::string&) { segment_stored(); });
   }
 
   /// An upload under hls/ can be answered while it is only staged.
@@ -271,14 +279,8 @@ class publisher::state {
     }
   }
 
-  void advance() {
-    ++next_segment_;
-    own_time_ms_ += segment_->duration_ms;
-    draw_segment();
-  }
-
   void put_in_parts() {
-    origin_request put = segment_request(next_segment_, own_time_ms_, {});
+    origin_request put = bytes_request({});
     put.headers += fmt::format("Touchline-Parts: {}\r\n", parts_.size());
     put.unfinished = true;
     const auto on_answer = [this](int status, const std::string& body) {
@@ -314,8 +316,11 @@ class publisher::state {
   void segment_stored() {
     parts_.clear();
     sent_parts_ = 0;
-    advance();
-    confirm_through(next_segment_);
+    const bool may_be_staged = under_hls();
+    ++next_segment_;
+    own_time_ms_ += segment_->duration_ms;
+    draw_segment();
+    may_be_staged ? await_seals() : confirm_through(next_segment_);
     send_video();
   }
 

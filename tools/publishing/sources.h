@@ -16,15 +16,16 @@ struct encoder_file {
   std::string name;
   std::string bytes;
   bool media = false;  // a segment, and not an init or a playlist
+  std::string headers;  // whole lines
 };
 
 struct base_segment {
   std::string bytes;
   millis duration_ms = segment_period_ms;
   shared_bytes init;  // null unless the bytes are fMP4
-  /// A ladder's, in place of `bytes` and `init`. The origins number it, so it must be all of the match's
-  /// video.
-  std::vector<encoder_file> files;
+  // A ladder goes under hls/, where the origins number it, so it must be all of the match's video.
+  std::vector<encoder_file> files;  // these go first
+  std::string name;  // of `bytes` there, which are left out if it has files and no name
 };
 
 class video_source {

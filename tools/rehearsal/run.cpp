@@ -172,7 +172,7 @@ std::vector<std::string> conditions_of(const scenario& settings, const run_optio
   if (!settings.ladder.rungs.empty()) {
     conditions.emplace_back(
         settings.match.pixels
-            ? "a ladder with pixels was played, so segment_bytes, parts and cost did not apply"
+            ? "a ladder with pixels was played, so segment_bytes and cost did not apply"
             : "a ladder was played, so segment_bytes and parts did not apply");
   }
   if (options.released_player) {

@@ -14,7 +14,7 @@
 #include "model/types.h"
 #include "player/viewer_segment.h"
 #include "rehearsal/checker/descriptor_check.h"
-#include "rehearsal/checker/spliced_video.h"
+#include "rehearsal/checker/track_digests.h"
 
 namespace touchline::rehearsal {
 

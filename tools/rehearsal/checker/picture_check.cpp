@@ -74,9 +74,8 @@ double largest_error(const band& expected, const pixels::layout& places, std::st
   return largest;
 }
 
-std::vector<pixels::decoded_picture> decode(const media::h264::avc_track& track, std::string_view segment,
+std::vector<pixels::decoded_picture> decode(const media::h264::avc_track& track, const std::vector<std::string_view>& samples,
                                             const pixels::layout& places) {
-  const std::vector<std::string_view> samples = media::samples_of(segment, track.id);
   auto pictures = pixels::load_decoder().decode(
       track.configuration, samples,
       static_cast<int>((places.play_rows + pixels::guard_rows) * macroblock_pixels));
@@ -84,12 +83,13 @@ std::vector<pixels::decoded_picture> decode(const media::h264::avc_track& track,
   return pictures;
 }
 
-std::uint64_t digest_of_play(const std::vector<pixels::decoded_picture>& pictures) {
-  std::uint64_t digest = 0;
+std::vector<std::uint64_t> digests_of_play(const std::vector<pixels::decoded_picture>& pictures) {
+  std::vector<std::uint64_t> digests;
+  digests.reserve(pictures.size());
   for (const pixels::decoded_picture& each : pictures) {
-    digest = util::stable_hash(each.above, digest);
+    digests.push_back(util::stable_hash(each.above, digests.empty() ? 0 : digests.back()));
   }
-  return digest;
+  return digests;
 }
 
 std::optional<violation> check_bands(const json& descriptor, const pixels::layout& places,
@@ -112,9 +112,9 @@ std::string_view name_of(band_column column) {
   return names.at(static_cast<std::size_t>(column));
 }
 
-std::uint64_t digest_of_base_pictures(std::string_view init, std::string_view base) {
+std::vector<std::uint64_t> digests_of_base_pictures(std::string_view init, const std::vector<std::string_view>& samples) {
   const media::h264::avc_track track = media::h264::read_avc_track(init);
-  return digest_of_play(decode(track, base, pixels::layout(track.stream.sequence.width())));
+  return digests_of_play(decode(track, samples, pixels::layout(track.stream.sequence.width())));
 }
 
 std::optional<violation> check_pictures(const picture_sample& sample) {
@@ -124,8 +124,8 @@ std::optional<violation> check_pictures(const picture_sample& sample) {
     media::require(track.stream.sequence.rows ==
                        places.play_rows + pixels::guard_rows + pixels::strip_rows + places.band_rows,
                    "its initialisation segment has no room for the bands");
-    const std::vector<pixels::decoded_picture> pictures = decode(track, sample.video, places);
-    media::require(digest_of_play(pictures) == sample.base_pictures,
+    const std::vector<pixels::decoded_picture> pictures = decode(track, media::samples_of(sample.video, track.id), places);
+    media::require(digests_of_play(pictures).back() == sample.base_pictures,
                    "its play does not decode as the base does");
     media::require(std::ranges::count(pictures, pictures.front().below, &pixels::decoded_picture::below) ==
                        std::ssize(pictures),

@@ -6,14 +6,15 @@
 #include <cstdint>
 #include <optional>
 #include <string_view>
+#include <vector>
 
 #include "pixels/layout.h"
 #include "rehearsal/checker/descriptor_check.h"
 
 namespace touchline::rehearsal {
 
-/// Throws if it does not decode.
-std::uint64_t digest_of_base_pictures(std::string_view init, std::string_view base);
+/// Of the first 1, 2, 3... pictures. Throws if they do not decode.
+std::vector<std::uint64_t> digests_of_base_pictures(std::string_view init, const std::vector<std::string_view>& samples);
 
 struct picture_sample {
   std::string_view init;  // as the edge served it

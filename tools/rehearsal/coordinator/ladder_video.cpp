@@ -8,11 +8,14 @@
 #include "ctl/child_process.h"
 #include "media/box_writer.h"
 #include "media/fmp4.h"
+#include "media/multiplex.h"
+#include "media/parts.h"
+#include "media/segment_template.h"
 #include "pixels/base_encoding.h"
 #include "pixels/layout.h"
 #include "rehearsal/checker/feed_log.h"
 #include "rehearsal/checker/picture_check.h"
-#include "rehearsal/checker/spliced_video.h"
+#include "rehearsal/checker/track_digests.h"
 #include "util/bytes.h"
 #include "util/files.h"
 
@@ -55,21 +58,42 @@ std::vector<std::string> encoder_command(const scenario& settings, const fs::pat
     variants.push_back(
         fmt::format("a:{0},name:a{0},agroup:sound,language:{1}", index, choices.languages(index)));
   }
-  std::vector<std::string> command = absl::StrSplit(
-      fmt::format(
-          "ffmpeg -nostdin -loglevel error -filter_complex {}{}{} -g {} -c:a aac -b:a 32k -t {} -f hls "
-          "-hls_time {} -hls_segment_type fmp4 -master_pl_name master.m3u8 -hls_fmp4_init_filename "
-          "{}_init.mp4",
-          graph, chains, options, frames_a_second * segment_s, (clip_segments + 2) * segment_s, segment_s,
-          variants.size() > 1 ? "%v" : "v0"),
-      ' ');
+  const int segment_frames = frames_a_second * segment_s;
+  const std::string encoding =
+      fmt::format("ffmpeg -nostdin -loglevel error -filter_complex {}{}{} -g {} -c:a aac -b:a 32k -t {} ", graph,
+                  chains, options, segment_frames, (clip_segments + 2) * segment_s);
+  std::vector<std::string> command;
+  if (const auto parts = static_cast<int>(settings.match.parts); parts > 1) {
+    const int part_frames = (segment_frames + parts - 1) / parts;
+    command = absl::StrSplit(
+        fmt::format("{}-f mp4 -movflags frag_keyframe+empty_moov+delay_moov+default_base_moof+skip_trailer "
+                    "-frag_duration {}",
+                    encoding, (part_frames * 1'000'000 / frames_a_second) - 1),
+        ' ');
+    command.emplace_back(folder / "multiplex.mp4");
+    return command;
+  }
+  command = absl::StrSplit(fmt::format("{}-f hls -hls_time {} -hls_segment_type fmp4 -master_pl_name master.m3u8 "
+                                       "-hls_fmp4_init_filename {}_init.mp4",
+                                       encoding, segment_s, variants.size() > 1 ? "%v" : "v0"),
+                           ' ');
   command.insert(command.end(), {"-var_stream_map", absl::StrJoin(variants, " "), "-hls_segment_filename",
                                  folder / "%v_%d.m4s", folder / "%v.m3u8"});
   return command;
 }
 
-/// Without the index, which repeats the fragment's time.
-std::string fragment_of(std::string_view segment) {
+/// Calls `visit` with the content of each box of this type.
+template <class Visit>
+void for_each_box(std::string_view boxes, std::string_view type, const Visit& visit) {
+  while (const auto box = media::take_box(boxes)) {
+    if (box->type == type) {
+      visit(box->content);
+    }
+  }
+}
+
+/// Without its indexes, which repeat the fragments' times.
+std::string fragments_of(std::string_view segment) {
   std::string kept;
   while (const auto box = media::take_box(segment)) {
     kept += box->type == "sidx" ? "" : box->whole;
@@ -80,49 +104,92 @@ std::string fragment_of(std::string_view segment) {
 }  // namespace
 
 ladder_video::ladder_video(const scenario& settings)
-    : pixels_(settings.match.pixels), rungs_(settings.ladder.rungs.size()) {
-  const fs::path folder =
-      fs::temp_directory_path() / ("touchline-clip-" + util::to_hex(util::random_bytes(4)));
+    : pixels_(settings.match.pixels), parts_(settings.match.parts) {
+  const fs::path folder = fs::temp_directory_path() / ("touchline-clip-" + util::to_hex(util::random_bytes(4)));
   fs::create_directory(folder);
   const absl::Cleanup remove_folder = [&folder] { fs::remove_all(folder); };
   if (ctl::child_process({.argv = encoder_command(settings, folder), .log = folder / "log"}).wait() != 0) {
     throw std::runtime_error("ffmpeg could not encode the ladder; it needs to be built with libx264: " +
                              util::read_file(folder / "log"));
   }
+  if (parts_ > 1) {
+    const model::catalogue choices = publishing::generate_catalogue(settings.match);
+    languages_ = absl::StrJoin(choices.languages().begin(),
+                               choices.languages().begin() + settings.ladder.commentaries, ",");
+    read_multiplex(util::read_file(folder / "multiplex.mp4"));
+    return;
+  }
   master_playlist_ = util::read_file(folder / "master.m3u8");
-  for (std::size_t index = 0; index < rungs_; ++index) {
-    read_track(folder, fmt::format("v{}", index));
+  for (std::size_t index = 0; index < settings.ladder.rungs.size(); ++index) {
+    read_hls(folder, fmt::format("v{}", index));
   }
   for (std::uint32_t index = 0; index < settings.ladder.commentaries; ++index) {
-    read_track(folder, fmt::format("a{}", index));
+    read_hls(folder, fmt::format("a{}", index));
   }
 }
 
-void ladder_video::read_track(const fs::path& folder, std::string name) {
-  track read{.name = std::move(name)};
-  read.init = util::read_file(folder / (read.name + "_init.mp4"));
-  const media::init_info info = media::read_init(read.init).value();
-  read.timescale = info.timescale;
+void ladder_video::read_hls(const fs::path& folder, const std::string& name) {
+  stream read{.name = name, .init = util::read_file(folder / (name + "_init.mp4"))};
   for (segment_number number = 1; number <= clip_segments; ++number) {
-    read.clip.push_back(fragment_of(util::read_file(folder / fmt::format("{}_{}.m4s", read.name, number))));
-    read.pictures.push_back(pixels_ && info.video ? digest_of_base_pictures(read.init, read.clip.back()) : 0);
+    read.clip.push_back(fragments_of(util::read_file(folder / fmt::format("{}_{}.m4s", name, number))));
   }
-  tracks_.push_back(std::move(read));
+  add(std::move(read));
 }
 
-std::string ladder_video::track::segment(segment_number number) const {
-  constexpr std::size_t version_bytes = 4;
+void ladder_video::read_multiplex(std::string_view file) {
+  stream read{.name = "all"};
+  std::vector<std::string> segments(1);
+  std::string pending;
+  while (const auto box = media::take_box(file)) {
+    pending += box->whole;
+    if (box->type == "moov") {
+      read.init = std::exchange(pending, {});
+    } else if (box->type == "mdat") {
+      const media::init_info info = media::read_init(read.init).value();
+      if (const auto timing = media::read_segment(pending, info)) {
+        segments.resize((timing->decode_time / info.timescale / segment_s) + 1);
+      }
+      segments.back() += std::exchange(pending, {});
+    }
+  }
+  read.clip.assign(segments.begin() + 1, segments.begin() + 1 + clip_segments);
+  add(std::move(read));
+}
+
+void ladder_video::add(stream read) {
+  for (const std::string& segment : read.clip) {
+    for_each_box(segment, "moof", [&read](std::string_view /*moof*/) { ++read.clip_fragments; });
+  }
+  for (const auto& [id, video, init] : media::split_init(read.init)) {
+    read.timescales[id] = media::read_init(init).value().timescale;
+    track& added = tracks_.emplace_back(track{streams_.size(), id, video});
+    for (std::size_t index = 0; pixels_ && video && index < clip_segments; ++index) {
+      added.pictures.push_back(digests_of_base_pictures(init, media::samples_of(read.clip[index], id)));
+    }
+  }
+  streams_.push_back(std::move(read));
+}
+
+std::string ladder_video::stream::segment(segment_number number) const {
+  const std::uint64_t loops = number / clip_segments;
+  const std::uint32_t skipped_fragments = media::read_fragments(clip.front()).first_sequence - 1;
   std::string bytes = clip[number % clip_segments];
-  const std::string_view sequence = media::find_box(bytes, {"moof", "mfhd"}).substr(version_bytes);
-  const std::string_view time = media::find_box(bytes, {"moof", "traf", "tfdt"}).substr(version_bytes);
-  const std::uint64_t looped_s = std::uint64_t{number - (number % clip_segments)} * segment_s;
-  media::set_number(bytes, sequence.data() - bytes.data(), number + 1, sequence.size());
-  media::set_number(bytes, time.data() - bytes.data(),
-                    media::field_reader(time).number(time.size()) + (looped_s * timescale), time.size());
+  const auto add_to_field = [&bytes](std::string_view box, std::uint64_t amount) {
+    const std::string_view field = box.substr(4);  // after the version and flags
+    media::set_number(bytes, field.data() - bytes.data(), media::field_reader(field).number(field.size()) + amount,
+                      field.size());
+  };
+  for_each_box(bytes, "moof", [&](std::string_view moof) {
+    add_to_field(media::find_box(moof, {"mfhd"}), (loops * clip_fragments) - skipped_fragments);
+    for_each_box(moof, "traf", [&](std::string_view traf) {
+      const std::uint32_t id = media::field_reader(media::find_box(traf, {"tfhd"})).skip(4).u32();
+      add_to_field(media::find_box(traf, {"tfdt"}), loops * clip_segments * segment_s * timescales.at(id));
+    });
+  });
   return bytes;
 }
 
-std::string ladder_video::track::playlist(segment_number newest) const {
+std::string ladder_video::stream::playlist(segment_number newest) const {
   const segment_number first = newest - std::min(newest, listed_segments - 1);
   std::string text = fmt::format(
       "#EXTM3U\n#EXT-X-VERSION:7\n#EXT-X-TARGETDURATION:{}\n#EXT-X-MEDIA-SEQUENCE:{}\n"
@@ -136,9 +203,16 @@ std::string ladder_video::track::playlist(segment_number newest) const {
 
 std::optional<publishing::base_segment> ladder_video::segment(segment_number number) {
   publishing::base_segment made;
-  for (const track& each : tracks_) {
+  const std::string init_headers =
+      parts_ > 1 ? fmt::format("Touchline-Tracks: separate\r\nTouchline-Languages: {}\r\n", languages_) : "";
+  for (const stream& each : streams_) {
     if (number == 0) {
-      made.files.push_back({each.name + "_init.mp4", each.init});
+      made.files.push_back({.name = each.name + "_init.mp4", .bytes = each.init, .headers = init_headers});
+    }
+    if (parts_ > 1) {
+      made.name = fmt::format("{}_{}.m4s", each.name, number);
+      made.bytes = each.segment(number);
+      return made;
     }
     made.files.push_back({fmt::format("{}_{}.m4s", each.name, number), each.segment(number), true});
     made.files.push_back({each.name + ".m3u8", each.playlist(number)});
@@ -149,13 +223,23 @@ std::optional<publishing::base_segment> ladder_video::segment(segment_number num
   return made;
 }
 
-void ladder_video::describe(wire::segment& published) const {
-  for (std::size_t index = 0; index < tracks_.size(); ++index) {
-    const std::string bytes = tracks_[index].segment(published.number());
-    wire::track& described = index < rungs_ ? *published.add_renditions() : *published.add_commentaries();
-    described.set_digest(pixels_ && index < rungs_ ? read_spliced(bytes).value().base_digest
-                                                   : digest_of(bytes));
-    described.set_pictures(tracks_[index].pictures[published.number() % clip_segments]);
+void ladder_video::describe(wire::segment& published, std::uint32_t parts_kept) const {
+  for (const track& each : tracks_) {
+    std::string bytes = streams_[each.stream].segment(published.number());
+    if (parts_kept > 0) {
+      const std::string_view last = media::split_parts(bytes, parts_).at(parts_kept - 1);
+      bytes.resize(last.data() + last.size() - bytes.data());
+    }
+    if (!each.video) {
+      published.add_commentaries()->set_digest(digest_of_sound(bytes, each.id));
+    } else if (!pixels_) {
+      published.add_renditions()->set_digest(digest_of(bytes));
+    } else {
+      wire::track& rendition = *published.add_renditions();
+      rendition.set_digest(read_spliced(bytes, each.id).value().base_digest);
+      const std::size_t pictures = media::samples_of(bytes, each.id).size();
+      rendition.set_pictures(each.pictures[published.number() % clip_segments].at(pictures - 1));
+    }
   }
 }
 

@@ -1,8 +1,10 @@
-// Real H.264 at several sizes, with commentaries, as the files that an HLS encoder uploads. ffmpeg encodes a
-// short clip before the rehearsal, and it is then played in a loop, on a timeline that runs on.
+// Real H.264 at several sizes, with commentaries, as `touchline ingest` uploads it: each track in files of its
+// own, or in parts as one multiplex. ffmpeg encodes a short clip before the rehearsal, and it is then played in
+// a loop, on a timeline that runs on.
 #pragma once
 
 #include <filesystem>
+#include <map>
 #include <string>
 #include <vector>
 
@@ -18,26 +20,38 @@ class ladder_video final : public publishing::video_source {
   explicit ladder_video(const scenario& settings);
 
   std::optional<publishing::base_segment> segment(segment_number number) override;
-  /// Adds what viewers must get of each track.
-  void describe(wire::segment& published) const;
+  /// Adds what viewers must get of each track. `parts_kept` is 0 unless the segment closed short.
+  void describe(wire::segment& published, std::uint32_t parts_kept = 0) const;
 
  private:
-  struct track {
+  /// One series of files.
+  struct stream {
     std::string name;
     std::string init;
-    std::uint32_t timescale = 0;
+    std::map<std::uint32_t, std::uint32_t> timescales;  // by track id
     std::vector<std::string> clip;
-    std::vector<std::uint64_t> pictures;  // a digest for each of the clip's segments, with pixels
+    std::uint32_t clip_fragments = 0;
 
     [[nodiscard]] std::string segment(segment_number number) const;
     [[nodiscard]] std::string playlist(segment_number newest) const;
   };
+  struct track {
+    std::size_t stream = 0;
+    std::uint32_t id = 0;
+    bool video = false;
+    /// With pixels: for each of the clip's segments, a digest of its first 1, 2, 3... pictures.
+    std::vector<std::vector<std::uint64_t>> pictures;
+  };
 
-  void read_track(const std::filesystem::path& folder, std::string name);
+  void read_hls(const std::filesystem::path& folder, const std::string& name);
+  void read_multiplex(std::string_view file);
+  void add(stream read);
 
   bool pixels_;
-  std::size_t rungs_;
+  std::uint32_t parts_;
+  std::string languages_;
   std::string master_playlist_;
+  std::vector<stream> streams_;
   std::vector<track> tracks_;  // the renditions, and then the commentaries
 };
 

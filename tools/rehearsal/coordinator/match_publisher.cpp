@@ -61,12 +61,21 @@ void match_publisher::part_sending(segment_number number, bool backlog) {
   published.set_backlog(backlog);
 }
 
+void match_publisher::describe_video(wire::segment& published, std::uint32_t parts_kept) const {
+  if (ladder_ != nullptr) {
+    ladder_->describe(published, parts_kept);
+    return;
+  }
+  const std::string base = publishing::synthetic_base(context_.settings.match, published.number());
+  const std::string_view last =
+      parts_kept == 0 ? std::string_view(base) : media::split_parts(base, context_.settings.match.parts).at(parts_kept - 1);
+  published.set_base_digest(digest_of({base.data(), last.end()}));
+}
+
 /// It is late from the last part that it kept, and is timed apart.
 void match_publisher::segment_closed_short(segment_number number, std::uint32_t parts_kept) {
-  const std::string base = publishing::synthetic_base(context_.settings.match, number);
-  const std::string_view last = media::split_parts(base, context_.settings.match.parts).at(parts_kept - 1);
   wire::segment& published = log_.sending(number);
-  published.set_base_digest(digest_of({base.data(), last.end()}));
+  describe_video(published, parts_kept);
   published.set_published_ms(parts_sent_ms_.at(parts_kept - 1));
   published.set_backlog(true);
   context_.results.add(count::closed_short, 0);
@@ -85,13 +94,11 @@ void match_publisher::segment_confirmed(segment_number number) {
   wire::update update;
   wire::segment& published = *update.mutable_segment() = log_.segment_confirmed(number);
   const millis now_ms = context_.loop.wall_ms();
-  if (ladder_ != nullptr) {
-    ladder_->describe(published);
-    published.set_disturbed(
-        context_.workers.facts().any_under_fault(context_.names.origins(), published.published_ms(), now_ms));
-  } else if (published.base_digest() == 0) {
-    published.set_base_digest(digest_of(publishing::synthetic_base(context_.settings.match, number)));
+  if (published.base_digest() == 0 && published.renditions().empty()) {
+    describe_video(published, 0);
   }
+  published.set_disturbed(
+      context_.workers.facts().any_under_fault(context_.names.origins(), published.published_ms(), now_ms));
   // What piles up while the origins are down is flushed at once, like what an encoder held back.
   published.set_backlog(published.backlog() ||
                         context_.workers.facts().origins_lost(published.published_ms(), now_ms));

@@ -26,6 +26,8 @@ class match_publisher {
   publishing::publisher_observer observer(std::function<void(const std::string&)> feed_ended);
   void segment_sending(segment_number number, millis own_time_ms, bool backlog);
   void part_sending(segment_number number, bool backlog);
+  /// `parts_kept` is 0 unless it closed short.
+  void describe_video(wire::segment& published, std::uint32_t parts_kept) const;
   void segment_closed_short(segment_number number, std::uint32_t parts_kept);
   void segment_confirmed(segment_number number);
   void events_sending(std::span<const overlay::event> events);

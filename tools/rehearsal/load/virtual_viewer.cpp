@@ -4,8 +4,6 @@
 
 #include <cmath>
 
-#include "rehearsal/checker/feed_log.h"
-
 namespace touchline::rehearsal {
 namespace {
 
@@ -273,7 +271,7 @@ void virtual_viewer::fetch_commentary(segment_number number) {
                 [this, answer](int status, std::string_view body, std::string_view origin) mutable {
                   answer.node = context_.names.node_at(origin);
                   answer.status = status;
-                  answer.digest = digest_of(body);
+                  answer.digest = digest_of_sound(body);
                   answer.received_ms = context_.time.now_ms();
                   context_.checker.tracks().take_commentary(answer);
                 });

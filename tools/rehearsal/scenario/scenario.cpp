@@ -24,7 +24,7 @@ void apply_ladder(scenario& settings, const resizing& to) {
   if (!rungs.empty() && rungs.size() + commentaries > max_tracks) {
     throw std::runtime_error(fmt::format("a match has at most {} rungs and commentaries", max_tracks));
   }
-  if (!rungs.empty()) {
+  if (!rungs.empty() && !settings.match.pixels) {  // proofs of a multiplex's parts cannot be checked
     settings.match.parts = 1;
   }
 }

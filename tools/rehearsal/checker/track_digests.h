@@ -1,4 +1,5 @@
-// A segment of H.264 with bands, told apart into the encoder's slices and the edge's without decoding it.
+// What a track's segment holds, whichever way its boxes were written. H.264 with bands is told apart into the
+// encoder's slices and the edge's, without decoding it.
 #pragma once
 
 #include <cstdint>
@@ -20,7 +21,9 @@ struct spliced_video {
   std::uint64_t later_digest = 0;      // of what was added to the others
 };
 
-/// Nothing unless it is an fMP4 segment of one track.
-std::optional<spliced_video> read_spliced(std::string_view segment);
+/// Nothing unless it is an fMP4 segment with that track. Viewers get every track as track 1.
+std::optional<spliced_video> read_spliced(std::string_view segment, std::uint32_t track_id = 1);
+/// Of the timing and the samples. 0 unless it is an fMP4 segment with that track.
+std::uint64_t digest_of_sound(std::string_view segment, std::uint32_t track_id = 1);
 
 }  // namespace touchline::rehearsal
