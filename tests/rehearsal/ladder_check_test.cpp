@@ -255,7 +255,8 @@ TEST(LadderVideo, InPartsLoopsWithNoHoleInAnyTrack) {
     EXPECT_EQ(now.last_sequence + 1, next.first_sequence);
     ASSERT_EQ(now.tracks.size(), 3U);
     for (std::size_t index = 0; index < now.tracks.size(); ++index) {
-      EXPECT_EQ(now.tracks[index].decode_time + now.tracks[index].duration, next.tracks.at(index).decode_time);
+      EXPECT_EQ(now.tracks[index].decode_time + now.tracks[index].duration,
+                next.tracks.at(index).decode_time);
     }
   }
 }

@@ -252,7 +252,8 @@ class publisher::state {
       return;
     }
     parts_.clear();
-    ask(video_line_, bytes_request(std::move(segment_->bytes)), [this](int, const std::string&) { segment_stored(); });
+    ask(video_line_, bytes_request(std::move(segment_->bytes)),
+        [this](int, const std::string&) { segment_stored(); });
   }
 
   /// An upload under hls/ can be answered while it is only staged.

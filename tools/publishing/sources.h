@@ -15,7 +15,7 @@ namespace touchline::publishing {
 struct encoder_file {
   std::string name;
   std::string bytes;
-  bool media = false;  // a segment, and not an init or a playlist
+  bool media = false;   // a segment, and not an init or a playlist
   std::string headers;  // whole lines
 };
 
@@ -25,7 +25,7 @@ struct base_segment {
   shared_bytes init;  // null unless the bytes are fMP4
   // A ladder goes under hls/, where the origins number it, so it must be all of the match's video.
   std::vector<encoder_file> files;  // these go first
-  std::string name;  // of `bytes` there, which are left out if it has files and no name
+  std::string name;                 // of `bytes` there, which are left out if it has files and no name
 };
 
 class video_source {

@@ -170,10 +170,9 @@ std::vector<std::string> conditions_of(const scenario& settings, const run_optio
         "did not see them");
   }
   if (!settings.ladder.rungs.empty()) {
-    conditions.emplace_back(
-        settings.match.pixels
-            ? "a ladder with pixels was played, so segment_bytes and cost did not apply"
-            : "a ladder was played, so segment_bytes and parts did not apply");
+    conditions.emplace_back(settings.match.pixels
+                                ? "a ladder with pixels was played, so segment_bytes and cost did not apply"
+                                : "a ladder was played, so segment_bytes and parts did not apply");
   }
   if (options.released_player) {
     conditions.emplace_back("live viewers followed the first release's rules, and did not hedge");

@@ -74,7 +74,8 @@ double largest_error(const band& expected, const pixels::layout& places, std::st
   return largest;
 }
 
-std::vector<pixels::decoded_picture> decode(const media::h264::avc_track& track, const std::vector<std::string_view>& samples,
+std::vector<pixels::decoded_picture> decode(const media::h264::avc_track& track,
+                                            const std::vector<std::string_view>& samples,
                                             const pixels::layout& places) {
   auto pictures = pixels::load_decoder().decode(
       track.configuration, samples,
@@ -112,7 +113,8 @@ std::string_view name_of(band_column column) {
   return names.at(static_cast<std::size_t>(column));
 }
 
-std::vector<std::uint64_t> digests_of_base_pictures(std::string_view init, const std::vector<std::string_view>& samples) {
+std::vector<std::uint64_t> digests_of_base_pictures(std::string_view init,
+                                                    const std::vector<std::string_view>& samples) {
   const media::h264::avc_track track = media::h264::read_avc_track(init);
   return digests_of_play(decode(track, samples, pixels::layout(track.stream.sequence.width())));
 }
@@ -124,7 +126,8 @@ std::optional<violation> check_pictures(const picture_sample& sample) {
     media::require(track.stream.sequence.rows ==
                        places.play_rows + pixels::guard_rows + pixels::strip_rows + places.band_rows,
                    "its initialisation segment has no room for the bands");
-    const std::vector<pixels::decoded_picture> pictures = decode(track, media::samples_of(sample.video, track.id), places);
+    const std::vector<pixels::decoded_picture> pictures =
+        decode(track, media::samples_of(sample.video, track.id), places);
     media::require(digests_of_play(pictures).back() == sample.base_pictures,
                    "its play does not decode as the base does");
     media::require(std::ranges::count(pictures, pictures.front().below, &pixels::decoded_picture::below) ==

@@ -14,7 +14,8 @@
 namespace touchline::rehearsal {
 
 /// Of the first 1, 2, 3... pictures. Throws if they do not decode.
-std::vector<std::uint64_t> digests_of_base_pictures(std::string_view init, const std::vector<std::string_view>& samples);
+std::vector<std::uint64_t> digests_of_base_pictures(std::string_view init,
+                                                    const std::vector<std::string_view>& samples);
 
 struct picture_sample {
   std::string_view init;  // as the edge served it

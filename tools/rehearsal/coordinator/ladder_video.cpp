@@ -60,8 +60,8 @@ std::vector<std::string> encoder_command(const scenario& settings, const fs::pat
   }
   const int segment_frames = frames_a_second * segment_s;
   const std::string encoding =
-      fmt::format("ffmpeg -nostdin -loglevel error -filter_complex {}{}{} -g {} -c:a aac -b:a 32k -t {} ", graph,
-                  chains, options, segment_frames, (clip_segments + 2) * segment_s);
+      fmt::format("ffmpeg -nostdin -loglevel error -filter_complex {}{}{} -g {} -c:a aac -b:a 32k -t {} ",
+                  graph, chains, options, segment_frames, (clip_segments + 2) * segment_s);
   std::vector<std::string> command;
   if (const auto parts = static_cast<int>(settings.match.parts); parts > 1) {
     const int part_frames = (segment_frames + parts - 1) / parts;
@@ -73,10 +73,11 @@ std::vector<std::string> encoder_command(const scenario& settings, const fs::pat
     command.emplace_back(folder / "multiplex.mp4");
     return command;
   }
-  command = absl::StrSplit(fmt::format("{}-f hls -hls_time {} -hls_segment_type fmp4 -master_pl_name master.m3u8 "
-                                       "-hls_fmp4_init_filename {}_init.mp4",
-                                       encoding, segment_s, variants.size() > 1 ? "%v" : "v0"),
-                           ' ');
+  command =
+      absl::StrSplit(fmt::format("{}-f hls -hls_time {} -hls_segment_type fmp4 -master_pl_name master.m3u8 "
+                                 "-hls_fmp4_init_filename {}_init.mp4",
+                                 encoding, segment_s, variants.size() > 1 ? "%v" : "v0"),
+                     ' ');
   command.insert(command.end(), {"-var_stream_map", absl::StrJoin(variants, " "), "-hls_segment_filename",
                                  folder / "%v_%d.m4s", folder / "%v.m3u8"});
   return command;
@@ -105,7 +106,8 @@ std::string fragments_of(std::string_view segment) {
 
 ladder_video::ladder_video(const scenario& settings)
     : pixels_(settings.match.pixels), parts_(settings.match.parts) {
-  const fs::path folder = fs::temp_directory_path() / ("touchline-clip-" + util::to_hex(util::random_bytes(4)));
+  const fs::path folder =
+      fs::temp_directory_path() / ("touchline-clip-" + util::to_hex(util::random_bytes(4)));
   fs::create_directory(folder);
   const absl::Cleanup remove_folder = [&folder] { fs::remove_all(folder); };
   if (ctl::child_process({.argv = encoder_command(settings, folder), .log = folder / "log"}).wait() != 0) {
@@ -176,8 +178,8 @@ std::string ladder_video::stream::segment(segment_number number) const {
   std::string bytes = clip[number % clip_segments];
   const auto add_to_field = [&bytes](std::string_view box, std::uint64_t amount) {
     const std::string_view field = box.substr(4);  // after the version and flags
-    media::set_number(bytes, field.data() - bytes.data(), media::field_reader(field).number(field.size()) + amount,
-                      field.size());
+    media::set_number(bytes, field.data() - bytes.data(),
+                      media::field_reader(field).number(field.size()) + amount, field.size());
   };
   for_each_box(bytes, "moof", [&](std::string_view moof) {
     add_to_field(media::find_box(moof, {"mfhd"}), (loops * clip_fragments) - skipped_fragments);

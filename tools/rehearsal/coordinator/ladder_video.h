@@ -1,6 +1,6 @@
-// Real H.264 at several sizes, with commentaries, as `touchline ingest` uploads it: each track in files of its
-// own, or in parts as one multiplex. ffmpeg encodes a short clip before the rehearsal, and it is then played in
-// a loop, on a timeline that runs on.
+// Real H.264 at several sizes, with commentaries, as `touchline ingest` uploads it: each track in files of
+// its own, or in parts as one multiplex. ffmpeg encodes a short clip before the rehearsal, and it is then
+// played in a loop, on a timeline that runs on.
 #pragma once
 
 #include <filesystem>

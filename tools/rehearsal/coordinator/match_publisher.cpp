@@ -68,7 +68,8 @@ void match_publisher::describe_video(wire::segment& published, std::uint32_t par
   }
   const std::string base = publishing::synthetic_base(context_.settings.match, published.number());
   const std::string_view last =
-      parts_kept == 0 ? std::string_view(base) : media::split_parts(base, context_.settings.match.parts).at(parts_kept - 1);
+      parts_kept == 0 ? std::string_view(base)
+                      : media::split_parts(base, context_.settings.match.parts).at(parts_kept - 1);
   published.set_base_digest(digest_of({base.data(), last.end()}));
 }
 
