@@ -39,17 +39,18 @@ def make_clip(folder: Path, height: int) -> Path:
 class LiveMatch:
     cluster: Cluster
     edge: Node
-    token: str
+    program: str
     joined: int = 0
 
     def join(self) -> str | None:
-        """A session's URL, each time with other choices. None if the edge has no room."""
+        """A new member's session, each time with other choices. None if the edge has no room."""
         self.joined += 1
         choices, rest = {}, self.joined
         for name, values in CHOICES.items():
             rest, index = divmod(rest, len(values))
             choices[name] = values[index]
-        status, body = request(f"{self.edge.url}/v1/matches/live/sessions", self.token, "POST", choices)
+        token = subprocess.check_output([self.program, "token", "--cluster", self.cluster.folder], text=True)
+        status, body = request(f"{self.edge.url}/v1/matches/live/sessions", token.strip(), "POST", choices)
         return str(json.loads(body)["urls"][0]) if status == 201 else None
 
     def leave(self, session: str) -> None:
@@ -77,11 +78,10 @@ def live_match(
         }
         catalogue_url = f"{origin.url}/v1/matches/live"
         request(catalogue_url, cluster.operator_token, "PUT", {**catalogue, "compositor": "pixels"})
-        token = subprocess.check_output([program, "token", "--cluster", folder], text=True).strip()
         command = [program, "ingest", "--cluster", str(folder), "--match", "live", "--input", str(clip)]
         command += ["--input-option", "stream_loop=-1", "--rungs", f"{clip.stem}:{KBIT_S[int(clip.stem)]}"]
         with started(command + ingest, folder / "logs" / "ingest.log"):
-            match = LiveMatch(cluster, edge, token)
+            match = LiveMatch(cluster, edge, program)
             seconds_until(lambda: match.join() is not None, 30)
             session = match.join() or ""
             seconds_until(lambda: match.newest(session) >= 1, 60)

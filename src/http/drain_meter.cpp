@@ -12,14 +12,31 @@ constexpr std::size_t max_samples = 4 * samples_per_burst;
 constexpr millis poll_period_ms = 20;
 constexpr millis window_ms = 2000;
 
+/// Each time counts for its bytes, so that playlists and sound do not hide the video.
+millis percentile_ms(std::vector<std::pair<millis, std::size_t>>& times_and_bytes, std::size_t percent) {
+  std::ranges::sort(times_and_bytes);
+  std::size_t total = 0;
+  for (const auto& [took_ms, bytes] : times_and_bytes) {
+    total += bytes;
+  }
+  std::size_t passed = 0;
+  for (const auto& [took_ms, bytes] : times_and_bytes) {
+    passed += bytes;
+    if (passed * 100 > total * percent) {
+      return took_ms;
+    }
+  }
+  return 0;
+}
+
 }  // namespace
 
-void drain_meter::handed_off(const server_connection& connection, std::uint64_t serial,
+void drain_meter::handed_off(const server_connection& connection, std::uint64_t serial, std::size_t bytes,
                              std::size_t open_connections) {
   if (++skipped_ <= open_connections / samples_per_burst || pending_.size() == max_samples) {
     return;
   }
-  pending_.push_back({&connection, serial, clock_.running_ms(), std::exchange(skipped_, 0)});
+  pending_.push_back({&connection, serial, clock_.running_ms(), bytes, std::exchange(skipped_, 0)});
   if (!poll_timer_.pending()) {
     polled_ms_ = clock_.running_ms();
     poll_timer_.every(poll_period_ms, [this] { poll(); });
@@ -36,7 +53,7 @@ void drain_meter::poll() {
     if (in_kernel) {
       kernel_bytes_ += *in_kernel * sample.weight;
     } else {
-      finished_.push_back({now_ms, now_ms - sample.began_ms});
+      finished_.push_back({now_ms, now_ms - sample.began_ms, sample.bytes});
     }
     return !in_kernel;
   });
@@ -50,27 +67,22 @@ void drain_meter::poll() {
 
 drain_stats drain_meter::stats() const {
   const millis now_ms = clock_.running_ms();
-  std::vector<millis> times_ms;
+  std::vector<std::pair<millis, std::size_t>> times;
   for (const finished_sample& sample : finished_) {
     if (now_ms - sample.ended_ms < window_ms) {
-      times_ms.push_back(sample.took_ms);
+      times.emplace_back(sample.took_ms, sample.bytes);
     }
   }
   // A burst that has only just been written would otherwise look quick.
-  std::ranges::sort(times_ms);
-  const millis usual_ms = times_ms.empty() ? 0 : times_ms[times_ms.size() / 2];
+  const millis usual_ms = percentile_ms(times, 50);
   for (const pending_sample& sample : pending_) {
     if (now_ms - sample.began_ms >= usual_ms) {
-      times_ms.push_back(now_ms - sample.began_ms);
+      times.emplace_back(now_ms - sample.began_ms, sample.bytes);
     }
   }
-  if (times_ms.empty()) {
-    return {.busy_ms = busy_ms_};
-  }
-  std::ranges::sort(times_ms);
-  return {.median_ms = times_ms[times_ms.size() / 2],
-          .p90_ms = times_ms[times_ms.size() * 9 / 10],
-          .samples = times_ms.size(),
+  return {.median_ms = percentile_ms(times, 50),
+          .p90_ms = percentile_ms(times, 90),
+          .samples = times.size(),
           .unsent_bytes = kernel_bytes_,
           .busy_ms = busy_ms_};
 }

@@ -17,7 +17,8 @@ class drain_meter {
   explicit drain_meter(util::scheduler& clock) : clock_(clock), poll_timer_(clock) {}
 
   /// The response to that request is complete, and has been handed to the socket.
-  void handed_off(const server_connection& connection, std::uint64_t serial, std::size_t open_connections);
+  void handed_off(const server_connection& connection, std::uint64_t serial, std::size_t bytes,
+                  std::size_t open_connections);
   /// The times, and the kernel's share of the unsent bytes.
   [[nodiscard]] drain_stats stats() const;
 
@@ -26,11 +27,13 @@ class drain_meter {
     const server_connection* connection;
     std::uint64_t serial;
     millis began_ms;
+    std::size_t bytes;
     std::size_t weight;  // how many responses it stands for
   };
   struct finished_sample {
     millis ended_ms;
     millis took_ms;
+    std::size_t bytes;
   };
 
   void poll();

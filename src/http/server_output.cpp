@@ -60,7 +60,7 @@ void server_connection::respond(const response& whole) {
     deliveries_.add(whole.on_delivered);
   }
   if (whole.tail || !whole.chain.empty()) {
-    server_.drain.handed_off(*this, serial_, server_.open_connections);
+    server_.drain.handed_off(*this, serial_, bytes, server_.open_connections);
   }
   // Single bytes are taken from the response's own, so one without any cannot wait.
   const std::size_t shared = bytes - whole.body.size();
@@ -163,7 +163,7 @@ void server_connection::append(buffer_chain more, bool last) {
   }
   write_chunk({}, {.chain = more}, last);
   if (last) {
-    server_.drain.handed_off(*this, serial_, server_.open_connections);
+    server_.drain.handed_off(*this, serial_, response{.chain = more}.body_bytes(), server_.open_connections);
     response_ended();
     return;
   }

@@ -97,6 +97,21 @@ TEST_F(lower_rendition, viewers_who_are_slow_by_themselves_cost_nobody_a_rung) {
   EXPECT_EQ(served, 0);
 }
 
+TEST_F(lower_rendition,
+       it_also_helps_a_few_viewers_who_cannot_keep_up_and_each_failed_return_doubles_the_wait) {
+  std::vector<int> tried_top_at;
+  for (int segment = 0; segment < 80; ++segment) {
+    publish();
+    served = cap.track_for(match, match.next() - 1, 0);
+    cap.requested(match, 0, served);
+    cap.observe({.download_ms = served == 0 ? 2400 : 400});
+    if (served == 0) {
+      tried_top_at.push_back(segment);
+    }
+  }
+  EXPECT_THAT(tried_top_at, ::testing::ElementsAre(0, 11, 32, 73));
+}
+
 TEST_F(lower_rendition, a_playlist_names_what_stands_in_with_its_init_and_only_grows) {
   std::string before = playlist(0);
   for (const int viewers : {100, 190, 190, 190, 1, 1, 1, 1, 1, 1, 1, 1, 1, 1, 1, 1}) {

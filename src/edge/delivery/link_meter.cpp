@@ -20,7 +20,8 @@ placement::link_use link_meter::take_window() {
   const http::drain_stats now = link_.drain();
   const http::drain_stats before = std::exchange(before_, now);
   placement::link_use use{.bytes = now.total_bytes - before.total_bytes,
-                          .viewers = static_cast<double>(std::exchange(sent_ms_, 0)) / segment_period_ms};
+                          .viewers = static_cast<double>(std::exchange(sent_ms_, 0)) / segment_period_ms,
+                          .download_ms = now.median_ms};
   const std::uint64_t large_bytes = now.large_bodies.bytes - before.large_bodies.bytes;
   waiting_ms_ =
       (waiting_ms_ / 2) + static_cast<double>(now.large_bodies.waiting_ms - before.large_bodies.waiting_ms);

@@ -13,6 +13,7 @@ namespace {
 
 /// The next segment may have been named already, and the one after must be fetched and measured.
 constexpr int windows_to_take_effect = 3;
+constexpr int max_backoff = 16;
 
 /// The video tracks, highest first.
 absl::InlinedVector<track_id, 8> ladder_of(const model::seal& sealed) {
@@ -70,6 +71,7 @@ void rendition_cap::requested(const feed::match& match, track_id wanted, track_i
   demand_.one_rung_higher +=
       rate(served == wanted ? wanted : stand_in(newest, wanted, std::max<std::size_t>(withdrawn_, 1) - 1));
   demand_.most_rungs = std::max(demand_.most_rungs, ladder_of(newest).size());
+  demand_.longest_segment_ms = std::max<millis>(demand_.longest_segment_ms, newest.duration_ms());
 }
 
 void rendition_cap::match_changed(const feed::match& match) {
@@ -80,26 +82,39 @@ void rendition_cap::match_changed(const feed::match& match) {
 
 placement::link_use rendition_cap::observe(placement::link_use link) {
   const demand seen = std::exchange(demand_, {});
-  const double fill = static_cast<double>(link.busy_ms) / segment_period_ms;
+  // A few viewers never make a queue, however thin the link. But if most can hardly keep up, it matters
+  // little whose link is the cause.
+  const double fill =
+      std::max(link.queued ? static_cast<double>(link.busy_ms) / segment_period_ms : 0,
+               static_cast<double>(link.download_ms) / static_cast<double>(seen.longest_segment_ms));
   const auto scaled = [&](double rates) { return seen.served > 0 ? rates / seen.served : 1; };
   ++windows_since_change_;
   windows_with_room_ =
       fill * scaled(seen.one_rung_higher) < tune::raise_rendition_below() ? windows_with_room_ + 1 : 0;
-  if (link.queued && fill > tune::lower_rendition_above() && withdrawn_ + 1 < seen.most_rungs &&
-      (withdrawn_ == 0 || windows_since_change_ >= windows_to_take_effect)) {
-    withdraw(withdrawn_ + 1, link.busy_ms);
-  } else if (withdrawn_ > 0 && windows_with_room_ * segment_period_ms >= tune::raise_rendition_after_ms()) {
-    withdraw(withdrawn_ - 1, link.busy_ms);
+  if (just_raised_ && windows_since_change_ * segment_period_ms > 2 * tune::raise_rendition_after_ms()) {
+    just_raised_ = false;
+    backoff_ = 1;
+  }
+  if (fill > tune::lower_rendition_above() && withdrawn_ + 1 < seen.most_rungs &&
+      (withdrawn_ == 0 || just_raised_ || windows_since_change_ >= windows_to_take_effect)) {
+    backoff_ = std::min(just_raised_ ? 2 * backoff_ : backoff_, max_backoff);
+    withdraw(withdrawn_ + 1, fill);
+  } else if (withdrawn_ > 0 &&
+             windows_with_room_ * segment_period_ms >= backoff_ * tune::raise_rendition_after_ms()) {
+    withdraw(withdrawn_ - 1, fill);
   }
   link.busy_ms = std::lround(static_cast<double>(link.busy_ms) * scaled(seen.wanted));
   return link;
 }
 
-void rendition_cap::withdraw(std::size_t rungs, millis busy_ms) {
-  if (rungs > withdrawn_) {
-    log::warn("the link is full, so a lower rendition is sent", {{"withdrawn", rungs}, {"link_ms", busy_ms}});
+void rendition_cap::withdraw(std::size_t rungs, double fill) {
+  const auto percent = std::lround(100 * fill);
+  just_raised_ = rungs < withdrawn_;
+  if (!just_raised_) {
+    log::warn("the link is full, so a lower rendition is sent",
+              {{"withdrawn", rungs}, {"percent_full", percent}});
   } else {
-    log::info("the link has room for a higher rendition", {{"withdrawn", rungs}, {"link_ms", busy_ms}});
+    log::info("the link has room for a higher rendition", {{"withdrawn", rungs}, {"percent_full", percent}});
   }
   withdrawn_ = rungs;
   withdrawn_gauge_.Set(static_cast<double>(rungs));

@@ -41,15 +41,18 @@ class rendition_cap {
     double one_rung_higher = 0;
     double wanted = 0;
     std::size_t most_rungs = 0;
+    millis longest_segment_ms = segment_period_ms;
   };
 
-  void withdraw(std::size_t rungs, millis busy_ms);
+  void withdraw(std::size_t rungs, double fill);
 
   std::size_t withdrawn_ = 0;
   absl::flat_hash_map<match_id, history> histories_;
   demand demand_;
   int windows_since_change_ = 0;
   int windows_with_room_ = 0;
+  bool just_raised_ = false;  // too lately to know that it fits
+  int backoff_ = 1;           // times the wait before a rung comes back
   prometheus::Gauge& withdrawn_gauge_ = util::gauge(
       "touchline_renditions_withdrawn", "Top rungs that lower ones stand in for, since the link is full.");
 };
