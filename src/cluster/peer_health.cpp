@@ -18,7 +18,12 @@ constexpr std::string_view pong = "!";
 
 peer_health::peer_health(util::scheduler& clock, rpc::transport& peers, const map_view& view,
                          const gossip& site)
-    : clock_(clock), peers_(peers), view_(view), site_(site), ticker_(clock), ticked_ms_(clock.now_ms()) {
+    : clock_(clock),
+      peers_(peers),
+      view_(view),
+      site_(site),
+      ticker_(clock),
+      due_ms_(clock.now_ms() + tune::keepalive_every_ms()) {
   peers_.listen(rpc::channel::health, [this](node_id from, std::string_view bytes) { receive(from, bytes); });
   ticker_.once(tune::keepalive_every_ms(), [this] { tick(); });
 }
@@ -98,11 +103,11 @@ millis peer_health::timeout_ms() const {
 void peer_health::tick() {
   const millis now_ms = clock_.now_ms();
   const millis period_ms = tune::keepalive_every_ms();
-  const millis lag_ms =
-      std::min(now_ms - std::exchange(ticked_ms_, now_ms) - period_ms, tune::peer_timeout_ms());
+  const millis lag_ms = std::min(now_ms - due_ms_, tune::peer_timeout_ms());
   const double fading = 1 - (static_cast<double>(period_ms) / static_cast<double>(tune::estimate_life_ms()));
   own_lag_ms_ = std::max(own_lag_ms_ * fading, static_cast<double>(lag_ms));
-  ticker_.once(period_ms, [this] { tick(); });
+  due_ms_ = now_ms + clock_.next_tick_in_ms(period_ms);
+  ticker_.once(due_ms_ - now_ms, [this] { tick(); });
 
   for (const node_id fallback : fallbacks_) {
     if (in_service(fallback) && !peers_.congested(fallback, rpc::channel::health)) {

@@ -76,7 +76,7 @@ class peer_health {
   std::function<void(node_id)> on_keepalive_;
   std::function<bool()> overloaded_ = [] { return false; };
   util::timer ticker_;
-  millis ticked_ms_;
+  millis due_ms_;          // of the next tick
   double own_lag_ms_ = 0;  // the worst of the last few seconds
 };
 

@@ -10,6 +10,7 @@
 #include <ctime>
 #include <map>
 #include <mutex>
+#include <numeric>
 #include <thread>
 #include <vector>
 
@@ -108,6 +109,7 @@ struct loop::state {
   bool clients_muted = false;
   bool reads_paused = false;
   millis clients_polled_ms = monotonic_ms();
+  millis started_ms = monotonic_ms();
   millis woke_ms = monotonic_ms();
   std::int64_t charged_until_us = monotonic_us();
   util::priority_arbiter arbiter;
@@ -322,6 +324,11 @@ millis loop::running_ms() const {
 millis loop::lag_ms(priority level) const {
   const millis now = now_ms();
   return std::max(state_->lags[index_of(level)].peak_ms(now), now - state_->first_due_ms(level));
+}
+
+millis loop::next_tick_in_ms(millis period_ms) const {
+  // Counted from the start, so that the processes of one host do not all wake together.
+  return period_ms - (now_ms() - state_->started_ms) % std::gcd(period_ms, max_wait_ms);
 }
 
 loop::timer_id loop::after(millis delay_ms, priority level, std::function<void()> task) {

@@ -38,6 +38,7 @@ class loop final : public util::scheduler {
   [[nodiscard]] millis wall_ms() const override;
   [[nodiscard]] millis running_ms() const override;
   [[nodiscard]] millis lag_ms(util::priority level) const override;
+  [[nodiscard]] millis next_tick_in_ms(millis period_ms) const override;
   using scheduler::after;
   timer_id after(millis delay_ms, util::priority level, std::function<void()> task) override;
   void cancel(timer_id id) override;

@@ -11,9 +11,13 @@ void timer::once(millis delay_ms, std::function<void()> task) {
 }
 
 void timer::every(millis period_ms, std::function<void()> task) {
-  once(period_ms, [this, period_ms, task = std::move(task)] {
-    every(period_ms, task);
-    task();
+  repeat(period_ms, period_ms, std::make_shared<const std::function<void()>>(std::move(task)));
+}
+
+void timer::repeat(millis delay_ms, millis period_ms, std::shared_ptr<const std::function<void()>> task) {
+  once(delay_ms, [this, period_ms, task = std::move(task)] {
+    repeat(clock_.next_tick_in_ms(period_ms), period_ms, task);
+    (*task)();
   });
 }
 

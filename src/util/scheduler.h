@@ -3,6 +3,7 @@
 
 #include <cstdint>
 #include <functional>
+#include <memory>
 
 #include "util/priority.h"
 #include "util/types.h"
@@ -27,6 +28,10 @@ class scheduler {
   /// counting what still waits. The lag of `peers` is the lag of the loop itself.
   [[nodiscard]] virtual millis lag_ms(priority level) const = 0;
 
+  /// The delay until a periodic task's next run, which is at most `period_ms`. A real loop shortens it so
+  /// that such tasks share a wake-up, which costs more than most of them do.
+  [[nodiscard]] virtual millis next_tick_in_ms(millis period_ms) const { return period_ms; }
+
   /// Once it is due, the task waits for its class's turn. Long work is cut into tasks of a slice or less
   /// (priority.h). In the class `peers`, a delay of 0 runs after the input that is already waiting.
   virtual timer_id after(millis delay_ms, priority level, std::function<void()> task) = 0;
@@ -46,12 +51,14 @@ class timer {
   ~timer() { stop(); }
 
   void once(millis delay_ms, std::function<void()> task);
-  /// Missed periods are dropped, not made up.
+  /// First after a whole period, and then as next_tick_in_ms() says. Missed periods are not made up.
   void every(millis period_ms, std::function<void()> task);
   void stop();
   [[nodiscard]] bool pending() const { return id_ != 0; }
 
  private:
+  void repeat(millis delay_ms, millis period_ms, std::shared_ptr<const std::function<void()>> task);
+
   scheduler& clock_;
   scheduler::timer_id id_ = 0;
   priority level_;
