@@ -52,7 +52,8 @@ std::optional<parsed_token> parse(std::string_view token) {
   parsed_token parsed{object_in(signed_text.substr(0, signed_text.find('.'))),
                       object_in(signed_text.substr(signed_text.find('.') + 1)), signed_text,
                       util::from_base64url(token.substr(signed_text.size() + 1)).value_or("")};
-  return parsed.header.is_object() && parsed.claims.is_object() ? std::optional(parsed) : std::nullopt;
+  return parsed.header.is_object() && parsed.claims.is_object() ? std::optional(std::move(parsed))
+                                                                : std::nullopt;
 }
 
 check check_secret_signature(const parsed_token& token, const token_rules& rules) {

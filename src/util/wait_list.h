@@ -84,6 +84,10 @@ class wait_list {
 
   static std::uint32_t index_of(wait_id id) { return static_cast<std::uint32_t>(id); }
 
+  [[nodiscard]] bool is_due_at(wait_id id, millis deadline_ms) const {
+    return parked(id) && slots_[index_of(id)].deadline_ms == deadline_ms;
+  }
+
   void arm() {
     timer_.once(std::max<millis>(deadlines_.begin()->first - clock_.now_ms(), 0), [this] { expire(); });
   }
@@ -91,13 +95,28 @@ class wait_list {
   void expire() {
     const auto due = deadlines_.extract(deadlines_.begin());
     for (const wait_id id : due.mapped()) {
-      if (parked(id) && slots_[index_of(id)].deadline_ms == due.key()) {
+      if (is_due_at(id, due.key())) {
         slots_[index_of(id)].deadline_ms = 0;
         on_deadline_(id);
       }
     }
+    drop_stale_deadlines();
     if (!deadlines_.empty()) {
       arm();
+    }
+  }
+
+  /// Most entries are released before their deadlines, which must then not wake the loop one by one.
+  void drop_stale_deadlines() {
+    while (!deadlines_.empty()) {
+      auto& [deadline_ms, ids] = *deadlines_.begin();
+      while (!ids.empty() && !is_due_at(ids.back(), deadline_ms)) {
+        ids.pop_back();
+      }
+      if (!ids.empty()) {
+        return;
+      }
+      deadlines_.erase(deadlines_.begin());
     }
   }
 
