@@ -39,6 +39,7 @@ class edge_sessions_impl final : public edge_sessions {
     timer_.every(tick_ms, [this] {
       replicas_.tick();
       reporter_.tick();
+      channel_.flush();  // so that repair requests share a write with this turn's keepalives
     });
   }
 

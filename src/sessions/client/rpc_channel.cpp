@@ -55,6 +55,7 @@ wire::envelope& rpc_channel::envelope_for(node_id to) {
 }
 
 void rpc_channel::flush() {
+  flush_timer_.stop();
   for (const auto& [to, envelope] : outgoing_) {
     peers_.send_message(to, rpc::channel::sessions, envelope);
   }

@@ -45,10 +45,11 @@ class rpc_channel {
   /// For repairs and exports: large ones take the bulk connection, where they cannot hold up a lease.
   void send_bulk(node_id to, wire::request request);
   void send_bulk(node_id to, wire::reply reply);
+  /// Hands over now what would otherwise wait for the loop's next turn.
+  void flush();
 
  private:
   wire::envelope& envelope_for(node_id to);
-  void flush();
   void open(node_id from, const wire::envelope& envelope);
 
   rpc::transport& peers_;
