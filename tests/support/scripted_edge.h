@@ -19,7 +19,8 @@ class scripted_edge {
   using script = std::function<void(const http::request&, http::response_handle)>;
 
   /// HTTPS if it is given a certificate and its key.
-  explicit scripted_edge(io::loop& owner, const std::string& certificate_file = {}, const std::string& key_file = {})
+  explicit scripted_edge(io::loop& owner, const std::string& certificate_file = {},
+                         const std::string& key_file = {})
       : scheme_(key_file.empty() ? "http" : "https"),
         server_(owner, {.listen = "127.0.0.1:0", .certificate_file = certificate_file, .key_file = key_file},
                 [this](const http::request& request, http::response_handle asker) {
