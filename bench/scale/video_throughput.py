@@ -100,7 +100,7 @@ def main() -> None:
     parser.add_argument("--program", default="build/release/touchline")
     parser.add_argument("--heights", type=int, nargs="+", default=[720, 1080])
     parser.add_argument("--schemes", nargs="+", default=["http", "https"])
-    parser.add_argument("--viewers", type=int, default=600)
+    parser.add_argument("--viewers", type=int, default=300)
     parser.add_argument("--seconds", type=int, default=10)
     parser.add_argument("--rounds", type=int, default=3)
     options = parser.parse_args()

@@ -2,10 +2,12 @@
 
 #include <absl/container/inlined_vector.h>
 #include <sys/epoll.h>
+#include <sys/sendfile.h>
 
 #include <array>
 #include <system_error>
 
+#include "io/memory_files.h"
 #include "io/stream_tls.h"
 
 namespace touchline::io {
@@ -13,6 +15,18 @@ namespace {
 
 constexpr std::size_t max_gathered_pieces = 32;
 constexpr std::uint32_t hang_up_events = EPOLLRDHUP | EPOLLHUP | EPOLLERR;
+
+/// True if any of them has a memory file.
+bool note_large_buffers(std::span<const write_piece> pieces) {
+  bool has_file = false;
+  for (const write_piece& piece : pieces) {
+    if (piece.shared != nullptr && piece.bytes.size() >= memory_files::min_bytes) {
+      memory_files::of_this_thread().note_use(*piece.shared);
+      has_file |= memory_files::of_this_thread().find(*piece.shared) >= 0;
+    }
+  }
+  return has_file;
+}
 
 }  // namespace
 
@@ -91,9 +105,22 @@ std::string_view stream::read(std::span<char> buffer) {
   return {buffer.data(), got};
 }
 
-std::size_t stream::transmit(std::span<iovec> pieces) {
+std::size_t stream::transmit(std::span<iovec> pieces, int flags) {
   const msghdr message{.msg_iov = pieces.data(), .msg_iovlen = pieces.size()};
-  const ssize_t sent = sendmsg(socket_.get(), &message, MSG_NOSIGNAL);
+  return note_sent(sendmsg(socket_.get(), &message, MSG_NOSIGNAL | flags));
+}
+
+std::size_t stream::transmit_front() {
+  if (const int file = memory_files::of_this_thread().find(wire_.front_buffer()); file >= 0) {
+    auto offset = static_cast<off_t>(wire_.front_buffer()->size() - wire_.front().size());
+    return note_sent(sendfile(socket_.get(), file, &offset, wire_.front().size()));
+  }
+  std::array<iovec, max_gathered_pieces> room{};
+  const std::span<iovec> pieces = std::span(room).first(wire_.gather(room));
+  return transmit(pieces, pieces.size() < wire_.piece_count() ? MSG_MORE : 0);
+}
+
+std::size_t stream::note_sent(ssize_t sent) {
   if (sent >= 0) {
     return static_cast<std::size_t>(sent);
   }
@@ -113,12 +140,12 @@ void stream::note_error() {
 
 void stream::write(std::span<const write_piece> pieces) {
   std::size_t sent = 0;
-  if (!tls_ && status_.writable && wire_.empty()) {
+  if (!tls_ && !note_large_buffers(pieces) && status_.writable && wire_.empty()) {
     absl::InlinedVector<iovec, max_gathered_pieces> gathered;
     for (const write_piece& piece : pieces.first(std::min(pieces.size(), max_gathered_pieces))) {
       gathered.push_back(to_iovec(piece.bytes));
     }
-    sent = transmit({gathered.data(), gathered.size()});
+    sent = transmit({gathered.data(), gathered.size()}, 0);
   }
   for (const write_piece& piece : pieces) {
     const std::size_t done = std::min(sent, piece.bytes.size());
@@ -150,8 +177,7 @@ void stream::queue(std::string_view bytes) {
 
 void stream::flush_wire() {
   while (!wire_.empty() && status_.writable && !status_.write_closed) {
-    std::array<iovec, max_gathered_pieces> pieces{};
-    wire_.consume(transmit(std::span(pieces).first(wire_.gather(pieces))));
+    wire_.consume(transmit_front());
   }
   if (status_.write_closed) {
     wire_ = {};

@@ -47,7 +47,7 @@ class stream {
   /// Empty if nothing has arrived, or the input has ended.
   std::string_view read(std::span<char> buffer);
 
-  /// Sends the pieces with one system call.
+  /// Sends the pieces with one system call, and one more for each that has a memory file.
   void write(std::span<const write_piece> pieces);
   void write(std::initializer_list<write_piece> pieces) { write(std::span(pieces.begin(), pieces.end())); }
   /// Queues, for a later flush(). A large amount may start to leave at once.
@@ -97,7 +97,10 @@ class stream {
   };
 
   std::size_t receive(std::span<char> buffer);
-  std::size_t transmit(std::span<iovec> pieces);
+  /// These three return how many bytes the socket took.
+  std::size_t transmit(std::span<iovec> pieces, int flags);
+  std::size_t transmit_front();
+  std::size_t note_sent(ssize_t sent);
   void flush_wire();
   void note_error();
 

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "io/memory_files.h"
+
 namespace touchline::io {
 
 void write_queue::append(std::string_view bytes) {
@@ -25,6 +27,9 @@ void write_queue::append(shared_bytes bytes, std::size_t from) {
 std::size_t write_queue::gather(std::span<iovec> into) const {
   const std::size_t count = std::min(into.size(), pieces_.size());
   for (std::size_t i = 0; i < count; ++i) {
+    if (i > 0 && memory_files::of_this_thread().find(pieces_[i].shared) >= 0) {
+      return i;
+    }
     into[i] = to_iovec(pieces_[i].rest());
   }
   return count;

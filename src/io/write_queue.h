@@ -23,11 +23,14 @@ class write_queue {
 
   /// The first piece. The queue must not be empty.
   [[nodiscard]] std::string_view front() const { return pieces_.front().rest(); }
-  /// Points `into` at the first pieces, and returns how many.
+  /// Null unless the first piece is the end of a shared buffer.
+  [[nodiscard]] const shared_bytes& front_buffer() const { return pieces_.front().shared; }
+  /// Points `into` at the first pieces, and returns how many. It stops before a later one that has a memory file.
   [[nodiscard]] std::size_t gather(std::span<iovec> into) const;
   void consume(std::size_t bytes);
 
   [[nodiscard]] bool empty() const { return size_ == 0; }
+  [[nodiscard]] std::size_t piece_count() const { return pieces_.size(); }
   [[nodiscard]] std::size_t size() const { return size_; }
   /// The memory that only this queue keeps alive.
   [[nodiscard]] std::size_t copied_bytes() const;

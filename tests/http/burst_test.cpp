@@ -2,6 +2,7 @@
 #include <thread>
 
 #include "http/server_fixture.h"
+#include "io/memory_files.h"
 #include "io/pacer.h"
 
 namespace touchline::http {
@@ -100,6 +101,29 @@ TEST_F(Burst, ABodyThatWaitsForTheLinkArrivesWholeAndItsConnectionGoesOn) {
   }
   EXPECT_GT(server->drain().large_bodies.bytes_that_waited, 0);
   EXPECT_GE(right, 3);
+  EXPECT_EQ(wrong, 0);
+}
+
+TEST_F(Burst, PopularBuffersComeRightFromMemoryFilesAlsoToAClientThatHasGone) {
+  start();
+  add_viewers(2 * io::memory_files::min_uses);
+  for (const std::size_t size : {70'000, 3'000'000, 70'000}) {
+    harness::raw_client leaver(events, address);
+    ASSERT_TRUE(holds(viewers.size()));
+    leaver.send("GET /v1/hold HTTP/1.1\r\n\r\n");
+    ASSERT_TRUE(holds(viewers.size() + 1));
+    leaver.close();
+    const std::array chain{share(util::random_bytes(size)), share("band"), share(util::random_bytes(size))};
+    tail = share(*chain[0] + *chain[1] + *chain[2]);
+    for (std::size_t i = 0; i < held.size(); ++i) {
+      held[i].respond({.body = bodies[i], .chain = chain});
+    }
+    held.clear();
+    bodies.clear();
+    ASSERT_TRUE(holds(viewers.size()));
+    EXPECT_GE(io::memory_files::of_this_thread().find(chain[2]), 0);
+  }
+  EXPECT_EQ(right, 3 * viewers.size());
   EXPECT_EQ(wrong, 0);
 }
 
