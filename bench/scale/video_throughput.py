@@ -1,7 +1,7 @@
 """Gbit/s a core of personal video, against nginx sending everyone one of its segments as a static file.
 
-The same wrk asks each server for the same rate, which is about one segment a viewer every 2 s. The figure is bits
-received over the server's processor time, all threads and kernel time included.
+wrk takes one segment for each viewer every 2 s, in a burst: the edge holds its requests, and for nginx it pauses.
+The figure is bits received over the server's processor time, all threads and kernel time included.
 """
 
 import argparse
@@ -31,11 +31,11 @@ http {{
 """
 REQUESTS = """
 local sessions, turn = {{{0}}}, 0
-function delay() return math.random(1500, 2500) end
+function delay() return {2} end
 function request()
+  local number = {1} + math.floor(turn / #sessions)
   turn = turn + 1
-  local number = {1} + math.floor((os.time() - {2}) / 2)
-  return wrk.format("GET", sessions[turn % #sessions + 1] .. "/" .. number .. ".m4s?wait=1000")
+  return wrk.format("GET", sessions[turn % #sessions + 1] .. "/" .. number .. ".m4s?wait=5000")
 end
 """
 
@@ -60,10 +60,10 @@ def bytes_sent(url: str) -> int:
     return sum(map(int, re.findall(r"bytes_acked:(\d+)", sockets)))
 
 
-def write_requests(folder: Path, match: LiveMatch, sessions: list[str]) -> Path:
+def write_requests(folder: Path, match: LiveMatch, sessions: list[str], delay_ms: int) -> Path:
     paths = ",".join(json.dumps(each.removeprefix(match.edge.url)) for each in sessions)
     script = folder / "requests.lua"
-    script.write_text(REQUESTS.format(paths, match.newest(sessions[0]) - 1, int(time.time())))
+    script.write_text(REQUESTS.format(paths, match.newest(sessions[0]) + 1, delay_ms))
     return script
 
 
@@ -72,7 +72,7 @@ def time_touchline(folder: Path, match: LiveMatch, sessions: list[str], seconds:
         return total(match.cluster.metrics(match.edge), "touchline_segments_sent_total", overlay)
 
     before, plain_before = sent(), sent('"plain"')
-    script = write_requests(folder, match, sessions)
+    script = write_requests(folder, match, sessions, 0)
     gbit_s = measure(match.edge.url, script, len(sessions), seconds, match.edge.cpu_s)
     return {"touchline": gbit_s, "plain_share": (sent('"plain"') - plain_before) / (sent() - before)}
 
@@ -89,7 +89,7 @@ def time_nginx(folder: Path, match: LiveMatch, sessions: list[str], seconds: int
     with started(command, folder / "logs" / "nginx.log") as nginx:
         seconds_until((folder / "nginx.pid").exists, 10)
         schedstat = Path(f"/proc/{nginx.pid}/schedstat")
-        url, script = f"{scheme}://{address}:8099", write_requests(folder, match, sessions)
+        url, script = f"{scheme}://{address}:8099", write_requests(folder, match, sessions, 2000)
         return measure(
             url, script, len(sessions), seconds, lambda: int(schedstat.read_text().split()[0]) / 1e9
         )
@@ -100,7 +100,7 @@ def main() -> None:
     parser.add_argument("--program", default="build/release/touchline")
     parser.add_argument("--heights", type=int, nargs="+", default=[720, 1080])
     parser.add_argument("--schemes", nargs="+", default=["http", "https"])
-    parser.add_argument("--viewers", type=int, default=300)
+    parser.add_argument("--viewers", type=int, default=600)
     parser.add_argument("--seconds", type=int, default=10)
     parser.add_argument("--rounds", type=int, default=3)
     options = parser.parse_args()
