@@ -1,6 +1,6 @@
 // Copies of the large buffers that many clients are sent, as files in memory. sendfile() gives a socket a
-// reference to a file's pages, where a write copies every byte. A file can be closed while sockets still hold its
-// pages.
+// reference to a file's pages, where a write copies every byte. A file can be closed while sockets still hold
+// its pages.
 #pragma once
 
 #include <cstdint>

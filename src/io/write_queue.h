@@ -25,7 +25,8 @@ class write_queue {
   [[nodiscard]] std::string_view front() const { return pieces_.front().rest(); }
   /// Null unless the first piece is the end of a shared buffer.
   [[nodiscard]] const shared_bytes& front_buffer() const { return pieces_.front().shared; }
-  /// Points `into` at the first pieces, and returns how many. It stops before a later one that has a memory file.
+  /// Points `into` at the first pieces, and returns how many. It stops before a later one that has a memory
+  /// file.
   [[nodiscard]] std::size_t gather(std::span<iovec> into) const;
   void consume(std::size_t bytes);
 
