@@ -9,6 +9,7 @@
 #include "overlay/compositor.h"
 #include "overlay/match/match_tracker.h"
 #include "util/cores.h"
+#include "util/crypto_context.h"
 
 namespace touchline::bench {
 namespace {
@@ -17,6 +18,7 @@ using std::chrono::steady_clock;
 
 double composite_us_on(int core, const overlay::compositor& composer) {
   util::keep_to_cores({&core, 1});
+  util::use_own_crypto_context();
   const auto began = steady_clock::now();
   double made = 0;
   while (steady_clock::now() - began < std::chrono::seconds(1)) {

@@ -2,6 +2,8 @@
 
 #include <ctime>
 
+#include "util/crypto_context.h"
+
 namespace touchline::render {
 namespace {
 
@@ -18,6 +20,7 @@ executor thread_executor(io::workers& threads) {
     auto cpu_ms = std::make_shared<double>();
     threads.run(
         [cpu_ms, work = std::move(work)] {
+          util::use_own_crypto_context();
           const double before_ms = thread_cpu_ms();
           work();
           *cpu_ms = thread_cpu_ms() - before_ms;
