@@ -12,6 +12,13 @@ bool in_use(const source& held) {
          std::ranges::any_of(held.objects, [](const auto& each) { return each.second.awaited(); });
 }
 
+/// A burst's table had room for the peers' objects too, most of which are gone once they are delivered.
+void shrink(source& held) {
+  if (held.arrived() && !held.open && held.objects.capacity() > 3 * held.objects.size()) {
+    held.objects.rehash(0);
+  }
+}
+
 std::size_t max_bytes() {
   return tune::cache_mib() << 20;
 }
@@ -75,6 +82,7 @@ void object_store::evict() {
       bytes_ -= next->second.bytes;
       next = sources_.erase(next);
     } else {
+      shrink(next->second);
       by_use.push_back(next++);
     }
   }

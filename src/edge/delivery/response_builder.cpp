@@ -8,6 +8,8 @@
 namespace touchline::edge {
 namespace {
 
+constexpr std::size_t max_choices_remembered = 8192;
+
 void append_number(std::string& out, std::uint64_t number) {
   const fmt::format_int digits(number);
   out.append(digits.data(), digits.size());
@@ -46,11 +48,7 @@ http::response response_builder::segment(const viewer_slot& viewer, const feed::
   append_number(json_, held.sealed.number());
   json_ += R"(,"preferences":)";
   if (chosen) {
-    const std::pair wanted(match.info.id(), chosen->choice);
-    if (std::exchange(described_, wanted) != wanted) {
-      choice_members_ = overlay::choice_members(match.info.choices(), chosen->choice);
-    }
-    append_preferences(json_, chosen->version, choice_members_);
+    append_preferences(json_, chosen->version, choice_members(match, chosen->choice));
   } else {
     json_ += "null";
   }
@@ -91,6 +89,17 @@ http::response response_builder::nothing_yet(const viewer_slot& viewer) {
   headers_ = common_headers_;
   append_confirmed(viewer);
   return {.status = 204, .headers = headers_};
+}
+
+const std::string& response_builder::choice_members(const feed::match& match, combination choice) {
+  if (choice_members_.size() >= max_choices_remembered) {
+    choice_members_.clear();
+  }
+  std::string& text = choice_members_[{match.info.id(), choice}];
+  if (text.empty()) {
+    text = overlay::choice_members(match.info.choices(), choice);
+  }
+  return text;
 }
 
 void response_builder::append_confirmed(const viewer_slot& viewer) {

@@ -1,6 +1,8 @@
 // Puts a viewer's own few hundred bytes in front of a shared composite. This runs once a viewer a segment.
 #pragma once
 
+#include <absl/container/flat_hash_map.h>
+
 #include <optional>
 #include <string>
 #include <vector>
@@ -29,13 +31,12 @@ class response_builder {
   http::response audio(const viewer_slot& viewer);
 
  private:
+  const std::string& choice_members(const feed::match& match, combination choice);
   void append_confirmed(const viewer_slot& viewer);
 
   const auth::credentials& signer_;
   sessions::session_store& sessions_;
-  // Viewers of one combination are written one after another, so the last one's text usually fits.
-  std::pair<match_id, combination> described_;
-  std::string choice_members_;
+  absl::flat_hash_map<std::pair<match_id, combination>, std::string> choice_members_;
   std::vector<segment_number> confirmed_;
   std::string common_headers_;
   std::string json_;
