@@ -63,6 +63,9 @@ inline ratio spare_share({"spare_share", 0.2, "of a thread", 0.01, 1,
 inline duration request_ahead_every_ms({"request_ahead_every_ms", segment_period_ms / 4.0, "ms", 0, 2000,
                                         "Requests for a segment that is still to come are gathered for this "
                                         "long before they go to their owners."});
+inline duration gather_objects_ms({"gather_objects_ms", 25, "ms", 0, 100,
+                                   "While more are being rendered, small composites for a site peer are "
+                                   "gathered for this long, since one write costs as much as several."});
 inline duration review_every_ms({"review_every_ms", 25, "ms", 1, 200,
                                  "How often deadlines and late peers are looked at during a burst."});
 inline util::tunable<std::size_t> cache_mib(
@@ -106,6 +109,10 @@ inline ratio hedge_burst({"hedge_burst", 100, "composites", 0, 100'000,
 inline ratio max_slowdown_to_hedge({"max_slowdown_to_hedge", 2, "times", 1, 100,
                                     "A machine this slow shares its cores, and a hedge would take them from "
                                     "the peer that it is waiting for."});
+inline count steal_from_peers({"steal_from_peers", 3, "machines", 0, 100,
+                               "A machine that has finished its share of a burst offers to help this many."});
+inline ratio steal_ms({"steal_ms", 8, "ms", 1, 100,
+                       "The most work that each of them hands over at once. A shorter burst makes no offers."});
 inline ratio outlier_ratio(
     {"outlier_ratio", 4, "times", 1.5, 1000,
      "A machine this much slower than its site's median is ejected from compositing."});

@@ -5,6 +5,9 @@
 namespace touchline::render {
 namespace {
 
+/// A larger object fills its own packets, and should start on its way.
+constexpr std::size_t max_gathered_bytes = std::size_t{32} << 10;
+
 void write(const source_key& source, wire::source& out) {
   out.set_match(source.match);
   out.set_sequence(source.sequence);
@@ -20,7 +23,7 @@ source_key read(const wire::source& told) {
 }  // namespace
 
 peer_channel::peer_channel(util::scheduler& clock, rpc::transport& peers, receiver& to)
-    : clock_(clock), peers_(peers), flush_timer_(clock) {
+    : clock_(clock), peers_(peers), flush_timer_(clock), gather_timer_(clock) {
   peers_.listen_for<wire::control>(rpc::channel::render, [this, &to](node_id from, wire::control& message) {
     heard_ms_[from] = clock_.running_ms();
     if (message.has_variants()) {
@@ -29,6 +32,8 @@ peer_channel::peer_channel(util::scheduler& clock, rpc::transport& peers, receiv
       to.on_progress(from, message.progress());
     } else if (message.has_unavailable()) {
       to.on_unavailable(from);
+    } else if (message.has_idle()) {
+      to.on_idle(from);
     }
   });
   peers_.listen_for<wire::object>(rpc::channel::render_bulk, [this, &to](node_id from, wire::object& sent) {
@@ -88,6 +93,18 @@ void peer_channel::send_object(std::span<const node_id> to, const object_key& ke
   const shared_bytes message = share(object.SerializeAsString());
   for (const node_id peer : to) {
     unsent_[peer].push_back({message, clock_.now_ms()});
+    if (message->size() > max_gathered_bytes) {
+      send_unsent(peer);
+    }
+  }
+  if (!gather_timer_.pending()) {
+    gather_timer_.once(tune::gather_objects_ms(), [this] { flush_objects(); });
+  }
+}
+
+void peer_channel::flush_objects() {
+  gather_timer_.stop();
+  for (const auto& [peer, queue] : unsent_) {
     send_unsent(peer);
   }
 }
@@ -114,6 +131,12 @@ void peer_channel::send_progress(node_id to, double slowdown) {
 void peer_channel::send_unavailable(node_id to) {
   wire::control message;
   message.set_unavailable(true);
+  peers_.send_message(to, rpc::channel::render, message);
+}
+
+void peer_channel::send_idle(node_id to) {
+  wire::control message;
+  message.set_idle(true);
   peers_.send_message(to, rpc::channel::render, message);
 }
 

@@ -1,5 +1,5 @@
-// The cache's traffic with its site peers. Requests and refusals are batched, and objects wait here while a
-// peer's link is congested, so that none is dropped in silence.
+// The cache's traffic with its site peers. Requests, refusals and small objects are batched. Objects also
+// wait here while a peer's link is congested, so that none is dropped in silence.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
@@ -24,6 +24,7 @@ class peer_channel {
     virtual void on_object(node_id from, const object_key& key, buffer_chain body) = 0;
     virtual void on_progress(node_id from, double slowdown) = 0;
     virtual void on_unavailable(node_id from) = 0;
+    virtual void on_idle(node_id from) = 0;
   };
 
   peer_channel(util::scheduler& clock, rpc::transport& peers, receiver& to);
@@ -34,9 +35,12 @@ class peer_channel {
   void refuse(node_id to, const object_key& key);
   void flush();
 
+  /// A small one waits for others, until flush_objects() or for `gather_objects_ms`.
   void send_object(std::span<const node_id> to, const object_key& key, const buffer_chain& body);
+  void flush_objects();
   void send_progress(node_id to, double slowdown);
   void send_unavailable(node_id to);
+  void send_idle(node_id to);
 
   /// When that peer last said anything here, on the clock that leaves out stalls.
   [[nodiscard]] millis heard_ms(node_id peer) const;
@@ -56,6 +60,7 @@ class peer_channel {
   absl::flat_hash_map<node_id, std::deque<unsent>> unsent_;
   absl::flat_hash_map<node_id, millis> heard_ms_;
   util::timer flush_timer_;
+  util::timer gather_timer_;
 };
 
 }  // namespace touchline::render

@@ -271,6 +271,7 @@ void render_cache::on_rendered(const object_key& key, buffer_chain body) {
   if (!body.empty()) {
     hedging_.count_work();
     complete(key, *wanted, std::move(body), true);
+    offer_help_soon();
     return;
   }
   for (const node_id peer : wanted->peers) {
@@ -286,7 +287,7 @@ void render_cache::on_rendered(const object_key& key, buffer_chain body) {
 
 void render_cache::complete(const object_key& key, object& wanted, buffer_chain body, bool rendered_here) {
   source& from = *store_.find(key.source);
-  channel_.send_object(wanted.peers, key, body);
+  send_to_peers(wanted.peers, key, body);
   leave_burst(wanted);
   if (wanted.job) {
     scheduler_.cancel(*wanted.job);
@@ -295,7 +296,7 @@ void render_cache::complete(const object_key& key, object& wanted, buffer_chain 
     channel_.cancel(*wanted.upstream, key);
   }
   // A part that nobody asked for was rendered only so that its segment would be ready sooner.
-  const bool worth_keeping = rendered_here && (key.source.part == 0 || wanted.awaited());
+  const bool worth_keeping = (rendered_here || wanted.render_here) && (key.source.part == 0 || wanted.awaited());
   auto waiters = std::move(wanted.waiters);
   if (!from.arrived()) {
     store_.charge(from, size_of(body));

@@ -4,7 +4,7 @@
 // Invariants:
 // - Once a source has arrived, each of its waiters is answered by the object's deadline: with the object,
 //   else with the plain segment.
-// - A peer's request is rendered here and never passed on, so requests cannot go round in a circle. It is
+// - A peer's request stays queued here until it is rendered, so requests cannot wait in a circle. It is
 //   answered with the object, a refusal or "unavailable", and with progress reports until then.
 // - Requests are sent ahead, so nothing but the result crosses the site once the source has arrived.
 #pragma once
@@ -100,6 +100,7 @@ class render_cache final : peer_channel::receiver {
   void on_object(node_id from, const object_key& key, buffer_chain body) override;
   void on_progress(node_id from, double slowdown) override;
   void on_unavailable(node_id from) override;
+  void send_to_peers(std::span<const node_id> to, const object_key& key, const buffer_chain& body);
   [[nodiscard]] bool spliced(const source_key& key) const;
   [[nodiscard]] bool worth_sharing(const source_key& key) const;
   [[nodiscard]] double slowdown() const { return std::max(scheduler_.slowdown(), threads_a_core_); }
@@ -109,6 +110,13 @@ class render_cache final : peer_channel::receiver {
   void fail_over(const object_key& key, source& from, object& wanted);
   void report_progress(const absl::flat_hash_set<node_id>& owed);
   void hedge(std::vector<std::pair<std::uint32_t, object_key>> late);
+  [[nodiscard]] bool has_time_to_spare() const;
+
+  // render_cache_stealing.cpp: sharing out the end of a burst.
+  void offer_help_soon();
+  void offer_help();
+  void on_idle(node_id from) override;
+  [[nodiscard]] bool worth_stealing(const source_key& key) const;
 
   util::scheduler& clock_;
   node_id self_;
@@ -132,8 +140,11 @@ class render_cache final : peer_channel::receiver {
   util::timer route_ahead_timer_;
   util::timer route_now_timer_;
   util::timer review_timer_;
+  util::timer offer_timer_{clock_, util::priority::compositing};
   millis progress_sent_ms_ = 0;
   prometheus::Counter& silent_peers_ = failover_counter("silent");
+  prometheus::Counter& stolen_ = util::counter("touchline_composites_stolen_total",
+                                               "Composites requested from a site peer that had finished its own.");
 };
 
 }  // namespace touchline::render

@@ -60,7 +60,7 @@ void render_cache::on_request(node_id from, const source_key& key, const wire::b
     }
     object& wanted = held.objects[named.variant];
     if (!wanted.body.empty()) {
-      channel_.send_object({&from, 1}, named, wanted.body);
+      send_to_peers({&from, 1}, named, wanted.body);
       continue;
     }
     if (held.arrived() && !wanted.awaited()) {
@@ -114,6 +114,14 @@ void render_cache::on_unavailable(node_id from) {
     }
   }
   route();  // now, before anything else from that peer makes it seem usable again
+}
+
+void render_cache::send_to_peers(std::span<const node_id> to, const object_key& key,
+                                 const buffer_chain& body) {
+  channel_.send_object(to, key, body);
+  if (!scheduler_.has_live_work()) {
+    channel_.flush_objects();
+  }
 }
 
 bool render_cache::spliced(const source_key& key) const {
@@ -207,11 +215,14 @@ void render_cache::fail_over(const object_key& key, source& from, object& wanted
   route_later(from, key.variant, wanted);
 }
 
-/// Owners render the most watched first, so this machine starts from the other end. It does so only with
-/// cores of its own and nothing else to do: on shared cores the time would be taken from those owners.
+/// On shared cores the time would be taken from the peers that it was meant to help.
+bool render_cache::has_time_to_spare() const {
+  return scheduler_.idle() && slowdown() < tune::max_slowdown_to_hedge() && !viewers_.overloaded();
+}
+
+/// Owners render the most watched first, so this machine starts from the other end.
 void render_cache::hedge(std::vector<std::pair<std::uint32_t, object_key>> late) {
-  if (late.empty() || !scheduler_.idle() || slowdown() >= tune::max_slowdown_to_hedge() ||
-      viewers_.overloaded()) {
+  if (late.empty() || !has_time_to_spare()) {
     return;
   }
   std::ranges::sort(late);
@@ -230,7 +241,10 @@ void render_cache::report_progress(const absl::flat_hash_set<node_id>& owed) {
   if (clock_.now_ms() - progress_sent_ms_ < tune::peer_timeout_ms() / 3) {
     return;
   }
-  progress_sent_ms_ = clock_.now_ms();
+  // Peers count silence from the source's arrival, so a burst need not begin with a message to each.
+  if (clock_.now_ms() - std::exchange(progress_sent_ms_, clock_.now_ms()) > tune::max_peer_timeout_ms()) {
+    return;
+  }
   owners_.report_slowdown(self_, slowdown());
   for (const node_id peer : owed) {
     channel_.send_progress(peer, slowdown());

@@ -48,6 +48,17 @@ void render_scheduler::dispatch() {
   }
 }
 
+bool render_scheduler::has_live_work() const {
+  return (!queue_.empty() && queue_.begin()->first.kind == urgency::live) ||
+         std::ranges::any_of(running_, [](const auto& each) { return each->kind == urgency::live; });
+}
+
+void render_scheduler::for_each_live(absl::FunctionRef<void(const object_key&)> visit) const {
+  for (auto next = queue_.begin(); next != queue_.end() && next->first.kind == urgency::live; ++next) {
+    visit(next->second.key);
+  }
+}
+
 double render_scheduler::cost_ms(const source_key& source) const {
   const auto found = costs_.find({source.match, source.track});
   // An estimate expires, or one that refuses every job could never be corrected.

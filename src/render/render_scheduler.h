@@ -5,6 +5,7 @@
 
 #include <absl/container/btree_map.h>
 #include <absl/container/flat_hash_map.h>
+#include <absl/functional/function_ref.h>
 
 #include <deque>
 #include <functional>
@@ -48,6 +49,12 @@ class render_scheduler {
   void dispatch();
 
   [[nodiscard]] bool idle() const { return queue_.empty() && running_.empty(); }
+  /// More results of live segments are about to come.
+  [[nodiscard]] bool has_live_work() const;
+  /// The queued jobs of live segments, the most urgent first.
+  void for_each_live(absl::FunctionRef<void(const object_key&)> visit) const;
+  /// Processor time in the current or the last burst, divided by the threads.
+  [[nodiscard]] double burst_cpu_ms() const { return cpu_ms_ / threads_; }
   /// Processor time for one object of that source's track. It errs low, and is 0 until it has been measured.
   [[nodiscard]] double cost_ms(const source_key& source) const;
   /// Elapsed time over processor time in the current or the last burst: 1 on cores of its own.

@@ -18,11 +18,8 @@ class scripted_edge {
  public:
   using script = std::function<void(const http::request&, http::response_handle)>;
 
-  /// HTTPS if it is given a certificate and its key.
-  explicit scripted_edge(io::loop& owner, const std::string& certificate_file = {},
-                         const std::string& key_file = {})
-      : scheme_(key_file.empty() ? "http" : "https"),
-        server_(owner, {.listen = "127.0.0.1:0", .certificate_file = certificate_file, .key_file = key_file},
+  explicit scripted_edge(io::loop& owner)
+      : server_(owner, {.listen = "127.0.0.1:0"},
                 [this](const http::request& request, http::response_handle asker) {
                   requests.push_back(fmt::format("{}?{}{}", request.path, request.query, request.body));
                   if (answer) {
@@ -30,13 +27,12 @@ class scripted_edge {
                   }
                 }) {}
 
-  [[nodiscard]] std::string url() const { return fmt::format("{}://127.0.0.1:{}", scheme_, server_.port()); }
+  [[nodiscard]] std::string url() const { return fmt::format("http://127.0.0.1:{}", server_.port()); }
 
   script answer;                      // without one, it stays silent
   std::vector<std::string> requests;  // path?query, and then the body
 
  private:
-  std::string_view scheme_;
   http::http_server server_;
 };
 

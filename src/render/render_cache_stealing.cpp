@@ -1,0 +1,61 @@
+// Work stealing. A machine that has finished its share of a burst tells a few site peers, and each that is
+// still busy requests the last of its own queue from it. Those jobs stay queued where they were, and are
+// cancelled when their result comes, so a thief that fails costs nothing.
+#include "render/render_cache.h"
+
+namespace touchline::render {
+
+void render_cache::offer_help_soon() {
+  if (!offer_timer_.pending() && scheduler_.idle() && scheduler_.burst_cpu_ms() >= tune::steal_ms()) {
+    offer_timer_.once(0, [this] { offer_help(); });
+  }
+}
+
+void render_cache::offer_help() {
+  const std::vector<node_id>& machines = view_.machines_of(view_.own_site());
+  const auto place = static_cast<std::size_t>(std::ranges::find(machines, self_) - machines.begin());
+  if (!has_time_to_spare() || place == machines.size()) {
+    return;
+  }
+  for (std::size_t step = 1; step <= tune::steal_from_peers() && step < machines.size(); ++step) {
+    if (const node_id peer = machines[(place + step) % machines.size()]; health_.responsive(peer)) {
+      channel_.send_idle(peer);
+    }
+  }
+}
+
+/// The thief lacks what has been rendered here of a segment's parts, and would do all of that again.
+bool render_cache::worth_stealing(const source_key& key) const {
+  const feed::match* match = feed_.find(key.match);
+  const auto held = match != nullptr ? match->find(key.sequence) : nullptr;
+  return held && held->sealed.parts().empty() && worth_sharing(key);
+}
+
+void render_cache::on_idle(node_id from) {
+  health_.heard(from);
+  std::vector<std::pair<object_key, double>> kept;  // the most urgent first, with their costs
+  double kept_ms = 0;
+  scheduler_.for_each_live([&](const object_key& key) {
+    if (const object* wanted = store_.find(key); wanted != nullptr && !wanted->upstream) {
+      kept_ms += kept.emplace_back(key, scheduler_.cost_ms(key.source)).second;
+    }
+  });
+  // This machine and each of those that may offer get an equal share.
+  double left_ms = std::min(tune::steal_ms(), kept_ms / (tune::steal_from_peers() + 1));
+  for (; !kept.empty() && kept.back().second > 0 && kept.back().second <= left_ms; kept.pop_back()) {
+    const auto& [key, cost_ms] = kept.back();
+    if (!worth_stealing(key.source)) {
+      break;
+    }
+    object& wanted = *store_.find(key);
+    wanted.upstream = from;
+    wanted.requested_ms = clock_.running_ms();
+    channel_.request(from, key, wanted.viewers + wanted.peer_viewers,
+                     std::max<millis>(wanted.due.at_ms - clock_.now_ms(), 1));
+    stolen_.Increment();
+    left_ms -= cost_ms;
+  }
+  channel_.flush();
+}
+
+}  // namespace touchline::render
