@@ -17,20 +17,20 @@
 
 namespace {
 
-namespace cluster = touchline::cluster;
-namespace io = touchline::io;
-namespace util = touchline::util;
+using namespace touchline;
 
-double processor_us() {
-  return static_cast<double>(std::clock()) * 1e6 / CLOCKS_PER_SEC;
+double thread_us() {
+  timespec now{};
+  clock_gettime(CLOCK_THREAD_CPUTIME_ID, &now);
+  return (static_cast<double>(now.tv_sec) * 1e6) + (static_cast<double>(now.tv_nsec) / 1e3);
 }
 
 struct side {
   template <class Work>
   void run(Work work) {
-    const double before_us = processor_us();
+    const double before_us = thread_us();
     work();
-    spent_us += processor_us() - before_us;
+    spent_us += thread_us() - before_us;
   }
 
   /// Frees the connections, and says how much memory that returned.

@@ -111,8 +111,9 @@ inline ratio max_slowdown_to_hedge({"max_slowdown_to_hedge", 2, "times", 1, 100,
                                     "the peer that it is waiting for."});
 inline count steal_from_peers({"steal_from_peers", 3, "machines", 0, 100,
                                "A machine that has finished its share of a burst offers to help this many."});
-inline ratio steal_ms({"steal_ms", 8, "ms", 1, 100,
-                       "The most work that each of them hands over at once. A shorter burst makes no offers."});
+inline ratio steal_ms(
+    {"steal_ms", 8, "ms", 1, 100,
+     "The most work that each of them hands over at once. A shorter burst makes no offers."});
 inline ratio outlier_ratio(
     {"outlier_ratio", 4, "times", 1.5, 1000,
      "A machine this much slower than its site's median is ejected from compositing."});

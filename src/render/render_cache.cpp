@@ -296,7 +296,8 @@ void render_cache::complete(const object_key& key, object& wanted, buffer_chain 
     channel_.cancel(*wanted.upstream, key);
   }
   // A part that nobody asked for was rendered only so that its segment would be ready sooner.
-  const bool worth_keeping = (rendered_here || wanted.render_here) && (key.source.part == 0 || wanted.awaited());
+  const bool worth_keeping =
+      (rendered_here || wanted.render_here) && (key.source.part == 0 || wanted.awaited());
   auto waiters = std::move(wanted.waiters);
   if (!from.arrived()) {
     store_.charge(from, size_of(body));

@@ -143,8 +143,9 @@ class render_cache final : peer_channel::receiver {
   util::timer offer_timer_{clock_, util::priority::compositing};
   millis progress_sent_ms_ = 0;
   prometheus::Counter& silent_peers_ = failover_counter("silent");
-  prometheus::Counter& stolen_ = util::counter("touchline_composites_stolen_total",
-                                               "Composites requested from a site peer that had finished its own.");
+  prometheus::Counter& stolen_ =
+      util::counter("touchline_composites_stolen_total",
+                    "Composites requested from a site peer that had finished its own.");
 };
 
 }  // namespace touchline::render
