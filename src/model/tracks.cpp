@@ -31,7 +31,12 @@ bool is_gap(const seal& sealed, track_id id, int part) {
   }
   const std::uint32_t wanted = id_in_multiplex(sealed, id);
   return wanted != 0 && part > 0 && part <= sealed.parts_size() &&
-         std::ranges::count(sealed.parts(part - 1).track_ids(), wanted) == 0;
+         sealed.parts(part - 1).durations_us().count(wanted) == 0;
+}
+
+std::int64_t duration_us(const part& one, std::uint32_t id_in_multiplex) {
+  const auto exact = one.durations_us().find(id_in_multiplex);
+  return exact != one.durations_us().end() ? exact->second : std::int64_t{one.duration_ms()} * 1000;
 }
 
 const std::string& init_hash(const seal& sealed, track_id id) {

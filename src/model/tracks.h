@@ -25,6 +25,9 @@ std::uint32_t id_in_multiplex(const seal& sealed, track_id id);
 /// Whether there is nothing for the track to play in that part, counted from 1, or in the segment for 0.
 bool is_gap(const seal& sealed, track_id id, int part = 0);
 
+/// For how long one track plays in the part, or is silent if that is a gap.
+std::int64_t duration_us(const part& one, std::uint32_t id_in_multiplex);
+
 /// The track must be known.
 const std::string& init_hash(const seal& sealed, track_id id);
 

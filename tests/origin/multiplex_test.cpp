@@ -1,6 +1,7 @@
 // A ladder that comes as one multiplex in parts, at three simulated origins.
 #include <gmock/gmock.h>
 
+#include "media/fmp4.h"
 #include "media/multiplex.h"
 #include "model/tracks.h"
 #include "origin/ingest/encoder_requests.h"
@@ -199,7 +200,10 @@ TEST(Multiplex, EveryTrackHasItsOwnInitLanguageAndRate) {
     EXPECT_EQ(model::init_hash(closed, id), util::sha256(inits.at(id).bytes));
     EXPECT_EQ(model::id_in_multiplex(closed, id), id + 1);
     EXPECT_THAT(model::base_hashes(closed, id), ElementsAre(closed.base_hash()));
-    EXPECT_EQ(closed.tracks(id).media().duration_ms(), 2000U);
+    EXPECT_EQ(closed.tracks(id).media().duration_ms(),
+              media::read_segment(media::separate_track(stream('A').segment(3), id + 1),
+                                  media::read_init(inits.at(id).bytes).value())
+                  ->duration_ms);
   }
   EXPECT_EQ(closed.tracks(1).width(), 64U);
   EXPECT_EQ(closed.tracks(3).language(), "pt-BR");
@@ -214,7 +218,7 @@ TEST(Multiplex, AStalledEncodersSegmentClosesShortAndItsNextIsNotHeldBack) {
   encoder.paused = true;
   rig.play(2000);
   EXPECT_EQ(rig.describe("A"), "A0 A1 A2 A3/2");
-  EXPECT_EQ(rig.sealed(3).tracks(2).media().duration_ms(), 800U);
+  EXPECT_EQ(rig.sealed(3).tracks(1).media().duration_ms(), 800U);
   encoder.paused = false;
   rig.play(200);
   EXPECT_EQ(rig.head().open().parts_size(), 2);
@@ -250,7 +254,7 @@ TEST(Multiplex, DatesRunEvenlyWhenOwnTimesStep) {
   };
   EXPECT_NEAR(rig.sealed(3).time_ms() - rig.sealed(2).time_ms(), 500, 50);
   for (segment_number number = 3; number < 6; ++number) {
-    EXPECT_EQ(date_ms(number) - date_ms(number - 1), 1998);
+    EXPECT_EQ(date_ms(number) - date_ms(number - 1), 2000);
   }
 }
 

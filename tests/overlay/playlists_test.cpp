@@ -179,11 +179,14 @@ TEST(playlists, each_track_of_a_multiplex_lists_its_parts_and_reports_on_the_oth
   for (const std::vector<std::uint32_t>& ids : {std::vector{1U, 2U, 3U}, {1, 2}}) {
     model::part& part = *sealed.add_parts();
     part.set_duration_ms(400);
-    part.mutable_track_ids()->Assign(ids.begin(), ids.end());
+    for (const std::uint32_t id : ids) {
+      (*part.mutable_durations_us())[id] = id < 3 ? 400'000 : 405'333;
+    }
   }
   auto open = std::make_shared<feed::held_seal>(*match.seals.back());
   open->sealed.set_number(1);
   match.open = open;
+  EXPECT_THAT(live_playlist(match), HasSubstr("PART-TARGET=0.406\n"));
   EXPECT_THAT(live_playlist(match), EndsWith(R"(#EXT-X-PART:DURATION=0.400,URI="1.m4s?part=0",INDEPENDENT=YES
 #EXT-X-PART:DURATION=0.400,URI="1.m4s?part=1"
 #EXT-X-PRELOAD-HINT:TYPE=PART,URI="1.m4s?part=2"
@@ -191,7 +194,8 @@ TEST(playlists, each_track_of_a_multiplex_lists_its_parts_and_reports_on_the_oth
 #EXT-X-RENDITION-REPORT:URI="tracks/2/live.m3u8",LAST-MSN=1,LAST-PART=1
 )"));
   EXPECT_THAT(live_playlist(match, 2),
-              EndsWith(R"(#EXT-X-PART:DURATION=0.400,URI="1.m4s?part=1",INDEPENDENT=YES,GAP=YES
+              EndsWith(R"(#EXT-X-PART:DURATION=0.405333,URI="1.m4s?part=0",INDEPENDENT=YES
+#EXT-X-PART:DURATION=0.400,URI="1.m4s?part=1",INDEPENDENT=YES,GAP=YES
 #EXT-X-PRELOAD-HINT:TYPE=PART,URI="1.m4s?part=2"
 #EXT-X-RENDITION-REPORT:URI="../../live.m3u8",LAST-MSN=1,LAST-PART=1
 #EXT-X-RENDITION-REPORT:URI="../../tracks/1/live.m3u8",LAST-MSN=1,LAST-PART=1

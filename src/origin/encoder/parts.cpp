@@ -6,9 +6,9 @@
 namespace touchline::origin::encoder {
 namespace {
 
-void extend_run(encoder_run& run, const staged_segment& closed, millis length_ms, millis now_ms) {
+void extend_run(encoder_run& run, const staged_segment& closed, millis closed_ms, millis now_ms) {
   media_span grown = run.sealed();
-  const millis added_ms = std::max<millis>(length_ms - duration_ms(grown), 0);
+  const millis added_ms = std::max<millis>(closed_ms - duration_ms(grown), 0);
   // The rest counts as having come at its own pace, so a late close says nothing about the encoder.
   const auto later = [&](millis at_ms) { return std::max(at_ms, std::min(at_ms + added_ms, now_ms)); };
   grown.set_end_ms(grown.end_ms() + added_ms);
@@ -42,12 +42,12 @@ bool may_open(encoder_state& state, std::uint64_t staged_id) {
 }
 
 std::vector<model::track> close_open_segment(encoder_state& state, const staged_segment& closed,
-                                             millis length_ms, millis now_ms) {
+                                             const std::vector<model::part>& parts, millis now_ms) {
   if (encoder_run* run = find_run(state, state.open_run())) {
-    extend_run(*run, closed, length_ms, now_ms);
+    extend_run(*run, closed, length_ms(parts, 0), now_ms);
   }
   state.clear_open_run();
-  return extend_tracks(state, closed, length_ms);
+  return extend_tracks(state, closed, parts);
 }
 
 }  // namespace touchline::origin::encoder

@@ -15,6 +15,6 @@ bool may_open(encoder_state& state, std::uint64_t staged_id);
 
 /// `closed` has all the parts of the open run's segment. Gives the tracks for its seal.
 std::vector<model::track> close_open_segment(encoder_state& state, const staged_segment& closed,
-                                             millis length_ms, millis now_ms);
+                                             const std::vector<model::part>& parts, millis now_ms);
 
 }  // namespace touchline::origin::encoder

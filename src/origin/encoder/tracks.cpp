@@ -3,6 +3,7 @@
 #include <functional>
 #include <tuple>
 
+#include "model/tracks.h"
 #include "origin/encoder/inits.h"
 #include "origin/encoder/ladder.h"
 #include "origin/encoder/listings.h"
@@ -76,7 +77,7 @@ const supplier* supplier_of(const std::vector<supplier>& suppliers, const publis
   return find_in(suppliers, [&known](const supplier& each) { return each.supplies(known); });
 }
 
-/// A member plays for as long as its multiplex does, unless its samples are missing or far out of step.
+/// A member of a multiplex has none if its samples are missing, or far out of step.
 std::vector<queued_segment> share_of(const encoder_state& state, const supplier& from,
                                      const queued_segment& led) {
   if (from.run->id() != state.active_run()) {
@@ -84,7 +85,7 @@ std::vector<queued_segment> share_of(const encoder_state& state, const supplier&
   }
   const auto own = span_of(*led.segment, from.init());
   return own && std::abs(own->start_ms() - led.span.start_ms()) <= track_wait_ms
-             ? std::vector{led}
+             ? std::vector<queued_segment>{{led.segment, *own}}
              : std::vector<queued_segment>{};
 }
 
@@ -185,8 +186,10 @@ void fill(encoder_state& state, model::track& track, const supplier& from,
     media.set_duration_ms(media.duration_ms() + static_cast<std::uint32_t>(duration_ms(span)));
     bytes += bytes_of(*segment, from.id_in_multiplex());
     set.taken.push_back({*segment, from.init(), span});
-    *run.mutable_sealed() = span;
-    run.set_sealed_sequence(segment->last_sequence());
+    if (from.member <= 0) {  // a multiplex keeps its first member's time
+      *run.mutable_sealed() = span;
+      run.set_sealed_sequence(segment->last_sequence());
+    }
   }
   track.set_peak_bits_per_s(std::max(before.peak_bits_per_s() * (before.width() == track.width() ? 1 : 0),
                                      overlay::bits_per_s(bytes, media.duration_ms())));
@@ -294,12 +297,21 @@ track_set take_tracks(encoder_state& state, const queued_segment& led) {
   return set;
 }
 
-std::vector<model::track> extend_tracks(encoder_state& state, const staged_segment& grown, millis length_ms) {
+millis length_ms(const std::vector<model::part>& parts, std::uint32_t id_in_multiplex) {
+  std::int64_t length_us = 0;
+  for (const model::part& part : parts) {
+    length_us += model::duration_us(part, id_in_multiplex);
+  }
+  return (length_us + 500) / 1000;
+}
+
+std::vector<model::track> extend_tracks(encoder_state& state, const staged_segment& grown,
+                                        const std::vector<model::part>& parts) {
   std::vector<model::track> tracks;
   for (published_track& known : *state.mutable_tracks()) {
     model::track& track = *known.mutable_track();
     model::track_media& media = *track.mutable_media();
-    media.set_duration_ms(static_cast<std::uint32_t>(length_ms));
+    media.set_duration_ms(static_cast<std::uint32_t>(length_ms(parts, media.id_in_multiplex())));
     if (!media.hashes().empty()) {
       media.set_hashes(0, grown.hash());
     }

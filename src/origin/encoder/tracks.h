@@ -33,6 +33,10 @@ bool followers_are_ready(encoder_state& state, const media_span& led);
 track_set take_tracks(encoder_state& state, const queued_segment& led);
 
 /// The tracks that were last taken, all from one segment's first part, now that it has grown to this.
-std::vector<model::track> extend_tracks(encoder_state& state, const staged_segment& grown, millis length_ms);
+std::vector<model::track> extend_tracks(encoder_state& state, const staged_segment& grown,
+                                        const std::vector<model::part>& parts);
+
+/// For how long one track plays in them.
+millis length_ms(const std::vector<model::part>& parts, std::uint32_t id_in_multiplex);
 
 }  // namespace touchline::origin::encoder

@@ -15,6 +15,11 @@ prometheus::Counter& closed_short() {
                        "Segments whose last parts never came, and that were closed without them");
 }
 
+/// A timing is under an hour.
+std::uint32_t microseconds_of(const media::segment_timing& timing, std::uint32_t timescale) {
+  return static_cast<std::uint32_t>(media::to_millis(timing.duration * 1000, timescale));
+}
+
 class abandonment final : public closing {
  public:
   abandonment(const publishing_context& context, std::string name, segment_number number, int parts)
@@ -44,8 +49,16 @@ model::part describe_part(const video_head& head, std::string_view bytes, std::u
   part.set_size(static_cast<std::uint32_t>(bytes.size()));
   part.set_duration_ms(timing ? static_cast<std::uint32_t>(timing->duration_ms)
                               : media::part_share(segment_period_ms, index, planned));
-  for (const media::track_samples& track : media::read_fragments(bytes).tracks) {
-    part.add_track_ids(track.track_id);
+  if (timing) {
+    (*part.mutable_durations_us())[0] = microseconds_of(*timing, head.init().timescale());
+  }
+  if (const encoder_run* run = encoder::find_run(head.encoders(), head.encoders().sealed_run())) {
+    const staged_segment samples = encoder::describe_segment({}, bytes);
+    for (const encoder_init& member : run->init().members()) {
+      if (const auto own = encoder::timing_of(samples, member)) {
+        (*part.mutable_durations_us())[member.track_id()] = microseconds_of(*own, member.timescale());
+      }
+    }
   }
   return part;
 }
@@ -103,10 +116,9 @@ transaction closing::close_as(const match_metadata& match, const blob& base,
                         .parts = std::move(parts),
                         .planned_parts = head.open().planned_parts()};
   if (head.encoders().open_run() != 0) {
-    segment.tracks = encoder::close_open_segment(
-        *head.mutable_encoders(), encoder::describe_segment(base.hash, *base.bytes),
-        segment.place.timing ? segment.place.timing->duration_ms : head.open().duration_ms(),
-        cluster_time_ms());
+    segment.tracks = encoder::close_open_segment(*head.mutable_encoders(),
+                                                 encoder::describe_segment(base.hash, *base.bytes),
+                                                 segment.parts, cluster_time_ms());
   }
   return close_segment(match, std::move(head), {std::move(segment), cluster_time_ms(), signature()});
 }

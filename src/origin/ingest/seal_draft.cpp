@@ -14,21 +14,17 @@ namespace {
 /// A little longer than the sites keep a segment, so that they never ask for one that is gone.
 constexpr millis kept_ms = feed::retention_ms + 10'000;
 constexpr segment_number max_kept_seals = 4096;
-/// Over a playlist's length, that keeps dates within a frame or so of the media.
-constexpr millis max_date_slew_divisor = 1000;
 
-/// An encoder's own times can step, as the origins learn its delay. A player that changes rendition finds its
-/// place by dates, and with only a few parts in hand it stalls if they have stepped. So dates follow gently.
+/// An encoder's own times wander and step, as the origins learn its delay. Players place parts by their
+/// dates, and lose video if those are even a millisecond off the media. So dates keep to the media until a
+/// discontinuity.
 millis date_offset_ms(const video_head& head, const model::seal& sealed) {
   const previous_segment& previous = head.previous();
   if (sealed.planned_parts() == 0 || head.encoders().sealed_run() == 0 || head.next() == 0 ||
       sealed.discontinuities() != previous.discontinuities()) {
     return 0;
   }
-  const millis even_ms =
-      previous.time_ms() + previous.date_offset_ms() + previous.duration_ms() - sealed.time_ms();
-  const millis slew_ms = previous.duration_ms() / max_date_slew_divisor;
-  return std::clamp<millis>(0, even_ms - slew_ms, even_ms + slew_ms);
+  return previous.time_ms() + previous.date_offset_ms() + previous.duration_ms() - sealed.time_ms();
 }
 
 model::seal make_seal(const video_head& head, const seal_facts& facts, const event_applier::result& applied) {

@@ -24,17 +24,19 @@ bool is_low_latency(const feed::match& match) {
 }
 
 millis part_target_ms(const feed::match& match) {
-  millis longest_ms = 0;
-  const auto include = [&longest_ms](const std::shared_ptr<const feed::held_seal>& held) {
+  std::int64_t longest_us = 0;
+  const auto include = [&longest_us](const std::shared_ptr<const feed::held_seal>& held) {
     for (const model::part& part : held->sealed.parts()) {
-      longest_ms = std::max<millis>(longest_ms, part.duration_ms());
+      for (track_id id = 0; model::has_track(held->sealed, id); ++id) {
+        longest_us = std::max(longest_us, model::duration_us(part, model::id_in_multiplex(held->sealed, id)));
+      }
     }
   };
   std::ranges::for_each(match.seals, include);
   if (match.open_parts() > 0) {
     include(match.open);
   }
-  return longest_ms;
+  return (longest_us + 999) / 1000;
 }
 
 void append_parts(std::string& text, const feed::match& match, const model::seal& sealed,
@@ -43,8 +45,12 @@ void append_parts(std::string& text, const feed::match& match, const model::seal
     return;
   }
   for (int index = 0; index < sealed.parts_size(); ++index) {
-    fmt::format_to(std::back_inserter(text), "#EXT-X-PART:DURATION={:.3f},URI=\"{}.m4s?part={}{}\"{}{}\n",
-                   sealed.parts(index).duration_ms() / 1000.0, sealed.number(), index, track.parameter('&'),
+    // Shaka adds these up, and drops a part that is a millisecond from where it expects it.
+    const std::int64_t length_us =
+        model::duration_us(sealed.parts(index), model::id_in_multiplex(sealed, track.served));
+    fmt::format_to(std::back_inserter(text), "#EXT-X-PART:DURATION={:.{}f},URI=\"{}.m4s?part={}{}\"{}{}\n",
+                   static_cast<double>(length_us) / 1e6, length_us % 1000 == 0 ? 3 : 6, sealed.number(),
+                   index, track.parameter('&'),
                    index == 0 || model::is_separate_audio(sealed, track.served) ? ",INDEPENDENT=YES" : "",
                    model::is_gap(sealed, track.served, index + 1) ? ",GAP=YES" : "");
   }
