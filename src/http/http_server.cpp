@@ -39,8 +39,8 @@ struct http_server::state {
   state(io::loop& owner, http_server_options options, handler on_request)
       : context{.owner = owner, .options = std::move(options), .on_request = std::move(on_request)},
         tls(tls_for(context.options)),
-        // In the class of their first work, so that connections are accepted no faster than they are served.
-        listener(owner, tls ? util::priority::handshakes : util::priority::reads, context.options.listen,
+        // After the clients that it has: or those who give up and dial again would crowd them out too.
+        listener(owner, util::priority::handshakes, context.options.listen,
                  [this](io::unique_fd socket, bool out_of_files) { admit(std::move(socket), out_of_files); }),
         sweeper(owner),
         deferral(owner) {
@@ -105,7 +105,7 @@ struct http_server::state {
 
   void resume_reading() {
     deferral.stop();
-    context.owner.pause_reads(false);
+    context.owner.pause({});
     context.owner.mute_clients(false);
   }
 
@@ -143,16 +143,24 @@ void http_server::on_refusal(refusal_handler observer) {
   state_->context.on_refusal = std::move(observer);
 }
 
-void http_server::defer_reading(millis for_ms) {
+void http_server::defer_reading(millis for_ms, deferred which) {
   if (for_ms <= 0) {
     state_->resume_reading();
     return;
   }
   server_context& context = state_->context;
-  context.owner.pause_reads(true);
+  const bool all = which == deferred::all;
+  context.owner.pause(util::priority_set()
+                          .set(index_of(util::priority::prompt_reads), all)
+                          .set(index_of(util::priority::reads))
+                          .set(index_of(util::priority::handshakes), all));
   // Being woken for each request only to queue it is costly, but responses too large for one write need it.
-  context.owner.mute_clients(context.blocked_connections == 0);
+  context.owner.mute_clients(all && context.blocked_connections == 0);
   state_->deferral.once(for_ms, [this] { state_->resume_reading(); });
+}
+
+void http_server::limit_backlog(int connections, millis for_ms) {
+  state_->listener.limit_backlog(connections, for_ms);
 }
 
 bool http_server::saturated() const {

@@ -70,6 +70,11 @@ struct http_server_options {
   std::string ticket_secret;
 };
 
+enum class deferred : std::uint8_t {
+  all,
+  patient,  // not new connections, nor those that are read promptly
+};
+
 class http_server {
  public:
   using handler = std::function<void(const request&, response_handle)>;
@@ -93,7 +98,9 @@ class http_server {
 
   /// Leaves new requests unread for up to this long, so that a burst of responses goes out first.
   /// 0 reads again at once.
-  void defer_reading(millis for_ms);
+  void defer_reading(millis for_ms, deferred which = deferred::all);
+  /// See io::listener.
+  void limit_backlog(int connections, millis for_ms);
 
   /// Whether a burst of responses should pause for a millisecond, for the write threads or the link to catch
   /// up.

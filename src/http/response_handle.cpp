@@ -46,7 +46,7 @@ millis response_handle::probe_client() const {
 
 bool response_handle::drop_if_abandoned() const {
   // Some clients close their sending side straight after a request, and still read the response. This is
-  // longer than reading is ever deferred, and shorter than a player's timeout.
+  // longer than a first request is ever deferred, and shorter than a player's timeout.
   constexpr millis half_close_grace_ms = 450;
   if (!open() || age_ms() < half_close_grace_ms || !client_gone()) {
     return false;

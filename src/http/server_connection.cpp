@@ -27,7 +27,7 @@ server_connection::server_connection(server_context& server)
     : server_(server), stream_(server.owner.client_poller(), *this) {}
 
 void server_connection::open(io::unique_fd socket, io::tls_session session, millis connected_after_ms) {
-  server_.owner.client_poller().set_level(*this, session ? priority::handshakes : priority::reads);
+  server_.owner.client_poller().set_level(*this, session ? priority::handshakes : priority::prompt_reads);
   stream_.open(std::move(socket), std::move(session));
   ++server_.open_connections;
   phase_ = phase::idle;
@@ -38,7 +38,7 @@ void server_connection::open(io::unique_fd socket, io::tls_session session, mill
   is_new_ = true;
   is_uploader_ = false;
   last_was_503_ = false;
-  read_promptly_ = false;
+  read_promptly_ = true;  // it has waited to be accepted
 }
 
 void server_connection::on_ready(std::uint32_t events) {

@@ -8,7 +8,8 @@
 //   so a stale response_handle is harmless.
 // - A client that hangs up abandons a held GET. Every other whole request that it sent is still handled.
 // - It runs in the class `handshakes` until the client's hello is answered, in `writes` while it has output
-//   queued, and otherwise in `reads`.
+//   queued, in `prompt_reads` for its first request and after a write that succeeded, and otherwise in
+//   `reads`.
 #pragma once
 
 #include <absl/functional/function_ref.h>

@@ -25,7 +25,7 @@ void add_body(const response& content, piece_list& pieces) {
 }  // namespace
 
 void server_connection::prepare_response(const response& head) {
-  read_promptly_ = head.read_next_promptly;
+  read_promptly_ = head.read_next_promptly || (!is_get_ && head.status == 200);
   last_was_503_ = head.status == 503 && !stream_.hung_up();
   style_.keep_alive &= !head.standby || has_room_for_standby();
   style_.keep_alive &= phase_ != phase::receiving;  // the rest of the body stands before the next request

@@ -29,7 +29,8 @@ listener::listener(loop& owner, util::priority level, const std::string& host_an
       socket_(listen_on(host_and_port)),
       reserve_(copy_of(socket_)),
       on_accept_(std::move(on_accept)),
-      retry_(owner) {
+      retry_(owner),
+      backlog_limit_(owner) {
   if (!events_.add(socket_.get(), EPOLLIN | EPOLLET, *this)) {
     throw std::system_error(errno, std::generic_category(), "cannot listen on " + host_and_port);
   }
@@ -37,6 +38,11 @@ listener::listener(loop& owner, util::priority level, const std::string& host_an
 
 listener::~listener() {
   events_.remove(socket_.get(), *this);
+}
+
+void listener::limit_backlog(int connections, millis for_ms) {
+  listen(socket_.get(), connections);
+  backlog_limit_.once(for_ms, [this] { listen(socket_.get(), listen_backlog); });
 }
 
 void listener::on_ready(std::uint32_t /*events*/) {

@@ -20,6 +20,8 @@ class listener final : public watcher {
   ~listener() override;
 
   [[nodiscard]] int fd() const { return socket_.get(); }
+  /// For that long, the kernel ignores new callers while this many wait to be accepted.
+  void limit_backlog(int connections, millis for_ms);
 
  private:
   void on_ready(std::uint32_t events) override;
@@ -32,6 +34,7 @@ class listener final : public watcher {
   unique_fd reserve_;
   acceptor on_accept_;
   util::timer retry_;
+  util::timer backlog_limit_;
 };
 
 }  // namespace touchline::io

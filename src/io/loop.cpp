@@ -107,13 +107,14 @@ struct loop::state {
   poller clients;
   ready_flag clients_ready;
   bool clients_muted = false;
-  bool reads_paused = false;
+  util::priority_set paused;
   millis clients_polled_ms = monotonic_ms();
   millis started_ms = monotonic_ms();
   millis woke_ms = monotonic_ms();
   std::int64_t charged_until_us = monotonic_us();
   util::priority_arbiter arbiter;
   util::running_clock running{monotonic_ms()};
+  millis idle_ms = running.read(monotonic_ms());  // on that clock
   std::array<util::lag_meter, util::priority_count> lags;
   bool gathers_input = false;
   unique_fd wakeup = checked_fd(eventfd(0, EFD_NONBLOCK | EFD_CLOEXEC), "an eventfd");
@@ -151,7 +152,7 @@ void loop::state::run_signal_handlers() {
 }
 
 bool loop::state::is_paused(priority level) const {
-  return reads_paused && level >= priority::prompt_reads && level <= priority::handshakes;
+  return paused[index_of(level)];
 }
 
 millis loop::state::first_due_ms(priority level) const {
@@ -188,10 +189,12 @@ void loop::state::wait_for_input() {
   const millis wait_ms = time_to_wait_ms(began_ms);
   const millis last_turn_ms = began_ms - woke_ms;
   running.check_in(began_ms, wait_ms);
+  const millis idle_from_ms = running.read(began_ms);
   peers.collect(wait_ms, woke_ms);
   charged_until_us = monotonic_us();
   woke_ms = charged_until_us / 1000;
   running.check_in(woke_ms);
+  idle_ms += wait_ms > 0 && paused.none() ? running.read(woke_ms) - idle_from_ms : 0;
   lags[index_of(priority::peers)].record(woke_ms, std::max(last_turn_ms, woke_ms - began_ms - wait_ms));
   clients.set_time(woke_ms);
 }
@@ -321,6 +324,10 @@ millis loop::running_ms() const {
   return state_->running.read(now_ms());
 }
 
+millis loop::busy_ms() const {
+  return running_ms() - state_->idle_ms;
+}
+
 millis loop::lag_ms(priority level) const {
   const millis now = now_ms();
   return std::max(state_->lags[index_of(level)].peak_ms(now), now - state_->first_due_ms(level));
@@ -347,8 +354,8 @@ poller& loop::client_poller() {
   return state_->clients;
 }
 
-void loop::pause_reads(bool paused) {
-  state_->reads_paused = paused;
+void loop::pause(util::priority_set classes) {
+  state_->paused = classes;
 }
 
 void loop::mute_clients(bool muted) {

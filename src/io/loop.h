@@ -37,6 +37,7 @@ class loop final : public util::scheduler {
   [[nodiscard]] millis now_ms() const override;
   [[nodiscard]] millis wall_ms() const override;
   [[nodiscard]] millis running_ms() const override;
+  [[nodiscard]] millis busy_ms() const override;
   [[nodiscard]] millis lag_ms(util::priority level) const override;
   [[nodiscard]] millis next_tick_in_ms(millis period_ms) const override;
   using scheduler::after;
@@ -48,8 +49,8 @@ class loop final : public util::scheduler {
   /// For watchers of every other class. It is separate, so that a peer's event is never behind thousands of
   /// theirs.
   poller& client_poller();
-  /// While paused, the classes `reads` and `handshakes` do not run.
-  void pause_reads(bool paused);
+  /// These classes do not run until the next call.
+  void pause(util::priority_set classes);
   /// While muted, the client poller's sockets do not wake the loop.
   void mute_clients(bool muted);
   /// Where every socket reads to. What a watcher needs beyond its call, it must copy.

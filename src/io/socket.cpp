@@ -15,8 +15,6 @@
 namespace touchline::io {
 namespace {
 
-constexpr int listen_backlog = 65535;  // the kernel lowers it to net.core.somaxconn
-
 constexpr int ip_local_port_range = 51;  // newer than Debian 12's headers
 constexpr int every_port = static_cast<int>(0xffff0000);
 

@@ -15,6 +15,8 @@
 
 namespace touchline::io {
 
+constexpr int listen_backlog = 65535;  // the kernel lowers it to net.core.somaxconn
+
 class unique_fd {
  public:
   unique_fd() = default;

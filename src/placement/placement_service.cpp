@@ -4,6 +4,7 @@
 #include <random>
 
 #include "model/tunables.h"
+#include "placement/join_queue.h"
 #include "placement/rebalancer.h"
 #include "util/log.h"
 #include "util/metrics.h"
@@ -47,20 +48,18 @@ class bounded_placement final : public placement_service {
         search_(clock, peers, map, health, machine, admission_, loads_),
         failover_(clock, health, map, loads_),
         rebalancer_(clock, map, machine, admission_, loads_, search_, failover_),
+        joins_(clock),
         random_(chosen.seed + map.self()) {}
 
   void join(match_id match, combination choice, std::function<void(std::optional<placed>)> done) override {
-    const admission_request joiner{
-        .session = {.match = match, .nearest_site = map_.own_site(), .first_choice = choice},
-        .choice = choice,
-        .joining = true,
-        .key = random_(),
-        .owner = machine_.owner_of(match, choice)};
-    search_.find(joiner, join_plan(loads_.of_own_site()), {},
-                 [this, done = std::move(done)](std::optional<placed> found) {
-                   count_join(found);
-                   done(std::move(found));
-                 });
+    joins_.add([this, match, choice, done = std::move(done)](bool in_time) {
+      if (in_time) {
+        place(match, choice, done);
+      } else {
+        count_refusal();
+        done(std::nullopt);
+      }
+    });
   }
 
   int retry_after_s() override {
@@ -114,6 +113,20 @@ class bounded_placement final : public placement_service {
   [[nodiscard]] std::uint32_t bound() const override { return admission_.bounds().bound(); }
 
  private:
+  void place(match_id match, combination choice, std::function<void(std::optional<placed>)> done) {
+    const admission_request joiner{
+        .session = {.match = match, .nearest_site = map_.own_site(), .first_choice = choice},
+        .choice = choice,
+        .joining = true,
+        .key = random_(),
+        .owner = machine_.owner_of(match, choice)};
+    search_.find(joiner, join_plan(loads_.of_own_site()), {},
+                 [this, done = std::move(done)](std::optional<placed> found) {
+                   count_join(found);
+                   done(std::move(found));
+                 });
+  }
+
   void count_join(const std::optional<placed>& found) {
     if (!found) {
       count_refusal();
@@ -145,6 +158,7 @@ class bounded_placement final : public placement_service {
   placement_search search_;
   failover_policy failover_;
   rebalancer rebalancer_;
+  join_queue joins_;
   std::mt19937_64 random_;
 
   millis refusal_second_ = -1;

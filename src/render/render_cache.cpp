@@ -318,7 +318,7 @@ void render_cache::complete(const object_key& key, object& wanted, buffer_chain 
 
 void render_cache::deliver_plain(const object_key& key, source& from,
                                  absl::InlinedVector<waiter, 2> waiters) {
-  if (from.now == source::state::preparing) {
+  if (from.now == source::state::preparing || !from.arrived()) {
     for (const waiter who : waiters) {
       from.plain_waiters.emplace_back(key.variant, who);
     }

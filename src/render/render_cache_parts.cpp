@@ -46,6 +46,9 @@ void render_cache::cancel_parts(const object_key& whole, object& wanted) {
 /// It was requested ahead and will never come. Every machine learns that from the seal, so no peer is told.
 void render_cache::drop_part(const source_key& key, source& from) {
   from.now = source::state::unavailable;
+  for (const auto& [variant, who] : std::exchange(from.plain_waiters, {})) {
+    viewers_.deliver({key, variant}, {{who}});
+  }
   for (auto& [variant, wanted] : std::exchange(from.objects, {})) {
     viewers_.deliver({key, variant}, {std::move(wanted.waiters)});
   }

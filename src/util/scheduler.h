@@ -24,6 +24,9 @@ class scheduler {
   /// Monotonic, but it stands still while this thread is frozen, starved or stuck in one task. Measure a
   /// peer's silence with it, so that a stall here is not blamed on the peer. Compare it only with itself.
   [[nodiscard]] virtual millis running_ms() const = 0;
+  /// How much of `running_ms` the thread has spent with work to do, whether or not it had a processor.
+  /// Reading that it has put off counts as work.
+  [[nodiscard]] virtual millis busy_ms() const = 0;
   /// The longest that work of this class has waited for its turn in the last quarter to half second,
   /// counting what still waits. The lag of `peers` is the lag of the loop itself.
   [[nodiscard]] virtual millis lag_ms(priority level) const = 0;

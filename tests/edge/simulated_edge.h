@@ -13,7 +13,10 @@ struct edge_costs {
   double read_us = 10;
   double write_us = 9;
   double render_ms = 0.215;
-  double slowdown = 1;  // of all three
+  double connection_us = 0;  // accepting and closing one
+  double overlay_us = 0;     // what the replicas do for a delivery and its receipt
+  double join_us = 0;
+  double slowdown = 1;  // of all those
   double link_mbit_s = 1e5;
 };
 
@@ -94,7 +97,8 @@ class simulated_edge final : public cluster::gossip, public edge::viewer_link {
         world_(world),
         all_(all),
         time_(host),
-        read_timer_(host, util::priority::reads),
+        reads_{.timer = util::timer(host, util::priority::reads)},
+        accepts_{.timer = util::timer(host, util::priority::handshakes)},
         core({host,
               host,
               view,
@@ -112,9 +116,33 @@ class simulated_edge final : public cluster::gossip, public edge::viewer_link {
               [](millis) {}}) {}
 
   /// The request has reached this host. It is read when the loop gets to it.
-  void receive(std::string token, segment_number number, std::string query, http::response_handle reply) {
-    unread_.push_back({std::move(token), number, std::move(query), reply});
-    read_soon();
+  void receive(std::string token, segment_number number, std::string query, http::response_handle reply,
+               bool new_connection) {
+    enqueue(
+        new_connection,
+        [this, token = std::move(token), number, query = std::move(query), reply] {
+          if (reply.open()) {
+            const session_claims session = core.context().signer.read_token(token).value();
+            core.segments().get({{.query = query}, reply, session, feed.match(session.match)}, number);
+          }
+        },
+        [reply] { return reply.open(); });
+  }
+  void receive_join(match_id match, combination choice,
+                    std::function<void(std::optional<placement::placed>)> done) {
+    enqueue(true, [=, this] {
+      core.context().placement.join(match, choice, [this, done](std::optional<placement::placed> place) {
+        spend(place ? costs.join_us / 3 : 0);
+        spend_later(place ? costs.join_us * 2 / 3 : 0);
+        done(place);
+      });
+    });
+  }
+  /// Work that other nodes' messages bring.
+  void spend_later(double microseconds) {
+    if (microseconds > 0) {
+      host.after(40, [this, microseconds] { spend(microseconds); });
+    }
   }
 
   /// Charges the loop and the link for a response. Returns when its last byte will have left.
@@ -133,11 +161,15 @@ class simulated_edge final : public cluster::gossip, public edge::viewer_link {
     return std::lround(link_free_ms_);
   }
 
-  void defer_reading(millis for_ms) override {
-    if (std::exchange(deferred_until_ms_, host.now_ms() + for_ms) > host.now_ms() || for_ms > 0) {
-      read_timer_.stop();
-    }
+  void defer_reading(millis for_ms, http::deferred which) override {
+    host.put_off_work(for_ms);
+    defer(reads_, for_ms);
+    defer(accepts_, which == http::deferred::all ? for_ms : 0);
     read_soon();
+  }
+  void limit_backlog(int connections, millis for_ms) override {
+    max_backlog_ = connections;
+    backlog_limited_until_ms_ = host.now_ms() + for_ms;
   }
   [[nodiscard]] bool saturated() const override { return false; }
   [[nodiscard]] http::drain_stats drain() const override {
@@ -172,31 +204,54 @@ class simulated_edge final : public cluster::gossip, public edge::viewer_link {
   fake_compositor compositor;
 
  private:
-  struct unread_request {
-    std::string token;
-    segment_number number = 0;
-    std::string query;
-    http::response_handle reply;
+  struct reader {
+    std::deque<std::function<void()>> unread;
+    util::timer timer;
+    millis deferred_until_ms = 0;
   };
 
   void spend(double microseconds) { host.spend_cpu(std::lround(microseconds * costs.slowdown)); }
 
-  void read_soon() {
-    if (!unread_.empty() && !read_timer_.pending()) {
-      read_timer_.once(deferred_until_ms_ - host.now_ms(), [this] { read_some(); });
+  void enqueue(
+      bool new_connection, std::function<void()> handle,
+      const std::function<bool()>& wanted = [] { return true; }) {
+    if (new_connection && host.now_ms() < backlog_limited_until_ms_ &&
+        std::ssize(accepts_.unread) >= max_backlog_) {
+      // The caller's kernel tries again, if the caller is still waiting.
+      world_.at(world_.now_ms() + 1000, [=, this] {
+        if (wanted()) {
+          enqueue(true, handle, wanted);
+        }
+      });
+      return;
+    }
+    (new_connection ? accepts_ : reads_)
+        .unread.emplace_back([this, new_connection, handle = std::move(handle)] {
+          spend(costs.read_us + (new_connection ? costs.connection_us : 0));
+          handle();
+        });
+    read_soon();
+  }
+
+  void defer(reader& which, millis for_ms) const {
+    if (std::exchange(which.deferred_until_ms, host.now_ms() + for_ms) > host.now_ms() || for_ms > 0) {
+      which.timer.stop();
     }
   }
 
-  void read_some() {
-    for (const millis until_ms = host.now_ms() + 2; !unread_.empty() && host.now_ms() < until_ms;) {
-      const unread_request next = std::move(unread_.front());
-      unread_.pop_front();
-      spend(costs.read_us);
-      if (next.reply.open()) {
-        const session_claims session = core.context().signer.read_token(next.token).value();
-        core.segments().get({{.query = next.query}, next.reply, session, feed.match(session.match)},
-                            next.number);
+  void read_soon() {
+    for (reader* each : {&reads_, &accepts_}) {
+      if (!each->unread.empty() && !each->timer.pending()) {
+        each->timer.once(each->deferred_until_ms - host.now_ms(), [this, each] { read_some(*each); });
       }
+    }
+  }
+
+  void read_some(reader& from) {
+    for (const millis until_ms = host.now_ms() + 2; !from.unread.empty() && host.now_ms() < until_ms;) {
+      const auto handle = std::move(from.unread.front());
+      from.unread.pop_front();
+      handle();
     }
     read_soon();
   }
@@ -206,9 +261,10 @@ class simulated_edge final : public cluster::gossip, public edge::viewer_link {
   cluster::cluster_clock time_;
   std::map<cluster::topic, cluster::gossip_handler> on_note_;
   millis spoke_ms_ = 0;
-  std::deque<unread_request> unread_;
-  util::timer read_timer_;
-  millis deferred_until_ms_ = 0;
+  reader reads_;
+  reader accepts_;
+  int max_backlog_ = 0;
+  millis backlog_limited_until_ms_ = 0;
   double link_free_ms_ = 0;
   std::uint64_t total_bytes_ = 0;
   millis drain_ms_ = 0;

@@ -31,12 +31,12 @@ class simulated_connection final : public http::responder {
 
   void get(fake_world& world, simulated_edge& at, const std::string& token, segment_number number,
            const std::string& query) {
-    at_ = &at;
+    const bool new_connection = std::exchange(at_, &at) != &at || !last;
     last.reset();
     arrived_ms_ = world.now_ms() + one_way_ms;
     world.at(arrived_ms_, [=, &at, reply = http::response_handle(*this, ++serial)] {
       if (!at.host.killed()) {
-        at.receive(token, number, query, reply);
+        at.receive(token, number, query, reply, new_connection);
       }
     });
   }
@@ -59,6 +59,7 @@ class simulated_connection final : public http::responder {
   [[nodiscard]] millis probe_client() override { return now_ms(); }
   void respond(const http::response& whole) override {
     const millis sent_ms = at_->send(whole.body_bytes() + 200);
+    at_->spend_later(whole.on_delivered ? at_->costs.overlay_us : 0);
     last = {whole.status,
             std::string(whole.headers),
             std::string(whole.body),
@@ -155,22 +156,24 @@ class simulated_network {
       world.at(world.now_ms() + (span_ms * person / people), [this, match, person] {
         const auto skewed = [this] { return world.between(0, world.between(0, 19)); };
         const combination choice = nth(static_cast<int>(skewed() * 20 + skewed()));
-        placement::placement_service& placement = edges[person % edges.size()].core.context().placement;
-        placement.join(match, choice, [this, match, &placement](std::optional<placement::placed> place) {
-          if (!place) {
-            ++seen.joins_refused;
-            return;
-          }
-          viewer& who = viewers.emplace_back();
-          who.session = place->session;
-          who.token = signer.token_for(place->session);
-          who.urls = placement.route(place->session, place->machine);
-          who.at = place->machine;
-          who.next = published_ms_[match].size() - 1;
-          who.joined_ms = world.now_ms();
-          who.connection.on_response = [this, &who] { on_response(who); };
-          ask(who);
-        });
+        simulated_edge& nearest = edges[person % edges.size()];
+        placement::placement_service& placement = nearest.core.context().placement;
+        nearest.receive_join(match, choice,
+                             [this, match, &placement](std::optional<placement::placed> place) {
+                               if (!place) {
+                                 ++seen.joins_refused;
+                                 return;
+                               }
+                               viewer& who = viewers.emplace_back();
+                               who.session = place->session;
+                               who.token = signer.token_for(place->session);
+                               who.urls = placement.route(place->session, place->machine);
+                               who.at = place->machine;
+                               who.next = published_ms_[match].size() - 1;
+                               who.joined_ms = world.now_ms();
+                               who.connection.on_response = [this, &who] { on_response(who); };
+                               ask(who);
+                             });
       });
     }
   }

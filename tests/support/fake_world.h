@@ -45,6 +45,7 @@ class fake_world {
     [[nodiscard]] millis running_ms() const override {
       return (paused_ ? paused_ms_ : local_ms()) - stalled_ms_;
     }
+    [[nodiscard]] millis busy_ms() const override { return (spent_us_ + put_off_us()) / 1000; }
     [[nodiscard]] millis lag_ms(util::priority level) const override {
       const auto& waiting = backlog_[index_of(level)];
       return std::max(lags_[index_of(level)].peak_ms(local_ms()),
@@ -86,7 +87,16 @@ class fake_world {
     }
 
     /// The running task takes this much longer. The node's clocks move on, and its other work waits.
-    void spend_cpu(std::int64_t microseconds) { busy_until_us_ = local_us() + microseconds; }
+    void spend_cpu(std::int64_t microseconds) {
+      busy_until_us_ = local_us() + microseconds;
+      spent_us_ += local_us() > put_off_until_us_ ? microseconds : 0;
+    }
+    /// Counts the time from now as busy, until then or the next call.
+    void put_off_work(millis for_ms) {
+      spent_us_ += put_off_us();
+      put_off_from_us_ = local_us();
+      put_off_until_us_ = local_us() + (for_ms * 1000);
+    }
 
     void pause() {
       if (!std::exchange(paused_, true)) {
@@ -131,6 +141,9 @@ class fake_world {
     };
 
     [[nodiscard]] std::int64_t local_us() const { return std::max(world_.now_ms_ * 1000, busy_until_us_); }
+    [[nodiscard]] std::int64_t put_off_us() const {
+      return std::min(local_us(), put_off_until_us_) - put_off_from_us_;
+    }
     [[nodiscard]] millis local_ms() const { return local_us() / 1000; }
     [[nodiscard]] util::priority_set ready_classes() const {
       util::priority_set ready;
@@ -233,6 +246,9 @@ class fake_world {
     std::array<util::lag_meter, util::priority_count> lags_;
     util::priority_arbiter arbiter_;
     std::int64_t busy_until_us_ = 0;
+    std::int64_t spent_us_ = 0;
+    std::int64_t put_off_from_us_ = 0;
+    std::int64_t put_off_until_us_ = 0;
     millis paused_ms_ = 0;
     millis stalled_ms_ = 0;
     bool wakeup_pending_ = false;

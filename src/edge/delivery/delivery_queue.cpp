@@ -11,21 +11,28 @@ delivery_queue::delivery_queue(util::scheduler& clock, viewer_link& link, load_m
       load_(load),
       writer_(to),
       urgent_timer_(clock, util::priority::writes),
-      behind_timer_(clock, util::priority::upkeep) {}
+      behind_timer_(clock, util::priority::handshakes) {}
 
 void delivery_queue::burst_began() {
   // A burst of another match must not keep requests unread for longer.
-  if (clock_.now_ms() >= defer_until_ms_) {
-    defer_until_ms_ = clock_.now_ms() + answer_within_ms;
+  if (defer_left_ms() == 0) {
+    deferring_since_ms_ = clock_.now_ms();
   }
   defer_reading();
 }
 
+/// An overloaded machine needs all of a player's time-out for writing, and a long poll that has just been
+/// answered can wait. The few other requests cannot wait that long, so they keep their share of the loop.
+millis delivery_queue::defer_left_ms() const {
+  const millis span_ms = load_.overloaded() ? tune::overload_lag_ms() : answer_within_ms;
+  return deferring_since_ms_ ? std::max<millis>(*deferring_since_ms_ + span_ms - clock_.now_ms(), 0) : 0;
+}
+
 void delivery_queue::defer_reading() {
-  if (!has_work(lane::displaced) && !writer_.in_burst()) {
-    defer_until_ms_ = 0;
+  if (!has_work(lane::expired) && !writer_.in_burst()) {
+    deferring_since_ms_.reset();
   }
-  link_.defer_reading(std::max<millis>(defer_until_ms_ - clock_.now_ms(), 0));
+  link_.defer_reading(defer_left_ms(), load_.overloaded() ? http::deferred::patient : http::deferred::all);
 }
 
 void delivery_queue::add(combination requested, render::delivery ready, bool prompt) {

@@ -21,7 +21,7 @@ class delivery_queue {
     resident,
     displaced,  // after the residents, so that their arrival makes nobody else late
     expired,    // `wait` has run out; a segment that is ready is a better use of a write
-    behind,     // already late at an overloaded machine, so it gets only what time is left over
+    behind,     // already late at an overloaded machine, so it shares what time is left with new connections
   };
   struct item {
     util::wait_id request = 0;
@@ -61,6 +61,7 @@ class delivery_queue {
   std::uint32_t write_slice(lane first, lane last);
   /// Returns how many of the lane's first requests it named to the writer.
   std::size_t preload(lane from);
+  [[nodiscard]] millis defer_left_ms() const;
   void defer_reading();
 
   util::scheduler& clock_;
@@ -72,7 +73,7 @@ class delivery_queue {
   util::timer behind_timer_;
   millis counted_until_ms_ = 0;  // on the clock that leaves out stalls
   bool held_back_ = false;
-  millis defer_until_ms_ = 0;
+  std::optional<millis> deferring_since_ms_;
 };
 
 }  // namespace touchline::edge

@@ -11,8 +11,8 @@ constexpr double min_responses_remembered = 1000;
 
 }  // namespace
 
-load_meter::load_meter(util::scheduler& clock, const viewer_link& link, const viewer_table& viewers)
-    : clock_(clock), link_(link), viewers_(viewers) {}
+load_meter::load_meter(util::scheduler& clock, viewer_link& link, const viewer_table& viewers)
+    : clock_(clock), connections_(link), link_(link), viewers_(viewers), busy_(clock, segment_period_ms) {}
 
 void load_meter::wrote(std::uint32_t responses, millis elapsed_ms) {
   write_ms_ += elapsed_ms;
@@ -30,7 +30,16 @@ void load_meter::wrote(std::uint32_t responses, millis elapsed_ms) {
 
 /// It lasts into the next burst, whose first writes would otherwise have to show it again.
 void load_meter::note_overload() {
-  overloaded_until_ms_ = clock_.now_ms() + segment_period_ms + on_time_ms;
+  constexpr millis lasts_ms = segment_period_ms + on_time_ms;
+  const millis now_ms = clock_.now_ms();
+  overloaded_until_ms_ = now_ms + lasts_ms;
+  // In a long queue every caller has given up by the time it is accepted, and then nobody new is ever served.
+  if (now_ms - backlog_limited_ms_ >= tune::review_every_ms()) {
+    backlog_limited_ms_ = now_ms;
+    const double writes =
+        static_cast<double>(tune::accept_backlog_ms()) * recent_responses_ / (recent_write_ms_ + 1);
+    connections_.limit_backlog(static_cast<int>(std::ceil(writes)), lasts_ms);
+  }
 }
 
 bool load_meter::writes_too_slow() const {
@@ -57,6 +66,15 @@ bool load_meter::overloaded() const {
   return writes_too_slow() || clock_.now_ms() < overloaded_until_ms_;
 }
 
+bool load_meter::plain_only() const {
+  return overloaded() && (busy_.share(segment_period_ms) > tune::max_busy_to_render() ||
+                          time_to_write_ms(viewers_.count()) > tune::overload_deadline_ms());
+}
+
+bool load_meter::can_admit() const {
+  return !overloaded() && busy_.share(tune::overload_lag_ms()) <= tune::max_busy_to_admit();
+}
+
 millis load_meter::slowest_percent_ms() const {
   std::uint32_t forgiven = std::reduce(waits_.begin(), waits_.end()) / 100;
   std::size_t bucket = waits_.size() - 1;
@@ -74,10 +92,13 @@ placement::pressure load_meter::take_window() {
   if (window.link.bytes == 0) {
     recent_write_ms_ /= 2;  // or a machine that is sent nothing would stay overloaded
   }
+  busy_gauge_.Set(busy_.share(segment_period_ms));
   overloaded_gauge_.Set(overloaded() ? 1 : 0);
   if (overloaded()) {
     log::warn("overloaded: taking no joins, and sending plain sooner",
-              {{"viewers", viewers_.count()}, {"write_ms", time_to_write_ms(viewers_.count())}});
+              {{"viewers", viewers_.count()},
+               {"write_ms", time_to_write_ms(viewers_.count())},
+               {"busy_percent", std::lround(100 * busy_.share(segment_period_ms))}});
   }
   return window;
 }

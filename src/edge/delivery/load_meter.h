@@ -9,12 +9,13 @@
 #include "edge/delivery/link_meter.h"
 #include "edge/delivery/viewer_table.h"
 #include "model/tunables.h"
+#include "util/utilisation_meter.h"
 
 namespace touchline::edge {
 
 class load_meter {
  public:
-  load_meter(util::scheduler& clock, const viewer_link& link, const viewer_table& viewers);
+  load_meter(util::scheduler& clock, viewer_link& link, const viewer_table& viewers);
 
   /// The delivery queue had work for that long, and wrote that many responses.
   void wrote(std::uint32_t responses, millis elapsed_ms);
@@ -28,6 +29,10 @@ class load_meter {
   [[nodiscard]] millis time_to_write_ms(std::size_t responses) const;
   /// Reading and writing alone take so much of the loop that it can afford nothing optional.
   [[nodiscard]] bool overloaded() const;
+  /// It is overloaded, and has no time even for the overlays that most viewers share.
+  [[nodiscard]] bool plain_only() const;
+  /// Whatever the loop is busy with, joins included, it has time left for another viewer.
+  [[nodiscard]] bool can_admit() const;
 
   /// Since the last call. The caller knows about compositing.
   placement::pressure take_window();
@@ -40,18 +45,23 @@ class load_meter {
   [[nodiscard]] millis slowest_percent_ms() const;
 
   util::scheduler& clock_;
+  viewer_link& connections_;
   link_meter link_;
   const viewer_table& viewers_;
+  util::utilisation_meter busy_;
 
   // About the last half of a burst. It starts with some that cost nothing, so that a few set no limit.
   double recent_responses_ = 500;
   double recent_write_ms_ = 0;
   millis overloaded_until_ms_ = 0;
+  millis backlog_limited_ms_ = 0;
 
   millis write_ms_ = 0;
   millis held_back_ms_ = 0;
   std::array<std::uint32_t, (promised_ms / bucket_ms) + 1> waits_{};
 
+  prometheus::Gauge& busy_gauge_ =
+      util::gauge("touchline_loop_busy_ratio", "The share of the last 2 s in which the event loop had work.");
   prometheus::Gauge& overloaded_gauge_ =
       util::gauge("touchline_overloaded", "1 while the loop can afford only plain segments and no joins.");
 };

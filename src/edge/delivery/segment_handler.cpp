@@ -150,7 +150,7 @@ void segment_handler::await_object(id which) {
   const auto variant = request.variant_for(edge_.sessions.last_known(viewer.lease).choice);
   request.now = step::await_object;
   request.variant = variant.value_or(combination{});
-  if (!variant && request.segment_exists()) {
+  if ((!variant && request.segment_exists()) || (load_.plain_only() && !request.is_audio())) {
     cache_.get_plain(request.key(), which);
     return;
   }

@@ -10,7 +10,8 @@ class viewer_link {
  public:
   virtual ~viewer_link() = default;
 
-  virtual void defer_reading(millis for_ms) = 0;
+  virtual void defer_reading(millis for_ms, http::deferred which) = 0;
+  virtual void limit_backlog(int connections, millis for_ms) = 0;
   [[nodiscard]] virtual bool saturated() const = 0;
   [[nodiscard]] virtual http::drain_stats drain() const = 0;
 };

@@ -1,0 +1,100 @@
+// Edges that are short of processor, with a cost for each connection, overlay and join as well.
+#include "edge/simulated_network.h"
+
+namespace touchline::testing {
+namespace {
+
+/// Twice a real machine's, so that half the viewers show the same.
+constexpr edge_costs costs_at(double slowdown) {
+  return {.read_us = 20,
+          .write_us = 24,
+          .render_ms = 0.4,
+          .connection_us = 80,
+          .overlay_us = 20,
+          .join_us = 300,
+          .slowdown = slowdown};
+}
+
+struct starvation : ::testing::TestWithParam<std::uint64_t> {
+  starvation() {
+    net.set_costs(costs_at(1));
+    net.start_match(1);
+  }
+
+  void fill(std::uint32_t viewers_each) {
+    net.join(1, 3 * viewers_each, 10'000);
+    net.run_s(15);
+  }
+
+  simulated_network net{{.sites = 3, .machines = 1, .capacity = 40'000, .seed = GetParam()}};
+};
+INSTANTIATE_TEST_SUITE_P(seeds, starvation, ::testing::Range<std::uint64_t>(1, 3));
+
+TEST_P(starvation, a_machine_that_only_just_fits_plain_renders_nothing_until_it_is_relieved) {
+  fill(2000);
+  net.set_costs(costs_at(14));
+  EXPECT_EQ(net.run_s(4).late, 0);
+  const std::uint64_t rendered = net.edges[0].compositor.rendered;
+  auto seen = net.run_s(20);
+  EXPECT_EQ(seen.plain, 10 * 6000);
+  EXPECT_EQ(seen.late + seen.abandoned, 0);
+  EXPECT_EQ(net.edges[0].compositor.rendered, rendered);
+
+  net.set_costs(costs_at(1));
+  net.run_s(6);
+  EXPECT_EQ(net.run_s(4).own, 2 * 6000);
+}
+
+TEST_P(starvation, viewers_who_give_up_and_dial_again_do_not_take_the_video_from_the_rest) {
+  fill(2000);
+  for (const double slowdown : {20.0, 40.0}) {
+    net.set_costs(costs_at(slowdown));
+    const auto seen = net.run_s(30);
+    // The player leaves 800 ms after its segment was due, so no server can keep more than it writes to in
+    // that time.
+    const double can_keep = 800'000 / (costs_at(1).write_us * slowdown);
+    EXPECT_GT(static_cast<double>(seen.own + seen.plain - seen.late), 0.85 * can_keep * 3 * 15) << slowdown;
+
+    net.set_costs(costs_at(1));
+    net.run_s(10);
+    const auto relieved = net.run_s(4);
+    EXPECT_EQ(relieved.own, 2 * 6000);
+    EXPECT_EQ(relieved.late, 0);
+  }
+}
+
+TEST_P(starvation, viewers_who_were_lost_in_a_worse_moment_come_back_although_the_machine_stays_starved) {
+  fill(2000);
+  net.set_costs(costs_at(60));
+  EXPECT_GT(net.run_s(4).abandoned, 4000);
+  net.set_costs(costs_at(10));
+  net.run_s(20);
+  const auto seen = net.run_s(4);
+  EXPECT_EQ(seen.own + seen.plain - seen.late, 2 * 6000);
+}
+
+TEST_P(starvation, joins_that_come_faster_than_the_loop_can_take_them_make_no_video_late) {
+  net.set_costs(costs_at(5));
+  net.join(1, 22'500, 10'000);
+  const auto seen = net.run_s(24);
+  EXPECT_EQ(seen.late, 0);
+  EXPECT_GT(net.viewers.size(), 3750);
+}
+
+TEST_P(starvation, a_surge_that_takes_half_of_a_healthy_loop_is_neither_refused_nor_given_plain) {
+  net.set_costs({.connection_us = 40, .overlay_us = 10, .join_us = 150});
+  net.join(1, 18'000, 3000);
+  const auto seen = net.run_s(8);
+  EXPECT_EQ(seen.joins_refused + seen.plain + seen.late, 0);
+}
+
+/// Each first segment is written alone, and waits for its turn behind other nodes' messages.
+TEST_P(starvation, the_wait_of_a_lone_response_is_not_taken_for_the_cost_of_a_write) {
+  net.set_costs({.render_ms = 0.005, .join_us = 1500});
+  net.join(1, 3 * 2400, 8000);
+  const auto seen = net.run_s(10);
+  EXPECT_EQ(seen.joins_refused + seen.plain, 0);
+}
+
+}  // namespace
+}  // namespace touchline::testing
