@@ -55,7 +55,12 @@ export class Timeouts {
   #roundTripMs = Infinity;
   /** Until the phase is known, the latest time at which the next segment should appear. */
   #dueAt = 0;
-  #phaseKnown = false;
+  /**
+   * What is known of when segments come. An age shows when the base does, but not how long this viewer's
+   * composite takes after that.
+   * @type {"unknown" | "fromAge" | "known"}
+   */
+  #phase = "unknown";
 
   /** How long after the end of `wait` the viewer's own machine may still be silent. */
   get graceMs() {
@@ -74,8 +79,9 @@ export class Timeouts {
    */
   planLive(now, polled) {
     // Only a 204 shows the round trip, and on a steady stream none would ever come.
-    if (this.#phaseKnown && this.#roundTripMs === Infinity && !polled) return { waitMs: 0, expectedAt: now };
-    if (this.#phaseKnown && now < this.#dueAt) {
+    if (this.#phase !== "unknown" && this.#roundTripMs === Infinity && !polled)
+      return { waitMs: 0, expectedAt: now };
+    if (this.#phase !== "unknown" && now < this.#dueAt) {
       return { waitMs: Math.round(this.#dueAt + this.#marginMs - now), expectedAt: this.#dueAt };
     }
     const overdueMs = this.#dueAt === 0 ? 0 : Math.min(now - this.#dueAt, MAX_POLL_MS);
@@ -109,12 +115,13 @@ export class Timeouts {
    */
   delivered(at, { firstSentAt, polled, failedOver, ageMs }) {
     const lateMs = at - this.#dueAt;
-    if (!this.#phaseKnown && ageMs < SEGMENT_MS) {
-      this.#phaseKnown = true;
+    if (this.#phase !== "known" && ageMs < SEGMENT_MS) {
+      this.#phase = "fromAge";
       this.#dueAt = at - ageMs;
-    } else if (!this.#phaseKnown || lateMs < -SEGMENT_MS / 2 || (polled && lateMs > SEGMENT_MS)) {
+    } else if (this.#phase !== "known" || lateMs < -SEGMENT_MS / 2 || (polled && lateMs > SEGMENT_MS)) {
       // Otherwise only a segment that was waited for shows when segments appear.
-      this.#phaseKnown = polled && !failedOver;
+      const waitedFor = polled || (this.#phase === "fromAge" && firstSentAt < this.#dueAt);
+      this.#phase = waitedFor && !failedOver ? "known" : "unknown";
       this.#dueAt = at;
     } else if (!failedOver && firstSentAt < this.#dueAt) {
       this.#lateness.sample(Math.max(polled ? Math.min(lateMs, 2 * this.#marginMs) : lateMs, 0));

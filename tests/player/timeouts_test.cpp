@@ -63,6 +63,14 @@ TEST_F(Timeouts, ANewViewerWhoIsToldItsFirstSegmentsAgeNeedsOneExtraRequest) {
   EXPECT_LT(detection_ms(), 200);
 }
 
+TEST_F(Timeouts, ASlowCompositeIsNotTakenForALateSegment) {
+  edge_tells_age = true;
+  watch(1);
+  next_ms += 250;
+  watch(3);
+  EXPECT_LT(detection_ms(), 200);
+}
+
 TEST_F(Timeouts, WidenWhileSegmentsAreUnevenAndNarrowAfterwards) {
   watch(10);
   watch(10, 500);

@@ -32,11 +32,11 @@ millis timeouts::margin_ms() const {
 
 request_plan timeouts::plan(millis now_ms, const request_history& request) const {
   // Only a 204 shows the round trip, and on a steady stream none would ever come.
-  if (phase_known_ && !round_trip_ms_ && !request.polled) {
+  if (phase_ != phase::unknown && !round_trip_ms_ && !request.polled) {
     return {.wait_ms = 0, .expected_ms = now_ms};
   }
   const millis due_ms = due_ms_.value_or(now_ms);
-  if (phase_known_ && now_ms < due_ms) {
+  if (phase_ != phase::unknown && now_ms < due_ms) {
     return {.wait_ms = due_ms + margin_ms() - now_ms, .expected_ms = due_ms};
   }
   return {.wait_ms = std::clamp(std::max(margin_ms(), now_ms - due_ms), min_poll_ms, max_poll_ms),
@@ -55,13 +55,14 @@ void timeouts::answered(millis overrun_ms, bool wait_ran_out) {
 void timeouts::delivered(millis at_ms, const request_history& request) {
   millis due_ms = due_ms_.value_or(at_ms);
   const millis late_ms = at_ms - due_ms;
-  if (!phase_known_ && request.age_ms.value_or(segment_period_ms) < segment_period_ms) {
-    phase_known_ = true;
+  if (phase_ != phase::known && request.age_ms.value_or(segment_period_ms) < segment_period_ms) {
+    phase_ = phase::from_age;
     due_ms = at_ms - *request.age_ms;
-  } else if (!phase_known_ || late_ms < -segment_period_ms / 2 ||
+  } else if (phase_ != phase::known || late_ms < -segment_period_ms / 2 ||
              (request.polled && late_ms > segment_period_ms)) {
     // Otherwise only a segment that was waited for shows when segments appear.
-    phase_known_ = request.polled && !request.failed_over;
+    const bool waited_for = request.polled || (phase_ == phase::from_age && request.first_sent_ms < due_ms);
+    phase_ = waited_for && !request.failed_over ? phase::known : phase::unknown;
     due_ms = at_ms;
   } else if (!request.failed_over && request.first_sent_ms < due_ms) {
     lateness_.sample(std::max<millis>(request.polled ? std::min(late_ms, 2 * margin_ms()) : late_ms, 0));

@@ -3,6 +3,7 @@
 // web/timeouts.js is the same for browsers, and docs/players.md gives the rules.
 #pragma once
 
+#include <cstdint>
 #include <optional>
 
 #include "model/types.h"
@@ -53,13 +54,17 @@ class timeouts {
   void delivered(millis at_ms, const request_history& request);
 
  private:
+  /// What is known of when segments come. An age shows when the base does, but not how long this viewer's
+  /// composite takes after that.
+  enum class phase : std::uint8_t { unknown, from_age, known };
+
   [[nodiscard]] millis margin_ms() const;
 
   delay_estimator lateness_{300, 80};  // of a segment, past the time that it was due
   delay_estimator overrun_{500, 50};   // of an answer, past the end of its `wait`
   std::optional<millis> round_trip_ms_;
   std::optional<millis> due_ms_;  // until the phase is known, the latest that the next segment should appear
-  bool phase_known_ = false;
+  phase phase_ = phase::unknown;
 };
 
 /// The first release's `wait`: 300 ms past the due time, which it took from the wall clocks.
