@@ -57,6 +57,9 @@ bool read_totals(std::string_view body, totals_reading& reading) try {
   response.at("total").get_to(reading.total);
   response.at("complete_as_of").get_to(reading.complete_as_of_ms);
   response.at("sponsors").get_to(reading.sponsors);
+  if (const util::json delivered = response.value("delivered", util::json()); !delivered.is_null()) {
+    reading.delivered = delivered.at("total").get<std::uint64_t>();
+  }
   return true;
 } catch (const util::json::exception&) {
   return false;
@@ -105,6 +108,7 @@ void impression_audit::conclude() {
   const std::vector<std::uint64_t> acknowledged = sums_before(results_.of(count::acknowledged_at));
   const std::vector<std::uint64_t> confirmed = sums_before(results_.of(count::confirmed_at));
   check_last();
+  check_delivered();
   for (const totals_reading& reading : readings_) {
     check_bounds(reading, acknowledged, confirmed);
   }
@@ -123,6 +127,17 @@ void impression_audit::check_bounds(const totals_reading& reading,
                                  describe(reading), min, reading.received_ms - reading.complete_as_of_ms));
   } else if (reading.total > max) {
     report_violation(fmt::format("{}, but only {} had been acknowledged", describe(reading), max));
+  }
+}
+
+/// A crash may lose some, so there is only a ceiling. One more segment can reach each viewer as it leaves.
+void impression_audit::check_delivered() {
+  const std::uint64_t received =
+      results_.total(count::answers) - results_.total(count::plain) + results_.total(count::joins);
+  const std::uint64_t unacknowledged = received - std::min(received, results_.total(count::acknowledged));
+  if (latest() != nullptr && latest()->delivered > unacknowledged) {
+    report_violation(fmt::format("at the end {} counted as delivered, but at most {} went unacknowledged",
+                                 *latest()->delivered, unacknowledged));
   }
 }
 

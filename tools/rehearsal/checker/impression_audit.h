@@ -20,6 +20,7 @@ struct totals_reading {
   std::uint64_t total = 0;
   millis complete_as_of_ms = 0;
   std::map<std::string, std::uint64_t> sponsors;
+  std::optional<std::uint64_t> delivered;  // and not acknowledged, with the sponsor in the picture
 };
 
 /// Fills in what the body says. False if it is malformed.
@@ -50,6 +51,7 @@ class impression_audit {
   void check_bounds(const totals_reading& reading, const std::vector<std::uint64_t>& acknowledged,
                     const std::vector<std::uint64_t>& confirmed);
   void check_last();
+  void check_delivered();
   void report_violation(const std::string& detail);
   [[nodiscard]] std::string describe(const totals_reading& reading) const;
 
