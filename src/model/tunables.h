@@ -29,6 +29,9 @@ inline duration render_deadline_ms({"render_deadline_ms", promised_ms - 500, "ms
 inline duration abandoned_after_ms(
     {"abandoned_after_ms", 2000 - on_time_ms, "ms", 500, 10'000,
      "Origins close an open segment short this long after its newest part, from which lateness runs."});
+inline duration late_track_ms(
+    {"late_track_ms", 1500, "ms", 100, 20'000,
+     "One track of a ladder may hold back the others this long. It covers one retry by a proxy."});
 inline duration backlog_step_ms(
     {"backlog_step_ms", 250, "ms", 0, 1000,
      "What each later segment of a backlog takes off that deadline, since viewers fetch them in turn."});

@@ -49,7 +49,8 @@ TEST_F(Audit, CatchesOneThatCountsAsDeliveredAndAsAcknowledged) {
   results.add(count::answers, 1, 12);
   results.add(count::joins);
   const auto verdict_on = [this](std::uint64_t delivered) {
-    audit.take({0, kick_off_ms + 5000, kick_off_ms + 5001, 10, kick_off_ms + 4500, {{"aurora", 10}}, delivered});
+    audit.take(
+        {0, kick_off_ms + 5000, kick_off_ms + 5001, 10, kick_off_ms + 4500, {{"aurora", 10}}, delivered});
     return verdict();
   };
   EXPECT_EQ(verdict_on(3), "none");

@@ -22,6 +22,9 @@ const SPONSORS = { red: [224, 0, 0], green: [0, 160, 0], blue: [0, 0, 224] };
 const SPONSOR_AT = { x: 0.985, y: 0.9 };
 /** The longest that a picture may stand still, or that a player may jump. */
 const MAX_GAP_S = 1;
+/** A segment that is requested this long after a change was confirmed must show it. */
+const PROMISED_S = 4;
+const SEGMENT_S = 2;
 
 const sponsorOf = (rgb) =>
   Object.keys(SPONSORS).find((name) => SPONSORS[name].every((level, at) => Math.abs(level - rgb[at]) < 48));
@@ -112,11 +115,16 @@ async function watchInBrowser(t, cluster, name, session) {
   const expectLanguage = (language) =>
     expect(`speak ${language}`, ({ hz }) => Math.abs(hz - TONES_HZ[language]) < 50);
 
+  const pageTimeS = () => page.evaluate(() => performance.now() / 1000);
+  const change = {};
+
   return {
     async changeEverything(sponsor, languages) {
       await expectLanguage(session.preferences.language);
       for (const language of languages) {
+        change.sentS ??= await pageTimeS();
         await prefer(session, { language, stats: "possession", sponsor });
+        change.confirmedS ??= await pageTimeS();
         await page.evaluate((wanted) => window.chooseLanguage(wanted), language);
         await expectLanguage(language);
       }
@@ -139,13 +147,20 @@ async function watchInBrowser(t, cluster, name, session) {
       await expectLanguage(language);
     },
 
-    async assertSmooth(sponsors) {
+    async assertSmooth([before, after]) {
       const { samples, metadata } = await read();
       assert.ok(metadata > 0, `${name} got no timed metadata`);
-      assert.deepEqual(
-        withoutRepeats(samples.map(({ rgb, time }) => sponsorOf(rgb) ?? `${rgb} at ${time} s`)),
-        sponsors,
-        name,
+      // A player may fetch a segment again, so the two can alternate within what it had by the promised time.
+      const mixedUntilS = samples.find(({ at }) => at > change.confirmedS + PROMISED_S).bufferedS + SEGMENT_S;
+      const allowed = ({ at, time }) => {
+        if (at < change.sentS) return [before];
+        return time > mixedUntilS ? [after] : [before, after];
+      };
+      const wrong = samples.filter((sample) => !allowed(sample).includes(sponsorOf(sample.rgb)));
+      assert.deepEqual(wrong, [], `${name} showed another sponsor than its own`);
+      assert.ok(
+        samples[0].at < change.sentS && samples.at(-1).time > mixedUntilS,
+        `${name} played too little`,
       );
       const moving = samples.filter(({ time }, index) => time !== samples[index - 1]?.time);
       moving.slice(1).forEach((now, index) => {

@@ -18,8 +18,8 @@ export const CHOICES = { language: "en", stats: "score", sponsor: "aurora" };
 export const FEED_LEAD_MS = 3000;
 
 /**
- * A node that is short of processor time sends plain overlays and closes segments short, within fractions of a second.
- * These tests share their cores with browsers and encoders, and expect neither, so their nodes wait longer.
+ * A node that is short of processor time soon sends plain overlays, closes segments short and replaces late tracks.
+ * These tests share their cores with browsers and encoders, and expect none of that, so their nodes wait longer.
  */
 const PATIENT_TUNABLES = [
   "render_deadline_ms=20000",
@@ -31,6 +31,7 @@ const PATIENT_TUNABLES = [
   "overload_write_ms=2000",
   "retry_round_ms=2000",
   "abandoned_after_ms=10000",
+  "late_track_ms=20000",
 ].join();
 
 export const run = async (program, ...args) => (await promisify(execFile)(program, args)).stdout;

@@ -4,6 +4,7 @@
 
 #include <tuple>
 
+#include "model/tunables.h"
 #include "origin/encoder/listings.h"
 
 namespace touchline::origin::encoder {
@@ -156,7 +157,7 @@ void choose_leader(encoder_state& state, millis now_ms) {
   }
   for (encoder_run* run : active_ladder(state)) {
     const staged_segment* next = is_separate_audio(state, run->init()) ? nullptr : next_of(*run);
-    if (next != nullptr && (leader->ended() || now_ms - next->staged_ms() >= track_wait_ms)) {
+    if (next != nullptr && (leader->ended() || now_ms - next->staged_ms() >= tune::late_track_ms())) {
       *run->mutable_sealed() = leader->sealed();
       state.set_active_run(run->id());
       state.set_sealed_run(run->id());

@@ -1,5 +1,6 @@
 #include "origin/encoder/playout.h"
 
+#include "model/tunables.h"
 #include "origin/encoder/anchor.h"
 #include "origin/encoder/inits.h"
 #include "origin/encoder/staging.h"
@@ -79,7 +80,7 @@ std::optional<due_segment> take_due_segment(encoder_state& state, millis now_ms)
       claim_init(state, *run, *init);
     }
   }
-  if (now_ms - queue.first->staged_ms() < track_wait_ms && !followers_are_ready(state, queue.span)) {
+  if (now_ms - queue.first->staged_ms() < tune::late_track_ms() && !followers_are_ready(state, queue.span)) {
     return std::nullopt;
   }
   track_set set = take_tracks(state, {queue.first, queue.span});

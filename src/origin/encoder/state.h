@@ -30,7 +30,7 @@ namespace touchline::origin::encoder {
 constexpr millis reorder_window_ms = 3000;
 /// How far an upload may stray from when it is due, and still be on time.
 constexpr millis jitter_ms = 500;
-/// How long one track may hold back the others. It covers one retry by a proxy.
+/// How far apart one encoder's tracks may start.
 constexpr millis track_wait_ms = 1500;
 /// Of one encoder.
 constexpr int max_tracks = 16;

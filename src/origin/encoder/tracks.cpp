@@ -4,6 +4,7 @@
 #include <tuple>
 
 #include "model/tracks.h"
+#include "model/tunables.h"
 #include "origin/encoder/inits.h"
 #include "origin/encoder/ladder.h"
 #include "origin/encoder/listings.h"
@@ -38,7 +39,7 @@ std::size_t bytes_of(const staged_segment& segment, std::uint32_t id_in_multiple
 bool came_too_late(const media_span& span, const encoder_run& leader) {
   const media_span* led =
       find_in(leader.spans(), [&span](const media_span& each) { return !is_behind(each, span.start_ms()); });
-  return led != nullptr && transit_ms(span) > transit_ms(*led) + track_wait_ms;
+  return led != nullptr && transit_ms(span) > transit_ms(*led) + tune::late_track_ms();
 }
 
 /// It has missed the last two segments, or they keep coming too late to wait for.
