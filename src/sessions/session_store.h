@@ -98,7 +98,7 @@ class session_store {
   /// Starts keeping the session's preferences fresh. `just_joined` says that its URL has not been given out
   /// yet, so the first preferences hold without asking anyone. Otherwise the replicas are asked at once.
   virtual lease_id attach(const session_claims& session, bool just_joined) = 0;
-  /// Acknowledgements that are still queued are written all the same.
+  /// Acknowledgements that are still queued are written all the same, unless they were waiting for a lease.
   virtual void detach(lease_id lease) = 0;
 
   /// The preferences, if they may be written into a segment at this instant. Called once a viewer a segment.
@@ -112,8 +112,8 @@ class session_store {
   /// Runs when last_known() or ended() changes.
   virtual void on_change(std::function<void(lease_id)> handler) = 0;
 
-  /// Queues it for the next round, which normally ends before the next segment is due. A repeat takes no
-  /// room.
+  /// Queues it for the next round, which normally ends before the next segment is due. Without a lease it
+  /// first waits for one. A repeat takes no room.
   virtual void acknowledge(lease_id lease, impression seen) = 0;
   /// Appends the numbers confirmed since the last call. Called once a viewer a segment.
   virtual void take_confirmed(lease_id lease, std::vector<segment_number>& out) = 0;

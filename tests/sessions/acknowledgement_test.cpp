@@ -97,6 +97,33 @@ TEST_F(Acknowledgement, AnEndedSessionKeepsWhatItEarnedAndEarnsNothingPastItsEnd
   EXPECT_EQ(totals(home), counts{2});
 }
 
+TEST_F(Acknowledgement, ReplicasThatMissedTheEndTakeNoReceiptThatFollowedIt) {
+  const sessions::lease_id old_lease = at(home).attach(viewer, true);
+  ASSERT_TRUE(record(home, {5, 0, 0}));
+  cut_off_last_two();
+  ASSERT_TRUE(await<std::optional<sessions::end_result>>(
+      [&](const auto& done) { at(home).end(match, viewer.session, 0, done); }));
+  world.run_for(sessions::lease_ms);
+
+  // They hear each of these before any repair reaches them.
+  world.heal();
+  at(replicas[3]).record(viewer, {{6, 0, 0}}, [](outcome status) {
+    EXPECT_EQ(status, outcome::session_ended);
+  });
+  at(replicas[4]).acknowledge(at(replicas[4]).attach(viewer, false), {7, 0, 0});
+  at(home).acknowledge(old_lease, {8, 0, 0});
+  EXPECT_EQ(totals(home), counts{1});
+  EXPECT_EQ(post(replicas[4], {6, 0, 0}), outcome::session_ended);
+}
+
+TEST_F(Acknowledgement, OneThatComesBeforeTheLeaseIsWrittenAfterIt) {
+  const node_id other = outsider();
+  const sessions::lease_id lease = at(other).attach(viewer, false);
+  at(other).acknowledge(lease, {5, 0, 0});
+  world.run_for(1000);
+  EXPECT_EQ(take_confirmed(other, lease), segments{5});
+}
+
 TEST_F(Acknowledgement, AnEndSaysWhenAReplicaDidNotAnswer) {
   cluster.kill(replicas[4]);
   const auto ended = await<std::optional<sessions::end_result>>(

@@ -72,6 +72,7 @@ void lease_table::detach(lease_id lease) {
   freed.in->schedule->remove_session();
   freed.in.reset();
   freed.confirmed.clear();
+  unleased_acks_.erase(lease);
   ++freed.generation;
   free_.push_back(lease);
 }
@@ -89,6 +90,26 @@ void lease_table::refresh(lease_id lease, std::function<void(bool)> done) {
 }
 
 void lease_table::acknowledge(lease_id lease, impression seen) {
+  if (leased(lease, clock_.now_ms())) {
+    queue_ack(lease, seen);
+    return;
+  }
+  std::vector<impression>& waiting = unleased_acks_[lease];
+  if (waiting.size() < max_queued_runs &&
+      std::ranges::find(waiting, seen.segment, &impression::segment) == waiting.end()) {
+    waiting.push_back(seen);
+  }
+}
+
+void lease_table::queue_unleased_acks(lease_id lease) {
+  if (const auto waiting = unleased_acks_.extract(lease)) {
+    for (const impression& seen : waiting.mapped()) {
+      queue_ack(lease, seen);
+    }
+  }
+}
+
+void lease_table::queue_ack(lease_id lease, impression seen) {
   const slot& held = slots_[lease];
   if (held.in->acks.empty()) {
     held.in->first_ack_ms = clock_.now_ms();
@@ -263,6 +284,9 @@ void lease_table::extend(const round& batch) {
   for (const lease_ref ref : batch.leases) {
     if (slot* held = resolve(ref); held && !held->ended) {
       held->valid_until_ms = std::max(held->valid_until_ms, batch.sent_ms + lease_ms);
+      if (!unleased_acks_.empty() && leased(ref.lease, clock_.now_ms())) {
+        queue_unleased_acks(ref.lease);
+      }
     }
   }
   if (!waiters_.empty() && !wake_timer_.pending()) {

@@ -3,6 +3,9 @@
 // A session's preferences may be used for 3 s from the *sending* of a round that a read quorum answered. Any
 // change confirmed before that meets the quorum, so the 4 s promise needs no clocks in step, and a machine
 // that was frozen or cut off knows by itself that it is stale.
+//
+// Acknowledgements are written only under a lease too. Without one the session may have ended long ago, and a
+// replica that had missed the end would take them.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
@@ -89,6 +92,8 @@ class lease_table {
 
   slot* resolve(lease_ref ref);
   void tick();
+  void queue_ack(lease_id lease, impression seen);
+  void queue_unleased_acks(lease_id lease);
   void send_due_round(const std::shared_ptr<group>& of, round_schedule::round_kind due, millis now_ms);
   void renew_soon(lease_id lease);
   void renew_urgent();
@@ -106,6 +111,7 @@ class lease_table {
   quorum_client& quorum_;
   std::vector<slot> slots_;
   std::vector<lease_id> free_;
+  absl::flat_hash_map<lease_id, std::vector<impression>> unleased_acks_;
   std::map<match_id, match_groups> matches_;
   std::vector<std::shared_ptr<group>> urgent_groups_;
   std::vector<waiter> waiters_;

@@ -59,10 +59,32 @@ void session_client::read(const session_claims& session, preferences_callback do
 
 void session_client::record(const session_claims& session, const std::vector<impression>& seen,
                             std::function<void(outcome)> done) {
-  sessions::record update;
+  run_list runs;
   for (const impression& each : seen) {
-    insert(update.runs, each);
+    insert(runs, each);
   }
+  wire::batch batch = batch_of(session.match, session.session);
+  batch.set_query(wire::whole_records);
+  const auto ended_from = std::make_shared<segment_number>(never_ended);
+  const auto on_answer = [ended_from](const wire::answer& answer) {
+    if (record_reader reader(answer.records()); reader.next()) {
+      *ended_from = std::min(*ended_from, reader.value().control.ended_from());
+    }
+  };
+  quorum_.call(session.session.shard, std::move(batch),
+               {.on_answer = on_answer,
+                .on_read = [this, session, runs, ended_from, done = std::move(done)](bool answered) {
+                  if (answered) {
+                    write_runs(session, {.runs = runs, .control = control_ref({.ended_from = *ended_from})},
+                               done);
+                  } else {
+                    done(outcome::no_quorum);
+                  }
+                }});
+}
+
+void session_client::write_runs(const session_claims& session, const sessions::record& update,
+                                std::function<void(outcome)> done) {
   wire::batch batch = batch_of(session.match, session.session, update);
   batch.set_from_viewers(true);
   batch.set_flush(wire::flush_now);

@@ -1,8 +1,9 @@
-// Reads and writes of one session that need no lease. Each takes one round trip to the session's replicas.
+// Reads and writes of one session that need no lease.
 #pragma once
 
 #include "model/types.h"
 #include "sessions/client/quorum_client.h"
+#include "sessions/model/record.h"
 #include "sessions/session_store.h"
 
 namespace touchline::sessions {
@@ -13,6 +14,8 @@ class session_client {
   explicit session_client(quorum_client& quorum) : quorum_(quorum) {}
 
   void read(const session_claims& session, preferences_callback done);
+  /// Reads the session's end first, and sends it with the runs. Otherwise a replica that had missed the end
+  /// would take them, and repair would spread what the majority had refused.
   void record(const session_claims& session, const std::vector<impression>& seen,
               std::function<void(outcome)> done);
   void end(match_id match, session_id session, segment_number from,
@@ -21,6 +24,9 @@ class session_client {
                std::function<void(std::optional<std::vector<impression_run>>)> done);
 
  private:
+  void write_runs(const session_claims& session, const sessions::record& update,
+                  std::function<void(outcome)> done);
+
   quorum_client& quorum_;
 };
 
