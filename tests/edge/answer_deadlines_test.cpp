@@ -23,6 +23,11 @@ TEST(answer_deadlines, a_short_wait_costs_no_overlay_while_the_burst_is_on_time)
   EXPECT_FALSE(answer_deadlines({.now_ms = 1400, .time_to_answer_ms = 20}).needs_plain(due(1400, 1050)));
 }
 
+TEST(answer_deadlines, a_loop_that_would_leave_the_next_request_unread_sends_plain_and_not_204) {
+  EXPECT_TRUE(answer_deadlines({.now_ms = 1400, .saturated = true}).needs_plain(due(1400, 1050)));
+  EXPECT_FALSE(answer_deadlines({.now_ms = 1100, .saturated = true}).needs_plain(due(1100, 1050)));
+}
+
 TEST(answer_deadlines, an_overloaded_machine_turns_to_plain_in_time_to_write_to_everyone) {
   const answer_deadlines starved{.now_ms = 1010, .overloaded = true, .time_to_answer_ms = 400};
   EXPECT_TRUE(starved.burst_too_slow());

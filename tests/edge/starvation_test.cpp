@@ -88,6 +88,18 @@ TEST_P(starvation, a_surge_that_takes_half_of_a_healthy_loop_is_neither_refused_
   EXPECT_EQ(seen.joins_refused + seen.plain + seen.late, 0);
 }
 
+TEST_P(starvation, viewers_who_left_without_a_word_do_not_count_towards_overload) {
+  net.set_costs({.write_us = 200});
+  fill(1200);
+  for (simulated_network::viewer& who : net.viewers) {
+    who.connection.on_response = [&who] { ++who.connection.serial; };
+  }
+  net.run_s(8);
+  net.join(1, 3600, 4000);
+  const auto seen = net.run_s(8);
+  EXPECT_EQ(seen.joins_refused + seen.plain, 0);
+}
+
 /// Each first segment is written alone, and waits for its turn behind other nodes' messages.
 TEST_P(starvation, the_wait_of_a_lone_response_is_not_taken_for_the_cost_of_a_write) {
   net.set_costs({.render_ms = 0.005, .join_us = 1500});

@@ -19,7 +19,8 @@ millis answer_deadlines::answer_from_ms(const waiting& request) const {
 
 bool answer_deadlines::needs_plain(const waiting& request) const {
   return request.awaits_composite && request.segment_exists &&
-         (overloaded || (time_to_answer_ms > tune::retry_round_ms() && request.age_ms >= on_time_ms));
+         (overloaded ||
+          ((saturated || time_to_answer_ms > tune::retry_round_ms()) && request.age_ms >= on_time_ms));
 }
 
 bool answer_deadlines::burst_too_slow() const {

@@ -17,6 +17,7 @@ struct answer_deadlines {
   millis now_ms = 0;
   bool overloaded = false;
   millis time_to_answer_ms = 0;  // for every held request whose segment exists
+  bool saturated = false;        // the loop has not been idle lately, so a new request would lie unread
 
   /// A request for a segment that exists is held past its `wait` for as long as the protocol allows, less the
   /// time that it will take to answer everyone. On a starved machine that is before the `wait` ends.

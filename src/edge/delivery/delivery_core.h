@@ -40,7 +40,7 @@ class delivery_core final : placement::viewer_host {
   // This machine as placement sees it.
   [[nodiscard]] std::uint32_t viewer_count() const override { return viewers_.count(); }
   [[nodiscard]] bool serving() const override { return !outage_.cut_off(); }
-  [[nodiscard]] bool overloaded() const override { return !load_.can_admit(); }
+  [[nodiscard]] bool overloaded() const override { return load_.overloaded() || load_.saturated(); }
   placement::pressure take_window() override;
   [[nodiscard]] std::optional<node_id> owner_of(match_id match, combination choice) const override {
     return segments_.cache().owner_of(match, choice);

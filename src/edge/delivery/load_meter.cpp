@@ -18,7 +18,7 @@ void load_meter::wrote(std::uint32_t responses, millis elapsed_ms) {
   write_ms_ += elapsed_ms;
   recent_responses_ += responses;
   recent_write_ms_ += static_cast<double>(elapsed_ms);
-  const double responses_remembered = std::max(min_responses_remembered, viewers_.count() / 2.0);
+  const double responses_remembered = std::max(min_responses_remembered, viewers_.watching() / 2.0);
   if (recent_responses_ > responses_remembered) {
     recent_write_ms_ *= responses_remembered / recent_responses_;
     recent_responses_ = responses_remembered;
@@ -43,7 +43,7 @@ void load_meter::note_overload() {
 }
 
 bool load_meter::writes_too_slow() const {
-  return time_to_write_ms(viewers_.count()) > tune::overload_write_ms();
+  return time_to_write_ms(viewers_.watching()) > tune::overload_write_ms();
 }
 
 void load_meter::request_read(millis age_ms) {
@@ -68,11 +68,11 @@ bool load_meter::overloaded() const {
 
 bool load_meter::plain_only() const {
   return overloaded() && (busy_.share(segment_period_ms) > tune::max_busy_to_render() ||
-                          time_to_write_ms(viewers_.count()) > tune::overload_deadline_ms());
+                          time_to_write_ms(viewers_.watching()) > tune::overload_deadline_ms());
 }
 
-bool load_meter::can_admit() const {
-  return !overloaded() && busy_.share(tune::overload_lag_ms()) <= tune::max_busy_to_admit();
+bool load_meter::saturated() const {
+  return busy_.share(tune::overload_lag_ms()) > tune::max_busy_to_admit();
 }
 
 millis load_meter::slowest_percent_ms() const {
@@ -97,7 +97,7 @@ placement::pressure load_meter::take_window() {
   if (overloaded()) {
     log::warn("overloaded: taking no joins, and sending plain sooner",
               {{"viewers", viewers_.count()},
-               {"write_ms", time_to_write_ms(viewers_.count())},
+               {"write_ms", time_to_write_ms(viewers_.watching())},
                {"busy_percent", std::lround(100 * busy_.share(segment_period_ms))}});
   }
   return window;

@@ -31,8 +31,8 @@ class load_meter {
   [[nodiscard]] bool overloaded() const;
   /// It is overloaded, and has no time even for the overlays that most viewers share.
   [[nodiscard]] bool plain_only() const;
-  /// Whatever the loop is busy with, joins included, it has time left for another viewer.
-  [[nodiscard]] bool can_admit() const;
+  /// The loop has hardly been idle lately, whatever it is busy with.
+  [[nodiscard]] bool saturated() const;
 
   /// Since the last call. The caller knows about compositing.
   placement::pressure take_window();

@@ -69,7 +69,7 @@ http::response response_builder::segment(const viewer_slot& viewer, const feed::
   return {.content_type = "video/mp4",
           .headers = headers_,
           .body = box_,
-          .read_next_promptly = !viewer.place.movable};
+          .read_next_promptly = !viewer.place.movable || held.sealed.number() + 1 < match.next()};
 }
 
 void response_builder::add_header(http::response& segment, std::string_view name, std::uint64_t value) {
@@ -88,7 +88,7 @@ http::response response_builder::audio(const viewer_slot& viewer) {
 http::response response_builder::nothing_yet(const viewer_slot& viewer) {
   headers_ = common_headers_;
   append_confirmed(viewer);
-  return {.status = 204, .headers = headers_};
+  return {.status = 204, .headers = headers_, .read_next_promptly = viewer.told_to_retry};
 }
 
 const std::string& response_builder::choice_members(const feed::match& match, combination choice) {

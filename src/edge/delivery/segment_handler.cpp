@@ -196,8 +196,9 @@ std::optional<delivery_queue::lane> segment_handler::lane_of(id which) {
   if (request == nullptr) {
     return std::nullopt;
   }
+  // The viewers who are kept settle just under this age, so it must leave time for the network.
   if (!request->early && !request->viewer->uses_playlist && load_.overloaded() &&
-      request->age_ms(edge_.clock.now_ms()) > promised_ms) {
+      request->age_ms(edge_.clock.now_ms()) > promised_ms - on_time_ms) {
     request->now = request->now == step::await_object ? step::send : request->now;
     return delivery_queue::lane::behind;
   }
@@ -398,7 +399,7 @@ millis segment_handler::time_to_answer_ms() const {
 }
 
 answer_deadlines segment_handler::deadlines() const {
-  return {edge_.clock.now_ms(), load_.overloaded(), time_to_answer_ms()};
+  return {edge_.clock.now_ms(), load_.overloaded(), time_to_answer_ms(), load_.saturated()};
 }
 
 }  // namespace touchline::edge

@@ -6,6 +6,7 @@ namespace touchline::edge {
 namespace {
 
 constexpr millis silence_ms = 30'000;
+constexpr millis quiet_ms = 2 * segment_period_ms;
 constexpr millis sweep_every_ms = 1000;
 
 }  // namespace
@@ -79,11 +80,13 @@ void viewer_table::for_each(const std::function<bool(const placement::viewer_slo
 }
 
 void viewer_table::release_silent() {
-  const millis since_ms = clock_.now_ms() - silence_ms;
+  const millis now_ms = clock_.now_ms();
+  quiet_ = 0;
   for (viewer_slot& each : all_) {
-    if (each.taken && each.heard_ms <= since_ms) {
+    if (each.taken && each.heard_ms <= now_ms - silence_ms) {
       release(each);
     }
+    quiet_ += each.taken && each.requests == 0 && each.heard_ms <= now_ms - quiet_ms ? 1 : 0;
   }
 }
 

@@ -52,6 +52,8 @@ class viewer_table {
   void request_ended(viewer_slot& held);
 
   [[nodiscard]] std::uint32_t count() const { return by_session_.size(); }
+  /// Without those who seem to have left and said no goodbye. They keep a slot, but cost no write.
+  [[nodiscard]] std::uint32_t watching() const { return count() - std::min(count(), quiet_); }
   void for_each(const std::function<bool(const placement::viewer_slot&)>& visit) const;
   /// How many there are, by the site that got their join.
   [[nodiscard]] const std::map<site_id, std::uint32_t>& by_nearest_site() const { return by_nearest_site_; }
@@ -70,6 +72,7 @@ class viewer_table {
   std::vector<viewer_slot*> by_lease_;
   std::map<site_id, std::uint32_t> by_nearest_site_;
   std::map<shard_id, std::uint32_t> by_shard_;  // none is 0
+  std::uint32_t quiet_ = 0;                     // at the last sweep
   util::timer sweep_;
   prometheus::Gauge& viewers_;
 };
