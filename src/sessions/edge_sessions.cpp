@@ -58,8 +58,8 @@ class edge_sessions_impl final : public edge_sessions {
   }
   [[nodiscard]] preferences last_known(lease_id lease) const override { return leases_.last_known(lease); }
   [[nodiscard]] bool ended(lease_id lease) const override { return leases_.ended(lease); }
-  void refresh(lease_id lease, std::function<void(bool)> done) override {
-    leases_.refresh(lease, std::move(done));
+  void refresh(lease_id lease, millis margin_ms, std::function<void(bool)> done) override {
+    leases_.refresh(lease, margin_ms, std::move(done));
   }
   void on_change(std::function<void(lease_id)> handler) override { leases_.on_change(std::move(handler)); }
   void acknowledge(lease_id lease, impression seen) override { leases_.acknowledge(lease, seen); }

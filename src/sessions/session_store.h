@@ -107,8 +107,9 @@ class session_store {
   [[nodiscard]] virtual preferences last_known(lease_id lease) const = 0;
   /// The session has been ended, so leased() has no answer for good.
   [[nodiscard]] virtual bool ended(lease_id lease) const = 0;
-  /// Asks the replicas now, batched with others. True as soon as leased() has an answer; false after 400 ms.
-  virtual void refresh(lease_id lease, std::function<void(bool)> done) = 0;
+  /// Asks the replicas now, batched with others. True as soon as leased() has an answer for `margin_ms` from
+  /// then; false after 400 ms.
+  virtual void refresh(lease_id lease, millis margin_ms, std::function<void(bool)> done) = 0;
   /// Runs when last_known() or ended() changes.
   virtual void on_change(std::function<void(lease_id)> handler) = 0;
 

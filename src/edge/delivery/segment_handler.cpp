@@ -112,7 +112,7 @@ void segment_handler::advance(id which) {
     edge_.viewers.release(viewer);
     finish(which);
   } else if (request.segment_exists() && !request.is_audio() &&
-             !edge_.sessions.leased(viewer.lease, edge_.clock.now_ms())) {
+             !edge_.sessions.leased(viewer.lease, edge_.clock.now_ms() + request.lease_margin_ms())) {
     await_lease(which);
   } else {
     await_object(which);
@@ -133,7 +133,7 @@ void segment_handler::await_lease(id which) {
   }
   request.now = step::await_lease;
   held_.set_deadline(which, edge_.clock.now_ms());
-  edge_.sessions.refresh(viewer.lease, [this, which](bool renewed) {
+  edge_.sessions.refresh(viewer.lease, request.lease_margin_ms(), [this, which](bool renewed) {
     const segment_request* still = held_.find(which);
     if (still != nullptr && still->now == step::await_lease &&
         (renewed || edge_.sessions.ended(still->viewer->lease))) {
@@ -259,7 +259,7 @@ void segment_handler::on_deadline(id which) {
   millis until_ms = deadlines().answer_from_ms(request.waiting(now_ms));
   if (request.now == step::await_lease) {
     const millis timeout_ms = request.viewer->lease_wanted_ms + tune::lease_timeout_ms();
-    if (edge_.sessions.leased(request.viewer->lease, now_ms) || edge_.sessions.ended(request.viewer->lease)) {
+    if (edge_.sessions.leased(request.viewer->lease, now_ms + request.lease_margin_ms()) || edge_.sessions.ended(request.viewer->lease)) {
       advance(which);
     } else if (now_ms >= timeout_ms || edge_.outage.cut_off()) {
       on_lease_timeout(which);

@@ -37,6 +37,10 @@ struct segment_request {
   }
   [[nodiscard]] bool is_audio() const { return model::is_separate_audio(match->newest_seal(), track); }
   [[nodiscard]] render::object_key key() const { return {{match->info.id(), number, track, part}, variant}; }
+  /// A first part carries the bands, which the later ones only repeat.
+  [[nodiscard]] bool is_part_with_bands() const { return part != 0 && match->info.choices().pixels(); }
+  /// How long the lease must still last when this is sent, for the bands to be in date at the last part.
+  [[nodiscard]] millis lease_margin_ms() const;
   /// Since its segment reached the site.
   [[nodiscard]] millis age_ms(millis now_ms) const;
   /// What that segment shows a viewer with those choices. Until it is sealed, the newest seal is the best

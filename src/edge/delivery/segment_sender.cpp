@@ -9,9 +9,8 @@ namespace {
 bool refuse_missing(const segment_request& request, const render::delivery& ready,
                     const feed::held_seal* seal) {
   if (request.match->lacks_part(request.number, request.part)) {
-    request.reply.problem(404, "The segment has closed without that part. Go on to the next segment.");
-  } else if (seal != nullptr && request.track != 0 &&
-             model::base_hashes(seal->sealed, request.track).empty()) {
+    request.reply.problem(404, request.part == 1 ? "The segment was published whole. Ask for it without 'part'." : "The segment has closed without that part. Go on to the next segment.");
+  } else if (seal != nullptr && model::is_gap(seal->sealed, request.track, request.part)) {
     request.reply.problem(404, "The encoder sent nothing for this track and number. Go on to the next.");
   } else if (!request.reply.open() || ready.body.empty() || seal == nullptr) {
     request.reply.problem(503, "This machine could not get that segment's video. Ask the next URL.");
@@ -19,6 +18,15 @@ bool refuse_missing(const segment_request& request, const render::delivery& read
     return false;
   }
   return true;
+}
+
+/// The sponsor that this response names, unless the picture has another, or none, from the segment's first part.
+std::optional<std::uint16_t> sponsor_seen(const segment_request& request, const render::delivery& ready) {
+  const auto named = ready.variant ? std::optional(std::pair(request.number, ready.variant->sponsor)) : std::nullopt;
+  if (request.is_part_with_bands() && request.part == 1) {
+    request.viewer->bands_sent = named;
+  }
+  return named && (!request.is_part_with_bands() || request.viewer->bands_sent == named) ? std::optional(named->second) : std::nullopt;
 }
 
 }  // namespace
@@ -44,7 +52,7 @@ bool segment_sender::send(const segment_request& request, const render::delivery
     return true;
   }
   const millis now_ms = clock_.now_ms();
-  const auto chosen = sessions_.leased(viewer.lease, now_ms);
+  const auto chosen = sessions_.leased(viewer.lease, now_ms + request.lease_margin_ms());
   const bool plain = !ready.variant;
   if (chosen && !overlay::in_catalogue(request.match->info.choices(), chosen->choice)) {
     refuse_not_current(request.reply);
@@ -68,9 +76,8 @@ void segment_sender::send_video(const segment_request& request, const render::de
   // Of a segment that is fetched in parts, only the last carries the receipt.
   const bool completes = request.part == 0 ||
                          (request.number < request.match->next() && request.part == seal.sealed.parts_size());
-  http::response response = responses_.segment(
-      viewer, *request.match, seal, chosen,
-      plain || !completes ? std::nullopt : std::optional(ready.variant->sponsor), request.part);
+  const std::optional<std::uint16_t> sponsor = sponsor_seen(request, ready);
+  http::response response = responses_.segment(viewer, *request.match, seal, chosen, completes ? sponsor : std::nullopt, request.part);
   response.chain = ready.body;
   if (chosen && !plain) {
     response.on_delivered = deliveries_.callback_for(

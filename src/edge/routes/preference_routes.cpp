@@ -75,7 +75,7 @@ void put_preferences(const edge_context& edge, const session_request& request) {
                            const sessions::preferences_result& result) {
                          // If the viewer is served here, its very next segment can show the change.
                          if (const viewer_slot* viewer = edge.viewers.find(session)) {
-                           edge.sessions.refresh(viewer->lease, [](bool /*renewed*/) {});
+                           edge.sessions.refresh(viewer->lease, 0, [](bool /*renewed*/) {});
                          }
                          answer(result);
                        });

@@ -35,7 +35,7 @@ class lease_table {
   }
   [[nodiscard]] preferences last_known(lease_id lease) const { return slots_[lease].known; }
   [[nodiscard]] bool ended(lease_id lease) const { return slots_[lease].ended; }
-  void refresh(lease_id lease, std::function<void(bool)> done);
+  void refresh(lease_id lease, millis margin_ms, std::function<void(bool)> done);
   void on_change(std::function<void(lease_id)> handler) { on_change_ = std::move(handler); }
   void acknowledge(lease_id lease, impression seen);
   void take_confirmed(lease_id lease, std::vector<segment_number>& out);
@@ -87,6 +87,7 @@ class lease_table {
   struct waiter {
     lease_ref of;
     millis until_ms = 0;
+    millis margin_ms = 0;
     std::function<void(bool)> done;
   };
 
