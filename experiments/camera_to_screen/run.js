@@ -120,7 +120,7 @@ async function change({ session, page, changes }, turn) {
   changes.push({ atMs: Date.now(), sponsor });
   await page.evaluate((height) => window.chooseHeight(height), HEIGHTS[(turn + 1) % HEIGHTS.length]);
   await sleep(4100);
-  await page.evaluate((wanted) => window.chooseLanguage(wanted), language);
+  await page.evaluate((wanted) => window.chooseLanguage(wanted, true), language);
   await sleep(4200);
 }
 
@@ -187,7 +187,7 @@ test("camera to screen", async (t) => {
   // A player that joined while ingest was working off what it read to probe the input would stay that far behind.
   await eventually("ingest to catch up", async () => {
     const segment = Math.max(Math.ceil((Date.now() - filmedMs(0)) / 2000), 5);
-    await sleep(filmedMs(50 * segment + 50) + 1000 - Date.now());
+    await sleep(filmedMs(50 * segment + 50) + (options.parts === "1" ? 2500 : 1000) - Date.now());
     return (await (await fetch(`${urls[0]}/live.m3u8`)).text()).includes(`\n${segment}.m4s`);
   });
   await sleep(Math.random() * 2000); // where in a part it joins decides a player's distance

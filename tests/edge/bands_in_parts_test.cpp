@@ -21,7 +21,8 @@ struct bands_in_parts : ::testing::Test {
       }
       edge.feed.match(1).seals.back() = held;
     }
-    edge.core.context().placement.join(1, nth(0), [this](const auto& place) { session = place.value().session; });
+    edge.core.context().placement.join(1, nth(0),
+                                       [this](const auto& place) { session = place.value().session; });
     net.world.run_for(100);
   }
 

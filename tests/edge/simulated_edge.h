@@ -48,15 +48,19 @@ class fake_session_store final : public sessions::session_store {
   void detach(sessions::lease_id) override {}
   [[nodiscard]] std::optional<sessions::preferences> leased(sessions::lease_id lease,
                                                             millis now_ms) const override {
-    return replicas_answer && now_ms <= leases_end_ms.value_or(now_ms) && now_ms >= leases_[lease].from_ms ? std::optional(leases_[lease].known)
-                                                               : std::nullopt;
+    return replicas_answer && now_ms <= leases_end_ms.value_or(now_ms) && now_ms >= leases_[lease].from_ms
+               ? std::optional(leases_[lease].known)
+               : std::nullopt;
   }
   [[nodiscard]] sessions::preferences last_known(sessions::lease_id lease) const override {
     return leases_[lease].known;
   }
   [[nodiscard]] bool ended(sessions::lease_id) const override { return all_ended; }
   void refresh(sessions::lease_id, millis, std::function<void(bool)> done) override {
-    clock_.after(replicas_answer ? round_ms : 400, [this, done = std::move(done)] { leases_end_ms.reset(); done(replicas_answer); });
+    clock_.after(replicas_answer ? round_ms : 400, [this, done = std::move(done)] {
+      leases_end_ms.reset();
+      done(replicas_answer);
+    });
   }
   void on_change(std::function<void(sessions::lease_id)> handler) override {
     on_change_ = std::move(handler);

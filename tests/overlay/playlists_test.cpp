@@ -195,7 +195,7 @@ TEST(playlists, each_track_of_a_multiplex_lists_its_parts_and_reports_on_the_oth
 )"));
   EXPECT_THAT(live_playlist(match, 2),
               EndsWith(R"(#EXT-X-PART:DURATION=0.405333,URI="1.m4s?part=0",INDEPENDENT=YES
-#EXT-X-PART:DURATION=0.400,URI="1.m4s?part=1",INDEPENDENT=YES,GAP=YES
+#EXT-X-PART:DURATION=0.400,URI="1.m4s?part=1",GAP=YES
 #EXT-X-PRELOAD-HINT:TYPE=PART,URI="1.m4s?part=2"
 #EXT-X-RENDITION-REPORT:URI="../../live.m3u8",LAST-MSN=1,LAST-PART=1
 #EXT-X-RENDITION-REPORT:URI="../../tracks/1/live.m3u8",LAST-MSN=1,LAST-PART=1

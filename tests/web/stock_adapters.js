@@ -16,7 +16,7 @@ export const PLAYERS = {
       window.chooseHeight = (height) =>
         (hls.loadLevel = hls.levels.findIndex((each) => each.height === height));
       window.chooseAutomatically = () => (hls.loadLevel = -1);
-      window.chooseLanguage = (lang) => hls.setAudioOption({ lang });
+      window.chooseLanguage = (lang, flushImmediate = false) => hls.setAudioOption({ lang, flushImmediate });
     },
   },
 

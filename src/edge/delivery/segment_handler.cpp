@@ -259,7 +259,8 @@ void segment_handler::on_deadline(id which) {
   millis until_ms = deadlines().answer_from_ms(request.waiting(now_ms));
   if (request.now == step::await_lease) {
     const millis timeout_ms = request.viewer->lease_wanted_ms + tune::lease_timeout_ms();
-    if (edge_.sessions.leased(request.viewer->lease, now_ms + request.lease_margin_ms()) || edge_.sessions.ended(request.viewer->lease)) {
+    if (edge_.sessions.leased(request.viewer->lease, now_ms + request.lease_margin_ms()) ||
+        edge_.sessions.ended(request.viewer->lease)) {
       advance(which);
     } else if (now_ms >= timeout_ms || edge_.outage.cut_off()) {
       on_lease_timeout(which);

@@ -29,9 +29,11 @@ millis segment_request::lease_margin_ms() const {
     return 0;
   }
   constexpr millis change_shown_within_ms = 4000;
-  const millis to_last_part_ms = millis{held->sealed.parts(0).duration_ms()} * (held->sealed.planned_parts() - 1);
+  const millis to_last_part_ms =
+      millis{held->sealed.parts(0).duration_ms()} * (held->sealed.planned_parts() - 1);
   // Leases are renewed about once a segment period, and could not be kept fresher for a longer segment.
-  return std::max<millis>(sessions::lease_ms + std::min(to_last_part_ms, segment_period_ms) - change_shown_within_ms, 0);
+  return std::max<millis>(
+      sessions::lease_ms + std::min(to_last_part_ms, segment_period_ms) - change_shown_within_ms, 0);
 }
 
 }  // namespace touchline::edge

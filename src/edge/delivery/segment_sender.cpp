@@ -9,7 +9,9 @@ namespace {
 bool refuse_missing(const segment_request& request, const render::delivery& ready,
                     const feed::held_seal* seal) {
   if (request.match->lacks_part(request.number, request.part)) {
-    request.reply.problem(404, request.part == 1 ? "The segment was published whole. Ask for it without 'part'." : "The segment has closed without that part. Go on to the next segment.");
+    request.reply.problem(404, request.part == 1
+                                   ? "The segment was published whole. Ask for it without 'part'."
+                                   : "The segment has closed without that part. Go on to the next segment.");
   } else if (seal != nullptr && model::is_gap(seal->sealed, request.track, request.part)) {
     request.reply.problem(404, "The encoder sent nothing for this track and number. Go on to the next.");
   } else if (!request.reply.open() || ready.body.empty() || seal == nullptr) {
@@ -20,13 +22,17 @@ bool refuse_missing(const segment_request& request, const render::delivery& read
   return true;
 }
 
-/// The sponsor that this response names, unless the picture has another, or none, from the segment's first part.
+/// The sponsor that this response names, unless the picture has another, or none, from the segment's first
+/// part.
 std::optional<std::uint16_t> sponsor_seen(const segment_request& request, const render::delivery& ready) {
-  const auto named = ready.variant ? std::optional(std::pair(request.number, ready.variant->sponsor)) : std::nullopt;
+  const auto named =
+      ready.variant ? std::optional(std::pair(request.number, ready.variant->sponsor)) : std::nullopt;
   if (request.is_part_with_bands() && request.part == 1) {
     request.viewer->bands_sent = named;
   }
-  return named && (!request.is_part_with_bands() || request.viewer->bands_sent == named) ? std::optional(named->second) : std::nullopt;
+  return named && (!request.is_part_with_bands() || request.viewer->bands_sent == named)
+             ? std::optional(named->second)
+             : std::nullopt;
 }
 
 }  // namespace
@@ -77,7 +83,8 @@ void segment_sender::send_video(const segment_request& request, const render::de
   const bool completes = request.part == 0 ||
                          (request.number < request.match->next() && request.part == seal.sealed.parts_size());
   const std::optional<std::uint16_t> sponsor = sponsor_seen(request, ready);
-  http::response response = responses_.segment(viewer, *request.match, seal, chosen, completes ? sponsor : std::nullopt, request.part);
+  http::response response = responses_.segment(viewer, *request.match, seal, chosen,
+                                               completes ? sponsor : std::nullopt, request.part);
   response.chain = ready.body;
   if (chosen && !plain) {
     response.on_delivered = deliveries_.callback_for(

@@ -34,7 +34,8 @@ struct viewer_slot {
   millis heard_ms = 0;
   millis lease_wanted_ms = 0;  // 0 unless a segment is waiting for its lease
   composite_quota quota;
-  /// With the overlay in the picture: the segment whose first part it was last sent, and the sponsor in that part.
+  /// With the overlay in the picture: the segment whose first part it was last sent, and the sponsor in that
+  /// part.
   std::optional<std::pair<segment_number, std::uint16_t>> bands_sent;
   std::uint64_t newest_request = 0;
 };

@@ -48,10 +48,11 @@ void append_parts(std::string& text, const feed::match& match, const model::seal
     // Shaka adds these up, and drops a part that is a millisecond from where it expects it.
     const std::int64_t length_us =
         model::duration_us(sealed.parts(index), model::id_in_multiplex(sealed, track.served));
+    // Any part of sound could be called independent, but hls.js stalls if it starts a commentary in
+    // mid-segment.
     fmt::format_to(std::back_inserter(text), "#EXT-X-PART:DURATION={:.{}f},URI=\"{}.m4s?part={}{}\"{}{}\n",
                    static_cast<double>(length_us) / 1e6, length_us % 1000 == 0 ? 3 : 6, sealed.number(),
-                   index, track.parameter('&'),
-                   index == 0 || model::is_separate_audio(sealed, track.served) ? ",INDEPENDENT=YES" : "",
+                   index, track.parameter('&'), index == 0 ? ",INDEPENDENT=YES" : "",
                    model::is_gap(sealed, track.served, index + 1) ? ",GAP=YES" : "");
   }
 }

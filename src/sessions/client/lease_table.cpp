@@ -83,7 +83,8 @@ void lease_table::refresh(lease_id lease, millis margin_ms, std::function<void(b
   if (valid || now_ms - slots_[lease].requested_ms >= refresh_retry_ms) {
     renew_soon(lease);
   }
-  waiters_.push_back({{lease, slots_[lease].generation}, now_ms + refresh_timeout_ms, margin_ms, std::move(done)});
+  waiters_.push_back(
+      {{lease, slots_[lease].generation}, now_ms + refresh_timeout_ms, margin_ms, std::move(done)});
   if ((valid || ended(lease)) && !wake_timer_.pending()) {
     wake_timer_.once(0, [this] { wake_waiters(); });
   }
@@ -316,7 +317,8 @@ void lease_table::confirm_run(slot& held, const run& stored) {
 void lease_table::wake_waiters() {
   for (waiter& each : std::exchange(waiters_, {})) {
     const millis now_ms = clock_.now_ms();
-    const bool valid = resolve(each.of) != nullptr && leased(each.of.lease, now_ms + each.margin_ms).has_value();
+    const bool valid =
+        resolve(each.of) != nullptr && leased(each.of.lease, now_ms + each.margin_ms).has_value();
     if (valid || now_ms >= each.until_ms || !resolve(each.of) || ended(each.of.lease)) {
       each.done(valid);
     } else {
