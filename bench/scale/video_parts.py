@@ -51,7 +51,7 @@ def trial(match: LiveMatch, sessions: list[str], parts: int) -> dict[str, int]:
         seen = [
             each for viewer in pool.map(lambda url: watch(url, first, parts), sessions) for each in viewer
         ]
-    last, any_part = sorted(each[-1] for each in seen), sorted(map(max, seen))
+    last, any_part = sorted(each[-1] for each in seen), sorted(max(each) for each in seen)
     at = len(seen) * 99 // 100
     return {"viewers": len(sessions), "p99_ms": round(last[at]), "slowest_part_p99_ms": round(any_part[at])}
 

@@ -1,7 +1,7 @@
 """Gbit/s a core of personal video, against nginx sending everyone one of its segments as a static file.
 
-wrk takes one segment for each viewer every 2 s, in a burst: the edge holds its requests, and for nginx it pauses.
-The figure is bits received over the server's processor time, all threads and kernel time included.
+wrk takes one segment for each viewer every 2 s, in a burst: the edge holds its requests, and for nginx it
+pauses. The figure is bits received over the server's processor time, all threads and kernel time included.
 """
 
 import argparse

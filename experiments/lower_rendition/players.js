@@ -54,6 +54,7 @@ async function watch(t, cluster, name) {
 }
 
 test("a lower rendition stands in while the link is thin", async (t) => {
+  await run("ip", ..."link set lo up mtu 1500 txqueuelen 1000".split(" "));
   const cluster = await startCluster(t, 1, "--no-feed");
   const [edge] = cluster.edges;
   await tc("qdisc add dev lo root handle 1: htb");
