@@ -76,6 +76,10 @@ void adaptive_limit::observe(const pressure& window, std::uint32_t viewers, doub
   for (const estimate& each : recent_) {
     carried = each.carried == unlimited ? carried : std::max({carried, each.carried, 1.0});
   }
+  // A measured speed errs high at first, while the queue is being found, so the newest is the best.
+  if (window.link.queued && recent_.back().carried != unlimited) {
+    carried = std::max(recent_.back().carried, 1.0);
+  }
   link_limit_ = carried < capacity_ ? static_cast<std::uint32_t>(carried) : 0;
   viewers_carried_ = throughout;
   if (recent_.size() <= windows_remembered) {

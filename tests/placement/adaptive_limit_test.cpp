@@ -73,6 +73,13 @@ TEST(adaptive_limit, viewers_who_arrive_after_the_burst_do_not_raise_the_links_l
   EXPECT_EQ(bounds.limit(), 120);
 }
 
+TEST(adaptive_limit, a_first_measure_of_the_link_that_was_too_high_is_dropped_at_once) {
+  adaptive_limit bounds(10'000);
+  bounds.observe({.link = {.busy_ms = 350, .bytes = 35'000'000, .viewers = 70, .queued = true}}, 70, 0.6);
+  bounds.observe({.link = {.busy_ms = 1000, .bytes = 50'000'000, .viewers = 100, .queued = true}}, 100, 0.6);
+  EXPECT_EQ(bounds.limit(), 120);
+}
+
 TEST(adaptive_limit, does_not_take_a_few_slow_viewers_for_a_slow_link) {
   adaptive_limit bounds(1800);
   for (int window = 0; window < 5; ++window) {
