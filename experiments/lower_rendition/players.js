@@ -65,6 +65,7 @@ test("a lower rendition stands in while the link is thin", async (t) => {
   await startMatch(cluster);
   const names = Object.keys(PLAYERS);
   const players = await Promise.all(names.map((name) => watch(t, cluster, name)));
+  const observer = await cluster.join("live");
   await sleep(6000);
   const first = await Promise.all(players.map((read) => read()));
 
@@ -80,7 +81,10 @@ test("a lower rendition stands in while the link is thin", async (t) => {
       const shown = seen.map(
         (each, at) => `${names[at]} ${each.height}p, lost ${(each.lag - first[at].lag).toFixed(1)} s`,
       );
-      console.log(`${rate} +${second} s: ${shown.join("; ")}`);
+      const newest = (await (await fetch(`${observer.urls[0]}/live.m3u8`)).text())
+        .match(/^\d+\.m4s.*/gm)
+        .at(-1);
+      console.log(`${rate} +${second} s, newest ${newest}: ${shown.join("; ")}`);
     }
     assert.deepEqual(
       seen.flatMap(({ errors }) => errors),

@@ -27,6 +27,9 @@ struct lower_rendition : ::testing::Test {
     sealed.set_number(match.next());
     sealed.set_duration_ms(segment_period_ms);
     sealed.set_init_hash("A");
+    for (int part = 0; part < parts; ++part) {
+      sealed.add_parts()->set_duration_ms(segment_period_ms / parts);
+    }
     for (const auto& [height, kbit_s] : {std::pair(720, 2000), {0, 100}, {180, 500}, {360, 1000}}) {
       model::track& track = *sealed.add_tracks();
       track.set_video(height != 0);
@@ -57,6 +60,7 @@ struct lower_rendition : ::testing::Test {
                                   [&](segment_number number) { return cap.track_for(match, number, track); });
   }
 
+  int parts = 0;
   feed::match match;
   rendition_cap cap;
   track_id served = 0;
@@ -129,6 +133,17 @@ TEST_F(lower_rendition, a_playlist_names_what_stands_in_with_its_init_and_only_g
   for (const track_id untouched : {1, 2, 3}) {
     EXPECT_EQ(playlist(untouched), overlay::live_playlist(match, untouched));
   }
+}
+
+TEST_F(lower_rendition, a_part_is_judged_by_its_own_length_and_a_hinted_one_keeps_its_name) {
+  parts = 5;
+  publish();
+  EXPECT_THAT(playlist(0), HasSubstr(R"(HINT:TYPE=PART,URI="2.m4s?part=0")"));
+  cap.requested(match, 0, 0, true);
+  cap.observe({.download_ms = 450});
+  publish();
+  EXPECT_THAT(playlist(0), HasSubstr(R"(URI="2.m4s?part=0",)"));
+  EXPECT_THAT(playlist(0), HasSubstr(R"(HINT:TYPE=PART,URI="3.m4s?part=0&rendition=3")"));
 }
 
 TEST_F(lower_rendition, a_master_playlist_can_leave_out_what_is_withdrawn) {

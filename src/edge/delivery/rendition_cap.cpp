@@ -18,7 +18,7 @@ constexpr int max_backoff = 16;
 /// The video tracks, highest first.
 absl::InlinedVector<track_id, 8> ladder_of(const model::seal& sealed) {
   absl::InlinedVector<track_id, 8> rungs;
-  for (track_id id = 0; id < sealed.tracks_size(); ++id) {
+  for (track_id id = 0; std::cmp_less(id, sealed.tracks_size()); ++id) {
     if (sealed.tracks(id).video() && !sealed.tracks(id).absent()) {
       rungs.push_back(id);
     }
@@ -60,18 +60,22 @@ bool rendition_cap::is_withdrawn(const feed::match& match, track_id track) const
   return stand_in(match.newest_seal(), track, withdrawn_) != track;
 }
 
-void rendition_cap::requested(const feed::match& match, track_id wanted, track_id served) {
+void rendition_cap::requested(const feed::match& match, track_id wanted, track_id served, bool part) {
   const model::seal& newest = match.newest_seal();
   if (newest.tracks().empty()) {
     return;
   }
-  const auto rate = [&](track_id id) { return static_cast<double>(newest.tracks(id).peak_bits_per_s()); };
-  demand_.served += rate(served);
-  demand_.wanted += rate(wanted);
+  const double length_ms =
+      static_cast<double>(newest.duration_ms()) / std::max(part ? newest.parts_size() : 1, 1);
+  const auto size = [&](track_id id) {
+    return static_cast<double>(newest.tracks(id).peak_bits_per_s()) * length_ms;
+  };
+  demand_.served += size(served);
+  demand_.served_by_length += size(served) * length_ms;
+  demand_.wanted += size(wanted);
   demand_.one_rung_higher +=
-      rate(served == wanted ? wanted : stand_in(newest, wanted, std::max<std::size_t>(withdrawn_, 1) - 1));
+      size(served == wanted ? wanted : stand_in(newest, wanted, std::max<std::size_t>(withdrawn_, 1) - 1));
   demand_.most_rungs = std::max(demand_.most_rungs, ladder_of(newest).size());
-  demand_.longest_segment_ms = std::max<millis>(demand_.longest_segment_ms, newest.duration_ms());
 }
 
 void rendition_cap::match_changed(const feed::match& match) {
@@ -82,12 +86,13 @@ void rendition_cap::match_changed(const feed::match& match) {
 
 placement::link_use rendition_cap::observe(placement::link_use link) {
   const demand seen = std::exchange(demand_, {});
+  const auto scaled = [&](double sum) { return seen.served > 0 ? sum / seen.served : 1; };
   // A few viewers never make a queue, however thin the link. But if most can hardly keep up, it matters
-  // little whose link is the cause.
-  const double fill =
-      std::max(link.queued ? static_cast<double>(link.busy_ms) / segment_period_ms : 0,
-               static_cast<double>(link.download_ms) / static_cast<double>(seen.longest_segment_ms));
-  const auto scaled = [&](double rates) { return seen.served > 0 ? rates / seen.served : 1; };
+  // little whose link is the cause. A very short part's time is mostly its round trip, which no rendition
+  // shortens.
+  const double length_ms = std::max<double>(scaled(seen.served_by_length), on_time_ms);
+  const double fill = std::max(link.queued ? static_cast<double>(link.busy_ms) / segment_period_ms : 0,
+                               static_cast<double>(link.download_ms) / length_ms);
   ++windows_since_change_;
   windows_with_room_ =
       fill * scaled(seen.one_rung_higher) < tune::raise_rendition_below() ? windows_with_room_ + 1 : 0;

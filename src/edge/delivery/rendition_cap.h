@@ -22,8 +22,8 @@ class rendition_cap {
   [[nodiscard]] track_id track_for(const feed::match& match, segment_number number, track_id wanted);
   /// For a player that cannot change init within a playlist, and is to be offered only what remains.
   [[nodiscard]] bool is_withdrawn(const feed::match& match, track_id track) const;
-  /// A viewer of `wanted` has asked for a segment of `served`.
-  void requested(const feed::match& match, track_id wanted, track_id served);
+  /// A viewer of `wanted` has asked for a segment of `served`, or for one part of it.
+  void requested(const feed::match& match, track_id wanted, track_id served, bool part = false);
   void match_changed(const feed::match& match);
 
   /// Once a segment period. Returns what the link would have carried with no rung withdrawn, which is what
@@ -35,13 +35,13 @@ class rendition_cap {
     std::map<segment_number, std::size_t> withdrawn_from;
     segment_number fixed_until = 0;
   };
-  /// The sums of the bit rates of a window's requests.
+  /// The sizes of a window's requests, summed, as their tracks' peak rates give them.
   struct demand {
     double served = 0;
     double one_rung_higher = 0;
     double wanted = 0;
     std::size_t most_rungs = 0;
-    millis longest_segment_ms = segment_period_ms;
+    double served_by_length = 0;  // each size times its length in ms
   };
 
   void withdraw(std::size_t rungs, double fill);

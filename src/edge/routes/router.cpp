@@ -141,7 +141,8 @@ void router::segment(session_request request, std::string_view name) {
   if (!number) {
     request.reply.problem(400, "A segment's name is its number, such as 17.m4s.");
   } else if (const auto served = rendition_for(request, *number, edge_.renditions)) {
-    edge_.renditions.requested(request.match, request.track, *served);
+    edge_.renditions.requested(request.match, request.track, *served,
+                               request.http.parameter("part").has_value());
     request.track = *served;
     to_.segments.get(request, *number);
   } else {

@@ -64,7 +64,7 @@ void append_preload_hint(std::string& text, const feed::match& match, listed_tra
 
 void append_rendition_reports(std::string& text, const feed::match& match, track_id own) {
   const model::seal& latest = match.open_parts() > 0 ? match.open->sealed : match.newest_seal();
-  for (track_id id = 0; id < latest.tracks_size(); ++id) {
+  for (track_id id = 0; std::cmp_less(id, latest.tracks_size()); ++id) {
     if (id != own && !latest.tracks(id).absent()) {
       fmt::format_to(std::back_inserter(text),
                      "#EXT-X-RENDITION-REPORT:URI=\"{}{}live.m3u8\",LAST-MSN={},LAST-PART={}\n",
