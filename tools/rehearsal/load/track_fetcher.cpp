@@ -1,10 +1,17 @@
 #include "rehearsal/load/track_fetcher.h"
 
+#include <fmt/format.h>
+
 namespace touchline::rehearsal {
 namespace {
 
 /// Leaves time within the promise for two machines that are silent.
-constexpr millis timeout_ms = 800;
+constexpr millis silence_ms = 800;
+constexpr millis timeout_ms = 10'000;
+
+bool is_final(int status) {
+  return status == 200 || status / 100 == 4;
+}
 
 }  // namespace
 
@@ -19,8 +26,16 @@ void track_fetcher::fetch(std::string file, callback done) {
 void track_fetcher::stop() {
   timer_.stop();
   connection_.reset();
+  hedge_.reset();
   for (const request& each : std::exchange(waiting_, {})) {
     each.done(0, {}, session_.origin());
+  }
+}
+
+void track_fetcher::open(connection& line, const std::string& origin) {
+  if (!line || line->origin() != origin || line->busy()) {
+    line = std::make_unique<player::edge_connection>(group_.loop(), origin, group_.http(),
+                                                     observer_.round_trip_ms(origin));
   }
 }
 
@@ -28,35 +43,57 @@ void track_fetcher::send(const std::string& origin) {
   if (waiting_.empty()) {
     return;
   }
-  if (!connection_ || connection_->origin() != origin) {
-    connection_ = std::make_unique<player::edge_connection>(group_.loop(), origin, group_.http(),
-                                                            observer_.round_trip_ms(origin));
-  }
+  open(connection_, origin);
   connection_->send({.target = session_.path() + "/" + waiting_.front().file, .timeout_ms = timeout_ms},
                     [this](const http::client_response& response) { on_response(response); });
+  timer_.once(silence_ms, [this] { hedge(); });
+}
+
+/// A fallback that still hears from the first machine says to stay, which is all that a slow one needs.
+void track_fetcher::hedge() {
+  const std::string& first = connection_->origin();
+  std::string next = after(hedge_ ? hedge_->origin() : first);
+  open(hedge_, next == first ? after(first) : next);
+  const std::string target =
+      fmt::format("{}/{}?hedge=1&from={}", session_.path(), waiting_.front().file, player::host_of(first));
+  hedge_->send({.target = target, .timeout_ms = timeout_ms}, [this](const http::client_response& response) {
+    if (is_final(response.status) || response.status == 307) {
+      connection_ = std::move(hedge_);
+      on_response(response);
+    }
+  });
+  timer_.once(silence_ms, [this] { hedge(); });
 }
 
 void track_fetcher::on_response(const http::client_response& response) {
-  const std::string origin = connection_->origin();
-  if (response.status != 200 && response.status / 100 != 4) {
-    retry(origin, http::split_url(response.header("Location")).origin);
+  hedge_.reset();
+  if (is_final(response.status)) {
+    finish(response);
     return;
   }
-  failures_ = 0;
-  waiting_.front().done(response.status, response.body, origin);
-  waiting_.erase(waiting_.begin());
-  timer_.once(0, [this] { send(session_.origin()); });
-}
-
-void track_fetcher::retry(const std::string& failed, const std::string& location) {
-  std::vector<std::string> routes = session_.urls().fallbacks(group_.loop().now_ms());
-  routes.insert(routes.begin(), session_.origin());
-  const auto round = static_cast<unsigned>(std::max<std::size_t>(routes.size(), 2));
-  const auto at = std::ranges::find(routes, failed);
-  const std::string& next = at == routes.end() || at + 1 == routes.end() ? routes.front() : *(at + 1);
+  const std::string location = http::split_url(response.header("Location")).origin;
+  const auto round = static_cast<unsigned>(std::max<std::size_t>(session_.urls().count(), 2));
   ++failures_;
   timer_.once(failures_ % round == 0 ? group_.backoff_ms(failures_ / round) : 0,
-              [this, origin = location.empty() ? next : location] { send(origin); });
+              [this, origin = location.empty() ? after(connection_->origin()) : location] { send(origin); });
+}
+
+void track_fetcher::finish(const http::client_response& response) {
+  failures_ = 0;
+  waiting_.front().done(response.status, response.body, connection_->origin());
+  waiting_.erase(waiting_.begin());
+  if (waiting_.empty()) {
+    timer_.stop();
+  } else {
+    timer_.once(0, [this] { send(session_.origin()); });
+  }
+}
+
+std::string track_fetcher::after(const std::string& origin) const {
+  std::vector<std::string> routes = session_.urls().fallbacks(group_.loop().now_ms());
+  routes.insert(routes.begin(), session_.origin());
+  const auto at = std::ranges::find(routes, origin);
+  return at == routes.end() || at + 1 == routes.end() ? routes.front() : *(at + 1);
 }
 
 }  // namespace touchline::rehearsal

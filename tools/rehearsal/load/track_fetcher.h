@@ -1,6 +1,6 @@
 // What a player of a ladder fetches beside its video, in order and on a connection of its own: each
-// rendition's initialisation segment, and the commentary. It asks the machine that serves the video, and on
-// an error or on silence the session's fallbacks.
+// rendition's initialisation segment, and the commentary. It asks the machine that serves the video. On an
+// error it asks the next of the session's URLs, and on silence it hedges there, by the players' rules.
 #pragma once
 
 #include <functional>
@@ -24,7 +24,7 @@ class track_fetcher {
 
   /// `file` is under the session's URL.
   void fetch(std::string file, callback done);
-  /// Gives up all that is waiting, and frees the connection.
+  /// Gives up all that is waiting, and frees the connections.
   void stop();
 
  private:
@@ -32,15 +32,21 @@ class track_fetcher {
     std::string file;
     callback done;
   };
+  using connection = std::unique_ptr<player::edge_connection>;
 
+  void open(connection& line, const std::string& origin);
   void send(const std::string& origin);
+  void hedge();
   void on_response(const http::client_response& response);
-  void retry(const std::string& failed, const std::string& location);
+  void finish(const http::client_response& response);
+  /// The URL after this one, going round.
+  [[nodiscard]] std::string after(const std::string& origin) const;
 
   player::viewer_group& group_;
   player::viewer_session& session_;
   player::viewer_observer& observer_;
-  std::unique_ptr<player::edge_connection> connection_;
+  connection connection_;
+  connection hedge_;
   std::vector<request> waiting_;
   util::timer timer_;
   unsigned failures_ = 0;  // in a row
