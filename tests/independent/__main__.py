@@ -19,7 +19,7 @@ from .faults.machines import Machines, until_healthy
 from .faults.network import Network
 from .judge import verdict
 from .judge.history import History
-from .recorder import activities, recording
+from .recorder import activities, lineups, recording
 
 
 def judge(options: argparse.Namespace) -> bool:
@@ -35,7 +35,7 @@ def record_only(options: argparse.Namespace) -> bool:
             Cluster(options.cluster),
             options.out,
             options.seed,
-            options.viewers,
+            options.viewers or lineups.WHOLE.viewers,
             lambda day: activities.all_for(day, options.seconds),
         )
     )
@@ -57,6 +57,9 @@ def note_fault(options: argparse.Namespace) -> bool:
 def run(options: argparse.Namespace) -> bool:
     folder = Path(tempfile.mkdtemp(prefix=f"touchline-check-{options.seed}-"))
     print(f"The record and the logs are in {folder}, which is kept if the check fails.", flush=True)
+    special = {"parts": lineups.PARTS, "ladders": lineups.ladders(options.program)}
+    options.lineup = special.get(options.suite, lineups.WHOLE)
+    options.viewers = options.viewers or options.lineup.viewers
     if options.partitions:
         Network.prepare()
     with launch.up(
@@ -98,13 +101,15 @@ async def _record_faults(options: argparse.Namespace, cluster: Cluster, machines
             day.stage.sink(record.Spell("crash", f"{name} ended by itself", record.now_ms(), record.now_ms()))
 
     await asyncio.wait_for(until_healthy(cluster), 120)
-    await recording.record(cluster, options.records[0], options.seed, options.viewers, break_things)
+    await recording.record(
+        cluster, options.records[0], options.seed, options.viewers, break_things, options.lineup
+    )
 
 
 def _parser() -> argparse.ArgumentParser:
     load = argparse.ArgumentParser(add_help=False)
     load.add_argument("--seed", type=int, default=1)
-    load.add_argument("--viewers", type=int, default=300)
+    load.add_argument("--viewers", type=int, help="300, or fewer for parts and ladders")
     judging = argparse.ArgumentParser(add_help=False)
     judging.add_argument("--clock-slack-ms", type=int, default=5, help="how far the nodes' clocks may be off")
     judging.add_argument(

@@ -22,6 +22,14 @@ class _Connection:
     serial: int
 
 
+@dataclass
+class Upload:
+    """A chunked body, whose pieces are each written at a time of their own."""
+
+    pieces: list[tuple[int, bytes]]
+    ending: str = "end"  # Or reset, or silence.
+
+
 class Client:
     def __init__(self, actor: str, role: str, sink: Sink, trust: ssl.SSLContext, member: str = "") -> None:
         self._member = member
@@ -37,8 +45,9 @@ class Client:
         patience_ms: int = 5000,
         headers: dict[str, str] | None = None,
     ) -> Exchange:
-        """`body` is bytes, or a value to send as JSON."""
-        payload = body if isinstance(body, bytes) else json.dumps(body).encode()
+        """`body` is bytes, an `Upload`, or a value to send as JSON."""
+        upload = body if isinstance(body, Upload) else None
+        payload = b"" if upload else body if isinstance(body, bytes) else json.dumps(body).encode()
         exchange = Exchange(
             self._actor,
             self._role,
@@ -52,7 +61,7 @@ class Client:
         )
         try:
             async with asyncio.timeout(patience_ms / 1000):
-                await self._converse(exchange, token)
+                await self._converse(exchange, token, upload)
             exchange.error = ""
         except (OSError, EOFError) as error:
             exchange.error = type(error).__name__
@@ -76,23 +85,41 @@ class Client:
         )
         return _Connection(*streams, next(_serials))
 
-    async def _converse(self, exchange: Exchange, token: str) -> None:
+    async def _converse(self, exchange: Exchange, token: str, upload: Upload | None) -> None:
         target = urlsplit(exchange.url)
         connection = await self._connect(target)
         exchange.connection = connection.serial
         reusable = False
+        writing = upload and asyncio.create_task(_write(upload, connection.writer, exchange))
         try:
-            connection.writer.write(_request(exchange, target, token))
+            connection.writer.write(_request(exchange, target, token, chunked=upload is not None))
             await _read_answer(connection.reader, exchange)
-            reusable = exchange.headers.get("connection", "").lower() != "close"
+            reusable = exchange.headers.get("connection", "").lower() != "close" and not upload
         finally:
+            if writing:
+                writing.cancel()
             if not reusable or self._idle.setdefault(target.netloc, connection) is not connection:
                 connection.writer.transport.abort()
 
 
-def _request(exchange: Exchange, target: SplitResult, token: str) -> bytes:
+async def _write(upload: Upload, writer: asyncio.StreamWriter, exchange: Exchange) -> None:
+    for due, piece in upload.pieces:
+        if due > now_ms():
+            await asyncio.sleep((due - now_ms()) / 1000)
+        exchange.sent += piece.decode("latin-1")
+        exchange.sent_at.append(now_ms())
+        writer.write(b"%x\r\n%s\r\n" % (len(piece), piece))
+    if upload.ending == "end":
+        writer.write(b"0\r\n\r\n")
+    elif upload.ending == "reset":
+        writer.transport.abort()
+
+
+def _request(exchange: Exchange, target: SplitResult, token: str, chunked: bool) -> bytes:
     headers = {"Host": target.netloc}
-    if exchange.method in ("PUT", "POST"):
+    if chunked:
+        headers["Transfer-Encoding"] = "chunked"
+    elif exchange.method in ("PUT", "POST"):
         headers["Content-Length"] = str(len(exchange.sent))
     if token:
         headers["Authorization"] = f"Bearer {token}"

@@ -46,6 +46,7 @@ def jwt(claims: Json, secret: str, algorithm: str = "HS256") -> str:
 class Cluster:
     def __init__(self, path: Path) -> None:
         path = path / "cluster.json" if path.is_dir() else path
+        self.path = path
         file = json.loads(path.read_text())
         self.publisher_token: str = file["publisher_token"]
         self.operator_token: str = file["operator_token"]

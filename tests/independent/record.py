@@ -36,6 +36,7 @@ class Exchange:
     error: str = ""
     connection: int = 0  # Answers on one connection come from one process.
     member: str = ""  # Whose token a viewer joins with.
+    sent_at: list[int] = field(default_factory=list)  # When each piece of a chunked body was written.
 
     @property
     def ok(self) -> bool:
@@ -60,8 +61,9 @@ class Exchange:
         return json.loads(self.content)
 
     def __str__(self) -> str:
+        part = self.parameter("part") and f"?part={self.parameter('part')}"
         return (
-            f"{self.actor} {self.method} {self.node}/…/{self.path.rsplit('/', 1)[-1][:24]} "
+            f"{self.actor} {self.method} {self.node}/…/{self.path.rsplit('/', 1)[-1][:24]}{part} "
             f"at {self.began}+{self.ended - self.began} ms: {self.status or self.error}"
         )
 
@@ -71,7 +73,7 @@ class Spell:
     """A stretch of time in which something was wrong."""
 
     # fault (within the model), outage (beyond it), encoder_stall, busy_host or relief (from starvation).
-    # A wrong_clock or a cut_off is named by the addresses of its nodes.
+    # A wrong_clock, cut_off, silent or killed is named by the addresses of its nodes.
     kind: str
     name: str
     began: int

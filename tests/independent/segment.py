@@ -2,6 +2,7 @@
 import json
 import struct
 from dataclasses import dataclass
+from typing import Iterator
 
 from .record import Json
 
@@ -52,12 +53,13 @@ def _emsg(data: bytes) -> tuple[dict[str, bytes], bytes]:
     return _text_frames(tag), data[size:]
 
 
-def parse(data: bytes, pixels: bool = False) -> Segment:
-    """A segment of a pixels match must have no proof, and any other must have one."""
+def parse(data: bytes, pixels: bool | None = False) -> Segment:
+    """A segment of a pixels match must have no proof, and any other must have one. None takes either."""
     try:
         own, rest = _emsg(data)
         shared, base = _emsg(rest)
         descriptor = shared["touchline.overlay"]
+        pixels = "touchline.proof" not in shared if pixels is None else pixels
         _require(not (pixels and "touchline.proof" in shared), "a proof in a pixels match")
         return Segment(
             json.loads(own["touchline.viewer"]),
@@ -70,5 +72,19 @@ def parse(data: bytes, pixels: bool = False) -> Segment:
         raise Malformed(repr(error)) from error
 
 
+def _entries(playlist: str) -> Iterator[tuple[int, tuple[str, str]]]:
+    init = ""
+    for line in playlist.splitlines():
+        if line.startswith("#EXT-X-MAP:"):
+            init = line.split('"')[1]
+        elif line and not line.startswith("#"):
+            yield int(line.split(".m4s")[0]), (init, line)
+
+
+def listed(playlist: str) -> dict[int, tuple[str, str]]:
+    """The URIs of each segment's init and of the segment itself, by number."""
+    return dict(_entries(playlist))
+
+
 def listed_numbers(playlist: str) -> list[int]:
-    return [int(line.removesuffix(".m4s")) for line in playlist.splitlines() if line.endswith(".m4s")]
+    return [number for number, _ in _entries(playlist)]

@@ -83,6 +83,7 @@ class Driver:
                 await machines.copy_disks(nodes)
                 await asyncio.sleep(6)
             machines.kill(nodes)
+            self.day.stage.sink(Spell("killed", " ".join(node.address for node in nodes), now_ms(), now_ms()))
             if how == "wipe":
                 await machines.empty_disks(nodes)
             elif how == "rollback":

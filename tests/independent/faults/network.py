@@ -5,7 +5,8 @@ a connection leads to. Packets are dropped on arrival, so that the sender sees s
 """
 import socket
 import subprocess
-from typing import Iterable
+from contextlib import contextmanager
+from typing import Iterable, Iterator
 
 from ..cluster import Cluster, Node
 
@@ -15,6 +16,10 @@ _CLIENTS = 0
 
 def _nft(script: str) -> None:
     subprocess.run(["nft", "-f", "-"], input=script, text=True, check=True)
+
+
+def _tc(command: str) -> None:
+    subprocess.run(["tc", *command.split()], check=True)
 
 
 def _set(members: Iterable[int]) -> str:
@@ -56,6 +61,15 @@ class Network:
 
     def heal(self) -> None:
         _nft("flush chain ip check cuts")
+
+    @contextmanager
+    def capped(self, edge: Node, kbit_s: int) -> Iterator[None]:
+        """Caps what the edge sends to its clients."""
+        _tc("qdisc add dev lo root handle 1: htb")
+        _tc(f"class add dev lo parent 1: classid 1:1 htb rate {kbit_s}kbit")
+        _tc(f"filter add dev lo parent 1: protocol ip u32 match ip sport {edge.port} 0xffff flowid 1:1")
+        yield
+        _tc("qdisc del dev lo root")
 
     def _drop(self, callers: Iterable[int], called: list[Node]) -> None:
         ports = _set(port for node in called for port in (node.port, node.port + 1))

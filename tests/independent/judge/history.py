@@ -4,10 +4,11 @@ import re
 from collections import defaultdict
 from dataclasses import dataclass, field
 
-from .. import segment
+from .. import media, segment
 from ..record import Entry, Exchange, Json, Spell
 
 NEVER = 1 << 62
+SEGMENT_MS = 2000
 _MATCH_PATH = re.compile(r"/v1/matches/([^/]+)/?(.*)")
 
 
@@ -25,7 +26,10 @@ class Stored:
 
     value: Json  # An event's fields, or a segment's own time and bytes.
     sent: int  # When the first request for this place began, a rival's included.
-    confirmed: int
+    confirmed: int  # For a segment that closed short, when a refusal first said so.
+    complete: int = 0  # When its last byte was first sent.
+    parts: list[bytes] = field(default_factory=list)
+    declared: int = 0  # How many parts it was to have.
 
 
 @dataclass
@@ -38,6 +42,9 @@ class Match:
     sponsors: list[str] = field(default_factory=list)
     created: int = NEVER
     ending: int = NEVER
+    pixels: bool = False
+    viewers: list["Viewer"] = field(default_factory=list, repr=False)
+    copies: dict[int, list["Delivery"]] = field(default_factory=lambda: defaultdict(list), repr=False)
 
 
 @dataclass
@@ -45,6 +52,14 @@ class Delivery:
     exchange: Exchange
     number: int
     segment: segment.Segment
+
+    @property
+    def part(self) -> int | None:
+        return int(part) if (part := self.exchange.parameter("part")) else None
+
+    @property
+    def track(self) -> int:
+        return int(self.exchange.headers.get("touchline-track", 0))
 
 
 @dataclass
@@ -78,8 +93,60 @@ def _stored(requests: list[Exchange]) -> dict[int, Stored]:
         for place, value in offered(request).items():
             sent.setdefault(place, request.began)
             if request.ok and (place not in stored or request.ended < stored[place].confirmed):
-                stored[place] = Stored(value, sent[place], request.ended)
+                stored[place] = Stored(value, sent[place], request.ended, sent[place])
     return stored
+
+
+def parts_sent(upload: Exchange) -> list[bytes]:
+    """The whole ones. The recorder's parts are each a single box."""
+    return [
+        (len(content) + 8).to_bytes(4) + kind + content
+        for kind, content in media.boxes(upload.sent.encode("latin-1"))
+    ]
+
+
+def _stored_in_parts(uploads: list[Exchange], copies: list[Delivery]) -> Stored | None:
+    """A refusal says how many parts were kept and not whose, so among rivals the first copy decides."""
+    closing = [one for one in uploads if one.ok or one.status == 409 and "parts_kept" in one.json()]
+    if not closing:
+        return None
+    first = min(closing, key=lambda upload: upload.ended)
+    count = len(parts_sent(first)) if first.ok else first.json()["parts_kept"]
+    offers = [parts_sent(one)[:count] for one in ([first] if first.ok else uploads)]
+    seen = next((copy.segment.base for copy in copies if copy.part is None), b"")
+    parts = max(offers, key=lambda offer: (len(offer), b"".join(offer) == seen))
+    complete = min(one.sent_at[len(parts) - 1] for one in uploads if parts_sent(one)[:count] == parts)
+    own_time, declared = (int(first.sent_headers[name]) for name in ("Touchline-Time", "Touchline-Parts"))
+    return Stored((own_time, b"".join(parts)), uploads[0].began, first.ended, complete, parts, declared)
+
+
+def _stored_by_encoder(match: Match) -> dict[int, Stored]:
+    """Its uploads are not in the record. A segment is sent after its own time, and sealed before a copy."""
+    stored: dict[int, Stored] = {}
+    for number, copies in sorted(match.copies.items()):
+        whole = [copy for copy in copies if copy.part is None]
+        first = min(whole or copies, key=lambda copy: copy.exchange.ended)
+        own_time, confirmed = first.segment.overlay["time"], first.exchange.ended
+        due = stored[number - 1].confirmed + SEGMENT_MS if number - 1 in stored else confirmed
+        stored[number] = Stored((own_time, b""), own_time, confirmed, due)
+    return stored
+
+
+def _stored_segments(match: Match) -> dict[int, Stored]:
+    if match.pixels:
+        return _stored_by_encoder(match)
+    uploads: dict[int, list[Exchange]] = defaultdict(list)
+    for request in match.requests["segments"]:
+        uploads[number_in(request)].append(request)
+    stored = _stored([one for one in match.requests["segments"] if not is_in_parts(one)])
+    for number, requests in uploads.items():
+        if is_in_parts(requests[0]) and (base := _stored_in_parts(requests, match.copies[number])):
+            stored[number] = base
+    return stored
+
+
+def is_in_parts(request: Exchange) -> bool:
+    return "Touchline-Parts" in request.sent_headers
 
 
 class History:
@@ -101,7 +168,7 @@ class History:
                 self._add_to_viewer(exchange, self.viewers[exchange.actor])
         for match in self.matches.values():
             match.events = _stored(match.requests["events"])
-            match.segments = _stored(match.requests["segments"])
+            match.segments = _stored_segments(match)
 
     def during(self, kind: str, began: int, ended: int) -> list[Spell]:
         return [spell for spell in self.spells if spell.kind == kind and spell.touches(began, ended)]
@@ -120,18 +187,24 @@ class History:
         if route == "sessions":
             self.joins[exchange.path, exchange.member or exchange.actor].append(exchange)
         if route == "" and exchange.ok:
-            match.sponsors = json.loads(exchange.sent).get("sponsors", [])
-            match.cost, match.created = json.loads(exchange.sent)["cost"], min(match.created, exchange.ended)
+            catalogue = json.loads(exchange.sent)
+            match.sponsors, match.pixels = (
+                catalogue.get("sponsors", []),
+                catalogue.get("compositor") == "pixels",
+            )
+            match.cost, match.created = catalogue.get("cost", 1000), min(match.created, exchange.ended)
         elif route == "end":
             match.ending = min(match.ending, exchange.began)
         elif route == "sessions" and exchange.status == 201:
             self.viewers[exchange.actor] = Viewer(match, exchange, exchange.json()["session"])
+            match.viewers.append(self.viewers[exchange.actor])
 
     def _add_to_viewer(self, exchange: Exchange, viewer: Viewer) -> None:
         viewer.exchanges.append(exchange)
         if exchange.status == 200 and exchange.path.endswith(".m4s"):
             try:
-                parts = segment.parse(exchange.content)
+                parts = segment.parse(exchange.content, viewer.match.pixels)
                 viewer.deliveries.append(Delivery(exchange, number_in(exchange), parts))
+                viewer.match.copies[number_in(exchange)].append(viewer.deliveries[-1])
             except segment.Malformed as error:
                 self.malformed.append(Finding("bytes.malformed", f"{exchange}: {error}"))

@@ -18,6 +18,10 @@ class Impression:
     sponsors: dict[int, str] = field(default_factory=dict)  # Of the receipts sent, by preference version.
     lowest_confirmed_version: int = NEVER
 
+    @property
+    def is_confirmed(self) -> bool:
+        return self.confirmed != NEVER
+
 
 def _receipts_and_confirmations(exchange: Exchange) -> tuple[list[str], list[int]]:
     if exchange.path.endswith("/acks"):

@@ -3,7 +3,7 @@ import hashlib
 from typing import Callable, Iterator
 
 from ..record import Json
-from . import members
+from . import members, parts
 from .history import Delivery, Finding, History, Match, Stored, Viewer
 
 _INCIDENTS = ("goal", "card", "retract")
@@ -26,15 +26,47 @@ def _judge_copy(history: History, viewer: Viewer, delivery: Delivery) -> Iterato
     if not own["segment"] == overlay["segment"] == delivery.number:
         yield Finding("sequence.wrong_number", f"{where} holds {own['segment']} and {overlay['segment']}")
     stored = viewer.match.segments.get(delivery.number)
-    if not stored or stored.value != (overlay["time"], delivery.segment.base):
+    if not stored or stored.value[0] != overlay["time"] or not _is_base(viewer.match, stored, delivery):
         yield Finding("bytes.base", f"{where} is not the base and time that were confirmed")
     if own["session"] != viewer.session or overlay["match"] != viewer.match.name:
         yield Finding("bytes.someone_elses", f"{where} is for {own['session']} of {overlay['match']}")
     personal = [key in overlay for key in (*CHOICES, "layer")]
-    if overlay["plain"] or members.must_earn(history, viewer, delivery.number):
+    if delivery.part is not None and own.get("receipt"):
+        if not parts.may_be_last(viewer.match, delivery.number, delivery.part):
+            yield Finding("parts.early_receipt", f"{where} is not the last part")
+    completes = delivery.part is None or stored is not None and delivery.part + 1 == stored.declared
+    if overlay["plain"] or completes and members.must_earn(history, viewer, delivery.number):
         personal.append(own.get("receipt") is not None)
     if any(personal) if overlay["plain"] else not all(personal):
         yield Finding("bytes.plain_or_not", f"{where} is neither wholly plain nor wholly personal")
+
+
+def _is_base(match: Match, stored: Stored, delivery: Delivery) -> bool:
+    """The pictures of a pixels match are judged by decoding them."""
+    if match.pixels:
+        return True
+    if delivery.part is None:
+        return bool(stored.value[1] == delivery.segment.base)
+    return stored.parts[delivery.part :][:1] == [delivery.segment.base]
+
+
+def _proof(match: Match, delivery: Delivery) -> str | None:
+    served, stored = delivery.segment, match.segments[delivery.number]
+
+    def share(place: int) -> int:
+        return max(1, match.cost * (place + 1) // stored.declared - match.cost * place // stored.declared)
+
+    if match.pixels:
+        return None
+    if served.overlay["plain"] or not stored.declared:
+        work = [(served.base, 1 if served.overlay["plain"] else match.cost)]
+    elif delivery.part is None:
+        work = [(part, share(place)) for place, part in enumerate(stored.parts)]
+    else:
+        work = [(served.base, share(delivery.part))]
+    return ",".join(
+        hashlib.pbkdf2_hmac("sha256", data, served.descriptor, rounds).hex() for data, rounds in work
+    )
 
 
 def _judge_variants(match: Match, variants: list[Delivery]) -> Iterator[Finding]:
@@ -44,13 +76,12 @@ def _judge_variants(match: Match, variants: list[Delivery]) -> Iterator[Finding]
     feed = [match.events[seq] for seq in sorted(match.events)]
     last_length = 0
     for delivery in (variant for variant in variants if variant.number in match.segments):
-        parts, number, where = delivery.segment, delivery.number, delivery.exchange
-        length = parts.overlay["feed_seq"]
-        rounds = 1 if parts.overlay["plain"] else match.cost
-        if parts.proof != hashlib.pbkdf2_hmac("sha256", parts.base, parts.descriptor, rounds).hex():
+        served, number, where = delivery.segment, delivery.number, delivery.exchange
+        length = served.overlay["feed_seq"]
+        if served.proof != _proof(match, delivery):
             yield Finding("bytes.proof", f"{where} has a wrong proof")
-        combination = (number, *map(parts.overlay.get, CHOICES))
-        if descriptors.setdefault(combination, parts.descriptor) != parts.descriptor:
+        combination = (number, *map(served.overlay.get, CHOICES))
+        if descriptors.setdefault(combination, served.descriptor) != served.descriptor:
             yield Finding("bytes.descriptors_differ", f"{where} differs from another copy of {combination}")
         if number not in lengths:
             yield from _judge_length(feed, match.segments[number], delivery)

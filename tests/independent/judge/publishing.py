@@ -2,13 +2,13 @@
 from typing import Iterator
 
 from ..record import Exchange
-from .history import Finding, History, Match, Stored, offered
+from .history import Finding, History, Match, Stored, is_in_parts, offered
 
 
 def judge(history: History) -> Iterator[Finding]:
     for match in history.matches.values():
         for route, stored in (("segments", match.segments), ("events", match.events)):
-            for request in match.requests[route]:
+            for request in (one for one in match.requests[route] if not is_in_parts(one)):
                 yield from _judge_answer(match, request, stored)
 
 

@@ -3,7 +3,7 @@ from typing import Iterator
 
 from ..record import Exchange
 from ..segment import listed_numbers
-from . import members, preferences, sponsors
+from . import erasing, members, parts, preferences, sponsors
 from .history import Finding, History, Match, Viewer, number_in
 
 _KEPT_MS = 300_000
@@ -24,6 +24,8 @@ def judge(history: History) -> Iterator[Finding]:
             if exchange.status not in (*_ALWAYS_POSSIBLE, 307) and not (
                 _is_gone(viewer.match, exchange)
                 or members.is_ended(history, viewer, exchange)
+                or erasing.is_ended(viewer, exchange)
+                or parts.is_absent(viewer.match, exchange)
                 or preferences.is_outranked(viewer, exchange)
                 or sponsors.is_withdrawn(viewer.match, exchange)
             ):
@@ -52,7 +54,9 @@ def _is_gone(match: Match, exchange: Exchange) -> bool:
 
 def _judge_playback(viewer: Viewer) -> Iterator[Finding]:
     expected = viewer.join.json()["next_segment"]
-    for delivery in (delivery for delivery in viewer.deliveries if delivery.exchange.role != "aside"):
+    for delivery in (
+        delivery for delivery in viewer.deliveries if delivery.exchange.role != "aside" and not delivery.part
+    ):
         if (played := delivery.segment.overlay["segment"]) != expected:
             yield Finding("sequence.skip_or_repeat", f"{delivery.exchange} plays {played}, not {expected}")
         expected = played + 1
@@ -71,7 +75,12 @@ def _judge_playlists(viewer: Viewer) -> Iterator[Finding]:
         if not ended and numbers[-1] < int(answer.parameter("_HLS_msn") or -1):
             yield Finding("sequence.playlist", f"{answer} did not block: it ends at {numbers[-1]}")
         played = max(
-            (d.number for d in viewer.deliveries if d.exchange.ended < answer.began - _SPREAD_MS), default=-1
+            (
+                d.number
+                for d in viewer.deliveries
+                if d.part is None and d.exchange.ended < answer.began - _SPREAD_MS
+            ),
+            default=-1,
         )
         if numbers[-1] < (floor := seen if answer.role == "stock" else played):
             yield Finding("sequence.playlist_goes_back", f"{answer} ends at {numbers[-1]}, after {floor}")

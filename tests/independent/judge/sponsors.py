@@ -8,7 +8,7 @@ from .history import NEVER, Finding, History, Match
 
 def _withdrawal(match: Match, sponsor: str) -> tuple[int, int]:
     """When it was first asked for, and when it was confirmed."""
-    requests = match.requests.get(f"sponsors/{sponsor}", [])
+    requests = [one for one in match.requests.get(f"sponsors/{sponsor}", []) if one.method == "DELETE"]
     return (
         min((request.began for request in requests), default=NEVER),
         min((request.ended for request in requests if request.ok), default=NEVER),

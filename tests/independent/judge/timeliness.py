@@ -74,11 +74,11 @@ def _judge_holds(viewer: Viewer) -> Iterator[Finding]:
 
 def _judge_match(match: Match) -> Iterator[Finding]:
     for number, base in match.segments.items():
-        if (took := base.confirmed - base.sent) > _PUBLISH_MS:
+        if (took := base.confirmed - base.complete) > _PUBLISH_MS and len(base.parts) == base.declared:
             yield Finding(
                 "delay.publishing",
-                f"segment {number} of {match.name} took {took} ms from " f"{base.sent}",
-                (base.sent, base.confirmed),
+                f"segment {number} of {match.name} took {took} ms from {base.complete}",
+                (base.complete, base.confirmed),
             )
     readable = sorted(reading.ended for reading in match.requests["impressions"] if reading.ok)
     for began, ended in zip([match.created, *readable], readable):

@@ -1,10 +1,11 @@
 """Runs every rule, sets aside the slowness that is not the product's, and writes the report."""
 from collections import Counter, defaultdict
 from dataclasses import dataclass, field
+from typing import Iterator
 
 from ..record import Spell
-from . import clocks, impressions, joins, late_writes, members, overlays, preferences, publishing
-from . import sequence, sponsors, timeliness
+from . import clocks, deliveries, erasing, impressions, joins, late_writes, members, overlays, parts
+from . import pictures, preferences, publishing, renditions, sequence, sponsors, standby, timeliness
 from .history import NEVER, Finding, History
 
 _RULES = (
@@ -19,6 +20,12 @@ _RULES = (
     sponsors,
     clocks,
     joins,
+    parts,
+    pictures,
+    deliveries,
+    renditions,
+    erasing,
+    standby,
 )
 _AFTER_OUTAGE_MS = 5000  # The longest that a player backs off, and a little more.
 _AFTER_BUSY_HOST_MS = 4000  # A lease that ran out meanwhile is renewed by then.
@@ -58,6 +65,7 @@ def report(history: History, verdict: Verdict) -> str:
         f"{sum(len(viewer.deliveries) for viewer in viewers)} segments, {changes} confirmed changes, "
         f"{len(counted)} impressions acknowledged, "
         f"{sum(one.confirmed != NEVER for one in counted)} confirmed",
+        *_video_lines(history),
         *(f"slow {why}, and not judged: {count}" for why, count in verdict.excused.items()),
     ]
     by_rule = defaultdict(list)
@@ -66,6 +74,22 @@ def report(history: History, verdict: Verdict) -> str:
     for rule, details in by_rule.items():
         lines += [f"VIOLATION {rule}: {len(details)}", *(f"    {one}" for one in details[:_EXAMPLES])]
     return "\n".join([*lines, f"{len(verdict.violations)} violations"])
+
+
+def _video_lines(history: History) -> Iterator[str]:
+    for match in history.matches.values():
+        bases = match.segments.values()
+        short = sum(len(base.parts) < base.declared for base in bases)
+        copies = [copy for copies in match.copies.values() for copy in copies]
+        if any(copy.part is not None for copy in copies):
+            yield (
+                f"{match.name}: {len(bases)} segments, {short} known to "
+                f"have closed short, {sum(copy.part is not None for copy in copies)} parts fetched"
+            )
+        if match.pixels:
+            least, most = deliveries.bounds(history, match)
+            lowered = sum(copy.track > 0 and "/tracks/" not in copy.exchange.path for copy in copies)
+            yield f"{match.name}: {least} to {most} deliveries, {lowered} segments in a lower rendition"
 
 
 def _spell_table(history: History) -> list[str]:
@@ -78,7 +102,12 @@ def _spell_table(history: History) -> list[str]:
         for delivery in viewer.deliveries
         if delivery.segment.overlay["plain"]
     ]
-    bases = [base for match in history.matches.values() for base in match.segments.values()]
+    bases = [
+        base
+        for match in history.matches.values()
+        for base in match.segments.values()
+        if len(base.parts) == base.declared
+    ]
     lags = [
         (reading.began, reading.began - reading.json()["complete_as_of"], reading.node)
         for match in history.matches.values()
@@ -87,7 +116,7 @@ def _spell_table(history: History) -> list[str]:
     ]
     lines = ["        began   s  wait_ms  publish_ms  plain  totals_lag_ms  busy  what"]
     whole = Spell("", "the whole record", history.exchanges[0].began, history.exchanges[-1].ended)
-    for spell in [*(spell for spell in history.spells if spell.kind != "busy_host"), whole]:
+    for spell in [*(spell for spell in history.spells if spell.kind not in ("busy_host", "killed")), whole]:
         span = range(spell.began - 2000, spell.ended + 3000)
         freshest: dict[int, int] = {}
         for began, lag, _ in (reading for reading in lags if reading[0] in span):
@@ -95,7 +124,7 @@ def _spell_table(history: History) -> list[str]:
         lines.append(
             f"{spell.began} {(spell.ended - spell.began) // 1000:3} "
             f"{max((w.ended - w.began for w in waits if w.began in span), default=0):8} "
-            f"{max((b.confirmed - b.sent for b in bases if b.sent in span), default=0):11} "
+            f"{max((b.confirmed - b.complete for b in bases if b.sent in span), default=0):11} "
             f"{sum(time in span for time in plain):6} {max(freshest.values(), default=0):14} "
             f"{len(history.during('busy_host', span.start, span.stop)):5}  {spell.name}"
         )

@@ -1,19 +1,20 @@
 """Keeps a number of seats filled with viewers, who change their minds, repeat themselves and leave."""
 import asyncio
 import itertools
+from typing import Callable
 
 from ..record import now_ms
 from .hedging import HedgingPlayer
-from .players import LivePlayer, Player, StockPlayer
+from .players import Player
 from .session import Session
 from .stage import Stage
 
 
 class Audience:
-    def __init__(self, stage: Stage) -> None:
+    def __init__(self, stage: Stage, player: Callable[[Session, int], Player]) -> None:
         self.watching: list[Player] = []
         self.sessions: list[Session] = []
-        self._stage = stage
+        self._stage, self._player = stage, player
 
     async def watch(self, seats: int, matches: list[str], name: str = "viewer") -> None:
         """Returns when every match has ended and every acknowledgement is confirmed.
@@ -34,7 +35,7 @@ class Audience:
             await session.join()
             self.sessions.append(session)
             leaves_at = now_ms() + session.dice.uniform(3000, 30_000) if seat % 7 == 0 else float("inf")
-            player = (HedgingPlayer if hedges else StockPlayer if seat % 11 == 1 else LivePlayer)(session)
+            player = HedgingPlayer(session) if hedges else self._player(session, seat)
             if await self._play(player, leaves_at):
                 return
 

@@ -1,4 +1,4 @@
-"""Two ways to play a session: by the player rules, and as a stock HLS player does."""
+"""Ways to play a session: by the player rules, whole or in parts, and as a stock HLS player does."""
 import asyncio
 from abc import ABC, abstractmethod
 from contextlib import suppress
@@ -11,6 +11,7 @@ from .session import Session, receipt_in, session_url_of
 
 _SILENCE_MS = 500
 _LEAST_WAIT_MS = 200
+_PART_WAIT_MS = 600
 _STOCK_PATIENCE_MS = 2600
 
 
@@ -28,13 +29,16 @@ class Player(ABC):
         """Makes one attempt at the next segment. False means that there will be no more."""
 
     def _played(self, answer: Exchange) -> None:
+        self._keep_receipt(answer)
+        self.session.next_segment += 1
+
+    def _keep_receipt(self, answer: Exchange) -> None:
         session = self.session
         receipt = receipt_in(answer)
         if receipt and self.hoard is not None:
             self.hoard.append((session.next_segment, receipt))
         elif receipt and session.dice.random() > 0.03:  # The rest are fetched only, and must not count.
             session.unconfirmed[session.next_segment] = receipt
-        session.next_segment += 1
 
     async def _fail_over(self) -> None:
         urls = self.session.urls
@@ -47,6 +51,7 @@ class Player(ABC):
 
 class LivePlayer(Player):
     role = "live"
+    _track = ""
     _due = 0
     _least_lag_ms = 1 << 60
 
@@ -64,11 +69,14 @@ class LivePlayer(Player):
         elif answer.status == 307:
             self._move_to(urljoin(answer.url, answer.headers["location"]))
         elif answer.status not in (204, 410):
-            await self._fail_over()
+            await self._refused(answer)
         return answer.status != 410
 
+    async def _refused(self, answer: Exchange) -> None:
+        await self._fail_over()
+
     async def _fetch(self, wait_ms: int, query: str) -> Exchange:
-        url = f"{self.session.urls[0]}/{self.session.next_segment}.m4s?wait={wait_ms}{query}"
+        url = f"{self.session.urls[0]}/{self._track}{self.session.next_segment}.m4s?wait={wait_ms}{query}"
         return await self.client.ask("GET", url, patience_ms=wait_ms + _SILENCE_MS)
 
     def _move_to(self, segment_url: str) -> None:
@@ -77,9 +85,46 @@ class LivePlayer(Player):
 
     def _expect_next(self, answer: Exchange) -> None:
         with suppress(segment.Malformed, KeyError):
-            own_time = segment.parse(answer.content).overlay["time"]
+            own_time = segment.parse(answer.content, pixels=None).overlay["time"]
             self._least_lag_ms = min(self._least_lag_ms, int(answer.headers["touchline-arrived"]) - own_time)
             self._due = own_time + self._least_lag_ms + SEGMENT_MS
+
+
+class RenditionPlayer(LivePlayer):
+    """Changes between a ladder's two renditions."""
+
+    def _played(self, answer: Exchange) -> None:
+        super()._played(answer)
+        self._track = self.session.dice.choice(["", "tracks/1/", "tracks/1/"])
+
+
+class PartsPlayer(LivePlayer):
+    """Asks for each segment's parts in turn, until it is told that there is no further one."""
+
+    _part: int | None = 0  # None for a segment that came in one piece.
+
+    async def _fetch(self, wait_ms: int, query: str) -> Exchange:
+        return await super()._fetch(
+            _PART_WAIT_MS, query if self._part is None else f"&part={self._part}{query}"
+        )
+
+    def _played(self, answer: Exchange) -> None:
+        self._keep_receipt(answer)
+        if self._part is None:
+            self._go_on()
+        else:
+            self._part += 1
+
+    async def _refused(self, answer: Exchange) -> None:
+        if answer.status != 404 or self._part is None:
+            await self._fail_over()
+        elif self._part:
+            self._go_on()
+        else:
+            self._part = None
+
+    def _go_on(self) -> None:
+        self.session.next_segment, self._part = self.session.next_segment + 1, 0
 
 
 class StockPlayer(Player):
@@ -88,11 +133,17 @@ class StockPlayer(Player):
     role = "stock"
     _newest = -1
     _ended = False
+    _patience_ms = _STOCK_PATIENCE_MS
+
+    def __init__(self, session: Session) -> None:
+        super().__init__(session)
+        self._listed: dict[int, tuple[str, str]] = {}
+        self._init = ""
 
     async def step(self) -> bool:
         session = self.session
         if session.next_segment <= self._newest - (0 if self._ended else 3):
-            answer = await self._get(f"{session.next_segment}.m4s")
+            answer = await self._get_segment(session.next_segment)
             if answer.status == 200:
                 self._played(answer)
                 if session.unconfirmed:
@@ -102,6 +153,7 @@ class StockPlayer(Player):
             answer = await self._get(f"live.m3u8?_HLS_msn={self._newest + 1}" if blocking else "live.m3u8")
             if answer.status == 200:
                 self._newest = max([self._newest, *segment.listed_numbers(answer.body)])
+                self._listed |= segment.listed(answer.body)
                 self._ended = "#EXT-X-ENDLIST" in answer.body
                 await asyncio.sleep(0 if blocking else 0.2)
         if answer.status == 200:
@@ -110,11 +162,23 @@ class StockPlayer(Player):
             await self._fail_over()
         return answer.status != 410 and not (self._ended and session.next_segment > self._newest)
 
+    async def _get_segment(self, number: int) -> Exchange:
+        init, uri = self._listed.get(number, (self._init, f"{number}.m4s"))
+        if "?" in init and init != self._init and (await self._get(init)).ok:  # Stand-in bytes have none.
+            self._init = init
+        return await self._get(uri)
+
     async def _get(self, name: str) -> Exchange:
         url = f"{self.session.urls[0]}/{name}"
         for _ in range(5):
-            answer = await self.client.ask("GET", url, patience_ms=_STOCK_PATIENCE_MS)
+            answer = await self.client.ask("GET", url, patience_ms=self._patience_ms)
             if answer.status != 307:
                 break
             url = urljoin(url, answer.headers["location"])
         return answer
+
+
+class PatientStockPlayer(StockPlayer):
+    """For a full link, on which a segment takes about its own length to come."""
+
+    _patience_ms = 10_000

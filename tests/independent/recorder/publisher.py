@@ -6,6 +6,7 @@ import asyncio
 import itertools
 import json
 
+from ..client import Upload
 from ..record import Exchange, Json, now_ms
 from .events import EventMaker
 from .stage import Stage, sleep_until
@@ -21,6 +22,8 @@ CATALOGUE: Json = {
 
 
 class Publisher:
+    catalogue = CATALOGUE
+
     def __init__(self, stage: Stage, match: str, event_lag_ms: int, phase_ms: int = 0) -> None:
         """With an event lag near 2 s, stamps run level with the video, so events race the seal."""
         self.match = match
@@ -35,7 +38,7 @@ class Publisher:
 
     async def create(self) -> None:
         await self._settle(
-            "PUT", "", json.dumps(CATALOGUE).encode(), 0, token=self._stage.cluster.operator_token
+            "PUT", "", json.dumps(self.catalogue).encode(), 0, token=self._stage.cluster.operator_token
         )
 
     async def withdraw(self, sponsor: str) -> None:
@@ -88,10 +91,17 @@ class Publisher:
         return next((place for place, answer in enumerate(answers) if answer.ok), 0) % len(rivals)
 
     async def _settle(
-        self, method: str, path: str, body: bytes, first: int, own_time: int = 0, token: str = ""
+        self,
+        method: str,
+        path: str,
+        body: bytes | Upload,
+        first: int,
+        own_time: int = 0,
+        token: str = "",
+        headers: dict[str, str] | None = None,
     ) -> Exchange:
         origins = self._stage.cluster.origins
-        headers = {"Touchline-Time": str(own_time)} if own_time else {}
+        headers = (headers or {}) | ({"Touchline-Time": str(own_time)} if own_time else {})
         attempts: set[asyncio.Task[Exchange]] = set()
         for turn in itertools.count():
             url = f"{origins[(first + turn) % len(origins)].url}/v1/matches/{self.match}{path}"

@@ -6,14 +6,14 @@ from pathlib import Path
 from typing import Awaitable, Callable
 
 from ..cluster import Cluster
-from ..record import Writer, now_ms
+from ..record import Writer
 from . import host
 from .audience import Audience
 from .auditor import Auditor
+from .lineups import WHOLE, Lineup
 from .publisher import Publisher
 from .stage import Stage
 
-_EVENT_LAGS_MS = (0, 2000, 3500)  # One match each.
 _WARM_UP_S = 8
 _WIND_DOWN_S = 90
 
@@ -27,15 +27,20 @@ class MatchDay:
 
 
 async def record(
-    cluster: Cluster, path: Path, seed: int, viewers: int, meanwhile: Callable[[MatchDay], Awaitable[None]]
+    cluster: Cluster,
+    path: Path,
+    seed: int,
+    viewers: int,
+    meanwhile: Callable[[MatchDay], Awaitable[None]],
+    lineup: Lineup = WHOLE,
 ) -> None:
     """The matches last as long as `meanwhile` does. If the end cannot be reached, the judge says so."""
     with closing(Writer(path)) as writer:
         async with asyncio.TaskGroup() as tasks:
             stage = Stage(cluster, writer.write, seed, tasks)
-            publishers = [Publisher(stage, f"check-{now_ms()}-{lag}", lag) for lag in _EVENT_LAGS_MS]
+            publishers = lineup.publishers(stage)
             matches = [publisher.match for publisher in publishers]
-            audience, auditor = Audience(stage), Auditor(stage, matches)
+            audience, auditor = Audience(stage, lineup.player), Auditor(stage, matches)
             async with asyncio.timeout(_WIND_DOWN_S):
                 await asyncio.gather(*(publisher.create() for publisher in publishers))
             playing = [stage.spawn(publisher.play()) for publisher in publishers]
@@ -49,6 +54,7 @@ async def record(
             with suppress(TimeoutError):
                 async with asyncio.timeout(_WIND_DOWN_S):
                     await asyncio.wait(playing)
+                    await asyncio.sleep(lineup.rest_s)
                     await auditor.close_books(audience.sessions)
             for task in asyncio.all_tasks() - {asyncio.current_task()}:
                 task.cancel()

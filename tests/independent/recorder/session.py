@@ -93,11 +93,11 @@ class Session:
 
 
 def session_url_of(segment_url: str) -> str:
-    return segment_url.split("?")[0].rsplit("/", 1)[0]
+    return segment_url.split("?")[0].rsplit("/", 1)[0].split("/tracks/")[0]
 
 
 def receipt_in(answer: Exchange) -> str:
     with suppress(segment.Malformed):  # The judge reports it.
         if answer.status == 200:
-            return str(segment.parse(answer.content).viewer.get("receipt") or "")
+            return str(segment.parse(answer.content, pixels=None).viewer.get("receipt") or "")
     return ""

@@ -6,7 +6,7 @@ and acknowledges all but the last.
 import hashlib
 import json
 import struct
-from typing import Any
+from typing import Any, Callable
 
 from ..record import Entry, Exchange, Json
 from ..segment import SCHEME
@@ -45,6 +45,7 @@ def served(
     base: bytes = b"",
     rounds: int = 3,
     without: tuple[str, ...] = (),
+    prove: Callable[[bytes], str] | None = None,
 ) -> str:
     """Segment `number` as it should be, but for what the other arguments replace."""
     feed_seq = (0, 1, 1, 3, 3, 3)[number] if feed_seq is None else feed_seq
@@ -68,7 +69,9 @@ def served(
         "preferences": {"version": version, **choices},
         "receipt": f"r{number}v{version}",
     } | (own or {})
-    proof = hashlib.pbkdf2_hmac("sha256", base, descriptor, rounds).hex().encode()
+    proof = (
+        prove(descriptor) if prove else hashlib.pbkdf2_hmac("sha256", base, descriptor, rounds).hex()
+    ).encode()
     return (
         _emsg({"touchline.viewer": json.dumps(viewer).encode()})
         + _emsg({"touchline.overlay": descriptor, "touchline.proof": proof})

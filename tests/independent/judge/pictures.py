@@ -1,0 +1,89 @@
+"""What a viewer of a pixels match decodes: everyone's play, no frame lost, and their own sponsor below."""
+import json
+from collections import defaultdict
+from concurrent.futures import ThreadPoolExecutor
+from typing import Iterator
+
+from .. import media
+from .history import Delivery, Finding, History, Match
+
+_COLOUR_TOLERANCE = 48  # Of 255. The sponsors' colours are at least 192 apart.
+_RESTART_MS = 2000
+
+
+def judge(history: History) -> Iterator[Finding]:
+    for match in (match for match in history.matches.values() if match.pixels):
+        streams: dict[tuple[str, int], list[Delivery]] = defaultdict(list)
+        for viewer in match.viewers:
+            for delivery in (one for one in viewer.deliveries if one.exchange.role != "aside"):
+                streams[viewer.session, delivery.track].append(delivery)
+        with ThreadPoolExecutor(4) as pool:
+            decoded = list(pool.map(_decode, streams.values()))
+        plays: dict[tuple[int, int, int], str] = {}
+        for deliveries, (frames, errors) in zip(streams.values(), decoded):
+            yield from _judge_stream(match, deliveries, frames, errors, plays)
+        yield from _judge_timeline(history, match)
+
+
+def _decode(deliveries: list[Delivery]) -> tuple[list[media.Frame], str]:
+    return media.decode(b"".join(delivery.segment.base for delivery in deliveries))
+
+
+def _judge_stream(
+    match: Match,
+    deliveries: list[Delivery],
+    frames: list[media.Frame],
+    errors: str,
+    plays: dict[tuple[int, int, int], str],
+) -> Iterator[Finding]:
+    """`plays` has the play of each track, segment and frame, as the first viewer decoded it."""
+    counts = [media.timing(delivery.segment.base)[1] for delivery in deliveries]
+    if errors or len(frames) != sum(counts):
+        yield Finding(
+            "pictures.damaged", f"from {deliveries[0].exchange}: {len(frames)} of {sum(counts)} {errors}"
+        )
+        return
+    first = place = 0
+    for delivery, count in zip(deliveries, counts):
+        own, first, place = frames[first : first + count], first + count, place if delivery.part else 0
+        if any(
+            plays.setdefault((delivery.track, delivery.number, place + turn), frame.play) != frame.play
+            for turn, frame in enumerate(own)
+        ):
+            yield Finding("pictures.play_differs", f"{delivery.exchange} is not what another viewer saw")
+        place += count
+        if not delivery.part:
+            colour = _colour_of(match, delivery.segment.overlay.get("sponsor"))
+            if colour and any(
+                abs(shown - wanted) > _COLOUR_TOLERANCE
+                for frame in own
+                for shown, wanted in zip(frame.corner, colour)
+            ):
+                yield Finding(
+                    "pictures.sponsor", f"{delivery.exchange} shows {own[0].corner.hex()}, not {colour.hex()}"
+                )
+
+
+def _colour_of(match: Match, sponsor: str | None) -> bytes:
+    details = match.requests.get(f"sponsors/{sponsor}")
+    return bytes.fromhex(json.loads(details[0].sent)["colour"][1:]) if details else b""
+
+
+def _judge_timeline(history: History, match: Match) -> Iterator[Finding]:
+    """Each track's segments have the same frames for everyone, and follow each other without a hole."""
+    timings: dict[tuple[int, int], tuple[int, int]] = {}
+    for viewer in match.viewers:
+        for delivery in (one for one in viewer.deliveries if one.part is None):
+            timing = media.timing(delivery.segment.base)
+            if timings.setdefault((delivery.track, delivery.number), timing) != timing:
+                yield Finding("pictures.play_differs", f"{delivery.exchange} has other frames: {timing}")
+    ticks: dict[int, float] = {}
+    for (track, number), (start, count) in sorted(timings.items()):
+        if following := timings.get((track, number + 1)):
+            tick = (following[0] - start) / count
+            if ticks.setdefault(track, tick) != tick:
+                yield Finding(
+                    "pictures.frames_lost",
+                    f"{match.name} {track}/{number} has {count} frames from {start} to {following[0]}",
+                    (match.segments[number].sent, match.segments[number + 1].sent + _RESTART_MS),
+                )

@@ -1,0 +1,58 @@
+"""Which matches a recording publishes, and how each seat watches them."""
+from dataclasses import dataclass
+from pathlib import Path
+from typing import Callable
+
+from ..record import now_ms
+from .ladder import LadderPublisher
+from .parts import PartsPublisher
+from .players import LivePlayer, PartsPlayer, Player, RenditionPlayer, StockPlayer
+from .publisher import Publisher
+from .session import Session
+from .stage import Stage
+
+_EVENT_LAGS_MS = (0, 2000, 3500)  # One match each.
+_DELIVERIES_STORED_S = 14  # An edge keeps them for up to 10 s.
+
+
+@dataclass
+class Lineup:
+    publishers: Callable[[Stage], list[Publisher]]
+    player: Callable[[Session, int], Player]  # For a seat.
+    viewers: int = 300
+    rest_s: int = 0  # Between the last viewer's leaving and the last readings.
+
+
+def usual_player(session: Session, seat: int) -> Player:
+    return StockPlayer(session) if seat % 11 == 1 else LivePlayer(session)
+
+
+def _publishers(kind: type[Publisher], stage: Stage) -> list[Publisher]:
+    return [kind(stage, f"check-{now_ms()}-{lag}", lag) for lag in _EVENT_LAGS_MS]
+
+
+WHOLE = Lineup(lambda stage: _publishers(Publisher, stage), usual_player)
+PARTS = Lineup(
+    lambda stage: _publishers(PartsPublisher, stage),
+    lambda session, seat: PartsPlayer(session) if seat % 5 == 2 else usual_player(session, seat),
+    viewers=150,
+)
+
+
+def ladders(program: Path) -> Lineup:
+    """One in whole segments and one in parts. A third of the viewers acknowledge almost nothing."""
+
+    def publishers(stage: Stage) -> list[Publisher]:
+        return [
+            LadderPublisher(stage, f"ladder-{now_ms()}-{parts}", lag, program, parts)
+            for lag, parts in ((0, 0), (2000, 5))
+        ]
+
+    def player(session: Session, seat: int) -> Player:
+        in_parts = seat % 2 == 1
+        kinds = (LivePlayer, RenditionPlayer, StockPlayer, PartsPlayer if in_parts else RenditionPlayer)
+        chosen = kinds[seat // 2 % len(kinds)](session)
+        chosen.hoard = [] if seat % 3 == 0 else None
+        return chosen
+
+    return Lineup(publishers, player, viewers=24, rest_s=_DELIVERIES_STORED_S)
