@@ -63,11 +63,12 @@ class Network:
         _nft("flush chain ip check cuts")
 
     @contextmanager
-    def capped(self, edge: Node, kbit_s: int) -> Iterator[None]:
-        """Caps what the edge sends to its clients."""
+    def capped(self, site: list[Node], kbit_s: int) -> Iterator[None]:
+        """Caps what the site sends to its clients."""
         _tc("qdisc add dev lo root handle 1: htb")
         _tc(f"class add dev lo parent 1: classid 1:1 htb rate {kbit_s}kbit")
-        _tc(f"filter add dev lo parent 1: protocol ip u32 match ip sport {edge.port} 0xffff flowid 1:1")
+        for edge in site:
+            _tc(f"filter add dev lo parent 1: protocol ip u32 match ip sport {edge.port} 0xffff flowid 1:1")
         yield
         _tc("qdisc del dev lo root")
 

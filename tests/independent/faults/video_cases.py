@@ -8,7 +8,7 @@ from ..recorder.session import Session
 from .driver import Driver, names
 
 _ON_FULL_LINK = 20
-_TOP_RUNG_KBIT_S = 140  # With its bands.
+_KBIT_S_EACH = 115  # With their bands, the rungs need 140 and 70.
 _FULL_LINK_S = 40
 
 
@@ -53,14 +53,14 @@ async def encoders_are_killed(driver: Driver) -> None:
 
 
 async def a_link_is_full(driver: Driver) -> None:
-    """More viewers come to one edge, whose link is too thin for the top rung. Their delay is not judged."""
+    """More viewers come to one site, whose link is too thin for the top rung. Their delay is not judged."""
     if not driver.machines.network:
         return
-    day, edge = driver.day, driver.dice.choice(driver.cluster.edges)
+    day, site = driver.day, driver.site()
 
     async def watch(turn: int) -> None:
         session = Session(day.stage, f"on a full link {now_ms()}.{turn}", day.matches[turn % 2])
-        if (await session.join_at(edge.url)).ok:
+        if (await session.join_at(site[0].url)).ok:
             day.audience.sessions.append(session)
             player = PatientStockPlayer(session)
             while now_ms() < until and await player.step():
@@ -69,8 +69,8 @@ async def a_link_is_full(driver: Driver) -> None:
             player.client.close()
 
     until = now_ms() + 1000 * _FULL_LINK_S
-    async with driver.spell(f"the link of {edge.name} is full", "outage"):
-        with driver.machines.network.capped(edge, _ON_FULL_LINK * _TOP_RUNG_KBIT_S):
+    async with driver.spell(f"the link of {names(site)} is full", "outage"):
+        with driver.machines.network.capped(site, _ON_FULL_LINK * _KBIT_S_EACH):
             await asyncio.gather(*map(watch, range(_ON_FULL_LINK)))
 
 

@@ -1,4 +1,4 @@
-"""A viewer gets the rendition that it asked for, and a playlist that changes rendition can still be played."""
+"""A viewer gets the rendition that it asked for, and a playlist that changes rendition still plays."""
 from typing import Iterator
 from urllib.parse import urljoin, urlsplit
 

@@ -138,7 +138,6 @@ class StockPlayer(Player):
     def __init__(self, session: Session) -> None:
         super().__init__(session)
         self._listed: dict[int, tuple[str, str]] = {}
-        self._init = ""
 
     async def step(self) -> bool:
         session = self.session
@@ -163,10 +162,7 @@ class StockPlayer(Player):
         return answer.status != 410 and not (self._ended and session.next_segment > self._newest)
 
     async def _get_segment(self, number: int) -> Exchange:
-        init, uri = self._listed.get(number, (self._init, f"{number}.m4s"))
-        if "?" in init and init != self._init and (await self._get(init)).ok:  # Stand-in bytes have none.
-            self._init = init
-        return await self._get(uri)
+        return await self._get(self._listed[number][1] if number in self._listed else f"{number}.m4s")
 
     async def _get(self, name: str) -> Exchange:
         url = f"{self.session.urls[0]}/{name}"
@@ -179,6 +175,13 @@ class StockPlayer(Player):
 
 
 class PatientStockPlayer(StockPlayer):
-    """For a full link, on which a segment takes about its own length to come."""
+    """For a full link, on which a segment takes about its own length to come. It fetches inits too."""
 
     _patience_ms = 10_000
+    _init = ""
+
+    async def _get_segment(self, number: int) -> Exchange:
+        init = self._listed[number][0] if number in self._listed else self._init
+        if init != self._init and (await self._get(init)).ok:
+            self._init = init
+        return await super()._get_segment(number)
