@@ -51,6 +51,12 @@ void server_connection::on_ready(std::uint32_t events) {
   }
   const std::size_t queued_before = stream_.queued_bytes();
   stream_.notice(events);
+  // Closing costs more than serving, and clients who give up do so by the thousand.
+  if (level() == priority::reads && events != 0 && stream_.hung_up()) {
+    server_.owner.client_poller().set_level(*this, priority::handshakes);
+    stream_.revisit();
+    return;
+  }
   in_on_ready_ = true;
   if (level() == priority::writes) {
     const std::size_t taken = queued_before - std::min(queued_before, stream_.queued_bytes());

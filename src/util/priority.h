@@ -19,7 +19,7 @@ enum class priority : std::uint8_t {
   compositing,   // starting and finishing composites
   prompt_reads,  // requests from clients that do not long-poll, and so allow little time for a response
   reads,         // other requests from clients
-  handshakes,    // accepting connections, and their TLS handshakes
+  handshakes,    // opening and closing connections
   upkeep,        // repair, compaction, reports
 };
 

@@ -191,6 +191,7 @@ class simulated_network {
   std::deque<simulated_edge> edges;
   std::deque<viewer> viewers;
   bool stalled = false;
+  bool patient = false;  // viewers keep a silent request open, as players that hedge do
   counts seen;
 
  private:
@@ -201,7 +202,7 @@ class simulated_network {
     who.connection.get(world, edges[who.at], who.token, who.next, "wait=" + std::to_string(wait_ms));
     world.at(world.now_ms() + wait_ms + 500, [this, &who, serial = who.connection.serial] {
       const auto& last = who.connection.last;
-      if (who.connection.serial == serial && (!last || last->first_byte_ms > world.now_ms())) {
+      if (!patient && who.connection.serial == serial && (!last || last->first_byte_ms > world.now_ms())) {
         ++seen.abandoned;
         fail_over(who);
       }

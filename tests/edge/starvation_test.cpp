@@ -63,6 +63,21 @@ TEST_P(starvation, viewers_who_give_up_and_dial_again_do_not_take_the_video_from
   }
 }
 
+TEST_P(starvation, when_not_all_fit_as_many_as_do_are_kept_on_time_and_the_rest_wait) {
+  net.patient = true;
+  fill(2000);
+  for (const double slowdown : {35.0, 70.0}) {
+    net.set_costs(costs_at(slowdown));
+    net.run_s(10);
+    const auto seen = net.run_s(30);
+    const double fit = 2'000'000 / ((costs_at(1).read_us + costs_at(1).write_us) * slowdown);
+    EXPECT_GT(static_cast<double>(seen.own + seen.plain - seen.late), 0.7 * fit * 3 * 15) << slowdown;
+    net.set_costs(costs_at(1));
+    net.run_s(10);
+    EXPECT_EQ(net.run_s(4).own, 2 * 6000);
+  }
+}
+
 TEST_P(starvation, viewers_who_were_lost_in_a_worse_moment_come_back_although_the_machine_stays_starved) {
   fill(2000);
   net.set_costs(costs_at(60));
@@ -100,12 +115,30 @@ TEST_P(starvation, viewers_who_left_without_a_word_do_not_count_towards_overload
   EXPECT_EQ(seen.joins_refused + seen.plain, 0);
 }
 
-/// Each first segment is written alone, and waits for its turn behind other nodes' messages.
+struct free_writer final : edge::delivery_queue::writer {
+  void preload(std::span<const util::wait_id> /*requests*/) override {}
+  std::optional<edge::delivery_queue::lane> lane_of(util::wait_id /*request*/) override {
+    return edge::delivery_queue::lane::resident;
+  }
+  bool write(const edge::delivery_queue::item& /*next*/) override { return ++written > 0; }
+  [[nodiscard]] bool in_burst() const override { return false; }
+
+  int written = 0;
+};
+
+/// In a surge each first segment is written alone, after a wait for the loop's turn.
 TEST_P(starvation, the_wait_of_a_lone_response_is_not_taken_for_the_cost_of_a_write) {
-  net.set_costs({.render_ms = 0.005, .join_us = 1500});
-  net.join(1, 3 * 2400, 8000);
-  const auto seen = net.run_s(10);
-  EXPECT_EQ(seen.joins_refused + seen.plain, 0);
+  simulated_edge& machine = net.edges[0];
+  edge::load_meter load(machine.host, machine, machine.core.context().viewers);
+  free_writer writer;
+  edge::delivery_queue queue(machine.host, machine, load, writer);
+  for (int response = 0; response < 1000; ++response) {
+    queue.add({}, {.waiters = {1}}, false);
+    machine.host.spend_cpu(2000);
+    net.world.run_for(5);
+  }
+  EXPECT_EQ(writer.written, 1000);
+  EXPECT_EQ(load.time_to_write_ms(10'000), 0);
 }
 
 }  // namespace

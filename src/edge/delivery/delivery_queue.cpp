@@ -107,7 +107,9 @@ std::uint32_t delivery_queue::write_slice(lane first, lane last) {
       // A request is sorted into its lane only now, when its memory is about to be touched anyway.
       const std::optional<lane> proper = writer_.lane_of(next.request);
       if (proper && from == lane::resident && *proper != from) {
-        queue(*proper).push_back(std::move(next));
+        // Newest first among those behind, so that some catch up. In turn, all of them would stay late.
+        std::deque<item>& to = queue(*proper);
+        to.insert(*proper == lane::behind ? to.begin() : to.end(), std::move(next));
       } else if (proper) {
         written += writer_.write(next) ? 1 : 0;
       }

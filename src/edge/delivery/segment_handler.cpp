@@ -196,9 +196,7 @@ std::optional<delivery_queue::lane> segment_handler::lane_of(id which) {
   if (request == nullptr) {
     return std::nullopt;
   }
-  // The viewers who are kept settle just under this age, so it must leave time for the network.
-  if (!request->early && !request->viewer->uses_playlist && load_.overloaded() &&
-      request->age_ms(edge_.clock.now_ms()) > promised_ms - on_time_ms) {
+  if (load_.overloaded() && request->lost(edge_.clock.now_ms())) {
     request->now = request->now == step::await_object ? step::send : request->now;
     return delivery_queue::lane::behind;
   }

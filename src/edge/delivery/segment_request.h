@@ -43,6 +43,8 @@ struct segment_request {
   [[nodiscard]] millis lease_margin_ms() const;
   /// Since its segment reached the site.
   [[nodiscard]] millis age_ms(millis now_ms) const;
+  /// No answer can be in time any more, or its viewer has given up. That may cost a system call.
+  [[nodiscard]] bool lost(millis now_ms) const;
   /// What that segment shows a viewer with those choices. Until it is sealed, the newest seal is the best
   /// guess.
   [[nodiscard]] std::optional<combination> variant_for(combination chosen) const;
