@@ -134,9 +134,9 @@ class simulated_edge final : public cluster::gossip, public edge::viewer_link {
         [reply] { return reply.open(); });
   }
   void receive_join(match_id match, combination choice,
-                    std::function<void(std::optional<placement::placed>)> done) {
+                    const std::function<void(std::optional<placement::placed>)>& done) {
     enqueue(true, [=, this] {
-      core.context().placement.join(match, choice, [this, done](std::optional<placement::placed> place) {
+      core.context().placement.join(match, choice, [this, done](const std::optional<placement::placed>& place) {
         spend(place ? costs.join_us / 3 : 0);
         spend_later(place ? costs.join_us * 2 / 3 : 0);
         done(place);

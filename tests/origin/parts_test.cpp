@@ -2,6 +2,8 @@
 #include <gmock/gmock.h>
 
 #include "model/tunables.h"
+#include "pixels/real_video.h"
+#include "support/multiplex.h"
 #include "support/parts.h"
 #include "three_origins.h"
 
@@ -103,6 +105,18 @@ TEST(Parts, AnAbandonedSegmentClosesShortAndKeepsItsNumber) {
   EXPECT_EQ(rig.part(1, 1, 0).status, 201);
 }
 
+TEST(Parts, AnOriginThatIsStillLoadingSealsKnowsASegmentThatClosedShort) {
+  parted_origins rig;
+  rig.part(0, 0, 0);
+  rig.part(0, 1, 0);
+  for (millis after_ms = 0; after_ms < 20; ++after_ms) {
+    rig.kill(1);
+    rig.start(1);
+    rig.world.run_for(after_ms);
+    EXPECT_EQ(rig.part(1, 0, 3).parts_kept, 1) << after_ms;
+  }
+}
+
 TEST(Parts, AnOutageOfEtcdAbandonsNothing) {
   parted_origins rig;
   rig.part(0, 0, 0);
@@ -136,6 +150,25 @@ TEST(Parts, WhateverFollowsAnOpenSegmentClosesItFirst) {
     EXPECT_EQ(rig.base(0, number), first_parts(1));
     EXPECT_EQ(rig.seal(0, number).init_hash().empty(), number < 2);
   }
+}
+
+TEST(Parts, EachIsVerifiedBeforeItIsSealedIfItIsToTakeBands) {
+  auto video = testing::encode_multiplex(pixels::moving_picture(10, 2, "320x180") + " " + pixels::base_arguments(180));
+  const std::string_view sample = media::samples_of(video.chunks.at(2), 1).at(1);
+  video.chunks[2].replace(sample.data() - video.chunks[2].data() + 20, 100, 100, '\xff');
+  three_origins rig;
+  model::catalogue choices;
+  choices.set_pixels(true);
+  rig.ask(0, create_match(rig.at(0), "banded", choices));
+  rig.ask(0, put_init(rig.at(0), "banded", video.init));
+  arrived_parts arrived{5};
+  for (const int status : {201, 201, 422}) {
+    arrived.parts.push_back(blob::of(video.chunks.at(arrived.parts.size())));
+    EXPECT_EQ(rig.ask(0, put_part(rig.at(0), "banded", 0, 1000, arrived)).status, status);
+  }
+  EXPECT_EQ(rig.ask(1, put_segment(rig.at(1), "banded", 0, 1000, video.segment(0))).status, 422);
+  rig.world.run_for(2000);
+  EXPECT_EQ(rig.read(2, rig.feed(2).match("banded")->video().previous().base_hash()), video.segment(0, 2));
 }
 
 /// Two encoders send parts to any origin while origins die, and every view that any origin shows is recorded.

@@ -51,6 +51,7 @@ std::optional<std::string> band_verifier::verify(const std::string& init, bool m
   }
   init_.clear();  // if this throws, the decoders are somewhere in mid-part
   std::vector<std::future<std::optional<std::string>>> verdicts;
+  verdicts.reserve(renditions_.size());
   for (rendition& each : renditions_) {
     verdicts.push_back(
         std::async(std::launch::async, &rendition::verify_next, &each, so_far.substr(verified_bytes_)));

@@ -96,6 +96,9 @@ class segment_upload final : public media_upload {
  private:
   void update(const match_metadata& match) override {
     const encoder_state& stored = match.video().encoders();
+    if (segment().planned_parts() != 0 && !match.has_all_seals()) {
+      return;  // only the seals can tell a repeat from the rest of a segment that closed short
+    }
     if (segment().tracks().empty()) {
       answer({422, "This fMP4 segment is damaged, or lacks a tfdt box. Give ffmpeg -hls_segment_type fmp4."});
     } else if (match.video().info().ended_ms() != 0) {

@@ -56,6 +56,9 @@ class numbered_upload : public sealing {
   }
 
   void refuse_conflict(const match_metadata& match) {
+    if (!match.has_all_seals()) {
+      return;  // only the seal can tell other bytes from the rest of a segment that closed short
+    }
     const auto stored = match.seal(static_cast<segment_number>(number_));
     const bool closed_short = stored && stored->sealed().time_ms() == time_ms_ &&
                               std::cmp_less(stored->sealed().parts_size(), stored->sealed().planned_parts());
