@@ -54,5 +54,4 @@ them confined to two cores.
 
 - **A ladder for the built-in match.** A 720p25 ladder with two commentaries took 0.6 of a core in `touchline ingest` alone, before the
   origin decodes each rung to verify it. That is too much beside a whole cluster on two cores.
-- **Parts.** ffmpeg's HLS muxer writes whole segments.
 - **Silence for an audio stream that stops.** ffmpeg 5.1 has no filter that the picture's clock can drive.

@@ -67,4 +67,4 @@ In the first run the checker had not been told of the parts, and rejected their 
 Only the stalled encoder's segment closed short.
 
 Stock hls.js played the parts at its first try, 1.98 s behind with parts of 0.5 s, and went on at the same distance when
-its site was killed. The project's player is shown no parts: its failover and receipts work a segment at a time.
+its site was killed. [ladders-in-parts.md](ladders-in-parts.md) goes on to real feeds. The project's player is shown no parts: its failover and receipts work a segment at a time.

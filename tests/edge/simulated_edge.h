@@ -136,11 +136,12 @@ class simulated_edge final : public cluster::gossip, public edge::viewer_link {
   void receive_join(match_id match, combination choice,
                     const std::function<void(std::optional<placement::placed>)>& done) {
     enqueue(true, [=, this] {
-      core.context().placement.join(match, choice, [this, done](const std::optional<placement::placed>& place) {
-        spend(place ? costs.join_us / 3 : 0);
-        spend_later(place ? costs.join_us * 2 / 3 : 0);
-        done(place);
-      });
+      core.context().placement.join(match, choice,
+                                    [this, done](const std::optional<placement::placed>& place) {
+                                      spend(place ? costs.join_us / 3 : 0);
+                                      spend_later(place ? costs.join_us * 2 / 3 : 0);
+                                      done(place);
+                                    });
     });
   }
   /// Work that other nodes' messages bring.

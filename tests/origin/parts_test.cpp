@@ -153,7 +153,8 @@ TEST(Parts, WhateverFollowsAnOpenSegmentClosesItFirst) {
 }
 
 TEST(Parts, EachIsVerifiedBeforeItIsSealedIfItIsToTakeBands) {
-  auto video = testing::encode_multiplex(pixels::moving_picture(10, 2, "320x180") + " " + pixels::base_arguments(180));
+  auto video =
+      testing::encode_multiplex(pixels::moving_picture(10, 2, "320x180") + " " + pixels::base_arguments(180));
   const std::string_view sample = media::samples_of(video.chunks.at(2), 1).at(1);
   video.chunks[2].replace(sample.data() - video.chunks[2].data() + 20, 100, 100, '\xff');
   three_origins rig;
