@@ -13,13 +13,13 @@ constexpr millis single_byte_period_ms = 200;
 
 }  // namespace
 
-bool body_scheduler::admit(connection& to, std::uint64_t serial, std::size_t bytes) {
+bool body_scheduler::admit(connection& to, std::uint64_t serial, std::size_t bytes, bool prompt) {
   total_.bytes += bytes;
   if (!timer_.pending()) {
     polled_ms_ = clock_.now_ms();
     timer_.once(poll_period_ms, [this] { run(); });
   }
-  if (waiting_.empty()) {
+  if (waiting_bytes() == 0) {
     if (in_flight_bytes_ >= window_.bytes()) {
       poll();
     }
@@ -27,16 +27,40 @@ bool body_scheduler::admit(connection& to, std::uint64_t serial, std::size_t byt
       sent({&to, serial, bytes});
       return true;
     }
-    most_waiting_bytes_ = 0;
     counted_until_ms_ = clock_.running_ms();
-    overdue_bytes_ = 0;
     ran_ms_ = single_bytes_began_ms_ = clock_.now_ms();
   }
   waited_.Increment();
-  waiting_.push_back({&to, serial, bytes});
-  waiting_bytes_ += bytes;
-  most_waiting_bytes_ = std::max(most_waiting_bytes_, waiting_bytes_);
+  lanes_.at(prompt ? 0 : 1).push({&to, serial, bytes});
   return false;
+}
+
+void body_scheduler::lane::push(const body& last) {
+  waiting.push_back(last);
+  bytes += last.bytes;
+  most_bytes = std::max(most_bytes, bytes);
+}
+
+body_scheduler::body body_scheduler::lane::pop() {
+  const body first = waiting.front();
+  waiting.pop_front();
+  bytes -= first.bytes;
+  most_bytes = waiting.empty() ? 0 : most_bytes;
+  overdue_bytes = waiting.empty() ? 0 : std::max(overdue_bytes - static_cast<double>(first.bytes), 0.0);
+  next_single_byte -= next_single_byte > 0 ? 1 : 0;
+  return first;
+}
+
+bool body_scheduler::lane::overdue() const {
+  return !waiting.empty() && overdue_bytes >= static_cast<double>(waiting.front().bytes);
+}
+
+/// Null if no body is to go now.
+body_scheduler::lane* body_scheduler::next_lane() {
+  if (auto* const late = std::ranges::find_if(lanes_, &lane::overdue); late != lanes_.end()) {
+    return late;
+  }
+  return waiting_bytes() > 0 && has_room() ? &lanes_.at(lanes_[0].waiting.empty() ? 1 : 0) : nullptr;
 }
 
 bool body_scheduler::has_room() const {
@@ -86,24 +110,23 @@ void body_scheduler::run() {
   const millis until_ms = clock_.now_ms() + (util::priority_arbiter::slice_us / 1000);
   const bool bytes_sent = send_single_bytes(until_ms);
   const bool finished = send_bodies(until_ms) && bytes_sent;
-  if (!in_flight_.empty() || !waiting_.empty()) {
+  if (!in_flight_.empty() || waiting_bytes() > 0) {
     timer_.once(finished ? poll_period_ms : 0, [this] { run(); });
   }
 }
 
 bool body_scheduler::send_bodies(millis until_ms) {
-  // No body has had more than `most_waiting_bytes_` ahead of it.
   const millis elapsed_ms = clock_.now_ms() - ran_ms_;
   ran_ms_ += elapsed_ms;
-  total_.waiting_ms += waiting_.empty() ? 0 : clock_.running_ms() - counted_until_ms_;
+  total_.waiting_ms += waiting_bytes() == 0 ? 0 : clock_.running_ms() - counted_until_ms_;
   counted_until_ms_ = clock_.running_ms();
-  overdue_bytes_ += static_cast<double>(most_waiting_bytes_) * static_cast<double>(elapsed_ms) / max_wait_ms;
-  while (!waiting_.empty() && (has_room() || overdue_bytes_ >= static_cast<double>(waiting_.front().bytes))) {
-    const body next = waiting_.front();
-    waiting_.pop_front();
-    waiting_bytes_ -= next.bytes;
-    overdue_bytes_ = std::max(overdue_bytes_ - static_cast<double>(next.bytes), 0.0);
-    next_single_byte_ -= next_single_byte_ > 0 ? 1 : 0;
+  for (lane& each : lanes_) {
+    // No body has had more than `most_bytes` ahead of it in its lane.
+    each.overdue_bytes +=
+        static_cast<double>(each.most_bytes) * static_cast<double>(elapsed_ms) / max_wait_ms;
+  }
+  while (lane* from = next_lane()) {
+    const body next = from->pop();
     if (next.to->send_body()) {
       total_.bytes_that_waited += next.bytes;
       sent(next);
@@ -119,13 +142,15 @@ bool body_scheduler::send_single_bytes(millis until_ms) {
   if (clock_.now_ms() - single_bytes_began_ms_ < single_byte_period_ms) {
     return true;
   }
-  while (next_single_byte_ < waiting_.size()) {
-    waiting_[next_single_byte_++].to->send_one_byte();
-    if (clock_.now_ms() >= until_ms) {
-      return false;
+  for (lane& each : lanes_) {
+    while (each.next_single_byte < each.waiting.size()) {
+      each.waiting[each.next_single_byte++].to->send_one_byte();
+      if (clock_.now_ms() >= until_ms) {
+        return false;
+      }
     }
   }
-  next_single_byte_ = 0;
+  lanes_[0].next_single_byte = lanes_[1].next_single_byte = 0;
   single_bytes_began_ms_ = clock_.now_ms();
   return true;
 }

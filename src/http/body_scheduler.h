@@ -10,9 +10,9 @@
 // cost.
 #pragma once
 
+#include <array>
 #include <cstdint>
 #include <deque>
-#include <optional>
 
 #include "http/congestion_window.h"
 #include "util/metrics.h"
@@ -49,11 +49,13 @@ class body_scheduler {
 
   explicit body_scheduler(util::scheduler& clock) : clock_(clock), timer_(clock, util::priority::writes) {}
 
-  /// True if the caller is to send the body now. Otherwise it sends the head, and waits to be called.
-  [[nodiscard]] bool admit(connection& to, std::uint64_t serial, std::size_t bytes);
+  /// True if the caller is to send the body now. Otherwise it sends the head, and waits to be called. A
+  /// `prompt` body goes ahead of the others that wait, since its client allows little time for the whole
+  /// response.
+  [[nodiscard]] bool admit(connection& to, std::uint64_t serial, std::size_t bytes, bool prompt = false);
 
   [[nodiscard]] const totals& total() const { return total_; }
-  [[nodiscard]] std::size_t waiting_bytes() const { return waiting_bytes_; }
+  [[nodiscard]] std::size_t waiting_bytes() const { return lanes_[0].bytes + lanes_[1].bytes; }
   [[nodiscard]] std::size_t window_bytes() const { return window_.bytes(); }
 
  private:
@@ -65,6 +67,19 @@ class body_scheduler {
     millis sent_ms = 0;
   };
 
+  struct lane {
+    std::deque<body> waiting;
+    std::size_t bytes = 0;
+    std::size_t most_bytes = 0;        // since it was empty
+    double overdue_bytes = 0;          // that must go at once, for the last to go in time
+    std::size_t next_single_byte = 0;  // an index in `waiting`
+
+    void push(const body& last);
+    body pop();
+    [[nodiscard]] bool overdue() const;
+  };
+
+  [[nodiscard]] lane* next_lane();
   [[nodiscard]] bool has_room() const;
   void sent(body next);
   void poll();
@@ -83,13 +98,9 @@ class body_scheduler {
   millis polled_ms_ = 0;
   double paced_until_ms_ = 0;
 
-  std::deque<body> waiting_;
-  std::size_t waiting_bytes_ = 0;
-  std::size_t most_waiting_bytes_ = 0;  // since none waited
-  double overdue_bytes_ = 0;            // that must go at once, for the last to go in time
+  std::array<lane, 2> lanes_;  // prompt, and then the rest
   millis ran_ms_ = 0;
-  millis counted_until_ms_ = 0;       // on the clock that leaves out stalls
-  std::size_t next_single_byte_ = 0;  // an index in `waiting_`
+  millis counted_until_ms_ = 0;  // on the clock that leaves out stalls
   millis single_bytes_began_ms_ = 0;
 
   prometheus::Counter& waited_ = util::counter("touchline_http_bodies_waited_total",

@@ -99,7 +99,8 @@ class server_connection final : public io::watcher, public responder, body_sched
 
   struct waiting_body {
     std::string own;
-    std::vector<shared_bytes> shared;
+    shared_bytes tail;
+    std::vector<shared_bytes> chain;
   };
 
   /// The stream's events and time limits are put off until it comes back.

@@ -65,7 +65,7 @@ void server_connection::respond(const response& whole) {
   // Single bytes are taken from the response's own, so one without any cannot wait.
   const std::size_t shared = bytes - whole.body.size();
   if (shared >= body_scheduler::min_body_bytes && !whole.body.empty() &&
-      !server_.bodies.admit(*this, serial_, shared)) {
+      !server_.bodies.admit(*this, serial_, shared, whole.read_next_promptly)) {
     withhold_body(view_of(head), whole);
   } else {
     write_whole(view_of(head), whole);
@@ -89,8 +89,8 @@ void server_connection::write_whole(std::string_view head, const response& conte
 
 void server_connection::withhold_body(std::string_view head, const response& whole) {
   phase_ = phase::waiting;
-  waiting_body_ = std::make_unique<waiting_body>(waiting_body{std::string(whole.body), {whole.tail}});
-  waiting_body_->shared.insert(waiting_body_->shared.end(), whole.chain.begin(), whole.chain.end());
+  waiting_body_ = std::make_unique<waiting_body>(
+      waiting_body{std::string(whole.body), whole.tail, {whole.chain.begin(), whole.chain.end()}});
   stream_.write({head});
 }
 
@@ -102,7 +102,7 @@ void server_connection::send_one_byte() {
 bool server_connection::send_body() {
   const std::unique_ptr<waiting_body> rest = std::move(waiting_body_);
   const bool has_client = !stream_.write_closed();
-  write_whole({}, {.body = rest->own, .chain = rest->shared});
+  write_whole({}, {.body = rest->own, .tail = rest->tail, .chain = rest->chain});
   return has_client;
 }
 

@@ -87,6 +87,17 @@ TEST_P(shared_link, the_window_follows_a_link_that_slows_and_recovers) {
   EXPECT_LT(link.run(3).longest_ms, 160);
 }
 
+TEST_P(shared_link, a_prompt_body_goes_ahead_of_a_burst) {
+  settled(160);
+  simulated_link::client stock(link);
+  link.world.at(link.world.now_ms() + 300, [&] {
+    stock.waiting = !link.scheduler.admit(stock, 0, link.body_bytes, true);
+    EXPECT_TRUE(stock.waiting);
+  });
+  link.world.at(link.world.now_ms() + 450, [&] { EXPECT_FALSE(stock.waiting); });
+  EXPECT_LT(link.run(1).longest_ms, 1700);
+}
+
 TEST_P(shared_link, no_body_waits_longer_than_the_limit_even_if_nothing_is_acknowledged) {
   for (int index = 0; index < 100; ++index) {
     link.add_client().silent = true;

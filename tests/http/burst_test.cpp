@@ -30,7 +30,9 @@ struct Burst : server_fixture {
 
   void answer_all() {
     for (std::size_t i = 0; i < held.size(); ++i) {
-      held[i].respond({.body = bodies[i], .tail = tail});
+      const std::array chain{tail};
+      held[i].respond(i % 2 == 0 ? response{.body = bodies[i], .tail = tail}
+                                 : response{.body = bodies[i], .chain = chain});
       EXPECT_FALSE(held[i].open());
     }
     held.clear();
