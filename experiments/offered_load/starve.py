@@ -1,8 +1,8 @@
 #!/usr/bin/env python3
 """Takes most of the processor from one server whose viewers are already watching, and prints what they got.
 
-The server is an edge, or the benchmark's bare server, which only writes a file that was ready beforehand. Both are
-stopped and woken in the same way, under the same viewers. `touchline`, `touchline_bench_backend` and
+The server is an edge, or the benchmark's bare server, which only writes a file that was ready beforehand.
+Both are stopped and woken in the same way, under the same viewers. `touchline`, `touchline_bench_backend` and
 `touchline_bench_bare` must be on PATH.
 """
 import argparse
