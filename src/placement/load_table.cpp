@@ -68,6 +68,15 @@ bool load_table::site_may_have_room(site_id site, need wanted) const {
   return !site_missing(site);
 }
 
+bool load_table::may_have_room(need wanted) const {
+  for (site_id site = 0; site < static_cast<site_id>(map_.map().sites_size()); ++site) {
+    if (site == map_.own_site() ? of_own_site().room_for(wanted) > 0 : site_may_have_room(site, wanted)) {
+      return true;
+    }
+  }
+  return false;
+}
+
 bool load_table::site_missing(site_id site) const {
   return within(broadcast_ms_, broadcast_life_ms) && fresh_hint(site) == nullptr;
 }

@@ -23,6 +23,8 @@ class load_table {
   [[nodiscard]] load of_own_site() const;
   /// With no word of a site, as when the origins are down, it is worth asking.
   [[nodiscard]] bool site_may_have_room(site_id site, need wanted) const;
+  /// In any site, this one included.
+  [[nodiscard]] bool may_have_room(need wanted) const;
   [[nodiscard]] bool site_reports(site_id site) const { return fresh_hint(site) != nullptr; }
   /// The origins are heard from, and they have not heard from this site.
   [[nodiscard]] bool site_missing(site_id site) const;

@@ -76,10 +76,10 @@ void rebalancer::tick() {
   if (ticks_ % ticks_per_second != 0) {
     return;
   }
-  if (searching_.empty() && admission_.bounds().running_late()) {
+  if (searching_.empty() && admission_.bounds().running_late() && loads_.may_have_room(need::roomy)) {
     shed();
   }
-  if (loads_.network_calm() && searching_.empty()) {
+  if (loads_.network_calm() && searching_.empty() && !machine_.overloaded()) {
     return_home();
   }
 }
