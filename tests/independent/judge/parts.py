@@ -51,7 +51,9 @@ def _judge_answers(match: Match, requests: list[Exchange], base: Stored) -> Iter
             yield Finding("publishing.two_winners", f"{request}, but {len(base.parts)} other parts were kept")
         if request.status == 201 and base.confirmed < request.began:
             yield Finding("publishing.forgotten", f"{request}, though it had closed before")
-        if request.status == 409 and request.json().get("parts_kept", len(base.parts)) != len(base.parts):
+        is_the_rest = base.confirmed < request.began and offer[: len(base.parts)] == base.parts
+        unsaid = None if is_the_rest and len(base.parts) < base.declared else len(base.parts)
+        if request.status == 409 and request.json().get("parts_kept", unsaid) != len(base.parts):
             yield Finding("parts.kept_changes", f"{request} {request.body}, but it has {len(base.parts)}")
         before = match.segments.get(number_in(request) - 1)
         no_gap = before is None or before.confirmed < request.began

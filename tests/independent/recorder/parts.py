@@ -8,6 +8,7 @@ from .publisher import SEGMENT_MS, Publisher
 from .stage import sleep_until
 
 _PATIENCE_MS = 6000
+_REPEATED_FOR = 10  # Segments. So origins that are just starting are asked about one that closed short.
 
 
 class PartsPublisher(Publisher):
@@ -17,11 +18,15 @@ class PartsPublisher(Publisher):
         start = now_ms() // SEGMENT_MS * SEGMENT_MS + SEGMENT_MS + self._phase_ms
         settling: asyncio.Task[None] | None = None
         number = 0
+        broken_off: list[tuple[int, int, list[bytes]]] = []
         while self._playing:
             own_time = start + number * SEGMENT_MS
             await sleep_until(max(own_time, self.stalled_until))
             parts = [self._part() for _ in range(self._dice.choice([1, 2, 4, 4, 4, 5, 8]))]
+            for old in (old for old in broken_off if 3 <= number - old[0] <= _REPEATED_FOR):
+                self._stage.spawn(self._repeat(*old, first=number))
             if len(parts) > 1 and self._dice.random() < 0.25:
+                broken_off.append((number, own_time, parts))
                 settling = self._stage.spawn(self._die_amid(number, own_time, parts, settling))
                 await asyncio.wait([settling], timeout=max(0, own_time + SEGMENT_MS - now_ms()) / 1000)
             else:

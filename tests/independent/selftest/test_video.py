@@ -64,6 +64,8 @@ class Parts(Planting):
         self.finds("publishing.two_winners")
         self.upload(12_500, PARTS, 409, {"parts_kept": 1})
         self.finds("parts.kept_changes")
+        self.upload(12_500, PARTS, 409, {"expected": 6})
+        self.finds("parts.kept_changes")
 
     def test_it_closes_short_in_time_and_only_if_the_rest_does_not_come(self) -> None:
         self.record.gets[5].ended = 12_400
