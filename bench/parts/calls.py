@@ -11,7 +11,7 @@ import re
 import tempfile
 import time
 from collections import defaultdict
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from functools import partial
 from pathlib import Path
@@ -24,6 +24,7 @@ Rows = Iterator[tuple[str, Figures]]
 RECEIPT = re.compile(rb'"receipt":"([^"]+)"')
 MOST_RECEIPTS = 1000
 SESSIONS = 2000
+JOINING_MEMBERS = 30_000
 PAUSE_S = 0.05
 
 
@@ -39,7 +40,7 @@ def time_each(calls: list[Call]) -> Figures:
     return {"p50_ms": times_ms[len(calls) // 2], "p99_ms": times_ms[len(calls) * 99 // 100], "failed": failed}
 
 
-def alone_and_together(name: str, calls: list[Call], token: str = "") -> Rows:
+def alone_and_together(name: str, calls: list[Call], token: Callable[[], str] = str) -> Rows:
     alone, together = loop_over(calls, 1, 1, token), loop_over(calls, 64, 2, token)
     yield name, {
         "p50_ms": alone["p50_ms"],
@@ -54,11 +55,11 @@ def feed(program: str, cluster: Cluster, match: str, *options: str) -> list[str]
     return [program, "feed", "--cluster", str(cluster.folder), "--match", match, *options]
 
 
-def members_of(program: str, cluster: Cluster, match: str) -> Members:
+def members_of(cluster: Cluster, match: str) -> Members:
     seconds_until(
         lambda: all(cluster.get(edge, f"/v1/matches/{match}/impressions") for edge in cluster.having("edge"))
     )
-    return Members(program, cluster, match)
+    return Members(cluster, match)
 
 
 def gather_receipts(url: str, first: int) -> list[str]:
@@ -71,7 +72,7 @@ def gather_receipts(url: str, first: int) -> list[str]:
 def acknowledgements(program: str, cluster: Cluster) -> Rows:
     hurried = feed(program, cluster, "long", "--speed", "150", "--duration", "9000", "--cost", "1")
     with started(hurried, cluster.folder / "logs" / "long.log"), ThreadPoolExecutor(6) as pool:
-        members = members_of(program, cluster, "long")
+        members = members_of(cluster, "long")
         urls, firsts = zip(*(members.join(cluster.having("edge")[0]) for _ in range(6)))
         gathered = list(pool.map(gather_receipts, urls, firsts))
     singles: list[Call] = [("POST", f"{urls[0]}/acks", {"receipts": [receipt]}) for receipt in gathered[0]]
@@ -104,7 +105,9 @@ def operations(cluster: Cluster) -> Rows:
         ("origin", "/v1/status"),
     ):
         calls: list[Call] = [("GET", cluster.having(role)[0].url + target, None)]
-        yield from alone_and_together(f"GET {target} at an {role}", calls, cluster.operator_token)
+        yield from alone_and_together(
+            f"GET {target} at an {role}", calls, lambda: str(cluster.operator_token)
+        )
 
 
 def one_cluster(program: str, folder: Path) -> Rows:
@@ -114,14 +117,13 @@ def one_cluster(program: str, folder: Path) -> Rows:
         edge = cluster.having("edge")[0]
         yield from acknowledgements(program, cluster)
         with started(feed(program, cluster, "final"), folder / "logs" / "final.log"):
-            members = members_of(program, cluster, "final")
+            members = members_of(cluster, "final")
             yield from sessions(members, cluster)
             yield from operations(cluster)
+            joins = [members.join_call(edge) for _ in range(JOINING_MEMBERS)]
+            yield from alone_and_together("join", joins, members.new_token)
             cluster.kill([edge])
             yield "restart an edge", {"p50_ms": cluster.restart([edge]) * 1000}
-            yield from alone_and_together(
-                "join", [members.join_call(edge) for _ in range(SESSIONS)], members.token
-            )
 
 
 def start_ups(program: str, folder: Path) -> Rows:

@@ -1,11 +1,12 @@
 -- For wrk: sends the requests of a file in a loop, and ends with a line of JSON.
--- Each line of the file is a verb, a target and a body, with tabs between.
+-- Each line of the file is a verb, a target, a token and a body, with tabs between.
 local requests, sent = {}, 0
 
 function init(arguments)
   for line in io.lines(arguments[1]) do
-    local verb, target, body = line:match("(.-)\t(.-)\t(.*)")
-    table.insert(requests, wrk.format(verb, target, nil, body ~= "" and body or nil))
+    local verb, target, token, body = line:match("(.-)\t(.-)\t(.-)\t(.*)")
+    local headers = { Host = wrk.headers.Host, Authorization = "Bearer " .. token }
+    table.insert(requests, wrk.format(verb, target, headers, body ~= "" and body or nil))
   end
 end
 

@@ -43,7 +43,7 @@ def with_probes(play: Play, seed: int) -> Figures:
 
     def meanwhile(stage: Stage) -> Figures:
         stage.sleep_until(5)
-        members, edges = Members(play.program, stage.cluster, stage.match), stage.cluster.having("edge")
+        members, edges = Members(stage.cluster, stage.match), stage.cluster.having("edge")
         with ThreadPoolExecutor(PROBES) as pool:
             for _ in range(PROBES):
                 url, newest = members.join(random.choice(edges))
@@ -85,7 +85,7 @@ def both(members: Members, url: str, newest: int) -> list[Call]:
 def with_a_loop(play: Play, calls: Callable[[Members, str, int], list[Call]], seed: int) -> Figures:
     def meanwhile(stage: Stage) -> Figures:
         stage.sleep_until(TROUBLE_AT_S - 1)
-        members = Members(play.program, stage.cluster, stage.match)
+        members = Members(stage.cluster, stage.match)
         looped = loop_over(calls(members, *members.join(stage.cluster.having("edge")[0])), 32, TROUBLE_FOR_S)
         return {"calls_a_second": looped["a_second"]}
 

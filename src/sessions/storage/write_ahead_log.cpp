@@ -16,7 +16,8 @@ constexpr millis awaited_linger_ms = 60;
 /// A few log rows that nobody waits for, such as joins', share the next flush that somebody does wait for.
 constexpr millis unawaited_linger_ms = 500;
 constexpr std::size_t max_unawaited_bytes = 256 << 10;
-constexpr millis urgent_spacing_ms = 20;
+/// Two flushes may start in this time. A preference change needs two in a row: for its version, and for itself.
+constexpr millis pair_spacing_ms = 40;
 constexpr millis retry_ms = 500;
 constexpr std::size_t max_log_backlog_bytes = 32 << 20;
 constexpr std::size_t max_waiters = 100'000;
@@ -126,7 +127,7 @@ void write_ahead_log::committed(const store::outcome& result) {
   }
   group_commit done = std::exchange(current_, {});
   writing_ = false;
-  not_before_ms_ = started_ms_ + urgent_spacing_ms;
+  not_before_ms_ = std::exchange(previous_started_ms_, started_ms_) + pair_spacing_ms;
   if (result.state != store::health::good) {
     not_before_ms_ = clock_.now_ms() + retry_ms;
     next_.edits.insert(next_.edits.begin(), std::make_move_iterator(done.edits.begin()),

@@ -64,6 +64,7 @@ class write_ahead_log {
   group_commit current_;
   bool writing_ = false;
   millis started_ms_ = 0;
+  millis previous_started_ms_ = 0;
   millis not_before_ms_ = 0;
   millis due_ms_ = 0;
   std::uint64_t gaps_ = 0;
