@@ -67,6 +67,15 @@ TEST_F(Acknowledgement, OneThatWaitedInAFrozenMachineIsNotWritten) {
   EXPECT_EQ(take_confirmed(home, lease), segments{});
 }
 
+TEST_F(Acknowledgement, OneForAClosedPartitionDoesNotWaitToBeSentAgain) {
+  ASSERT_TRUE(record(home, {5, 0, 0}));
+  world.run_for(60'000);
+  const millis sent_ms = world.now_ms();
+  ASSERT_TRUE(record(home, {6, 0, 0}));
+  EXPECT_LT(world.now_ms() - sent_ms, 200);  // the first resend
+  EXPECT_EQ(totals(home), counts{2});
+}
+
 TEST_F(Acknowledgement, OnceReceiptsHaveClosedOnlyRepeatsAreConfirmed) {
   ASSERT_TRUE(record(home, {5, 0, 0}));
   cluster.receipts_closed = true;

@@ -133,6 +133,11 @@ void replica_server::handle(node_id from, const wire::request& request) {
 void replica_server::merge(node_id from, const wire::request& request, bool counts) {
   const wire::batch& batch = request.merge();
   const partition_id name{request.shard(), batch.match()};
+  if (partitions_.open(name) == nullptr) {
+    // As if the network had delayed it. Otherwise it would wait for the sender to ask again.
+    partitions_.when_open(name, [this, from, request] { handle(from, request); });
+    return;
+  }
   if (batch.query() == wire::reservation && !admit_reservation(from, request, counts)) {
     return;
   }
@@ -144,7 +149,7 @@ void replica_server::merge(node_id from, const wire::request& request, bool coun
                          {.answer = wants_updates ? &answer : nullptr,
                           .from_viewers = batch.from_viewers(),
                           .receipts_closed = batch.from_viewers() && receipts_closed_(batch.match())})) {
-    return;  // the sender will ask again, and by then the partition will be open
+    return;
   }
   if (batch.query() == wire::record_updates || batch.query() == wire::reservation) {
     partitions_.keep_open(name);

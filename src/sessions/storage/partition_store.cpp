@@ -15,6 +15,7 @@ constexpr millis load_retry_ms = 1000;
 /// How long a partition stays open after a repair has needed it.
 constexpr millis repair_hold_ms = 10'000;
 constexpr millis compaction_step_ms = 100;
+constexpr std::size_t max_open_waiters = 64;
 constexpr std::size_t save_step_bytes = 256 << 10;
 
 template <class Cache>
@@ -77,6 +78,13 @@ bool partition_store::merge(const partition_id& name, std::string_view records,
     cache_.erase(found);
   }
   return true;
+}
+
+void partition_store::when_open(const partition_id& name, std::function<void()> ready) {
+  const auto found = cache_.find(name);
+  if (found != cache_.end() && found->second.reading && found->second.waiters.size() < max_open_waiters) {
+    found->second.waiters.push_back(std::move(ready));
+  }
 }
 
 void partition_store::keep_open(const partition_id& name) {
@@ -169,14 +177,20 @@ void partition_store::read_back(const partition_id& name) {
                                                      std::vector<store::item> items) {
     const bool good = wal_.check(result);
     const auto found = cache_.find(name);
-    if (life != generation_ || found == cache_.end() || !std::exchange(found->second.reading, false) ||
-        !good) {
+    if (life != generation_ || found == cache_.end() || !std::exchange(found->second.reading, false)) {
+      return;
+    }
+    const auto waiters = std::exchange(found->second.waiters, {});
+    if (!good) {
       return;
     }
     auto contents = std::make_unique<partition>();
     contents->merge(items.empty() ? "" : std::move(items.front().value));
     if (contents->summary().digest() == found->second.closed_summary.digest()) {
       found->second.contents = std::move(contents);
+      for (const auto& ready : waiters) {
+        ready();
+      }
     } else {
       wal_.edit({action::erase_prefix, disk_keys::make(disk_keys::summary, name.first, name.second)});
       wal_.check({store::health::damaged, "a snapshot does not match its summary"});

@@ -36,6 +36,8 @@ class partition_store {
   const partition* open(const partition_id& name);
   /// As partition::merge. False, with nothing done, while the partition is being read back.
   bool merge(const partition_id& name, std::string_view records, const merge_options& options = {});
+  /// For a partition that is being read back. `ready` may never run: if that fails, or if too many wait.
+  void when_open(const partition_id& name, std::function<void()> ready);
   /// Viewers are using the partition.
   void keep_open(const partition_id& name);
   [[nodiscard]] summaries describe(shard_id shard) const;
@@ -54,6 +56,7 @@ class partition_store {
     bool reading = false;
     std::size_t saved_bytes = 0;
     millis needed_until_ms = 0;
+    std::vector<std::function<void()>> waiters;  // while it is being read back
   };
   struct checkpoint {
     std::uint64_t log_serial = 0;
