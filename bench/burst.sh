@@ -1,8 +1,9 @@
 #!/usr/bin/env bash
 # Prints the pairs of runs behind the burst's ratios, one line a run. They want 32 cores that do nothing else.
-# Usage: bench/burst.sh BUILD_FOLDER SEED [parts|threads|changes|half_hour ...]
+# Usage: bench/burst.sh BUILD_FOLDER SEED [parts|threads|writes|changes|half_hour ...]
 #   parts      a full site with whole segments, and with 4 parts
 #   threads    18,000 viewers on 8 cores, as 8 processes and as one
+#   writes     the same with next to no compositing
 #   changes    a full site before and after 80% of its viewers change a preference, as half an hour leaves them
 #   half_hour  a full site for 31 minutes, with the usual changes
 set -euo pipefail
@@ -47,9 +48,10 @@ for figure in "$@"; do
       rehearse whole 25 30000 22
       rehearse "4 parts" 25 30000 22 --parts 4
       ;;
-    threads)
-      rehearse "8 processes" 8 18000 20 "${eight_cores[@]}" --threads 1
-      rehearse "8 threads" 1 18000 20 "${eight_cores[@]}" --threads 8
+    threads | writes)
+      cost=$([[ $figure == writes ]] && echo 1 || echo 1000)
+      rehearse "8 processes, cost $cost" 8 18000 20 "${eight_cores[@]}" --threads 1 --cost "$cost"
+      rehearse "8 threads, cost $cost" 1 18000 20 "${eight_cores[@]}" --threads 8 --cost "$cost"
       ;;
     changes)
       HAPPENING=$'[[happening]]\nat_s = 24\ndo = "goal"\nshare = 0.8' rehearse changes 25 30000 46
@@ -59,6 +61,6 @@ for figure in "$@"; do
       rehearse "half an hour" 25 30000 1880
       first_and_last 30
       ;;
-    *) echo "$figure is not one of parts, threads, changes and half_hour" >&2 && exit 2 ;;
+    *) echo "$figure is not one of parts, threads, writes, changes and half_hour" >&2 && exit 2 ;;
   esac
 done

@@ -16,7 +16,8 @@ constexpr millis awaited_linger_ms = 60;
 /// A few log rows that nobody waits for, such as joins', share the next flush that somebody does wait for.
 constexpr millis unawaited_linger_ms = 500;
 constexpr std::size_t max_unawaited_bytes = 256 << 10;
-/// Two flushes may start in this time. A preference change needs two in a row: for its version, and for itself.
+/// Two flushes may start in this time. A preference change needs two in a row: for its version, and for
+/// itself.
 constexpr millis pair_spacing_ms = 40;
 constexpr millis retry_ms = 500;
 constexpr std::size_t max_log_backlog_bytes = 32 << 20;
