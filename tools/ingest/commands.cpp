@@ -23,6 +23,9 @@ constexpr const char* quiet_ffmpeg = "ffmpeg -nostdin -loglevel error";
 constexpr const char* loose_interleaving = "-max_muxing_queue_size 2048 -max_interleave_delta 1000000";
 /// x264 would otherwise hold back about a dozen frames.
 constexpr const char* no_lookahead = ":rc-lookahead=0:sync-lookahead=0:mbtree=0";
+/// AAC's first frame precedes the sound. Making room for it spares the edit list that would shift every part
+/// from its place in the playlist, where hls.js then waits for sound that it already has.
+constexpr const char* no_edit_list = ",atrim=start_sample=1024";
 
 void append(words& command, std::string_view spaced) {
   const words more = absl::StrSplit(std::string(spaced), ' ');
@@ -93,7 +96,8 @@ void add_video(const ladder& plan, outputs& out) {
 void add_audio(const ladder& plan, outputs& out) {
   for (std::size_t index = 0; index < plan.languages.size(); ++index) {
     const std::string& language = plan.languages[index];
-    out.filters.push_back(fmt::format("[0:a:{0}]aresample=async=1:first_pts=0[a{0}]", index));
+    out.filters.push_back(fmt::format("[0:a:{0}]aresample=async=1:first_pts=0{1}[a{0}]", index,
+                                      plan.in_parts() ? no_edit_list : ""));
     append(out.options, fmt::format("-map [a{0}] -c:a:{0} aac -b:a:{0} {1}k -aac_coder:a:{0} fast", index,
                                     commentary_kbit_s));
     out.variants.push_back(fmt::format("a:{0},name:a{0},agroup:commentary{1}{2}", index,
@@ -161,7 +165,7 @@ words encoder_command(const ladder& plan, const std::filesystem::path& folder) {
     // A microsecond short, so that rounding never adds a frame.
     append(command,
            fmt::format("-f mp4 -movflags frag_keyframe+empty_moov+delay_moov+default_base_moof+skip_trailer "
-                       "-frag_duration {} -flush_packets 1 pipe:1",
+                       "-use_editlist 0 -frag_duration {} -flush_packets 1 pipe:1",
                        (plan.part_frames * plan.rate.seconds * 1'000'000 / plan.rate.frames) - 1));
     return command;
   }
