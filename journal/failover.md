@@ -1,5 +1,7 @@
 # How a player leaves a silent site
 
+The standby has since learnt to [raise the alarm](standby-alarm.md), which changes when these hedges are sent.
+
 ## The problem
 
 The first players closed a request that was silent for 500 ms past its `wait`, and asked the next URL. That one rule failed in
