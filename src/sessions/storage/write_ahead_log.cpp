@@ -12,10 +12,7 @@ namespace touchline::sessions {
 namespace {
 
 /// The rounds of all of a replica's peers arrive within about this long of each other.
-constexpr millis awaited_linger_ms = 60;
-/// A few log rows that nobody waits for, such as joins', share the next flush that somebody does wait for.
-constexpr millis unawaited_linger_ms = 500;
-constexpr std::size_t max_unawaited_bytes = 256 << 10;
+constexpr millis linger_ms = 60;
 /// Two flushes may start in this time. A preference change needs two in a row: for its version, and for
 /// itself.
 constexpr millis pair_spacing_ms = 40;
@@ -89,20 +86,12 @@ bool write_ahead_log::check(const store::outcome& result) {
   return result.state == store::health::good;
 }
 
-millis write_ahead_log::group_commit::linger_ms() const {
-  if (urgent) {
-    return 0;
-  }
-  return waiters.empty() && edits.empty() && log_bytes <= max_unawaited_bytes ? unawaited_linger_ms
-                                                                              : awaited_linger_ms;
-}
-
 void write_ahead_log::schedule() {
   if (writing_ || idle()) {
     return;
   }
   const millis now_ms = clock_.now_ms();
-  const millis due_ms = std::max(not_before_ms_, now_ms + next_.linger_ms());
+  const millis due_ms = std::max(not_before_ms_, now_ms + (next_.urgent ? 0 : linger_ms));
   if (!timer_.pending() || due_ms < due_ms_) {
     due_ms_ = due_ms;
     timer_.once(due_ms - now_ms, [this] { commit(); });

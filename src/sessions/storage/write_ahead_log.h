@@ -48,9 +48,6 @@ class write_ahead_log {
     std::size_t edit_bytes = 0;
     std::size_t log_bytes = 0;
     bool urgent = false;
-
-    /// How long it may wait for more to join it.
-    [[nodiscard]] millis linger_ms() const;
   };
 
   void schedule();
