@@ -32,3 +32,20 @@ The 80 that were lost are about 8 s of that edge's viewers, within the 10 s that
 Only the member's record ties sessions to a member. Its removals leave no tombstone, so repair from a replica that was down would
 bring the list back. A tombstone for each session would keep the very ids that are to go. Instead the record keeps one time, merged
 by maximum, and drops whatever is older. It is written in every match, watched or not, so it does not say what the member watched.
+
+### A replica that missed the end
+
+The independent check erased a member while two of five replicas were down or frozen. The next receipt got 403, and was counted all
+the same: it had been sent to all five, the two took it when they came back, and repair spread it. A revocation and a sixth join end a
+session in the same way, so they had the same fault.
+
+| Option | Verdict |
+|---|---|
+| A recovering replica ignores receipts | Mends a restart, but not a freeze or a cut. Not built. |
+| The end lists what was earned, and merging drops the rest | Counts could fall, and the totals take a fall for a loss. Not built. |
+| A replica takes receipts only if it has lately compared itself with a majority | Repair backs off under load, which would then stop confirmations. Not built. |
+| The sender learns of the end first | Chosen. |
+
+A posted receipt now reads the end from a majority and carries it to every replica, which costs a second round trip. A receipt in a
+segment request goes into a round only under a lease, which costs nothing. So one that comes within the lease's 3 s can still count.
+The check's two failing seeds, 1303 and 1306, pass on 3ce1ed1.

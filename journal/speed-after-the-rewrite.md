@@ -1,6 +1,7 @@
 # Speed after the delivery core was rewritten
 
-The rewrite had to be no slower than a79dc75. It was slower, and part of that is mended. Every timed run below is from a Zen 3 VM
+The rewrite had to be no slower than a79dc75. It was slower, and part of that is mended; "The second look" has the latest figures.
+Every timed run in this first part is from a Zen 3 VM
 with 32 vCPUs, old and new in turn, with a new seed for each pair and every answer checked. None had a violation. `bench/compare.sh`
 repeats them. A star marks a run in which the VM's cores waited over 10 s in all for their host.
 
@@ -38,6 +39,62 @@ measure. This misses the goal of 2 KiB. It is rough: it is from a shared, busy m
 **Wrong guesses.** Nearly five times the 204s looked like the cause, but they are new viewers' polls and the end of the run. The
 sessions' rounds send 40% more messages, yet take 0.2 ms of a burst, as before. With 14 edges, a burst's CPU was 70 ms before and 72 after,
 so we do not know what slows the full site. Each owner renders exactly the same composites as before.
+
+## The second look: it is the number of messages
+
+We profiled both builds with `perf` and DWARF stacks, apart for the joins and for steady watching, and read the mesh's counters.
+The counts are for 25 edges and 15,000 viewers, before any change.
+
+| Messages sent by all edges | a79dc75 | c6a7c8c | Why |
+|---|---|---|---|
+| Sessions, while joining | 21,700 | 114,700 | Three requests and three replies a join, for the member's record |
+| 204s | 15,000 | 70,500 | A new viewer polled every 300 ms to learn when segments come |
+| Flushes, while joining | 2,100 | 5,200 | Members' records |
+| Keepalives, in about 15 s of watching | 0 | 19,000 | Ten a second to each fallback |
+| About composites, in the same time | 7,500 | 12,400 | A progress report to every peer as each burst began |
+
+A small message costs about 50 µs of CPU at its two ends together, whatever is in it: a third is OpenSSL with cold caches, and most
+of the rest is the kernel. The sessions' own code is about 5% of the loop. So no function stood out, and the first look missed it.
+
+| Change | Effect | Kept |
+|---|---|---|
+| A first segment says its age | 204s a viewer fell from 4.7 to 2; a79dc75 has 1 | Yes |
+| No progress report as a burst begins, and composites sent together | Not measured alone here | Yes |
+| Periodic timers share wake-ups, and answered requests' deadlines cause none | Wake-ups in 14 s of watching fell from 103,000 to 75,000, against 71,000 (8 shared cores, one run each) | Yes |
+| Members' records in their own table, with no allocation | Records of sessions and members on an edge with 6,000 viewers fell from 8.1 to 4.3 MB, against 1.7 (heaptrack) | Yes |
+| libsodium's HMAC, and one `SSL_read` a message | Checking a member token fell from about 3% of the loop in a surge to 2% | Yes |
+| Joins' log rows wait 500 ms for a flush (fe05e43) | The disk thread's CPU in a surge fell from 1.5 to 0.9 s | No: a power loss at every replica would forget five times as many joins |
+| Start overlapping admissions in batches, 20 or 60 ms | 0 to 8% of the loop in a surge, within the noise, for 11 to 40 ms on each join. Among 1,000 edges few joins would share a peer. | No: `experiments/join_cost/gather_joins.patch` |
+| Let dense input wake the loop only every 1 or 2 ms | Wake-ups fell from 91,000 to 59,000 and 42,000, and CPU did not: 10.0, 10.3 and 9.7 s | No: `experiments/join_cost/coalesce_wakeups.patch` |
+
+We had expected the last to win, since the profile's top line is the scheduler. We did not build asking only a majority of a member's
+replicas: the others would differ in most buckets at every repair, and a dead one would delay joins.
+
+**The result is closer, and still not level.** These are from the Zen 3 VM with 32 vCPUs. None had a violation. They include
+fe05e43, which was taken out afterwards.
+
+| | a79dc75 | 3ce1ed1 |
+|---|---|---|
+| Site of 25, headline in ms | 115, 117, 120 | 116, 127, 126 |
+| Its server CPU, s | 71, 70, 70 | 82, 92, 88 |
+| 66,000 viewers, headline in ms | 269, 265, 280 | 265, 289, 304 |
+| Joins refused among them | 0, 0, 0 | 0, 1,739, 1,970 |
+| An idle site's CPU in 12 s, and its memory | 4 to 5 s, 617 to 625 MiB | 5 to 6 s, 695 to 701 MiB |
+| Seconds that the VM's cores waited for their host | 0.9, 1.3, 7.2 | 0.6, 6.2, 6.3 |
+| Bytes a viewer, on a Zen 5 VM | 1,438, 1,227, 1,445 | 2,643, 2,661, 2,869 |
+
+The pair on a quiet host tied. The second pair's host was busier for the new code, but the third's was not. Of a viewer's memory,
+the two kinds of record take 0.7 KB and its connection 0.4; the rest is slots, queues and what the allocator keeps. The first look's
+3.3 KiB came from another method, so the two cannot be compared.
+
+**Past its limit the new code does worse.** We put 57,600 viewers on six edges that shared three cores, in 6 s, with 48 combinations.
+a79dc75 admitted all, with headlines of 445 to 486 ms and nothing plain. 3ce1ed1 refused 8,000 to 16,000 joins and sent 47,000 to
+100,000 plain segments, in three runs of three, though compositing took under 1% of the CPU. We suspect that it declares overload at
+350 ms of writing, where plain saves nothing. We did not confirm that.
+
+**`preload` stays.** A response's four records belong to four owners with different lifetimes: a connection can outlive its viewer's
+slot, and a viewer can have 32 requests. We built no layout that joins them. Reading them for 32 requests at once saves 7.6 ms of a
+205 ms burst, as measured above.
 
 ## A fairer comparison
 
