@@ -113,13 +113,14 @@ TEST_F(Acknowledgement, ReplicasThatMissedTheEndTakeNoReceiptThatFollowedIt) {
   ASSERT_TRUE(await<std::optional<sessions::end_result>>(
       [&](const auto& done) { at(home).end(match, viewer.session, 0, done); }));
   world.run_for(sessions::lease_ms);
+  at(replicas[4]).acknowledge(at(replicas[4]).attach(viewer, false), {7, 0, 0});
+  world.run_for(1000);
 
   // They hear each of these before any repair reaches them.
   world.heal();
   at(replicas[3]).record(viewer, {{6, 0, 0}}, [](outcome status) {
     EXPECT_EQ(status, outcome::session_ended);
   });
-  at(replicas[4]).acknowledge(at(replicas[4]).attach(viewer, false), {7, 0, 0});
   at(home).acknowledge(old_lease, {8, 0, 0});
   EXPECT_EQ(totals(home), counts{1});
   EXPECT_EQ(post(replicas[4], {6, 0, 0}), outcome::session_ended);
