@@ -6,7 +6,7 @@ import { mkdirSync } from "node:fs";
 import { join } from "node:path";
 import { test } from "node:test";
 import { readMetadata } from "../../web/metadata.js";
-import { CHOICES, assertConsecutive, openBarePage, run, startCluster } from "./support.js";
+import { CHOICES, assertConsecutive, openBarePage, run, startPatientCluster } from "./support.js";
 
 const PARTS = 4;
 
@@ -21,7 +21,7 @@ async function encode(folder, seconds) {
 }
 
 test("low latency", async (t) => {
-  const cluster = await startCluster(t, 4, "--no-feed");
+  const cluster = await startPatientCluster(t, 4, "--no-feed");
   const video = await encode(join(cluster.dir, "video"), 120);
   cluster.startFeed("--match", "fast", "--video", video, "--parts", PARTS, "--feed-lead-ms", 500);
   const { playlist, urls } = await cluster.join("fast");

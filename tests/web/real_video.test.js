@@ -11,7 +11,7 @@ import { setTimeout as sleep } from "node:timers/promises";
 import { fileURLToPath } from "node:url";
 import { callOrigin } from "./publisher.js";
 import { PLAYERS } from "./stock_adapters.js";
-import { eventually, openPage, startCluster } from "./support.js";
+import { eventually, openPage, startPatientCluster } from "./support.js";
 
 const HEIGHTS = [360, 240, 180];
 /** Few enough for two cores to encode three rungs, and decode them in four players. */
@@ -219,7 +219,7 @@ async function watchInFfmpeg(t, cluster, session, sponsor) {
 }
 
 test("stock players show their own overlays through changes of rung, preferences and site", async (t) => {
-  const cluster = await startCluster(t, 4, "--no-feed");
+  const cluster = await startPatientCluster(t, 4, "--no-feed");
   await startMatch(t, cluster);
   const viewers = [
     { name: "hls.js", languages: ["en", "es"], sponsors: ["red", "green"] },

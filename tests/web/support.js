@@ -19,7 +19,7 @@ export const FEED_LEAD_MS = 3000;
 
 /**
  * A node that is short of processor time soon sends plain overlays, closes segments short and replaces late tracks.
- * These tests share their cores with browsers and encoders, and expect none of that, so their nodes wait longer.
+ * Tests that judge pictures share their cores with browsers and encoders, and expect none of that.
  */
 const PATIENT_TUNABLES = [
   "render_deadline_ms=20000",
@@ -52,13 +52,18 @@ export function assertConsecutive(numbers) {
 }
 
 /** Runs `touchline up`, with one machine a site, until the test ends. */
-export async function startCluster(t, sites, ...options) {
+export const startCluster = (t, sites, ...options) => launch(t, process.env, sites, options);
+
+/** The same, with nodes that wait longer before they degrade. */
+export const startPatientCluster = (t, sites, ...options) =>
+  launch(t, { ...process.env, TOUCHLINE_TUNABLES: PATIENT_TUNABLES }, sites, options);
+
+async function launch(t, env, sites, options) {
   const dir = mkdtempSync(join(tmpdir(), "touchline-web-"));
   // Node.js reads extra authorities only as it starts, and this cluster's does not exist yet.
   if (options.includes("--https")) process.env.NODE_TLS_REJECT_UNAUTHORIZED = "0";
   const children = [];
   const start = (...args) => {
-    const env = { ...process.env, TOUCHLINE_TUNABLES: PATIENT_TUNABLES };
     children.unshift(spawn(PROGRAM, args, { env, stdio: ["ignore", "pipe", "inherit"] }));
     return children[0];
   };

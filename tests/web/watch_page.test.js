@@ -4,7 +4,7 @@ import assert from "node:assert/strict";
 import { writeFileSync } from "node:fs";
 import { join } from "node:path";
 import { test } from "node:test";
-import { openPage, startCluster } from "./support.js";
+import { openPage, startPatientCluster } from "./support.js";
 
 const MARKUP = "<img src=x onerror=window.ran=1><script>window.ran=1</script>";
 
@@ -29,7 +29,7 @@ async function ballInPictureAndRadar() {
 }
 
 test("the watch page", async (t) => {
-  const cluster = await startCluster(t, 3);
+  const cluster = await startPatientCluster(t, 3);
 
   await t.test("plays from the printed link, with the overlay in time with the picture", async (t) => {
     const page = await openPage(t, cluster.watchLink);

@@ -3,7 +3,7 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
 import { LOGO, createMatch, encode } from "./publisher.js";
-import { eventually, openPage, startCluster } from "./support.js";
+import { eventually, openPage, startPatientCluster } from "./support.js";
 
 const MATCH_DAY = {
   languages: ["en", "ar-EG"],
@@ -25,7 +25,7 @@ const overlaps = (a, b) =>
 
 test("the watch page through a match", async (t) => {
   process.env.NODE_TLS_REJECT_UNAUTHORIZED = "0"; // the cluster's authority is made after this process starts
-  const cluster = await startCluster(t, 3, "--no-feed", "--https");
+  const cluster = await startPatientCluster(t, 3, "--no-feed", "--https");
   assert.match(cluster.edges[0].url, /^https:/);
   const video = await encode(cluster, "video", Array(24).fill(2));
   const total = async (name) => (await cluster.impressions(cluster.edges[1], `${name}/impressions`))?.total;
