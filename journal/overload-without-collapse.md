@@ -93,3 +93,4 @@ viewers do not hedge until after 500 ms. On one host, with cheap composites, the
 keepalives were queueing behind video, and made the fallback's timeout follow their recent gaps (df1e026). The run after that had 9,454 late
 and more moves, so it was taken out. The next guess, not tried, is that this link is one queue, in which a viewer at the back gets no byte for over a second and
 declares its machine unreachable. That would call for sending a few responses at a time, with every head first.
+The queue turned out to be short, and to drop what did not fit: [thin-links.md](thin-links.md).

@@ -30,7 +30,7 @@ The bare server on 12 Zen 5 cores, one run each (`sendfile_server.cpp`):
 | Lent | 8.1 | 9.5 | 85 |
 
 We had hoped for a gain at 4 KB, and it is a loss. At 500 KB it halves a write, but making the file costs about one, so only popular
-combinations would gain. Copying and its allocation are about 7% of the product's burst at that size, and HTTPS could not use it. We left it.
+combinations would gain. Copying and its allocation are about 7% of the product's burst at that size, and HTTPS could not use it. We left it, until bands made the base the same for everyone: see [thin-links.md](thin-links.md#gbits-a-core).
 
 ## Reading during the burst
 

@@ -34,11 +34,11 @@ class simulated_link {
       if (burst < bytes) {
         link.world.at(link.world.now_ms() + 10, [this, left = bytes - burst] { send_rest(left); });
       } else if (!silent) {
-        link.seen.longest_ms = std::max(link.seen.longest_ms, through_ms - link.burst_ms);
+        link.seen_.longest_ms = std::max(link.seen_.longest_ms, through_ms - link.burst_ms_);
       }
     }
     void heard(double at_ms) {
-      link.seen.silence_ms = std::max(link.seen.silence_ms, at_ms - std::exchange(heard_ms, at_ms));
+      link.seen_.silence_ms = std::max(link.seen_.silence_ms, at_ms - std::exchange(heard_ms, at_ms));
     }
 
     simulated_link& link;
@@ -68,10 +68,10 @@ class simulated_link {
 
   /// The worst of that many bursts, 2 s apart.
   figures run(int bursts) {
-    seen = {};
+    seen_ = {};
     const http::body_scheduler::totals before = scheduler.total();
     for (int burst = 0; burst < bursts; ++burst) {
-      burst_ms = now();
+      burst_ms_ = now();
       for (client& each : clients) {
         each.heard_ms = now();
         each.waiting = true;
@@ -83,10 +83,10 @@ class simulated_link {
       }
       world.run_for(2000);
     }
-    seen.waiting_ms = scheduler.total().waiting_ms - before.waiting_ms;
-    seen.link_mbit_s = static_cast<double>(scheduler.total().bytes_that_waited - before.bytes_that_waited) /
-                       125 / static_cast<double>(std::max<millis>(seen.waiting_ms, 1));
-    return seen;
+    seen_.waiting_ms = scheduler.total().waiting_ms - before.waiting_ms;
+    seen_.link_mbit_s = static_cast<double>(scheduler.total().bytes_that_waited - before.bytes_that_waited) /
+                       125 / static_cast<double>(std::max<millis>(seen_.waiting_ms, 1));
+    return seen_;
   }
 
   fake_world world;
@@ -101,13 +101,13 @@ class simulated_link {
   [[nodiscard]] double now() const { return static_cast<double>(world.now_ms()); }
   /// Returns when the bytes will have passed.
   double carry(std::size_t bytes) {
-    seen.queue_ms = std::max(seen.queue_ms, free_ms - now());
-    return free_ms = std::max(free_ms, now()) + (static_cast<double>(bytes) / (mbit_s * 125));
+    seen_.queue_ms = std::max(seen_.queue_ms, free_ms_ - now());
+    return free_ms_ = std::max(free_ms_, now()) + (static_cast<double>(bytes) / (mbit_s * 125));
   }
 
-  double free_ms = 0;
-  double burst_ms = 0;
-  figures seen;
+  double free_ms_ = 0;
+  double burst_ms_ = 0;
+  figures seen_;
 };
 
 }  // namespace touchline::testing

@@ -30,7 +30,7 @@ placement::link_use link_meter::take_window() {
   if (waiting_ms_ >= min_waiting_ms && waited_bytes_ > 0) {
     const double bytes_per_ms = waited_bytes_ / waiting_ms_;
     speed_gauge_.Set(std::round(bytes_per_ms * 8000));
-    use.busy_ms = std::lround(static_cast<double>(large_bytes) / bytes_per_ms);
+    use.busy_ms = std::lround(static_cast<double>(use.bytes) / bytes_per_ms);
     use.queued = true;
     return use;
   }

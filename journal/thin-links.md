@@ -1,0 +1,94 @@
+# Thin links
+
+## The problem
+
+With 500 KB segments on real machines capped at 400 Mbit/s, thousands of segments were late, viewers moved with no fault, and joins went to 168 an
+edge where 120 was meant ([the runs](overload-without-collapse.md#on-real-machines)). Under HTB on one host none of that happened. We had guessed
+at one long queue, in which the last viewer and the keepalives wait for over a second.
+
+## The cause
+
+We timed a TCP handshake with one edge five times a second, and read the edge's retransmissions. The guess was wrong. A handshake took at most 80 ms
+on a 30 ms path, or else 1,050 ms, which is a lost SYN-ACK. So the queue held about 50 ms, and dropped the rest. The edge retransmitted about 1,000 packets in
+a burst that needed 1,200. What was lost waited for TCP's timeouts, keepalives included, so fallbacks took over viewers of a healthy machine. HTB hides this,
+since a queue on the sender's own host pushes back on its sockets.
+
+The 168 was a second fault. The limit was slots over the link's busy time, and a viewer who has just joined or moved has a slot but was not in the burst.
+
+## Options
+
+| Option | Outcome |
+|---|---|
+| A window on all unacknowledged bytes | Not built. A viewer on a slow or dead link keeps its bytes in the window, and enough of them stop everybody. |
+| Pacing at the best delivery rate so far | Not built. If viewers are the slow ones, the rate falls until the burst is as long as their downloads. |
+| Backing off on loss | Not built. Viewers' own paths lose packets too, and it keeps the queue full. It is what a link with under 10 ms of queue would need. |
+| **A window on bodies that no later body has been seen to pass, sized by the delay to a first acknowledgement** | Chosen. A viewer's own link is idle when its body starts, so that delay is the shared queue. |
+
+Heads leave at once, and a waiting viewer gets one byte of its viewer box every 200 ms: a head alone keeps our player for only 1.4 s, and a link that is 80% full
+needs 1.6 s. A scheme that goes by delay can be starved by traffic that does not, so the least delay of the last 10 to 20 s is discounted, and no body waits over 1.8 s.
+
+Bodies under 16 KiB are left alone. A head of their own would double their cost, and we could not have tried the change at full size.
+
+## On real machines
+
+One-vCPU edges, one a site, capped at 400 Mbit/s, with viewers on two other VMs 30 ms away, over HTTPS. Each row is one run, and totals were exact in all.
+The first three have 3 sites and last 76 s: half full, a site killed, then a crowd. That site had about 110 viewers, who have to move.
+
+| Step | Late | Moves | Retransmissions a burst | Join limit (120 meant) |
+|---|---|---|---|---|
+| Before | 92 | 593 | about 1,000 | 113 to 154 |
+| The window, with the limit from drain times as before | 307 | 144 | about 3 | up to 175 |
+| The limit from the rate at which waiting bodies leave | 0 | 115 | about 3 | 121, but 166 just after the kill |
+
+The second step was worse than none: orderly bursts made the median drain time short, so more viewers got in. Then the limit was divided by viewers served, not slots.
+
+With 4 sites, where 135 is meant, a harder case: the crowd comes first, at 12 joins a second an edge, and a site is killed when all are at their limits.
+
+| The limit is | Viewers an edge | Links after the kill | Late |
+|---|---|---|---|
+| The greatest of three windows' | 162 | 108% | 8,011 |
+| **The newest window's** | 139 | 92% | 0 |
+
+The first measure of a link is up to twice too high, since the window is still growing, and it stayed in force for three windows.
+
+## What went wrong
+
+- **The window shrank for the wrong sample.** It was first sized from one sample of a round. In the simulator a distant viewer at the end of a burst halved it, and a burst
+  of 100 ms on a fast link took up to 220. It now takes the round's most bytes, least delay and least round trip.
+- **A crash.** A waiting body that went to a write thread had a null buffer at its front. Every real run had one thread an edge, and the unit test used a `tail`,
+  which viewers' segments do not. A ladder rehearsal with five threads found it.
+- **Stock players behind a burst.** They ask at any moment, and the rehearsal's allow 800 ms for a whole segment. With a fifth of the viewers such, the harder case had 766 late.
+  Their bodies now go first.
+- **The released C++ player** allows the whole response 500 ms past `wait`. It gave up on segments that were arriving, and the harder case had 8,669 late, though that run also had the
+  limit that was too high. No order of sending can serve it on a link that needs 1.4 s.
+
+## A lower rendition
+
+| Option | Outcome |
+|---|---|
+| Leaving rungs out of new master playlists | It reaches nobody who is already watching, and those who join then never get the rung back. Kept for ffmpeg, which has no other way. |
+| Pacing, so that players step down by themselves | Not built. A player steps down only when segments take about their own length, which is already late. |
+| Another rung's bytes under the same name | The player would hold the wrong init. |
+| **The playlist names the other rung's segments and init** | Chosen. hls.js has followed a new `EXT-X-MAP` with no discontinuity since 2021 (its pull request 4238), and late renditions already rely on that. |
+
+The name differs only in its query, so that a player which changes machine sees the same path for a number.
+
+`experiments/lower_rendition/run` holds hls.js, Shaka and video.js to a 2.4 Mbit/s rung, and cuts their edge's link to 6 Mbit/s for 40 s. No player reported a decoding error in any run.
+
+| Trigger | Segments | Time lost by hls.js, Shaka and video.js |
+|---|---|---|
+| Bodies wait for the link | Whole | 8.7, 12.5 and 0 s, and growing. Three viewers never fill a window, so nothing was lowered. |
+| Or most downloads take 85% of a segment's length | Whole | 0, 3.9 and 0 s |
+| The same | Five parts | 4.2, 28 and 0.5 s. No part takes that long. |
+| **Or of the length of what was asked for** | Five parts | 0.8, 0 and 1.8 s |
+
+The last 1.8 s came when the top rung was tried again too soon. Each such failure doubles the wait. Drain times had to be weighted by bytes, or playlists and sound made the median.
+
+## Gbit/s a core
+
+At 720p over HTTP we were at 65% of nginx (28 against 44 Gbit/s a core, one run), which copies nothing. Nine tenths of a personal segment is one or two buffers that every viewer
+shares, so those now go by `sendfile` from a file in memory, once eight viewers have had them. [pixels.md](../docs/pixels.md#sending) has the result: a median of 87 to 90%, with a wide
+spread on a shared host. Over HTTPS we were already ahead.
+
+Our first benchmark had each viewer ask at a random moment for an old segment. That gave 11 against 18 with or without `sendfile`: at 150 requests a second, waking the
+loop and a compositing thread for each cost as much as the bytes. Stock players ask like that, so on a lightly loaded edge they cost more than the table says.
