@@ -81,7 +81,10 @@ void adaptive_limit::observe(const pressure& window, std::uint32_t viewers, doub
     carried = std::max(recent_.back().carried, 1.0);
   }
   link_limit_ = carried < capacity_ ? static_cast<std::uint32_t>(carried) : 0;
-  viewers_carried_ = throughout;
+  windows_measured_ = link_limit_ == 0 ? 0 : windows_measured_ + 1;
+  // Downloads that are taken in turn keep a link busy for twice their median.
+  const double room = link_share * segment_period_ms / (2 * static_cast<double>(window.link.download_ms + 1));
+  viewers_shown_to_fit_ = static_cast<std::uint32_t>(throughout * std::min(room, 2.0));
   if (recent_.size() <= windows_remembered) {
     return;
   }
@@ -103,11 +106,10 @@ void adaptive_limit::observe(const pressure& window, std::uint32_t viewers, doub
 }
 
 std::uint32_t adaptive_limit::limit() const {
-  if (link_limit_ != 0) {
-    return std::min(limit_, link_limit_);
-  }
-  return assumed_link_limit_ == 0 ? limit_
-                                  : std::min(limit_, std::max(assumed_link_limit_, 2 * viewers_carried_));
+  const std::uint32_t own = link_limit_ == 0 ? limit_ : std::min(limit_, link_limit_);
+  return assumed_link_limit_ == 0 || windows_measured_ > windows_remembered
+             ? own
+             : std::min(own, std::max(assumed_link_limit_, viewers_shown_to_fit_));
 }
 
 double adaptive_limit::median(double estimate::* figure) const {

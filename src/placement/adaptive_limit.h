@@ -32,8 +32,9 @@ class adaptive_limit {
   [[nodiscard]] std::uint32_t bound() const { return std::min(bound_, limit()); }
   /// The viewers that its link has been measured to carry. 0 if it has not been full enough to tell.
   [[nodiscard]] std::uint32_t link_limit() const { return link_limit_; }
-  /// What other machines have measured, or 0. Without a figure of its own, this one starts from theirs and
-  /// at most doubles its viewers in a window: or a machine that comes back empty would take a whole crowd.
+  /// What other machines have measured, or 0. Until a figure of its own has settled, this one starts from
+  /// theirs and at most doubles its viewers in a window: or a machine that comes back empty would take a
+  /// whole crowd.
   void assume_link_limit(std::uint32_t viewers) { assumed_link_limit_ = viewers; }
   /// From when all of the last few windows were late, until none of them was.
   [[nodiscard]] bool running_late() const { return running_late_; }
@@ -59,7 +60,8 @@ class adaptive_limit {
   std::uint32_t takes_up_to_;
   std::uint32_t link_limit_ = 0;
   std::uint32_t assumed_link_limit_ = 0;
-  std::uint32_t viewers_carried_ = 0;  // throughout the last window
+  std::uint32_t viewers_shown_to_fit_ = 0;  // on the link, by the last window
+  std::size_t windows_measured_ = 0;        // in a row
   bool running_late_ = false;
   std::uint32_t last_viewers_ = 0;
   std::deque<estimate> recent_;

@@ -31,8 +31,9 @@ struct link_use {
   std::uint64_t bytes = 0;
   /// Whom it would serve for a segment period. Slots are no guide, since many may have been taken just now.
   double viewers = 0;
-  millis download_ms = 0;  // the median, whichever link it was that held it up
-  bool queued = false;     // some of it waited for the link, so `busy_ms` is no guess
+  millis download_ms = 0;       // the median, whichever link it was that held it up
+  millis slow_download_ms = 0;  // the 90th percentile
+  bool queued = false;          // some of it waited for the link, so `busy_ms` is no guess
 };
 
 /// How this machine coped in one window of time, for all matches together.

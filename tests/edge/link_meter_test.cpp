@@ -30,10 +30,15 @@ struct measured_link : ::testing::Test, viewer_link {
 };
 
 TEST_F(measured_link, waiting_bodies_give_the_speed_and_all_bytes_count_against_it) {
-  const placement::link_use use = burst(900, 1900, 5'000'000);
+  const placement::link_use use = burst(900, 1000, 5'000'000);
   EXPECT_TRUE(use.queued);
   EXPECT_EQ(use.busy_ms, 1100);
   EXPECT_EQ(use.viewers, 100);
+}
+
+TEST_F(measured_link, a_longer_time_to_drain_counts_but_slow_viewers_add_at_most_half) {
+  EXPECT_EQ(burst(900, 1300).busy_ms, 1300);
+  EXPECT_EQ(burst(900, 1900).busy_ms, 1500);
 }
 
 TEST_F(measured_link, large_bodies_that_did_not_wait_set_a_limit_only_if_they_are_very_slow) {

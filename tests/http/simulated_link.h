@@ -85,7 +85,7 @@ class simulated_link {
     }
     seen_.waiting_ms = scheduler.total().waiting_ms - before.waiting_ms;
     seen_.link_mbit_s = static_cast<double>(scheduler.total().bytes_that_waited - before.bytes_that_waited) /
-                       125 / static_cast<double>(std::max<millis>(seen_.waiting_ms, 1));
+                        125 / static_cast<double>(std::max<millis>(seen_.waiting_ms, 1));
     return seen_;
   }
 

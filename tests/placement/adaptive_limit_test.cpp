@@ -80,6 +80,17 @@ TEST(adaptive_limit, a_first_measure_of_the_link_that_was_too_high_is_dropped_at
   EXPECT_EQ(bounds.limit(), 120);
 }
 
+TEST(adaptive_limit, a_machine_that_comes_back_keeps_to_others_limit_while_its_own_measure_is_new) {
+  adaptive_limit bounds(10'000);
+  bounds.assume_link_limit(30);
+  observe(bounds, 2, {.link = {.download_ms = 500}}, 25);
+  const pressure too_high{.link = {.busy_ms = 1000, .viewers = 60, .download_ms = 500, .queued = true}};
+  observe(bounds, 2, too_high, 25);
+  EXPECT_EQ(bounds.limit(), 49);  // the whole link, by its downloads
+  observe(bounds, 2, too_high, 25);
+  EXPECT_EQ(bounds.limit(), 120);
+}
+
 TEST(adaptive_limit, does_not_take_a_few_slow_viewers_for_a_slow_link) {
   adaptive_limit bounds(1800);
   for (int window = 0; window < 5; ++window) {

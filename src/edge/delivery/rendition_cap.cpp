@@ -91,7 +91,11 @@ placement::link_use rendition_cap::observe(placement::link_use link) {
   // little whose link is the cause. A very short part's time is mostly its round trip, which no rendition
   // shortens.
   const double length_ms = std::max<double>(scaled(seen.served_by_length), on_time_ms);
-  const double fill = std::max(link.queued ? static_cast<double>(link.busy_ms) / segment_period_ms : 0,
+  // A link that is sent more than it can carry seems faster than it is, but its last viewers are late.
+  const bool late =
+      static_cast<double>(link.slow_download_ms) > std::max<double>(length_ms, segment_period_ms);
+  const millis busy_ms = late ? std::max(link.busy_ms, segment_period_ms) : link.busy_ms;
+  const double fill = std::max(link.queued ? static_cast<double>(busy_ms) / segment_period_ms : 0,
                                static_cast<double>(link.download_ms) / length_ms);
   ++windows_since_change_;
   windows_with_room_ =
