@@ -98,6 +98,10 @@ std::optional<node_id> candidate_picker::next_site_peer(const admission_request&
   // Joiners whom their owner cannot take stay together, so that their composite travels to few machines.
   // They fill those below the mean, which leaves the rest of a fair share to each owner's own.
   const std::uint64_t key = viewer.joining ? viewer.choice.packed() : viewer.key;
+  // Joiners whom nobody can serve on time are spread by slots. Bounds that are still falling say little.
+  const auto weight = [by_slots = viewer.joining && current.wanted == need::slot](const load& of) {
+    return by_slots ? of.viewers + of.room_for(need::slot) : of.bound;
+  };
   lowest<std::tuple<bool, bool, bool, double>> best;
   for (const node_id peer : map_.machines_of(map_.own_site())) {
     const load hint = loads_.of_peer(peer);
@@ -106,10 +110,10 @@ std::optional<node_id> candidate_picker::next_site_peer(const admission_request&
                              : hint.room_for(current.wanted) > 0;
     if (hopeful && home.value_or(peer) == peer && !absl::c_linear_search(left.tried_machines, peer) &&
         answers(peer, current.wanted)) {
-      const bool over_share = hint.viewers >= fair_share(site.viewers, hint.bound, site.bound);
-      const bool over_mean = viewer.joining && std::uint64_t{hint.viewers} * site.bound >
-                                                   std::uint64_t{site.viewers} * hint.bound;
-      best.offer(peer, {over_share, !suits(peer, viewer), over_mean, machine_rank(key, peer, hint.bound)});
+      const bool over_share = hint.viewers >= fair_share(site.viewers, weight(hint), weight(site));
+      const bool over_mean = viewer.joining && std::uint64_t{hint.viewers} * weight(site) >
+                                                   std::uint64_t{site.viewers} * weight(hint);
+      best.offer(peer, {over_share, !suits(peer, viewer), over_mean, machine_rank(key, peer, weight(hint))});
     }
   }
   return best.id;

@@ -61,6 +61,15 @@ load load_table::of_own_site() const {
   return sum;
 }
 
+bool load_table::own_site_is_late() const {
+  int late_less_on_time = 0;
+  for (const node_id peer : map_.machines_of(map_.own_site())) {
+    const load hint = of_peer(peer);
+    late_less_on_time += (hint.full_by_lateness() ? 1 : 0) - (hint.room_for(need::on_time) > 0 ? 1 : 0);
+  }
+  return late_less_on_time > 0;
+}
+
 bool load_table::site_may_have_room(site_id site, need wanted) const {
   if (const hint* about = fresh_hint(site)) {
     return about->known.room_for(wanted) > 0;

@@ -21,6 +21,9 @@ class load_table {
   /// Exact for this machine. Empty for a peer that is dead or out of service.
   [[nodiscard]] load of_peer(node_id peer) const;
   [[nodiscard]] load of_own_site() const;
+  /// It has slots, but most of its machines are too late to fill theirs. The rest would be too, if they took
+  /// every join.
+  [[nodiscard]] bool own_site_is_late() const;
   /// With no word of a site, as when the origins are down, it is worth asking.
   [[nodiscard]] bool site_may_have_room(site_id site, need wanted) const;
   /// In any site, this one included.

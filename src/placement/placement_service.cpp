@@ -22,10 +22,10 @@ prometheus::Counter& joins_counter(const char* outcome) {
   return util::counter("touchline_joins_total", "Joins that this machine received.", {{"outcome", outcome}});
 }
 
-/// A join leaves a site that has slots only if that site is very late, and then only for one that is on time.
-plan join_plan(const load& own_site) {
-  const pass first = own_site.full_by_lateness() ? pass{.wanted = need::roomy}
-                                                 : pass{.wanted = need::on_time, .own_site_only = true};
+/// A join leaves a site that has slots only if that site is late, and then only for one that is on time.
+plan join_plan(bool site_is_late) {
+  const pass first =
+      site_is_late ? pass{.wanted = need::roomy} : pass{.wanted = need::on_time, .own_site_only = true};
   return {first,
           {.wanted = need::slot, .own_site_only = true},
           {.wanted = need::on_time},
@@ -120,7 +120,7 @@ class bounded_placement final : public placement_service {
         .joining = true,
         .key = random_(),
         .owner = machine_.owner_of(match, choice)};
-    search_.find(joiner, join_plan(loads_.of_own_site()), {},
+    search_.find(joiner, join_plan(loads_.own_site_is_late()), {},
                  [this, done = std::move(done)](std::optional<placed> found) {
                    count_join(found);
                    done(std::move(found));

@@ -177,6 +177,18 @@ TEST_P(moves, neither_move_nor_spill_to_a_site_that_is_only_just_on_time) {
   EXPECT_EQ(day.audience.seen.joins_refused, 0);
 }
 
+TEST_P(moves, send_a_late_sites_surge_to_all_its_machines_and_not_only_the_last_on_time) {
+  match_day day({.capacity = 2000, .seed = GetParam()});
+  day.fill(600);
+  day.run_s(30);
+  for (node_id id = 0; id < day.sites.count(); ++id) {
+    slow_down(day.sites[id], id % 3 == 0 ? 9.6 : 12);  // bursts of 288 and 360 ms
+  }
+  day.run_s(12);
+  day.fill(400);
+  EXPECT_LT(day.fullest_machine(), 1200);  // the mean is 1,000, and all joins would make 1,800
+}
+
 TEST_P(moves, count_nobody_twice_for_long_after_a_mass_reconnect) {
   match_day day({.seed = GetParam()});
   day.fill(80);
