@@ -28,12 +28,6 @@ TEST(answer_deadlines, a_loop_that_would_leave_the_next_request_unread_sends_pla
   EXPECT_FALSE(answer_deadlines({.now_ms = 1100, .saturated = true}).needs_plain(due(1100, 1050)));
 }
 
-TEST(answer_deadlines, no_204_is_sent_when_the_next_request_could_come_after_the_render_deadline) {
-  EXPECT_FALSE(answer_deadlines({.now_ms = 2400}).needs_plain(due(2400, 2150)));
-  EXPECT_TRUE(answer_deadlines({.now_ms = 2700}).needs_plain(due(2700, 2450)));
-  EXPECT_FALSE(answer_deadlines({.now_ms = 9000}).needs_plain(due(9000, 8750)));
-}
-
 TEST(answer_deadlines, an_overloaded_machine_turns_to_plain_in_time_to_write_to_everyone) {
   const answer_deadlines starved{.now_ms = 1010, .overloaded = true, .time_to_answer_ms = 400};
   EXPECT_TRUE(starved.burst_too_slow());

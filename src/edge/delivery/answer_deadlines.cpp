@@ -18,12 +18,9 @@ millis answer_deadlines::answer_from_ms(const waiting& request) const {
 }
 
 bool answer_deadlines::needs_plain(const waiting& request) const {
-  const bool retry_is_dear =
-      (saturated || time_to_answer_ms > tune::retry_round_ms()) && request.age_ms >= on_time_ms;
-  const bool retry_is_too_late =
-      request.age_ms >= tune::render_deadline_ms() - tune::wait_grace_ms() && request.age_ms <= promised_ms;
   return request.awaits_composite && request.segment_exists &&
-         (overloaded || retry_is_dear || retry_is_too_late);
+         (overloaded ||
+          ((saturated || time_to_answer_ms > tune::retry_round_ms()) && request.age_ms >= on_time_ms));
 }
 
 bool answer_deadlines::burst_too_slow() const {
