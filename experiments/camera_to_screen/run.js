@@ -1,6 +1,7 @@
 // Times a live SRT source from its camera to the screen of stock players, with every encoder included. Each frame
 // shows its own number, and a page reads that back from each frame that it presents.
-// Usage: node experiments/camera_to_screen/run.js [--parts 5] [--players hls.js,Shaka,video.js] [--seconds 60]
+// Usage: node experiments/camera_to_screen/run.js [--parts 5] [--segment-seconds 2] [--seconds 60]
+//        [--players hls.js,Shaka,video.js]
 //        [--rungs 720,480,360] [--fault kill-origin|freeze-origin|kill-site|stall-ingest] [--no-changes]
 
 import { spawn } from "node:child_process";
@@ -18,6 +19,7 @@ const text = (fallback) => ({ type: "string", default: fallback });
 const { values: options } = parseArgs({
   options: {
     parts: text("5"),
+    "segment-seconds": text("2"),
     players: text("hls.js"),
     seconds: text("60"),
     rungs: text("720,480,360"),
@@ -27,6 +29,7 @@ const { values: options } = parseArgs({
 });
 const HEIGHTS = options.rungs.split(",").map(Number);
 const FRAME_MS = 40;
+const SEGMENT_MS = 1000 * options["segment-seconds"];
 const BITS = 16;
 const SPONSORS = { red: "#e00000", green: "#00a000", blue: "#0000e0" };
 /** A player's first moments are not judged. */
@@ -180,14 +183,16 @@ test("camera to screen", async (t) => {
 
   const url = await freeSrtUrl();
   const settings = ["--match", "live", "--listen", "--rungs", options.rungs, "--parts", options.parts];
-  const ingest = cluster.start("ingest", "--input", url, ...settings);
+  const ingest = cluster.start("ingest", "--input", url, ...settings, "--segment-seconds", SEGMENT_MS / 1000);
   await sleep(2000);
   const filmedMs = startCamera(t, url);
   const { urls } = await cluster.join("live", { sponsor: "red" });
   // A player that joined while ingest was working off what it read to probe the input would stay that far behind.
   await eventually("ingest to catch up", async () => {
-    const segment = Math.max(Math.ceil((Date.now() - filmedMs(0)) / 2000), 5);
-    await sleep(filmedMs(50 * segment + 50) + (options.parts === "1" ? 2500 : 1000) - Date.now());
+    const segment = Math.max(Math.ceil((Date.now() - filmedMs(0)) / SEGMENT_MS), 5);
+    await sleep(
+      filmedMs(0) + (segment + 1) * SEGMENT_MS + (options.parts === "1" ? 2500 : 1000) - Date.now(),
+    );
     return (await (await fetch(`${urls[0]}/live.m3u8`)).text()).includes(`\n${segment}.m4s`);
   });
   await sleep(Math.random() * 2000); // where in a part it joins decides a player's distance
