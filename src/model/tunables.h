@@ -162,7 +162,7 @@ inline duration late_above_ms(
 inline duration max_write_ms({"max_write_ms", segment_period_ms / 2.0, "ms", 100, 2000,
                               "The join limit is the viewers that can be written to in this time."});
 inline ratio max_link_fill(
-    {"max_link_fill", 0.9, "of the link", 0.1, 1,
+    {"max_link_fill", 0.85, "of the link", 0.1, 1,
      "Joins stop where the link would be this full once the sites that may be lost have been."});
 inline ratio min_link_mbit_s(
     {"min_link_mbit_s", 100, "Mbit/s", 0.1, 1e6,
