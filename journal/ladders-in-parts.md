@@ -50,9 +50,21 @@ quiet cores while every response took 10 ms.
 | My first mend let dates catch up by 2 ms a segment. Shaka then showed only each segment's first part. It resets its decoder for a part that is 1 ms from where the playlist puts it. | Dates keep to the media exactly, and each track's parts have their own durations, in microseconds. |
 | Every part of sound was marked independent, which is true. hls.js began a new commentary in mid-segment, waited for the parts that it had skipped, and stalled for 4.5 s (4 players of 5). | Only the first is marked. Then 0 of 10 stalled. |
 | hls.js's gradual change of commentary reloads one segment in a loop, and reported `fragParsingError` for parts that it had just parsed (2 players of 5). | With `flushImmediate`, 0 of 5. Documented. |
+| That was only half of it. With seven parts, 2 runs of 3 still had the 4.5 s stall. AAC's edit list put the sound 21 ms before its place in the playlist, so hls.js kept looking in the segment that it had finished. | The multiplex has no edit list. With every part marked independent again to provoke it, 0 players of 4 stalled, and so did none of 14 ordinary runs. |
 | video.js holds back too little, and discards its buffer at each change. | Nothing. It is the main reason why parts are not the default. |
 
-Before the last two mends, four runs of hls.js on the quiet machine gave 2.24, 2.29 and 2.33 s, and 3.81 s with seven parts.
+Every run of hls.js with changes, on the quiet machine, in seconds behind the camera:
+
+| Parts | Before the mends to sound | With the edit list still there | At the end |
+|---|---|---|---|
+| 5 of a 2 s segment | 2.24, 2.29, 2.33 | 2.33, 2.26, 2.31, 2.72, 2.35, 2.43 | 2.43 |
+| 7 of a 2 s segment | 3.81 | 1.91 and 2.18 until a stall, 2.09, 2.05 | 1.93, 1.96, 2.03, 1.99, 1.87, 2.16 |
+| 3 of a 1 s segment | | | 2.47, 2.15, 2.20, 2.32, 2.49, 3.75, 2.38 |
+
+I did not find why two runs began 1.5 s further back than the rest, and stayed there. Neither stalled afterwards.
+
+On e98d809, `scenarios/parts.toml` had no violation and exact totals with stand-in bytes (seed 9101), and with a three-rung ladder,
+two commentaries and pixels (seed 9102). In each, one segment closed short.
 
 ## The encoder's share
 
