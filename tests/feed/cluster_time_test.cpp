@@ -62,6 +62,26 @@ TEST_P(cluster_time, every_edge_has_the_origins_median_whatever_its_own_clock) {
   EXPECT_NEAR(cluster.world[cluster.edges[0]].now_ms() - held->arrived_local_ms, 190, 15);
 }
 
+TEST_P(cluster_time, an_edge_that_has_no_cluster_time_yet_does_not_stamp_arrivals_by_its_own_clock) {
+  cluster.world.run_for(5000);
+  const match_id final = cluster.create("final");
+  for (const node_id id : cluster.edges) {
+    step(id, 2 * hour_ms);
+    restart(id);
+  }
+  constexpr segment_number segments = 50;
+  for (segment_number number = 0; number < segments; ++number) {
+    cluster.publish(final);
+    cluster.world.run_for(10);
+  }
+  cluster.world.run_for(2000);
+  for (const node_id id : cluster.edges) {
+    for (segment_number number = 0; number < segments; ++number) {
+      EXPECT_NEAR(cluster.edge(id).find(final)->find(number)->arrived_ms - true_ms(), -1250, 1250 + skew_ms);
+    }
+  }
+}
+
 TEST_P(cluster_time, one_origin_after_another_is_wrong_and_says_so_and_nothing_else_changes) {
   for (const node_id wrong : cluster.origins) {
     step(wrong, 360'000);

@@ -129,6 +129,7 @@ class simulated_feed {
     model::seal sealed;
     sealed.set_match(match);
     sealed.set_number(head.next);
+    sealed.set_sealed_ms(world[0].wall_ms());
     sealed.set_base_hash(store(std::to_string(agreed.seals.size()) + std::string(size, 'v')));
     agreed.seals[{match, head.next++}] = std::make_shared<const model::seal>(sealed);
     head.first = head.next - std::min(head.next, retained);

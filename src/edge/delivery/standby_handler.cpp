@@ -50,7 +50,7 @@ void standby_handler::review() {
   millis next_ms = tune::keepalive_every_ms();
   bool alarm = false;
   for (const auto& [machine, watching] : watches_) {
-    if (const millis left_ms = patience_ms(machine, *watching); left_ms > 0) {
+    if (const millis left_ms = time_to_alarm_ms(machine, *watching); left_ms > 0) {
       next_ms = std::min(next_ms, left_ms);
     } else {
       alarm = watching->silent = true;
@@ -66,7 +66,7 @@ void standby_handler::review() {
   }
 }
 
-millis standby_handler::patience_ms(node_id machine, const watch& watching) const {
+millis standby_handler::time_to_alarm_ms(node_id machine, const watch& watching) const {
   // A machine sends keepalives only to its viewers' fallbacks, so their absence means nothing unless they
   // came.
   const std::optional<millis> heard_ms = edge_.health.last_keepalive_ms(machine);

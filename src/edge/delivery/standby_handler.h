@@ -30,7 +30,7 @@ class standby_handler {
 
   void review();
   /// How much longer the machine may stay silent before the alarm.
-  [[nodiscard]] millis patience_ms(node_id machine, const watch& watching) const;
+  [[nodiscard]] millis time_to_alarm_ms(node_id machine, const watch& watching) const;
 
   edge_context edge_;
   std::function<bool()> overloaded_;

@@ -100,12 +100,13 @@ void feed_subscriber::take(node_id from, wire::packet& packet) {
   wire::update& update = *packet.mutable_news();
   const peer_kind sender = kind_of(view_, from);
   if (sender != peer_kind::site) {
-    const millis now_ms = time_.now_ms().value_or(clock_.wall_ms());
-    for (wire::shipped_seal& shipped : *update.mutable_seals()) {
-      shipped.set_arrived_ms(now_ms);
-    }
+    // Until this node has cluster time, the nearest that it knows is the seal's own.
+    const auto stamp = [now_ms = time_.now_ms()](wire::shipped_seal& shipped) {
+      shipped.set_arrived_ms(now_ms.value_or(shipped.sealed().sealed_ms()));
+    };
+    std::ranges::for_each(*update.mutable_seals(), stamp);
     if (update.has_open()) {
-      update.mutable_open()->set_arrived_ms(now_ms);
+      stamp(*update.mutable_open());
     }
   }
   shared_bytes base;
