@@ -122,10 +122,10 @@ class HedgedRequest {
     this.#own = reader.routes.current;
     this.#signal = AbortSignal.any([signal, this.#done.signal]);
     const now = performance.now();
-    const { waitMs, expectedAt } = read.plan(now);
+    const { waitMs, expectedAt, overdueMs = 0 } = read.plan(now);
     const connected = reader.connectedTo === this.#own;
     const silentAt = now + waitMs + reader.timeouts.graceMs + (connected ? 0 : CONNECT_MS);
-    this.#deadline = Math.max(silentAt, expectedAt + PLAIN_DEADLINE_MS);
+    this.#deadline = Math.max(silentAt, expectedAt - overdueMs + PLAIN_DEADLINE_MS);
     this.#waitEndsAt = now + waitMs;
     // A hedge on a new connection waits until the standby has had time to raise the alarm.
     const alarmAt = reader.standby.watching ? expectedAt + this.#stallMs : 0;

@@ -9,7 +9,7 @@ const MAX_DRIFT_MS = 100;
 const MAX_GRACE_MS = 8000;
 /** What a new connection may add to an answer, and what a lost packet may add to a body. */
 export const CONNECT_MS = 250;
-/** An edge that is only slow has sent plain video by this long after a segment was expected. */
+/** An edge that is only slow has sent plain video by this long after a segment was due. */
 export const PLAIN_DEADLINE_MS = 1400;
 
 /** An upper bound on a varying delay, as TCP keeps one for its round trip (RFC 6298). */
@@ -45,6 +45,7 @@ class DelayEstimator {
  * @typedef {object} Plan
  * @property {number} waitMs The request's `wait`.
  * @property {number} expectedAt When its answer should come.
+ * @property {number} [overdueMs] How much of the time until the deadline earlier requests have used.
  */
 
 export class Timeouts {
@@ -84,8 +85,12 @@ export class Timeouts {
     if (this.#phase !== "unknown" && now < this.#dueAt) {
       return { waitMs: Math.round(this.#dueAt + this.#marginMs - now), expectedAt: this.#dueAt };
     }
-    const overdueMs = this.#dueAt === 0 ? 0 : Math.min(now - this.#dueAt, MAX_POLL_MS);
-    return { waitMs: Math.round(Math.max(this.planNow(now).waitMs, overdueMs)), expectedAt: now };
+    const overdueMs = this.#dueAt === 0 ? 0 : Math.round(now - this.#dueAt);
+    const waitMs = Math.max(this.planNow(now).waitMs, Math.min(overdueMs, MAX_POLL_MS));
+    if (this.#phase === "unknown" || overdueMs >= PLAIN_DEADLINE_MS) return { waitMs, expectedAt: now };
+    // A 204 or an error does not put the deadline off, so this request must show silence by then.
+    const leftMs = Math.max(PLAIN_DEADLINE_MS - overdueMs, MIN_POLL_MS);
+    return { waitMs: Math.min(waitMs, leftMs), expectedAt: now, overdueMs };
   }
 
   /**

@@ -71,6 +71,14 @@ TEST_F(Timeouts, ASlowCompositeIsNotTakenForALateSegment) {
   EXPECT_LT(detection_ms(), 200);
 }
 
+TEST_F(Timeouts, ALate204OrErrorDoesNotPutTheDeadlineOff) {
+  watch(10);
+  const request_plan plan = learnt.plan(next_ms + 1000, {.polled = true});
+  EXPECT_EQ(plan.expected_ms - plan.overdue_ms, next_ms);
+  EXPECT_EQ(plan.expected_ms + plan.wait_ms, next_ms + plain_deadline_ms);
+  EXPECT_EQ(learnt.plan(next_ms + 5000, {.polled = true}).overdue_ms, 0) << "the encoder has stopped";
+}
+
 TEST_F(Timeouts, WidenWhileSegmentsAreUnevenAndNarrowAfterwards) {
   watch(10);
   watch(10, 500);

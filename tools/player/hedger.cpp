@@ -9,8 +9,6 @@ namespace {
 
 /// What a new connection may add to an answer, and what a lost packet may add to a body.
 constexpr millis connect_ms = 250;
-/// An edge that is only slow has sent plain video by this long after a segment was expected.
-constexpr millis plain_deadline_ms = 1400;
 /// What a fallback may need to take a viewer over: a lease on the preferences, and a composite.
 constexpr millis takeover_ms = 100;
 constexpr millis hedge_wait_ms = 400;
@@ -39,7 +37,7 @@ void hedger::watch(const edge_connection& own, const request_plan& plan, bool ne
   own_ = &own;
   wait_ends_ms_ = std::max(clock_.now_ms() + plan.wait_ms, plan.expected_ms);
   const millis silent_ms = wait_ends_ms_ + timeouts_.grace_ms() + (new_connection ? connect_ms : 0);
-  deadline_ms_ = std::max(silent_ms, plan.expected_ms + plain_deadline_ms);
+  deadline_ms_ = std::max(silent_ms, plan.expected_ms - plan.overdue_ms + plain_deadline_ms);
   expected_ms_ = plan.expected_ms;
   // A hedge on a new connection waits until the standby has had time to raise the alarm.
   const millis alarm_ms = standby_.watching() ? expected_ms_ + stall_ms() : 0;

@@ -39,8 +39,15 @@ request_plan timeouts::plan(millis now_ms, const request_history& request) const
   if (phase_ != phase::unknown && now_ms < due_ms) {
     return {.wait_ms = due_ms + margin_ms() - now_ms, .expected_ms = due_ms};
   }
-  return {.wait_ms = std::clamp(std::max(margin_ms(), now_ms - due_ms), min_poll_ms, max_poll_ms),
-          .expected_ms = now_ms};
+  const millis overdue_ms = now_ms - due_ms;
+  const millis wait_ms = std::clamp(std::max(margin_ms(), overdue_ms), min_poll_ms, max_poll_ms);
+  if (phase_ == phase::unknown || overdue_ms >= plain_deadline_ms) {
+    return {.wait_ms = wait_ms, .expected_ms = now_ms};
+  }
+  // A 204 or an error does not put the deadline off, so this request must show silence by then.
+  return {.wait_ms = std::min(wait_ms, std::max(plain_deadline_ms - overdue_ms, min_poll_ms)),
+          .expected_ms = now_ms,
+          .overdue_ms = overdue_ms};
 }
 
 void timeouts::answered(millis overrun_ms, bool wait_ran_out) {

@@ -10,6 +10,9 @@
 
 namespace touchline::player {
 
+/// An edge that is only slow has sent plain video by this long after a segment was due.
+constexpr millis plain_deadline_ms = 1400;
+
 /// An upper bound on a varying delay, as TCP keeps one for its round trip (RFC 6298).
 class delay_estimator {
  public:
@@ -30,6 +33,7 @@ class delay_estimator {
 struct request_plan {
   millis wait_ms = 0;      // the request's `wait`
   millis expected_ms = 0;  // when its answer should come
+  millis overdue_ms = 0;   // how much of the time until the deadline earlier requests have used
 };
 
 /// What it took to get one segment.
