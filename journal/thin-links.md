@@ -51,6 +51,23 @@ With 4 sites, where 135 is meant, a harder case: the crowd comes first, at 12 jo
 
 The first measure of a link is up to twice too high, since the window is still growing, and it stayed in force for three windows.
 
+A later seed of that case had 25 late, with the links at about 92%. So joins now leave 15% spare after the worst loss, not 10%.
+
+### The finished design
+
+Totals were exact in every run. The first row is from cd51239, which still left 10%, and the rest from c3aee01.
+
+| Run | Viewers at the peak | Late | Longest wait, ms |
+|---|---|---|---|
+| The scenario on 18 two-vCPU edges, with viewers on six other VMs | 2,177 | 0 | 1,780 |
+| The same on 4 one-vCPU edges, three seeds | 512 to 525 | 0 | 1,745 to 1,947 |
+| The harder case there, three seeds, the failed one included | 641 to 652 | 0 | 2,130 to 2,173 |
+| The harder case, with a fifth stock players and a tenth slow viewers | 659 | 8 | 2,238, those 8 apart |
+| `thin-links.toml` at its own size under HTB on one 8-vCPU VM, three seeds | 2,004 to 2,127 | 0 | 1,711 to 1,816 |
+
+Of those 8, the four that were printed were of slow viewers, last at the restarted site, that recorded no failed request. The load generator plans a slow viewer's stalls while its join is
+still being refused, so one can be put off until it runs into the next, and together they pass the 20 s that the checker allows. That is our reading of the code, and we did not prove it.
+
 ## What went wrong
 
 - **The window shrank for the wrong sample.** It was first sized from one sample of a round. In the simulator a distant viewer at the end of a burst halved it, and a burst
@@ -58,7 +75,7 @@ The first measure of a link is up to twice too high, since the window is still g
 - **A crash.** A waiting body that went to a write thread had a null buffer at its front. Every real run had one thread an edge, and the unit test used a `tail`,
   which viewers' segments do not. A ladder rehearsal with five threads found it.
 - **Stock players behind a burst.** They ask at any moment, and the rehearsal's allow 800 ms for a whole segment. With a fifth of the viewers such, the harder case had 766 late.
-  Their bodies now go first.
+  Their bodies now go first, and it had 4.
 - **The released C++ player** allows the whole response 500 ms past `wait`. It gave up on segments that were arriving, and the harder case had 8,669 late, though that run also had the
   limit that was too high. No order of sending can serve it on a link that needs 1.4 s.
 
@@ -83,6 +100,20 @@ The name differs only in its query, so that a player which changes machine sees 
 | **Or of the length of what was asked for** | Five parts | 0.8, 0 and 1.8 s |
 
 The last 1.8 s came when the top rung was tried again too soon. Each such failure doubles the wait. Drain times had to be weighted by bytes, or playlists and sound made the median.
+
+### Under load, on a very thin link
+
+Three sites of one edge under HTB at 100 Mbit/s, with `--ladder 540:2400,360:900 --pixels`, a crowd, and then a site killed. A link carries about 52 viewers, so joins should stop near 31. Each row is one run of the same seed.
+
+| Step | Viewers an edge | Late, of about 7,500 |
+|---|---|---|
+| As above | 41, and 50 on the restarted edge | 49, all on that edge |
+| A restarted edge keeps to the others' limit until its own has settled, sound counts, and late viewers cost a rung | 43 | at least 55, after the kill |
+| **The time to drain may add up to half to the link's time** | 40 | 30 |
+| The same from its 90th percentile (not kept) | 39 | 31 |
+
+Each time the lower rung ended the lateness within about 10 s. The limit settles near 33, but its first values are 40 to 87, and joins that got in stay. With 1,500-byte packets a socket can hold most of a body after its first
+acknowledgement, so bodies leave faster than they arrive, and the first window is a third of a second of this link. Counting acknowledged bytes is the next thing to try. We did not run this again with 15% spare.
 
 ## Gbit/s a core
 
