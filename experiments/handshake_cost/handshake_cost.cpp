@@ -17,11 +17,13 @@
 
 namespace {
 
-using namespace touchline;
+namespace cluster = touchline::cluster;
+namespace io = touchline::io;
+namespace util = touchline::util;
 
 double thread_us() {
   timespec now{};
-  clock_gettime(CLOCK_THREAD_CPUTIME_ID, &now);
+  static_cast<void>(clock_gettime(CLOCK_THREAD_CPUTIME_ID, &now));
   return (static_cast<double>(now.tv_sec) * 1e6) + (static_cast<double>(now.tv_nsec) / 1e3);
 }
 
