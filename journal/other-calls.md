@@ -32,3 +32,13 @@ themselves differed by 61 ms. It never passed 236 ms, and nothing was plain.
 
 Not tried: many sessions looping together, and a loop over five minutes of old segments. These matches were
 only six segments old.
+
+## Timed again, after members and versions
+
+The script no longer ran: it joined thousands of times as one member, who may now hold five sessions. With a member for each join it found
+two calls that had become slow. These figures are from a busy host, one run each.
+
+| Call | Seen | Cause | Done |
+|---|---|---|---|
+| A join | 250 ms, for most joins on a quiet cluster, and 1 to 2 ms for the rest | A member's record lies in a partition that closes after 10 s without use. A replica dropped a request for a closed partition, and left the sender to ask again. We first blamed a restart just before, and then `wrk`. | The replica handles the request once it has read the partition back: 1 to 3 ms. |
+| A preference change, after a pause | 24 ms, against 4 to 6 before | It now flushes twice, for its version and for itself, and the second always met the spacing of 20 ms. | Two flushes may start in any 40 ms: 6.5 ms. The disk sees no more of them in the long run, so a client that asks again at once still waits 40 ms. |
