@@ -52,5 +52,7 @@ every handshake was full, as a browser's are. From 15,000 viewers, 1,500 joined 
 | 45,000, nobody joining | 314 to 332 | 337, and then over 1% plain | 327 to 337 |
 | A join's own time: median, and slowest 1% | 105, 485 | 107, 501 | 105, 514 |
 
-No join was refused, no video was late and the totals were exact. So the goal is met up to a full site's 30,000. At 45,000 these hosts miss 300 ms with no joins at all, and the joins
+On 71be38d three more runs gave 205, 230 and 219 ms at 30,000, and headlines of 311, 315 and 297 ms for the whole run.
+
+No join was refused, no video was late and the totals were exact. So the goal is met up to a full site's 30,000. At 45,000 these hosts are at or over 300 ms with no joins at all, and the joins
 add about 20 ms. Seven of the hosts ran two edges each.

@@ -34,32 +34,36 @@ Three rules keep the alarm from moving viewers needlessly:
 ## Results
 
 Six sites of three 2-vCPU VMs, with 10 to 80 ms emulated between sites, and 21,600 viewers on six other VMs, over HTTPS, at cost 1,000. With no fault the slowest 1% waited
-about 265 ms. Every run had exact totals and no violation. Faults were applied from outside, and began up to 200 ms before a burst or 140 ms into it.
+about 265 ms. Every run had exact totals and no violation. Faults were applied from outside, and began up to 220 ms before a burst or 140 ms into it.
 
-| Viewers 30 ms from every site | Before | 9f228a0 | e0faa1a |
-|---|---|---|---|
-| One site silent, longest wait in ms | 1,061 | 475, 528 | |
-| Two neighbours | 982 | 531 | 668 |
-| A site and some of its viewers' standby site | | 1,533 | 875 |
-| Two neighbours, at 100 ms with 1% loss | | 1,628 | |
-| Viewers cannot hear a healthy site | 1,928 | 1,728; see below | |
-| A site cut off: joins over a second | 11 of 30,877 | 0 of 28,399 | |
+| Viewers 30 ms from every site | Before | 9f228a0 | e0faa1a | 71be38d |
+|---|---|---|---|---|
+| One site silent, longest wait in ms | 1,061 | 475, 528 | | 431 |
+| Two neighbours | 982 | 531 | 668 | 624 |
+| A site and some of its viewers' standby site | | 1,533 | 875 | |
+| Two neighbours, at 100 ms with 1% loss | | 1,628 | | 919 |
+| Viewers cannot hear a healthy site | 1,928 | 1,728; see below | | 1,780, once |
+| A site cut off: joins over a second | 11 of 30,877 | 0 of 28,399 | | 0 of 28,510 |
+
+The "before" runs were on other VMs, on another day.
 
 The 1,533 ms led us to the margin of new viewers, below. We did not find that viewer's record, so the cause is a guess that one later run agrees with.
 
-In the deaf case 3,501 viewers moved once. Later, machines that were running late gave about 23 other viewers to that site, which looked empty and healthy, and they too
+In the first deaf run 3,501 viewers moved once. Later, machines that were running late gave about 23 other viewers to that site, which looked empty and healthy, and they too
 waited until the deadline, up to 1,986 ms. The cluster does not learn that a site is deaf for everyone.
 
 ### `silent.toml`
 
-It is harder: farther sites are up to 110 ms from a viewer, and its faults follow one another, so that many viewers are guests of another site. On the same hosts, with e0faa1a, its
+It is harder: farther sites are up to 110 ms from a viewer, and its faults follow one another, so that many viewers are guests of another site. On the same hosts, with its
 `busiest` and `random` sites drawn beforehand so that the hosts could apply the faults:
 
 | Longest wait, ms | One site, between bursts | One site, in a burst | Two, between bursts | Two, in a burst |
 |---|---|---|---|---|
-| With 30 ms more than the file asks | 489 | 563 | **1,061** | **1,030** |
-| As the file asks; faults 100 ms into the burst | 437 | **789** | **1,196** | 930 |
+| e0faa1a, with 30 ms more than the file asks | 489 | 563 | **1,061** | **1,030** |
+| e0faa1a, as the file asks; faults 100 ms into the burst | 437 | **789** | **1,196** | 930 |
 | The same, another seed | 479 | **692** | **1,104** | **1,040** |
+| 71be38d, faults at the start of the burst | 515 | 513 | 547 | 972 |
+| The same, another seed | 548 | **647** | **1,030** | **1,020** |
 
 The file unchanged, on one VM of 8 vCPUs with 9f228a0, which is too small for it: with no fault the slowest 1% waited 750 ms, or 380 ms at cost 20.
 
@@ -77,7 +81,30 @@ None of these had a violation. Two things stop the goals:
 
 ### False alarms
 
-Not yet measured.
+Over HTTPS, with 5 sites of one edge for 110 s, on one VM of 8 vCPUs. Other changes lie between the two commits too. In the first two pairs the two scenarios ran at the same time, which was
+a mistake: they starved each other, and both builds had late segments.
+
+| False alarms (late segments) | Before, c6a7c8c | With the alarm, d4ddb16 |
+|---|---|---|
+| `starved` at half the density, two seeds | 32,864 (51,594); 9,869 (1,502) | 15,523 (15,846); 12,503 (3,465) |
+| `thin-links`, beside those | 609 (535); 705 (0) | 689 (1,435); 447 (0) |
+| `thin-links` alone, two seeds | 833 (0); 879 (0) | 602 (0); 990 (0) |
+
+Neither build is ahead by more than the spread. Alone, on 71be38d, that `starved` run had 9,138 false alarms and no late segment. The alarm costs most at a site that is itself cut off: it hears
+no keepalives, so it alarms everyone, which was 2,570 false alarms. On thin links viewers opened 4 to 9% more connections.
+
+### A deadline that moved
+
+`cascade.toml` at 8 × 3 on one VM of 8 vCPUs has bursts of 1.0 to 1.3 s with no fault, so viewers spend their hedge budgets. It is plain HTTP, with no standby. Every run had seed 7201.
+
+| Late segments | At the silent site | At the killed site, 80 s later |
+|---|---|---|
+| c6a7c8c | 2; 4 | 36 |
+| 71be38d | 91; 5; 0 | 1 |
+| The same, with fallbacks in their old order | 0; 5 | |
+
+The second column was a fault in the players: a 204 or an error began the 1.4 s again. That is mended. The first is not. The deadline runs from the viewer's own due time, which there is 600 ms after the base, and
+a takeover then took 350 to 850 ms. Counting from the base needs its age in every answer, and would overrule "stay" sooner on starved machines. We did not try it.
 
 ### The browser
 
