@@ -11,6 +11,8 @@ constexpr std::size_t samples_per_burst = 64;
 constexpr std::size_t max_samples = 4 * samples_per_burst;
 constexpr millis poll_period_ms = 20;
 constexpr millis window_ms = 2000;
+/// A client that has read nothing for this long has paused, and says nothing about the link.
+constexpr millis paused_ms = window_ms / 2;
 
 /// Each time counts for its bytes, so that playlists and sound do not hide the video.
 millis percentile_ms(std::vector<std::pair<millis, std::size_t>>& times_and_bytes, std::size_t percent) {
@@ -50,6 +52,10 @@ void drain_meter::poll() {
   kernel_bytes_ = 0;
   std::erase_if(pending_, [&](const pending_sample& sample) {
     const std::optional<std::size_t> in_kernel = sample.connection->bytes_in_flight(sample.serial);
+    if (in_kernel && now_ms - sample.began_ms >= paused_ms &&
+        sample.connection->not_reading_ms() >= paused_ms) {
+      return true;
+    }
     if (in_kernel) {
       kernel_bytes_ += *in_kernel * sample.weight;
     } else {

@@ -82,6 +82,8 @@ class server_connection final : public io::watcher, public responder, body_sched
 
   /// For drain_meter: what the kernel holds of that request's response. Nothing once all of it has arrived.
   [[nodiscard]] std::optional<std::size_t> bytes_in_flight(std::uint64_t serial) const;
+  /// For how long the client has left its socket full.
+  [[nodiscard]] millis not_reading_ms() const;
 
  private:
   enum class phase : std::uint8_t {

@@ -2,7 +2,7 @@
 #include <absl/container/inlined_vector.h>
 
 #include "http/server_connection.h"
-#include "io/round_trip.h"
+#include "io/tcp_info.h"
 
 namespace touchline::http {
 namespace {
@@ -217,6 +217,10 @@ std::optional<std::size_t> server_connection::bytes_in_flight(std::uint64_t seri
   }
   const std::size_t in_kernel = io::unacknowledged_bytes(stream_.fd());
   return in_kernel + stream_.queued_bytes() > 0 ? std::optional(in_kernel) : std::nullopt;
+}
+
+millis server_connection::not_reading_ms() const {
+  return lent() ? 0 : io::window_closed_ms(stream_.fd());
 }
 
 }  // namespace touchline::http

@@ -139,5 +139,15 @@ TEST_F(ResponseBody, ThatOnlyTheKernelHoldsIsStillReportedAsUnsent) {
   EXPECT_TRUE(run_until(events, [&] { return server->drain().samples == 0; }));
 }
 
+TEST_F(ResponseBody, AClientThatStopsReadingIsNotTakenForAFullLink) {
+  start();
+  auto client = held_client();
+  held.at(0).respond({.tail = share(std::string(2'000'000, 'x') + "end")});
+  ASSERT_TRUE(run_until(events, [&] { return server->drain().samples == 1; }));
+  EXPECT_TRUE(run_until(events, [&] { return server->drain().samples == 0; }));
+  client.receive_until("xend");
+  EXPECT_EQ(server->drain().median_ms, 0);
+}
+
 }  // namespace
 }  // namespace touchline::http
