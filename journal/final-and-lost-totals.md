@@ -46,4 +46,4 @@ Each row is one run, with six edges, three origins and the load generator on one
 | 4,700, with 40,000 | 1,035,922 | 21 s | 5,215,364 | 1.8 GiB | **8,075** |
 
 All three were past what that VM could carry, and refused joins. In the last, 4,000 first joins a second came on top for the first 10 s,
-and the edges refused too late: segments were late from second 10 to second 18, and never afterwards. That breaks promise 4, and is not mended.
+and the edges refused too late: segments were late from second 10 to second 18, and never afterwards. That breaks promise 4, and [starved-edges.md](starved-edges.md#joins) has the mend.

@@ -41,7 +41,7 @@ Over HTTPS at the full 4,160 viewers an edge, step 2 collapsed (384,630 late), a
 `experiments/offered_load/offer N` offers one edge, at a twentieth of a core and with a `capacity` of a million, N viewers over 30 s. Each point is one run on a
 VM of its own, and the last two shared theirs with another rehearsal. No segment was late in any.
 
-![On-time segments level off as the crowd grows](overload-without-collapse.svg)
+![On-time segments against the crowd that is offered](overload-without-collapse.svg)
 
 | Offered | 1,000 | 2,000 | 3,000 | 5,000 | 7,500 | 10,000 | 15,000 | 25,000 |
 |---|---|---|---|---|---|---|---|---|
@@ -49,7 +49,16 @@ VM of its own, and the last two shared theirs with another rehearsal. No segment
 
 It levels off, because joins stop where writing takes 350 ms. The lower points on the right are partly slower VMs and partly the refused joins, which
 are retried and cost a read and a write each. We did not separate the two. This is load that arrives as joins. When the processor is taken from viewers who are already
-watching, and plain does not fit, much of the video is late for as long as that lasts (the last column above). We did not compare that with a server of plain segments alone.
+watching, and plain does not fit, much of the video is late for as long as that lasts (the last column above). [starved-edges.md](starved-edges.md) compares that with a bare server.
+
+We did it again on e98d809, with every point on one VM of 4 vCPUs. No segment was late in any.
+
+| Offered | 1,000 | 2,000 | 3,000 | 5,000 | 7,500 | 10,000 | 15,000 |
+|---|---|---|---|---|---|---|---|
+| On time, a period | 998 | 1,050 | 1,093 | 1,213 | 480 | 336 | 277 |
+
+It is level to five times what the edge can serve, and then **falls**, further than before. Answering the crowd fills the loop, and a full loop now admits nobody, so the edge keeps
+only those who came before that. Admitting more made video late, since a new viewer's connection waits in the same queue as the crowd.
 
 ## A thin link
 
