@@ -44,6 +44,7 @@ def _judge_stream(
         )
         return
     first = place = 0
+    in_picture = None  # A segment's first part has the bands.
     for delivery, count in zip(deliveries, counts):
         own, first, place = frames[first : first + count], first + count, place if delivery.part else 0
         if any(
@@ -52,8 +53,14 @@ def _judge_stream(
         ):
             yield Finding("pictures.play_differs", f"{delivery.exchange} is not what another viewer saw")
         place += count
+        if delivery.part and delivery.segment.viewer.get("receipt"):
+            if (sponsor := delivery.segment.overlay["sponsor"]) != in_picture:
+                yield Finding(
+                    "pictures.sponsor", f"{delivery.exchange} earns for {sponsor}, not {in_picture}"
+                )
         if not delivery.part:
-            colour = _colour_of(match, delivery.segment.overlay.get("sponsor"))
+            in_picture = delivery.segment.overlay.get("sponsor")
+            colour = _colour_of(match, in_picture)
             if colour and any(
                 abs(shown - wanted) > _COLOUR_TOLERANCE
                 for frame in own
