@@ -8,7 +8,7 @@ from ..recorder.session import Session
 from .driver import Driver, names
 
 _ON_FULL_LINK = 20
-_KBIT_S_EACH = 115  # With their bands, the rungs need 140 and 70.
+_KBIT_S_EACH = 80  # With their bands, the rungs need 140 and 70.
 _FULL_LINK_S = 40
 
 
