@@ -338,6 +338,89 @@ delay only, they were 4,140 ms for video and 13.9 s for a publisher.
 The rest were additions or changed no assertion. One gap remains: `rehearse` reports segments that closed short but never objects to them, and its
 test sets no upper limit. A run that cut a healthy encoder's segments short would pass.
 
+## Parts, ladders, deliveries and erasures
+
+Three more suites, `members`, `parts` and `ladders`, cover what the list of promises had left out. The old suites keep their workloads and limits.
+
+| Choice | Why |
+|---|---|
+| A part is judged as a segment is | The rules for events, preferences and impressions then apply to it unchanged. |
+| The encoder repeats every broken upload until it is refused or taken | `parts_kept` then says what was stored, with no private knowledge. |
+| A ladder's feed is worked out from what viewers got | `touchline ingest` makes the uploads, so they are not in the record. It also tests that command's failover. |
+| The judge decodes every viewer's video | It is the only outside proof that the picture has the viewer's own sponsor. A swapped segment and a swapped sponsor, planted in a real record, were both found. |
+| Deliveries have bounds and no exact figure | A killed edge may lose its last 10 s. With no kill the bounds met, as at 116 and 116. |
+
+All runs were on a shared 32-core host whose load was 35 to 80, with `--partitions` and nothing excused for a busy host. While the suites were written:
+
+| Commit | Seed | Suite | Result |
+|---|---|---|---|
+| d8a1248 | 1301 | `parts` | Failed by two mistakes of the check's: half a part counted as sent, and (21) |
+| d8a1248 | 1302 | `ladders` | Void: the shell that started it ended, and the frozen nodes got SIGHUP |
+| d8a1248 | 1303, 1306 | `members`, and its erasures alone | **Failed:** 24 and 21 erased sessions earned (19) |
+| d8a1248 | 1304, 1305 | `ladders`, `parts` | Passed |
+| d171adf | 1307, 1309 | The full link; `ladders`, 12 random | Failed by the check's mistake: the rule on late inits was applied to an encoder's. Nothing else |
+| d171adf | 1308 | `parts`, 12 random | **Failed:** (20) |
+| d171adf | 1310 | The full link | Passed, with 209 segments in a lower rendition |
+| 5a0b0a7 | 1311, 1312 | `members`; `parts`, 10 random | Passed |
+| 5a0b0a7 | 1313 | Origins restart, with repeats of short segments | **Failed:** (20), as intended |
+| 74f8648 | 1321, 1322, 1324 | `sites`, `viewers`, `ladders` | Void: the host's disk filled, partly with this check's kept records |
+| 74f8648 | 1323, 1325 to 1327 | `origins`, `sites`, `viewers`, `ladders` | Passed |
+
+Then all six ran side by side on 12 cores, with `--faketime`, beside the conformance tests and the real encoder. Each had 3 to 10 random faults, and 6 sites of 2,
+or of 1 for `ladders`. The longest wait includes faults beyond the model.
+
+| Commit | Seed | Suite | Segments and parts | Impressions confirmed | Longest wait | Result |
+|---|---|---|---|---|---|---|
+| c3aee01 | 1401 | `sites` | 61,940 | 56,860 | 1,641 ms | Passed |
+| c3aee01 | 1402 | `viewers` | 61,411 | 56,139 | 1,422 ms | Passed |
+| c3aee01 | 1403 | `origins` | 59,076 | 54,258 | 981 ms | Passed |
+| c3aee01 | 1404 | `members` | 33,245 | 29,867 | 4,513 ms | **Failed:** 29 wrong times of arrival (22) |
+| c3aee01 | 1405 | `parts` | 31,207 | 19,798 | 1,675 ms | Passed |
+| c3aee01 | 1406 | `ladders` | 5,098 | 2,541 | 1,322 ms | Passed |
+| 0eb70d1 | 1404 | `members` | 31,450 | 28,190 | 1,733 ms | Passed |
+| 0eb70d1 | 1411 | `sites` | 54,984 | 50,533 | 2,312 ms | Passed |
+| 0eb70d1 | 1412 | `viewers` | 60,602 | 55,461 | 1,363 ms | Passed |
+| 0eb70d1 | 1413 | `origins` | 53,795 | 49,344 | 1,426 ms | Passed |
+| 0eb70d1 | 1414 | `members` | 29,518 | 26,473 | 1,355 ms | Passed |
+| 0eb70d1 | 1415 | `parts` | 27,177 | 16,829 | 2,220 ms | Passed |
+| 0eb70d1 | 1416 | `ladders` | 4,361 | 2,135 | 1,810 ms | Passed |
+| 507c3d9 | 1421 | `sites` | 53,771 | 49,336 | 1,672 ms | Passed |
+| 507c3d9 | 1422 | `viewers` | 55,822 | 50,964 | 1,336 ms | Passed |
+| 507c3d9 | 1423 | `origins` | 53,564 | 49,233 | 1,402 ms | Passed |
+| 507c3d9 | 1424 | `members` | 26,805 | 24,055 | 1,395 ms | Passed |
+| 507c3d9 | 1425 | `parts` | 29,328 | 18,698 | 2,000 ms | Passed |
+| 507c3d9 | 1426 | `ladders` | 4,922 | 2,463 | 1,331 ms | Passed |
+
+The conformance tests passed on all three commits. The real encoder gave 15,000 of 15,000 frames and 3,600 of 3,600 impressions in ten minutes on c3aee01, with own times
+-9 to 121 ms after the picture. It did the same on 0eb70d1 (-15 to 112 ms), and passed six minutes on 507c3d9.
+The 2,220 ms of seed 1415 came within the model, with two sites and an origin machine frozen. That is 80 ms short of the limit.
+
+19. **An erased member's session still earned.** A replica that had been down or frozen during the erasure took a receipt that the others had refused, and repair
+    spread it. The same held for revoked sessions. Fixed in 3ce1ed1. The documents now allow a receipt in a segment's `ack` to count for 3 s more.
+20. **A starting origin called the same bytes other bytes.** For its first second it refused the rest of a segment that had closed short without `parts_kept`.
+    Viewers' bytes were right. A restart alone did not reproduce it: the repeat had to be waiting as the origin came up. Fixed in 92f946b.
+21. **A segment of one part has no part 0.** The 404 told the player to go on, which would have skipped a number. The documents now say to fetch it whole.
+22. **A restarting edge believed its own clock.** It was two hours fast, got a base before it had cluster time, and gave its site that `Touchline-Arrived`.
+    Nothing else was wrong. With segments every 15 ms, 12 restarts of one edge did not show it. With one segment published while all edges were down, 9 of 12 did, and 12 of 12 on a79dc75.
+    0eb70d1 was a first fix, and a203970 is the one that landed.
+
+**A lower rendition comes late on a very thin link.** Twenty viewers needed 2.8 Mbit/s. With a cap of 2.8 no rung was withdrawn (seed 1307). With 2.3 one was on d171adf,
+but on c3aee01 none was for 40 s, and the viewers fell about 6 s behind (1406, 1407). Their whole burst fits the edge's first window, so it never measures the link. No rule judges this,
+so those runs passed. The cap is now 1.6 Mbit/s, at which a rung does go (1408, 61 segments), so that the rules on renditions have something to judge.
+
+### Tests that others changed, from d9d1bf7 to 507c3d9
+
+No test or scenario was removed.
+
+| Change | Verdict |
+|---|---|
+| Every browser test's nodes were given longer deadlines | Weaker, since it took in the player's fault tests; mended in 4b4cf13. Four files that judge pictures keep them. Two of those kill a site, so they no longer show that with the defaults. |
+| The stock players' sponsors are held to the promised times, and changes are no longer counted | As strict as the promise. It allows the two to alternate within what was buffered 4 s after the change, and newly bounds that time. |
+| "Nobody moves to a somewhat quicker site" now has sites at 288 ms, not 240 | Follows a deliberate change. The old input stays, with new limits on moves and load. |
+| A route's middle fallbacks may be in any order | Follows a deliberate change, which has a test of its own. |
+| `rehearse` objects to a segment that closes short with no cause | Stricter. It closes the gap above. |
+| Ports are reserved; the simulated edge charges for connections and joins; signatures changed | No assertion changed. |
+
 ## Goals that are missed
 
 These are not promises, so the judge only reports them.
