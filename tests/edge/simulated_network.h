@@ -5,6 +5,7 @@
 #include <gtest/gtest.h>
 
 #include "edge/simulated_edge.h"
+#include "support/seeded_randomness.h"
 
 namespace touchline::testing {
 
@@ -101,7 +102,7 @@ class simulated_network {
     millis longest_ms = 0;
   };
 
-  explicit simulated_network(network_layout layout) : world(layout.seed) {
+  explicit simulated_network(network_layout layout) : randomness(layout.seed), world(layout.seed) {
     cluster::cluster_map map;
     const node_id count = layout.sites * layout.machines;
     for (node_id id = 0; id < count; ++id) {
@@ -185,6 +186,7 @@ class simulated_network {
     return seen;
   }
 
+  seeded_randomness randomness;
   fake_world world;
   std::vector<std::string> keys{std::string(32, 'k')};
   auth::credentials signer{keys};

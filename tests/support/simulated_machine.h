@@ -2,7 +2,7 @@
 // after another, and each write takes the same time.
 #pragma once
 
-#include <absl/container/flat_hash_map.h>
+#include <map>
 
 #include <memory>
 #include <optional>
@@ -82,13 +82,13 @@ class simulated_machine final : public placement::viewer_host {
   void end_burst() {
     const millis spent_ms = std::max<millis>(0, static_cast<millis>(busy_until_ms_) - clock_.now_ms());
     last_burst_ = {.combinations = 1, .write_ms = spent_ms, .late_ms = spent_ms};
-    absl::erase_if(places, [this](const auto& entry) {
+    std::erase_if(places, [this](const auto& entry) {
       return clock_.now_ms() - std::max(entry.second.requested_ms, entry.second.slot.since_ms) >= 30'000;
     });
   }
 
   cluster::map_view view;
-  absl::flat_hash_map<session_id, place> places;
+  std::map<session_id, place> places;
   std::optional<cluster::peer_health> health;
   std::unique_ptr<placement::placement_service> service;
   std::function<void(std::size_t viewer, node_id to)> redirect_now;

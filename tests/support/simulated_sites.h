@@ -8,6 +8,7 @@
 
 #include "placement/load_aggregator.h"
 #include "support/fake_world.h"
+#include "support/seeded_randomness.h"
 #include "support/simulated_machine.h"
 
 namespace touchline::testing {
@@ -100,6 +101,7 @@ class simulated_sites {
   }
 
   site_layout layout;
+  seeded_randomness randomness{layout.seed};
   fake_world world;
   cluster::cluster_map map;
 
