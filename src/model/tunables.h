@@ -141,7 +141,7 @@ inline duration overload_deadline_ms({"overload_deadline_ms", 550, "ms", 100, 20
 inline ratio max_busy_to_admit({"max_busy_to_admit", 0.9, "of the time", 0.1, 2,
                                 "A machine whose loop has been busier than this for the last overload_lag_ms "
                                 "is not catching up, and takes no joins."});
-inline duration accept_backlog_ms({"accept_backlog_ms", 50, "ms", 1, 10'000,
+inline duration accept_backlog_ms({"accept_backlog_ms", 100, "ms", 1, 10'000,
                                    "An overloaded machine lets as many connections wait to be accepted as it "
                                    "can write to in this time. Each costs about five writes."});
 inline duration join_wait_ms(
