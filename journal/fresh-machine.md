@@ -55,3 +55,11 @@ once. The mends belong to the links between nodes and to the choice of replicas,
 On a busy 32-core host clang-tidy took 120 minutes of CPU and the sanitizer's build 45, while the tests, about 25 minutes end to end, mostly
 wait. So from 16 cores the compilers of later stages run, at the lowest priority, beside the tests of an earlier one. Two stages never
 compile at once, because the number of compilers is set by memory. The browser suites and the planted bugs left the sanitizer's run.
+
+## Tests that failed now and then
+
+- Two Python suites each looked for 100 unused ports and picked a block at random. Started together, they chose the same one, before either had bound it. A block is now
+  reserved under an abstract socket's name until its process ends.
+- Running the simulations 30 times showed that a seed did not replay: session ids came from the system's randomness. One placement test failed once, with 702 viewers
+  against a bound of 700. Ids now follow the seed, and that test replays exactly; its bound and seeds are unchanged, so other ids can still pass it by a viewer or two.
+  The edge's simulation still varies with the order of hash tables, and repeating it [found a fault](starved-edges.md#joins).

@@ -187,3 +187,21 @@ Neither had a violation, a plain segment or a refused join. The viewers' process
 against 418, and 1,140 against 1,209. In both the median crept up at a constant audience, from 62 to 68 ms and from 132 to 154
 in 44 s. The likely cause is that viewers who change their choices are no longer on their maker
 ([placement-by-combination.md](placement-by-combination.md)). We did not confirm that, or see where it stops.
+
+## Over HTTPS, with viewers on other hosts
+
+The full size was not run this way. We planned three 4-vCPU VMs of edges and three of viewers for each site, about 980 vCPUs in all. Our supplier had no room: it refused
+four requests for 28 vCPUs, and gave three VMs of the five in the next. So there is only a trial of one such pair, on d171adf: 8 edges on one VM,
+9,600 viewers on another, one certificate, `steady.toml` for 50 s at cost 333, which is a third of a site's compositing. Each column is one run. Neither had a violation, and totals were exact.
+
+| | Whole segments | 4 parts |
+|---|---|---|
+| Headline, which fell in the ramp of 860 joins a second | 1,104 ms | 1,445 ms |
+| The slowest 1% of each segment, once all had joined | 225 to 400 ms | 209 to 587 ms |
+| Joins refused | 69 | 3 |
+| The edges' VM, busy: in the ramp, and afterwards | 84%; 19 to 27% | 73%; 22 to 29% |
+| Of which the tunnel | 14%; 4 to 5% | 12%; 4 to 5% |
+| Its TCP retransmissions in 5 s, afterwards | 224 to 2,284 | 2,117 to 8,481 |
+
+The CPU is as the VM saw it. Parts did not help, which suggests that the time goes on sending 53 MB through the tunnel, and not on compositing. So this layout would miss both 300 and 150 ms, and
+needs more VMs a site. The worker's loops were up to 126 ms behind, and the waits include that.

@@ -121,3 +121,9 @@ The first HTTPS trials lost to nginx. In a smaller run the serving cores were 95
 the load generator took 6 ms. A viewer can need three handshakes (the join, its own machine, its standby), where nginx's needs one. We slowed the
 joins for both, so that the row measures watching; nginx's figure is still from the faster ramp. The cost of joining stands, and is
 the first thing to attack next.
+
+## The last comparison
+
+On 557d7fc the full site's headline is 124 to 131 ms against 111 to 119, and 66,000 viewers wait 282 to 296 ms against 265 to 282. The host was quiet for all six
+runs, so the gap is real. [The manual](../docs/performance.md#one-full-site) has the table. The refused joins are [explained](starved-edges.md#joins); the
+headline's gap is not, beyond the extra messages.

@@ -79,6 +79,20 @@ with no refusal and no plain.
 Without the threshold, an edge at a twentieth of a core that was offered 15,000 viewers kept 524 and had 115 late segments. With it, it kept 199 and had none. We kept it, at
 [a price](overload-without-collapse.md#on-time-delivery-against-offered-load).
 
+**The threshold also refuses a healthy surge.** With 115,000 viewers joining twelve Zen 5 cores at 29,000 a second, on a shared host, it refused 2,005, 11,297
+and 5,389 joins. Switched off it refused none, and sent nothing plain. One burst and the requests that it held up can fill 700 ms. Two longer spans were tried for admission alone:
+
+| Span | Refused, three runs | The simulator's surges |
+|---|---|---|
+| A whole period | 0, 0, 0; one run sent 1,517 plain | 37 late in one case |
+| 1,050 ms | 0, 1,735, 186 | 37 and 119 late in two |
+
+Promise 4 comes first, so it stays at 700 ms. Leaving the burst's own time out of the measure was not tried.
+
+**The accept queue was too short.** The simulated surge at five times had late video in 8 and 12 runs of 300, which differ only in the order of hash tables. The late viewers had
+dialled again two to five times, so we suspected dropped SYNs. With the queue at 10 ms of writes, 70 runs of 240 failed. At 100 ms none of 700 did, and that is kept: a connection costs five
+writes, so the queue empties in the 500 ms that a player allows. Admitting only under 85% busy also passed 700 runs, but would refuse healthy surges more.
+
 ## Late sites
 
 A machine used to take another's viewers only if it was under 150 ms. Now it takes as many as it predicts will leave it under 270 ms, and a late one keeps shedding until

@@ -123,3 +123,8 @@ spread on a shared host. Over HTTPS we were already ahead.
 
 Our first benchmark had each viewer ask at a random moment for an old segment. That gave 11 against 18 with or without `sendfile`: at 150 requests a second, waking the
 loop and a compositing thread for each cost as much as the bytes. Stock players ask like that, so on a lightly loaded edge they cost more than the table says.
+
+## A viewer who stops reading
+
+With few viewers, one who left a response unread for 3 s was the median download, and had the top rung withdrawn for the whole machine. Leaving out all time that the receiver's window
+limits would also hide a proxy that throttles. So a sample is dropped only when the kernel has sent it nothing for 1 s because its window is closed.
