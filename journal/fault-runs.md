@@ -152,3 +152,27 @@ answer. The only violations were late segments in `starved`.
 The `starved` run with 1,280 late segments, of 1.6 million, also took up to 29 s to confirm a preference change.
 [overload-without-collapse.md](overload-without-collapse.md#a-starved-loop) says why plain barely fits there.
 `clocks` was not among these, because the VMs lack libfaketime.
+
+## On aea3a25
+
+Each ran once on a VM of 8 vCPUs, with its viewers, at the sizes in [the manual](../docs/overload.md#trying-it). None had a violation, and every total was exact.
+
+| Scenario | Seed | Headline, ms | Longest wait for video, ms | Plain | Joins refused |
+|---|---|---|---|---|---|
+| `starved`, 5 × 1 | 8801, 8802, 8803 | | 1,853, 1,711, 1,677 | 28 to 31% | 651 to 1,135 |
+| `faults`, 6 × 3, half the density, cost 100 | 8804 | 349 | 495 | 0 | 6 |
+| `cascade` | 8805 | 168 | 642 | 0 | 51 |
+| `faults`, 6 × 2, density 0.25, with a ladder and pixels | 8806 | Over 1% plain in the worst 10 s | 1,596 | 0.08% | 0 |
+| `parts`, with a ladder and pixels | 8807 | 120 | 1,321 | 0 | 27 |
+| `overload` | 8808 | | 1,890 | 53% | 0 |
+| `thin-links` | 8809 | 1,711 | 1,947 | 0.01% | 38,017 |
+| `final`, 6 × 3, capacity 1,800, 180 s, cost 100 | 8810 | 340 | 408 | 0 | 0 |
+
+`silent.toml` ran unchanged on 32 cores, on 557d7fc, with seeds 5101 and 5102. Neither had a violation. The longest displaced waits were 995 ms, with two sites silent,
+and 430 ms; with one site silent none was over 450 ms.
+
+The independent check's six suites (seeds 1441 to 1446), its conformance tests and the ten-minute encoder run passed on aea3a25.
+
+**One failure is unexplained.** While those and a sanitizer's build shared the host, the browser's test of a silent site over plain HTTP got a segment 2,040 ms after its
+scheduled publishing, against the test's limit of 2,000. It kept no trace. That figure includes any delay of the test's own encoder. The other suspect is the player: learnt
+timers can put its first hedge as late as 1,400 ms, which leaves little for a cold fallback. Ten copies on 8 cores starved the encoders by over 20 s, and so showed nothing. The test and the player are unchanged.
