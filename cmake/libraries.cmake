@@ -48,6 +48,7 @@ endfunction()
 
 # touchline_library(FOLDER USES...) compiles the folder's *.cpp and *.proto into touchline_NAME, to which a
 # library.cmake in the folder may add. USES are this project's libraries by folder name, and other targets.
+# `test_shards_of_NAME` splits its tests.
 function(touchline_library folder)
   cmake_path(GET folder FILENAME name)
   cmake_path(GET folder PARENT_PATH root)
@@ -73,7 +74,7 @@ function(touchline_library folder)
   if(additions)
     include(${additions})
   endif()
-  touchline_tests(${name})
+  touchline_tests(${name} ${test_shards_of_${name}})
 endfunction()
 
 # touchline_program(NAME FOLDER USES...) is the shared main() with the folder's commands.

@@ -114,7 +114,7 @@ void peer_health::tick() {
       peers_.send(fallback, rpc::channel::health, overloaded_() ? keepalive_overloaded : keepalive);
     }
   }
-  absl::erase_if(suspects_, [this](const auto& each) { return view_.node(each.first).state() == removed; });
+  std::erase_if(suspects_, [this](const auto& each) { return view_.node(each.first).state() == removed; });
   for (auto& [peer, known] : suspects_) {
     if (now_ms - known.probed_ms >= tune::probe_every_ms()) {
       known.probed_ms = now_ms;

@@ -8,6 +8,7 @@
 #include <absl/container/flat_hash_map.h>
 
 #include <functional>
+#include <map>
 #include <optional>
 #include <vector>
 
@@ -64,7 +65,7 @@ class peer_health {
     millis since_ms = 0;
     millis probed_ms = 0;
   };
-  absl::flat_hash_map<node_id, suspect> suspects_;
+  std::map<node_id, suspect> suspects_;
   struct keepalive_run {
     millis first_ms = 0;
     millis last_ms = 0;

@@ -14,7 +14,7 @@ bool in_use(const source& held) {
 
 /// A burst's table had room for the peers' objects too, most of which are gone once they are delivered.
 void shrink(source& held) {
-  if (held.arrived() && !held.open && held.objects.capacity() > 3 * held.objects.size()) {
+  if (held.arrived() && !held.open && held.objects.bucket_count() > 3 * held.objects.size()) {
     held.objects.rehash(0);
   }
 }
@@ -94,7 +94,7 @@ void object_store::evict() {
     }
     bytes_ -= std::exchange(held.bytes, 0);
     if (in_use(held)) {
-      absl::erase_if(held.objects, [](const auto& each) { return !each.second.body.empty(); });
+      erase_if(held.objects, [](const auto& each) { return !each.second.body.empty(); });
     } else {
       sources_.erase(*oldest);
     }

@@ -2,8 +2,7 @@
 // and never what somebody is waiting for.
 #pragma once
 
-#include <absl/container/flat_hash_map.h>
-
+#include <boost/unordered/unordered_flat_map.hpp>
 #include <map>
 #include <optional>
 
@@ -39,13 +38,19 @@ struct object {
   [[nodiscard]] bool awaited() const { return !waiters.empty() || !peers.empty(); }
 };
 
+/// Objects are rendered and delivered in their table's order. With this hash that is the same in every
+/// process, so a seed replays a simulation. The table mixes the bits.
+struct unseeded_hash {
+  std::size_t operator()(combination variant) const { return variant.packed(); }
+};
+
 struct source {
   enum class state : std::uint8_t { expected, preparing, prepared, unavailable };
 
   state now = state::expected;
   std::shared_ptr<const prepared_source> prepared;
   buffer_chain plain;
-  absl::flat_hash_map<combination, object> objects;
+  boost::unordered_flat_map<combination, object, unseeded_hash> objects;
   std::vector<combination> unrouted;
   std::vector<std::pair<combination, waiter>> plain_waiters;  // until it is prepared
   bool open = false;  // somebody may be waiting for one of its objects

@@ -57,7 +57,7 @@ class peer_channel {
   util::scheduler& clock_;
   rpc::transport& peers_;
   std::map<std::pair<node_id, source_key>, wire::control> batches_;
-  absl::flat_hash_map<node_id, std::deque<unsent>> unsent_;
+  std::map<node_id, std::deque<unsent>> unsent_;
   absl::flat_hash_map<node_id, millis> heard_ms_;
   util::timer flush_timer_;
   util::timer gather_timer_;

@@ -9,7 +9,8 @@
 // - Requests are sent ahead, so nothing but the result crosses the site once the source has arrived.
 #pragma once
 
-#include <absl/container/flat_hash_set.h>
+#include <absl/container/flat_hash_map.h>
+#include <boost/unordered/unordered_flat_set.hpp>
 
 #include "render/hedge_policy.h"
 #include "render/object_store.h"
@@ -108,7 +109,7 @@ class render_cache final : peer_channel::receiver {
   void review();
   bool renderer_is_down(const object& wanted);
   void fail_over(const object_key& key, source& from, object& wanted);
-  void report_progress(const absl::flat_hash_set<node_id>& owed);
+  void report_progress(const boost::unordered_flat_set<node_id>& owed);
   void hedge(std::vector<std::pair<std::uint32_t, object_key>> late);
   [[nodiscard]] bool has_time_to_spare() const;
 

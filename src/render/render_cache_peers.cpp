@@ -153,7 +153,7 @@ void render_cache::review() {
   const millis plain_by_ms = clock_.now_ms() + viewers_.time_to_answer_ms();
   std::vector<object_key> overdue;
   std::vector<std::pair<std::uint32_t, object_key>> late;
-  absl::flat_hash_set<node_id> owed;
+  boost::unordered_flat_set<node_id> owed;
   bool open = false;
   for (auto& [key, from] : store_.sources()) {
     if (!from.arrived() || !std::exchange(from.open, false)) {
@@ -237,7 +237,7 @@ void render_cache::hedge(std::vector<std::pair<std::uint32_t, object_key>> late)
   scheduler_.dispatch();
 }
 
-void render_cache::report_progress(const absl::flat_hash_set<node_id>& owed) {
+void render_cache::report_progress(const boost::unordered_flat_set<node_id>& owed) {
   if (clock_.now_ms() - progress_sent_ms_ < tune::peer_timeout_ms() / 3) {
     return;
   }

@@ -4,6 +4,8 @@
 #include <cmath>
 #include <utility>
 
+#include "model/tunables.h"
+
 namespace touchline::edge {
 namespace {
 
@@ -11,6 +13,19 @@ namespace {
 constexpr double min_waiting_ms = 100;
 
 }  // namespace
+
+double link_fill(const placement::link_use& link, double length_ms) {
+  // A very short part's time is mostly its round trip, which no rendition shortens.
+  const double allowed_ms = std::max<double>(length_ms, on_time_ms);
+  // A link that is sent more than it can carry seems faster than it is, but its last viewers are late.
+  const bool late =
+      static_cast<double>(link.slow_download_ms) > std::max<double>(allowed_ms, segment_period_ms);
+  const millis busy_ms = late ? std::max(link.busy_ms, segment_period_ms) : link.busy_ms;
+  // A few viewers never make a queue, however thin the link. But if most can hardly keep up, it matters
+  // little whose link is the cause.
+  return std::max(link.queued ? static_cast<double>(busy_ms) / segment_period_ms : 0,
+                  static_cast<double>(link.download_ms) / allowed_ms);
+}
 
 void link_meter::segment_sent(millis duration_ms) {
   sent_ms_ += std::min(duration_ms, segment_period_ms);

@@ -8,6 +8,9 @@
 
 namespace touchline::edge {
 
+/// 1 when the link can only just carry a window's responses, which held `length_ms` of video each.
+double link_fill(const placement::link_use& link, double length_ms);
+
 class link_meter {
  public:
   explicit link_meter(const viewer_link& link) : link_(link) {}

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <cmath>
 
+#include "edge/delivery/link_meter.h"
 #include "model/tunables.h"
 #include "util/log.h"
 
@@ -15,11 +16,15 @@ namespace {
 constexpr int windows_to_take_effect = 3;
 constexpr int max_backoff = 16;
 
+bool is_rung(const model::track& each) {
+  return each.video() && !each.absent();
+}
+
 /// The video tracks, highest first.
 absl::InlinedVector<track_id, 8> ladder_of(const model::seal& sealed) {
   absl::InlinedVector<track_id, 8> rungs;
   for (track_id id = 0; std::cmp_less(id, sealed.tracks_size()); ++id) {
-    if (sealed.tracks(id).video() && !sealed.tracks(id).absent()) {
+    if (is_rung(sealed.tracks(id))) {
       rungs.push_back(id);
     }
   }
@@ -75,7 +80,8 @@ void rendition_cap::requested(const feed::match& match, track_id wanted, track_i
   demand_.wanted += size(wanted);
   demand_.one_rung_higher +=
       size(served == wanted ? wanted : stand_in(newest, wanted, std::max<std::size_t>(withdrawn_, 1) - 1));
-  demand_.most_rungs = std::max(demand_.most_rungs, ladder_of(newest).size());
+  demand_.most_rungs =
+      std::max<std::size_t>(demand_.most_rungs, std::ranges::count_if(newest.tracks(), is_rung));
 }
 
 void rendition_cap::match_changed(const feed::match& match) {
@@ -87,16 +93,7 @@ void rendition_cap::match_changed(const feed::match& match) {
 placement::link_use rendition_cap::observe(placement::link_use link) {
   const demand seen = std::exchange(demand_, {});
   const auto scaled = [&](double sum) { return seen.served > 0 ? sum / seen.served : 1; };
-  // A few viewers never make a queue, however thin the link. But if most can hardly keep up, it matters
-  // little whose link is the cause. A very short part's time is mostly its round trip, which no rendition
-  // shortens.
-  const double length_ms = std::max<double>(scaled(seen.served_by_length), on_time_ms);
-  // A link that is sent more than it can carry seems faster than it is, but its last viewers are late.
-  const bool late =
-      static_cast<double>(link.slow_download_ms) > std::max<double>(length_ms, segment_period_ms);
-  const millis busy_ms = late ? std::max(link.busy_ms, segment_period_ms) : link.busy_ms;
-  const double fill = std::max(link.queued ? static_cast<double>(busy_ms) / segment_period_ms : 0,
-                               static_cast<double>(link.download_ms) / length_ms);
+  const double fill = link_fill(link, scaled(seen.served_by_length));
   ++windows_since_change_;
   windows_with_room_ =
       fill * scaled(seen.one_rung_higher) < tune::raise_rendition_below() ? windows_with_room_ + 1 : 0;

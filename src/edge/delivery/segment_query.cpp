@@ -8,11 +8,21 @@
 
 namespace touchline::edge {
 
+std::optional<millis> read_wait(std::string_view text, millis longest_ms,
+                                const http::response_handle& reply) {
+  const std::optional<std::uint64_t> wait_ms = admin::parse_number(text);
+  if (!wait_ms) {
+    reply.problem(400, "'wait' is not a number. Give whole milliseconds, such as wait=2100.");
+    return std::nullopt;
+  }
+  return static_cast<millis>(std::min<std::uint64_t>(*wait_ms, longest_ms));
+}
+
 std::optional<segment_query> read_segment_query(const session_request& request) {
   const auto wait_text = request.http.parameter("wait");
-  const auto wait_ms = wait_text ? admin::parse_number(*wait_text) : default_hold_ms(request.match);
+  const std::optional<millis> wait_ms =
+      wait_text ? read_wait(*wait_text, max_hold_ms, request.reply) : default_hold_ms(request.match);
   if (!wait_ms) {
-    request.reply.problem(400, "'wait' is not a number. Give whole milliseconds, such as wait=2100.");
     return std::nullopt;
   }
   const auto part_text = request.http.parameter("part");
@@ -22,7 +32,7 @@ std::optional<segment_query> read_segment_query(const session_request& request) 
     return std::nullopt;
   }
   const std::uint64_t hops = admin::parse_number(request.http.parameter("hops").value_or("")).value_or(0);
-  return segment_query{.wait_ms = static_cast<millis>(std::min<std::uint64_t>(*wait_ms, max_hold_ms)),
+  return segment_query{.wait_ms = *wait_ms,
                        .has_wait = wait_text.has_value(),
                        .part = static_cast<std::uint16_t>(part_text ? index + 1 : 0),
                        .hops = static_cast<std::uint8_t>(std::min<std::uint64_t>(hops, max_hops))};

@@ -18,7 +18,8 @@ struct segment_query {
   std::uint8_t hops = 0;
 };
 
-/// Answers 400, and returns nothing, if the query is malformed.
+// These two answer 400, and return nothing, if the text is malformed.
+std::optional<millis> read_wait(std::string_view text, millis longest_ms, const http::response_handle& reply);
 std::optional<segment_query> read_segment_query(const session_request& request);
 
 /// `query` for a redirect, with the part put back.

@@ -1,6 +1,6 @@
 #include "edge/delivery/standby_handler.h"
 
-#include "admin/numbers.h"
+#include "edge/delivery/segment_query.h"
 #include "model/tunables.h"
 
 namespace touchline::edge {
@@ -8,7 +8,7 @@ namespace {
 
 constexpr std::size_t max_held = 200'000;
 /// Proxies end a request that has been silent for a minute.
-constexpr std::uint64_t max_wait_ms = 55'000;
+constexpr millis max_wait_ms = 55'000;
 constexpr std::string_view alarm_headers = "Cache-Control: no-store\r\nTouchline-Silent: 1\r\n";
 
 void answer(const http::response_handle& reply, bool silent) {
@@ -24,9 +24,9 @@ standby_handler::standby_handler(const edge_context& edge, std::function<bool()>
       review_timer_(edge.clock) {}
 
 void standby_handler::get(const http::request& request, http::response_handle reply) {
-  const std::optional<std::uint64_t> wait_ms = admin::parse_number(request.parameter("wait").value_or("0"));
+  const std::optional<millis> wait_ms =
+      read_wait(request.parameter("wait").value_or("0"), max_wait_ms, reply);
   if (!wait_ms) {
-    reply.problem(400, "'wait' is not a number. Give whole milliseconds, such as wait=45000.");
     return;
   }
   const std::optional<node_id> machine = edge_.urls.machine_at(request.parameter("from").value_or(""));
@@ -39,7 +39,7 @@ void standby_handler::get(const http::request& request, http::response_handle re
     watching = std::make_shared<watch>(watch{.since_ms = edge_.clock.running_ms()});
     review_timer_.once(0, [this] { review(); });
   }
-  held_.wait([watching] { return watching->silent; }, static_cast<millis>(std::min(*wait_ms, max_wait_ms)),
+  held_.wait([watching] { return watching->silent; }, *wait_ms,
              [this, watching, reply] {
                alarms_.Increment(watching->silent && reply.open() ? 1 : 0);
                answer(reply, watching->silent);
