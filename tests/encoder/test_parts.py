@@ -60,14 +60,14 @@ class Parts(PatientCase):
                 self.assertEqual(b"".join(parts), b"".join(segments))
                 self.assertEqual(len(streams_of(init + b"".join(parts))), 1)
 
-    def publish_dash(self, tracks: str) -> Camera:
+    def publish_dash(self, options: str, seconds: int = 10) -> Camera:
         header = f"Authorization: Bearer {self.rig.cluster.publisher_token}\r\nTouchline-Parts: {PARTS}\r\n"
         return Camera(
-            f"ffmpeg -v error {FROM_CAMERA} -t 10 {CODECS} {tracks} -f dash -seg_duration 2 -streaming 1 "
-            "-frag_type duration -frag_duration 0.4 -method PUT -http_persistent 1 -http_opts "
+            f"ffmpeg -v error {FROM_CAMERA} -t {seconds} {CODECS} {options} -f dash -seg_duration 2 "
+            "-streaming 1 -frag_type duration -frag_duration 0.4 -method PUT -http_opts "
             + shlex.quote(f"headers='{header}'")
             + f" {self.rig.cluster.origins[0].url}{self.match}/hls/live.mpd",
-            10,
+            seconds,
         )
 
     def expect_every_frame(self, camera: Camera) -> str:
@@ -84,6 +84,16 @@ class Parts(PatientCase):
 
     def test_ffmpegs_chunks_of_tracks_in_separate_files_are_whole_segments(self) -> None:
         self.assertNotIn("#EXT-X-PART", self.expect_every_frame(self.publish_dash("")))
+
+    def test_ffmpegs_chunks_on_a_persistent_connection_are_parts(self) -> None:
+        # ffmpeg exits with a response unread, so its kernel may never send the end of the last segment.
+        camera = self.publish_dash("-an -http_persistent 1", 12)
+        camera.join()
+        until(lambda: self.published() >= 5)
+        self.rig.request_anywhere("POST", self.match + "/end", b"", self.rig.cluster.publisher_token)
+        playlist, init, segments = self.download(self.session + "/live.m3u8")
+        self.assertEqual(frame_numbers(init + b"".join(segments[:5])), list(camera.numbers)[:250])
+        self.assertIn(f'URI="4.m4s?part={PARTS - 1}"', playlist)
 
 
 class Faults(PatientCase):
