@@ -14,13 +14,13 @@
 
 JOBS ?= $(shell scripts/jobs)
 # A test of real processes is a whole cluster, and wants several cores.
-TEST_JOBS ?= $(shell echo $$(( ($$(nproc) + 4) / 5 )))
+TEST_JOBS ?= $(shell echo $$(( ($$(nproc) + 2) / 3 )))
 PREFIX ?= /usr/local
 RELEASE := build/release
 SANITIZE := build/sanitize
 CTEST := ctest --output-on-failure --no-tests=error --timeout 900 --parallel $(TEST_JOBS) --test-dir
 
-.PHONY: build everything demo test sanitize sanitize-build races fuzz lint format bench bench-pixels package install clean configure test-tools
+.PHONY: build everything demo test sanitize races fuzz lint format bench bench-pixels package install clean configure test-tools
 .NOTPARALLEL:
 
 build: configure
@@ -35,12 +35,10 @@ demo: build
 test: test-tools everything
 	$(CTEST) $(RELEASE)
 
-sanitize: test-tools sanitize-build
-	scripts/fail-on-reports $(CTEST) $(SANITIZE)
-
-sanitize-build: test-tools
+sanitize: test-tools
 	cmake -S . -B $(SANITIZE) -G Ninja -DCMAKE_BUILD_TYPE=Sanitize
-	nice -n 19 cmake --build $(SANITIZE) --parallel $(JOBS)
+	cmake --build $(SANITIZE) --parallel $(JOBS)
+	scripts/fail-on-reports $(CTEST) $(SANITIZE)
 
 races: test-tools
 	scripts/find-races

@@ -63,3 +63,14 @@ compile at once, because the number of compilers is set by memory. The browser s
 - Running the simulations 30 times showed that a seed did not replay: session ids came from the system's randomness. One placement test failed once, with 702 viewers
   against a bound of 700. Ids now follow the seed, and that test replays exactly; its bound and seeds are unchanged, so other ids can still pass it by a viewer or two.
   The edge's simulation still varies with the order of hash tables, and repeating it [found a fault](starved-edges.md#joins).
+
+## Tests that failed now and then
+
+| Symptom | Cause | Mend |
+|---|---|---|
+| Two clusters on one port | Both found a block unused before either bound it | Blocks are reserved |
+| The last 10 frames of ffmpeg's chunked upload were missing, in 12 runs of 60 on six busy cores | With `-http_persistent 1` ffmpeg exits with our previous answer unread. Its kernel resets the connection, and drops what it has not sent: 51 and 18,596 bytes in the two failures that we traced with `TCP_INFO`, and none in 22 passes. | The test asked for bytes that never left the sender. It now uploads as the manual says (60 of 60), and a second test covers the option but for its last segment. |
+| A browser's segment over 2 s after its planned publication | In the failures that we traced, the test's own encoder was starved, and published every 5 to 7 s | `.ci/run` no longer compiles while tests run |
+
+We first blamed `POST /end` for overtaking the last part, and the player's learnt time-outs for the late segment. Neither was in the traces.
+`nice` had not protected the tests: Linux shares the processor among sessions first, and each browser has its own.
