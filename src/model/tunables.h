@@ -138,18 +138,22 @@ inline duration overload_lag_ms({"overload_lag_ms", 2 * answer_within_ms, "ms", 
 inline duration overload_deadline_ms({"overload_deadline_ms", 550, "ms", 100, 2000,
                                       "An overloaded machine aims to have answered everyone this long after "
                                       "the base came. The simplest player leaves at 800."});
-inline ratio max_busy_to_admit({"max_busy_to_admit", 0.9, "of the time", 0.1, 2,
-                                "A machine whose loop has been busier than this for the last overload_lag_ms "
-                                "is not catching up, and takes no joins."});
+inline ratio saturated_above(
+    {"saturated_above", 0.9, "of the time", 0.1, 2,
+     "A loop that has been busier than this for a segment period is not catching up."});
+inline duration arrivals_ms({"arrivals_ms", 12, "ms", 1, 10'000,
+                             "Joins wait while writing to those who have joined, and not yet asked for a "
+                             "segment, would take longer. Each costs about thirty writes."});
 inline duration accept_backlog_ms({"accept_backlog_ms", 100, "ms", 1, 10'000,
                                    "An overloaded machine lets as many connections wait to be accepted as it "
                                    "can write to in this time. Each costs about five writes."});
 inline duration join_wait_ms(
     {"join_wait_ms", 500, "ms", 50, 10'000,
      "A join is refused once it has waited this long for the loop to have nothing else to do."});
-inline ratio max_busy_to_render({"max_busy_to_render", 0.6, "of the time", 0, 2,
-                                 "An overloaded machine whose loop is busier than this sends only plain, "
-                                 "which also spares it the receipts."});
+inline ratio max_busy_to_render(
+    {"max_busy_to_render", 0.5, "of the time", 0, 2,
+     "An overloaded machine that sends only plain goes on doing so while its loop "
+     "is busier than this. Overlays and their receipts would fill the rest."});
 inline duration retry_round_ms({"retry_round_ms", 100, "ms", 0, 2000,
                                 "When a `wait` ends, the viewer gets plain and not 204 if answering all who "
                                 "still wait would take longer."});

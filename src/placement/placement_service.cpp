@@ -48,18 +48,11 @@ class bounded_placement final : public placement_service {
         search_(clock, peers, map, health, machine, admission_, loads_),
         failover_(clock, health, map, loads_),
         rebalancer_(clock, map, machine, admission_, loads_, search_, failover_),
-        joins_(clock),
+        joins_(clock, machine),
         random_(chosen.seed + map.self()) {}
 
   void join(match_id match, combination choice, std::function<void(std::optional<placed>)> done) override {
-    joins_.add([this, match, choice, done = std::move(done)](bool in_time) {
-      if (in_time) {
-        place(match, choice, done);
-      } else {
-        count_refusal();
-        done(std::nullopt);
-      }
-    });
+    queue({match, choice, clock_.running_ms(), std::move(done)});
   }
 
   int retry_after_s() override {
@@ -113,18 +106,40 @@ class bounded_placement final : public placement_service {
   [[nodiscard]] std::uint32_t bound() const override { return admission_.bounds().bound(); }
 
  private:
-  void place(match_id match, combination choice, std::function<void(std::optional<placed>)> done) {
+  struct pending_join {
+    match_id match = 0;
+    combination choice;
+    millis since_ms = 0;
+    std::function<void(std::optional<placed>)> done;
+  };
+
+  void queue(pending_join join) {
+    const millis since_ms = join.since_ms;
+    joins_.add(since_ms, [this, join = std::move(join)](bool in_time) {
+      if (in_time) {
+        place(join);
+      } else {
+        count_refusal();
+        join.done(std::nullopt);
+      }
+    });
+  }
+
+  void place(const pending_join& join) {
     const admission_request joiner{
-        .session = {.match = match, .nearest_site = map_.own_site(), .first_choice = choice},
-        .choice = choice,
+        .session = {.match = join.match, .nearest_site = map_.own_site(), .first_choice = join.choice},
+        .choice = join.choice,
         .joining = true,
         .key = random_(),
-        .owner = machine_.owner_of(match, choice)};
-    search_.find(joiner, join_plan(loads_.own_site_is_late()), {},
-                 [this, done = std::move(done)](std::optional<placed> found) {
-                   count_join(found);
-                   done(std::move(found));
-                 });
+        .owner = machine_.owner_of(join.match, join.choice)};
+    search_.find(joiner, join_plan(loads_.own_site_is_late()), {}, [this, join](std::optional<placed> found) {
+      if (!found && machine_.busy()) {
+        queue(join);  // others' joins came in during the search
+        return;
+      }
+      count_join(found);
+      join.done(std::move(found));
+    });
   }
 
   void count_join(const std::optional<placed>& found) {

@@ -56,6 +56,8 @@ class viewer_host {
   [[nodiscard]] virtual bool serving() const = 0;
   /// Its loop cannot keep up at this moment, so it takes nobody new.
   [[nodiscard]] virtual bool overloaded() const { return false; }
+  /// It is overloaded only until those who have just joined are being served, so a join may wait for that.
+  [[nodiscard]] virtual bool busy() const { return false; }
   /// Since the last call.
   virtual pressure take_window() = 0;
   /// The machine of this site that renders that combination, if it is known.

@@ -103,6 +103,23 @@ TEST_P(starvation, a_surge_that_takes_half_of_a_healthy_loop_is_neither_refused_
   EXPECT_EQ(seen.joins_refused + seen.plain + seen.late, 0);
 }
 
+TEST_P(starvation, a_surge_is_not_refused_because_a_burst_and_the_reads_behind_it_fill_the_loop_for_a_while) {
+  net.set_costs({.read_us = 40, .write_us = 60, .render_ms = 0.1, .connection_us = 40, .join_us = 200});
+  net.join(1, 15'000, 4000);
+  const auto seen = net.run_s(8);
+  EXPECT_EQ(seen.joins_refused + seen.plain + seen.late, 0);
+}
+
+TEST_P(starvation, slow_writes_cost_no_overlay_and_no_join_while_everyone_is_answered_in_time) {
+  net.set_costs({.read_us = 180, .write_us = 220, .render_ms = 0.1, .overlay_us = 220});
+  fill(1900);
+  net.join(1, 300, 4000);
+  const auto seen = net.run_s(10);
+  EXPECT_EQ(net.viewers.size(), 6000);
+  EXPECT_EQ(seen.plain + seen.abandoned, 0);
+  EXPECT_GT(seen.longest_ms, tune::overload_write_ms());
+}
+
 TEST_P(starvation, viewers_who_left_without_a_word_do_not_count_towards_overload) {
   net.set_costs({.write_us = 200});
   fill(1200);

@@ -40,7 +40,8 @@ class delivery_core final : placement::viewer_host {
   // This machine as placement sees it.
   [[nodiscard]] std::uint32_t viewer_count() const override { return viewers_.count(); }
   [[nodiscard]] bool serving() const override { return !outage_.cut_off(); }
-  [[nodiscard]] bool overloaded() const override { return load_.overloaded() || load_.saturated(); }
+  [[nodiscard]] bool overloaded() const override { return load_.full() || load_.busy(); }
+  [[nodiscard]] bool busy() const override { return load_.busy(); }
   placement::pressure take_window() override;
   [[nodiscard]] std::optional<node_id> owner_of(match_id match, combination choice) const override {
     return segments_.cache().owner_of(match, choice);

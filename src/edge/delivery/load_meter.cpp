@@ -8,6 +8,8 @@ namespace touchline::edge {
 namespace {
 
 constexpr double min_responses_remembered = 1000;
+/// A sign of overload lasts into the next burst, whose first writes would otherwise have to show it again.
+constexpr millis lasts_ms = segment_period_ms + on_time_ms;
 
 }  // namespace
 
@@ -28,13 +30,14 @@ void load_meter::wrote(std::uint32_t responses, millis elapsed_ms) {
   }
 }
 
-/// It lasts into the next burst, whose first writes would otherwise have to show it again.
 void load_meter::note_overload() {
-  constexpr millis lasts_ms = segment_period_ms + on_time_ms;
-  const millis now_ms = clock_.now_ms();
-  overloaded_until_ms_ = now_ms + lasts_ms;
-  // In a long queue every caller has given up by the time it is accepted, and then nobody new is ever served.
-  if (now_ms - backlog_limited_ms_ >= tune::review_every_ms()) {
+  overloaded_until_ms_ = clock_.now_ms() + lasts_ms;
+  limit_backlog();
+}
+
+/// In a long queue every caller has given up by the time it is accepted, and then nobody new is ever served.
+void load_meter::limit_backlog() {
+  if (const millis now_ms = clock_.now_ms(); now_ms - backlog_limited_ms_ >= tune::review_every_ms()) {
     backlog_limited_ms_ = now_ms;
     const double writes =
         static_cast<double>(tune::accept_backlog_ms()) * recent_responses_ / (recent_write_ms_ + 1);
@@ -51,7 +54,12 @@ void load_meter::request_read(millis age_ms) {
   if (age_ms > tune::overload_lag_ms() &&
       age_ms - clock_.lag_ms(util::priority::peers) > tune::overload_lag_ms()) {
     note_overload();
+    lagging_until_ms_ = overloaded_until_ms_;
   }
+}
+
+void load_meter::plain_sent() {
+  sending_plain_until_ms_ = clock_.now_ms() + lasts_ms;
 }
 
 void load_meter::segment_sent(millis wait_ms) {
@@ -67,12 +75,23 @@ bool load_meter::overloaded() const {
 }
 
 bool load_meter::plain_only() const {
-  return overloaded() && (busy_.share(segment_period_ms) > tune::max_busy_to_render() ||
-                          time_to_write_ms(viewers_.watching()) > tune::overload_deadline_ms());
+  return overloaded() &&
+         (time_to_write_ms(viewers_.watching()) > tune::overload_deadline_ms() || saturated() ||
+          (was_plain_only_ && busy_.share(segment_period_ms) > tune::max_busy_to_render()));
 }
 
 bool load_meter::saturated() const {
-  return busy_.share(tune::overload_lag_ms()) > tune::max_busy_to_admit();
+  return busy_.share(segment_period_ms) > tune::saturated_above();
+}
+
+bool load_meter::busy() const {
+  return time_to_write_ms(viewers_.arriving()) > tune::arrivals_ms();
+}
+
+bool load_meter::full() const {
+  const millis now_ms = clock_.now_ms();
+  return now_ms < lagging_until_ms_ ||
+         (writes_too_slow() && (plain_only() || now_ms < sending_plain_until_ms_));
 }
 
 millis load_meter::slowest_percent_ms() const {
@@ -94,7 +113,11 @@ placement::pressure load_meter::take_window() {
   }
   busy_gauge_.Set(busy_.share(segment_period_ms));
   overloaded_gauge_.Set(overloaded() ? 1 : 0);
-  if (overloaded()) {
+  if (saturated()) {
+    limit_backlog();
+  }
+  was_plain_only_ = plain_only();
+  if (full()) {
     log::warn("overloaded: taking no joins, and sending plain sooner",
               {{"viewers", viewers_.count()},
                {"write_ms", time_to_write_ms(viewers_.watching())},

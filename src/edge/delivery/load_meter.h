@@ -25,14 +25,20 @@ class load_meter {
   void request_read(millis age_ms);
   /// A held request got its segment this long after the base arrived.
   void segment_sent(millis wait_ms);
+  void plain_sent();
 
   [[nodiscard]] millis time_to_write_ms(std::size_t responses) const;
   /// Reading and writing alone take so much of the loop that it can afford nothing optional.
   [[nodiscard]] bool overloaded() const;
   /// It is overloaded, and has no time even for the overlays that most viewers share.
   [[nodiscard]] bool plain_only() const;
-  /// The loop has hardly been idle lately, whatever it is busy with.
+  /// The loop has hardly been idle for a whole period, whatever it is busy with. A burst alone can fill any
+  /// shorter span.
   [[nodiscard]] bool saturated() const;
+  /// So many have joined, and have yet to be read, that more would not be served before they gave up.
+  [[nodiscard]] bool busy() const;
+  /// It can take no more viewers. Slow writes alone do not make it so, while everyone still gets an overlay.
+  [[nodiscard]] bool full() const;
 
   /// Since the last call. The caller knows about compositing.
   placement::pressure take_window();
@@ -41,6 +47,7 @@ class load_meter {
   static constexpr millis bucket_ms = 10;
 
   void note_overload();
+  void limit_backlog();
   [[nodiscard]] bool writes_too_slow() const;
   [[nodiscard]] millis slowest_percent_ms() const;
 
@@ -54,7 +61,10 @@ class load_meter {
   double recent_responses_ = 500;
   double recent_write_ms_ = 0;
   millis overloaded_until_ms_ = 0;
+  millis lagging_until_ms_ = 0;
+  millis sending_plain_until_ms_ = 0;
   millis backlog_limited_ms_ = 0;
+  bool was_plain_only_ = false;  // at the end of the last window
 
   millis write_ms_ = 0;
   millis held_back_ms_ = 0;
@@ -63,7 +73,7 @@ class load_meter {
   prometheus::Gauge& busy_gauge_ =
       util::gauge("touchline_loop_busy_ratio", "The share of the last 2 s in which the event loop had work.");
   prometheus::Gauge& overloaded_gauge_ =
-      util::gauge("touchline_overloaded", "1 while the loop can afford only plain segments and no joins.");
+      util::gauge("touchline_overloaded", "1 while writes or reads take so long that plain is sent sooner.");
 };
 
 }  // namespace touchline::edge

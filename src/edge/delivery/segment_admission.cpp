@@ -96,6 +96,7 @@ viewer_slot* segment_admission::admit(const session_request& request, segment_nu
   if (!std::exchange(viewer->connected,
                      true)) {  // a reservation lacks the claims that are fixed after placement
     viewer->place.session = request.session;
+    edge_.viewers.stop_expecting(*viewer);
   }
   viewer->heard_ms = edge_.clock.now_ms();
   viewer->place.movable = !viewer->uses_playlist && (viewer->place.movable || request.http.parameter("wait"));

@@ -98,6 +98,9 @@ void segment_sender::send_video(const segment_request& request, const render::de
     responses_.add_header(response, "Touchline-Track", request.track);
   }
   request.reply.respond(response);
+  if (plain && request.early) {
+    load_.plain_sent();
+  }
   if (completes) {
     load_.link().segment_sent(seal.sealed.duration_ms());
     stats_.sent(plain, request.early ? std::optional(wait_ms) : std::nullopt);

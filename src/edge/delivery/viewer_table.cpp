@@ -34,11 +34,13 @@ viewer_slot& viewer_table::take(const session_claims& session, bool just_joined)
   taken = {.place = {.session = session, .choice = session.first_choice, .since_ms = now_ms},
            .lease = sessions_.attach(session, just_joined),
            .taken = true,
+           .arriving = just_joined,
            .heard_ms = now_ms};
   session_text(session.session).copy(taken.session_text.data(), taken.session_text.size());
   by_session_.emplace(session.session, &taken);
   by_lease_.resize(std::max<std::size_t>(by_lease_.size(), taken.lease + 1));
   by_lease_[taken.lease] = &taken;
+  arriving_ += just_joined ? 1 : 0;
   ++by_nearest_site_[session.nearest_site];
   ++by_shard_[session.session.shard];
   viewers_.Set(count());
@@ -49,6 +51,7 @@ void viewer_table::release(viewer_slot& held) {
   if (!std::exchange(held.taken, false)) {
     return;
   }
+  stop_expecting(held);
   by_session_.erase(held.place.session.session);
   --by_nearest_site_[held.place.session.nearest_site];
   if (const shard_id shard = held.place.session.session.shard; --by_shard_[shard] == 0) {
@@ -85,6 +88,9 @@ void viewer_table::release_silent() {
   for (viewer_slot& each : all_) {
     if (each.taken && each.heard_ms <= now_ms - silence_ms) {
       release(each);
+    }
+    if (each.heard_ms <= now_ms - sweep_every_ms) {
+      stop_expecting(each);
     }
     quiet_ += each.taken && each.requests == 0 && each.heard_ms <= now_ms - quiet_ms ? 1 : 0;
   }

@@ -26,6 +26,7 @@ struct viewer_slot {
   std::uint16_t requests = 0;  // being held; a slot that is released lasts until they are answered
   bool taken = false;
   bool connected = false;  // until then it is only a reservation
+  bool arriving = false;   // it has just joined, and its first request is expected
   bool uses_playlist = false;
   bool quorum_lost = false;    // its replicas could not be reached when last asked
   bool told_to_retry = false;  // its last answer was a 204 for a segment that existed
@@ -53,10 +54,13 @@ class viewer_table {
   viewer_slot& take(const session_claims& session, bool just_joined);
   void release(viewer_slot& held);
   void request_ended(viewer_slot& held);
+  void stop_expecting(viewer_slot& held) { arriving_ -= std::exchange(held.arriving, false) ? 1 : 0; }
 
   [[nodiscard]] std::uint32_t count() const { return by_session_.size(); }
   /// Without those who seem to have left and said no goodbye. They keep a slot, but cost no write.
   [[nodiscard]] std::uint32_t watching() const { return count() - std::min(count(), quiet_); }
+  /// Those who joined in the last second or two, and have not asked for a segment yet.
+  [[nodiscard]] std::uint32_t arriving() const { return arriving_; }
   void for_each(const std::function<bool(const placement::viewer_slot&)>& visit) const;
   /// How many there are, by the site that got their join.
   [[nodiscard]] const std::map<site_id, std::uint32_t>& by_nearest_site() const { return by_nearest_site_; }
@@ -76,6 +80,7 @@ class viewer_table {
   std::map<site_id, std::uint32_t> by_nearest_site_;
   std::map<shard_id, std::uint32_t> by_shard_;  // none is 0
   std::uint32_t quiet_ = 0;                     // at the last sweep
+  std::uint32_t arriving_ = 0;
   util::timer sweep_;
   prometheus::Gauge& viewers_;
 };
