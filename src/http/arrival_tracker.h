@@ -31,6 +31,12 @@ class arrival_tracker {
     bytes_read(now_ms);
   }
 
+  /// The loop saw the current request come, so the kernel need not be asked.
+  void request_seen(millis at_ms) {
+    last_bytes_ms_ = at_ms;
+    kernel_queried_ = true;
+  }
+
   /// More of the current request has been read.
   void bytes_read(millis now_ms) {
     last_bytes_ms_ = now_ms;

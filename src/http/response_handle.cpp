@@ -36,6 +36,10 @@ bool response_handle::client_gone() const {
   return !open() || responder_->client_gone();
 }
 
+bool response_handle::client_seen_to_go() const {
+  return !open() || responder_->client_seen_to_go();
+}
+
 bool response_handle::has_room_for_standby() const {
   return open() && responder_->has_room_for_standby();
 }
@@ -48,7 +52,7 @@ bool response_handle::drop_if_abandoned() const {
   // Some clients close their sending side straight after a request, and still read the response. This is
   // longer than a first request is ever deferred, and shorter than a player's timeout.
   constexpr millis half_close_grace_ms = 450;
-  if (!open() || age_ms() < half_close_grace_ms || !client_gone()) {
+  if (!open() || !client_seen_to_go() || age_ms() < half_close_grace_ms) {
     return false;
   }
   count_abandoned();

@@ -20,6 +20,7 @@ class responder {
   [[nodiscard]] virtual millis completed_ms() = 0;
   [[nodiscard]] virtual bool pipelined() const { return false; }
   [[nodiscard]] virtual bool client_gone() const = 0;
+  [[nodiscard]] virtual bool client_seen_to_go() const { return client_gone(); }
   [[nodiscard]] virtual bool has_room_for_standby() const { return true; }
   [[nodiscard]] virtual millis probe_client() = 0;
   virtual void respond(const response& whole) = 0;
@@ -55,6 +56,8 @@ class response_handle {
   /// The client has closed or reset the connection, whether or not this process has read that far. An encoder
   /// that does not wait for responses has gone too, and its upload is still good. Costs a system call.
   [[nodiscard]] bool client_gone() const;
+  /// The same, as of the loop's last look at its sockets, and with no system call.
+  [[nodiscard]] bool client_seen_to_go() const;
   /// For a write that must not outlive its client. A kernel that has had to send a request again holds back
   /// its FIN until the request is acknowledged, so a client can have gone long ago and not look it. This
   /// acknowledges at once, and returns the time, on now_ms(), by which client_gone() will know: a round trip

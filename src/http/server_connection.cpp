@@ -14,6 +14,8 @@ constexpr millis hang_up_timeout_ms = 2000;
 /// Writes that probe their client are dropped 500 ms after they arrive, and a distant client's must still
 /// pass.
 constexpr millis max_probe_ms = 400;
+/// Two looks at the sockets that are this close together date a GET well enough.
+constexpr millis max_dating_error_ms = 25;
 /// A client that sends or reads a body more slowly than this runs out of time in the end.
 constexpr std::size_t min_body_bytes_per_ms = 64;
 
@@ -46,13 +48,18 @@ void server_connection::on_ready(std::uint32_t events) {
     missed_events_ |= events;
     return;
   }
+  input_seen_ms_.reset();
   if (events != 0 && !std::exchange(is_new_, false)) {
     input_after_ms_ = ready_after_ms();
+    if (!stream_.has_input() && readable_by_ms() - ready_after_ms() <= max_dating_error_ms) {
+      input_seen_ms_ = readable_by_ms();
+    }
   }
   const std::size_t queued_before = stream_.queued_bytes();
   stream_.notice(events);
   // Closing costs more than serving, and clients who give up do so by the thousand.
-  if (level() == priority::reads && events != 0 && stream_.hung_up()) {
+  const bool reading = level() == priority::reads || level() == priority::prompt_reads;
+  if (reading && events != 0 && stream_.hung_up()) {
     server_.owner.client_poller().set_level(*this, priority::handshakes);
     stream_.revisit();
     return;
@@ -76,7 +83,11 @@ void server_connection::on_ready(std::uint32_t events) {
 }
 
 bool server_connection::client_gone() const {
-  return stream_.hung_up() || stream_.ended() || io::peer_has_closed(stream_.fd());
+  return client_seen_to_go() || io::peer_has_closed(stream_.fd());
+}
+
+bool server_connection::client_seen_to_go() const {
+  return stream_.hung_up() || stream_.ended() || hang_up_waits();
 }
 
 millis server_connection::probe_client() {

@@ -66,6 +66,7 @@ class server_connection final : public io::watcher, public responder, body_sched
   [[nodiscard]] millis completed_ms() override { return arrival_.last_bytes_ms(stream_.fd(), now_ms()); }
   [[nodiscard]] bool pipelined() const override { return arrival_.pipelined(); }
   [[nodiscard]] bool client_gone() const override;
+  [[nodiscard]] bool client_seen_to_go() const override;
   [[nodiscard]] bool has_room_for_standby() const override {
     return server_.open_connections <= server_.options.max_connections / 2;
   }
@@ -158,8 +159,9 @@ class server_connection final : public io::watcher, public responder, body_sched
   std::unique_ptr<waiting_body> waiting_body_;
   delivery_watch deliveries_;
   std::uint64_t serial_ = 0;
-  millis input_after_ms_ = 0;    // what is read now came no earlier than this
-  millis waiting_since_ms_ = 0;  // on the running clock
+  millis input_after_ms_ = 0;            // what is read now came no earlier than this
+  std::optional<millis> input_seen_ms_;  // and at about this time, if the loop was watching
+  millis waiting_since_ms_ = 0;          // on the running clock
   std::size_t accounted_bytes_ = 0;
   std::size_t accounted_queued_bytes_ = 0;
   std::uint32_t missed_events_ = 0;  // while it is lent

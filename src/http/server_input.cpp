@@ -115,6 +115,9 @@ void server_connection::begin_request(const http_message& head, bool whole, bool
   phase_ = whole ? phase::held : phase::receiving;
   arrival_.request_began(more_follows ? std::optional(input_after_ms_) : std::nullopt, now_ms());
   is_get_ = method_named(head.method) == method::get;
+  if (is_get_ && whole && input_seen_ms_) {
+    arrival_.request_seen(*input_seen_ms_);
+  }
   coding_ = content_coding::identity;
   style_ = {.cors = head.target.starts_with("/v1"),
             .head_only = head.method == "HEAD",

@@ -219,6 +219,7 @@ int loop::state::serve_peers(timer_id newest_allowed) {
 
 void loop::state::collect_clients() {
   if (std::exchange(clients_ready.raised, false)) {
+    clients.set_time(monotonic_ms());
     while (clients.collect(0, clients_polled_ms) == poller::max_batch) {
     }
   }

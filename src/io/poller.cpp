@@ -6,6 +6,10 @@
 
 namespace touchline::io {
 
+bool watcher::hang_up_waits() const {
+  return (events_ & EPOLLRDHUP) != 0;
+}
+
 poller::poller() : epoll_(checked_fd(epoll_create1(EPOLL_CLOEXEC), "an epoll instance")) {}
 
 bool poller::add(int fd, std::uint32_t events, watcher& target) {
@@ -50,6 +54,9 @@ int poller::collect(millis timeout_ms, millis last_polled_ms) {
     auto& target = *static_cast<watcher*>(events[i].data.ptr);
     if (target.events_ == 0) {
       target.ready_after_ms_ = last_polled_ms;
+    }
+    if ((target.events_ & EPOLLIN) == 0) {
+      target.readable_by_ms_ = now_ms_;
     }
     target.events_ |= events[i].events;
     revisit(target);

@@ -28,9 +28,14 @@ class watcher
   [[nodiscard]] util::priority level() const { return level_; }
   /// The events that it was last told of happened no earlier than this, on the monotonic clock.
   [[nodiscard]] millis ready_after_ms() const { return ready_after_ms_; }
+  /// Its input, if it was told of any, had come by this time.
+  [[nodiscard]] millis readable_by_ms() const { return readable_by_ms_; }
+  /// The other end has closed, and the watcher has yet to be told.
+  [[nodiscard]] bool hang_up_waits() const;
 
  private:
   friend class poller;
+  millis readable_by_ms_ = 0;
   millis ready_after_ms_ = 0;
   millis queued_ms_ = 0;
   std::uint32_t events_ = 0;

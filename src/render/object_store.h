@@ -52,7 +52,7 @@ struct source {
   buffer_chain plain;
   boost::unordered_flat_map<combination, object, unseeded_hash> objects;
   std::vector<combination> unrouted;
-  std::vector<std::pair<combination, waiter>> plain_waiters;  // until it is prepared
+  std::map<combination, absl::InlinedVector<waiter, 2>> plain_waiters;  // until it is prepared
   bool open = false;  // somebody may be waiting for one of its objects
   millis used_ms = 0;
   std::size_t bytes = 0;

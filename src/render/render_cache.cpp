@@ -172,8 +172,8 @@ void render_cache::prepare(const source_key& key, const feed::match& match, shar
     log::error("a segment could not be prepared", {{"segment", key.sequence}, {"cause", failure.what()}});
   }
   from.now = from.prepared ? source::state::prepared : source::state::unavailable;
-  for (const auto& [variant, who] : std::exchange(from.plain_waiters, {})) {
-    deliver_plain({key, variant}, from, {who});
+  for (auto& [variant, waiters] : std::exchange(from.plain_waiters, {})) {
+    deliver_plain({key, variant}, from, std::move(waiters));
   }
   std::vector<node_id> disappointed;
   for (auto& [variant, wanted] : from.objects) {
@@ -319,9 +319,8 @@ void render_cache::complete(const object_key& key, object& wanted, buffer_chain 
 void render_cache::deliver_plain(const object_key& key, source& from,
                                  absl::InlinedVector<waiter, 2> waiters) {
   if (from.now == source::state::preparing || !from.arrived()) {
-    for (const waiter who : waiters) {
-      from.plain_waiters.emplace_back(key.variant, who);
-    }
+    auto& waiting = from.plain_waiters[key.variant];
+    waiting.insert(waiting.end(), waiters.begin(), waiters.end());
     return;
   }
   try {

@@ -6,7 +6,7 @@ namespace touchline::util {
 namespace {
 
 /// What these leave over goes to the first class that has work.
-constexpr std::array<std::int64_t, priority_count> min_share_percent{20, 20, 10, 10, 20, 5, 5};
+constexpr std::array<std::int64_t, priority_count> min_share_percent{20, 10, 20, 10, 20, 5, 5};
 
 /// Bounds what a freeze, or one very long task, can add to a class's account or take from it.
 constexpr std::int64_t max_owed_us = 5 * priority_arbiter::slice_us;

@@ -15,9 +15,9 @@ namespace touchline::util {
 
 enum class priority : std::uint8_t {
   peers,         // other nodes' messages, results from other threads, and timers that name no class
+  prompt_reads,  // requests from clients that do not long-poll, and so cannot wait for a slow burst to end
   writes,        // responses to clients
   compositing,   // starting and finishing composites
-  prompt_reads,  // requests from clients that do not long-poll, and so allow little time for a response
   reads,         // other requests from clients
   handshakes,    // opening and closing connections
   upkeep,        // repair, compaction, reports

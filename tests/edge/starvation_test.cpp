@@ -78,6 +78,15 @@ TEST_P(starvation, when_not_all_fit_as_many_as_do_are_kept_on_time_and_the_rest_
   }
 }
 
+TEST_P(starvation, a_burst_that_would_last_many_periods_does_not_hold_up_those_who_were_served_first) {
+  net.patient = true;
+  fill(2000);
+  net.set_costs(costs_at(200));
+  const auto seen = net.run_s(10);
+  const double fit = 2'000'000 / ((costs_at(1).read_us + costs_at(1).write_us) * 200);
+  EXPECT_GT(static_cast<double>(seen.own + seen.plain - seen.late), 0.7 * fit * 3 * 5);
+}
+
 TEST_P(starvation, viewers_who_were_lost_in_a_worse_moment_come_back_although_the_machine_stays_starved) {
   fill(2000);
   net.set_costs(costs_at(60));

@@ -95,7 +95,7 @@ TEST(PriorityArbiter, GivesAShortBurstEverythingAndThenEachClassItsShare) {
   EXPECT_THAT(slices, ::testing::ElementsAre(100, 0, 0, 0, 0, 0, 0));
   run(100);
   run(1000);
-  EXPECT_THAT(slices, ::testing::ElementsAre(300, 200, 100, 100, 200, 50, 50));
+  EXPECT_THAT(slices, ::testing::ElementsAre(300, 100, 200, 100, 200, 50, 50));
 }
 
 TEST(SimulatedNode, APauseIsLeftOutOfTheRunningClock) {

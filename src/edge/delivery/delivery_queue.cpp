@@ -22,9 +22,9 @@ void delivery_queue::burst_began() {
 }
 
 /// An overloaded machine needs all of a player's time-out for writing, and a long poll that has just been
-/// answered can wait. The few other requests cannot wait that long, so they keep their share of the loop.
+/// answered can wait. The few other requests cannot wait that long, so they are still read.
 millis delivery_queue::defer_left_ms() const {
-  const millis span_ms = load_.overloaded() ? tune::overload_lag_ms() : answer_within_ms;
+  const millis span_ms = load_.overloaded() ? tune::max_write_ms() : answer_within_ms;
   return deferring_since_ms_ ? std::max<millis>(*deferring_since_ms_ + span_ms - clock_.now_ms(), 0) : 0;
 }
 

@@ -7,7 +7,6 @@
 namespace touchline::edge {
 namespace {
 
-constexpr double min_responses_remembered = 1000;
 /// A sign of overload lasts into the next burst, whose first writes would otherwise have to show it again.
 constexpr millis lasts_ms = segment_period_ms + on_time_ms;
 
@@ -18,13 +17,7 @@ load_meter::load_meter(util::scheduler& clock, viewer_link& link, const viewer_t
 
 void load_meter::wrote(std::uint32_t responses, millis elapsed_ms) {
   write_ms_ += elapsed_ms;
-  recent_responses_ += responses;
-  recent_write_ms_ += static_cast<double>(elapsed_ms);
-  const double responses_remembered = std::max(min_responses_remembered, viewers_.watching() / 2.0);
-  if (recent_responses_ > responses_remembered) {
-    recent_write_ms_ *= responses_remembered / recent_responses_;
-    recent_responses_ = responses_remembered;
-  }
+  cost_.record(responses, elapsed_ms, viewers_.watching());
   if (writes_too_slow()) {
     note_overload();
   }
@@ -39,9 +32,7 @@ void load_meter::note_overload() {
 void load_meter::limit_backlog() {
   if (const millis now_ms = clock_.now_ms(); now_ms - backlog_limited_ms_ >= tune::review_every_ms()) {
     backlog_limited_ms_ = now_ms;
-    const double writes =
-        static_cast<double>(tune::accept_backlog_ms()) * recent_responses_ / (recent_write_ms_ + 1);
-    connections_.limit_backlog(static_cast<int>(std::ceil(writes)), lasts_ms);
+    connections_.limit_backlog(cost_.responses_in(tune::accept_backlog_ms()), lasts_ms);
   }
 }
 
@@ -64,10 +55,6 @@ void load_meter::plain_sent() {
 
 void load_meter::segment_sent(millis wait_ms) {
   ++waits_.at(static_cast<std::size_t>(std::min(wait_ms, promised_ms) / bucket_ms));
-}
-
-millis load_meter::time_to_write_ms(std::size_t responses) const {
-  return static_cast<millis>(static_cast<double>(responses) * recent_write_ms_ / recent_responses_);
 }
 
 bool load_meter::overloaded() const {
@@ -109,7 +96,7 @@ placement::pressure load_meter::take_window() {
   window.link.busy_ms += std::exchange(held_back_ms_, 0);
   waits_ = {};
   if (window.link.bytes == 0) {
-    recent_write_ms_ /= 2;  // or a machine that is sent nothing would stay overloaded
+    cost_.fade();
   }
   busy_gauge_.Set(busy_.share(segment_period_ms));
   overloaded_gauge_.Set(overloaded() ? 1 : 0);

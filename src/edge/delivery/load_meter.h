@@ -8,6 +8,7 @@
 
 #include "edge/delivery/link_meter.h"
 #include "edge/delivery/viewer_table.h"
+#include "edge/delivery/write_cost.h"
 #include "model/tunables.h"
 #include "util/utilisation_meter.h"
 
@@ -27,7 +28,7 @@ class load_meter {
   void segment_sent(millis wait_ms);
   void plain_sent();
 
-  [[nodiscard]] millis time_to_write_ms(std::size_t responses) const;
+  [[nodiscard]] millis time_to_write_ms(std::size_t responses) const { return cost_.time_for_ms(responses); }
   /// Reading and writing alone take so much of the loop that it can afford nothing optional.
   [[nodiscard]] bool overloaded() const;
   /// It is overloaded, and has no time even for the overlays that most viewers share.
@@ -57,9 +58,7 @@ class load_meter {
   const viewer_table& viewers_;
   util::utilisation_meter busy_;
 
-  // About the last half of a burst. It starts with some that cost nothing, so that a few set no limit.
-  double recent_responses_ = 500;
-  double recent_write_ms_ = 0;
+  write_cost cost_;
   millis overloaded_until_ms_ = 0;
   millis lagging_until_ms_ = 0;
   millis sending_plain_until_ms_ = 0;

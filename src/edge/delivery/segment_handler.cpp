@@ -147,10 +147,13 @@ void segment_handler::await_lease(id which) {
 void segment_handler::await_object(id which) {
   segment_request& request = *held_.find(which);
   viewer_slot& viewer = *request.viewer;
-  const auto variant = request.variant_for(edge_.sessions.last_known(viewer.lease).choice);
   request.now = step::await_object;
+  request.wants_plain = load_.plain_only() && !request.is_audio();
+  const auto variant = request.wants_plain
+                           ? std::nullopt
+                           : request.variant_for(edge_.sessions.last_known(viewer.lease).choice);
   request.variant = variant.value_or(combination{});
-  if ((!variant && request.segment_exists()) || (load_.plain_only() && !request.is_audio())) {
+  if (request.wants_plain || (!variant && request.segment_exists())) {
     cache_.get_plain(request.key(), which);
     return;
   }
@@ -208,7 +211,11 @@ bool segment_handler::write(const delivery_queue::item& next) {
   const segment_request& request = *held_.find(next.request);
   if (!next.ready) {
     on_wait_over(next.request);
-  } else if (request.now != step::await_lease && request.variant == next.requested) {
+  } else if (request.now == step::await_lease || request.variant != next.requested) {
+    return false;
+  } else if (next.ready->variant && request.part == 0 && !request.is_audio() && load_.plain_only()) {
+    cache_.get_plain(request.key(), next.request);  // the overlay is made, but its receipt would cost more
+  } else {
     send(next.request, *next.ready);
   }
   return !held_.parked(next.request);
@@ -242,7 +249,11 @@ void segment_handler::finish(id which) {
 void segment_handler::watch_burst() {
   if (const answer_deadlines rules = deadlines(); rules.burst_too_slow()) {
     for (const id which : held_.all()) {
-      if (const auto waiting = held_.find(which)->waiting(rules.now_ms); rules.needs_plain(waiting)) {
+      const segment_request& request = *held_.find(which);
+      if (request.wants_plain) {
+        continue;
+      }
+      if (const auto waiting = request.waiting(rules.now_ms); rules.needs_plain(waiting)) {
         held_.set_deadline(which, rules.answer_from_ms(waiting));
       }
     }

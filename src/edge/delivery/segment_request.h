@@ -27,6 +27,7 @@ struct segment_request {
   std::uint16_t part = 0;  // counted from 1; 0 is the whole segment
   combination variant;     // what it waits for
   step now = step::await_object;
+  bool wants_plain = false;  // the machine was sending nothing else when it came
   bool has_wait = false;
   bool early = false;     // it came before the segment did
   std::uint8_t hops = 0;  // times that machines have redirected it for want of a lease
@@ -43,7 +44,7 @@ struct segment_request {
   [[nodiscard]] millis lease_margin_ms() const;
   /// Since its segment reached the site.
   [[nodiscard]] millis age_ms(millis now_ms) const;
-  /// No answer can be in time any more, or its viewer has given up. That may cost a system call.
+  /// No answer can be in time any more, or its viewer has given up.
   [[nodiscard]] bool lost(millis now_ms) const;
   /// What that segment shows a viewer with those choices. Until it is sealed, the newest seal is the best
   /// guess.

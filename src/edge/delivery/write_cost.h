@@ -1,0 +1,34 @@
+// What one response costs the loop, in elapsed time.
+//
+// It remembers about half a burst, since the last writes of one are not like the first. But when a neighbour
+// takes the processor, that would be half a slow burst too long, so a steep rise is believed at once.
+#pragma once
+
+#include <cstdint>
+
+#include "util/types.h"
+
+namespace touchline::edge {
+
+class write_cost {
+ public:
+  /// That many responses took that long, on a machine with that many viewers.
+  void record(std::uint32_t responses, millis elapsed_ms, std::uint32_t viewers);
+  /// For a machine that has nothing to write, and would otherwise never see relief.
+  void fade() { remembered_.ms /= 2; }
+
+  [[nodiscard]] millis time_for_ms(std::size_t responses) const;
+  [[nodiscard]] int responses_in(millis span_ms) const;
+
+ private:
+  struct sum {
+    double responses = 0;
+    double ms = 0;
+  };
+
+  sum remembered_{.responses = 500};  // it starts with some that cost nothing, so that a few set no limit
+  sum before_latest_ = remembered_;
+  sum latest_;
+};
+
+}  // namespace touchline::edge
