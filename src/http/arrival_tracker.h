@@ -11,7 +11,7 @@
 #include <optional>
 #include <utility>
 
-#include "io/socket.h"
+#include "io/tcp_info.h"
 
 namespace touchline::http {
 

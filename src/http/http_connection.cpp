@@ -6,6 +6,7 @@
 #include "http/http_reader.h"
 #include "io/dialer.h"
 #include "io/stream.h"
+#include "io/tcp_info.h"
 #include "util/bytes.h"
 
 namespace touchline::http {

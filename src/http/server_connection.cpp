@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "io/tcp_info.h"
 #include "util/log.h"
 
 namespace touchline::http {

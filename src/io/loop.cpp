@@ -88,7 +88,7 @@ struct loop::state {
   /// Returns how many of the peers' sockets were served.
   int run_turn();
   void wait_for_input();
-  int serve_peers(timer_id newest_allowed);
+  int serve_peers(std::uint64_t max_added);
   void collect_clients();
   void run_slice(priority level);
   void run_posted();
@@ -199,7 +199,7 @@ void loop::state::wait_for_input() {
   clients.set_time(woke_ms);
 }
 
-int loop::state::serve_peers(timer_id newest_allowed) {
+int loop::state::serve_peers(std::uint64_t max_added) {
   const int served = peers.run_batch(priority::peers);
   if (std::exchange(wakeup_ready.raised, false)) {
     run_signal_handlers();
@@ -208,7 +208,7 @@ int loop::state::serve_peers(timer_id newest_allowed) {
   const millis now_ms = monotonic_ms();
   lags[index_of(priority::peers)].record(now_ms, now_ms - timers.first_deadline_ms(priority::peers));
   for (int ran = 0; ran < timer_batch; ++ran) {
-    const auto task = timers.take_due(priority::peers, now_ms, newest_allowed);
+    const auto task = timers.take_due(priority::peers, now_ms, max_added);
     if (!task) {
       break;
     }
@@ -227,11 +227,11 @@ void loop::state::collect_clients() {
 
 void loop::state::run_slice(priority level) {
   const millis now_ms = charged_until_us / 1000;
-  const timer_id newest_allowed = timers.newest();
+  const std::uint64_t max_added = timers.added();
   const std::int64_t end_us = charged_until_us + util::priority_arbiter::slice_us;
   lags[index_of(level)].record(now_ms, now_ms - first_due_ms(level));
   for (int calls = 0; calls < max_calls_per_slice && !is_paused(level); ++calls) {
-    const auto task = timers.take_due(level, now_ms, newest_allowed);
+    const auto task = timers.take_due(level, now_ms, max_added);
     if (task) {
       task();
     }
@@ -243,10 +243,10 @@ void loop::state::run_slice(priority level) {
 }
 
 int loop::state::run_turn() {
-  const timer_id newest_before_input = timers.newest();
+  const std::uint64_t added_before_input = timers.added();
   const bool polls_clients = !clients_muted;
   wait_for_input();
-  const int served = serve_peers(newest_before_input);
+  const int served = serve_peers(added_before_input);
   collect_clients();
   if (polls_clients) {
     clients_polled_ms = woke_ms;

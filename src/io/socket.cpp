@@ -7,7 +7,6 @@
 #include <sys/ioctl.h>
 #include <unistd.h>
 
-#include <algorithm>
 #include <array>
 #include <cstring>
 #include <system_error>
@@ -41,13 +40,6 @@ unique_fd tcp_socket(const socket_address& address) {
     set_option(fd.get(), IPPROTO_TCP, TCP_NODELAY, 1);
   }
   return fd;
-}
-
-tcp_info tcp_state_of(int fd) {
-  tcp_info info{};
-  socklen_t size = sizeof info;
-  getsockopt(fd, IPPROTO_TCP, TCP_INFO, &info, &size);
-  return info;
 }
 
 bool bind_source(int fd, const std::string& host, sa_family_t family) {
@@ -160,26 +152,8 @@ void reset_at_close(int fd) {
   setsockopt(fd, SOL_SOCKET, SO_LINGER, &at_once, sizeof at_once);
 }
 
-bool is_connecting(int fd) {
-  return tcp_state_of(fd).tcpi_state == TCP_SYN_SENT;
-}
-
-bool peer_has_closed(int fd) {
-  return tcp_state_of(fd).tcpi_state != TCP_ESTABLISHED;
-}
-
 void acknowledge_now(int fd) {
   set_option(fd, IPPROTO_TCP, TCP_QUICKACK, 1);
-}
-
-millis round_trip_bound_ms(int fd) {
-  const tcp_info info = tcp_state_of(fd);
-  return (millis{info.tcpi_rtt} + 4 * millis{info.tcpi_rttvar}) / 1000 + 1;
-}
-
-millis ms_since_input(int fd) {
-  constexpr millis longest_kernel_tick_ms = 10;
-  return std::max<millis>(tcp_state_of(fd).tcpi_last_data_recv - longest_kernel_tick_ms, 0);
 }
 
 std::size_t unacknowledged_bytes(int fd) {

@@ -70,17 +70,8 @@ void set_option(int fd, int level, int name, int value);
 /// Closing will drop what is unsent and reset the connection, which leaves no TIME_WAIT behind.
 void reset_at_close(int fd);
 
-/// Its SYN has had no answer yet.
-bool is_connecting(int fd);
-/// The kernel has had the peer's FIN or reset, whether or not what came before it has been read.
-bool peer_has_closed(int fd);
 /// Sends the acknowledgement that the kernel is delaying, if there is one.
 void acknowledge_now(int fd);
-/// The kernel's estimate of the round trip, and four times its variation (RFC 6298), rounded up.
-millis round_trip_bound_ms(int fd);
-/// At least this long ago the kernel last got data from the peer, whether or not it has been read, or the
-/// connection accepted. The kernel counts it in ticks, so the wall clock plays no part.
-millis ms_since_input(int fd);
 /// What the kernel has taken for sending, and the peer has not acknowledged.
 std::size_t unacknowledged_bytes(int fd);
 

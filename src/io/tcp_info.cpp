@@ -9,6 +9,10 @@
 namespace touchline::io {
 namespace {
 
+// Values of `tcpi_state`, which only the C library's header names.
+constexpr std::uint8_t established = 1;
+constexpr std::uint8_t syn_sent = 2;
+
 tcp_info info_of(int fd) {
   tcp_info info{};
   socklen_t size = sizeof info;
@@ -17,6 +21,24 @@ tcp_info info_of(int fd) {
 }
 
 }  // namespace
+
+bool is_connecting(int fd) {
+  return info_of(fd).tcpi_state == syn_sent;
+}
+
+bool peer_has_closed(int fd) {
+  return info_of(fd).tcpi_state != established;
+}
+
+millis round_trip_bound_ms(int fd) {
+  const tcp_info info = info_of(fd);
+  return (millis{info.tcpi_rtt} + 4 * millis{info.tcpi_rttvar}) / 1000 + 1;
+}
+
+millis ms_since_input(int fd) {
+  constexpr millis longest_kernel_tick_ms = 10;
+  return std::max<millis>(info_of(fd).tcpi_last_data_recv - longest_kernel_tick_ms, 0);
+}
 
 millis window_closed_ms(int fd) {
   const tcp_info info = info_of(fd);

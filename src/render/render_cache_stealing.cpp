@@ -1,6 +1,8 @@
 // Work stealing. A machine that has finished its share of a burst tells a few site peers, and each that is
 // still busy requests the last of its own queue from it. Those jobs stay queued where they were, and are
 // cancelled when their result comes, so a thief that fails costs nothing.
+#include <ranges>
+
 #include "render/render_cache.h"
 
 namespace touchline::render {
@@ -33,18 +35,26 @@ bool render_cache::worth_stealing(const source_key& key) const {
 
 void render_cache::on_idle(node_id from) {
   health_.heard(from);
-  std::vector<std::pair<object_key, double>> kept;  // the most urgent first, with their costs
+  struct source_terms {
+    double cost_ms = 0;
+    bool worth_stealing = false;
+  };
+  std::map<source_key, source_terms> terms;
+  std::vector<std::pair<object_key, source_terms>> kept;  // the most urgent first
   double kept_ms = 0;
   scheduler_.for_each_live([&](const object_key& key) {
     if (const object* wanted = store_.find(key); wanted != nullptr && !wanted->upstream) {
-      kept_ms += kept.emplace_back(key, scheduler_.cost_ms(key.source)).second;
+      const auto [entry, is_new] = terms.try_emplace(key.source);
+      if (is_new) {
+        entry->second = {scheduler_.cost_ms(key.source), worth_stealing(key.source)};
+      }
+      kept_ms += kept.emplace_back(key, entry->second).second.cost_ms;
     }
   });
   // This machine and each of those that may offer get an equal share.
   double left_ms = std::min(tune::steal_ms(), kept_ms / (tune::steal_from_peers() + 1));
-  for (; !kept.empty() && kept.back().second > 0 && kept.back().second <= left_ms; kept.pop_back()) {
-    const auto& [key, cost_ms] = kept.back();
-    if (!worth_stealing(key.source)) {
+  for (const auto& [key, its] : kept | std::views::reverse) {
+    if (!its.worth_stealing || its.cost_ms == 0 || its.cost_ms > left_ms) {
       break;
     }
     object& wanted = *store_.find(key);
@@ -53,7 +63,7 @@ void render_cache::on_idle(node_id from) {
     channel_.request(from, key, wanted.viewers + wanted.peer_viewers,
                      std::max<millis>(wanted.due.at_ms - clock_.now_ms(), 1));
     stolen_.Increment();
-    left_ms -= cost_ms;
+    left_ms -= its.cost_ms;
   }
   channel_.flush();
 }
