@@ -119,6 +119,9 @@ void peer_channel::send_unsent(node_id to) {
       return;
     }
     peers_.send(to, rpc::channel::render_bulk, *queue.front().message);
+    if (queue.front().message->size() <= max_gathered_bytes) {
+      small_object_sent_ms_[to] = clock_.now_ms();
+    }
   }
 }
 
@@ -138,6 +141,11 @@ void peer_channel::send_idle(node_id to) {
   wire::control message;
   message.set_idle(true);
   peers_.send_message(to, rpc::channel::render, message);
+}
+
+millis peer_channel::small_object_sent_ms(node_id peer) const {
+  const auto found = small_object_sent_ms_.find(peer);
+  return found == small_object_sent_ms_.end() ? 0 : found->second;
 }
 
 millis peer_channel::heard_ms(node_id peer) const {

@@ -44,6 +44,8 @@ class peer_channel {
 
   /// When that peer last said anything here, on the clock that leaves out stalls.
   [[nodiscard]] millis heard_ms(node_id peer) const;
+  /// When a small object last left for that peer. A large one can take too long to show that its sender lives.
+  [[nodiscard]] millis small_object_sent_ms(node_id peer) const;
 
  private:
   struct unsent {
@@ -59,6 +61,7 @@ class peer_channel {
   std::map<std::pair<node_id, source_key>, wire::control> batches_;
   std::map<node_id, std::deque<unsent>> unsent_;
   absl::flat_hash_map<node_id, millis> heard_ms_;
+  absl::flat_hash_map<node_id, millis> small_object_sent_ms_;
   util::timer flush_timer_;
   util::timer gather_timer_;
 };

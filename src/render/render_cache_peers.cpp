@@ -238,7 +238,8 @@ void render_cache::hedge(std::vector<std::pair<std::uint32_t, object_key>> late)
 }
 
 void render_cache::report_progress(const boost::unordered_flat_set<node_id>& owed) {
-  if (clock_.now_ms() - progress_sent_ms_ < tune::peer_timeout_ms() / 3) {
+  const millis period_ms = tune::peer_timeout_ms() / 3;
+  if (clock_.now_ms() - progress_sent_ms_ < period_ms) {
     return;
   }
   // Peers count silence from the source's arrival, so a burst need not begin with a message to each.
@@ -246,8 +247,12 @@ void render_cache::report_progress(const boost::unordered_flat_set<node_id>& owe
     return;
   }
   owners_.report_slowdown(self_, slowdown());
+  // Composites show progress too, so a report adds to them only if it could have this machine ejected.
+  const bool slow = slowdown() >= tune::outlier_ratio();
   for (const node_id peer : owed) {
-    channel_.send_progress(peer, slowdown());
+    if (slow || clock_.now_ms() - channel_.small_object_sent_ms(peer) >= period_ms) {
+      channel_.send_progress(peer, slowdown());
+    }
   }
 }
 

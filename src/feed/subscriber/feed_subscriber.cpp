@@ -133,6 +133,7 @@ void feed_subscriber::take(node_id from, wire::packet& packet) {
   if (news) {
     update.clear_pass_to();
     send(peers_, beats_.downstream_relays(), packet);
+    peers_.flush();  // or the whole site would wait while this machine prepares its own burst
   }
 
   adopt_map(view_, update);
