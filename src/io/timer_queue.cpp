@@ -4,7 +4,8 @@
 
 namespace touchline::io {
 
-timer_queue::timer_id timer_queue::add(millis deadline_ms, util::priority level, std::function<void()>&& task) {
+timer_queue::timer_id timer_queue::add(millis deadline_ms, util::priority level,
+                                       std::function<void()>&& task) {
   if (spare_.empty()) {
     spare_.push_back(entries_.size());
     entries_.emplace_back();

@@ -36,7 +36,7 @@ class timer_queue {
 
  private:
   struct link : boost::intrusive::list_base_hook<> {
-    timer_id id = 0;           // the low bits of its serial number, and then its index from 1; 0 while it is spare
+    timer_id id = 0;  // the low bits of its serial number, and then its index from 1; 0 while it is spare
     std::uint64_t serial = 0;
   };
   /// No list is empty.

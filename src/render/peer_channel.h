@@ -44,7 +44,8 @@ class peer_channel {
 
   /// When that peer last said anything here, on the clock that leaves out stalls.
   [[nodiscard]] millis heard_ms(node_id peer) const;
-  /// When a small object last left for that peer. A large one can take too long to show that its sender lives.
+  /// When a small object last left for that peer. A large one can take too long to show that its sender
+  /// lives.
   [[nodiscard]] millis small_object_sent_ms(node_id peer) const;
 
  private:

@@ -111,17 +111,19 @@ void lease_table::queue_unleased_acks(lease_id lease) {
 }
 
 void lease_table::queue_ack(lease_id lease, impression seen) {
-  const slot& held = slots_[lease];
-  if (held.in->acks.empty()) {
+  slot& held = slots_[lease];
+  std::vector<queued_acks>& acks = held.in->acks;
+  if (acks.empty()) {
     held.in->first_ack_ms = clock_.now_ms();
   }
-  queued_acks& queued = held.in->acks[held.key];
-  if (queued.runs.empty()) {
+  if (const lease_ref ref{lease, held.generation};
+      held.ack_place >= acks.size() || acks[held.ack_place].of != ref) {
+    held.ack_place = static_cast<std::uint32_t>(acks.size());
+    acks.emplace_back(held.key, ref);
     held.in->schedule->count_ack();
   }
-  queued.of = {lease, held.generation};
-  if (queued.runs.size() < max_queued_runs) {
-    insert(queued.runs, seen);
+  if (run_list& runs = acks[held.ack_place].runs; runs.size() < max_queued_runs) {
+    insert(runs, seen);
   }
 }
 
@@ -199,12 +201,13 @@ void lease_table::add_record(round& batch, lease_ref ref, const session_key& key
 
 lease_table::round lease_table::take_acks(group& from, millis now_ms) {
   round batch{.sent_ms = now_ms};
-  for (auto& [key, queued] : from.acks) {
-    add_record(batch, queued.of, key, queued.runs);
+  batch.leases.reserve(from.acks.size());
+  batch.acks.reserve(from.acks.size());
+  for (queued_acks& queued : from.acks) {
+    add_record(batch, queued.of, queued.key, queued.runs);
     batch.acks.push_back(std::move(queued.runs));
   }
-  // clear() would free the room that the next burst needs.
-  from.acks.erase(from.acks.begin(), from.acks.end());
+  from.acks.clear();
   return batch;
 }
 

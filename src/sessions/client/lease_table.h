@@ -45,8 +45,10 @@ class lease_table {
   struct lease_ref {
     lease_id lease = 0;
     std::uint32_t generation = 0;
+    bool operator==(const lease_ref&) const = default;
   };
   struct queued_acks {
+    session_key key;
     lease_ref of;
     run_list runs;
   };
@@ -56,7 +58,7 @@ class lease_table {
     match_id match = 0;
     round_schedule* schedule = nullptr;  // the match's, which lasts while the group has members
     std::vector<lease_id> members;
-    absl::flat_hash_map<session_key, queued_acks> acks;
+    std::vector<queued_acks> acks;
     std::vector<lease_ref> urgent;
     millis renewed_ms = 0;    // the sending of the last full round that succeeded
     millis tried_ms = 0;      // the sending of the last full round
@@ -74,6 +76,7 @@ class lease_table {
     std::shared_ptr<group> in;
     std::uint32_t place = 0;  // among the group's members
     std::uint32_t generation = 0;
+    std::uint32_t ack_place = 0;  // among the group's acks, if the entry there is its own
     bool ended = false;
     absl::InlinedVector<segment_number, 4> confirmed;
   };

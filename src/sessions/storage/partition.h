@@ -3,7 +3,7 @@
 // reads no session, and two replicas that agree find that out in half a kilobyte.
 #pragma once
 
-#include <absl/container/flat_hash_map.h>
+#include <absl/container/node_hash_map.h>
 
 #include <array>
 #include <optional>
@@ -64,8 +64,9 @@ class partition {
   /// `sign` is 1 for a run that enters the partition, and -1 for one that leaves it.
   void account(const session_key& key, const run& counted, int sign);
 
-  std::array<absl::flat_hash_map<session_key, record>, bucket_count> buckets_;
-  std::array<absl::flat_hash_map<session_key, member_sessions>, bucket_count> members_;
+  // By node, since a flat table of records this large is a third empty, and leaves holes as it grows.
+  std::array<absl::node_hash_map<session_key, record>, bucket_count> buckets_;
+  std::array<absl::node_hash_map<session_key, member_sessions>, bucket_count> members_;
   bucket_digests digests_{};
   std::vector<std::uint64_t> by_sponsor_;
 };
