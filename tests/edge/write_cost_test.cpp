@@ -30,6 +30,15 @@ TEST(write_cost, one_stall_is_not_taken_for_that) {
   EXPECT_LT(cost.time_for_ms(viewers), 150);
 }
 
+TEST(write_cost, nor_are_stalls_in_a_few_lone_writes) {
+  write_cost cost;
+  write_for(cost, 1000, 200);
+  for (int stalls = 0; stalls < 3; ++stalls) {
+    cost.record(1, 50, viewers);
+  }
+  EXPECT_LT(cost.time_for_ms(viewers), 450);
+}
+
 TEST(write_cost, a_few_cheap_writes_at_the_end_of_a_burst_are_not_taken_for_relief) {
   write_cost cost;
   write_for(cost, 2000, 20);

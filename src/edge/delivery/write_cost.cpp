@@ -11,6 +11,8 @@ namespace {
 constexpr double min_responses_remembered = 1000;
 /// One stall can take up half of this, and so no more than double the cost.
 constexpr double latest_span_ms = 2 * util::running_clock::max_turn_ms;
+/// Fewer say more about those stalls than about writing.
+constexpr double min_latest_responses = 250;
 constexpr double steep_rise = 3;
 
 }  // namespace
@@ -23,7 +25,7 @@ void write_cost::record(std::uint32_t responses, millis elapsed_ms, std::uint32_
   if (const double most = std::max(min_responses_remembered, viewers / 2.0); remembered_.responses > most) {
     remembered_ = {most, remembered_.ms * most / remembered_.responses};
   }
-  if (latest_.ms < latest_span_ms) {
+  if (latest_.ms < latest_span_ms || latest_.responses < min_latest_responses) {
     return;
   }
   const double expected_ms = latest_.responses * before_latest_.ms / before_latest_.responses;
