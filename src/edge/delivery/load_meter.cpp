@@ -49,6 +49,12 @@ void load_meter::request_read(millis age_ms) {
   }
 }
 
+void load_meter::first_request_read(millis age_ms) {
+  if (const millis excess_ms = age_ms - tune::join_wait_ms(); excess_ms > 0) {
+    arrivals_slow_until_ms_ = clock_.now_ms() + std::min(excess_ms, tune::join_wait_ms());
+  }
+}
+
 void load_meter::plain_sent() {
   sending_plain_until_ms_ = clock_.now_ms() + lasts_ms;
 }
@@ -72,7 +78,7 @@ bool load_meter::saturated() const {
 }
 
 bool load_meter::busy() const {
-  return time_to_write_ms(viewers_.arriving()) > tune::arrivals_ms();
+  return time_to_write_ms(viewers_.arriving()) > tune::arrivals_ms() || clock_.now_ms() < arrivals_slow_until_ms_;
 }
 
 bool load_meter::full() const {

@@ -24,6 +24,8 @@ class load_meter {
   void held_back(millis elapsed_ms) { held_back_ms_ += elapsed_ms; }
   link_meter& link() { return link_; }
   void request_read(millis age_ms);
+  /// A new viewer's, whose age includes the wait to be accepted and for a handshake.
+  void first_request_read(millis age_ms);
   /// A held request got its segment this long after the base arrived.
   void segment_sent(millis wait_ms);
   void plain_sent();
@@ -36,7 +38,7 @@ class load_meter {
   /// The loop has hardly been idle for a whole period, whatever it is busy with. A burst alone can fill any
   /// shorter span.
   [[nodiscard]] bool saturated() const;
-  /// So many have joined, and have yet to be read, that more would not be served before they gave up.
+  /// Those who have just joined are so many, or wait so long to be read, that more would give up first.
   [[nodiscard]] bool busy() const;
   /// It can take no more viewers. Slow writes alone do not make it so, while everyone still gets an overlay.
   [[nodiscard]] bool full() const;
@@ -61,6 +63,7 @@ class load_meter {
   write_cost cost_;
   millis overloaded_until_ms_ = 0;
   millis lagging_until_ms_ = 0;
+  millis arrivals_slow_until_ms_ = 0;
   millis sending_plain_until_ms_ = 0;
   millis backlog_limited_ms_ = 0;
   bool was_plain_only_ = false;  // at the end of the last window
