@@ -16,7 +16,7 @@ constexpr millis hang_up_timeout_ms = 2000;
 /// pass.
 constexpr millis max_probe_ms = 400;
 /// Two looks at the sockets that are this close together date a GET well enough.
-constexpr millis max_dating_error_ms = 25;
+constexpr millis max_dating_error_ms = 50;
 /// A client that sends or reads a body more slowly than this runs out of time in the end.
 constexpr std::size_t min_body_bytes_per_ms = 64;
 

@@ -54,7 +54,11 @@ rebalancer::rebalancer(util::scheduler& clock, const cluster::map_view& map, vie
 void rebalancer::displaced_arrived(const session_id& session) {
   has_displaced_ = true;
   if (machine_.viewer_count() >= admission_.bounds().bound() && !wave_.pending()) {
-    wave_.once(wave_ms, [this] { relocate_displaced(); });
+    wave_.once(wave_ms, [this] {
+      if (loads_.may_have_room(need::slot)) {  // or every slot would be looked through for nothing
+        relocate_displaced();
+      }
+    });
   }
   if (arrivals_.size() < max_arrivals_remembered) {
     arrivals_.push_back({session, clock_.now_ms()});

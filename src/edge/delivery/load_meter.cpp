@@ -78,7 +78,8 @@ bool load_meter::saturated() const {
 }
 
 bool load_meter::busy() const {
-  return time_to_write_ms(viewers_.arriving()) > tune::arrivals_ms() || clock_.now_ms() < arrivals_slow_until_ms_;
+  return time_to_write_ms(viewers_.arriving()) > tune::arrivals_ms() ||
+         clock_.now_ms() < arrivals_slow_until_ms_;
 }
 
 bool load_meter::full() const {
