@@ -129,6 +129,19 @@ TEST_P(starvation, slow_writes_cost_no_overlay_and_no_join_while_everyone_is_ans
   EXPECT_GT(seen.longest_ms, tune::overload_write_ms());
 }
 
+TEST_P(starvation, people_who_join_and_do_not_watch_keep_nobody_out) {
+  net.set_costs({.write_us = 100, .join_us = 100});
+  fill(500);
+  int placed = 0;
+  for (millis person = 0; person < 2000; ++person) {
+    net.world.at(net.world.now_ms() + person, [this, &placed] {
+      net.edges[0].receive_join(1, {}, [&placed](const auto& place) { placed += place ? 1 : 0; });
+    });
+  }
+  net.run_s(4);
+  EXPECT_EQ(placed, 2000);
+}
+
 TEST_P(starvation, viewers_who_left_without_a_word_do_not_count_towards_overload) {
   net.set_costs({.write_us = 200});
   fill(1200);

@@ -78,8 +78,11 @@ bool load_meter::saturated() const {
 }
 
 bool load_meter::busy() const {
-  return time_to_write_ms(viewers_.arriving()) > tune::arrivals_ms() ||
-         clock_.now_ms() < arrivals_slow_until_ms_;
+  // Some who join do not begin to watch at once. If the loop has time, it is not they who are waiting.
+  constexpr double mostly = 0.75;
+  return clock_.now_ms() < arrivals_slow_until_ms_ ||
+         (time_to_write_ms(viewers_.arriving()) > tune::arrivals_ms() &&
+          busy_.share(tune::join_wait_ms() / 2) > mostly);
 }
 
 bool load_meter::full() const {
