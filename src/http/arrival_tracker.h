@@ -1,7 +1,8 @@
 // When a connection's current request reached this host, which can be long before the process reads it.
 //
 // The kernel says how long ago the socket's newest bytes came. That dates a request that was read whole and
-// alone, and is only asked if the handler wants to know. For a request that was not:
+// alone, and is only asked if the handler wants to know and the loop did not see it come. For one that was
+// not:
 // - one that is read in pieces is dated when its first piece is read;
 // - one that has others behind it, or had one in front, is dated by when the socket was last seen empty;
 // - the first on a TLS connection also waited for as long as the client's hello lay unread.
