@@ -19,7 +19,7 @@ render_cache::render_cache(const render_context& context, delivery_sink& viewers
       threads_a_core_(context.threads / context.cores),
       viewers_(viewers),
       store_(context.clock, context.feed),
-      scheduler_(context.clock, context.run, context.threads,
+      scheduler_(context.clock, context.run, context.threads, context.cores,
                  [this](const object_key& key, buffer_chain body) { on_rendered(key, std::move(body)); }),
       owners_(context.clock, context.view, context.gossip, context.health, context.threads,
               [this] { return slowdown(); }),

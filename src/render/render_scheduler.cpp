@@ -24,11 +24,12 @@ struct render_scheduler::batch {
   std::vector<buffer_chain> results;
 };
 
-render_scheduler::render_scheduler(util::scheduler& clock, executor run, std::uint32_t threads,
+render_scheduler::render_scheduler(util::scheduler& clock, executor run, std::uint32_t threads, double cores,
                                    result_handler on_result)
     : clock_(clock),
       run_(std::move(run)),
       threads_(threads),
+      has_spare_core_(cores > threads),
       on_result_(std::move(on_result)),
       start_timer_(clock, util::priority::compositing) {}
 
@@ -43,7 +44,7 @@ render_scheduler::rank render_scheduler::submit(job work, deadline due, std::uin
 
 void render_scheduler::dispatch() {
   refuse_what_cannot_finish();
-  if (running_.empty() || threads_ > 1) {
+  if (running_.empty() || !yields_to_writes()) {
     start_batches();
   }
 }
@@ -122,8 +123,17 @@ void render_scheduler::refuse(const rank& place, const object_key& key) {
   on_result_(key, {});
 }
 
+bool render_scheduler::has_room_for_batch() const {
+  if (running_.size() < threads_ * batches_a_thread) {
+    return true;
+  }
+  // What has been handed out can no longer be cancelled or stolen, so at least as much stays queued.
+  return has_spare_core_ && running_.size() < threads_ * tune::batches_ahead() && !queue_.empty() &&
+         queue_.begin()->first.kind == urgency::live && queue_.size() > running_.size() * running_.back()->jobs.size();
+}
+
 void render_scheduler::start_batches() {
-  while (running_.size() < threads_ * batches_a_thread) {
+  while (has_room_for_batch()) {
     const std::shared_ptr<batch> work = next_batch();
     if (work->jobs.empty()) {
       return;
@@ -181,9 +191,7 @@ void render_scheduler::finish(const std::shared_ptr<batch>& done, double cpu_ms)
   if (done->kind == urgency::spare) {
     spare_from_ms_ = clock_.now_ms() + 1 + static_cast<millis>(cpu_ms / tune::spare_share() - cpu_ms);
   }
-  // A write serves a viewer far sooner than a composite does, so a lone thread lets the loop's writes go
-  // first.
-  if (threads_ > 1) {
+  if (!yields_to_writes()) {
     start_batches();
   }
   for (std::size_t index = 0; index < done->jobs.size(); ++index) {

@@ -38,7 +38,9 @@ class render_scheduler {
   /// The chain is empty for a job that was refused or that failed.
   using result_handler = std::function<void(const object_key&, buffer_chain)>;
 
-  render_scheduler(util::scheduler& clock, executor run, std::uint32_t threads, result_handler on_result);
+  /// `cores` is what the threads and the loop have between them.
+  render_scheduler(util::scheduler& clock, executor run, std::uint32_t threads, double cores,
+                   result_handler on_result);
 
   /// Nothing starts, and nothing is refused, before dispatch().
   rank submit(job work, deadline due, std::uint32_t viewers);
@@ -72,6 +74,9 @@ class render_scheduler {
 
   void refuse_what_cannot_finish();
   void refuse(const rank& place, const object_key& key);
+  /// A write serves a viewer far sooner than a composite does, so it goes first where they take turns.
+  [[nodiscard]] bool yields_to_writes() const { return threads_ == 1 && !has_spare_core_; }
+  [[nodiscard]] bool has_room_for_batch() const;
   void start_batches();
   std::shared_ptr<batch> next_batch();
   void finish(const std::shared_ptr<batch>& done, double cpu_ms);
@@ -80,6 +85,7 @@ class render_scheduler {
   util::scheduler& clock_;
   executor run_;
   std::uint32_t threads_;
+  bool has_spare_core_;
   result_handler on_result_;
   absl::btree_map<rank, job> queue_;
   std::uint64_t serial_ = 0;

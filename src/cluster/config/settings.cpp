@@ -112,6 +112,7 @@ node_settings settings_for(const settings_file& file, const std::string& node_na
   settings.cores = threads == 0 ? cores : std::min<double>(cores, threads);
   if (file.pin_edges && node.role == process_role::edge) {
     settings.pinned_to = cores_of(file, node);
+    settings.cores = std::min(settings.cores, static_cast<double>(settings.pinned_to.size()));
   }
   settings.burst_mbit_s = or_else(node.burst_mbit_s, file.burst_mbit_s);
   settings.emulate_distance = file.emulate_distance;

@@ -1,0 +1,66 @@
+// How much work the scheduler lets a compositing thread hold, and when it hands over more.
+#include "render/render_scheduler.h"
+
+#include <gtest/gtest.h>
+
+#include "model/tunables.h"
+#include "support/fake_rendering.h"
+
+namespace touchline::render {
+namespace {
+
+/// One thread that finishes a batch only when told. No cost has been measured, so a batch is one job.
+struct held_thread {
+  held_thread(double cores, int jobs, urgency kind = urgency::live)
+      : scheduler(
+            world[0],
+            [this](const std::function<void()>& work, std::function<void(double)> done) {
+              work();
+              held.push_back(std::move(done));
+            },
+            1, cores, [](const object_key&, const buffer_chain&) {}) {
+    const auto source = compositor.prepare({}, {}, {}, share("base"));
+    for (int index = 0; index < jobs; ++index) {
+      scheduler.submit({{{}, testing::nth(index)}, source}, {world.now_ms() + 1000, kind}, 1);
+    }
+    scheduler.dispatch();
+  }
+
+  void finish_one() {
+    const auto done = std::move(held.front());
+    held.pop_front();
+    done(1);
+  }
+
+  testing::fake_world world{1};
+  testing::fake_compositor compositor;
+  std::deque<std::function<void(double)>> held;
+  render_scheduler scheduler;
+};
+
+TEST(render_scheduler, on_one_core_a_thread_gets_more_only_after_the_loops_turn) {
+  held_thread thread(1, 100);
+  EXPECT_EQ(thread.held.size(), 2);
+  thread.finish_one();
+  EXPECT_EQ(thread.held.size(), 1);
+  thread.world.run_for(1);
+  EXPECT_EQ(thread.held.size(), 2);
+}
+
+TEST(render_scheduler, with_a_spare_core_a_thread_is_kept_ahead_of_the_loop) {
+  held_thread thread(1.5, 100);
+  EXPECT_EQ(thread.held.size(), tune::batches_ahead());
+  thread.finish_one();
+  EXPECT_EQ(thread.held.size(), tune::batches_ahead());
+}
+
+TEST(render_scheduler, the_end_of_a_queue_stays_where_peers_can_take_it) {
+  EXPECT_EQ(held_thread(1.5, 6).held.size(), 3);
+}
+
+TEST(render_scheduler, old_segments_never_get_ahead_of_a_new_one) {
+  EXPECT_EQ(held_thread(1.5, 100, urgency::old).held.size(), 2);
+}
+
+}  // namespace
+}  // namespace touchline::render
