@@ -11,6 +11,12 @@ bool response_handle::open() const {
   return responder_ != nullptr && responder_->serves(serial_);
 }
 
+void response_handle::prefetch() const {
+  if (responder_ != nullptr) {
+    responder_->prefetch();
+  }
+}
+
 millis response_handle::arrived_ms() const {
   return open() ? responder_->arrived_ms() : 0;
 }

@@ -23,6 +23,7 @@ class responder {
   [[nodiscard]] virtual bool client_seen_to_go() const { return client_gone(); }
   [[nodiscard]] virtual bool has_room_for_standby() const { return true; }
   [[nodiscard]] virtual millis probe_client() = 0;
+  virtual void prefetch() const {}
   virtual void respond(const response& whole) = 0;
   virtual void begin(const response& start) = 0;
   virtual void append(buffer_chain more, bool last) = 0;
@@ -40,6 +41,8 @@ class response_handle {
 
   /// Whether a response, or more of a streamed one, would still be sent.
   [[nodiscard]] bool open() const;
+  /// Brings the connection into the processor's cache, for a response that is about to be sent.
+  void prefetch() const;
 
   /// When the request began to reach this host, on the scheduler's now_ms(). Time in the accept queue, in a
   /// frozen or starved process's socket and in a delayed TLS handshake all counts, and the wall clock plays

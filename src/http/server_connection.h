@@ -28,6 +28,7 @@
 #include "http/write_threads.h"
 #include "io/pacer.h"
 #include "io/stream.h"
+#include "util/prefetch.h"
 
 namespace touchline::http {
 
@@ -71,6 +72,7 @@ class server_connection final : public io::watcher, public responder, body_sched
     return server_.open_connections <= server_.options.max_connections / 2;
   }
   [[nodiscard]] millis probe_client() override;
+  void prefetch() const override { util::prefetch(*this); }
   void respond(const response& whole) override;
   void begin(const response& start) override;
   void append(buffer_chain more, bool last) override;

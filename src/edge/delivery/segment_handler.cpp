@@ -6,6 +6,7 @@
 #include "edge/delivery/availability.h"
 #include "edge/routes/join_handler.h"
 #include "util/log.h"
+#include "util/prefetch.h"
 
 namespace touchline::edge {
 namespace {
@@ -181,16 +182,14 @@ void segment_handler::preload(std::span<const id> next) {
   absl::InlinedVector<const segment_request*, delivery_queue::preload_count> requests;
   for (const id which : next) {
     if (const segment_request* request = held_.find(which)) {
-      requests.push_back(request);
+      util::prefetch(*requests.emplace_back(request));
     }
   }
   for (const segment_request* request : requests) {
-    __builtin_prefetch(request->viewer);
-    __builtin_prefetch(&request->viewer->lease);
-    __builtin_prefetch(&request->viewer->lease_wanted_ms);
+    util::prefetch(*request->viewer);
   }
   for (const segment_request* request : requests) {
-    static_cast<void>(request->reply.open());
+    request->reply.prefetch();
   }
   for (const segment_request* request : requests) {
     static_cast<void>(edge_.sessions.leased(request->viewer->lease, 0));

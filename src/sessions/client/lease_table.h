@@ -70,7 +70,9 @@ class lease_table {
   };
   struct slot {
     session_key key;
+    // A response needs these three, and leased() brings all of them into the processor's cache.
     preferences known;
+    absl::InlinedVector<segment_number, 4> confirmed;
     millis valid_until_ms = 0;
     millis requested_ms = 0;
     std::shared_ptr<group> in;
@@ -78,7 +80,6 @@ class lease_table {
     std::uint32_t generation = 0;
     std::uint32_t ack_place = 0;  // among the group's acks, if the entry there is its own
     bool ended = false;
-    absl::InlinedVector<segment_number, 4> confirmed;
   };
   /// One batch on its way. The records that carry acknowledgements come first.
   struct round {
