@@ -59,7 +59,8 @@ inline ratio batch_ms({"batch_ms", 3, "ms", 0.1, 100,
                        "Work handed to a compositing thread at once. More is cheaper to hand over, and holds "
                        "up what comes next."});
 inline count batches_ahead({"batches_ahead", 5, "batches", 2, 100,
-                            "Live work that a thread may hold if the machine has more cores than threads. It then works on while the loop writes or waits for a core."});
+                            "Live work that a thread may hold if the machine has more cores than threads. It "
+                            "then works on while the loop writes or waits for a core."});
 inline count refusals_to_double({"refusals_to_double", 16, "segments", 1, 1000,
                                  "A combination refused this often in a row counts double, so that the same "
                                  "viewers do not always get plain."});

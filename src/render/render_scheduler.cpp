@@ -129,7 +129,8 @@ bool render_scheduler::has_room_for_batch() const {
   }
   // What has been handed out can no longer be cancelled or stolen, so at least as much stays queued.
   return has_spare_core_ && running_.size() < threads_ * tune::batches_ahead() && !queue_.empty() &&
-         queue_.begin()->first.kind == urgency::live && queue_.size() > running_.size() * running_.back()->jobs.size();
+         queue_.begin()->first.kind == urgency::live &&
+         queue_.size() > running_.size() * running_.back()->jobs.size();
 }
 
 void render_scheduler::start_batches() {
