@@ -48,6 +48,15 @@ TEST(ClockOffset, TrustsTheQuickestTripAndNoticesAStep) {
   EXPECT_EQ(clock.ahead_ms(), 5000);
 }
 
+TEST(ClockOffset, FollowsDriftButNotAReadingThatWaitedInABurst) {
+  clock_offset clock;
+  clock.sample(1000, 1051, 1002);
+  clock.sample(65'000, 65'540, 65'500);
+  EXPECT_EQ(clock.ahead_ms(), 50);
+  clock.sample(75'000, 75'058, 75'010);
+  EXPECT_EQ(clock.ahead_ms(), 53);
+}
+
 TEST(Envelope, OpensOnlyUnderTheSameTokenAndDirection) {
   using enum message_cipher::direction;
   std::string sealed = message_cipher("token", to_worker).seal("the plan");

@@ -12,11 +12,11 @@ namespace touchline::rehearsal {
 class clock_offset {
  public:
   void sample(millis sent_ms, millis theirs_ms, millis received_ms) {
-    constexpr millis trusted_ms = 60'000;  // clocks drift
+    constexpr millis drift_period_ms = 1000;  // a reading counts as 1 ms slower for each that passes
     const millis trip_ms = received_ms - sent_ms;
     const millis ahead_ms = theirs_ms - (sent_ms + trip_ms / 2);
     const bool stepped = known_ && std::abs(ahead_ms - ahead_ms_) > error_ms() + trip_ms / 2 + 1;
-    if (!known_ || stepped || trip_ms <= trip_ms_ || received_ms - sampled_ms_ > trusted_ms) {
+    if (!known_ || stepped || trip_ms <= trip_ms_ + (received_ms - sampled_ms_) / drift_period_ms) {
       known_ = true;
       ahead_ms_ = ahead_ms;
       trip_ms_ = trip_ms;
