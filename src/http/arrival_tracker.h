@@ -58,6 +58,8 @@ class arrival_tracker {
     return last_bytes_ms_;
   }
 
+  [[nodiscard]] millis hello_unread_ms() const { return extra_wait_ms_; }
+
   /// The current request was read while an earlier one on its connection had yet to be answered.
   [[nodiscard]] bool pipelined() const { return pipelined_; }
 

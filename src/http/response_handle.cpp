@@ -38,6 +38,10 @@ millis response_handle::unread_ms() const {
   return responder_->now_ms() - since_ms;
 }
 
+millis response_handle::hello_unread_ms() const {
+  return open() ? responder_->hello_unread_ms() : 0;
+}
+
 bool response_handle::client_gone() const {
   return !open() || responder_->client_gone();
 }

@@ -18,6 +18,7 @@ class responder {
   [[nodiscard]] virtual millis now_ms() const = 0;
   [[nodiscard]] virtual millis arrived_ms() = 0;
   [[nodiscard]] virtual millis completed_ms() = 0;
+  [[nodiscard]] virtual millis hello_unread_ms() const { return 0; }
   [[nodiscard]] virtual bool pipelined() const { return false; }
   [[nodiscard]] virtual bool client_gone() const = 0;
   [[nodiscard]] virtual bool client_seen_to_go() const { return client_gone(); }
@@ -56,6 +57,8 @@ class response_handle {
   /// The part of that for which the server alone is to blame: since the request's last bytes came. It is 0
   /// for a request that had to wait for an earlier one on its connection.
   [[nodiscard]] millis unread_ms() const;
+  /// For the first request on a TLS connection: how long the client's hello lay unread before that.
+  [[nodiscard]] millis hello_unread_ms() const;
   /// The client has closed or reset the connection, whether or not this process has read that far. An encoder
   /// that does not wait for responses has gone too, and its upload is still good. Costs a system call.
   [[nodiscard]] bool client_gone() const;

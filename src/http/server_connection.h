@@ -65,6 +65,7 @@ class server_connection final : public io::watcher, public responder, body_sched
   [[nodiscard]] millis now_ms() const override { return server_.owner.now_ms(); }
   [[nodiscard]] millis arrived_ms() override { return arrival_.first_bytes_ms(stream_.fd(), now_ms()); }
   [[nodiscard]] millis completed_ms() override { return arrival_.last_bytes_ms(stream_.fd(), now_ms()); }
+  [[nodiscard]] millis hello_unread_ms() const override { return arrival_.hello_unread_ms(); }
   [[nodiscard]] bool pipelined() const override { return arrival_.pipelined(); }
   [[nodiscard]] bool client_gone() const override;
   [[nodiscard]] bool client_seen_to_go() const override;

@@ -49,12 +49,13 @@ class simulated_connection final : public http::responder {
   }
 
   std::uint64_t serial = 0;
+  millis sending_ms = 0;  // from a request's first byte to its last
   std::optional<answer> last;
   std::function<void()> on_response = [] {};
 
   [[nodiscard]] bool serves(std::uint64_t which) const override { return which == serial && !last; }
   [[nodiscard]] millis now_ms() const override { return at_->host.now_ms(); }
-  millis arrived_ms() override { return arrived_ms_; }
+  millis arrived_ms() override { return arrived_ms_ - sending_ms; }
   millis completed_ms() override { return arrived_ms_; }
   [[nodiscard]] bool client_gone() const override { return false; }
   [[nodiscard]] millis probe_client() override { return now_ms(); }
@@ -173,6 +174,7 @@ class simulated_network {
                                who.next = published_ms_[match].size() - 1;
                                who.joined_ms = world.now_ms();
                                who.connection.on_response = [this, &who] { on_response(who); };
+                               who.connection.sending_ms = viewers.size() % 5 == 0 ? slow_sending_ms : 0;
                                ask(who);
                              });
       });
@@ -193,7 +195,8 @@ class simulated_network {
   std::deque<simulated_edge> edges;
   std::deque<viewer> viewers;
   bool stalled = false;
-  bool patient = false;  // viewers keep a silent request open, as players that hedge do
+  bool patient = false;        // viewers keep a silent request open, as players that hedge do
+  millis slow_sending_ms = 0;  // for the requests of one viewer in five
   counts seen;
 
  private:

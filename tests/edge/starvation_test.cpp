@@ -142,6 +142,13 @@ TEST_P(starvation, people_who_join_and_do_not_watch_keep_nobody_out) {
   EXPECT_EQ(placed, 2000);
 }
 
+TEST_P(starvation, viewers_whose_own_links_are_slow_keep_nobody_out_of_a_surge) {
+  net.set_costs({.connection_us = 40, .overlay_us = 10, .join_us = 300});
+  net.slow_sending_ms = 1000;
+  net.join(1, 18'000, 3000);
+  EXPECT_EQ(net.run_s(5).joins_refused, 0);
+}
+
 TEST_P(starvation, viewers_who_left_without_a_word_do_not_count_towards_overload) {
   net.set_costs({.write_us = 200});
   fill(1200);

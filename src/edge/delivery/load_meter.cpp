@@ -49,8 +49,8 @@ void load_meter::request_read(millis age_ms) {
   }
 }
 
-void load_meter::first_request_read(millis age_ms) {
-  if (const millis excess_ms = age_ms - tune::join_wait_ms(); excess_ms > 0) {
+void load_meter::first_request_read(millis unread_ms) {
+  if (const millis excess_ms = unread_ms - tune::join_wait_ms(); excess_ms > 0) {
     arrivals_slow_until_ms_ = clock_.now_ms() + std::min(excess_ms, tune::join_wait_ms());
   }
 }
@@ -78,11 +78,11 @@ bool load_meter::saturated() const {
 }
 
 bool load_meter::busy() const {
+  const bool arrivals_wait = clock_.now_ms() < arrivals_slow_until_ms_ ||
+                             time_to_write_ms(viewers_.arriving()) > tune::arrivals_ms();
   // Some who join do not begin to watch at once. If the loop has time, it is not they who are waiting.
   constexpr double mostly = 0.75;
-  return clock_.now_ms() < arrivals_slow_until_ms_ ||
-         (time_to_write_ms(viewers_.arriving()) > tune::arrivals_ms() &&
-          busy_.share(tune::join_wait_ms() / 2) > mostly);
+  return arrivals_wait && busy_.share(tune::join_wait_ms() / 2) > mostly;
 }
 
 bool load_meter::full() const {

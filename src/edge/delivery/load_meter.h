@@ -24,8 +24,8 @@ class load_meter {
   void held_back(millis elapsed_ms) { held_back_ms_ += elapsed_ms; }
   link_meter& link() { return link_; }
   void request_read(millis age_ms);
-  /// A new viewer's, whose age includes the wait to be accepted and for a handshake.
-  void first_request_read(millis age_ms);
+  /// A new viewer's, which this machine kept waiting that long, to be accepted and for a handshake too.
+  void first_request_read(millis unread_ms);
   /// A held request got its segment this long after the base arrived.
   void segment_sent(millis wait_ms);
   void plain_sent();

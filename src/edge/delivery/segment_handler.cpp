@@ -38,7 +38,7 @@ void segment_handler::get(const session_request& request, std::uint64_t number) 
   }
   const viewer_slot* known = edge_.viewers.find(request.session.session);
   if (known != nullptr && known->arriving) {
-    load_.first_request_read(request.reply.age_ms());
+    load_.first_request_read(request.reply.hello_unread_ms() + request.reply.unread_ms());
   }
   availability state = availability_of(request.match, number, edge_.feed.current());
   if (state == availability::unknown && !edge_.outage.cut_off() &&
