@@ -50,7 +50,7 @@ Compositing is a fixed 1.7 core-seconds of the 3.6 that twelve cores have in 300
 | Gathering small composites for each site peer for 25 ms, and no progress report at a burst's start | The large VM, 66,000 viewers: 325, 299 and 344 ms without, and 291, 307 and 279 with. A full site: 138, 147 and 140 without, and 127, 143 and 155 with, and its median wait rose from 38 to 48 ms. | Yes, for the runs near the limit |
 | Work stealing | See [the long tail](#the-long-tail) | Yes |
 | Each combination's JSON made once | It had been 1% of the loop's time. Not timed by itself. | Yes |
-| Prefetching the whole of each request, viewer, connection and lease (`prefetch.patch`) | Our code took 0.35 of the sends' time against 0.38, and 0.41 in a second run. A small VM cannot show a gain that small, and it puts hooks in three libraries. | No |
+| Prefetching the whole of each request, viewer, connection and lease (`prefetch.patch`) | Our code took 0.35 of the sends' time against 0.38, and 0.41 in a second run. A small VM cannot show a gain that small, and it puts hooks in three libraries. | [Later, in part](speed-after-the-rewrite.md#comparing-within-one-run) |
 | Huge pages for the heap, by `GLIBC_TUNABLES` | 0.35 against 0.41, in one pair, and 286 ms against 284 | No |
 | Popular combinations leave their owner before rare ones do (`popular.patch`) | We expected most composites to stop travelling. 3,725 crossed a full site for each segment against 3,785, and 2,878 against 2,898 with 12 machines. A stricter form failed the test that joiners mostly reach their owner. | No |
 

@@ -1,6 +1,6 @@
 # Speed after the delivery core was rewritten
 
-The rewrite had to be no slower than a79dc75. It was slower, and part of that is mended; "The second look" has the latest figures.
+The rewrite had to be no slower than a79dc75. It was slower, and part of that is mended; "The third look" has the latest figures.
 Every timed run in this first part is from a Zen 3 VM
 with 32 vCPUs, old and new in turn, with a new seed for each pair and every answer checked. None had a violation. `bench/compare.sh`
 repeats them. A star marks a run in which the VM's cores waited over 10 s in all for their host.
@@ -122,8 +122,80 @@ the load generator took 6 ms. A viewer can need three handshakes (the join, its 
 joins for both, so that the row measures watching; nginx's figure is still from the faster ramp. The cost of joining stands, and is
 the first thing to attack next.
 
-## The last comparison
+## After the second look
 
 On 557d7fc the full site's headline is 124 to 131 ms against 111 to 119, and 66,000 viewers wait 282 to 296 ms against 265 to 282. The host was quiet for all six
-runs, so the gap is real. [The manual](../docs/performance.md#one-full-site) has the table. The refused joins are [explained](starved-edges.md#joins); the
-headline's gap is not, beyond the extra messages.
+runs, so the gap is real. The refused joins are [explained](starved-edges.md#joins); the
+headline's gap was not yet.
+
+## The third look: one burst, thread by thread
+
+We expected the slowest 1% to be waiting for something: a relay, a gathered composite, the join ramp. They are not. The worst window is an ordinary one,
+and the slowest 1% come within a few milliseconds of the median edge's last composite. On one host, all 32 vCPUs are busy until then.
+
+| Core-milliseconds in a full site's first 108 ms; Zen 3, four bursts in each of two runs | a79dc75 | With the new timers and fewer reports |
+|---|---|---|
+| Compositing | 1,547, 1,532 | 1,584, 1,511 |
+| The edges' loops: kernel, TLS, our code | 703, 725 | 670, 710 |
+| The viewers' own processes | 851, 869 | 872, 927 |
+| etcd, origins and the rest | 28, 18 | 64, 65 |
+| Idle | 295, 242 | 213, 210 |
+| Headline, ms | 115, 120 | 118, 124 |
+
+A third pair is void: the host kept the VM's cores waiting for 283 and 530 s. a79dc75 took 692 ms in it. Of the new code's three runs, two had no headline, since
+over 1% never arrived or were plain, and one of those, with gathering off, had 699 violations. Our script did not keep their kind.
+
+So a quarter of that figure is the load generator, and each build is timed with its own. The new player sets and cancels two timers a segment, and the
+queue's B-tree was 7% of its time. Timers are now found by index. That and dropping the progress reports to peers who have just had a composite were the only
+changes between the gap of 12% above and this one of 3%. The hosts differed too, so we cannot give them all the credit.
+
+### Comparing within one run
+
+Two runs on a small VM differ by 10%, which hid every effect that we were after. So `experiments/burst/scheduling.patch` (for bc6424e) changes the
+tunables at every segment, and we compared 13 to 29 segments of each variant in one run. The standard error is then 1 to 2%. Each column is from one or two runs on a Zen 5 VM
+with 8 vCPUs, and gives the mean of the segments' slowest 1% against that run's unchanged variant.
+
+| Variant | 6 edges and their 7,200 viewers on 8 cores | 4 pinned edges, 32,000 viewers |
+|---|---|---|
+| Smaller batches and shorter gathering toward the end of the queue | −2%, −1% | −3%, 0% |
+| Among the rarest, site peers' composites first | +1% | 0%, on top of the row above |
+| Compositing goes on while the loop writes | −1% | +7% |
+| Five batches out, and not two | −1% | |
+| **Both of the last two** | **−8%, −9%, −6%; the median rose from 22 to 34 ms** | |
+| Batches of 40 ms | −10%, −7%; the median rose to 52 ms | +3% |
+| No stealing | | +3% |
+| Writes sorted by when their viewers joined, for the kernel's locality (`write_order.patch`) | | −1% |
+| **Prefetching all of each request, viewer and connection** | | **−3%** |
+
+The 40 ms batches were meant as a control that had to lose. They won because the compositing thread never waited for the loop, which on a busy host is itself often
+waiting for a core. Five small batches do the same at a lower price in the median. With one core for both threads it is a loss, as in
+[burst-order.md](burst-order.md), so it applies only where an edge has more cores than compositing threads. Part of the gain is that the edge then takes CPU from the
+viewers' processes, whose next requests can wait. A machine with whole cores to itself has as many threads as cores, and gains nothing from it.
+
+The prefetching is at the edge of what we can measure, and [we had turned it down before](burst-goals.md#four-times-nginx-and-80-of-the-floor). It is kept because two
+measurements now agree, and it needs one hook where the first form needed three.
+
+We did not lower the viewers' priority or delay their requests. Either would improve the figure and not the product.
+
+### Viewers a core
+
+With the viewers on other cores nothing in the schedule helps, since no core is idle. Three pinned edges served 21,000 viewers under `perf` on two Zen 5 VMs, on busy hosts. The new code lost all eight
+pairs, with 312 to 341 ms against 276 to 318.
+
+| Milliseconds of each core, until 85% of the compositing is done | a79dc75 | The new code |
+|---|---|---|
+| Compositing | 128 to 147 | 131 to 139 |
+| Sends to viewers and peers, in the kernel | 86 to 98 | 88 to 98 |
+| Our code and libraries | 22 to 27 | 30 to 39 |
+| etcd and the origins | 18 to 27 | 31 to 38 |
+| Idle | 3 to 11 | 1 to 2 |
+
+Our own share is about 1 µs a viewer higher, spread over dozens of functions. etcd does 13% more in all, with the totals' floor and the check of its space, and more
+of that falls within the burst; we did not find why. On twelve cores it counts a quarter as much. Page faults while the cache fills, in a match's first 14 s, were 4 ms in one profile.
+We left them, since touching that memory beforehand would help little but a short benchmark.
+
+### Memory
+
+An edge's heap grew by 2.4 KiB a viewer, against 1.2 in a79dc75. By heaptrack, the largest parts were the connection (430 bytes), the three replicas' records of the session (405) and of the
+member (334), the slot (217) and the lease (141). Flat hash tables of 80-byte records were a third empty, and left holes as they grew. With records held by node, and queued
+acknowledgements in a list, it is 2.0 KiB.
