@@ -85,15 +85,22 @@ class Parts(PatientCase):
     def test_ffmpegs_chunks_of_tracks_in_separate_files_are_whole_segments(self) -> None:
         self.assertNotIn("#EXT-X-PART", self.expect_every_frame(self.publish_dash("")))
 
-    def test_ffmpegs_chunks_on_a_persistent_connection_are_parts(self) -> None:
-        # ffmpeg exits with a response unread, so its kernel may never send the end of the last segment.
-        camera = self.publish_dash("-an -http_persistent 1", 12)
+    def expect_every_frame_on_a_persistent_connection(self, options: str) -> str:
+        """ffmpeg exits with a response unread, so its kernel may never send the end of a sixth segment."""
+        camera = self.publish_dash(f"{options} -http_persistent 1", 12)
         camera.join()
         until(lambda: self.published() >= 5)
         self.rig.request_anywhere("POST", self.match + "/end", b"", self.rig.cluster.publisher_token)
         playlist, init, segments = self.download(self.session + "/live.m3u8")
         self.assertEqual(frame_numbers(init + b"".join(segments[:5])), list(camera.numbers)[:250])
+        return playlist
+
+    def test_one_track_on_a_persistent_connection(self) -> None:
+        playlist = self.expect_every_frame_on_a_persistent_connection("-an")
         self.assertIn(f'URI="4.m4s?part={PARTS - 1}"', playlist)
+
+    def test_separate_files_on_persistent_connections(self) -> None:
+        self.assertNotIn("#EXT-X-PART", self.expect_every_frame_on_a_persistent_connection(""))
 
 
 class Faults(PatientCase):
