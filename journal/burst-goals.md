@@ -85,7 +85,9 @@ and 17% idle. Parts take away three quarters of the compositing and none of the 
 
 Met for the main job, at the 18,000 viewers that one process has files for. On the large VM, 04824da, eight threads took 223, 197 and 233 ms, and eight
 processes 217, 215 and 224: 96 to 109%. The threads used a third less CPU, and their median wait was twice as long. With next to no compositing it is not met:
-103 ms against 65, or 63%, in one run. We did not profile that case. One loop still builds every response.
+103 ms against 65, or 63%, in one run. One loop still builds every response, and it is the limit. In a small VM's profile on c049b2e, with the viewers on the same cores, each burst took
+61 to 69 ms. The loop was busy for 82 to 88% of that, which is about 3.2 µs an answer, and the eight writing threads kept under three cores busy. A quarter of the loop's time was in the kernel, and no function
+had over 5%, so there is no one thing to move off it.
 
 Eight threads made a composite in 504 µs of CPU, where one took 450. Each round of PBKDF2 takes and drops a reference to the digest, and all
 threads shared that count. With an OpenSSL context for each thread it is 447 (a small VM, one run). One thread's cost is the same as
@@ -98,7 +100,7 @@ In the profile of eight threads on the main job, compositing is 75% of the burst
 A viewer joins on the owner of its combination, and stays there when it changes its mind. So more and more composites cross the site.
 A change must also differ from the choice before it, which spreads the audience over more combinations; we did not separate the two.
 
-The goal is not shown to be met. We had no machine that could carry a full site for half an hour, so there are two stand-ins. On the large VM,
+The goal is not shown to be met. We had no machine that could carry a full site for half an hour, so there are three stand-ins. On the large VM,
 80% of the viewers change at once, which is about what half an hour leaves. Each figure is the slowest 1% of the median segment.
 
 | The large VM, before and after the changes, ms | Run 1 | Run 2 | Run 3 |
@@ -107,10 +109,24 @@ The goal is not shown to be met. We had no machine that could carry a full site 
 | Gathered, in turn with those | 119, 124 | 134, 140 | 128, 155 |
 | 04824da | 116, 131 | 129, 182 | 131, 129 |
 
-The other is the whole half hour on a small VM, which 25 edges and their 30,000 viewers overload. On c6a7c8c the first minute's figure was 481 ms and the last's
+The second is the whole half hour on a small VM, which 25 edges and their 30,000 viewers overload. On c6a7c8c the first minute's figure was 481 ms and the last's
 539, and the minutes between ran from 367 to 617. On 7114700 they were 570 and 609, and 544 to 709. Both had no violation and exact totals of over 27 million.
 The second was the slower throughout, with 0.08% plain against 0.01%, 12 joins refused against 1, and a window in which over 1% never arrived. They ran one after the other on a busy host,
 so we cannot say whether the code or the host did that. In one short pair of runs on such a VM, gathering gave 620 ms and sending at once 811.
+
+The third is a site that a small VM can carry: 6 edges pinned to 6 cores, with 1,200 viewers each, at cost 400. Neither run had a violation or a plain segment.
+
+| The median segment of a minute: the first, the 30th and the 31st | 0cfe233 | 230a29c |
+|---|---|---|
+| Slowest 1%, ms | 100, 115, 111 | 112, 128, 111 |
+| Its range over all minutes | 94 to 126 | 87 to 132 |
+| Median wait, ms | 34, 50, 49 | 34, 55, 54 |
+| Combinations watched | 1,902, 2,047, 2,056 | 1,884, 2,046, 2,040 |
+| Server CPU, s | 51, 54, 50 | 58, 57, 51 |
+
+So the slowest 1% rose by 0 to 14%, and moved more than that with the host's speed. The median rose by half, steadily. Profiles of the second run's second and 30th minutes suggest why. Compositing is
+the same in all (7,991 and 7,939 samples), but sends peak 12 to 24 ms into the burst at first, and at 48 to 60 later, just after a rise in mesh TLS. Viewers who have changed wait for a peer's composite, and its
+25 ms of gathering. The burst still ends when the compositing does, so the headline moves little, with the 8% more combinations.
 
 `move.patch` moves a viewer who is alone with its combination to the owner. A small VM, 25 edges and 18,000 viewers at cost 500, 80% of whom change at 20 s, one run each:
 
@@ -151,3 +167,18 @@ A small VM, 5 edges pinned to 5 cores and 12,000 viewers, in turn, seeds 61 to 6
 | Median wait, ms | 58 to 59 | 43 to 44 | 41 to 42 |
 | Server CPU, s | 39 to 40 | 35 to 36 | 36 to 38 |
 | Composites a combination | 1.001 | 1.002 to 1.003 | 1.007 to 1.008 |
+
+Two later sets of three, on another small VM. No run had a violation or a refused join. The last run of the first set was of 230a29c.
+
+| Seeds 83 to 85 | 71f4d75 | a79dc75 | c049b2e |
+|---|---|---|---|
+| Headline, ms | 353, 390, 375 | 300, 296, 289 | 307, 314, 326 |
+| Server CPU, s | 31, 45, 43 | 38, 36, 36 | 41, 40, 44 |
+
+| Seeds 87 to 89 | 71f4d75 | a79dc75 | 2149470 |
+|---|---|---|---|
+| Headline, ms | 243, 364, 343 | 299, 270, 262 | 329, 308, 295 |
+| Median wait, ms | 46, 65, 61 | 42, 42, 39 | 47, 39, 41 |
+| Server CPU, s | 31, 43, 40 | 30, 34, 32 | 44, 39, 35 |
+
+On five cores the newer code was slower than a79dc75 in all six pairs, by 2 to 14%, and quicker than the baseline in five. The host's speed moved by a third between runs.

@@ -1,10 +1,10 @@
 # The final at full size
 
-Runs of `final.toml` with 40 sites of 25 edge processes and 1.2 million real connections. Every run that finished counted
-each impression exactly and gave no wrong answer. The fight was with promise 4, on machines whose hosts take CPU away
-and whose links drop bursts.
+Runs of `final.toml` with 40 sites of 25 edge processes and 1.2 million real connections. No run gave a wrong answer or lost a
+confirmed impression. The fight was with promise 4, on machines whose hosts take CPU away and whose links drop bursts. The
+[last run](#run-10-the-full-size-collapsed), the only one over HTTPS with every segment crossing the network, lost that fight.
 
-The machines were 8-vCPU AMD EPYC VMs on shared hosts, joined by a user-space tunnel. Viewers ran on their site's
+The machines were 8-vCPU AMD EPYC VMs on shared hosts, joined by a user-space tunnel. Until run 10, viewers ran on their site's
 VMs and outlived it. Round trips between sites were added in the mesh, not for viewers.
 
 ## First: what the network does to one site
@@ -190,7 +190,7 @@ in 44 s. The likely cause is that viewers who change their choices are no longer
 
 ## Over HTTPS, with viewers on other hosts
 
-The full size was not run this way. We planned three 4-vCPU VMs of edges and three of viewers for each site, about 980 vCPUs in all. Our supplier had no room: it refused
+At first the full size could not be run this way. We planned three 4-vCPU VMs of edges and three of viewers for each site, about 980 vCPUs in all. Our supplier had no room: it refused
 four requests for 28 vCPUs, and gave three VMs of the five in the next. So there is only a trial of one such pair, on d171adf: 8 edges on one VM,
 9,600 viewers on another, one certificate, `steady.toml` for 50 s at cost 333, which is a third of a site's compositing. Each column is one run. Neither had a violation, and totals were exact.
 
@@ -205,3 +205,109 @@ four requests for 28 vCPUs, and gave three VMs of the five in the next. So there
 
 The CPU is as the VM saw it. Parts did not help, which suggests that the time goes on sending 53 MB through the tunnel, and not on compositing. So this layout would miss both 300 and 150 ms, and
 needs more VMs a site. The worker's loops were up to 126 ms behind, and the waits include that.
+
+### Finding a layout
+
+`bench/many_hosts` plays the rest of this page. Each VM runs edges of one site and plays the viewers of a VM of another, so its tunnel works both ways and
+no VM idles. All had 4 vCPUs (Zen 5) and shared one certificate. These runs reach a full site's audience in 24 to 50 s. Each row is one run, and all had exact totals.
+
+| Sites, and VMs a site | Change | Headline | Slowest 1% of the median segment, once all had joined | Plain | Late |
+|---|---|---|---|---|---|
+| 2 of 5 | None; TCP uses BBR | Over 1% plain | 590 ms | 18,591 | 0 |
+| 2 of 5 | CUBIC | Over 1% plain | 588 | 10,450 | 0 |
+| 2 of 5 | Paced to 150 Mbit/s an edge | 868 ms | 702 | 113 | 0 |
+| 1 of 13 | None | 318 | 308 | 0 | 0 |
+| 1 of 13 | 4 parts | 313 | 306 | 0 | 0 |
+| 1 of 13 | The tunnel's queue raised from 2,000 packets to 10,000, as in all later runs | 289 | 283 | 0 | 0 |
+| 1 of 13 | That, and 4 parts | 302 | 292 | 0 | 0 |
+| 10 of 5 | Unpaced, with a silent site and then half the CPU taken from 13 VMs | Over 1% plain | 686 | 899,157 | 486,281 |
+
+The first five are on c049b2e, and the rest on 230a29c. The seventh also has 657 findings of stale totals, because our timetable stopped its
+cluster while the totals were being read. That mistake cost the run that should have followed it. In the last, 4,003 segments were late at the silence and
+the rest after the CPU was taken.
+
+**The tunnel is one thread, and it sets the headline.** With 5 VMs a site it ran for 0.6 to 1.1 s of every 2, to carry 6,000 segments out and 6,000 in. Here is one such VM
+in the first run, over 7 s:
+
+| The tunnel and the VM's network workers | Edges, without compositing | Compositing | Viewers and their checks | Idle |
+|---|---|---|---|---|
+| 11% | 8% | 3% | 7% | 69% |
+
+By the processes' own counts, the VM's network agent took another 6%. So the network costs as much as the edges, or more, and compositing is a tenth of the work. That is why parts change nothing
+here. With 13 VMs a site the median was 50 ms, but the slowest 1% jumped from about 110 ms to 240 and more as the site filled, even when the VMs dropped nothing.
+We read that as loss between the VMs: a segment is one packet at this MTU, and TCP repeats a lone packet after 200 ms.
+
+These runs also found a fault in the measurement. After a minute, a worker took any new reading of an edge's clock, even one that had waited in a burst. The first two runs'
+waits may be off by up to 263 and 189 ms for some workers. A reading now ages, and only a better one replaces it.
+
+Thirteen VMs a site would be 520, and past 256 our supplier's network delays the first packet to a quiet peer. So the full size had five a site, and we expected
+it to miss 300 ms. We paced it, since that had removed the drops, and gave the silent site's viewers 15 VMs of their own.
+
+### Run 10: the full size collapsed
+
+`final_silent.toml` on bc6424e: 200 VMs of edges and viewers, 15 of viewers alone, three origins and a coordinator, which is 876 vCPUs. Edges were paced to 180 Mbit/s, and there were 420 workers.
+The VM figures are the median VM's own, over 10 to 40 s near that time.
+
+| Second | Viewers | Median wait, ms | Slowest 1%, ms | Late so far | Hedges a second | VM busy; stolen | The tunnel's thread, of a core |
+|---|---|---|---|---|---|---|---|
+| 8 | 290,000 | 207 | Over 1% plain | 4,918 | | 65%; 9% | About 50% |
+| 40 | 300,000 | 85 | 207 | 8,273 | | 26%; 1% | 25% |
+| 144 | 551,000 | 156 | 472 | 8,273 | 1,400 | 45%; 2% | 40% |
+| 260 | 897,000 | 313 | Over 1% plain | 39,165 | 22,000 | 65%; 5% | 55% |
+| 308 | 1,041,000 | 470 | | 186,836 | 25,000 | 72%; 9% | 65% |
+| 348 | 1,138,000 | 3,947 | | 856,280 | 149,000 | | |
+| 388 | 1,152,000 | Most plain or missing | | 6.8 million | 85,000 | 79%; 18% | 70% |
+
+It stayed so to the end, and so it says nothing about the silent site. Seen from outside at second 408, the median VM was at 100%. One VM's profile there was 36% edges, 1% compositing,
+19% viewers, and 39% the tunnel and the network workers.
+
+| At the end | |
+|---|---|
+| Most viewers | 1,189,182, with 276,665 joins refused |
+| Wrong bytes, events, preferences or sequence | 0, in 192 million answers, of which 41% were plain |
+| Late or missing segments | 104,742,585, of 214 million due |
+| Impressions | 113,028,013 acknowledged, 113,027,993 counted and 113,027,620 confirmed. Workers stop repeating 40 s after the end, with 393 unconfirmed. |
+| Totals' lag | 242 s |
+| Connections that viewers opened | 35.8 million, against 1.4 million for the 450,000 viewers of run 11 |
+
+The machines ran out, sooner than ten sites had suggested. At 870,000 viewers a VM was busier than it had been with 38% more viewers in the run of ten sites. The viewers' own processes were dearer too,
+by half, so we think that 876 vCPUs were sharing physical cores. A wider network's keepalives and replicas add to it, and we did not separate the two.
+
+But promise 4 says that overload brings plain segments or refused joins, and here it brought late video. We see two reasons in the product, and have mended neither, since no machine time
+was left to test a cure:
+
+1. **Edges went on admitting.** Video was late from 630,000 viewers on, and they took 560,000 more. An edge judges by its own loop and sockets. Our reading is that these 4 KB bodies
+   left the socket at once and queued beyond it, and a plain segment is no smaller. A signal from the viewers' side is missing, such as how late their next requests come.
+2. **Hedges past the deadline have no budget.** That is what keeps a lone viewer under 2 s. When all are late, most hedges are a new TLS connection over the same full network, and
+   one that wins needs a new standby too. Deliveries fell from 520,000 a second to 340,000 as hedges rose sixfold, and never recovered.
+
+Two smaller things. The opening, 300,000 joins in 5 s, made 8,273 segments late and had 72,823 joins refused; at the same rate a site, runs of 10 and 15 sites had none late. And
+some of the 1,749 findings about impressions were segments with an overlay and no receipt. We take those for members whose joins timed out more than five times, since a session that replaces another
+[earns nothing for its segments](../docs/security.md). The checker does not model that, and we did not confirm it.
+
+### Runs 11 and 12: what the same VMs could carry
+
+Run 11 used the cluster that had just collapsed, without a restart: all 1,000 edges were healthy once the viewers had left. Both are shortened finals on bc6424e with 450,000 viewers, a goal, and the
+busiest site silent for 16 s.
+
+| One run each | Run 11 | Run 12 |
+|---|---|---|
+| Network | 40 sites of 25 edges, 5 VMs a site, at 3/8 of the density | 15 sites of 25 edges, 13 VMs a site, at full density |
+| Segments, pacing and length | 4 parts; 180 Mbit/s; 90 s, with the audience arriving evenly over 40 s | Whole; 350 Mbit/s; 170 s, with the final's opening |
+| Half the CPU taken | No | From 49 of 195 VMs, for 60 s |
+| Violations | 0 | 0 |
+| Impressions acknowledged, confirmed and counted | 16,648,324 each | 33,312,974 each |
+| Headline | 356 ms | 623 ms, when the CPU was taken. Before that, segments at the peak had 259 to 376, and one had 526. |
+| Displaced viewers, and their longest wait | 15,066; 1,208 ms | 36,236; 1,361 ms |
+| Longest wait for video | 1,208 ms | 1,518 ms |
+| Plain segments; refused joins | 6; 68 | 17,370, all after the CPU was taken; 144 |
+| Bystanders hurt | 59,931 | 47,700 |
+| Median VM busy, as it saw itself; of which the tunnel and the network agent | 34%; 13% | 29%; 13% |
+| From outside: median and busiest VM | Not read | 45 and 65% |
+| Bound on the clocks' error | 29 ms | 80 ms |
+
+The refused joins all came while the site was silent or just after. Run 11 began 1.6 s late, so its silence came that much before its announced time. The CPU was taken by a real-time process on each core,
+10 ms in every 20, so edges, viewers and the tunnel all lost it.
+
+So a loss of half the CPU makes no video late where hosts have room, and makes much of it late where the tunnel already needs half a core. Neither 300 ms nor 150 with parts was met beyond one site.
+Nothing past 1.2 million was tried: the network had already broken.
