@@ -1,6 +1,7 @@
 #include <gtest/gtest.h>
 
 #include "sessions/model/record_codec.h"
+#include "sessions/simulated_shard.h"
 #include "sessions/storage/partition.h"
 
 namespace touchline::sessions {
@@ -46,6 +47,23 @@ TEST(deliveries, are_refused_where_receipts_are) {
   write(held, {.control = control_ref({.ended_from = 5})});
   write(held, delivery(3, 9));
   EXPECT_EQ(delivered_in(held), 2U);
+}
+
+using delivery_writing = testing::simulated_shard;
+
+TEST_F(delivery_writing, takes_no_longer_after_a_freeze) {
+  const node_id edge = outsider();
+  at(edge).note_delivery(testing::match, viewer.session, {0, 0});
+  world.run_for(3700);
+  world[edge].pause();
+  world.run_for(5000);
+  world[edge].resume();
+  world.run_for(2500);
+  cluster.kill(edge);
+  world.run_for(5000);
+  const auto counted = await<std::optional<stretch_table>>(
+      [&](const auto& done) { cluster[home].accounts().deliveries_of(testing::match, done); });
+  EXPECT_FALSE(counted.value().empty());
 }
 
 }  // namespace

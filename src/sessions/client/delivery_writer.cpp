@@ -1,5 +1,6 @@
 #include "sessions/client/delivery_writer.h"
 
+#include <algorithm>
 #include <utility>
 
 #include "sessions/model/record_codec.h"
@@ -20,8 +21,16 @@ void delivery_writer::add(match_id match, session_id session, impression deliver
 
 void delivery_writer::schedule() {
   if (!timer_.pending()) {
-    timer_.every(period_ms, [this] { write_due(); });
+    end_period_at(clock_.now_ms() + period_ms);
   }
+}
+
+/// A period that ends late does not put off the next, which would keep deliveries in memory for longer.
+void delivery_writer::end_period_at(millis at_ms) {
+  timer_.once(std::max<millis>(at_ms - clock_.now_ms(), 0), [this, at_ms] {
+    end_period_at(at_ms + period_ms);
+    write_due();
+  });
 }
 
 void delivery_writer::write_due() {

@@ -16,7 +16,7 @@ namespace touchline::sessions {
 
 class delivery_writer {
  public:
-  delivery_writer(util::scheduler& clock, quorum_client& quorum) : quorum_(quorum), timer_(clock) {}
+  delivery_writer(util::scheduler& clock, quorum_client& quorum) : clock_(clock), quorum_(quorum), timer_(clock) {}
 
   void add(match_id match, session_id session, impression delivered);
 
@@ -29,9 +29,11 @@ class delivery_writer {
   };
 
   void schedule();
+  void end_period_at(millis at_ms);
   void write_due();
   void send(pending_batch pending);
 
+  util::scheduler& clock_;
   quorum_client& quorum_;
   deliveries this_period_;
   deliveries last_period_;
