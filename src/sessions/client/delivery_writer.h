@@ -16,7 +16,8 @@ namespace touchline::sessions {
 
 class delivery_writer {
  public:
-  delivery_writer(util::scheduler& clock, quorum_client& quorum) : clock_(clock), quorum_(quorum), timer_(clock) {}
+  delivery_writer(util::scheduler& clock, quorum_client& quorum)
+      : clock_(clock), quorum_(quorum), timer_(clock) {}
 
   void add(match_id match, session_id session, impression delivered);
 

@@ -133,9 +133,10 @@ async def joins_reach_a_cut_off_site(driver: Driver) -> None:
         began = now_ms()
         for turn in range(10):
             session = Session(day.stage, f"newcomer {began}.{turn}", day.matches[0])
-            answer = await session.join_at(site[turn % len(site)].url)
+            choices = session.choices() | {"sponsor": "kestrel"}  # which is never withdrawn
+            answer = await session.join_at(site[turn % len(site)].url, choices)
             for edge_url in answer.json().get("edges", []) if answer.status == 503 else []:
-                if (await session.join_at(edge_url)).ok:
+                if (await session.join_at(edge_url, choices)).ok:
                     break
             if session.id:
                 day.audience.sessions.append(session)

@@ -43,11 +43,11 @@ class Session:
         while not (answer := await self.join_at(self.dice.choice(self.stage.cluster.edges).url)).ok:
             await asyncio.sleep(int(answer.headers.get("retry-after", 1)))
 
-    async def join_at(self, edge_url: str) -> Exchange:
+    async def join_at(self, edge_url: str, choices: Json = None) -> Exchange:
         url, token = f"{edge_url}/v1/matches/{self.match}/sessions", self.stage.cluster.member_token(
             self.member
         )
-        answer = await self.aside.ask("POST", url, self.choices(), token, 2500)
+        answer = await self.aside.ask("POST", url, choices or self.choices(), token, 2500)
         if answer.status == 201:
             joined = answer.json()
             self.id, self.urls, self.next_segment = joined["session"], joined["urls"], joined["next_segment"]
