@@ -1,6 +1,6 @@
 # Speed after the delivery core was rewritten
 
-The rewrite had to be no slower than a79dc75. It was slower, and part of that is mended; "The third look" has the latest figures.
+The rewrite had to be no slower than a79dc75. It was slower, and is now level; "The third look" has the latest figures.
 Every timed run in this first part is from a Zen 3 VM
 with 32 vCPUs, old and new in turn, with a new seed for each pair and every answer checked. None had a violation. `bench/compare.sh`
 repeats them. A star marks a run in which the VM's cores waited over 10 s in all for their host.
@@ -177,10 +177,21 @@ measurements now agree, and it needs one hook where the first form needed three.
 
 We did not lower the viewers' priority or delay their requests. Either would improve the figure and not the product.
 
+### The result
+
+On 17423a8, five pairs on the Zen 3 VM with 32 vCPUs, with no violation, plain segment or refused join. [The manual](../docs/performance.md#one-full-site) has every run.
+
+| Headline, ms: median, and range | a79dc75 | 17423a8 |
+|---|---|---|
+| Site of 25 | 116, and 114 to 132 | 115, and 112 to 119 |
+| 66,000 viewers on 12 cores | 269, and 253 to 273 | 262, and 260 to 281 |
+
+That is level, where we had aimed at 10% better. The full site gained less than its small model, and its median wait rose from 36 to 42 ms. Of the 12-core pairs the new code won three and lost two.
+
 ### Viewers a core
 
 With the viewers on other cores nothing in the schedule helps, since no core is idle. Three pinned edges served 21,000 viewers under `perf` on two Zen 5 VMs, on busy hosts. The new code lost all eight
-pairs, with 312 to 341 ms against 276 to 318.
+pairs, with 312 to 341 ms against 276 to 318. On a quiet host and without `perf`, it took 206, 224 and 215 ms against 213, 208 and 211.
 
 | Milliseconds of each core, until 85% of the compositing is done | a79dc75 | The new code |
 |---|---|---|
@@ -198,4 +209,4 @@ We left them, since touching that memory beforehand would help little but a shor
 
 An edge's heap grew by 2.4 KiB a viewer, against 1.2 in a79dc75. By heaptrack, the largest parts were the connection (430 bytes), the three replicas' records of the session (405) and of the
 member (334), the slot (217) and the lease (141). Flat hash tables of 80-byte records were a third empty, and left holes as they grew. With records held by node, and queued
-acknowledgements in a list, it is 2.0 KiB.
+acknowledgements in a list, it is 2.0 KiB. All server processes together grew by 2,144, 1,973 and 2,083 bytes a viewer, so the goal of 2 KiB is touched and not met.
