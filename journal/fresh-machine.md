@@ -62,7 +62,7 @@ compile at once, because the number of compilers is set by memory. The browser s
   reserved under an abstract socket's name until its process ends.
 - Running the simulations 30 times showed that a seed did not replay: session ids came from the system's randomness. One placement test failed once, with 702 viewers
   against a bound of 700. Ids now follow the seed, and that test replays exactly; its bound and seeds are unchanged, so other ids can still pass it by a viewer or two.
-  The edge's simulation still varies with the order of hash tables, and repeating it [found a fault](starved-edges.md#joins).
+  The edge's simulation varied with the order of hash tables [until later](first-slow-burst.md#simulations-that-replay), and repeating it [found a fault](starved-edges.md#joins).
 
 ## Tests that failed now and then
 

@@ -17,6 +17,8 @@ The first two were reasoned about, not built. The rule is `util::priority_arbite
 simulated one share it. Peers keep an epoll instance of their own: in one shared instance a heartbeat's event would be behind
 thousands of viewers' in the kernel's list.
 
+Requests that cannot wait were later [put ahead of the writes](first-slow-burst.md).
+
 ## Handshakes
 
 `experiments/handshake_storm` sends 12,000 client hellos at once to an edge on one core (RSA-2048, loopback), while a connected

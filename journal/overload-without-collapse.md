@@ -59,6 +59,7 @@ We did it again on e98d809, with every point on one VM of 4 vCPUs. No segment wa
 
 It is level to five times what the edge can serve, and then **falls**, further than before. Answering the crowd fills the loop, and a full loop now admits nobody, so the edge keeps
 only those who came before that. Admitting more made video late, since a new viewer's connection waits in the same queue as the crowd.
+[Admitting by arrivals](first-slow-burst.md#admitting-by-arrivals) mended that. The plot shows this second curve and the mended one.
 
 ## A thin link
 

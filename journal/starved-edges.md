@@ -2,6 +2,7 @@
 
 This follows [overload-without-collapse.md](overload-without-collapse.md). A VM here has 8 vCPUs (Zen 5) unless it says otherwise, and
 runs the servers and the viewers. "Pinned" is 8 cores of a busy shared host, good for finding mechanisms and not for figures.
+[first-slow-burst.md](first-slow-burst.md) goes on from here.
 
 ## The problem
 
