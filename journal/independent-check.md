@@ -421,6 +421,52 @@ No test or scenario was removed.
 | `rehearse` objects to a segment that closes short with no cause | Stricter. It closes the gap above. |
 | Ports are reserved; the simulated edge charges for connections and joins; signatures changed | No assertion changed. |
 
+## After the changes to overload, joins and timers
+
+All six suites ran side by side on 16 cores of a shared host, as above, with nothing excused. The longest wait includes faults beyond the model.
+
+| Commit | Seed | Suite | Segments and parts | Impressions confirmed | Longest wait | Result |
+|---|---|---|---|---|---|---|
+| cfc613f | 1601 | `sites` | 52,495 | 48,194 | 1,996 ms | Passed |
+| cfc613f | 1602 | `viewers` | 55,083 | 50,300 | 1,348 ms | `delay.join`: 25 below |
+| cfc613f | 1603 | `origins` | 52,288 | 47,985 | 1,001 ms | Passed |
+| cfc613f | 1604 | `members` | 23,093 | 20,497 | 2,466 ms, as every edge died | Passed |
+| cfc613f | 1605 | `parts` | 31,541 | 19,945 | 2,115 ms | Passed |
+| cfc613f | 1606 | `ladders` | 4,587 | 2,299 | 1,206 ms | `deliveries.lost`: 24 below |
+| 8edc739 | 1611 | `sites` | 55,406 | 50,787 | 1,929 ms | Passed |
+| 8edc739 | 1612 | `viewers` | 58,705 | 53,824 | 1,326 ms | Passed |
+| 8edc739 | 1613 | `origins` | 51,162 | 46,965 | 458 ms | Passed |
+| 8edc739 | 1614 | `members` | 29,917 | 26,816 | 1,357 ms | Passed |
+| 8edc739 | 1615 | `parts` | 28,740 | 18,015 | 1,754 ms | Passed |
+| 8edc739 | 1616 | `ladders` | 4,593 | 2,248 | 1,333 ms | Passed |
+| 8edc739 | 1602 | `viewers` | 54,500 | 49,867 | 1,341 ms | Passed |
+| 8edc739 | 1606 | `ladders` | 4,514 | 2,281 | 1,612 ms | Passed |
+
+On both commits the 39 conformance tests passed, and the real encoder gave 15,000 of 15,000 frames and 3,600 of 3,600 impressions.
+No run had a plain segment, so these say nothing about the rules for overload themselves.
+Seed 1606 brought no lower rendition either time. On cfc613f, 7 of the full link's 20 viewers were served by another site. Seed 1616 brought one, for 97 segments.
+
+23. **A few slow viewers made an idle cluster refuse joins.** This came from reading the change, and no suite has it. A first request's age counted the client's own slowness.
+    With 20 joins a second, and one viewer in five sending its first request in two pieces 1 s apart, 63 of 200 joins got 503. None did on a79dc75, or after the fix in 7506c20.
+24. **A freeze kept deliveries in memory for too long.** `delivered` was two short. To find which, we restarted a copy of the cluster, sent each unused receipt, and saw whether the figure fell.
+    Their edge had been frozen for 5 s, and was killed 13.3 s after it sent them. Its timer had begun a new period on waking. Fixed in bdadad6, with the rule unchanged.
+    An edge that is killed while frozen, or just as it wakes, can still lose older ones, and the rule would report that.
+25. **The check chose a withdrawn sponsor.** A newcomer whom a cut-off site had passed on drew it at all three edges, and rightly got 422 from each within 2 ms. Since 8edc739 it chooses one that is never withdrawn.
+
+### Tests that others changed, from 507c3d9 to 8edc739
+
+No test or scenario was removed.
+
+| Change | Verdict |
+|---|---|
+| ffmpeg's chunked uploads no longer use `-http_persistent 1`, and two new tests that do leave out a sixth segment | The old tests were wrong. A mock server that answers after 300 ms also lost the end of an upload, in 8 of 12 runs with the option and none of 12 without. The new ones require the same 250 frames in both modes. Two tracks on persistent connections were left out at first, and came back in f3aedc3. |
+| The priority classes' expected shares changed places | Follows a deliberate change of order. Each class has the same share. |
+| Newcomers at a cut-off site choose one sponsor | The old case was wrong (25). The rule and its limit are the same, and no try is wasted on a 422. |
+| The simulators' session ids follow the seed | Sound, but it hides the failure that prompted it. `fill_a_somewhat_quicker_site_only_as_far_as_it_stays_on_time` passes its 8 seeds and fails 6 of the first 300, with 700 to 708 viewers where it requires under 700. That is a burst of up to 283 ms, where placement aims at 270. No promise is broken. **Open.** |
+| A last part must earn for the sponsor in its picture | Stricter. |
+| The full link has 80 kbit/s for each viewer, not 115 | The case had passed with no lower rendition to judge, so the rules now see more. It no longer tries the milder link, on which a rung comes late, as recorded above. |
+| The simulated connection can send slowly | No assertion changed. |
+
 ## Goals that are missed
 
 These are not promises, so the judge only reports them.
