@@ -177,3 +177,23 @@ The independent check's six suites (seeds 1441 to 1446), its conformance tests a
 scheduled publishing, against the test's limit of 2,000. It kept no trace. That figure includes any delay of the test's own encoder. The other suspect is the player: learnt
 timers can put its first hedge as late as 1,400 ms, which leaves little for a cold fallback. Ten copies on 8 cores starved the encoders by over 20 s, and so showed nothing. On a quiet host, eight runs gave 269 to 324 ms. The test and the player are unchanged.
 [Later traces](fresh-machine.md#tests-that-failed-now-and-then) point to the encoder.
+
+## On 8edc739
+
+Each ran once on a VM of 8 vCPUs, with its viewers. Every total was exact, and the only violations were `starved`'s late segments.
+
+| Scenario | Seed | Late | Headline, ms | Longest wait for video, ms | Plain | Joins refused |
+|---|---|---|---|---|---|---|
+| `starved`, 5 × 1 | 9904, 9908 | **4,994**, 0 | | Some never came; 1,909 | 35% | 874, 1,008 |
+| `faults`, 6 × 3, half the density, cost 100 | 9901 | 0 | 549 | 859 | 0.09% | 4 |
+| `two-at-once` and `mid-seal`, the same | 9907, 9910 | 0 | 163, 173 | 922, 893 | 0 | 122, 59 |
+| `cascade`, at the manual's size | 9902 | 0 | 151 | 753 | 0 | 84 |
+| `overload`, the same | 9903 | 0 | | 1,853 | 51% | 0 |
+| `thin-links` | 9905 | 0 | 1,459 | 1,798 | 0.01% | 38,298 |
+| `parts` | 9909 | 0 | 46 | 1,244 | One in 30,000 | 26 |
+| `final`, 6 × 3, capacity 1,800, 180 s, cost 100 | 9906 | 0 | 421 | 628 | One in 38,000 | 0 |
+| The seven `cases`, cost 100 | 9911 | 0 | At most 224 | At most 588 | 0 | At most 110 |
+
+`faults` did worse than on aea3a25, with another seed on another VM. We did not run the two in turn.
+
+`silent.toml` ran unchanged on 32 cores, with seeds 9931 to 9933. None had a violation or a plain segment. The longest displaced waits were 907, 439 and 855 ms.

@@ -74,3 +74,7 @@ compile at once, because the number of compilers is set by memory. The browser s
 
 We first blamed `POST /end` for overtaking the last part, and the player's learnt time-outs for the late segment. Neither was in the traces.
 `nice` had not protected the tests: Linux shares the processor among sessions first, and each browser has its own.
+
+After that, the tests with real processes ran 20 times or more, about half under the sanitizers, eleven suites at once on 16 cores. They failed only in the first round, while
+compilers outranked them, and once because two runs had different folders for one lock. The release build's suites also passed on 2 cores, one at a time, in 34 minutes (on aea3a25,
+without the alerts and the planted bugs). `.ci/run` takes 23 minutes on 32 cores.

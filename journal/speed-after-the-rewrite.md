@@ -210,3 +210,15 @@ We left them, since touching that memory beforehand would help little but a shor
 An edge's heap grew by 2.4 KiB a viewer, against 1.2 in a79dc75. By heaptrack, the largest parts were the connection (430 bytes), the three replicas' records of the session (405) and of the
 member (334), the slot (217) and the lease (141). Flat hash tables of 80-byte records were a third empty, and left holes as they grew. With records held by node, and queued
 acknowledgements in a list, it is 2.0 KiB. All server processes together grew by 2,144, 1,973 and 2,083 bytes a viewer, so the goal of 2 KiB is touched and not met.
+
+### On Zen 5
+
+Four pairs in turn on one quiet host of 32 vCPUs, seeds 9921 to 9924, with no violation, plain segment or refused join.
+
+| Headline, ms | a79dc75 | 8edc739 |
+|---|---|---|
+| Site of 25 | 90, 89, 92, 88 | 86, 86, 91, 90 |
+| 96,000 viewers on 12 cores | 238, 240, 247, 255 | 250, 255, 250, 257 |
+
+The full site is level. Viewers a core is not: the new code lost every pair here, as it did on the small VMs, and won three of five only on Zen 3.
+The microsecond a viewer that the profile shows would be 8 ms of this burst, which is about the gap.
