@@ -506,3 +506,12 @@ takes segments for younger than they are. `shelf::note` counts the newest one as
 So d450394 goes by the freeze instead: a gap of over 2 s in the desk's own timer. That leaves the rule as it was under overload,
 where it protects promise 4. Seed 147 then had no plain segment and no violation in 47,114 segments, and its longest wait was 745 ms.
 A shorter freeze is not covered, and was not tried with this case.
+
+### On real hosts, on 8edc739
+
+Three origins and five sites of one, each a VM of one vCPU, over HTTPS. Four recorders of 100 viewers (seeds 1701 to 1704) were on another VM, 30 ms away.
+One edge lost power at second 30, two edges and an origin at 65, and every host at 119. There was no violation, in 43,706 segments and 37,222 confirmed impressions.
+
+**After every host lost power, publishers waited 73 to 76 s,** against 13.9 s on 73dc723, and 389 slow answers in that outage were not judged. Two etcd members had a quorum within 2 s, but then lost
+their leader eight times, logging late heartbeats and slow applies. The third could not rejoin until they recovered. We suspect that one vCPU cannot carry etcd, an origin and
+twelve publishers' backlog. We did not confirm that, or repeat it on larger hosts.
