@@ -18,9 +18,11 @@ TEST_JOBS ?= $(shell echo $$(( ($$(nproc) + 2) / 3 )))
 PREFIX ?= /usr/local
 RELEASE := build/release
 SANITIZE := build/sanitize
+RACES := build/races
 CTEST := ctest --output-on-failure --no-tests=error --timeout 900 --parallel $(TEST_JOBS) --test-dir
 
-.PHONY: build everything demo test sanitize races fuzz lint format bench bench-pixels package install clean configure test-tools
+.PHONY: build everything demo test sanitize races fuzz lint format bench bench-pixels package install clean
+.PHONY: configure test-tools sanitize-build races-build
 .NOTPARALLEL:
 
 build: configure
@@ -35,13 +37,19 @@ demo: build
 test: test-tools everything
 	$(CTEST) $(RELEASE)
 
-sanitize: test-tools
-	cmake -S . -B $(SANITIZE) -G Ninja -DCMAKE_BUILD_TYPE=Sanitize
-	cmake --build $(SANITIZE) --parallel $(JOBS)
+sanitize: test-tools sanitize-build
 	scripts/fail-on-reports $(CTEST) $(SANITIZE)
 
-races: test-tools
-	scripts/find-races
+sanitize-build: configure
+	cmake -S . -B $(SANITIZE) -G Ninja -DCMAKE_BUILD_TYPE=Sanitize
+	cmake --build $(SANITIZE) --parallel $(JOBS)
+
+races: test-tools races-build
+	scripts/find-races $(CTEST) $(RACES)
+
+races-build: configure
+	cmake -S . -B $(RACES) -G Ninja -DCMAKE_BUILD_TYPE=Races
+	cmake --build $(RACES) --parallel $(JOBS) --target io_tests http_tests store_tests cluster_processes_tests
 
 fuzz:
 	scripts/install-packages build fuzz
@@ -74,7 +82,7 @@ install: build
 	cmake --install $(RELEASE) --prefix $(PREFIX)
 
 clean:
-	rm -rf $(RELEASE) $(SANITIZE) build/races build/fuzz node_modules
+	rm -rf $(RELEASE) $(SANITIZE) $(RACES) build/fuzz node_modules
 
 configure:
 	@scripts/install-packages build

@@ -14,7 +14,7 @@ function(touchline_generate name)
 endfunction()
 
 # Builds tests/NAME/*.cpp into NAME_tests, against every library. A second argument
-# splits them into that many shards, which ctest can run at once.
+# splits them into that many shards, which ctest can run at once. Long suites have a COST, so that they start first.
 function(touchline_tests name)
   file(GLOB sources CONFIGURE_DEPENDS tests/${name}/*.cpp)
   if(NOT sources)
@@ -32,7 +32,7 @@ function(touchline_tests name)
   foreach(shard RANGE 1 ${ARGV1})
     math(EXPR index "${shard} - 1")
     add_test(NAME ${name}.${shard} COMMAND ${name}_tests)
-    set_tests_properties(${name}.${shard} PROPERTIES
+    set_tests_properties(${name}.${shard} PROPERTIES COST 100
                          ENVIRONMENT "GTEST_TOTAL_SHARDS=${ARGV1};GTEST_SHARD_INDEX=${index}")
   endforeach()
 endfunction()

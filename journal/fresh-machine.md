@@ -78,3 +78,13 @@ We first blamed `POST /end` for overtaking the last part, and the player's learn
 After that, the tests with real processes ran 20 times or more, about half under the sanitizers, eleven suites at once on 16 cores. They failed only in the first round, while
 compilers outranked them, and once because two runs had different folders for one lock. The release build's suites also passed on 2 cores, one at a time, in 34 minutes (on aea3a25,
 without the alerts and the planted bugs). `.ci/run` takes 23 minutes on 32 cores.
+
+## The README's order
+
+`make build` and then `make test` failed on a fresh machine, and CI passed, because CI installed every package first. CMake had looked for `promtool`
+when `make build` configured, before `make test` installed it. The same mistake was silent for Python: without it at that moment, nine suites were
+never declared. Tests now name their programs and ctest finds them as it runs. `tests/fresh_machine` configures with those programs hidden, and
+checks that the same tests are declared. CI runs the README's two commands before it installs anything else.
+
+To shorten CI, lint now runs beside the instrumented builds, each with half the memory; long suites start first, where ctest's first run had
+started them last; and the races stage runs its cluster tests in shards.

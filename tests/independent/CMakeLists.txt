@@ -1,14 +1,9 @@
 # The short form of the independent check. PROMISES.md has the long one.
-find_package(Python3 3.11 COMPONENTS Interpreter)
-if(NOT Python3_FOUND)
-  return()
-endif()
-
 function(independent_test name)
-  add_test(NAME independent.${name} COMMAND Python3::Interpreter -B -m ${ARGN}
+  add_test(NAME independent.${name} COMMAND python3 -B -m ${ARGN}
            WORKING_DIRECTORY ${PROJECT_SOURCE_DIR}/tests)
   set_tests_properties(independent.${name} PROPERTIES
-                       TIMEOUT 600 ENVIRONMENT TOUCHLINE_PROGRAM=$<TARGET_FILE:touchline>)
+                       TIMEOUT 600 COST 100 ENVIRONMENT TOUCHLINE_PROGRAM=$<TARGET_FILE:touchline>)
 endfunction()
 
 independent_test(judge unittest independent.selftest.test_judge independent.selftest.test_order
