@@ -30,6 +30,11 @@ bool peer_has_closed(int fd) {
   return info_of(fd).tcpi_state != established;
 }
 
+bool is_backlogged(int fd) {
+  const tcp_info info = info_of(fd);
+  return info.tcpi_notsent_bytes > 0 || info.tcpi_lost > 0 || info.tcpi_retransmits > 0;
+}
+
 millis round_trip_bound_ms(int fd) {
   const tcp_info info = info_of(fd);
   return (millis{info.tcpi_rtt} + 4 * millis{info.tcpi_rttvar}) / 1000 + 1;

@@ -10,6 +10,8 @@ namespace touchline::io {
 bool is_connecting(int fd);
 /// The kernel has had the peer's FIN or reset, whether or not what came before it has been read.
 bool peer_has_closed(int fd);
+/// It holds bytes that it could not send yet, or that it is sending again.
+bool is_backlogged(int fd);
 /// The kernel's estimate of the round trip, and four times its variation (RFC 6298), rounded up.
 millis round_trip_bound_ms(int fd);
 /// At least this long ago the kernel last got data from the peer, whether or not it has been read, or the

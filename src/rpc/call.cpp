@@ -37,7 +37,7 @@ bool call::send_to_new_peers(std::size_t count) {
   });
   peers.resize(std::min(peers.size(), count));
   for (const node_id peer : peers) {
-    sent_.insert(peer);
+    sent_.try_emplace(peer, network_, peer, options_.on);
     if (!network_.congested(peer, options_.on)) {  // or a retry will send it
       network_.send(peer, options_.on, options_.request);
     }
@@ -50,7 +50,7 @@ void call::retry() {
     return;
   }
   for (const node_id peer : outstanding()) {
-    if (network_.queued_bytes(peer, options_.on) == 0) {
+    if (sent_.at(peer).retry_unanswered()) {
       network_.send(peer, options_.on, options_.request);
     }
   }

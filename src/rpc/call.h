@@ -3,19 +3,20 @@
 //
 // The request goes to the first `fanout` peers. After each `retry_ms` it goes to one more (a hedge), or, once
 // all have had it, again to those that are silent (a retry). Peers that are known to be unreachable or
-// congested come last, and none gets another copy while bytes are still queued for it.
+// congested come last, and peer_call.h says when one may get another copy.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
 
 #include <functional>
 #include <limits>
+#include <map>
 #include <memory>
 #include <set>
 #include <string>
 #include <vector>
 
-#include "rpc/transport.h"
+#include "rpc/peer_call.h"
 #include "util/scheduler.h"
 
 namespace touchline::rpc {
@@ -59,7 +60,7 @@ class call {
 
   transport& network_;
   call_options options_;
-  std::set<node_id> sent_;
+  std::map<node_id, peer_call> sent_;
   std::set<node_id> replied_;
   util::timer retry_timer_;
   util::timer deadline_;

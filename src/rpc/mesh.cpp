@@ -59,6 +59,16 @@ class mesh final : public transport, public mesh_connection::observer {
     return found == links_.end() ? 0 : found->second.queued_bytes(on);
   }
 
+  [[nodiscard]] bool backlogged(node_id peer, channel on) const override {
+    const auto found = links_.find({peer, lane_of(on)});
+    return found != links_.end() && found->second.backlogged(on);
+  }
+
+  [[nodiscard]] std::uint64_t losses(node_id peer) const override {
+    const auto found = context_.losses.find(peer);
+    return found == context_.losses.end() ? 0 : found->second;
+  }
+
  private:
   /// An accepted connection that belongs to no link yet.
   struct inbound {

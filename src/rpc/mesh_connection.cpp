@@ -3,6 +3,7 @@
 #include <netinet/in.h>
 #include <netinet/tcp.h>
 
+#include "io/tcp_info.h"
 #include "util/log.h"
 
 namespace touchline::rpc {
@@ -57,6 +58,11 @@ void mesh_connection::stop_probing() {
 void mesh_connection::prefer_low_delay() {
   io::set_option(stream_.fd(), SOL_SOCKET, SO_PRIORITY, interactive_priority);
   io::set_option(stream_.fd(), IPPROTO_TCP, TCP_NOTSENT_LOWAT, max_committed_bytes);
+  io::set_option(stream_.fd(), IPPROTO_TCP, TCP_THIN_LINEAR_TIMEOUTS, 1);
+}
+
+bool mesh_connection::backlogged() const {
+  return io::is_backlogged(stream_.fd());
 }
 
 bool mesh_connection::has_room() const {

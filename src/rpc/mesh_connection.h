@@ -54,7 +54,7 @@ class mesh_connection final : public io::watcher, public std::enable_shared_from
   /// Until this call, the kernel checks every second that a silent peer is still there.
   void stop_probing();
   /// Puts its packets ahead of bulk traffic in this host's queues, and keeps few of its bytes in the
-  /// kernel's.
+  /// kernel's. A lone packet that is lost is repeated without TCP's doubling of the wait.
   void prefer_low_delay();
   void flush() { stream_.flush(); }
   void close() { stream_.close(); }
@@ -62,6 +62,8 @@ class mesh_connection final : public io::watcher, public std::enable_shared_from
   [[nodiscard]] bool connected() const { return stream_.connected(); }
   /// Nothing can overtake a frame once it is sent here, so senders stop when this is false.
   [[nodiscard]] bool has_room() const;
+  /// The socket has bytes that it has not sent, or is sending again.
+  [[nodiscard]] bool backlogged() const;
   [[nodiscard]] std::size_t queued_bytes() const { return stream_.queued_bytes(); }
 
  private:

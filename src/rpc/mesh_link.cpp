@@ -1,6 +1,7 @@
 #include "rpc/mesh_link.h"
 
 #include <algorithm>
+#include <limits>
 
 #include "util/bytes.h"
 #include "util/log.h"
@@ -38,6 +39,7 @@ bool mesh_link::send(channel on, std::initializer_list<std::string_view> parts) 
   const std::size_t size = total_size(parts);
   if (size > max_frame_bytes || queued_bytes(on) >= max_queued_bytes(lane_)) {
     mesh_metrics::dropped(peer_, size > max_frame_bytes ? "too_large" : "queue_full");
+    ++mesh_.losses[peer_];
     return false;
   }
   mesh_.metrics.sent(on, size);
@@ -85,6 +87,7 @@ void mesh_link::release_waiting() {
       open_->send(static_cast<std::uint8_t>(next->on), {next->bytes});
     } else {
       mesh_.metrics.expired();
+      ++mesh_.losses[peer_];
     }
   }
   if (const auto due_ms = waiting_.first_due_ms(); due_ms && !is_blocked()) {
@@ -123,6 +126,16 @@ std::size_t mesh_link::queued_bytes(channel on) const {
 
 std::size_t mesh_link::total_queued_bytes() const {
   return queued_bytes(channels.back().id);
+}
+
+bool mesh_link::backlogged(channel on) const {
+  const millis due_ms = waiting_.first_due_ms().value_or(std::numeric_limits<millis>::max());
+  return open_ ? due_ms < mesh_.owner.now_ms() || open_->backlogged() : queued_bytes(on) > 0;
+}
+
+void mesh_link::abandon(std::shared_ptr<mesh_connection>& connection) {
+  mesh_.losses[peer_] += connection ? 1 : 0;
+  drop(connection);
 }
 
 void mesh_link::dial() {
@@ -203,7 +216,7 @@ void mesh_link::establish(std::shared_ptr<mesh_connection> connection, const hel
   dial_timer_.stop();
   dialer_.cancel();
   drop(attempt_);
-  drop(open_);
+  abandon(open_);
   open_ = std::move(connection);
   open_->stop_probing();
   if (lane_ == lane::control) {
@@ -232,7 +245,7 @@ void mesh_link::on_frame(mesh_connection& from, std::uint8_t kind, std::string_v
     mesh_.deliver(peer_, static_cast<channel>(kind), bytes);
   } else if (&from == open_.get()) {
     open_->flush();
-    drop(open_);
+    abandon(open_);
     if (waiting_.size() > 0) {
       dial();
     }
@@ -251,7 +264,7 @@ void mesh_link::fail(const std::string& cause, millis retry_ms) {
   dialer_.cancel();
   dialer_.skip_address();
   drop(attempt_);
-  drop(open_);
+  abandon(open_);
   ++failures_;
   mesh_.metrics.failed();
   mark_unreachable(cause);

@@ -7,6 +7,7 @@
 // - Messages wait here, by channel, while the connection is backlogged, so that urgent ones can overtake.
 #pragma once
 
+#include <absl/container/flat_hash_map.h>
 #include <absl/container/flat_hash_set.h>
 
 #include <memory>
@@ -31,6 +32,7 @@ struct mesh_context {
   std::function<void(node_id from, channel on, std::string_view bytes)> deliver;
   std::array<std::function<void(node_id)>, channels.size()> drain_handlers;  // by rank
   absl::flat_hash_set<node_id> unreachable;
+  absl::flat_hash_map<node_id, std::uint64_t> losses;
   mesh_metrics metrics;
 };
 
@@ -50,12 +52,15 @@ class mesh_link final : public mesh_connection::observer {
 
   [[nodiscard]] bool is_open() const { return open_ != nullptr; }
   [[nodiscard]] std::size_t queued_bytes(channel on) const;
+  [[nodiscard]] bool backlogged(channel on) const;
 
  private:
   void on_frame(mesh_connection& from, std::uint8_t kind, std::string_view bytes) override;
   void on_end(mesh_connection& ended, const std::string& cause) override;
   void on_room(mesh_connection& connection) override;
 
+  /// Closes it, with whatever it had yet to deliver either way.
+  void abandon(std::shared_ptr<mesh_connection>& connection);
   void dial();
   void start_handshake(io::unique_fd socket);
   void wait_for_slow_peer();

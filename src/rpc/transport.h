@@ -4,10 +4,12 @@
 #include <cstdint>
 #include <functional>
 #include <initializer_list>
+#include <map>
 #include <string>
 #include <string_view>
 
 #include "rpc/channel.h"
+#include "rpc/retry.h"
 #include "util/types.h"
 
 namespace touchline::rpc {
@@ -40,6 +42,11 @@ class transport {
   [[nodiscard]] virtual bool unreachable(node_id peer) const = 0;
   /// Bytes that would be written to the peer before a message that is sent on this channel now.
   [[nodiscard]] virtual std::size_t queued_bytes(node_id peer, channel on) const = 0;
+  /// Earlier messages have yet to leave, or TCP is repeating them, so another copy would gain nothing.
+  [[nodiscard]] virtual bool backlogged(node_id peer, channel on) const { return queued_bytes(peer, on) > 0; }
+  /// Changes whenever a message to or from the peer may have been lost.
+  [[nodiscard]] virtual std::uint64_t losses(node_id peer) const = 0;
+  retry_budget& retry_budget_of(node_id peer) { return retry_budgets_[peer]; }
   /// Backpressure: a sender that can wait, or can send elsewhere, should.
   [[nodiscard]] bool congested(node_id peer, channel on) const {
     return queued_bytes(peer, on) >= congested_bytes(lane_of(on));
@@ -61,6 +68,9 @@ class transport {
       }
     });
   }
+
+ private:
+  std::map<node_id, retry_budget> retry_budgets_;
 };
 
 }  // namespace touchline::rpc

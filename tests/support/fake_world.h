@@ -85,6 +85,9 @@ class fake_world {
       const std::int64_t busy_us = link == link_free_us_.end() ? 0 : link->second - local_us();
       return static_cast<std::size_t>(std::max<std::int64_t>(busy_us, 0) * world_.network.link_mbit_s / 8);
     }
+    [[nodiscard]] std::uint64_t losses(node_id peer) const override {
+      return world_.losses_[std::minmax(id_, peer)] + world_[peer].life_;
+    }
 
     /// The running task takes this much longer. The node's clocks move on, and its other work waits.
     void spend_cpu(std::int64_t microseconds) {
@@ -321,9 +324,13 @@ class fake_world {
  private:
   void transmit(node_id from, node_id to, rpc::channel on, std::string_view bytes, millis left_ms) {
     if ((filter && !filter(from, to, on, bytes)) || !connected(from, to) || chance(network.loss)) {
+      ++losses_[std::minmax(from, to)];
       return;
     }
     node& target = (*this)[to];
+    if (target.killed_) {
+      ++losses_[std::minmax(from, to)];
+    }
     const auto deliver = [&target, life = target.life_, from, on, copy = share(std::string(bytes))] {
       target.run(util::priority::peers,
                  [&target, life, from, on, copy] { target.receive(life, from, on, *copy); });
@@ -346,6 +353,7 @@ class fake_world {
   std::deque<node> nodes_;
   std::multimap<millis, std::function<void()>> events_;  // equal times keep their order
   std::set<std::pair<node_id, node_id>> cuts_;
+  std::map<std::pair<node_id, node_id>, std::uint64_t> losses_;  // as if their connection had broken
   std::unordered_map<std::uint64_t, millis> last_arrival_ms_;
 };
 
