@@ -76,8 +76,7 @@ export class Standby {
     const { signal } = (this.#request = new AbortController());
     this.#askAgainAt = performance.now() + WAIT_MS - SILENCE_MS;
     this.#state = "held";
-    const path = `/v1/standby?wait=${WAIT_MS}&from=${new URL(this.#watched).host}`;
-    const target = this.url.replace(/\/v1\/s\/.*/, path);
+    const target = `${this.url}/standby?wait=${WAIT_MS}&from=${new URL(this.#watched).host}`;
     const answer = await attempt(target, { signal }, WAIT_MS, SILENCE_MS).catch(() => null);
     if (signal.aborted) return;
     if (!answer) {

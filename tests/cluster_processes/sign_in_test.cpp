@@ -96,6 +96,18 @@ TEST(SignIn, AnOperatorRevokesASessionOrAMemberAndWhatWasCountedStays) {
   EXPECT_TRUE(eventually([&] { return join_with(cluster, token).status == 201; }));
 }
 
+TEST(SignIn, AStandbyNeedsASession) {
+  const running_cluster cluster(3, 1);
+  cluster.create_match("final");
+  const json urls = cluster.join("s0-m0", "final").at("urls");
+  const std::string own = urls.at(0);
+  const std::string fallback = urls.at(1);
+  const std::string query = "/standby?wait=10&from=" + http::split_url(own).origin.substr(sizeof "http:/");
+  EXPECT_TRUE(eventually([&] { return http("GET", fallback + query).status == 204; }));
+  EXPECT_EQ(http("GET", fallback + "A" + query).status, 401);
+  EXPECT_EQ(http("GET", http::split_url(fallback).origin + "/v1" + query).status, 401);
+}
+
 TEST(SignIn, ErasingAMemberEndsAndForgetsTheirSessionsInEveryMatchAndTotalsStay) {
   running_cluster cluster(3, 1);
   for (const char* match : {"final", "other"}) {

@@ -57,6 +57,18 @@ TEST_F(standby, is_held_while_keepalives_come_and_answered_soon_after_they_stop)
   EXPECT_THAT(latecomer.last.value().headers, HasSubstr("Touchline-Silent: 1"));
 }
 
+TEST_F(standby, is_dropped_soon_after_its_connection_closes) {
+  const prometheus::Gauge& held = util::gauge("touchline_standbys", "Standby requests that are held here.");
+  const double before = held.Value();
+  const simulated_connection& kept = watch_own();
+  for (int turn = 0; turn < 100; ++turn) {
+    ++watch_own().serial;
+  }
+  net.run_s(2);
+  EXPECT_EQ(held.Value() - before, 1);
+  EXPECT_FALSE(kept.last);
+}
+
 TEST_F(standby, raises_no_alarm_for_a_gap_that_comes_in_every_period) {
   stall(400, 3);
   const simulated_connection& held = watch_own();

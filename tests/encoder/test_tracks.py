@@ -1,9 +1,11 @@
 """A ladder and two commentaries, from ffmpeg's HLS and DASH muxers to ffmpeg as the player."""
 import array
+import itertools
 import json
 import re
 import shlex
 import subprocess
+import time
 import unittest
 from typing import Any
 from urllib.parse import urljoin
@@ -172,6 +174,33 @@ class Ladder(unittest.TestCase):
         self.assertEqual(variants(chromium), 3)
         self.assertEqual(variants(chromium | {"Range": "bytes=0-"}), 1)
         self.assertEqual(variants({"User-Agent": "Lavf/59.27.100"}), 1)
+
+    def test_a_session_that_has_ended_is_refused_on_every_route_at_every_edge(self) -> None:
+        rig, token = self.rig, self.rig.cluster.operator_token
+        files = encoded(output="-filter_complex null[v];sine[s] -map [v] -map [s] -f dash -seg_duration 2")
+        for name in sorted(files, key=lambda name: (name.startswith("chunk"), name.rsplit("-")[-1])):
+            rig.request_anywhere("PUT", f"{self.match}/hls/{name}", files[name], rig.cluster.publisher_token)
+        revoked, erased, replaced = (rig.join(self.match, rig.cluster.edges[0], who) for who in "abc")
+        names = ("live.m3u8", "init.mp4", "1.m4s")
+        served = ["master.m3u8", "preferences", *names, *(f"tracks/1/{name}" for name in names)]
+        for joined, name in itertools.product((revoked, erased, self.joined), served):
+            self.get(f"{joined['urls'][0]}/{name}")
+
+        rig.request_anywhere("DELETE", f"{self.match}/sessions/{revoked['session']}", b"", token)
+        rig.request_anywhere("POST", f"{self.match}/members/erase", {"sub": "b"}, token)
+        rig.request("DELETE", replaced["urls"][0])
+        for _ in range(5):
+            rig.join(self.match, rig.cluster.edges[0], "c")
+        time.sleep(3.1)  # a lease
+        routes: list[tuple[str, str, Any]]
+        routes = [("GET", f"/{name}", b"") for name in (*reversed(served), "999.m4s")]
+        routes += [("POST", "/acks", {"receipts": []}), ("DELETE", "", b"")]
+        for joined, (verb, route, body) in itertools.product((revoked, erased, replaced), routes):
+            for url in joined["urls"]:
+                got = until(lambda: rig.request(verb, url + route, body), lambda got: got.status != 503)
+                self.assertEqual(got.status, 403, f"{verb} {route}")
+        for url, name in itertools.product(self.joined["urls"], served):
+            self.get(f"{url}/{name}")
 
     def test_a_lost_rendition_is_borrowed_and_lost_sound_is_a_gap(self) -> None:
         files = encoded(

@@ -222,7 +222,7 @@ test("over HTTPS it opens a standby connection to the first fallback that answer
   const session = new Session({ session: "s", next_segment: 7, urls });
   for (const host of ["b", "c"]) {
     await session.segment(7, signal);
-    await once(fetched, `https://${host}/v1/standby?wait=45000&from=a`);
+    await once(fetched, `https://${host}${PATH}/standby?wait=45000&from=a`);
   }
 });
 
@@ -243,14 +243,14 @@ function secureSession(t, answer) {
 
 test("when the standby raises the alarm, it hedges there", async (t) => {
   const alarm = new Response(null, { status: 204, headers: { "Touchline-Silent": "1" } });
-  const answers = { "b /v1/standby?": alarm, "b /5.m4s?hedge=1": new Response("video") };
+  const answers = { "b /standby?": alarm, "b /5.m4s?hedge=1": new Response("video") };
   const { session, asked } = secureSession(t, (request) => answers[request]);
   assert.equal(text(await session.segment(5, signal)), "video");
-  assert.deepEqual(asked, ["b /v1/standby?", "a /5.m4s?", "b /5.m4s?hedge=1"]);
+  assert.deepEqual(asked, ["b /standby?", "a /5.m4s?", "b /5.m4s?hedge=1"]);
 });
 
 test("when the standby is silent too, it hedges at the next fallback", async (t) => {
   const { session, asked } = secureSession(t, (request) => request.startsWith("c ") && new Response("video"));
   assert.equal(text(await session.segment(5, signal)), "video");
-  assert.deepEqual(asked, ["b /v1/standby?", "a /5.m4s?", "c /5.m4s?hedge=1"]);
+  assert.deepEqual(asked, ["b /standby?", "a /5.m4s?", "c /5.m4s?hedge=1"]);
 });

@@ -31,7 +31,8 @@ hedger::hedger(viewer_group& group, routes& urls, const timeouts& learnt, owner&
       viewer_(viewer),
       observer_(observer),
       timer_(clock_),
-      standby_(group, urls, std::bind_front(&owner::open_connection, &viewer), [this] { alarm_raised(); }) {}
+      standby_(group, urls, std::bind_front(&owner::open_connection, &viewer),
+               std::bind_front(&owner::session_path, &viewer), [this] { alarm_raised(); }) {}
 
 void hedger::watch(const edge_connection& own, const request_plan& plan, bool new_connection) {
   own_ = &own;

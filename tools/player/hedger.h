@@ -25,6 +25,7 @@ class hedger {
    public:
     virtual ~owner() = default;
     virtual std::unique_ptr<edge_connection> open_connection(std::string origin) = 0;
+    [[nodiscard]] virtual std::string_view session_path() const = 0;
     /// The path and query for the segment that is wanted.
     virtual std::string& segment_target(millis wait_ms) = 0;
     /// A fallback serves the viewer from now on, over this connection.

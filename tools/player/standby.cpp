@@ -40,9 +40,10 @@ void standby::refresh(std::unique_ptr<edge_connection> spare) {
     connection_ = spare && spare->origin() == origin_ ? std::move(spare) : open_(origin_);
   }
   state_ = state::held;
-  connection_->send({.target = fmt::format("/v1/standby?wait={}&from={}", wait_ms, host_of(watched_)),
-                     .timeout_ms = wait_ms + silence_ms},
-                    std::bind_front(&standby::answered, this));
+  connection_->send(
+      {.target = fmt::format("{}/standby?wait={}&from={}", session_path_(), wait_ms, host_of(watched_)),
+       .timeout_ms = wait_ms + silence_ms},
+      std::bind_front(&standby::answered, this));
 }
 
 void standby::answered(const http::client_response& response) {

@@ -18,10 +18,12 @@ class standby {
  public:
   using opener = std::function<std::unique_ptr<edge_connection>(std::string origin)>;
 
-  standby(viewer_group& group, routes& urls, opener open, std::function<void()> on_alarm)
+  standby(viewer_group& group, routes& urls, opener open, std::function<std::string_view()> session_path,
+          std::function<void()> on_alarm)
       : group_(group),
         routes_(urls),
         open_(std::move(open)),
+        session_path_(std::move(session_path)),
         on_alarm_(std::move(on_alarm)),
         timer_(group.loop()) {}
 
@@ -52,6 +54,7 @@ class standby {
   viewer_group& group_;
   routes& routes_;
   opener open_;
+  std::function<std::string_view()> session_path_;
   std::function<void()> on_alarm_;
   util::timer timer_;
   std::unique_ptr<edge_connection> connection_;

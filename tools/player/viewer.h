@@ -99,6 +99,7 @@ class viewer : private hedger::owner {
   void retry();
 
   std::unique_ptr<edge_connection> open_connection(std::string origin) override;
+  [[nodiscard]] std::string_view session_path() const override { return session_.path(); }
   std::string& segment_target(millis wait_ms) override;
   void hedge_won(std::unique_ptr<edge_connection> connection, const http::client_response& response) override;
   void request_died() override;

@@ -115,7 +115,7 @@ void segment_handler::advance(id which) {
     refuse_ended(request.reply);
     edge_.viewers.release(viewer);
     finish(which);
-  } else if (request.segment_exists() && !request.is_audio() &&
+  } else if (request.segment_exists() &&
              !edge_.sessions.leased(viewer.lease, edge_.clock.now_ms() + request.lease_margin_ms())) {
     await_lease(which);
   } else {
@@ -127,8 +127,12 @@ void segment_handler::await_lease(id which) {
   segment_request& request = *held_.find(which);
   viewer_slot& viewer = *request.viewer;
   if (viewer.quorum_lost && !edge_.outage.cut_off()) {
-    request.now = step::await_object;
-    cache_.get_plain(request.key(), which);
+    if (request.is_audio()) {
+      await_object(which);
+    } else {
+      request.now = step::await_object;
+      cache_.get_plain(request.key(), which);
+    }
     return;
   }
   // Requests with short waits each end before the timeout does, so the slot remembers when the first began.

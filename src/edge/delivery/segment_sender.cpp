@@ -51,21 +51,24 @@ bool segment_sender::send(const segment_request& request, const render::delivery
   if (refuse_missing(request, ready, seal.get())) {
     return true;
   }
+  const millis now_ms = clock_.now_ms();
+  const auto chosen = sessions_.leased(viewer.lease, now_ms + request.lease_margin_ms());
+  // In every track, only a lease says that the session has not ended.
+  if (!chosen && (!viewer.quorum_lost || sessions_.ended(viewer.lease))) {
+    return false;
+  }
   if (request.is_audio()) {
     http::response response = responses_.audio(viewer);
     response.chain = ready.body;
     request.reply.respond(response);
     return true;
   }
-  const millis now_ms = clock_.now_ms();
-  const auto chosen = sessions_.leased(viewer.lease, now_ms + request.lease_margin_ms());
   const bool plain = !ready.variant;
   if (chosen && !overlay::in_catalogue(request.match->info.choices(), chosen->choice)) {
     refuse_not_current(request.reply);
     return true;
   }
-  if (chosen ? !plain && request.variant_for(chosen->choice) != ready.variant
-             : !plain || !viewer.quorum_lost || sessions_.ended(viewer.lease)) {
+  if (!plain && (!chosen || request.variant_for(chosen->choice) != ready.variant)) {
     return false;
   }
   send_video(request, ready, *seal, chosen, now_ms);

@@ -9,6 +9,8 @@ namespace {
 constexpr std::size_t max_held = 200'000;
 /// Proxies end a request that has been silent for a minute.
 constexpr millis max_wait_ms = 55'000;
+/// A request whose connection has closed is dropped within this time.
+constexpr millis sweep_every_ms = 1000;
 constexpr std::string_view alarm_headers = "Cache-Control: no-store\r\nTouchline-Silent: 1\r\n";
 
 void answer(const http::response_handle& reply, bool silent) {
@@ -21,7 +23,10 @@ standby_handler::standby_handler(const edge_context& edge, std::function<bool()>
     : edge_(edge),
       overloaded_(std::move(overloaded)),
       held_(edge.clock, util::priority::writes),
-      review_timer_(edge.clock) {}
+      review_timer_(edge.clock),
+      sweep_timer_(edge.clock) {
+  sweep_timer_.every(sweep_every_ms, [this] { held_.notify(); });
+}
 
 void standby_handler::get(const http::request& request, http::response_handle reply) {
   const std::optional<millis> wait_ms =
@@ -39,8 +44,10 @@ void standby_handler::get(const http::request& request, http::response_handle re
     watching = std::make_shared<watch>(watch{.since_ms = edge_.clock.running_ms()});
     review_timer_.once(0, [this] { review(); });
   }
-  held_.wait([watching] { return watching->silent; }, *wait_ms,
+  standbys_.Increment();
+  held_.wait([watching, reply] { return watching->silent || !reply.open(); }, *wait_ms,
              [this, watching, reply] {
+               standbys_.Decrement();
                alarms_.Increment(watching->silent && reply.open() ? 1 : 0);
                answer(reply, watching->silent);
              });

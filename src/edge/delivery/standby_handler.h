@@ -1,5 +1,6 @@
-// GET /v1/standby?from=HOST:PORT&wait=MS, with which a player watches its own machine from a fallback. The
-// request is held until that machine's keepalives stop, and is then answered with `Touchline-Silent: 1`.
+// GET standby?from=HOST:PORT&wait=MS under a session's URL, with which a player watches its own machine from
+// a fallback. The request is held until that machine's keepalives stop, and is then answered with
+// `Touchline-Silent: 1`.
 //
 // A viewer cannot tell a silent machine from a slow composite until its segment is well overdue. A fallback
 // can, and it costs nothing while all is well. The alarm is only a hint: the hedge that follows is judged
@@ -37,6 +38,8 @@ class standby_handler {
   absl::flat_hash_map<node_id, std::shared_ptr<watch>> watches_;
   util::condition_waiters held_;
   util::timer review_timer_;
+  util::timer sweep_timer_;
+  prometheus::Gauge& standbys_ = util::gauge("touchline_standbys", "Standby requests that are held here.");
   prometheus::Counter& alarms_ = util::counter("touchline_standby_alarms_total",
                                                "Viewers who were told that their machine had gone silent.");
 };

@@ -90,7 +90,9 @@ void playlist_handler::live(const session_request& request) {
     return;
   }
   edge_.feed_waiters.wait(
-      [this, &match, wanted, part] { return satisfied(match, *wanted, part) || edge_.outage.cut_off(); },
+      [this, &match, wanted, part, reply = request.reply] {
+        return satisfied(match, *wanted, part) || edge_.outage.cut_off() || !reply.open();
+      },
       default_hold_ms(match),
       [this, &match, wanted, part, reply = request.reply, track = request.track,
        keeps_init = is_ffmpeg(request.http)] {

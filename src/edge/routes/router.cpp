@@ -52,6 +52,23 @@ bool answered_if_closed(const session_request& request, const edge_context& edge
   return closed;
 }
 
+/// Whether the request is spared a round of its own at the replicas. Preferences are read from them anyway. A
+/// segment that can be served is sent only under its viewer's lease, and a second round would slow every
+/// failover. A standby gives away nothing of the match, and every viewer has one.
+bool spares_replicas(const session_request& request, std::string_view resource, bool current) {
+  if (!resource.ends_with(segment_suffix)) {
+    return resource == "preferences" || resource == "standby";
+  }
+  resource.remove_suffix(segment_suffix.size());
+  const auto number = admin::parse_number(resource.substr(resource.rfind('/') + 1));
+  if (!number) {
+    return false;
+  }
+  const availability state = availability_of(request.match, *number, current);
+  return state == availability::present || state == availability::unknown ||
+         (state == availability::coming && request.http.parameter("wait") != "0");
+}
+
 void refuse_unknown_match(const feed::follower& feed, const http::response_handle& reply) {
   if (feed.current()) {
     reply.problem(404, "There is no such match. Check its name, or have the operator create it.");
@@ -75,7 +92,7 @@ void router::handle(const http::request& request, http::response_handle reply) {
       path[3] == "sessions") {
     join(request, path[2], reply);
   } else if (request.verb == http::method::get && request.path == "/v1/standby") {
-    to_.standbys.get(request, reply);
+    reply.problem(401, "A standby needs a session. Ask for 'standby' under the session's URL.", challenge);
   } else {
     to_.operations.handle(request, reply);
   }
@@ -132,7 +149,20 @@ void router::of_session(const http::request& request, std::string_view rest, htt
   }
   const session_request checked{request, reply, *session, *match};
   if (!answered_if_closed(checked, edge_)) {
-    dispatch(checked, rest.substr(std::min(rest.size(), token.size() + 1)));
+    check_and_dispatch(checked, rest.substr(std::min(rest.size(), token.size() + 1)));
+  }
+}
+
+void router::check_and_dispatch(const session_request& request, std::string_view resource) {
+  // The replicas judge each receipt: those from well before the end are still taken.
+  const bool posts_acks = request.http.verb == http::method::post && resource == "acks";
+  if (posts_acks || (spares_replicas(request, resource, edge_.feed.current()) &&
+                     gate_.has_ended(request.session.session) != true)) {
+    dispatch(request, resource);
+  } else {
+    gate_.pass(request, [this, resource = std::string(resource)](const session_request& passed) {
+      dispatch(passed, resource);
+    });
   }
 }
 
@@ -177,6 +207,8 @@ void router::dispatch(const session_request& request, std::string_view resource)
     to_.playlists.master(request);
   } else if (verb == get && resource == "init.mp4") {
     to_.playlists.init(request);
+  } else if (verb == get && resource == "standby") {
+    to_.standbys.get(request.http, request.reply);
   } else if (verb == put && resource == "preferences") {
     to_.sessions.put_preferences(request);
   } else if (verb == get && resource == "preferences") {
@@ -188,8 +220,8 @@ void router::dispatch(const session_request& request, std::string_view resource)
   } else {
     request.reply.problem(
         404,
-        "A session has GET {n}.m4s, master.m3u8, live.m3u8 and init.mp4, GET and PUT preferences, "
-        "POST acks, and DELETE on its own URL.");
+        "A session has GET {n}.m4s, master.m3u8, live.m3u8, init.mp4 and standby, GET and PUT "
+        "preferences, POST acks, and DELETE on its own URL.");
   }
 }
 

@@ -7,6 +7,7 @@
 #include "edge/delivery/standby_handler.h"
 #include "edge/routes/join_handler.h"
 #include "edge/routes/playlist_handler.h"
+#include "edge/routes/session_gate.h"
 #include "edge/routes/session_routes.h"
 
 namespace touchline::edge {
@@ -23,7 +24,7 @@ class router {
   };
 
   router(const edge_context& edge, auth::sign_in& members, handlers to)
-      : edge_(edge), members_(members), to_(to) {}
+      : edge_(edge), members_(members), to_(to), gate_(edge) {}
 
   void handle(const http::request& request, http::response_handle reply);
 
@@ -34,6 +35,7 @@ class router {
  private:
   void join(const http::request& request, std::string_view match, http::response_handle reply);
   void of_session(const http::request& request, std::string_view rest, http::response_handle reply);
+  void check_and_dispatch(const session_request& request, std::string_view resource);
   void segment(session_request request, std::string_view name);
   void of_track(session_request request, std::string_view rest);
   void dispatch(const session_request& request, std::string_view resource);
@@ -41,6 +43,7 @@ class router {
   edge_context edge_;
   auth::sign_in& members_;
   handlers to_;
+  session_gate gate_;
 };
 
 }  // namespace touchline::edge

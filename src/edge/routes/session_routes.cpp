@@ -54,18 +54,19 @@ void session_routes::post_acks(const session_request& request) {
     numbers.insert(read->segment);
   }
   const std::string confirmation = util::dump({{"acked", numbers}});
+  const auto answer = [reply = request.reply, confirmation](sessions::outcome status) {
+    if (status == sessions::outcome::confirmed) {
+      reply.json(200, confirmation);
+    } else {
+      refuse_unconfirmed(reply, status);
+    }
+  };
   if (seen.empty()) {
-    request.reply.json(200, confirmation);
-    return;
+    edge_.sessions.read(request.session,
+                        [answer](const sessions::preferences_result& result) { answer(result.status); });
+  } else {
+    edge_.sessions.record(request.session, std::move(seen), answer);
   }
-  edge_.sessions.record(request.session, std::move(seen),
-                        [reply = request.reply, confirmation](sessions::outcome status) {
-                          if (status == sessions::outcome::confirmed) {
-                            reply.json(200, confirmation);
-                          } else {
-                            refuse_unconfirmed(reply, status);
-                          }
-                        });
 }
 
 void session_routes::leave(const session_request& request) {

@@ -136,10 +136,10 @@ async def standbys_wait_as_a_site_goes_silent(driver: Driver) -> None:
         site = driver.site()
         async with driver.spell(f"standbys, {how}: {names(site)}"), asyncio.TaskGroup() as asking:
             for session in (player.session for player in driver.day.audience.watching):
-                own, fallback = (urlsplit(url) for url in session.urls[:2])
+                own = urlsplit(session.urls[0])
                 if driver.cluster.edge_at(session.urls[1]) not in site:
                     wait_ms = 6000 if session.machine in site else 3000
-                    url = f"{fallback.scheme}://{fallback.netloc}/v1/standby?wait={wait_ms}&from={own.netloc}"
+                    url = f"{session.urls[1]}/standby?wait={wait_ms}&from={own.netloc}"
                     asking.create_task(session.aside.ask("GET", url, patience_ms=wait_ms + 2000))
             await asyncio.sleep(1.5)
             async with driver.broken(how, site):
