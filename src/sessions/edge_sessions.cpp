@@ -36,6 +36,7 @@ class edge_sessions_impl final : public edge_sessions {
         accounts_(context, quorum_, reporter_.totals()),
         timer_(context.clock) {
     metrics();
+    replicas_.presence().ask_locally(std::bind_front(&lease_table::idle_ms, &leases_));
     timer_.every(tick_ms, [this] {
       replicas_.tick();
       reporter_.tick();
@@ -53,6 +54,7 @@ class edge_sessions_impl final : public edge_sessions {
     return leases_.attach(session, just_joined);
   }
   void detach(lease_id lease) override { leases_.detach(lease); }
+  void note_fetch(lease_id lease) override { leases_.note_fetch(lease); }
   [[nodiscard]] std::optional<preferences> leased(lease_id lease, millis now_ms) const override {
     return leases_.leased(lease, now_ms);
   }

@@ -58,9 +58,8 @@ struct preferences_result {
 using preferences_callback = std::function<void(const preferences_result&)>;
 
 struct end_result {
-  segment_number next_unearned =
-      0;  // one past the highest impression or delivery at any replica that answered
-  bool all_answered = false;
+  /// One past the highest impression or delivery at any replica that answered. No later one can be confirmed.
+  segment_number next_unearned = 0;
 };
 
 struct admission_request {
@@ -72,6 +71,7 @@ struct admission_request {
   segment_number newest = 0;
   segment_number first_receipt = 0;  // if no earlier session of the member has claimed it
   millis now_ms = 0;                 // cluster time
+  millis segment_ms = segment_period_ms;
 };
 
 enum class admission_status : std::uint8_t {
@@ -100,6 +100,9 @@ class session_store {
   virtual lease_id attach(const session_claims& session, bool just_joined) = 0;
   /// Acknowledgements that are still queued are written all the same, unless they were waiting for a lease.
   virtual void detach(lease_id lease) = 0;
+
+  /// The viewer has asked for a segment. Of a member's sessions, one that has not lately is ended first.
+  virtual void note_fetch(lease_id lease) = 0;
 
   /// The preferences, if they may be written into a segment at this instant. Called once a viewer a segment.
   [[nodiscard]] virtual std::optional<preferences> leased(lease_id lease, millis now_ms) const = 0;

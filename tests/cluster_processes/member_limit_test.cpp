@@ -1,5 +1,6 @@
 // What one member's token can take and earn, as a client sees it.
 #include <future>
+#include <thread>
 
 #include "support/live_match.h"
 
@@ -98,20 +99,32 @@ TEST_F(MemberLimit, JoinsAtEverySiteAtOnceHoldFiveSlotsAndOnlyThoseEarn) {
   EXPECT_LE(viewers(), 5);
 }
 
-TEST_F(MemberLimit, TheOldestSessionEndsEverywhereEvenWithASiteFrozen) {
+TEST_F(MemberLimit, TheSessionThatFetchedLongestAgoEndsEverywhereEvenWithASiteFrozen) {
   const std::string oldest = join(0);
   const std::string unsent = receipt(oldest, newest);
   auto held = std::async(std::launch::async, [&] { return get(oldest, newest + 1).status; });
   cluster.signal("s2-m0", SIGSTOP);
-  for (std::size_t turn = 0; turn < 5; ++turn) {
-    EXPECT_FALSE(join(turn % 2).empty());
+  const std::vector<std::string> others{join(0), join(1), join(0), join(1)};
+  std::this_thread::sleep_for(std::chrono::milliseconds(1100));
+  for (const std::string& other : others) {
+    EXPECT_EQ(get(other, newest).status, 200);
   }
+  EXPECT_FALSE(join(0).empty());
   EXPECT_EQ(held.get(), 403);
   EXPECT_EQ(acknowledge(oldest, unsent), 403);
   EXPECT_EQ(get(oldest, newest).status, 403);
   cluster.signal("s2-m0", SIGCONT);
   const std::string at_woken_site = cluster.url("s2-m0") + http::split_url(oldest).target;
   EXPECT_TRUE(eventually([&] { return get(at_woken_site, newest).status == 403; }));
+}
+
+TEST_F(MemberLimit, JoinsThatNeverFetchDoNotEndTheTelevision) {
+  const std::string television = join(0);
+  for (std::size_t turn = 0; turn < 12; ++turn) {
+    ASSERT_EQ(get(television, newest).status, 200) << "after " << turn << " joins";
+    ASSERT_FALSE(join(turn).empty());
+  }
+  EXPECT_EQ(acknowledge(television, receipt(television, newest)), 200);
 }
 
 }  // namespace

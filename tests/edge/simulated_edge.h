@@ -46,6 +46,7 @@ class fake_session_store final : public sessions::session_store {
     return leases_.size() - 1;
   }
   void detach(sessions::lease_id) override {}
+  void note_fetch(sessions::lease_id) override {}
   [[nodiscard]] std::optional<sessions::preferences> leased(sessions::lease_id lease,
                                                             millis now_ms) const override {
     return replicas_answer && now_ms <= leases_end_ms.value_or(now_ms) && now_ms >= leases_[lease].from_ms

@@ -42,6 +42,15 @@ class MemberLimit : public simulated_shard {
       leases.push_back(at(cluster.edges()[index]).attach(held.back(), true));
     }
   }
+  /// Those of `held` ask for a segment every 2 s.
+  void watch(std::initializer_list<std::size_t> watching, int segments) {
+    for (int segment = 0; segment < segments; ++segment) {
+      world.run_for(2000);
+      for (const std::size_t index : watching) {
+        at(cluster.edges()[index]).note_fetch(leases[index]);
+      }
+    }
+  }
   outcome acknowledge(const session_claims& session, segment_number segment) {
     return await<outcome>([&](const auto& done) { at(home).record(session, {{segment, 0, 0}}, done); });
   }
@@ -97,7 +106,7 @@ TEST_F(MemberLimit, OtherMembersAndOtherMatchesDoNotCount) {
 TEST_F(MemberLimit, ASessionThatLeftOrFellSilentEndsBeforeAnOlderOneThatWatches) {
   fill_the_limit();
   at(cluster.edges()[3]).detach(leases[3]);
-  world.run_for(4000);
+  watch({0, 1, 2, 4}, 2);
   EXPECT_EQ(join(home, new_session()).ended, ids{held[3].session});
 
   at(cluster.edges()[2]).detach(leases[2]);
@@ -110,6 +119,50 @@ TEST_F(MemberLimit, ASessionThatLeftAndResumedStillCountsAndKeepsItsTurn) {
   at(home).depart(held[2]);
   world.run_for(7000);
   EXPECT_EQ(join(home, new_session()).ended, ids{held[0].session});
+}
+
+TEST_F(MemberLimit, TheSessionThatHasGoneLongestWithoutFetchingEnds) {
+  fill_the_limit();
+  watch({0, 1, 2, 3, 4}, 3);
+  watch({0, 1, 2, 4}, 3);
+  watch({0, 2, 4}, 3);
+  EXPECT_EQ(join(home, new_session()).ended, ids{held[3].session});
+  EXPECT_EQ(join(home, new_session()).ended, ids{held[1].session});
+}
+
+TEST_F(MemberLimit, APhonesJoinsNeverEndATelevisionWhereverItIsServed) {
+  for (const node_id serving : cluster.edges()) {
+    for (const millis gap_ms : {100, 1000, 5000}) {
+      ++member;
+      const session_claims television = new_session();
+      ASSERT_EQ(join(serving, television).status, admission_status::admitted);
+      const sessions::lease_id lease = at(serving).attach(television, true);
+      util::timer fetches(world[serving]);
+      fetches.every(2000, [&] { at(serving).note_fetch(lease); });
+      world.run_for(6000);
+      for (int joins = 0; joins < 8; ++joins) {
+        const session_claims phone = new_session();
+        ASSERT_EQ(join(home, phone).status, admission_status::admitted);
+        const sessions::lease_id abandoned = at(home).attach(phone, true);
+        if (serving % 2 == 0) {
+          at(home).note_fetch(abandoned);
+        }
+        world.run_for(gap_ms);
+      }
+      world.run_for(3000);
+      EXPECT_FALSE(at(serving).ended(lease)) << "at " << serving << ", joins " << gap_ms << " ms apart";
+    }
+  }
+}
+
+TEST_F(MemberLimit, WithAReplicaDownASixthJoinStillEarnsWhatTheEndedSessionDidNot) {
+  cut_off_last_two();
+  for (std::uint32_t joins = 0; joins < limit; ++joins) {
+    ASSERT_EQ(join(home, held.emplace_back(new_session())).status, admission_status::admitted);
+  }
+  EXPECT_EQ(join(home, new_session()).first_receipt, newest - 5);
+  ASSERT_EQ(acknowledge(held[1], 17), outcome::confirmed);
+  EXPECT_EQ(join(home, new_session()).first_receipt, 18);
 }
 
 TEST_F(MemberLimit, ItOutlivesARestartOfEveryEdge) {

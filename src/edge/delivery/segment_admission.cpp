@@ -99,6 +99,7 @@ viewer_slot* segment_admission::admit(const session_request& request, segment_nu
     edge_.viewers.stop_expecting(*viewer);
   }
   viewer->heard_ms = edge_.clock.now_ms();
+  edge_.sessions.note_fetch(viewer->lease);
   viewer->place.movable = !viewer->uses_playlist && (viewer->place.movable || request.http.parameter("wait"));
   return viewer;
 }

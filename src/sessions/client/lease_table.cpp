@@ -5,6 +5,7 @@
 
 #include "sessions/client/batches.h"
 #include "sessions/edge_metrics.h"
+#include "sessions/model/idle_time.h"
 #include "util/log.h"
 
 namespace touchline::sessions {
@@ -23,6 +24,10 @@ constexpr millis refresh_timeout_ms = 400;
 /// receipt.
 constexpr std::size_t max_queued_runs = 256;
 constexpr std::size_t max_confirmed = 512;
+
+std::optional<millis> time_since(std::optional<millis> then_ms, millis now_ms) {
+  return then_ms ? std::optional(now_ms - *then_ms) : std::nullopt;
+}
 
 }  // namespace
 
@@ -50,6 +55,7 @@ lease_id lease_table::attach(const session_claims& session, bool just_joined) {
   taken.key = session_key::of(session.session);
   taken.known = {0, session.first_choice};
   taken.valid_until_ms = just_joined ? now_ms + lease_ms : 0;
+  taken.fetched_ms.reset();
   taken.ended = false;
   taken.in = joined;
   taken.place = static_cast<std::uint32_t>(joined->members.size());
@@ -75,6 +81,18 @@ void lease_table::detach(lease_id lease) {
   unleased_acks_.erase(lease);
   ++freed.generation;
   free_.push_back(lease);
+}
+
+std::optional<millis> lease_table::idle_ms(match_id match, shard_id shard, const session_key& key) const {
+  const auto served = matches_.find(match);
+  if (served == matches_.end() || !served->second.groups.contains(shard)) {
+    return std::nullopt;
+  }
+  std::optional<millis> fetched_ms;  // a released lease can outlast the taking of a new one
+  for (const lease_id lease : served->second.groups.at(shard)->members) {
+    fetched_ms = slots_[lease].key == key ? std::max(fetched_ms, slots_[lease].fetched_ms) : fetched_ms;
+  }
+  return time_since(fetched_ms, clock_.now_ms());
 }
 
 void lease_table::refresh(lease_id lease, millis margin_ms, std::function<void(bool)> done) {
@@ -196,6 +214,7 @@ void lease_table::renew_urgent() {
 void lease_table::add_record(round& batch, lease_ref ref, const session_key& key, std::span<const run> runs) {
   const slot* held = resolve(ref);
   pack(batch.records, key, held ? held->known : preferences{}, runs);
+  batch.idle += pack_idle(held ? time_since(held->fetched_ms, batch.sent_ms) : std::nullopt);
   batch.leases.push_back(ref);
 }
 
@@ -237,6 +256,7 @@ void lease_table::send(const group& from, round batch, std::function<void()> on_
   wire::batch request;
   request.set_match(from.match);
   request.set_records(std::move(batch.records));
+  request.set_idle(std::move(batch.idle));
   request.set_query(wire::record_updates);
   const auto sent = std::make_shared<round>(std::move(batch));
   call_handlers handlers{.on_answer = [this, sent](const wire::answer& answer) { learn(*sent, answer); }};

@@ -29,6 +29,9 @@ class lease_table {
 
   lease_id attach(const session_claims& session, bool just_joined);
   void detach(lease_id lease);
+  void note_fetch(lease_id lease) { slots_[lease].fetched_ms = clock_.now_ms(); }
+  /// How long ago the session last asked this machine for a segment, if it has and still holds a lease here.
+  [[nodiscard]] std::optional<millis> idle_ms(match_id match, shard_id shard, const session_key& key) const;
   [[nodiscard]] std::optional<preferences> leased(lease_id lease, millis now_ms) const {
     const slot& held = slots_[lease];
     return now_ms < held.valid_until_ms ? std::optional(held.known) : std::nullopt;
@@ -74,6 +77,7 @@ class lease_table {
     preferences known;
     absl::InlinedVector<segment_number, 4> confirmed;
     millis valid_until_ms = 0;
+    std::optional<millis> fetched_ms;
     millis requested_ms = 0;
     std::shared_ptr<group> in;
     std::uint32_t place = 0;  // among the group's members
@@ -85,6 +89,7 @@ class lease_table {
   struct round {
     millis sent_ms = 0;
     std::string records;
+    std::string idle;
     std::vector<lease_ref> leases;
     std::vector<run_list> acks;  // less those that a replica has refused
   };

@@ -5,18 +5,10 @@
 
 #include "sessions/client/batches.h"
 #include "sessions/client/member_record.h"
+#include "sessions/client/rival.h"
 
 namespace touchline::sessions {
 namespace {
-
-/// In the order in which sessions are chosen to be ended.
-enum class activity : std::uint8_t { ended, idle, watching, unknown };
-
-struct rival {
-  activity state = activity::unknown;
-  member_session entry;
-  auto operator<=>(const rival&) const = default;
-};
 
 class admission : public std::enable_shared_from_this<admission> {
  public:
@@ -70,22 +62,21 @@ class admission : public std::enable_shared_from_this<admission> {
   void probe(const member_session& other) {
     wire::batch batch = batch_of(request_.match, other.session);
     batch.set_query(wire::presence);
-    const auto heard = std::make_shared<wire::answer>();  // merging keeps each flag that any replica sets
-    quorum_.call(
-        other.session.shard, std::move(batch),
-        {.on_answer = [heard](const wire::answer& answer) { heard->MergeFrom(answer); },
-         .on_read =
-             [self = shared_from_this(), heard, other](bool answered) {
-               self->probed({answered ? self->activity_of(other, *heard) : activity::unknown, other});
-             }});
-  }
-
-  [[nodiscard]] activity activity_of(const member_session& other, const wire::answer& heard) const {
-    if (std::ranges::any_of(heard.updates(), &wire::record_update::session_ended)) {
-      return activity::ended;
-    }
-    const bool before_first_round = request_.now_ms - other.joined_ms < lease_ms;
-    return !heard.departed() && (heard.leased() || before_first_round) ? activity::watching : activity::idle;
+    const auto heard = std::make_shared<presence>();
+    // The machine that serves the viewer knows best, and need not be among the first to answer.
+    const auto conclude = [self = shared_from_this(), heard, other, awaited = std::make_shared<int>(2)] {
+      if (--*awaited == 0) {
+        self->probed(rival_of(other, *heard, self->request_));
+      }
+    };
+    quorum_.call(other.session.shard, std::move(batch),
+                 {.on_answer = [heard](const wire::answer& answer) { heard->add(answer); },
+                  .on_read =
+                      [heard, conclude](bool answered) {
+                        heard->complete = answered;
+                        conclude();
+                      },
+                  .on_all_answered = [conclude](bool /*all*/) { conclude(); }});
   }
 
   void probed(const rival& other) {
@@ -105,10 +96,8 @@ class admission : public std::enable_shared_from_this<admission> {
 
   void ended(const member_session& other, const std::optional<end_result>& result) {
     if (result) {
-      // A replica that did not answer may hold an impression for any segment that exists.
-      const segment_number unseen = result->all_answered ? 0 : request_.newest + 1;
       seen_.first_unclaimed =
-          std::max({seen_.first_unclaimed, request_.first_receipt, result->next_unearned, unseen});
+          std::max({seen_.first_unclaimed, request_.first_receipt, result->next_unearned});
       removed_.push_back(other);
     }
     if (--pending_ends_ == 0) {

@@ -3,7 +3,7 @@
 // A join adds its session to the member's record at a majority, and then reads the record from a majority. If
 // that shows too many, it ends the surplus before it is confirmed, and earns only for segments past those
 // that the ended sessions earned for. Of any set of sessions, the last one to be added sees all the others.
-// So no segment is ever counted for more than `max_sessions` of them, however the joins interleave.
+// So no segment is ever confirmed for more than `max_sessions` of them, however the joins interleave.
 //
 // A join that finds no other session skips the read, since two such joins would have met at a replica.
 #pragma once

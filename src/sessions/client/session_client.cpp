@@ -28,7 +28,7 @@ struct pending_end {
 
   void finish_if_complete() const {
     if (stored && all_answered) {
-      const end_result result{runs.empty() ? 0 : runs.back().last + 1, *all_answered};
+      const end_result result{runs.empty() ? 0 : runs.back().last + 1};
       done(*stored ? std::optional(result) : std::nullopt);
     }
   }

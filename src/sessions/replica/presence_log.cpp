@@ -1,7 +1,6 @@
 #include "sessions/replica/presence_log.h"
 
-#include <algorithm>
-
+#include "sessions/model/idle_time.h"
 #include "sessions/model/record_codec.h"
 
 namespace touchline::sessions {
@@ -9,6 +8,16 @@ namespace {
 
 /// A viewer's last acknowledgements are sent after it leaves, so a departure must outlast their round.
 constexpr millis departure_memory_ms = 2 * lease_ms;
+
+std::optional<millis> idle_in(std::string_view records, std::string_view idle, const session_key& key) {
+  record_reader reader(records);
+  for (std::size_t index = 0; index < idle.size() && reader.next(); ++index) {
+    if (reader.key() == key && idle[index] != 0) {
+      return unpack_idle(idle[index]);
+    }
+  }
+  return std::nullopt;
+}
 
 }  // namespace
 
@@ -19,22 +28,41 @@ void presence_log::observe(shard_id shard, const wire::batch& batch, wire::answe
       log->pop_front();
     }
   }
-  if (batch.query() == wire::record_updates) {
-    rounds_.push_back({now_ms, shard, batch.records()});
+  if (!batch.idle().empty()) {
+    rounds_.push_back({now_ms, shard, batch.records(), batch.idle()});
   } else if (batch.query() == wire::departure) {
     departures_.push_back({now_ms, shard, batch.records()});
   } else if (batch.query() == wire::presence) {
-    const std::string_view key = std::string_view(batch.records()).substr(0, packed_key_bytes);
-    answer.set_leased(mentions(rounds_, shard, key));
-    answer.set_departed(mentions(departures_, shard, key));
+    answer_query(shard, batch, answer);
   }
 }
 
-/// A key is 96 random bits, so its bytes do not turn up by chance.
-bool presence_log::mentions(const std::deque<entry>& log, shard_id shard, std::string_view key) {
-  return std::ranges::any_of(log, [&](const entry& each) {
+void presence_log::answer_query(shard_id shard, const wire::batch& query, wire::answer& answer) const {
+  record_reader asked(query.records());
+  if (!asked.next()) {
+    return;
+  }
+  // A key is 96 random bits, so its bytes do not turn up by chance.
+  const auto mentions_it = [&, key = query.records().substr(0, packed_key_bytes)](const entry& each) {
     return each.shard == shard && each.records.find(key) != std::string::npos;
-  });
+  };
+  const auto offer = [&answer](std::optional<millis> idle_ms, millis age_ms) {
+    if (idle_ms && (!answer.has_idle_ms() || *idle_ms + age_ms < answer.idle_ms())) {
+      answer.set_idle_ms(static_cast<std::uint32_t>(*idle_ms + age_ms));
+    }
+  };
+  const millis now_ms = clock_.now_ms();
+  offer(local_(query.match(), shard, asked.key()), 0);
+  for (const entry& round : rounds_) {
+    if (mentions_it(round)) {
+      offer(idle_in(round.records, round.idle, asked.key()), now_ms - round.heard_ms);
+    }
+  }
+  for (const entry& departure : departures_) {
+    if (mentions_it(departure)) {
+      answer.set_departed_ms(static_cast<std::uint32_t>(now_ms - departure.heard_ms));
+    }
+  }
 }
 
 }  // namespace touchline::sessions

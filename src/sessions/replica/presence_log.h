@@ -1,13 +1,17 @@
-// Which sessions hold a place on some edge, as a replica can tell from the last few seconds of lease rounds.
+// When a session last asked for a segment, as a replica can tell. Most viewers are served by one of their
+// replicas, which knows exactly. Of the others it knows from the last few seconds of lease rounds.
 // It is asked only when a member is over the limit, so rounds are kept as they came and searched on demand.
 // It lives in memory: it only guides the choice of a session to end.
 #pragma once
 
 #include <deque>
+#include <functional>
+#include <optional>
 #include <string>
 #include <string_view>
 
 #include "model/types.h"
+#include "sessions/model/record.h"
 #include "sessions/sessions.pb.h"
 #include "util/scheduler.h"
 
@@ -15,8 +19,12 @@ namespace touchline::sessions {
 
 class presence_log {
  public:
+  /// How long ago the session last asked this machine for a segment.
+  using local_idle_time = std::function<std::optional<millis>(match_id, shard_id, const session_key&)>;
+
   explicit presence_log(const util::scheduler& clock) : clock_(clock) {}
 
+  void ask_locally(local_idle_time source) { local_ = std::move(source); }
   /// Notes a lease round or a departure, answers a query about presence, and ignores any other batch.
   void observe(shard_id shard, const wire::batch& batch, wire::answer& answer);
 
@@ -25,11 +33,13 @@ class presence_log {
     millis heard_ms = 0;
     shard_id shard = 0;
     std::string records;
+    std::string idle;  // a byte for each record
   };
 
-  static bool mentions(const std::deque<entry>& log, shard_id shard, std::string_view key);
+  void answer_query(shard_id shard, const wire::batch& query, wire::answer& answer) const;
 
   const util::scheduler& clock_;
+  local_idle_time local_;
   std::deque<entry> rounds_;      // oldest first
   std::deque<entry> departures_;  // likewise
 };

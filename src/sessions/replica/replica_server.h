@@ -17,6 +17,7 @@ class replica_server {
 
   [[nodiscard]] const replica_context& context() const { return context_; }
   [[nodiscard]] const std::map<shard_id, shard_replica>& replicas() const { return replicas_; }
+  [[nodiscard]] presence_log& presence() { return presence_; }
   /// The disk has been read, and every replica that has a vote counts.
   [[nodiscard]] bool recovered() const;
 
