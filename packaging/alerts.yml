@@ -130,6 +130,19 @@ groups:
         annotations:
           summary: "The disk of {{ $labels.node }} is full, slow or broken, so it confirms nothing."
 
+      - alert: TouchlineCertificateBad
+        expr: touchline_certificate_refused == 1 or touchline_certificate_faults > 0
+        for: 1m
+        labels: { severity: warning }
+        annotations:
+          summary: "The certificate files of {{ $labels.node }} have a fault. Its log gives the cause."
+
+      - alert: TouchlineCertificateExpiring
+        expr: touchline_certificate_expiry_timestamp_seconds - time() < 7 * 86400
+        labels: { severity: warning }
+        annotations:
+          summary: "The certificate of {{ $labels.node }} has {{ $value | humanizeDuration }} left. Renew it."
+
       # A backup encoder gets 409 for as long as it stands by. A series is new at its first refusal.
       - alert: TouchlinePublishingRefused
         expr: >

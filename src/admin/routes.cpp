@@ -15,16 +15,18 @@
 namespace touchline::admin {
 namespace {
 
-void serve_health(const http::response_handle& reply, const node_facts& node) {
+void serve_health(const http::response_handle& reply, const node_facts& node, bool for_joins) {
   // These let a client on another host measure this node's clocks.
   std::string clocks = fmt::format("Touchline-Now: {}\r\n", absl::ToUnixMillis(absl::Now()));
   if (const std::optional<millis> cluster_ms = node.time.now_ms()) {
     clocks += fmt::format("Touchline-Cluster-Time: {}\r\n", *cluster_ms);
   }
-  if (const std::string problem = node.problem(); problem.empty()) {
-    reply.json(200, R"({"healthy":true})", clocks);
-  } else {
+  if (const std::string problem = node.problem(); !problem.empty()) {
     reply.problem(503, problem, clocks);
+  } else if (for_joins && node.draining && node.draining()) {
+    reply.problem(503, "This edge has been drained. Use another, or run 'touchline undrain'.", clocks);
+  } else {
+    reply.json(200, R"({"healthy":true})", clocks);
   }
 }
 
@@ -83,10 +85,12 @@ void routes::handle(const http::request& request, http::response_handle reply) {
   const bool of_match = path.size() >= 3 && path[0] == "v1" && path[1] == "matches";
   const bool of_impressions = of_match && (path.size() == 4 || path.size() == 5) && path[3] == "impressions";
   const auto page = path.size() == 2 && path[0] == "ui" ? find_asset(path[1]) : std::nullopt;
-  if (request.verb != http::method::get) {
+  // Load balancers check with any method, and HAProxy's default is `OPTIONS /`.
+  if (request.path == "/healthz" || request.path == "/readyz" ||
+      (request.path == "/" && request.verb == http::method::other)) {
+    serve_health(reply, node_, request.path != "/healthz");
+  } else if (request.verb != http::method::get) {
     handle_write(request, path, reply);
-  } else if (request.path == "/healthz") {
-    serve_health(reply, node_);
   } else if (page) {
     serve_page(reply, *page);
   } else if (path.empty()) {

@@ -41,6 +41,8 @@ struct node_facts {
   std::function<void(http::response_handle)> status;
   /// Edges only.
   blob_reader read_blob;
+  /// Edges only. An operator has taken it out of service.
+  std::function<bool()> draining;
 };
 
 class routes {

@@ -19,6 +19,10 @@ class map_view {
   /// The node must be known.
   [[nodiscard]] const node_entry& node(node_id id) const { return map_.nodes(static_cast<int>(id)); }
   [[nodiscard]] site_id own_site() const { return node(self_).site(); }
+  /// An operator has taken this node out of service.
+  [[nodiscard]] bool leaving() const {
+    return node(self_).state() == draining || node(self_).state() == removed;
+  }
   /// These leave out removed nodes only, and are in order of id.
   [[nodiscard]] const std::vector<node_id>& machines_of(site_id site) const { return machines_.at(site); }
   [[nodiscard]] const std::vector<node_id>& origins() const { return origins_; }

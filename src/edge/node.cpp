@@ -34,6 +34,7 @@ http::http_server_options server_options(const cluster::node_settings& settings)
           .burst_mbit_s = settings.burst_mbit_s,
           .certificate_file = settings.certificate_file,
           .key_file = settings.key_file,
+          .certificate_use = {settings.public_host, settings.ca_file},
           .ticket_secret = util::hmac_sha256(settings.secrets.session_keys.at(0), "TLS tickets")};
 }
 
@@ -110,7 +111,8 @@ class node final : viewer_link {
                   });
                 },
             .status = [this](http::response_handle reply) { status_.serve(reply); },
-            .read_blob = [this](std::string_view hash, auto done) { feed_->fetch(hash, std::move(done)); }};
+            .read_blob = [this](std::string_view hash, auto done) { feed_->fetch(hash, std::move(done)); },
+            .draining = [this] { return edge_.view.leaving(); }};
   }
 
   [[nodiscard]] admin::edge_figures figures() const {

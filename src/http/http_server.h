@@ -12,6 +12,7 @@
 
 #include "http/body_scheduler.h"
 #include "http/response_handle.h"
+#include "io/certificate_check.h"
 #include "io/loop.h"
 
 namespace touchline::http {
@@ -66,6 +67,7 @@ struct http_server_options {
   /// HTTPS if both are set. The files are read again when they change.
   std::string certificate_file;
   std::string key_file;
+  io::certificate_use certificate_use;
   /// Servers that share this secret resume each other's TLS sessions.
   std::string ticket_secret;
 };

@@ -123,7 +123,9 @@ void server_connection::begin_request(const http_message& head, bool whole, bool
             .head_only = head.method == "HEAD",
             .keep_alive = head.keep_alive,
             .takes_chunks = head.is_http_1_1};
-  if (head.method == "OPTIONS") {
+  // Elsewhere OPTIONS is for the handler, since load balancers check health with it.
+  if (head.method == "OPTIONS" &&
+      (style_.cors || !request_from(head, {}).header("Access-Control-Request-Method").empty())) {
     respond(preflight_response());
   } else if (!whole || !head.body.empty()) {
     screen_body(head);

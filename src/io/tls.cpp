@@ -106,6 +106,11 @@ prometheus::Counter& reloads(const std::string& result) {
                        {{"result", result}});
 }
 
+prometheus::Gauge& refused_gauge() {
+  return util::gauge("touchline_certificate_refused",
+                     "1 while the certificate's files are not those in use.");
+}
+
 }  // namespace
 
 void openssl_free::operator()(SSL* session) const {
@@ -116,14 +121,31 @@ void openssl_free::operator()(SSL_CTX* context) const {
   SSL_CTX_free(context);
 }
 
-tls_server::tls_server(std::string certificate_file, std::string key_file, std::string ticket_secret)
+tls_server::tls_server(std::string certificate_file, std::string key_file, std::string ticket_secret,
+                       certificate_use use)
     : certificate_file_(std::move(certificate_file)),
       key_file_(std::move(key_file)),
       ticket_keys_(std::move(ticket_secret)),
-      loaded_(fingerprint()),
-      context_(load()) {
+      use_(std::move(use)),
+      loaded_(fingerprint()) {
   reloads("loaded");
   reloads("refused");
+  refused_gauge().Set(0);
+  tls_context first = load();
+  certificate_report report = check_certificate(first.get(), use_);
+  adopt(std::move(first), std::move(report));
+}
+
+void tls_server::adopt(tls_context context, certificate_report report) {
+  context_ = std::move(context);
+  report_ = std::move(report);
+  util::gauge("touchline_certificate_expiry_timestamp_seconds", "When the certificate chain in use expires.")
+      .Set(static_cast<double>(report_.expires_s));
+  util::gauge("touchline_certificate_faults", "Reasons for a client to refuse the certificate in use.")
+      .Set(static_cast<double>(report_.faults.size()));
+  for (const std::string& fault : report_.faults) {
+    log::error("clients may refuse the certificate", {{"file", certificate_file_}, {"cause", fault}});
+  }
 }
 
 std::string tls_server::fingerprint() const {
@@ -151,17 +173,30 @@ tls_session tls_server::accept() const {
   return make_session(context_, SSL_set_accept_state);
 }
 
+// Refused files are tried each time, since the time of day or the trusted authorities can mend them.
 void tls_server::reload_if_changed() {
-  if (const std::string now = fingerprint(); std::exchange(loaded_, now) == now) {
-    return;
-  }
+  const std::string now = fingerprint();
   try {
-    context_ = load();
-    reloads("loaded").Increment();
-    log::info("certificate reloaded", {{"file", certificate_file_}});
+    if (now != loaded_) {
+      tls_context next = load();
+      certificate_report report = check_certificate(next.get(), use_);
+      if (const std::string fault = why_worse(report, report_); !fault.empty()) {
+        throw std::runtime_error(certificate_file_ + ": " + fault);
+      }
+      adopt(std::move(next), std::move(report));
+      loaded_ = now;
+      reloads("loaded").Increment();
+      log::info("certificate reloaded", {{"file", certificate_file_}});
+    }
+    if (!std::exchange(refusal_, {}).empty()) {
+      refused_gauge().Set(0);
+    }
   } catch (const std::runtime_error& failure) {
-    reloads("refused").Increment();
-    log::warn("keeping the old certificate", {{"cause", failure.what()}});
+    if (const std::string refusal = now + failure.what(); std::exchange(refusal_, refusal) != refusal) {
+      refused_gauge().Set(1);
+      reloads("refused").Increment();
+      log::warn("keeping the old certificate", {{"cause", failure.what()}});
+    }
   }
 }
 

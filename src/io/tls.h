@@ -8,6 +8,7 @@
 #include <memory>
 #include <string>
 
+#include "io/certificate_check.h"
 #include "io/tls_resumption.h"
 
 namespace touchline::io {
@@ -22,25 +23,31 @@ using tls_context = std::unique_ptr<SSL_CTX, openssl_free>;
 class tls_server {
  public:
   /// Servers that share a `ticket_secret` resume each other's sessions. Without one, only this server does.
-  tls_server(std::string certificate_file, std::string key_file, std::string ticket_secret);
+  tls_server(std::string certificate_file, std::string key_file, std::string ticket_secret,
+             certificate_use use = {});
   tls_server(const tls_server&) = delete;
   tls_server& operator=(const tls_server&) = delete;
   ~tls_server() = default;
 
   [[nodiscard]] tls_session accept() const;
-  /// Sessions that are open keep their certificate. So do new ones, if the new files do not load.
+  /// Sessions that are open keep their certificate. So do new ones, while the new files do not load or
+  /// clients would find a new fault in them.
   void reload_if_changed();
 
  private:
   /// Of the files' contents, since their times can stay the same through a change. Empty if one is missing.
   [[nodiscard]] std::string fingerprint() const;
   [[nodiscard]] tls_context load();
+  void adopt(tls_context context, certificate_report report);
 
   std::string certificate_file_;
   std::string key_file_;
   session_ticket_keys ticket_keys_;
-  std::string loaded_;
+  certificate_use use_;
+  std::string loaded_;   // the fingerprint of the files in use
+  std::string refusal_;  // that of the files last refused, and why
   tls_context context_;
+  certificate_report report_;
 };
 
 class tls_client {

@@ -61,7 +61,8 @@ class node {
              .max_connections = max_connections,
              .max_body_bytes = max_body_bytes,
              .certificate_file = context.settings.certificate_file,
-             .key_file = context.settings.key_file},
+             .key_file = context.settings.key_file,
+             .certificate_use = {context.settings.public_host, context.settings.ca_file}},
             [this](const http::request& request, http::response_handle reply) { handle(request, reply); }) {
     publishing_routes_.attach(server_);
   }

@@ -200,3 +200,21 @@ tests:
         exp_samples:
           - { labels: '{alertname="TouchlineDiskFailing"}', value: 2 }
           - { labels: '{alertname="TouchlineImpressionsLost"}', value: 1 }
+
+  - name: certificates are refused, faulty or near their end
+    interval: 10s
+    input_series:
+      - { series: 'touchline_origin_current{node="origin0", role="origin"}', values: 1x60 }
+      - { series: 'touchline_origin_current{node="origin1", role="origin"}', values: 1x60 }
+      - { series: 'touchline_origin_current{node="origin2", role="origin"}', values: 1x60 }
+      - { series: 'touchline_certificate_refused{node="s0-m0"}', values: 1x20 }
+      - { series: 'touchline_certificate_refused{node="s1-m0"}', values: 0x20 }
+      - { series: 'touchline_certificate_faults{node="s1-m0"}', values: 2x20 }
+      - { series: 'touchline_certificate_expiry_timestamp_seconds{node="s0-m0"}', values: 86400x20 }
+      - { series: 'touchline_certificate_expiry_timestamp_seconds{node="s1-m0"}', values: 8640000x20 }
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 2m
+        exp_samples:
+          - { labels: '{alertname="TouchlineCertificateBad"}', value: 2 }
+          - { labels: '{alertname="TouchlineCertificateExpiring"}', value: 1 }

@@ -44,6 +44,29 @@ TEST(maintenance, a_drained_machine_can_be_stopped_and_put_back) {
   EXPECT_EQ(http("POST", cluster.url("origin0") + "/v1/cluster/sites/s0/drain", "wrong token").status, 401);
 }
 
+TEST(maintenance, a_load_balancer_can_tell_a_drained_or_unhealthy_edge_with_any_method) {
+  running_cluster cluster(3, 1);
+  const auto status = [&](const char* verb, const char* path) {
+    return http(verb, cluster.url("s0-m0") + path).status;
+  };
+  const auto comes_to = [&](int health, int readiness) {
+    return eventually([&] {
+      return status("GET", "/healthz") == health && status("OPTIONS", "/healthz") == health &&
+             status("GET", "/readyz") == readiness && status("OPTIONS", "/readyz") == readiness &&
+             status("OPTIONS", "/") == readiness;
+    });
+  };
+  EXPECT_TRUE(comes_to(200, 200));
+  ASSERT_EQ(operate(cluster, {"drain", "s0-m0"}), 0);
+  EXPECT_TRUE(comes_to(200, 503));
+  ASSERT_EQ(operate(cluster, {"undrain", "s0-m0"}), 0);
+  EXPECT_TRUE(comes_to(200, 200));
+  for (const std::string& origin : cluster.file().names(process_role::origin)) {
+    cluster.kill(origin);
+  }
+  EXPECT_TRUE(comes_to(503, 503));
+}
+
 TEST(maintenance, commands_that_timed_out_at_a_frozen_origin_undo_nothing_when_it_wakes) {
   running_cluster cluster(3, 1);
   const std::string& token = cluster.file().operator_token;

@@ -1,10 +1,11 @@
-// A cluster folder that the release a79dc75 wrote (released/make_fixture.py) opens whole.
+// A cluster folder that an earlier release wrote (released/make_fixture.py) opens whole.
 #include <fcntl.h>
 #include <gmock/gmock.h>
 #include <sys/file.h>
 
 #include "ctl/child_process.h"
 #include "io/socket.h"
+#include "support/program.h"
 #include "support/running_cluster.h"
 #include "util/files.h"
 
@@ -35,11 +36,11 @@ answer settled(std::string_view verb, const std::string& url, std::string_view t
 
 class released_data : public ::testing::Test {
  protected:
-  void SetUp() override {
-    const std::string archive = TOUCHLINE_SOURCE_DIR "/tests/cluster_processes/released/a79dc75.tar.xz";
+  void unpack(std::string_view release) {
+    const std::string archive =
+        fmt::format("{}/tests/cluster_processes/released/{}.tar.xz", TOUCHLINE_SOURCE_DIR, release);
     ASSERT_EQ(ctl::child_process({{"tar", "-C", folder.path(), "-xJf", archive}}).wait(), 0);
     expected = json::parse(util::read_file(folder.path() / "expected.json"));
-    reopen();
   }
 
   void reopen() {
@@ -69,13 +70,17 @@ class released_data : public ::testing::Test {
     }
   }
 
+  void expect_impressions() const;
+  void expect_records_of_format_2() const;
+  void expect_to_play_on();
+
   io::unique_fd turn = take_turn();
   scratch_folder folder;
   json expected;
   std::optional<local::local_cluster> cluster;
 };
 
-TEST_F(released_data, opens_with_the_same_totals_segments_and_sessions_and_plays_on) {
+void released_data::expect_impressions() const {
   for (const std::string match : {"ended", "live"}) {
     expect_totals(match, expected[match]["sponsors"]);
     for (const json& session : expected[match]["sessions"]) {
@@ -84,7 +89,17 @@ TEST_F(released_data, opens_with_the_same_totals_segments_and_sessions_and_plays
           session["runs"]);
     }
   }
+}
 
+void released_data::expect_records_of_format_2() const {
+  const std::string live = match_url("s2-m0", "live");
+  EXPECT_EQ(operate(live + "/sponsors")["sponsors"]["zest"]["text"], "Drink Zest");
+  EXPECT_EQ(settled("GET", live + "/sponsors/zest/logo").body, expected["logo"].get<std::string>());
+  const std::string mallory = ctl::mint_member_token(cluster->file().member_secret, "mallory");
+  EXPECT_EQ(settled("POST", live + "/sessions", mallory, usual_choice).status, 403);
+}
+
+void released_data::expect_to_play_on() {
   const json& live = expected["live"];
   const segment_number next = live["segments"];
   const millis kickoff_ms = live["kickoff"];
@@ -111,6 +126,40 @@ TEST_F(released_data, opens_with_the_same_totals_segments_and_sessions_and_plays
   expect_totals("ended", expected["ended"]["sponsors"]);
   expect_totals("live", {{"aurora", 4}, {"kestrel", 4}});
   EXPECT_EQ(settled("GET", url + "/preferences").json(), changed.json());
+}
+
+TEST_F(released_data, of_a79dc75_opens_with_the_same_totals_segments_and_sessions_and_plays_on) {
+  unpack("a79dc75");
+  reopen();
+  expect_impressions();
+  expect_to_play_on();
+}
+
+TEST_F(released_data, of_cd23e78_also_keeps_sponsors_members_and_revocations) {
+  unpack("cd23e78");
+  reopen();
+  expect_impressions();
+  expect_to_play_on();
+  expect_records_of_format_2();
+  const auto status_of = [&](const char* session) {
+    return settled("GET", expected[session].get<std::string>() + "/preferences").status;
+  };
+  EXPECT_EQ(status_of("revoked_session"), 403);
+  EXPECT_EQ(status_of("alice_session"), 200);
+  const answer erased = settled("POST", match_url("origin0", "live") + "/members/erase",
+                                cluster->file().operator_token, R"({"sub":"alice"})");
+  EXPECT_EQ(erased.json()["sessions_ended"], 1) << erased.body;
+}
+
+TEST_F(released_data, a_backup_that_cd23e78_made_can_be_restored) {
+  unpack("cd23e78");
+  std::filesystem::remove_all(folder.path() / "data");
+  const outcome restored =
+      run_program({"restore", "--settings", folder.path() / "touchline.toml", folder.path() / "backup"});
+  ASSERT_EQ(restored.status, 0) << restored.output;
+  reopen();
+  expect_impressions();
+  expect_records_of_format_2();
 }
 
 }  // namespace

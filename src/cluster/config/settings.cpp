@@ -11,6 +11,7 @@
 #include "cluster/config/host_certificates.h"
 #include "cluster/config/keys.h"
 #include "cluster/config/settings_file.h"
+#include "io/socket.h"
 #include "util/cores.h"
 
 namespace touchline::cluster {
@@ -107,6 +108,9 @@ node_settings settings_for(const settings_file& file, const std::string& node_na
   const certificate_paths certificate = certificate_of(file, node);
   settings.certificate_file = certificate.certificate_file;
   settings.key_file = certificate.key_file;
+  const std::string url = file.url_of(node);
+  settings.public_host = io::split_endpoint(url.substr(url.find("//") + 2)).host;
+  settings.ca_file = trusted_authority(file);
   settings.capacity = or_else(node.capacity, file.capacity);
   settings.threads = or_else(threads, std::max(1U, static_cast<std::uint32_t>(cores)));
   settings.cores = threads == 0 ? cores : std::min<double>(cores, threads);

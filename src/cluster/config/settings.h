@@ -62,6 +62,8 @@ struct node_settings {
   data_owner owner;              // its store is known once the data folder has been opened
   std::string certificate_file;  // HTTPS if set
   std::string key_file;
+  std::string public_host;         // of its public URL, which the certificate must name
+  std::string ca_file;             // what the operator's commands trust; this host may lack the file
   std::uint32_t capacity = 0;      // viewers; 0 works one out
   std::uint32_t threads = 1;       // never 0
   double cores = 1;                // this edge's share of its host, which may be a fraction of one
