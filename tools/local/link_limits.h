@@ -7,7 +7,7 @@
 
 namespace touchline::local {
 
-/// Caps all that each of these addresses sends. Returns why it could not, or empty text.
-std::string limit_links(const std::vector<std::string>& addresses, double mbit_s);
+/// Caps all that each of these addresses sends through the device. Returns why it could not, or empty text.
+std::string limit_links(const std::string& device, const std::vector<std::string>& addresses, double mbit_s);
 
 }  // namespace touchline::local

@@ -12,6 +12,8 @@
 #include <system_error>
 
 #include "ctl/child_process.h"
+#include "util/bytes.h"
+#include "util/files.h"
 
 namespace touchline::local {
 namespace {
@@ -79,6 +81,25 @@ bool can_run_as_group(gid_t group) {
   return geteuid() == 0 && map >> inside >> outside >> count && group >= inside && group - inside < count;
 }
 
+std::string run_iproute(const std::string& program, const std::string& commands) {
+  if (!in_private_network()) {
+    return "links and routes are changed only in a private network";
+  }
+  const std::filesystem::path batch =
+      std::filesystem::temp_directory_path() / ("touchline-links-" + util::to_hex(util::random_bytes(8)));
+  std::string problem;
+  try {
+    util::write_file(batch, commands);
+    if (ctl::child_process({{program, "-batch", batch}}).wait() != 0) {
+      problem = program + " refused the rules; the kernel may lack a module that they need";
+    }
+  } catch (const std::exception& error) {
+    problem = fmt::format("{}; install iproute2", error.what());
+  }
+  std::filesystem::remove(batch);
+  return problem;
+}
+
 std::string set_partitions(const std::vector<partition>& partitions) {
   std::string rules;
   for (const partition& each : partitions) {
@@ -101,10 +122,13 @@ std::string set_source_addresses(const std::map<gid_t, std::string>& addresses) 
     rules += fmt::format("meta skgid {} ip saddr 127.0.0.1 snat to {}\n", group, address);
     tracked += address + ",";
   }
-  // Viewers' connections are left out of connection tracking, which would cost them time.
+  // Viewers' connections are left out of connection tracking, which would cost them time. What comes back
+  // from a delay line would be tracked afresh.
   return replace_table("touchline_sources",
                        fmt::format("chain untracked {{\ntype filter hook output priority raw;\n"
                                    "ip saddr != {{ {0} }} ip daddr != {{ {0} }} notrack\n}}\n"
+                                   "chain delayed {{\ntype filter hook prerouting priority raw;\n"
+                                   "iif != lo ip saddr != {{ {0} }} ip daddr != {{ {0} }} notrack\n}}\n"
                                    "chain sources {{\ntype nat hook postrouting priority srcnat;\n{1}}}\n",
                                    tracked, rules));
 }

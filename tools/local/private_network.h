@@ -25,8 +25,10 @@ struct partition {
   std::set<std::string> outside;
 };
 
-// These block for the moment that nft takes, and return why they failed, or empty text.
+// These block for the moment that a program takes, and return why they failed, or empty text.
 
+/// Gives `ip` or `tc` these commands, one a line.
+std::string run_iproute(const std::string& program, const std::string& commands);
 /// Replaces all partitions at once.
 std::string set_partitions(const std::vector<partition>& partitions);
 /// etcd cannot be told which address to connect from, so all its members would seem to be 127.0.0.1. This

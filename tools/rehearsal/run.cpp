@@ -91,11 +91,13 @@ class own_cluster {
         .steppable_clocks = std::ranges::count(settings.happenings, action::clock, &happening::what) > 0,
         .cores = options.server_cores,
         .https = settings.network.https});
-    limit_links(settings.network.link_mbit_s);
     nodes_->wait_until_healthy(start_timeout_ms);
+    share_network(settings.network, !options.no_distance);
+    limit_links(settings.network.link_mbit_s);
   }
 
   local::local_cluster& nodes() { return *nodes_; }
+  shared_network* network() { return network_.get(); }
   [[nodiscard]] const std::filesystem::path& dir() const { return dir_; }
 
   void stop(bool keep_logs) {
@@ -109,12 +111,24 @@ class own_cluster {
   }
 
  private:
+  void share_network(const network_settings& settings, bool site_distances) {
+    try {
+      network_ = settings.shared_mbit_s > 0
+                     ? std::make_unique<shared_network>(settings, nodes().file(), site_distances)
+                     : nullptr;
+    } catch (const std::runtime_error& error) {
+      throw std::runtime_error(fmt::format("shared_mbit_s cannot be applied here: {}", error.what()));
+    }
+  }
+
   void limit_links(double mbit_s) {
     std::vector<std::string> addresses;
     for (const std::string& name : nodes().file().names(ctl::process_role::edge)) {
       addresses.push_back(nodes().file().node(name).host);
     }
-    if (const std::string problem = mbit_s > 0 ? local::limit_links(addresses, mbit_s) : "";
+    if (const std::string problem =
+            mbit_s > 0 ? local::limit_links(network_ ? local::delay_line::device : "lo", addresses, mbit_s)
+                       : "";
         !problem.empty()) {
       throw std::runtime_error("link_mbit_s cannot be applied here: " + problem);
     }
@@ -122,6 +136,7 @@ class own_cluster {
 
   std::filesystem::path dir_;
   bool temporary_;
+  std::unique_ptr<shared_network> network_;  // the nodes need it until they have stopped
   std::optional<local::local_cluster> nodes_;
 };
 
@@ -129,11 +144,12 @@ void prepare_network(const scenario& settings) {
   const auto partitions = [](const happening& each) {
     return each.what == action::isolate || each.what == action::cut;
   };
-  const bool needed =
-      settings.network.link_mbit_s > 0 || std::ranges::any_of(settings.happenings, partitions);
+  const bool needed = settings.network.link_mbit_s > 0 || settings.network.shared_mbit_s > 0 ||
+                      std::ranges::any_of(settings.happenings, partitions);
   const std::string problem = needed ? local::enter_private_network() : "";
   if (!problem.empty()) {
-    throw std::runtime_error("isolate, cut and link_mbit_s cannot be applied here: " + problem);
+    throw std::runtime_error("isolate, cut, link_mbit_s and shared_mbit_s cannot be applied here: " +
+                             problem);
   }
 }
 
@@ -145,6 +161,9 @@ std::vector<std::string> conditions_of_running_cluster(const network_settings& n
       "CPU and memory are not counted"};
   if (network.link_mbit_s > 0) {
     conditions.emplace_back("link_mbit_s was not applied: the cluster's links are its own");
+  }
+  if (network.shared_mbit_s > 0) {
+    conditions.emplace_back("shared_mbit_s was not applied: the cluster's network is its own");
   }
   if (const std::vector<std::string> urls = file.urls(ctl::process_role::edge);
       !urls.empty() && urls.front().starts_with("https:") != network.https) {
@@ -163,7 +182,8 @@ std::vector<std::string> conditions_of(const scenario& settings, const run_optio
     conditions.emplace_back(options.no_distance ? "there was no delay between sites"
                                                 : "no round trip was applied to the publisher");
   }
-  if (settings.network.viewer_rtt_ms > 0) {
+  const bool real_round_trips = settings.network.shared_mbit_s > 0 && options.cluster_file.empty();
+  if (settings.network.viewer_rtt_ms > 0 && !real_round_trips) {
     conditions.emplace_back(
         "the load generator applied the viewers' round trips, to handshakes, requests and answers; TCP "
         "itself "
@@ -278,6 +298,7 @@ util::json run_rehearsal(run_options options) {
   own_cluster cluster(settings, options);
   plan.cluster = cluster.nodes().file();
   plan.own_cluster = &cluster.nodes();
+  plan.network = cluster.network();
   util::json report = run_coordinator(std::move(plan), options, cluster.dir());
   cluster.stop(!report["findings"].empty());
   return report;

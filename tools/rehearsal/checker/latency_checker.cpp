@@ -98,6 +98,7 @@ void latency_checker::check_delay(const response_record& response, const wire::s
       who.kind == behaviour::slow ? wanted_ms : std::min(wanted_ms, expected_request_ms(who, published));
   if (response.received_ms - from_ms > promised_video_ms &&
       !facts_.origins_lost(from_ms, response.received_ms)) {
+    results_.add(count::late, facts_.second(response.received_ms));
     results_.find(topic::delay, [&] {
       return fmt::format("{}: it took {} ms; the viewer had been at {}, and its last request took {} ms{}",
                          describe(response, names_, facts_), response.received_ms - from_ms,
@@ -142,6 +143,8 @@ void latency_checker::time_due(const response_record& response, const wire::segm
   const bool arrived = got == outcome::own_overlay;
 
   count_due(who, response.number, arrived ? video_ms : never);
+  results_.add(count::on_time_answers, facts_.second(response.received_ms),
+               arrived && video_ms <= on_time_ms ? 1 : 0);
   results_.time(timing::video, got == outcome::wrong ? never : video_ms);
   results_.time(timing::from_publish, arrived ? from_publish_ms : never);
   if (who.catching_up) {
@@ -200,6 +203,7 @@ void latency_checker::time_departure(const response_record& departure) {
     if (who.catching_up) {
       results_.time(timing::displaced, never, who.next);
     }
+    results_.add(count::late, facts_.second(departure.received_ms));
     results_.find(topic::delay, [&] {
       return fmt::format("segment {} had not come after {} ms, session {}, last at {}{}", who.next,
                          departure.received_ms - from_ms, who.session, names_.name(who.node),

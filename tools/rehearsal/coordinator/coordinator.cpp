@@ -267,10 +267,10 @@ class coordinator::state {
     const totals_reading* totals = matches_.front().totals.audit().latest();
     return fmt::format(
         "{:6.1f} s {:8} viewers  wait p50 {:>4} p99 {:>4} max {:>4} ms  plain {}  refused {}  moved {}  "
-        "counted {}  violations {}",
+        "hedged {}  counted {}  violations {}",
         context_.seconds(loop_.wall_ms()), server_.audience().viewers, shown(0.5), shown(0.99), shown(1),
         results_.total(count::plain), results_.total(count::joins_refused), results_.total(count::moves),
-        totals == nullptr ? 0 : totals->total, results_.violations());
+        results_.total(count::hedges), totals == nullptr ? 0 : totals->total, results_.violations());
   }
 
   void show_notes() {

@@ -15,6 +15,8 @@ class local_cluster;
 
 namespace touchline::rehearsal {
 
+class shared_network;
+
 struct coordinator_context {
   io::loop& loop;
   const scenario& settings;
@@ -26,6 +28,7 @@ struct coordinator_context {
   http::http_client_options connections;
   http::http_client& http;
   local::local_cluster* own_cluster;  // null if someone else started it
+  shared_network* network;            // null if there is no shared queue
   std::function<void(const std::string& line)> print;
   /// What was not as the scenario says, or could not be measured.
   std::vector<std::string> conditions;

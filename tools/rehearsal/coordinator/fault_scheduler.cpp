@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <stdexcept>
 
+#include "rehearsal/coordinator/shared_network.h"
 #include "util/json.h"
 
 namespace touchline::rehearsal {
@@ -102,6 +103,12 @@ std::vector<std::string> fault_scheduler::names_of(const std::vector<node_index>
   return names;
 }
 
+std::string fault_scheduler::label_of(std::uint32_t index) const {
+  const happening& each = context_.settings.happenings[index];
+  return each.what == action::squeeze ? fmt::format("to {:g} Mbit/s", each.mbit_s)
+                                      : progress_[index].hit.value_or(target_nodes{}).label;
+}
+
 faults::fault_injector::callback fault_scheduler::note_problem(std::uint32_t index) {
   return [this, index](const std::string& problem) {
     if (!problem.empty()) {
@@ -187,10 +194,15 @@ void fault_scheduler::apply(std::uint32_t index) {
     note_problem(index)("it was skipped, since nothing that runs fits its target");
     return;
   }
+  if (each.what == action::squeeze && context_.network == nullptr) {
+    note_problem(index)("it was skipped, since the cluster's network is its own");
+    return;
+  }
   state.begun = true;
-  context_.print(
-      fmt::format("{:6.1f} s  ** {} {}", each.at_s, name_of(each.what), state.hit ? state.hit->label : ""));
-  if (each.what == action::stall_video) {
+  context_.print(fmt::format("{:6.1f} s  ** {} {}", each.at_s, name_of(each.what), label_of(index)));
+  if (each.what == action::squeeze) {
+    set_shared_rate(each.at_s);
+  } else if (each.what == action::stall_video) {
     feed_->publisher().stall_video(true);
   } else if (each.what == action::stall_events) {
     feed_->publisher().stall_events(true);
@@ -213,14 +225,16 @@ void fault_scheduler::undo(std::uint32_t index) {
   const happening& each = context_.settings.happenings[index];
   progress& state = progress_[index];
   if (!state.begun) {
-    if (!state.hit) {
+    if (!state.hit && each.target == target_kind::leader_origin) {
       context_.loop.after(100, [this, index] { undo(index); });  // the leader is still being looked for
     }
     return;
   }
-  context_.print(fmt::format("{:6.1f} s  ** {} {} ends", each.at_s + *each.for_s, name_of(each.what),
-                             state.hit ? state.hit->label : ""));
-  if (each.what == action::stall_video) {
+  context_.print(
+      fmt::format("{:6.1f} s  ** {} {} ends", each.at_s + *each.for_s, name_of(each.what), label_of(index)));
+  if (each.what == action::squeeze) {
+    set_shared_rate(each.at_s + *each.for_s);
+  } else if (each.what == action::stall_video) {
     feed_->publisher().stall_video(false);
   } else if (each.what == action::stall_events) {
     feed_->publisher().stall_events(false);
@@ -272,6 +286,10 @@ combination fault_scheduler::unused_combination() const {
   return nth(all - 1);
 }
 
+void fault_scheduler::set_shared_rate(double at_s) {
+  context_.network->set_rate(shared_mbit_s_at(context_.settings, at_s));
+}
+
 void fault_scheduler::drain(const target_nodes& hit, std::string_view verb) {
   if (hit.whole_site) {
     operate(fmt::format("/v1/cluster/sites/{}/{}", context_.names.site_name(hit.site), verb), 0);
@@ -299,12 +317,12 @@ void fault_scheduler::operate(const std::string& target, std::size_t attempt) {
 
 std::vector<happening_record> fault_scheduler::history() const {
   std::vector<happening_record> all;
-  for (std::size_t index = 0; index < progress_.size(); ++index) {
+  for (std::uint32_t index = 0; index < progress_.size(); ++index) {
     const happening& each = context_.settings.happenings[index];
     const target_nodes hit = progress_[index].hit.value_or(target_nodes{});
     if (progress_[index].begun) {
       all.push_back({.what = each.what,
-                     .target = hit.label,
+                     .target = label_of(index),
                      .at_s = each.at_s,
                      .until_s = each.for_s ? std::optional(each.at_s + *each.for_s) : std::nullopt,
                      .nodes = hit.nodes,

@@ -55,10 +55,12 @@ class fault_scheduler {
   void undo(std::uint32_t index);
   void broadcast_fault(std::uint32_t index);
   void broadcast_action(std::uint32_t index, bool undo);
+  void set_shared_rate(double at_s);
   void drain(const target_nodes& hit, std::string_view verb);
   void operate(const std::string& target, std::size_t attempt);
   [[nodiscard]] combination unused_combination() const;
   [[nodiscard]] std::vector<std::string> names_of(const std::vector<node_index>& nodes) const;
+  [[nodiscard]] std::string label_of(std::uint32_t index) const;
   faults::fault_injector::callback note_problem(std::uint32_t index);
 
   coordinator_context& context_;

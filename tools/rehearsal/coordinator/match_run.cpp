@@ -31,6 +31,7 @@ wire::plan make_plan(const coordinator_options& options, const scenario& whole, 
   plan.set_peer(options.peer);
   plan.set_measure_clocks(options.many_hosts);
   plan.set_site_distances(options.site_distances);
+  plan.set_real_round_trips(options.network != nullptr);
   plan.set_released_player(options.released_player);
   return plan;
 }
@@ -43,12 +44,19 @@ match_run::match_run(io::loop& owner, const coordinator_options& options, const 
     : settings(match_of(whole, index)),
       plan(make_plan(options, whole, index)),
       workers(owner, options.workers, plan, names, results),
-      context{owner,         settings,
-              names,         plan.match(),
-              workers,       server,
-              results,       {.tls = options.tls},
-              http,          options.own_cluster,
-              options.print, options.conditions},
+      context{owner,
+              settings,
+              names,
+              plan.match(),
+              workers,
+              server,
+              results,
+              {.tls = options.tls},
+              http,
+              options.own_cluster,
+              options.network,
+              options.print,
+              options.conditions},
       totals(context, options.many_hosts ? many_hosts_slack_ms : 0) {
   server.add(workers);
 }

@@ -93,12 +93,13 @@ void resource_sampler::take_sample() {
   }
 
   audience_now now = context_.all_workers.audience();
-  second_sample& taken = samples_.emplace_back(
-      second_sample{.viewers = now.viewers,
-                    .by_site = std::move(now.by_site),
-                    .fullest_machine = std::ranges::max(now.by_node),
-                    .server_cpu_s = cpu_s_.sum,
-                    .generator_cpu_s = now.cpu_s + static_cast<double>(std::clock()) / CLOCKS_PER_SEC});
+  second_sample& taken = samples_.emplace_back(second_sample{
+      .viewers = now.viewers,
+      .by_site = std::move(now.by_site),
+      .fullest_machine = std::ranges::max(now.by_node),
+      .server_cpu_s = cpu_s_.sum,
+      .generator_cpu_s = now.cpu_s + static_cast<double>(std::clock()) / CLOCKS_PER_SEC,
+      .network = context_.network == nullptr ? network_sample{} : context_.network->take_sample()});
   for (site_id site = 0; site < context_.names.site_count(); ++site) {
     double places = 0;
     double free_places = 0;

@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "rehearsal/coordinator/coordinator_context.h"
+#include "rehearsal/coordinator/shared_network.h"
 
 namespace touchline::rehearsal {
 
@@ -20,6 +21,7 @@ struct second_sample {
   double max_free_share = 0;
   std::optional<double> server_cpu_s;
   double generator_cpu_s = 0;
+  network_sample network;
 };
 
 /// The sum of a metric's samples in Prometheus text.

@@ -17,6 +17,16 @@ player::player_kind kind_of(behaviour kind, bool released) {
   return released ? player::player_kind::released : player::player_kind::live;
 }
 
+/// What an answer takes of a link, if it is sent once and in full packets.
+std::uint64_t wire_bytes(const player::segment_parts& body) {
+  constexpr std::uint64_t framing_bytes = 700;  // of HTTP, TLS and the boxes
+  constexpr std::uint64_t packet_payload_bytes = 1448;
+  constexpr std::uint64_t packet_header_bytes = 66;
+  const std::uint64_t bytes =
+      framing_bytes + body.viewer_json.size() + body.descriptor.size() + body.proof.size() + body.base.size();
+  return bytes + (packet_header_bytes * ((bytes + packet_payload_bytes - 1) / packet_payload_bytes));
+}
+
 }  // namespace
 
 behaviour virtual_viewer::draw_behaviour(const viewer_context& shared, rng own) {
@@ -33,8 +43,8 @@ virtual_viewer::virtual_viewer(viewer_context& shared, site_id nearest, rng own)
     : context_(shared),
       rng_(own),
       record_{.nearest_site = nearest, .kind = draw_behaviour(shared, own)},
-      viewer_(shared.group, *this, kind_of(record_.kind, shared.released_player)),
-      tracks_(shared.group, viewer_.session(), *this),
+      viewer_(shared.group_near(nearest), *this, kind_of(record_.kind, shared.released_player)),
+      tracks_(shared.group_near(nearest), viewer_.session(), *this),
       join_timer_(shared.group.loop()),
       change_timer_(shared.group.loop()),
       stall_timer_(shared.group.loop()) {}
@@ -170,6 +180,9 @@ std::string virtual_viewer::join_origin(unsigned attempt) {
 }
 
 millis virtual_viewer::round_trip_ms(std::string_view origin) {
+  if (!context_.site_groups.empty()) {
+    return 0;
+  }
   const std::optional<site_id> site =
       context_.site_distances ? context_.names.site_of(context_.names.node_at(origin)) : std::nullopt;
   return std::lround(context_.settings.network.viewer_rtt_ms +
@@ -213,6 +226,9 @@ void virtual_viewer::delivered(const player::delivery& response) {
     got.arrived_ms = context_.time.from_server(context_.names.node_at(got.origin), *got.arrived_ms);
   }
   context_.checker.take(record_, got);
+  if (got.parts) {
+    context_.results.add(count::answer_bytes, context_.facts.second(got.received_ms), wire_bytes(*got.parts));
+  }
   if (!context_.settings.ladder.rungs.empty()) {
     follow_ladder(got.number);
   }

@@ -3,6 +3,7 @@
 
 #include <absl/container/inlined_vector.h>
 
+#include <deque>
 #include <functional>
 #include <optional>
 
@@ -27,8 +28,14 @@ struct viewer_context {
   bool peer = false;
   bool site_distances = false;
   bool released_player = false;
+  /// Only where the network applies the round trips: a group for each site's viewers, with their address.
+  std::deque<player::viewer_group> site_groups;
   std::uint32_t watching = 0;
   std::uint64_t unconfirmed = 0;  // acknowledgements
+
+  player::viewer_group& group_near(site_id site) {
+    return site_groups.empty() ? group : site_groups.at(site);
+  }
 };
 
 class virtual_viewer final : private player::viewer_observer {
@@ -81,7 +88,9 @@ class virtual_viewer final : private player::viewer_observer {
   void confirmed(segment_number number) override;
   void confirmed_unacknowledged(segment_number number) override;
   void write_refused(int status, std::string_view detail) override;
-  void connecting() override { context_.results.add(count::connections); }
+  void connecting() override {
+    context_.results.add(count::connections, context_.facts.second(context_.time.now_ms()));
+  }
   void hedged(std::string_view origin) override;
   void told_to_stay(std::string_view origin) override { note_miss(origin, miss::told_to_stay); }
   void false_alarm() override {

@@ -1,10 +1,9 @@
 #include "rehearsal/load/worker_run.h"
 
-#include <fmt/format.h>
-
 #include <ctime>
 
 #include "pixels/modules.h"
+#include "rehearsal/scenario/viewer_address.h"
 
 namespace touchline::rehearsal {
 namespace {
@@ -27,12 +26,10 @@ scenario scenario_of(const wire::plan& plan) {
                   .pixels = plan.pixels()});
 }
 
-/// An address pair has only so many ports, so on loopback each worker connects from an address of its own.
 http::http_client_options connection_options(const worker_options& options, const name_table& names,
-                                             std::uint32_t number) {
+                                             site_id nearest, std::uint32_t number) {
   const bool loopback = names.url(names.edges().front()).find("://127.") != std::string::npos;
-  return {.tls = options.tls,
-          .source_address = loopback ? fmt::format("127.200.{}.{}", number / 250, number % 250 + 1) : ""};
+  return {.tls = options.tls, .source_address = loopback ? dotted(viewer_address(nearest, number)) : ""};
 }
 
 }  // namespace
@@ -43,7 +40,7 @@ worker_run::worker_run(io::loop& owner, const worker_options& options, const wir
       settings_(match_of(scenario_of(plan), plan.match_index())),
       names_(options.cluster, publishing::generate_catalogue(settings_.match)),
       population_(settings_),
-      group_(owner, plan.match(), connection_options(options, names_, plan.worker_number())),
+      group_(owner, plan.match(), connection_options(options, names_, 0, plan.worker_number())),
       time_(owner, group_.side(), names_, plan.measure_clocks() ? &coordinator : nullptr),
       checker_(names_, facts_, results_, plan.match(), plan.peer(), settings_.ladder, settings_.match.pixels),
       proofs_(owner, settings_.match, results_),
@@ -68,6 +65,10 @@ worker_run::worker_run(io::loop& owner, const worker_options& options, const wir
     pixels::load_painter();
   }
   for (site_id site = 0; site < settings_.network.sites; ++site) {
+    if (plan.real_round_trips()) {
+      context_.site_groups.emplace_back(owner, plan.match(),
+                                        connection_options(options, names_, site, plan.worker_number()));
+    }
     if (pool_.plays_at(site)) {
       sites_.push_back(site);
       for (const node_index node : names_.machines(site)) {

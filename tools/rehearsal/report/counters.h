@@ -65,7 +65,10 @@ enum class count : std::uint8_t {
   renditions,       // answers, by the rendition that they held
   other_rendition,  // answers that held another than was asked for
   commentary_answers,
-  decoded,  // answers
+  decoded,          // answers
+  answer_bytes,     // by second: as on the wire
+  on_time_answers,  // by second: due segments that came within 300 ms
+  late,             // by second: segments that came after their promised time, or were given up for
   kinds,
 };
 

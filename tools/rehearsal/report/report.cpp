@@ -2,7 +2,9 @@
 
 #include <algorithm>
 #include <cmath>
+#include <ranges>
 
+#include "rehearsal/report/network_report.h"
 #include "rehearsal/report/report_text.h"
 
 namespace touchline::rehearsal {
@@ -101,6 +103,9 @@ json by_second(const report_inputs& from) {
       {"fullest_machine", sampled(&second_sample::fullest_machine)},
       {"machines_over_capacity", sampled(&second_sample::machines_over_capacity)},
       {"answers", counted(count::answers)},
+      {"on_time", counted(count::on_time_answers)},
+      {"late", counted(count::late)},
+      {"connections", counted(count::connections)},
       {"plain", counted(count::plain)},
       {"joins", counted(count::joins)},
       {"joins_refused", counted(count::joins_refused)},
@@ -108,6 +113,9 @@ json by_second(const report_inputs& from) {
       {"failed_requests", counted(count::failures)},
       {"hedges", counted(count::hedges)},
       {"false_alarms", counted(count::false_alarms)},
+      {"shared_queue", from.context.network == nullptr
+                           ? json::object()
+                           : shared_queue_by_second(from.context.settings, samples, results)},
       {"totals_lag_ms",
        series(samples.size(),
               [&](std::uint32_t second) { return quantile_at(results, timing::totals_lag, second, 1); })},
@@ -157,6 +165,11 @@ std::uint64_t joins_refused_with_room(const report_inputs& from) {
     refused += room ? from.context.results.at(count::joins_refused, second) : 0;
   }
   return refused;
+}
+
+json last_late_s(const counters& results) {
+  const counters::counts& by_second = results.of(count::late);
+  return by_second.empty() ? json() : json(std::ranges::max(by_second | std::views::keys));
 }
 
 json happenings(const report_inputs& from) {
@@ -292,6 +305,8 @@ json make_report(const report_inputs& from) {
       {"due", due},
       {"on_time_share", share(results.total(count::on_time), due)},
       {"plain_share", share(results.total(count::plain), results.total(count::answers))},
+      {"late", results.total(count::late)},
+      {"last_late_s", last_late_s(results)},
       {"joins_refused", results.total(count::joins_refused)},
       {"joins_refused_with_room", joins_refused_with_room(from)},
       {"peak_viewers", samples.empty() ? 0 : std::ranges::max(samples, {}, &second_sample::viewers).viewers},
@@ -312,6 +327,9 @@ json make_report(const report_inputs& from) {
       {"connections", results.total(count::connections)},
       {"hedges", results.total(count::hedges)},
       {"false_alarms", results.total(count::false_alarms)},
+      {"shared_queue", from.context.network == nullptr
+                           ? json::object()
+                           : shared_queue_figures(from.context.settings, samples, results)},
       {"video_wait_ms", timed(timing::video)},
       {"stock_wait_ms", timed(timing::stock)},
       {"slow_wait_ms", timed(timing::slow)},

@@ -38,6 +38,9 @@ util::json happening_json(const happening& each) {
   if (each.what == action::clock) {
     entry["by_s"] = each.by_s;
   }
+  if (each.what == action::squeeze) {
+    entry["mbit_s"] = each.mbit_s;
+  }
   if (each.share > 0) {
     entry["share"] = each.share;
   }
@@ -68,6 +71,10 @@ util::json scenario_json(const scenario& settings) {
             {"rtt_ms", {network.min_rtt_ms, network.max_rtt_ms}},
             {"viewer_rtt_ms", network.viewer_rtt_ms},
             {"link_mbit_s", network.link_mbit_s},
+            {"shared_mbit_s", network.shared_mbit_s},
+            {"shared_queue_ms", network.shared_queue_ms},
+            {"shared_by_nodes", network.shared_by_nodes},
+            {"other_downloads", network.other_downloads},
             {"https", network.https}}},
           {"match",
            {{"segment_bytes", {match.min_segment_bytes, match.max_segment_bytes}},

@@ -53,6 +53,8 @@ scenario resized(scenario settings, const resizing& to) {
   now.machines_per_site = to.machines.value_or(was.machines_per_site);
   now.capacity = to.capacity.value_or(static_cast<std::uint32_t>(std::ceil(was.capacity * density)));
   const double more_viewers = density * now.sites * now.machines_per_site / was.sites / was.machines_per_site;
+  const double more_machines = 1.0 * now.sites * now.machines_per_site / was.sites / was.machines_per_site;
+  now.shared_mbit_s *= more_machines;
   const double longer = to.duration_s.value_or(settings.duration_s) / settings.duration_s;
 
   settings.duration_s = to.duration_s.value_or(settings.duration_s);
@@ -67,6 +69,7 @@ scenario resized(scenario settings, const resizing& to) {
   }
   for (happening& each : settings.happenings) {
     each.at_s *= longer;
+    each.mbit_s *= more_machines;
     each.viewers = std::round(each.viewers * more_viewers);
     if (each.for_s) {
       *each.for_s *= longer;
@@ -78,6 +81,17 @@ scenario resized(scenario settings, const resizing& to) {
     }
   }
   return settings;
+}
+
+double shared_mbit_s_at(const scenario& settings, double at_s) {
+  happening latest{.mbit_s = settings.network.shared_mbit_s};
+  for (const happening& each : settings.happenings) {
+    if (each.what == action::squeeze && each.at_s >= latest.at_s && each.at_s <= at_s &&
+        (!each.for_s || at_s < each.at_s + *each.for_s)) {
+      latest = each;
+    }
+  }
+  return latest.mbit_s;
 }
 
 scenario match_of(scenario whole, std::uint32_t index) {

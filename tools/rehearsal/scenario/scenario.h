@@ -20,6 +20,10 @@ struct network_settings {
   double max_rtt_ms = 80;
   double viewer_rtt_ms = 0;  // to the nearest site
   double link_mbit_s = 0;    // what one edge can send; 0 for no limit
+  double shared_mbit_s = 0;  // one queue on the way from all edges to viewers; 0 for none
+  double shared_queue_ms = 100;
+  bool shared_by_nodes = false;  // what edges send to other nodes passes it too
+  std::uint32_t other_downloads = 0;
   bool https = false;
 };
 
@@ -70,6 +74,7 @@ enum class action : std::uint8_t {
   crowd,
   stall_video,
   stall_events,
+  squeeze,
 };
 std::string_view name_of(action what);
 /// Whether it is done to machines, rather than by the audience or the publisher.
@@ -101,6 +106,7 @@ struct happening {
   double share = 0;
   double by_s = 0;
   double viewers = 0;
+  double mbit_s = 0;
 };
 
 /// As a file spells it.
@@ -122,6 +128,9 @@ struct scenario {
 inline segment_number first_timed_segment(const scenario& settings) {
   return settings.ladder.rungs.empty() ? 0 : 1;
 }
+
+/// The shared queue's rate: that of the latest squeeze that is in force, if one is.
+double shared_mbit_s_at(const scenario& settings, double at_s);
 
 /// Throws std::runtime_error, naming `source`, the line, the cause and the mend.
 scenario parse_scenario(std::string_view text, const std::string& source);

@@ -16,11 +16,13 @@ namespace {
 
 constexpr double max_viewers = 1e8;
 constexpr double max_seconds = 86400;
+constexpr double min_mbit_s = 0.01;
+constexpr double max_mbit_s = 1e6;
 constexpr double max_clock_step_s = 1e9;
 
-constexpr std::array<std::string_view, 16> action_names = {
-    "kill",  "wipe", "rollback", "pause", "isolate",   "cut",   "slow",        "clock",
-    "drain", "goal", "scatter",  "herd",  "reconnect", "crowd", "stall_video", "stall_events"};
+constexpr std::array<std::string_view, 17> action_names = {
+    "kill", "wipe",    "rollback", "pause",     "isolate", "cut",         "slow",         "clock",  "drain",
+    "goal", "scatter", "herd",     "reconnect", "crowd",   "stall_video", "stall_events", "squeeze"};
 
 constexpr std::array<std::pair<std::string_view, target_kind>, 9> named_targets = {{
     {"site:busiest", target_kind::busiest_site},
@@ -121,15 +123,22 @@ class section {
 };
 
 void read_network(const toml::node& node, network_settings& network) {
-  const section table(
-      node, "[network]",
-      {"sites", "machines_per_site", "capacity", "rtt_ms", "viewer_rtt_ms", "link_mbit_s", "https"});
+  const section table(node, "[network]",
+                      {"sites", "machines_per_site", "capacity", "rtt_ms", "viewer_rtt_ms", "link_mbit_s",
+                       "shared_mbit_s", "shared_queue_ms", "shared_by_nodes", "other_downloads", "https"});
   table.required("sites", network.sites, 1, 1000);
   table.required("machines_per_site", network.machines_per_site, 1, 1000);
   table.required("capacity", network.capacity, 1, max_viewers);
   table.range("rtt_ms", network.min_rtt_ms, network.max_rtt_ms, 0, 10000);
   table.optional("viewer_rtt_ms", network.viewer_rtt_ms, 0, 10000);
-  table.optional("link_mbit_s", network.link_mbit_s, 0, 1e6);
+  table.optional("link_mbit_s", network.link_mbit_s, 0, max_mbit_s);
+  table.optional("shared_mbit_s", network.shared_mbit_s, 0, max_mbit_s);
+  table.optional("shared_queue_ms", network.shared_queue_ms, 0, 10000);
+  table.flag("shared_by_nodes", network.shared_by_nodes);
+  table.optional("other_downloads", network.other_downloads, 0, 100);
+  if (network.shared_mbit_s == 0 && (network.shared_by_nodes || network.other_downloads > 0)) {
+    refuse(node.source(), "`shared_by_nodes` and `other_downloads` need a queue; add `shared_mbit_s`");
+  }
   table.flag("https", network.https);
 }
 
@@ -243,7 +252,8 @@ void read_target(const section& table, const network_settings& network, happenin
 }
 
 action read_action(const toml::node& node) {
-  const section table(node, "[[happening]]", {"at_s", "do", "target", "for_s", "share", "viewers", "by_s"});
+  const section table(node, "[[happening]]",
+                      {"at_s", "do", "target", "for_s", "share", "viewers", "by_s", "mbit_s"});
   const std::string text = table.text("do");
   const auto* found = std::ranges::find(action_names, text);
   if (found == action_names.end()) {
@@ -261,7 +271,8 @@ happening read_happening(const toml::node& node, const scenario& settings) {
   std::vector<std::string_view> keys = {"at_s", "do"};
   for (const auto& [key, taken] :
        {std::pair{"for_s", !instant}, std::pair{"target", has_target}, std::pair{"share", shared},
-        std::pair{"viewers", each.what == action::crowd}, std::pair{"by_s", each.what == action::clock}}) {
+        std::pair{"viewers", each.what == action::crowd}, std::pair{"by_s", each.what == action::clock},
+        std::pair{"mbit_s", each.what == action::squeeze}}) {
     if (taken) {
       keys.emplace_back(key);
     }
@@ -282,6 +293,12 @@ happening read_happening(const toml::node& node, const scenario& settings) {
   }
   if (each.what == action::crowd) {
     table.required("viewers", each.viewers, 0, max_viewers);
+  }
+  if (each.what == action::squeeze) {
+    table.required("mbit_s", each.mbit_s, min_mbit_s, max_mbit_s);
+    if (settings.network.shared_mbit_s == 0) {
+      refuse(node.source(), "a squeeze needs a queue; add `shared_mbit_s` to [network]");
+    }
   }
   return each;
 }

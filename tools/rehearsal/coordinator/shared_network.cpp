@@ -1,0 +1,76 @@
+#include "rehearsal/coordinator/shared_network.h"
+
+#include <arpa/inet.h>
+
+#include "rehearsal/scenario/viewer_address.h"
+
+namespace touchline::rehearsal {
+namespace {
+
+constexpr local::ipv4_address coordinator_address = INADDR_LOOPBACK;
+constexpr local::ipv4_address download_server = INADDR_LOOPBACK + 1;
+
+}  // namespace
+
+shared_network::shared_network(const network_settings& settings, const ctl::cluster_file& cluster,
+                               bool site_distances)
+    : settings_(settings),
+      names_(cluster, {}),
+      site_distances_(site_distances),
+      edges_(sites_of_edges()),
+      queue_(settings.shared_mbit_s, settings.shared_queue_ms),
+      line_(line_options(), queue_) {
+  if (settings.other_downloads > 0) {
+    downloads_.emplace(settings.other_downloads, download_server, viewer_address(0, 0));
+  }
+}
+
+absl::flat_hash_map<local::ipv4_address, site_id> shared_network::sites_of_edges() const {
+  absl::flat_hash_map<local::ipv4_address, site_id> sites;
+  for (site_id site = 0; site < names_.site_count(); ++site) {
+    for (const node_index node : names_.machines(site)) {
+      sites[inet_network(names_.file().nodes[node].host.c_str())] = site;
+    }
+  }
+  return sites;
+}
+
+local::delay_line_options shared_network::line_options() const {
+  local::delay_line_options options{
+      .selectors = {fmt::format("from {}", viewer_network), fmt::format("to {}", viewer_network)},
+      .path = std::bind_front(&shared_network::path, this)};
+  if (settings_.shared_by_nodes || settings_.link_mbit_s > 0) {  // a link's cap is on one device
+    for (const auto& [address, site] : edges_) {
+      options.selectors.push_back("from " + dotted(address));
+    }
+  }
+  return options;
+}
+
+/// Nodes apply the distance between them themselves.
+local::packet_path shared_network::path(local::ipv4_address from, local::ipv4_address to) const {
+  if (const std::optional<site_id> nearest = nearest_site_of(to)) {
+    return {.delay = one_way(*nearest, from), .queued = true};
+  }
+  if (const std::optional<site_id> nearest = nearest_site_of(from)) {
+    return {.delay = one_way(*nearest, to)};
+  }
+  return {.queued = settings_.shared_by_nodes && to != coordinator_address};
+}
+
+std::chrono::microseconds shared_network::one_way(site_id nearest, local::ipv4_address server) const {
+  const auto edge = edges_.find(server);
+  const double further_ms =
+      site_distances_ && edge != edges_.end() ? names_.distance_ms(nearest, edge->second) : 0;
+  return std::chrono::round<std::chrono::microseconds>(
+      std::chrono::duration<double, std::milli>((settings_.viewer_rtt_ms + further_ms) / 2));
+}
+
+network_sample shared_network::take_sample() {
+  return {.queue = queue_.take_counts(),
+          .download_bytes = downloads_ ? downloads_->take_bytes() : 0,
+          .line_lag_ms = line_.take_lag_ms(),
+          .line_cpu_s = line_.cpu_s()};
+}
+
+}  // namespace touchline::rehearsal
