@@ -1,6 +1,7 @@
 // `touchline rehearse` and `touchline watch`, as a user runs them.
 #include <gmock/gmock.h>
 
+#include <fstream>
 #include <map>
 #include <numeric>
 
@@ -113,6 +114,40 @@ audience = { viewers = [[0, 0], [2, 20]], leaves_per_hour = 0 })");
   EXPECT_EQ(report["impressions"]["sessions_checked"], 20 + 1 + 1);
   EXPECT_GE(report["join_ms"]["p50"], 2 * 60);
   EXPECT_GE(report["wait_ms"]["max"], 20 * 100'000 * 8 / 40'000) << "a burst takes this long on the link";
+}
+
+TEST(Rehearsal, PlaysThroughASharedQueueThatDropsWhatOverflows) {
+  if (!std::fstream("/dev/net/tun")) {
+    GTEST_SKIP() << "this user has no TUN device";
+  }
+  const scratch_folder folder;
+  const std::filesystem::path file = folder.path() / "scenario.toml";
+  util::write_file(file, R"(name = "shared"
+seed = 1
+duration_s = 10
+match = { cost = 10, segment_bytes = 20000 }
+audience = { viewers = [[0, 0], [2, 20]], leaves_per_hour = 0 }
+happening = [{ at_s = 4, do = "squeeze", mbit_s = 8 }]
+[network]
+sites = 1
+machines_per_site = 1
+capacity = 100
+viewer_rtt_ms = 60
+shared_mbit_s = 100
+shared_queue_ms = 20
+other_downloads = 1)");
+  program_run run({"rehearse", file});
+  ASSERT_LT(run.status(), 2) << run.output();  // lost packets may make video late
+  const util::json report = run.report();
+  EXPECT_EQ(report["violations"]["bytes"], 0);
+  EXPECT_EQ(report["late"], report["violations"]["delay"]);
+  EXPECT_GE(report["join_ms"]["p50"], 2 * 60);
+  const util::json& queue = report["shared_queue"];
+  EXPECT_EQ(queue["least_mbit_s"], 8);
+  EXPECT_GT(queue["dropped"], 0);
+  EXPECT_GT(queue["goodput_share"], 0);
+  EXPECT_GT(queue["downloads_share"], 0);
+  EXPECT_THAT(queue["viewers_that_fit"].get<int>(), ::testing::AllOf(::testing::Gt(80), ::testing::Lt(100)));
 }
 
 TEST(Rehearsal, InPartsKeepsEveryPromiseWhileAnOriginDiesAndTheEncoderStalls) {

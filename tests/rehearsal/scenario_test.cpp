@@ -9,6 +9,7 @@
 #include "rehearsal/run.h"
 #include "rehearsal/scenario/audience.h"
 #include "rehearsal/small_cluster.h"
+#include "support/scratch_folder.h"
 #include "util/files.h"
 
 namespace touchline::rehearsal {
@@ -46,7 +47,7 @@ TEST(Scenario, EveryShippedFileReads) {
   int files = 0;
   for (const auto& entry : std::filesystem::recursive_directory_iterator(TOUCHLINE_SOURCE_DIR "/scenarios")) {
     if (entry.path().extension() == ".toml") {
-      EXPECT_EQ(refusal(util::read_file(entry.path())), "accepted");
+      EXPECT_EQ(refusal(read_scenario_text(entry.path())), "accepted");
       ++files;
     }
   }
@@ -101,6 +102,40 @@ TEST(Scenario, ResizingKeepsViewersPerMachineAndTheShapeOfTheSchedule) {
   EXPECT_EQ(target_name(settings.happenings[1]), "site:1");
   EXPECT_EQ(settings.happenings[1].viewers, 450);
   EXPECT_EQ(resized(settings, {.density = 2, .capacity = 10}).network.capacity, 10);
+}
+
+TEST(Scenario, TheSharedRateIsThatOfTheLatestSqueezeInForceAndGrowsWithTheNetwork) {
+  const scenario file =
+      parse_scenario(read_scenario_text(TOUCHLINE_SOURCE_DIR "/scenarios/squeeze.toml"), "");
+  std::vector<double> rates;
+  for (const double at_s : {0, 30, 59, 60, 70, 75, 95}) {
+    rates.push_back(shared_mbit_s_at(file, at_s));
+  }
+  EXPECT_THAT(rates, ElementsAre(1000, 168, 168, 1000, 210, 70, 210));
+  EXPECT_EQ(shared_mbit_s_at(resized(file, {.sites = 3, .density = 0.1}), 80), 35);
+  EXPECT_THAT(refusal(with("do = \"squeeze\"\nmbit_s = 5")), HasSubstr("add `shared_mbit_s`"));
+  EXPECT_THAT(refusal(absl::StrReplaceAll(min, {{"[network]", "[network]\nother_downloads = 8"}})),
+              HasSubstr("add `shared_mbit_s`"));
+}
+
+TEST(Scenario, TakesWhatItLeavesOutFromTheFileThatItIsBasedOn) {
+  const testing::scratch_folder folder;
+  util::write_file(folder.path() / "base.toml", with("do = \"goal\"\nshare = 0.1"));
+  const auto read = [&](const std::string& text) {
+    util::write_file(folder.path() / "own.toml", text);
+    return parse_scenario(read_scenario_text(folder.path() / "own.toml"), "");
+  };
+  const scenario own = read("based_on = 'base.toml'\nnetwork.sites = 2");
+  EXPECT_EQ(own.name, "día");
+  EXPECT_EQ(own.network.sites, 2);
+  EXPECT_EQ(own.network.capacity, 1500);
+  EXPECT_EQ(own.happenings.at(0).share, 0.1);
+  EXPECT_TRUE(read("based_on = 'base.toml'\nhappening = []").happenings.empty());
+  for (const char* wrong : {"based_on = 'base.toml'\nnetwork.site = 2", "\nbased_on = 'own.toml'",
+                            "\nbased_on = 'none.toml'", "\nbased_on = 1"}) {
+    EXPECT_THAT([&] { read(wrong); },
+                ::testing::ThrowsMessage<std::runtime_error>(HasSubstr("own.toml, line 2")));
+  }
 }
 
 TEST(Scenario, AnyFileCanBePlayedAsALadder) {

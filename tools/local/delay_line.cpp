@@ -167,7 +167,7 @@ double delay_line::cpu_s() {
     clockid_t cpu_clock = 0;
     timespec used{};
     pthread_getcpuclockid(thread.native_handle(), &cpu_clock);
-    clock_gettime(cpu_clock, &used);
+    std::ignore = clock_gettime(cpu_clock, &used);
     sum += static_cast<double>(used.tv_sec) + (static_cast<double>(used.tv_nsec) / 1e9);
   }
   return sum;

@@ -7,7 +7,6 @@
 #include "media/parts.h"
 #include "rehearsal/report/report_text.h"
 #include "rehearsal/run.h"
-#include "util/files.h"
 
 namespace touchline::cli {
 namespace {
@@ -45,7 +44,7 @@ int run(rehearse_options options) {
   if (options.check) {
     const std::filesystem::path& file = options.run.scenario_file;
     const rehearsal::scenario settings =
-        resized(rehearsal::parse_scenario(util::read_file(file), file), options.run.changes);
+        resized(rehearsal::parse_scenario(rehearsal::read_scenario_text(file), file), options.run.changes);
     fmt::print("{}\n", rehearsal::scenario_json(settings).dump(2));
     return 0;
   }

@@ -18,7 +18,6 @@
 #include "rehearsal/scenario/audience.h"
 #include "util/bytes.h"
 #include "util/cores.h"
-#include "util/files.h"
 
 namespace touchline::rehearsal {
 namespace {
@@ -262,7 +261,7 @@ std::size_t workers_needed(const scenario& settings, std::size_t cores, std::siz
 }
 
 util::json run_rehearsal(run_options options) {
-  coordinator_options plan{.scenario_text = util::read_file(options.scenario_file),
+  coordinator_options plan{.scenario_text = read_scenario_text(options.scenario_file),
                            .many_hosts = !options.listen.empty(),
                            .peer = options.peer,
                            .released_player = options.released_player,

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <cstdint>
+#include <filesystem>
 #include <optional>
 #include <string>
 #include <string_view>
@@ -134,6 +135,8 @@ double shared_mbit_s_at(const scenario& settings, double at_s);
 
 /// Throws std::runtime_error, naming `source`, the line, the cause and the mend.
 scenario parse_scenario(std::string_view text, const std::string& source);
+/// A file's text, with all that it takes from the file that it is `based_on`. Throws likewise.
+std::string read_scenario_text(const std::filesystem::path& file);
 
 /// What the command line changes.
 struct resizing {

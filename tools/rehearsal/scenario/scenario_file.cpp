@@ -6,10 +6,12 @@
 #include <algorithm>
 #include <array>
 #include <cmath>
+#include <sstream>
 #include <stdexcept>
 
 #include "media/parts.h"
 #include "rehearsal/scenario/scenario.h"
+#include "util/files.h"
 
 namespace touchline::rehearsal {
 namespace {
@@ -329,6 +331,25 @@ scenario read_scenario(const toml::table& file) {
   return settings;
 }
 
+toml::table parse_toml(std::string_view text, const std::string& source) {
+  try {
+    return toml::parse(text, std::string_view(source));
+  } catch (const toml::parse_error& error) {
+    refuse(error.source(), fmt::format("this is not valid TOML in UTF-8: {}", error.description()));
+  }
+}
+
+void add_missing_keys(toml::table& own, const toml::table& base) {
+  for (const auto& [key, value] : base) {
+    toml::node& kept = own.insert(key, value).first->second;
+    if (kept.is_table() && value.is_table()) {
+      for (const auto& [inner_key, inner_value] : *value.as_table()) {
+        kept.as_table()->insert(inner_key, inner_value);
+      }
+    }
+  }
+}
+
 }  // namespace
 
 std::string_view name_of(action what) {
@@ -345,11 +366,28 @@ std::string target_name(const happening& what) {
 }
 
 scenario parse_scenario(std::string_view text, const std::string& source) {
-  try {
-    return read_scenario(toml::parse(text, std::string_view(source)));
-  } catch (const toml::parse_error& error) {
-    refuse(error.source(), fmt::format("this is not valid TOML in UTF-8: {}", error.description()));
+  return read_scenario(parse_toml(text, source));
+}
+
+std::string read_scenario_text(const std::filesystem::path& file) {
+  constexpr std::size_t max_files = 10;
+  std::vector<toml::table> chain;
+  std::filesystem::path next = file;
+  chain.push_back(parse_toml(util::read_file(next), next));
+  while (const toml::node* base = chain.back().get("based_on")) {
+    next = next.parent_path() / base->value_or<std::string>("");
+    if (!std::filesystem::is_regular_file(next) || chain.size() == max_files) {
+      refuse(base->source(), "`based_on` must name another scenario file, from this file's folder");
+    }
+    chain.back().erase("based_on");
+    chain.push_back(parse_toml(util::read_file(next), next));
   }
+  // Each is checked in turn, while its own keys still know their lines.
+  for (read_scenario(chain.back()); chain.size() > 1; read_scenario(chain.back())) {
+    add_missing_keys(chain[chain.size() - 2], chain.back());
+    chain.pop_back();
+  }
+  return (std::ostringstream() << chain.front()).str();
 }
 
 }  // namespace touchline::rehearsal
