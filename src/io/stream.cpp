@@ -140,12 +140,13 @@ void stream::note_error() {
 
 void stream::write(std::span<const write_piece> pieces) {
   std::size_t sent = 0;
-  if (!tls_ && !note_large_buffers(pieces) && status_.writable && wire_.empty()) {
+  if ((tls_ ? tls_->can_seal_now() : !note_large_buffers(pieces) && wire_.empty()) && status_.writable) {
     absl::InlinedVector<iovec, max_gathered_pieces> gathered;
     for (const write_piece& piece : pieces.first(std::min(pieces.size(), max_gathered_pieces))) {
       gathered.push_back(to_iovec(piece.bytes));
     }
-    sent = transmit({gathered.data(), gathered.size()}, 0);
+    const std::span all(gathered.data(), gathered.size());
+    sent = tls_ ? tls_->seal(all, false) : transmit(all, 0);
   }
   for (const write_piece& piece : pieces) {
     const std::size_t done = std::min(sent, piece.bytes.size());
@@ -156,7 +157,7 @@ void stream::write(std::span<const write_piece> pieces) {
     if (piece.shared == nullptr) {
       queue(piece.bytes.substr(done));
     } else if (tls_) {
-      tls_->queue(*piece.shared);
+      tls_->queue(*piece.shared, done);
     } else {
       wire_.append(*piece.shared, done);
     }

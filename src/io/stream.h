@@ -90,7 +90,7 @@ class stream {
     bool connected = false;
     bool readable = false;
     bool writable = false;
-    bool tls_unread = false;  // OpenSSL may hold input that the socket no longer does
+    bool tls_unread = false;  // the TLS layer may hold input that the socket no longer does
     bool hung_up = false;     // the end of the input is in the socket, so a short read has not drained it
     bool ended = false;
     bool write_closed = false;

@@ -3,11 +3,24 @@
 #include <openssl/err.h>
 #include <openssl/ssl.h>
 
+#include <algorithm>
+#include <array>
+
 namespace touchline::io {
 namespace {
 
 /// Queued bytes start to leave once there are this many, without waiting for flush().
 constexpr std::size_t eager_flush_bytes = std::size_t{128} << 10;
+constexpr std::size_t max_read_bytes = std::size_t{256} << 10;
+constexpr std::size_t max_sealed_pieces = 32;
+
+std::string_view describe(record_reader::ending why) {
+  const int number = static_cast<int>(why.alert);
+  const char* received =
+      why.from_peer ? ERR_reason_error_string(ERR_PACK(ERR_LIB_SSL, 0, SSL_AD_REASON_OFFSET + number))
+                    : nullptr;
+  return received != nullptr ? received : SSL_alert_desc_string_long(number);
+}
 
 }  // namespace
 
@@ -15,12 +28,13 @@ const BIO_METHOD* stream::tls_layer::socket_method() {
   static const BIO_METHOD* const method = [] {
     BIO_METHOD* made = BIO_meth_new(BIO_get_new_index() | BIO_TYPE_SOURCE_SINK, "touchline stream");
     BIO_meth_set_write(made, [](BIO* bio, const char* bytes, int size) {
-      static_cast<stream*>(BIO_get_data(bio))->wire_.append({bytes, static_cast<std::size_t>(size)});
+      static_cast<tls_layer*>(BIO_get_data(bio))
+          ->owner_.wire_.append({bytes, static_cast<std::size_t>(size)});
       return size;
     });
     BIO_meth_set_read(made, [](BIO* bio, char* into, int room) {
       const std::size_t got =
-          static_cast<stream*>(BIO_get_data(bio))->receive({into, static_cast<std::size_t>(room)});
+          static_cast<tls_layer*>(BIO_get_data(bio))->feed_openssl({into, static_cast<std::size_t>(room)});
       // The stream itself notes the end of the input; to OpenSSL there is only ever nothing yet.
       BIO_set_retry_read(bio);
       return got == 0 ? -1 : static_cast<int>(got);
@@ -35,22 +49,113 @@ const BIO_METHOD* stream::tls_layer::socket_method() {
 stream::tls_layer::tls_layer(stream& owner, tls_session session)
     : owner_(owner), session_(std::move(session)) {
   BIO* bio = BIO_new(socket_method());
-  BIO_set_data(bio, &owner);
+  BIO_set_data(bio, this);
   BIO_set_init(bio, 1);
   SSL_set_bio(session_.get(), bio, bio);
 }
 
+/// During the handshake OpenSSL asks for no more than the rest of a record, so the reading ahead is done
+/// here.
+std::size_t stream::tls_layer::feed_openssl(std::span<char> into) {
+  if (unread_.empty()) {
+    if (established_) {
+      return owner_.receive(into);
+    }
+    std::array<char, max_record_content_bytes> received;
+    unread_.assign(received.data(), owner_.receive(received));
+  }
+  const std::size_t given = unread_.copy(into.data(), into.size());
+  if (unread_.erase(0, given).empty()) {
+    unread_.shrink_to_fit();
+  }
+  return given;
+}
+
 std::size_t stream::tls_layer::read(std::span<char> buffer) {
+  if (!established_ && !shake_hands()) {
+    return 0;
+  }
+  return records_ ? read_records(buffer) : read_by_openssl(buffer);
+}
+
+/// True once the handshake is over.
+bool stream::tls_layer::shake_hands() {
+  owner_.status_.tls_unread = false;
+  ERR_clear_error();  // or another caller's old error would be taken for ours
+  if (const int result = SSL_do_handshake(session_.get()); result != 1) {
+    if (SSL_get_error(session_.get(), result) != SSL_ERROR_WANT_READ) {
+      fail();
+    }
+    return false;
+  }
+  established_ = true;
+  records_ = take_over_records(session_.get());
+  if (!records_) {
+    SSL_set_read_ahead(session_.get(), 1);
+  } else if ((SSL_get_options(session_.get()) & SSL_OP_NO_TICKET) != 0) {
+    session_.reset();
+  } else {
+    release_buffers();
+  }
+  encrypt_batch();  // so that a client's first request shares a packet with its Finished
+  return true;
+}
+
+std::size_t stream::tls_layer::read_records(std::span<char> buffer) {
+  record_reader& reader = records_->reader;
+  std::array<char, max_read_bytes> received;
+  std::size_t size = 0;
+  if (!unread_.empty()) {
+    size = unread_.copy(received.data(), received.size());
+    std::string().swap(unread_);
+  } else if (!reader.has_data()) {
+    size = owner_.receive(
+        std::span(received).first(std::clamp(buffer.size(), max_record_content_bytes, max_read_bytes)));
+  }
+  const std::size_t total = reader.read({received.data(), size}, buffer);
+  if (reader.take_update_request()) {
+    records_->writer.update_key_soon();
+  }
+  if (const std::string ticket = reader.take_ticket(); !ticket.empty() && session_) {
+    take_ticket(ticket);
+  }
+  owner_.status_.tls_unread = reader.has_data();
+  if (reader.end() && !reader.has_data()) {
+    end_records(*reader.end());
+  }
+  return total;
+}
+
+void stream::tls_layer::take_ticket(std::string_view message) {
+  if (!read_session_ticket(session_.get(), message)) {
+    end_records({.alert = tls_alert::decode_error, .from_peer = false});
+  }
+  session_.reset();
+}
+
+/// After the peer's close_notify we may go on writing. After an error, the alert is the last record.
+void stream::tls_layer::end_records(record_reader::ending why) {
+  owner_.status_.ended = true;
+  if (why.alert == tls_alert::close_notify || !failure_.empty()) {
+    return;
+  }
+  failure_ = describe(why);
+  if (!why.from_peer) {
+    owner_.wire_.append(records_->writer.seal_alert(why.alert));
+  }
+}
+
+std::size_t stream::tls_layer::read_by_openssl(std::span<char> buffer) {
   std::size_t total = 0;
   std::size_t got = 0;
-  ERR_clear_error();  // or another caller's old error would be taken for ours
+  ERR_clear_error();
   bool succeeded = true;
   // One more call, only to be told that nothing is left, would allocate a buffer again.
   do {
     succeeded = SSL_read_ex(session_.get(), &buffer[total], buffer.size() - total, &got) == 1;
     total += succeeded ? got : 0;
   } while (succeeded && total < buffer.size() &&
-           (owner_.status_.readable || SSL_has_pending(session_.get()) == 1));
+           (owner_.status_.readable || !unread_.empty() || SSL_has_pending(session_.get()) == 1));
   owner_.status_.tls_unread = total == buffer.size();
   if (owner_.status_.tls_unread) {
     return total;
@@ -83,15 +188,32 @@ void stream::tls_layer::fail() {
   owner_.status_.ended = true;
 }
 
-bool stream::tls_layer::can_encrypt() const {
-  return failure_.empty() && SSL_is_init_finished(session_.get()) == 1;
+std::size_t stream::tls_layer::seal(std::span<const iovec> pieces, bool more_follows) {
+  std::size_t offered = 0;
+  for (const iovec& piece : pieces) {
+    offered += piece.iov_len;
+  }
+  const std::size_t taken = std::min(offered, batch_bytes);
+  std::array<char, record_writer::max_sealed_bytes(batch_bytes)> room;
+  std::string_view sealed = records_->writer.seal(pieces, taken, room.data());
+  if (!sealed.empty() && owner_.wire_.empty() && owner_.status_.writable && !owner_.status_.write_closed) {
+    std::array whole{to_iovec(sealed)};
+    sealed.remove_prefix(owner_.transmit(whole, more_follows || taken < offered ? MSG_MORE : 0));
+  }
+  owner_.wire_.append(sealed);
+  return taken;
 }
 
-void stream::tls_layer::encrypt(std::string_view bytes) {
-  std::size_t written = 0;
-  if (SSL_write_ex(session_.get(), bytes.data(), bytes.size(), &written) != 1) {
+/// Takes at most one batch, and returns how many bytes.
+std::size_t stream::tls_layer::encrypt(std::string_view bytes) {
+  if (records_) {
+    return seal(std::array{to_iovec(bytes)}, false);
+  }
+  const std::size_t taken = std::min(bytes.size(), batch_bytes);
+  if (std::size_t written = 0; SSL_write_ex(session_.get(), bytes.data(), taken, &written) != 1) {
     fail();
   }
+  return taken;
 }
 
 void stream::tls_layer::queue(std::string_view bytes) {
@@ -103,50 +225,70 @@ void stream::tls_layer::queue(std::string_view bytes) {
     return;
   }
   // It has to be copied anyway, so let the cipher do the copying.
-  while (encrypt_batch()) {
+  while (encrypt_batch(true)) {
   }
-  for (std::size_t from = 0; from < bytes.size(); from += eager_flush_bytes) {
-    encrypt(bytes.substr(from, eager_flush_bytes));
+  while (!bytes.empty()) {
+    bytes.remove_prefix(encrypt(bytes));
     owner_.flush_wire();
   }
 }
 
-void stream::tls_layer::queue(const shared_bytes& bytes) {
-  if (bytes->size() < write_queue::join_bytes) {
-    unencrypted_.append(*bytes);
+void stream::tls_layer::queue(const shared_bytes& bytes, std::size_t from) {
+  if (bytes->size() - from < write_queue::join_bytes) {
+    unencrypted_.append(std::string_view(*bytes).substr(from));
   } else {
-    unencrypted_.append(bytes, 0);
+    unencrypted_.append(bytes, from);
   }
 }
 
-bool stream::tls_layer::encrypt_batch() {
-  std::size_t moved = 0;
-  while (moved < batch_bytes && !unencrypted_.empty() && can_encrypt()) {
-    const std::string_view piece = unencrypted_.front().substr(0, batch_bytes - moved);
-    encrypt(piece);
-    moved += piece.size();
-    unencrypted_.consume(piece.size());
+bool stream::tls_layer::encrypt_batch(bool more_follows) {
+  if (owner_.status_.write_closed) {
+    unencrypted_ = {};
   }
-  return moved > 0;
+  if (unencrypted_.empty() || !can_encrypt()) {
+    return false;
+  }
+  if (records_) {
+    std::array<iovec, max_sealed_pieces> room{};
+    const std::span<iovec> pieces = std::span(room).first(unencrypted_.gather(room));
+    unencrypted_.consume(seal(pieces, more_follows || pieces.size() < unencrypted_.piece_count()));
+    return true;
+  }
+  for (std::size_t moved = 0; moved < batch_bytes && !unencrypted_.empty() && can_encrypt();) {
+    const std::size_t taken = encrypt(unencrypted_.front().substr(0, batch_bytes - moved));
+    unencrypted_.consume(taken);
+    moved += taken;
+  }
+  return true;
 }
 
 void stream::tls_layer::queue_session_ticket() {
-  // Before TLS 1.3 the ticket is part of the handshake, and OpenSSL declines this call.
-  if (std::exchange(ticket_sent_, true) || !can_encrypt() || SSL_new_session_ticket(session_.get()) != 1) {
+  if (std::exchange(ticket_sent_, true) || !can_encrypt() || !session_) {
     return;
   }
-  if (SSL_do_handshake(session_.get()) != 1) {
+  if (records_) {
+    owner_.wire_.append(records_->writer.seal_handshake(make_session_ticket(session_.get())));
+    session_.reset();
+    return;
+  }
+  // Before TLS 1.3 the ticket is part of the handshake, and OpenSSL declines this call.
+  if (SSL_new_session_ticket(session_.get()) == 1 && SSL_do_handshake(session_.get()) != 1) {
     fail();
   }
   release_buffers();
 }
 
 bool stream::tls_layer::awaits_client_hello() const {
-  return SSL_get_state(session_.get()) == TLS_ST_BEFORE;
+  return !established_ && SSL_get_state(session_.get()) == TLS_ST_BEFORE;
 }
 
 void stream::tls_layer::send_close_notify() {
-  if (can_encrypt() && SSL_shutdown(session_.get()) < 0) {
+  if (!can_encrypt()) {
+    return;
+  }
+  if (records_) {
+    owner_.wire_.append(records_->writer.seal_alert(tls_alert::close_notify));
+  } else if (SSL_shutdown(session_.get()) < 0) {
     ERR_clear_error();
   }
 }

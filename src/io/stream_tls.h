@@ -1,10 +1,13 @@
-// The TLS half of a stream. OpenSSL writes its records to the stream's queue and so never blocks, which lets
-// many records share one system call. A shared buffer is encrypted only as fast as the socket takes it.
+// The TLS half of a stream. OpenSSL does the handshake. The records that follow are sealed and opened
+// directly where tls_handover.h allows, and otherwise by OpenSSL, which writes to the stream's queue and so
+// never blocks. Many records share one system call. A shared buffer is encrypted only as fast as the socket
+// takes it.
 #pragma once
 
 #include <openssl/bio.h>
 
 #include "io/stream.h"
+#include "io/tls_handover.h"
 
 namespace touchline::io {
 
@@ -18,10 +21,15 @@ class stream::tls_layer {
 
   /// Also drives the handshake.
   std::size_t read(std::span<char> buffer);
+  /// Whether seal() may be called: records are sealed directly, and nothing is queued that must go first.
+  [[nodiscard]] bool can_seal_now() const { return records_ && failure_.empty() && unencrypted_.empty(); }
+  /// Moves one batch from the pieces to the socket, or else to the wire, and returns how many of their bytes.
+  /// `more_follows` promises that something else is about to be written.
+  std::size_t seal(std::span<const iovec> pieces, bool more_follows);
   void queue(std::string_view bytes);
-  void queue(const shared_bytes& bytes);
-  /// Moves the next batch of the queue to the wire. False if there was nothing to move.
-  bool encrypt_batch();
+  void queue(const shared_bytes& bytes, std::size_t from);
+  /// Moves the next batch of the queue to the socket or the wire. False if there was nothing to move.
+  bool encrypt_batch(bool more_follows = false);
   void queue_session_ticket();
   void send_close_notify();
 
@@ -32,17 +40,26 @@ class stream::tls_layer {
 
  private:
   static const BIO_METHOD* socket_method();
-  [[nodiscard]] bool can_encrypt() const;
-  void encrypt(std::string_view bytes);
+  std::size_t feed_openssl(std::span<char> into);
+  bool shake_hands();
+  std::size_t read_records(std::span<char> buffer);
+  void take_ticket(std::string_view message);
+  void end_records(record_reader::ending why);
+  std::size_t read_by_openssl(std::span<char> buffer);
+  [[nodiscard]] bool can_encrypt() const { return established_ && failure_.empty(); }
+  std::size_t encrypt(std::string_view bytes);
   void release_buffers();
   void fail();
 
   stream& owner_;
-  tls_session session_;
+  std::unique_ptr<record_layer> records_;
+  std::string_view failure_;  // static text
   write_queue unencrypted_;
-  std::string_view failure_;  // OpenSSL's own static text
+  bool established_ = false;
   bool ticket_sent_ = false;
   bool peer_is_plain_text_ = false;
+  tls_session session_;  // beside `records_`, only until the connection's one ticket has passed
+  std::string unread_;   // received during the handshake
 };
 
 }  // namespace touchline::io

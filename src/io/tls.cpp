@@ -10,6 +10,7 @@
 #include <system_error>
 
 #include "io/socket.h"
+#include "io/tls_handover.h"
 #include "util/bytes.h"
 #include "util/files.h"
 #include "util/log.h"
@@ -35,7 +36,7 @@ tls_context make_context(int oldest_version) {
   SSL_CTX_set_min_proto_version(context.get(), oldest_version);
   SSL_CTX_set_options(context.get(), SSL_OP_NO_RENEGOTIATION | SSL_OP_IGNORE_UNEXPECTED_EOF);
   SSL_CTX_set_mode(context.get(), SSL_MODE_RELEASE_BUFFERS);
-  SSL_CTX_set_read_ahead(context.get(), 1);
+  keep_traffic_secrets(context.get());
   // Browsers' order. OpenSSL's own starts with AES-256 and SHA-384, which are slower.
   require(
       SSL_CTX_set_ciphersuites(
@@ -237,6 +238,7 @@ tls_cluster::tls_cluster() : context_(make_context(TLS1_3_VERSION)) {
   SSL_CTX_set_psk_client_callback(context, offer_key);
   SSL_CTX_set_psk_server_callback(context, find_key);
   SSL_CTX_set_num_tickets(context, 0);
+  SSL_CTX_set_options(context, SSL_OP_NO_TICKET);
   SSL_CTX_set_default_read_buffer_len(context, cluster_read_ahead_bytes);
 }
 
