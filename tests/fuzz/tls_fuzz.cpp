@@ -78,6 +78,9 @@ script write_script(choices& input, const std::string& secret) {
     if (type == 23 && input.yes()) {
       content += patterned(input.between(0, 16'400));
     }
+    if (type == 21 && !content.empty()) {
+      content[0] = 1;  // OpenSSL heeds an alert's level, which the RFC says to ignore
+    }
     // OpenSSL does not count padding against a record's limit, as the RFC does.
     const std::size_t room =
         io::max_record_content_bytes - std::min(content.size(), io::max_record_content_bytes);
