@@ -30,40 +30,75 @@ void answer(const http::response_handle& reply, std::optional<util::json> body, 
   reply.json(200, util::dump(*body), http::no_store);
 }
 
-/// Once a match has settled, only its stored totals are shown, so that they are the same at every node.
+/// While a settled match's bill is being written its totals are held back, so that none is shown which the
+/// final ones then undercut. A bill that takes longer than this does not keep them from being read.
+constexpr millis max_held_back_ms = 15'000;
+
 std::optional<sessions::totals> showable_totals(const sessions::accounts& accounts,
                                                 const model::match_info& match) {
   std::optional<sessions::totals> counted = accounts.totals_of(match.id());
-  const bool being_stored =
-      counted && !counted->is_final && sessions::totals_settled(match, counted->complete_as_of_ms);
+  const bool being_stored = counted && !counted->is_final &&
+                            sessions::totals_settled(match, counted->complete_as_of_ms) &&
+                            !sessions::totals_settled(match, counted->complete_as_of_ms - max_held_back_ms);
   return being_stored ? std::nullopt : counted;
 }
 
-/// Unless they are final, the totals are the sums of the stretches, which were read later and hold no less.
+bool same_counts(std::vector<std::uint64_t> a, std::vector<std::uint64_t> b) {
+  a.resize(std::max(a.size(), b.size()));
+  b.resize(a.size());
+  return a == b;
+}
+
+/// The totals are the sums of the stretches, which were read later and hold no less. Final ones without a
+/// bill can differ from those, and then the answer is not final.
 std::optional<util::json> survey_json(const model::match_info& match, sessions::totals counted,
                                       const sessions::stretch_table& table) {
-  if (!counted.is_final) {
-    counted.by_sponsor = sum_of(table);
-  }
+  const std::vector<std::uint64_t> sums = sessions::sum_of(table);
+  counted.is_final = counted.is_final && same_counts(counted.by_sponsor, sums);
+  counted.by_sponsor = sums;
   std::optional<util::json> shown = totals_json(match, counted);
-  if (shown) {
-    (*shown)["stretches"] = stretches_json(match, table);
+  const std::optional<util::json> stretches = stretches_json(match, table);
+  if (!shown || !stretches) {
+    return std::nullopt;
   }
+  (*shown)["stretches"] = *stretches;
   return shown;
 }
 
 void serve_totals(sessions::accounts& accounts, const model::match_info& match,
-                  const std::optional<util::json>& shown, bool with_deliveries,
-                  const http::response_handle& reply) {
+                  const sessions::totals& counted, bool with_deliveries, const http::response_handle& reply) {
+  std::optional<util::json> shown = totals_json(match, counted);
   if (!shown || !with_deliveries || !match.choices().pixels()) {
     answer(reply, shown, 0);
-    return;
+  } else if (counted.bill.number != 0) {
+    (*shown)["delivered"] = deliveries_json(match, counted.delivered);
+    answer(reply, shown, 0);
+  } else {
+    accounts.deliveries_of(match.id(), [reply, match, totals = *shown](const auto& table) {
+      util::json both = totals;
+      both["delivered"] = table ? deliveries_json(match, sessions::sum_of(*table)) : util::json();
+      answer(reply, std::move(both), 0);
+    });
   }
-  accounts.deliveries_of(match.id(), [reply, match, totals = *shown](const auto& table) {
-    util::json both = totals;
-    both["delivered"] = deliveries_json(match, table);
-    answer(reply, std::move(both), 0);
-  });
+}
+
+/// Asks the replicas for `counted`'s bill, or if it has none, for what they hold now.
+void read_details(sessions::accounts& accounts, const model::match_info& match, const impression_query& query,
+                  const sessions::totals& counted,
+                  const std::function<void(std::optional<util::json>)>& done) {
+  if (query.wants == subject::one_session) {
+    accounts.runs_of(match.id(), counted.bill, query.session, [match, done](const auto& runs) {
+      done(runs ? runs_json(match, *runs) : std::nullopt);
+    });
+  } else if (query.wants == subject::all_sessions) {
+    accounts.export_page(match.id(), counted.bill, query.cursor, [match, counted, done](const auto& page) {
+      done(page ? export_json(match, counted, *page) : std::nullopt);
+    });
+  } else {
+    accounts.stretches_of(match.id(), counted.bill, [match, counted, done](const auto& table) {
+      done(table ? survey_json(match, counted, *table) : std::nullopt);
+    });
+  }
 }
 
 }  // namespace
@@ -100,7 +135,7 @@ void serve_impressions(sessions::accounts& accounts, const model::match_info& ma
                        const impression_query& query, const http::response_handle& reply) {
   const std::optional<sessions::totals> counted = showable_totals(accounts, match);
   if (query.wants == subject::by_sponsor && counted) {
-    serve_totals(accounts, match, totals_json(match, *counted), query.with_deliveries, reply);
+    serve_totals(accounts, match, *counted, query.with_deliveries, reply);
     return;
   }
   const std::uint64_t lost = accounts.lost(
@@ -110,21 +145,22 @@ void serve_impressions(sessions::accounts& accounts, const model::match_info& ma
                   fmt::format("At least {} of this match's impressions were lost with every copy of their "
                               "shard, so the answer would be too low. Add partial=true for what is left.",
                               lost));
-  } else if (query.wants == subject::one_session) {
-    accounts.runs_of(match.id(), query.session, [reply, match, lost](const auto& runs) {
-      answer(reply, runs ? runs_json(match, *runs) : std::nullopt, lost);
-    });
-  } else if (!counted && lost == 0) {
+  } else if (!counted && lost == 0 && query.wants != subject::one_session) {
     answer(reply, std::nullopt, 0);
-  } else if (query.wants == subject::all_sessions) {
-    accounts.export_page(match.id(), query.cursor, [reply, match, counted, lost](const auto& page) {
-      answer(reply, page ? export_json(match, counted.value_or(sessions::totals{}), *page) : std::nullopt,
-             lost);
-    });
   } else {
-    accounts.stretches_of(match.id(), [reply, match, counted, lost](const auto& table) {
-      answer(reply, table ? survey_json(match, counted.value_or(sessions::totals{}), *table) : std::nullopt,
-             lost);
+    const sessions::totals known = lost == 0 ? counted.value_or(sessions::totals{}) : sessions::totals{};
+    const auto send = [reply, lost](std::optional<util::json> body) { answer(reply, std::move(body), lost); };
+    read_details(accounts, match, query, known, [=, &accounts](std::optional<util::json> body) {
+      if (body || known.bill.number == 0) {
+        send(std::move(body));
+      } else if (query.partial) {
+        read_details(accounts, match, query, {}, send);
+      } else {
+        reply.problem(503,
+                      "Too few replicas answered with all of the final bill. Try again in a few seconds. If "
+                      "their disks have been lost, add partial=true for what is left.",
+                      "Retry-After: 1\r\n");
+      }
     });
   }
 }

@@ -36,11 +36,19 @@ std::optional<util::json> totals_json(const model::match_info& match, const sess
   return shown;
 }
 
-util::json stretches_json(const model::match_info& match, const sessions::stretch_table& counted) {
+std::optional<util::json> stretches_json(const model::match_info& match,
+                                         const sessions::stretch_table& counted) {
+  const auto& starts_ms = match.stretch_starts_ms();
+  if (starts_ms.size() < std::min<std::ptrdiff_t>(std::ssize(counted), max_timed_stretches)) {
+    return std::nullopt;
+  }
   util::json shown = util::json::array();
   for (const std::vector<std::uint64_t>& by_sponsor : counted) {
-    const std::size_t first = shown.size() * sessions::stretch_segments;
-    shown.push_back({{"first", first}, {"last", first + sessions::stretch_segments - 1}});
+    const auto index = static_cast<int>(shown.size());
+    const std::size_t first = shown.size() * stretch_segments;
+    shown.push_back({{"first", first},
+                     {"last", first + stretch_segments - 1},
+                     {"from_ms", index < starts_ms.size() ? util::json(starts_ms[index]) : util::json()}});
     shown.back().update(counts_json(match, by_sponsor));
   }
   return shown;
@@ -76,23 +84,9 @@ std::optional<util::json> export_json(const model::match_info& match, const sess
   return shown;
 }
 
-util::json deliveries_json(const model::match_info& match,
-                           const std::optional<sessions::stretch_table>& counted) {
-  if (!counted) {
-    return nullptr;
-  }
-  const std::vector<std::uint64_t> by_sponsor = sum_of(*counted);
+util::json deliveries_json(const model::match_info& match, const std::vector<std::uint64_t>& by_sponsor) {
   return std::ssize(by_sponsor) > match.choices().sponsors_size() ? util::json()
                                                                   : counts_json(match, by_sponsor);
-}
-
-std::vector<std::uint64_t> sum_of(const sessions::stretch_table& counted) {
-  std::vector<std::uint64_t> sums;
-  for (const std::vector<std::uint64_t>& counts : counted) {
-    sums.resize(std::max(sums.size(), counts.size()));
-    std::ranges::transform(counts, sums, sums.begin(), std::plus{});
-  }
-  return sums;
 }
 
 }  // namespace touchline::admin

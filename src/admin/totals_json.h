@@ -11,17 +11,16 @@
 namespace touchline::admin {
 
 std::optional<util::json> totals_json(const model::match_info& match, const sessions::totals& counted);
-util::json stretches_json(const model::match_info& match, const sessions::stretch_table& counted);
+/// Also nothing if this node has yet to hear when one of them starts.
+std::optional<util::json> stretches_json(const model::match_info& match,
+                                         const sessions::stretch_table& counted);
 std::optional<util::json> runs_json(const model::match_info& match,
                                     const std::vector<sessions::impression_run>& runs);
 /// `counted` was read before the page, and dates it.
 std::optional<util::json> export_json(const model::match_info& match, const sessions::totals& counted,
                                       const sessions::session_page& page);
 
-/// Null if they could not be read, or name a sponsor that this node has not heard of.
-util::json deliveries_json(const model::match_info& match,
-                           const std::optional<sessions::stretch_table>& counted);
-
-std::vector<std::uint64_t> sum_of(const sessions::stretch_table& counted);
+/// Null if they name a sponsor that this node has not heard of.
+util::json deliveries_json(const model::match_info& match, const std::vector<std::uint64_t>& by_sponsor);
 
 }  // namespace touchline::admin

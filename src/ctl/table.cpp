@@ -116,7 +116,8 @@ table sponsor_table(const json& totals) {
 table stretch_table(const json& totals) {
   table made{{"first_segment", "last_segment", "from_minute", "sponsor", "impressions"}};
   for (const json& stretch : totals.at("stretches")) {
-    const millis from_minute = stretch.at("first").get<millis>() * segment_period_ms / 60000;
+    const json& from_ms = stretch.at("from_ms");
+    const json from_minute = from_ms.is_null() ? json() : json(from_ms.get<millis>() / 60000);
     for (const auto& sponsor : stretch.at("sponsors").items()) {
       made.rows.push_back(
           {stretch.at("first"), stretch.at("last"), from_minute, sponsor.key(), sponsor.value()});

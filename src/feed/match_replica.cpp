@@ -1,6 +1,7 @@
 #include "feed/match_replica.h"
 
 #include <algorithm>
+#include <utility>
 
 #include "model/tracks.h"
 
@@ -19,6 +20,7 @@ wire::head match_replica::match_copy::head() const {
   at.set_next(next);
   at.set_init_revision(init_revision);
   at.set_catalogue_revision(shown.info.choices().revision());
+  at.set_timed_stretches(shown.info.stretch_starts_ms_size());
   return at;
 }
 
@@ -57,6 +59,10 @@ bool match_replica::apply(const wire::match_entry& entry) {
   if (new_sponsors) {
     *copy.shown.info.mutable_choices() = entry.info().choices();
   }
+  const bool new_stretch = entry.info().stretch_starts_ms_size() > copy.shown.info.stretch_starts_ms_size();
+  if (new_stretch) {
+    *copy.shown.info.mutable_stretch_starts_ms() = entry.info().stretch_starts_ms();
+  }
   const bool new_end = entry.info().ended_ms() != 0 && !copy.ended() && !copy.ending;
   if (new_end) {
     copy.ending = entry.info();
@@ -71,7 +77,7 @@ bool match_replica::apply(const wire::match_entry& entry) {
     changed_.insert(id);
   }
   skip_to(copy, entry.at().first());
-  return added || new_init || new_sponsors || new_end || new_deletion;
+  return added || new_init || new_sponsors || new_stretch || new_end || new_deletion;
 }
 
 bool match_replica::apply(const wire::shipped_seal& shipped) {
@@ -221,7 +227,8 @@ bool match_replica::covers(const wire::head& named) const {
   const auto found = copies_.find(named.match());
   return found != copies_.end() && found->second.next >= named.next() &&
          found->second.init_revision >= named.init_revision() &&
-         found->second.shown.info.choices().revision() >= named.catalogue_revision();
+         found->second.shown.info.choices().revision() >= named.catalogue_revision() &&
+         std::cmp_greater_equal(found->second.shown.info.stretch_starts_ms_size(), named.timed_stretches());
 }
 
 bool match_replica::covers(const wire::position& named) const {

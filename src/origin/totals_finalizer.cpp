@@ -2,11 +2,36 @@
 
 #include "origin/ingest/seal_draft.h"
 #include "sessions/model/receipt_window.h"
+#include "sessions/totals/monotonic_totals.h"
 
 namespace touchline::origin {
 namespace {
 
 constexpr millis check_period_ms = 200;
+/// Times the bill's number, so that a bill of any size is finished in the end.
+constexpr millis time_for_bill_ms = 15'000;
+
+/// Answers 200 if this request has taken the number.
+class bill_claim final : public operation {
+ public:
+  bill_claim(const publishing_context& context, const model::match_info& match, std::uint32_t number)
+      : operation(context, match.name()), id_(match.id()), number_(number) {}
+
+ private:
+  void step(const match_metadata& match) override {
+    video_head head = match.video();
+    if (match.id() != id_ || head.has_final_totals() || head.bills_begun() + 1 != number_) {
+      answer({head.billed_by() == signature() ? 200 : 409});
+      return;
+    }
+    head.set_bills_begun(number_);
+    head.set_billed_by(signature());
+    commit(match.id(), replace_head(match, head), {});
+  }
+
+  match_id id_;
+  std::uint32_t number_;
+};
 
 class finalization final : public operation {
  public:
@@ -16,12 +41,15 @@ class finalization final : public operation {
  private:
   void step(const match_metadata& match) override {
     video_head head = match.video();
-    if (match.id() != id_ || head.has_final_totals()) {
+    if (match.id() != id_ || head.has_final_totals() || head.bills_begun() != counted_.bill.number) {
       answer({});
       return;
     }
-    head.mutable_final_totals()->mutable_by_sponsor()->Assign(counted_.by_sponsor.begin(),
-                                                              counted_.by_sponsor.end());
+    stored_totals& stored = *head.mutable_final_totals();
+    stored.mutable_by_sponsor()->Assign(counted_.by_sponsor.begin(), counted_.by_sponsor.end());
+    stored.set_bill(counted_.bill.number);
+    stored.set_bill_shards(counted_.bill.shards);
+    stored.mutable_delivered()->Assign(counted_.delivered.begin(), counted_.delivered.end());
     commit(match.id(), replace_head(match, head), {});
   }
 
@@ -29,11 +57,18 @@ class finalization final : public operation {
   sessions::totals counted_;
 };
 
+sessions::totals totals_in(const stored_totals& stored) {
+  return {.by_sponsor = {stored.by_sponsor().begin(), stored.by_sponsor().end()},
+          .is_final = true,
+          .bill = {stored.bill(), stored.bill_shards()},
+          .delivered = {stored.delivered().begin(), stored.delivered().end()}};
+}
+
 }  // namespace
 
 totals_finalizer::totals_finalizer(util::scheduler& clock, const metadata_cache& matches,
                                    publish_queue& requests, sessions::origin_sessions& sessions)
-    : matches_(matches), requests_(requests), sessions_(sessions), timer_(clock) {
+    : clock_(clock), matches_(matches), requests_(requests), sessions_(sessions), timer_(clock) {
   timer_.every(check_period_ms, [this] { check_matches(); });
 }
 
@@ -41,21 +76,45 @@ void totals_finalizer::check_matches() {
   for (const auto& [id, match] : matches_.matches()) {
     const video_head& head = match.video();
     if (head.info().deleted()) {
+      attempts_.erase(id);
       sessions_.erase(id);
-      continue;
-    }
-    if (head.has_final_totals()) {
-      const auto& stored = head.final_totals().by_sponsor();
-      sessions_.set_final(id, {stored.data(), static_cast<std::size_t>(stored.size())});
-      continue;
-    }
-    const std::optional<sessions::totals> counted = sessions_.impressions().totals_of(id);
-    if (!storing_ && counted && sessions::totals_settled(head.info(), counted->complete_as_of_ms)) {
-      storing_ = true;
-      requests_.submit({std::make_shared<finalization>(requests_.context(), head.info(), *counted)},
-                       [this](const publish_result& /*result*/) { storing_ = false; });
+    } else if (head.has_final_totals()) {
+      attempts_.erase(id);
+      sessions_.set_final(id, totals_in(head.final_totals()));
+    } else if (const std::optional<sessions::totals> counted = sessions_.impressions().totals_of(id);
+               !storing_ && counted && sessions::totals_settled(head.info(), counted->complete_as_of_ms)) {
+      advance(head, *counted);
     }
   }
+}
+
+void totals_finalizer::advance(const video_head& head, const sessions::totals& counted) {
+  attempt& last = attempts_[head.info().id()];
+  if (last.number < head.bills_begun()) {
+    last = {.number = head.bills_begun(), .seen_ms = clock_.now_ms()};
+  }
+  // A total never falls, so a bill that lacks something which has been counted since is written again.
+  if (last.written &&
+      sessions::total_of(last.written->by_sponsor) >= sessions::total_of(counted.by_sponsor)) {
+    storing_ = true;
+    requests_.submit({std::make_shared<finalization>(requests_.context(), head.info(), *last.written)},
+                     [this](const publish_result& /*result*/) { storing_ = false; });
+  } else if (last.written || clock_.now_ms() - last.seen_ms >= last.number * time_for_bill_ms) {
+    begin_bill(head.info(), last.number + 1);
+  }
+}
+
+void totals_finalizer::begin_bill(const model::match_info& match, std::uint32_t number) {
+  storing_ = true;
+  requests_.submit({std::make_shared<bill_claim>(requests_.context(), match, number)},
+                   [this, id = match.id(), number](const publish_result& result) {
+                     storing_ = false;
+                     if (result.status == 200) {
+                       attempt& mine = attempts_[id] = {.number = number, .seen_ms = clock_.now_ms()};
+                       mine.writer = sessions_.write_bill(
+                           id, number, [&mine](const sessions::totals& billed) { mine.written = billed; });
+                     }
+                   });
 }
 
 }  // namespace touchline::origin

@@ -1,6 +1,11 @@
-// Makes each match's totals final. Once they have settled, the first origin to see it stores them in the
-// match's head by compare-and-set. Every origin then serves those, whatever the shards come to hold.
+// Makes each match's totals final. Once they have settled, an origin takes the next bill number in the
+// match's head by compare-and-set, writes that bill to the shards, and stores its totals in the head. Every
+// node then serves those. If it takes too long, any origin takes a new number, and the earlier bill can never
+// be stored.
 #pragma once
+
+#include <map>
+#include <memory>
 
 #include "origin/ingest/publish_queue.h"
 #include "origin/metadata/metadata_cache.h"
@@ -14,12 +19,24 @@ class totals_finalizer {
                    sessions::origin_sessions& sessions);
 
  private:
-  void check_matches();
+  /// The match's last bill to have been begun, by any origin.
+  struct attempt {
+    std::uint32_t number = 0;
+    millis seen_ms = 0;
+    std::shared_ptr<void> writer;  // if it is this origin's
+    std::optional<sessions::totals> written;
+  };
 
+  void check_matches();
+  void advance(const video_head& head, const sessions::totals& counted);
+  void begin_bill(const model::match_info& match, std::uint32_t number);
+
+  util::scheduler& clock_;
   const metadata_cache& matches_;
   publish_queue& requests_;
   sessions::origin_sessions& sessions_;
-  bool storing_ = false;  // one match at a time
+  std::map<match_id, attempt> attempts_;
+  bool storing_ = false;  // one head at a time
   util::timer timer_;
 };
 

@@ -6,6 +6,7 @@
 
 #include "sessions/replica/handover_planner.h"
 #include "sessions/totals/accounts_reader.h"
+#include "sessions/totals/bill_writer.h"
 #include "sessions/totals/totals_aggregator.h"
 #include "util/bytes.h"
 #include "util/log.h"
@@ -51,8 +52,14 @@ class origin_sessions_impl final : public origin_sessions {
     return record_losses(next) || erased || planned;
   }
 
-  void set_final(match_id match, std::span<const std::uint64_t> by_sponsor) override {
-    aggregator_.set_final(match, by_sponsor, context_.time.now_ms().value_or(0));
+  std::shared_ptr<void> write_bill(match_id match, std::uint32_t number,
+                                   std::function<void(const totals&)> done) override {
+    const auto shards = static_cast<std::uint32_t>(std::max(1, context_.view.map().shards_size()));
+    return sessions::write_bill(quorum_, match, {number, shards}, std::move(done));
+  }
+
+  void set_final(match_id match, const totals& stored) override {
+    aggregator_.set_final(match, stored, context_.time.now_ms().value_or(0));
   }
 
   void expect_at_least(match_id match, std::uint64_t total, millis seen_ms) override {

@@ -2,7 +2,6 @@
 #pragma once
 
 #include <memory>
-#include <span>
 
 #include "cluster/gossip.h"
 #include "cluster/node_context.h"
@@ -24,9 +23,13 @@ class origin_sessions {
   /// and a lost race does no harm.
   virtual bool revise(cluster::cluster_map& next) = 0;
 
+  /// As in totals/bill_writer.h. No other call for the match, at any origin, may have the same number.
+  [[nodiscard]] virtual std::shared_ptr<void> write_bill(match_id match, std::uint32_t number,
+                                                         std::function<void(const totals&)> done) = 0;
+
   // These are remembered only in memory, and may be repeated: repeat them after a restart.
   /// The match's totals have been stored. Every node serves these from now on.
-  virtual void set_final(match_id match, std::span<const std::uint64_t> by_sponsor) = 0;
+  virtual void set_final(match_id match, const totals& stored) = 0;
   /// The match had this many impressions at this cluster time, so fewer after it mean a loss.
   virtual void expect_at_least(match_id match, std::uint64_t total, millis seen_ms) = 0;
   /// The match has been deleted. Every replica erases its sessions, even one that is down now.

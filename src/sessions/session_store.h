@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "model/impression.h"
+#include "model/stretches.h"
 #include "model/types.h"
 
 namespace touchline::sessions {
@@ -23,9 +24,6 @@ struct impression_run {
   segment_number last = 0;
   std::uint16_t sponsor = 0;
 };
-
-/// Totals can also be had by stretches of this many segments.
-constexpr segment_number stretch_segments = 150;
 
 /// A write that carries no number is dropped if it has been at the edge for longer than this.
 constexpr millis unnumbered_write_deadline_ms = 500;
@@ -140,14 +138,24 @@ class session_store {
   virtual void depart(const session_claims& session) = 0;
 };
 
+/// Names the copy of every session's runs from which final totals were added up: see totals/bill_writer.h.
+struct bill_id {
+  std::uint32_t number = 0;  // 0 is no bill, and stands for the runs as they are now
+  std::uint32_t shards = 0;  // that the network had then
+};
+
 struct totals {
   std::vector<std::uint64_t> by_sponsor;  // by catalogue index; may be shorter than the catalogue
   millis complete_as_of_ms = 0;
-  bool is_final = false;  // stored, and the same at every node for good
+  bool is_final = false;                 // stored, and the same at every node for good
+  bill_id bill;                          // none unless they are final, nor if format 2 made them so
+  std::vector<std::uint64_t> delivered;  // with a bill: by sponsor, and not acknowledged
 };
 
 /// Counts by stretch of the match, then by sponsor.
 using stretch_table = std::vector<std::vector<std::uint64_t>>;
+
+std::vector<std::uint64_t> sum_of(const stretch_table& counted);
 
 struct session_runs {
   session_id session;
@@ -172,15 +180,17 @@ class accounts {
   /// At least this many of the match's impressions have been lost, in the one shard or in all.
   [[nodiscard]] virtual std::uint64_t lost(match_id match, std::optional<shard_id> shard) const = 0;
 
-  // These ask the replicas, and give what they hold now. Nothing means that a shard did not answer.
+  // These ask the replicas, and give the bill, or else what they hold now. Nothing means that a shard did
+  // not answer, or has not all of the bill.
   /// It asks every shard, so it is for occasional use.
-  virtual void stretches_of(match_id match, std::function<void(std::optional<stretch_table>)> done) = 0;
+  virtual void stretches_of(match_id match, bill_id bill,
+                            std::function<void(std::optional<stretch_table>)> done) = 0;
   /// The same for segments that were delivered and not acknowledged.
   virtual void deliveries_of(match_id match, std::function<void(std::optional<stretch_table>)> done) = 0;
   /// Some of the sessions that have impressions. The first cursor is 0, and no session is on two pages.
-  virtual void export_page(match_id match, std::uint64_t cursor,
+  virtual void export_page(match_id match, bill_id bill, std::uint64_t cursor,
                            std::function<void(std::optional<session_page>)> done) = 0;
-  virtual void runs_of(match_id match, session_id session,
+  virtual void runs_of(match_id match, bill_id bill, session_id session,
                        std::function<void(std::optional<std::vector<impression_run>>)> done) = 0;
 
   /// Ends the session, and refuses every receipt that it has not had counted. False if no majority stored

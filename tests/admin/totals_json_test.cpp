@@ -32,9 +32,14 @@ TEST(TotalsJson, SayWhichMatchAsOfWhenAndWhetherFinal) {
 }
 
 TEST(TotalsJson, StretchesCoverEverySegmentOnce) {
-  EXPECT_EQ(stretches_json(match_ended_at(0), {{}, {2, 5}}), util::json::parse(R"([
-    {"first": 0, "last": 149, "total": 0, "sponsors": {}},
-    {"first": 150, "last": 299, "total": 7, "sponsors": {"aurora": 2, "kestrel": 5}}])"));
+  model::match_info match = match_ended_at(0);
+  match.add_stretch_starts_ms(0);
+  EXPECT_FALSE(
+      stretches_json(match, {{}, {2, 5}}).has_value());  // the second's start has not reached this node
+  match.add_stretch_starts_ms(900'000);
+  EXPECT_EQ(stretches_json(match, {{}, {2, 5}}).value(), util::json::parse(R"([
+    {"first": 0, "last": 149, "from_ms": 0, "total": 0, "sponsors": {}},
+    {"first": 150, "last": 299, "from_ms": 900000, "total": 7, "sponsors": {"aurora": 2, "kestrel": 5}}])"));
 }
 
 }  // namespace

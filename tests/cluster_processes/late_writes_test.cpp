@@ -99,6 +99,77 @@ TEST(the_bill, is_stored_once_and_outlives_a_frozen_edges_receipt_and_every_disk
   expect_the_same_bill();
 }
 
+TEST(the_bill, agrees_by_sponsor_stretch_and_session_when_an_unconfirmed_receipt_comes_back) {
+  watched_match match({.sites = 3, .machines = 1, .capacity = 100, .steppable_clocks = true});
+  ASSERT_EQ(match.acknowledge("s0-m0", 1), 200);
+  match.cluster.end_match("final");
+  match.limit_files("s1-m0", 1);
+  match.limit_files("s2-m0", 1);
+  ASSERT_EQ(match.acknowledge("s0-m0", 2), 503);  // only s0-m0 has stored it
+  for (const std::string edge : {"s0-m0", "s1-m0", "s2-m0"}) {
+    match.cluster.kill(edge);
+  }
+  const std::filesystem::path disk_aside = match.data_of("s0-m0").string() + ".aside";
+  std::filesystem::rename(match.data_of("s0-m0"), disk_aside);
+  for (const std::string edge : {"s0-m0", "s1-m0", "s2-m0"}) {
+    match.cluster.restart(edge);
+  }
+  match.cluster.wait_until_healthy();
+  match.cluster.kill("s0-m0");
+  std::filesystem::remove_all(match.data_of("s0-m0"));
+  std::filesystem::rename(disk_aside, match.data_of("s0-m0"));
+  for (const std::string origin : {"origin0", "origin1", "origin2"}) {
+    match.cluster.step_clock(origin, 2 * 3'600'000);
+  }
+  const auto final_bill = [&](const std::string& node, const std::string& query) {
+    util::json bill;
+    EXPECT_TRUE(eventually([&] { return (bill = totals_at(match, node, query))["final"] == true; })) << bill;
+    return bill;
+  };
+  ASSERT_EQ(final_bill("origin0", "")["total"], 2);
+
+  match.cluster.restart("s0-m0");
+  match.cluster.wait_until_healthy();
+  const util::json runs = util::json::parse(R"([{"first": 0, "last": 1, "sponsor": "aurora"}])");
+  for (const std::string node : {"origin1", "s0-m0", "s1-m0"}) {
+    EXPECT_EQ(final_bill(node, "")["total"], 2) << node;
+    EXPECT_EQ(final_bill(node, "?by=stretch")["stretches"][0]["total"], 2) << node;
+    util::json session = final_bill(node, "?by=session")["sessions"][0];
+    EXPECT_EQ(session["runs"], runs) << node;
+    EXPECT_EQ(totals_at(match, node, "/" + session.value("session", ""))["runs"], runs) << node;
+  }
+
+  restart_everything_without_the_edges_disks(match);
+  EXPECT_EQ(final_bill("origin0", "")["total"], 2);
+  util::json rest;
+  EXPECT_TRUE(eventually(
+      [&] { return (rest = totals_at(match, "origin0", "?by=session&partial=true")).contains("sessions"); }));
+  EXPECT_EQ(rest["final"], false);
+  EXPECT_EQ(totals_at(match, "origin0", "?by=session")["status"], 503);
+}
+
+TEST(the_bill, gives_a_stretch_the_minute_at_which_it_was_played) {
+  running_cluster cluster(3, 1);
+  cluster.create_match("final");
+  const millis kickoff_ms = wall_ms() - 151 * 6000;
+  for (segment_number number = 0; number <= 150; ++number) {
+    cluster.publish_segment("final", number, "video", kickoff_ms + number * 6000);
+  }
+  const std::string url = cluster.join("s0-m0", "final").at("urls").at(0);
+  const std::string receipt = receipt_in(http("GET", url + "/150.m4s").body);
+  ASSERT_EQ(http("POST", url + "/acks", "", util::dump({{"receipts", {receipt}}})).status, 200);
+  for (const std::string node : {"origin0", "s1-m0"}) {
+    EXPECT_TRUE(eventually([&] {
+      util::json bill = cluster.operate(node, std::string(totals_path) + "?by=stretch").json();
+      return bill["stretches"][1]["from_ms"] == 900'000;
+    })) << node;
+  }
+  EXPECT_THAT(
+      run_program({"impressions", "final", "--cluster", cluster.dir(), "--by", "stretch", "--format", "csv"})
+          .output,
+      HasSubstr("150,299,15,aurora,1"));
+}
+
 TEST(the_bill, is_exported_by_session_and_says_so_when_every_copy_of_a_shard_is_lost) {
   watched_match match(3, 1);
   ASSERT_EQ(match.acknowledge("s0-m0", 1), 200);

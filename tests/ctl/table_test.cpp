@@ -19,11 +19,11 @@ TEST(Table, TextIsAlignedAndCannotSteerATerminal) {
 }
 
 TEST(Table, StretchesHaveARowASponsor) {
-  const auto totals =
-      util::json::parse(R"({"stretches": [{"first": 150, "last": 299, "sponsors": {"a": 7, "b": 0}}]})");
+  const auto totals = util::json::parse(
+      R"({"stretches": [{"first": 150, "last": 299, "from_ms": 900000, "sponsors": {"a": 7, "b": 0}}]})");
   EXPECT_EQ(
       stretch_table(totals).to_csv(),
-      "first_segment,last_segment,from_minute,sponsor,impressions\r\n150,299,5,a,7\r\n150,299,5,b,0\r\n");
+      "first_segment,last_segment,from_minute,sponsor,impressions\r\n150,299,15,a,7\r\n150,299,15,b,0\r\n");
 }
 
 }  // namespace

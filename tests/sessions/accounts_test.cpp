@@ -28,17 +28,61 @@ class Accounts : public simulated_shard {
 TEST_F(Accounts, FinalTotalsNeverChangeWhateverTheShardsComeToHold) {
   ASSERT_TRUE(record(home, {5, 0, 0}));
   ASSERT_EQ(totals(home), counts{1});
-  origin(0).set_final(match, counts{1});  // the other origin has yet to hear
+  origin(0).set_final(match, {counts{1}});  // the other origin has yet to hear
   world.run_for(1000);
   ASSERT_TRUE(record(home, {6, 0, 0}));
   for (const node_id node : {home, outsider(), cluster.origins()[0]}) {
     EXPECT_EQ(totals(node), counts{1});
     EXPECT_TRUE(cluster[node].accounts().totals_of(match)->is_final);
   }
-  origin(1).set_final(match, counts{1});
+  origin(1).set_final(match, {counts{1}});
   wipe_every_replica();
   world.run_for(40'000);
   EXPECT_EQ(totals(home), counts{1});
+}
+
+TEST_F(Accounts, ABillNeverChangesAndIsNeverReadInPart) {
+  using sessions::stretch_table;
+  const auto write_bill = [&](std::size_t at_origin, std::uint32_t number) {
+    std::shared_ptr<void> writer;
+    return await<sessions::totals>(
+        [&](const auto& done) { writer = origin(at_origin).write_bill(match, number, done); });
+  };
+  const auto stretches = [&](sessions::bill_id bill) {
+    return await<std::optional<stretch_table>>(
+        [&](const auto& done) { at(outsider()).impressions().stretches_of(match, bill, done); });
+  };
+  constexpr std::uint64_t others = 12'000;  // several pages
+  for (std::uint64_t index = 0; index < others; ++index) {
+    const sessions::lease_id lease =
+        at(home).attach({.session = {0, 0, world.random()}, .match = match}, true);
+    at(home).acknowledge(lease, {200, 1, 0});
+    at(home).detach(lease);
+  }
+  ASSERT_TRUE(record(home, {5, 0, 7}));
+  ASSERT_EQ(totals(home), (counts{1, others}));
+  const sessions::totals abandoned = write_bill(0, 1);
+  cluster.kill(replicas[4]);
+  ASSERT_TRUE(record(home, {6, 0, 7}));
+  const sessions::totals billed = write_bill(1, 2);
+  EXPECT_EQ(billed.by_sponsor, (counts{2, others}));
+
+  ASSERT_TRUE(record(home, {7, 0, 7}));
+  ASSERT_TRUE(record(home, {5, 1, 3}));  // a lower version takes the segment from its sponsor
+  cluster.start(replicas[4]);
+  world.run_for(5000);
+  cluster.kill(replicas[0]);
+  cluster.kill(replicas[1]);
+  EXPECT_EQ(stretches({}), (stretch_table{{2, 1}, {0, others}}));
+  EXPECT_EQ(stretches(billed.bill), (stretch_table{{2}, {0, others}}));
+  EXPECT_EQ(stretches(abandoned.bill), std::nullopt);
+  cluster.start(replicas[0]);
+  cluster.start(replicas[1]);
+  restart_edges();
+  EXPECT_EQ(stretches(billed.bill), (stretch_table{{2}, {0, others}}));
+  wipe_every_replica();
+  world.run_for(8000);
+  EXPECT_EQ(stretches(billed.bill), std::nullopt);
 }
 
 TEST_F(Accounts, WhenEveryCopyOfAShardIsLostEveryNodeSaysSoForGoodAndOtherMatchesGoOn) {
@@ -76,7 +120,7 @@ TEST_F(Accounts, TheExportListsEverySessionOnceInSmallPagesWhileAReplicaIsDown) 
   cluster.kill(home);
   for (std::optional<std::uint64_t> cursor = 0; cursor;) {
     const auto page = await<std::optional<sessions::session_page>>(
-        [&](const auto& done) { origin(0).impressions().export_page(match, *cursor, done); });
+        [&](const auto& done) { origin(0).impressions().export_page(match, {}, *cursor, done); });
     ASSERT_LT(page.value().sessions.size(), 6000);
     for (const sessions::session_runs& each : page->sessions) {
       ASSERT_EQ(unlisted.erase(each.session), 1);

@@ -160,7 +160,7 @@ TEST_F(NamedCase, TheLogIsCompactedAndAnOldMatchLeavesMemoryButStaysReadable) {
   restart_edges();
   EXPECT_EQ(totals(home), counts{400});
   const auto stretches = await<std::optional<sessions::stretch_table>>(
-      [&](const auto& done) { cluster[cluster.origins()[0]].accounts().stretches_of(match, done); });
+      [&](const auto& done) { cluster[cluster.origins()[0]].accounts().stretches_of(match, {}, done); });
   EXPECT_EQ(stretches, (sessions::stretch_table{{150}, {150}, {100}}));
 }
 

@@ -185,7 +185,7 @@ void simulated_viewers::read(const viewer& of, node_id machine, const std::funct
       on_success();
     }
   });
-  edge.impressions().runs_of(of.session.match, of.session.session,
+  edge.impressions().runs_of(of.session.match, {}, of.session.session,
                              [this, &of, on_success, since_ms = now_ms()](const auto& runs) {
                                if (runs) {
                                  checker.runs_seen(of.session, *runs, since_ms);

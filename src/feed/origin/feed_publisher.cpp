@@ -24,6 +24,7 @@ wire::head head_of(const match_head& head) {
   at.set_next(head.next);
   at.set_init_revision(head.init_revision);
   at.set_catalogue_revision(head.info.choices().revision());
+  at.set_timed_stretches(head.info.stretch_starts_ms_size());
   return at;
 }
 
@@ -160,6 +161,7 @@ class feed_publisher::state final : public update_source {
     const match_head& now = place->second;
     if (added || now.init_revision != before.init_revision ||
         now.info.choices().revision() != before.info.choices().revision() ||
+        now.info.stretch_starts_ms_size() != before.info.stretch_starts_ms_size() ||
         now.info.ended_ms() != before.info.ended_ms() || now.info.deleted() != before.info.deleted()) {
       updates_.send_match(subscribers_.wanting_updates(), id, now.next);
       beat_soon();

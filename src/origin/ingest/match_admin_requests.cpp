@@ -65,6 +65,7 @@ class deletion final : public operation {
     tombstone.set_format(stored_format);
     *tombstone.mutable_info() = match.video().info();
     tombstone.mutable_info()->clear_choices();
+    tombstone.mutable_info()->clear_stretch_starts_ms();
     tombstone.mutable_info()->set_deleted(true);
     tombstone.set_next(match.video().next());
     transaction work = retire(match, std::move(tombstone));

@@ -6,6 +6,7 @@
 
 #include "feed/follower.h"
 #include "origin/metadata/fingerprints.h"
+#include "origin/metadata/stretch_times.h"
 #include "overlay/hls/playlists.h"
 
 namespace touchline::origin {
@@ -143,7 +144,7 @@ transaction seal_next(const match_metadata& match, video_head head, const seal_f
   } else {
     head.clear_open();
     head.set_next(sealed.number() + 1);
-    *head.mutable_previous() = as_previous(sealed, facts.segment.place);
+    time_stretches(head, std::exchange(*head.mutable_previous(), as_previous(sealed, facts.segment.place)));
     work.puts.emplace_back(key_of(record::seal, match.id(), sealed.number()), stored.SerializeAsString());
     expire_segments(match, sealed, head, work);
   }

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "model/tracks.h"
+#include "origin/metadata/stretch_times.h"
 
 namespace touchline::origin {
 
@@ -31,6 +32,7 @@ bool match_metadata::absorb_video_head(const key_value& entry) {
   if (!head.ParseFromString(entry.value) || head.format() != stored_format) {
     return false;
   }
+  estimate_stretch_times(head);
   video_ = std::move(head);
   video_at_ = entry.modified;
   while (!batches_.empty() && batches_.begin()->first <= video_.dropped_events()) {

@@ -7,9 +7,9 @@
 namespace touchline::sessions {
 namespace {
 
-void unite_with_answer(run_list& runs, const wire::answer& answer) {
+void unite_with_answer(run_list& runs, const wire::answer& answer, bill_id bill) {
   if (record_reader reader(answer.records()); reader.next()) {
-    runs = united(runs, reader.value().runs);
+    runs = united(runs, reader.value().runs_in(bill.number));
   }
 }
 
@@ -119,17 +119,19 @@ void session_client::end(match_id match, session_id session, segment_number from
        .on_all_answered = note(&pending_end::all_answered)});
 }
 
-void session_client::runs_of(match_id match, session_id session,
+void session_client::runs_of(match_id match, bill_id bill, session_id session,
                              std::function<void(std::optional<std::vector<impression_run>>)> done) {
   wire::batch batch = batch_of(match, session);
   batch.set_query(wire::whole_records);
+  batch.set_bill(session.shard < bill.shards ? bill.number : 0);
   const auto runs = std::make_shared<run_list>();
-  quorum_.call(session.shard, std::move(batch),
-               {.on_answer = [runs](const wire::answer& answer) { unite_with_answer(*runs, answer); },
-                .on_read =
-                    [runs, done = std::move(done)](bool answered) {
-                      done(answered ? std::optional(runs_by_sponsor(*runs)) : std::nullopt);
-                    }});
+  quorum_.call(
+      session.shard, std::move(batch),
+      {.on_answer = [runs, bill](const wire::answer& answer) { unite_with_answer(*runs, answer, bill); },
+       .on_read =
+           [runs, done = std::move(done)](bool answered) {
+             done(answered ? std::optional(runs_by_sponsor(*runs)) : std::nullopt);
+           }});
 }
 
 }  // namespace touchline::sessions

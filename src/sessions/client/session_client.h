@@ -20,7 +20,7 @@ class session_client {
               std::function<void(outcome)> done);
   void end(match_id match, session_id session, segment_number from,
            std::function<void(std::optional<end_result>)> done);
-  void runs_of(match_id match, session_id session,
+  void runs_of(match_id match, bill_id bill, session_id session,
                std::function<void(std::optional<std::vector<impression_run>>)> done);
 
  private:

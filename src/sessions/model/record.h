@@ -27,6 +27,9 @@ struct session_key {
   }
 };
 
+/// No session has it, since their keys are random.
+constexpr session_key bill_total_key{};
+
 struct record {
   preferences chosen;  // all zero until the first change: version 0 is in the session's claims
   run_list runs;
@@ -35,6 +38,13 @@ struct record {
   [[nodiscard]] bool empty() const { return chosen.version == 0 && runs.empty() && control.empty(); }
   [[nodiscard]] std::uint64_t highest_version() const {
     return std::max(chosen.version, control->reserved_version);
+  }
+  /// With 0, the runs as they are now.
+  [[nodiscard]] std::span<const run> runs_in(std::uint32_t bill) const {
+    if (bill == 0) {
+      return runs;
+    }
+    return control->billed.bill == bill ? std::span(control->billed.runs) : std::span<const run>();
   }
   bool operator==(const record&) const = default;
 };

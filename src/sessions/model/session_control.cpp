@@ -26,6 +26,28 @@ void merge_attempt(std::vector<last_attempt>& attempts, const last_attempt& give
   held->version = std::max(held->version, given.version);
 }
 
+using stored_runs = google::protobuf::RepeatedPtrField<wire::delivered_run>;
+
+void encode_runs(const std::vector<run>& runs, stored_runs& out) {
+  for (const run& each : runs) {
+    wire::delivered_run& added = *out.Add();
+    added.set_first(each.first);
+    added.set_last(each.last);
+    added.set_version(each.version);
+    added.set_sponsor(each.sponsor);
+  }
+}
+
+bool decode_runs(const stored_runs& runs, std::vector<run>& out) {
+  for (const wire::delivered_run& each : runs) {
+    if (each.first() > each.last() || (!out.empty() && each.first() <= out.back().last)) {
+      return false;
+    }
+    out.push_back({each.first(), each.last(), each.version(), static_cast<std::uint16_t>(each.sponsor())});
+  }
+  return true;
+}
+
 }  // namespace
 
 bool session_control::supersedes(const last_attempt& attempt) const {
@@ -43,6 +65,9 @@ session_control merged(session_control a, const session_control& b) {
   }
   const run_list delivered = united(a.delivered, b.delivered);
   a.delivered.assign(delivered.begin(), delivered.end());
+  if (b.billed.bill > a.billed.bill) {
+    a.billed = b.billed;
+  }
   return a;
 }
 
@@ -59,12 +84,14 @@ std::string encode(const session_control& control) {
     added.set_request_id(attempt.request_id);
     added.set_version(attempt.version);
   }
-  for (const run& each : control.delivered) {
-    wire::delivered_run& added = *message.add_delivered();
-    added.set_first(each.first);
-    added.set_last(each.last);
-    added.set_version(each.version);
-    added.set_sponsor(each.sponsor);
+  encode_runs(control.delivered, *message.mutable_delivered());
+  if (control.billed.bill != 0) {
+    wire::billed_runs& billed = *message.mutable_billed();
+    billed.set_bill(control.billed.bill);
+    encode_runs(control.billed.runs, *billed.mutable_runs());
+    if (control.billed.shard_total) {
+      billed.set_shard_total(*control.billed.shard_total);
+    }
   }
   return message.SerializeAsString();
 }
@@ -79,14 +106,12 @@ bool decode(std::string_view bytes, session_control& out) {
   for (const wire::last_attempt& each : message.attempts()) {
     merge_attempt(out.attempts, {each.sender(), each.number(), each.request_id(), each.version()});
   }
-  for (const wire::delivered_run& each : message.delivered()) {
-    if (each.first() > each.last() || (!out.delivered.empty() && each.first() <= out.delivered.back().last)) {
-      return false;
-    }
-    out.delivered.push_back(
-        {each.first(), each.last(), each.version(), static_cast<std::uint16_t>(each.sponsor())});
+  out.billed.bill = message.billed().bill();
+  if (message.billed().has_shard_total()) {
+    out.billed.shard_total = message.billed().shard_total();
   }
-  return true;
+  return decode_runs(message.delivered(), out.delivered) &&
+         decode_runs(message.billed().runs(), out.billed.runs);
 }
 
 }  // namespace touchline::sessions

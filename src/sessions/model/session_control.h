@@ -6,6 +6,7 @@
 #include <cstdint>
 #include <limits>
 #include <memory>
+#include <optional>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -29,6 +30,15 @@ struct last_attempt {
   bool operator==(const last_attempt&) const = default;
 };
 
+/// The session's part of a bill. A bill's contents never vary, and a later one replaces an earlier.
+struct billed_runs {
+  std::uint32_t bill = 0;
+  std::vector<run> runs;
+  /// Only in the record under `bill_total_key`: how many impressions the bill has in this shard.
+  std::optional<std::uint64_t> shard_total;
+  bool operator==(const billed_runs&) const = default;
+};
+
 struct session_control {
   /// Receipts for this segment and later ones are no longer taken.
   segment_number ended_from = never_ended;
@@ -36,10 +46,11 @@ struct session_control {
   std::vector<last_attempt> attempts;  // in order of sender
   /// Segments that reached the player whole with the sponsor in the picture. Ordered as a run_list is.
   std::vector<run> delivered;
+  billed_runs billed;
 
   [[nodiscard]] bool ended() const { return ended_from != never_ended; }
   [[nodiscard]] bool empty() const {
-    return !ended() && reserved_version == 0 && attempts.empty() && delivered.empty();
+    return !ended() && reserved_version == 0 && attempts.empty() && delivered.empty() && billed.bill == 0;
   }
   /// Another request has used this attempt's number or a higher one.
   [[nodiscard]] bool supersedes(const last_attempt& attempt) const;

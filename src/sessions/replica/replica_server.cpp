@@ -157,6 +157,9 @@ void replica_server::merge(node_id from, const wire::request& request, bool coun
   if (!counts) {
     return;
   }
+  if (batch.bill() != 0 && !partitions_.open(name)->holds_whole_bill(batch.bill())) {
+    return;
+  }
   wire::reply flushed = reply_to(request);
   flushed.set_stored(true);
   if (has_refusal(answer) || batch.query() == wire::reservation) {
@@ -165,11 +168,11 @@ void replica_server::merge(node_id from, const wire::request& request, bool coun
   if (batch.query() == wire::whole_records) {
     answer.set_records(partitions_.open(name)->pack_named(batch.records()));
   } else if (batch.query() == wire::stretch_counts) {
-    partitions_.open(name)->count_stretches(answer);
+    partitions_.open(name)->count_stretches(batch.bill(), answer);
   } else if (batch.query() == wire::delivery_counts) {
     partitions_.open(name)->count_deliveries(answer);
   } else if (batch.query() == wire::all_runs) {
-    partitions_.open(name)->list_runs(batch.first_bucket(), answer);
+    partitions_.open(name)->list_runs(batch.bill(), batch.first_bucket(), answer);
   }
   if (batch.query() != wire::no_query) {
     wire::reply reply = reply_to(request);

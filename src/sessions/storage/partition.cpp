@@ -85,6 +85,11 @@ void add_to_stretches(const run& counted, wire::answer& out) {
   }
 }
 
+std::uint64_t length_of(std::span<const run> runs) {
+  return std::transform_reduce(runs.begin(), runs.end(), std::uint64_t{0}, std::plus{},
+                               std::mem_fn(&run::length));
+}
+
 }  // namespace
 
 bool partition::merge(std::string_view records, const merge_options& options) {
@@ -155,6 +160,10 @@ bool partition::merge_control(const session_key& key, control_ref& held, const c
     return false;
   }
   digests_[bucket_of(key)] += digest_of(key, both) - digest_of(key, *held);
+  if (both.billed.bill != held->billed.bill) {
+    impressions_by_bill_[held->billed.bill] -= length_of(held->billed.runs);
+    impressions_by_bill_[both.billed.bill] += length_of(both.billed.runs);
+  }
   held = control_ref(std::move(both));
   return true;
 }
@@ -251,22 +260,28 @@ std::string partition::pack_all() const {
   return packed;
 }
 
-void partition::list_runs(std::size_t first_bucket, wire::answer& out) const {
+bool partition::holds_whole_bill(std::uint32_t bill) const {
+  const record* total = find(bill_total_key);
+  return bill == 0 || (total != nullptr && total->control->billed.bill == bill &&
+                       total->control->billed.shard_total == impressions_by_bill_.at(bill));
+}
+
+void partition::list_runs(std::uint32_t bill, std::size_t first_bucket, wire::answer& out) const {
   std::size_t bucket = first_bucket;
   for (; bucket < bucket_count && out.records().size() < run_page_bytes; ++bucket) {
     for (const auto& [key, held] : buckets_[bucket]) {
-      if (!held.runs.empty()) {
-        pack(*out.mutable_records(), key, held.chosen, held.runs);
+      if (const std::span<const run> runs = held.runs_in(bill); !runs.empty()) {
+        pack(*out.mutable_records(), key, held.chosen, runs);
       }
     }
   }
   out.set_end_bucket(static_cast<std::uint32_t>(bucket));
 }
 
-void partition::count_stretches(wire::answer& out) const {
+void partition::count_stretches(std::uint32_t bill, wire::answer& out) const {
   for (const auto& bucket : buckets_) {
     for (const auto& [key, held] : bucket) {
-      for (const run& each : held.runs) {
+      for (const run& each : held.runs_in(bill)) {
         add_to_stretches(each, out);
       }
     }

@@ -6,6 +6,7 @@
 #include <absl/container/node_hash_map.h>
 
 #include <array>
+#include <map>
 #include <optional>
 #include <string>
 #include <string_view>
@@ -50,9 +51,11 @@ class partition {
   [[nodiscard]] std::string pack_named(std::string_view records) const;
   void pack_bucket(std::size_t bucket, std::string& out) const;
   [[nodiscard]] std::string pack_all() const;
+  /// True for 0, which stands for the runs as they are now.
+  [[nodiscard]] bool holds_whole_bill(std::uint32_t bill) const;
   /// Answers an all_runs query.
-  void list_runs(std::size_t first_bucket, wire::answer& out) const;
-  void count_stretches(wire::answer& out) const;
+  void list_runs(std::uint32_t bill, std::size_t first_bucket, wire::answer& out) const;
+  void count_stretches(std::uint32_t bill, wire::answer& out) const;
   /// The same for segments that were delivered and not acknowledged.
   void count_deliveries(wire::answer& out) const;
 
@@ -69,6 +72,7 @@ class partition {
   std::array<absl::node_hash_map<session_key, member_sessions>, bucket_count> members_;
   bucket_digests digests_{};
   std::vector<std::uint64_t> by_sponsor_;
+  std::map<std::uint32_t, std::uint64_t> impressions_by_bill_;
 };
 
 /// All zero if the summary has none.

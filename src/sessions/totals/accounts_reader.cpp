@@ -20,9 +20,9 @@ std::uint64_t accounts_reader::lost(match_id match, std::optional<shard_id> shar
   return impressions_lost(view_.map().losses(), match, shard);
 }
 
-void accounts_reader::runs_of(match_id match, session_id session,
+void accounts_reader::runs_of(match_id match, bill_id bill, session_id session,
                               std::function<void(std::optional<std::vector<impression_run>>)> done) {
-  session_client(quorum_).runs_of(match, session, std::move(done));
+  session_client(quorum_).runs_of(match, bill, session, std::move(done));
 }
 
 void accounts_reader::revoke(match_id match, session_id session, std::function<void(bool)> done) {
@@ -37,20 +37,23 @@ void accounts_reader::erase_member(match_id match, std::uint32_t shard_count, me
   erase_member_record(quorum_, match, address_of(member, shards), now_ms, std::move(done));
 }
 
-void accounts_reader::stretches_of(match_id match, std::function<void(std::optional<stretch_table>)> done) {
-  // Before the first map, shard 0 is asked in vain, which is the right answer.
-  survey_stretches(quorum_, std::max(1, view_.map().shards_size()), match, wire::stretch_counts,
-                   std::move(done));
+void accounts_reader::stretches_of(match_id match, bill_id bill,
+                                   std::function<void(std::optional<stretch_table>)> done) {
+  survey_stretches(quorum_, shard_count(bill), match, bill.number, wire::stretch_counts, std::move(done));
 }
 
 void accounts_reader::deliveries_of(match_id match, std::function<void(std::optional<stretch_table>)> done) {
-  survey_stretches(quorum_, std::max(1, view_.map().shards_size()), match, wire::delivery_counts,
-                   std::move(done));
+  survey_stretches(quorum_, shard_count({}), match, 0, wire::delivery_counts, std::move(done));
 }
 
-void accounts_reader::export_page(match_id match, std::uint64_t cursor,
+void accounts_reader::export_page(match_id match, bill_id bill, std::uint64_t cursor,
                                   std::function<void(std::optional<session_page>)> done) {
-  read_export_page(quorum_, view_.map().shards_size(), match, cursor, std::move(done));
+  read_export_page(quorum_, shard_count(bill), match, bill.number, cursor, std::move(done));
+}
+
+/// Before the first map, shard 0 is asked in vain, which is the right answer.
+std::size_t accounts_reader::shard_count(bill_id bill) const {
+  return bill.number != 0 ? bill.shards : std::max(1, view_.map().shards_size());
 }
 
 }  // namespace touchline::sessions

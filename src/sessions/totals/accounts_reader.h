@@ -14,17 +14,20 @@ class accounts_reader final : public accounts {
 
   [[nodiscard]] std::optional<totals> totals_of(match_id match) const override;
   [[nodiscard]] std::uint64_t lost(match_id match, std::optional<shard_id> shard) const override;
-  void runs_of(match_id match, session_id session,
+  void runs_of(match_id match, bill_id bill, session_id session,
                std::function<void(std::optional<std::vector<impression_run>>)> done) override;
-  void stretches_of(match_id match, std::function<void(std::optional<stretch_table>)> done) override;
+  void stretches_of(match_id match, bill_id bill,
+                    std::function<void(std::optional<stretch_table>)> done) override;
   void deliveries_of(match_id match, std::function<void(std::optional<stretch_table>)> done) override;
-  void export_page(match_id match, std::uint64_t cursor,
+  void export_page(match_id match, bill_id bill, std::uint64_t cursor,
                    std::function<void(std::optional<session_page>)> done) override;
   void revoke(match_id match, session_id session, std::function<void(bool)> done) override;
   void erase_member(match_id match, std::uint32_t shard_count, member_id member, millis now_ms,
                     erasure_callback done) override;
 
  private:
+  [[nodiscard]] std::size_t shard_count(bill_id bill) const;
+
   const cluster::map_view& view_;
   const cluster::cluster_clock& time_;
   quorum_client& quorum_;

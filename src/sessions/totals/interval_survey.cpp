@@ -19,22 +19,19 @@ std::uint64_t total_of(const wire::answer& answer) {
 }
 
 struct survey : std::enable_shared_from_this<survey> {
-  survey(quorum_client& client, std::size_t shards, match_id wanted, wire::query_kind kind,
+  survey(quorum_client& client, std::size_t shards, wire::batch question,
          std::function<void(std::optional<stretch_table>)> on_done)
-      : quorum(client), shard_count(shards), match(wanted), query(kind), done(std::move(on_done)) {}
+      : quorum(client), shard_count(shards), query(std::move(question)), done(std::move(on_done)) {}
 
   /// Takes the fullest answer of a read quorum. Repair rounds make them all the same soon after load stops.
   void query_next() {
-    wire::batch batch;
-    batch.set_match(match);
-    batch.set_query(query);
     const auto best = std::make_shared<wire::answer>();
     const auto keep_fullest = [best](const wire::answer& answer) {
       if (total_of(answer) > total_of(*best)) {
         *best = answer;
       }
     };
-    quorum.call(next_shard++, std::move(batch),
+    quorum.call(next_shard++, query,
                 {.on_answer = keep_fullest,
                  .on_read = [self = shared_from_this(), best](bool read) { self->take(read, *best); }});
   }
@@ -64,8 +61,7 @@ struct survey : std::enable_shared_from_this<survey> {
 
   quorum_client& quorum;
   std::size_t shard_count;
-  match_id match;
-  wire::query_kind query;
+  wire::batch query;
   std::function<void(std::optional<stretch_table>)> done;
   shard_id next_shard = 0;
   std::size_t answered = 0;
@@ -74,9 +70,22 @@ struct survey : std::enable_shared_from_this<survey> {
 
 }  // namespace
 
-void survey_stretches(quorum_client& quorum, std::size_t shard_count, match_id match, wire::query_kind query,
-                      std::function<void(std::optional<stretch_table>)> done) {
-  const auto running = std::make_shared<survey>(quorum, shard_count, match, query, std::move(done));
+std::vector<std::uint64_t> sum_of(const stretch_table& counted) {
+  std::vector<std::uint64_t> sums;
+  for (const std::vector<std::uint64_t>& counts : counted) {
+    sums.resize(std::max(sums.size(), counts.size()));
+    std::ranges::transform(counts, sums, sums.begin(), std::plus{});
+  }
+  return sums;
+}
+
+void survey_stretches(quorum_client& quorum, std::size_t shard_count, match_id match, std::uint32_t bill,
+                      wire::query_kind query, std::function<void(std::optional<stretch_table>)> done) {
+  wire::batch batch;
+  batch.set_match(match);
+  batch.set_bill(bill);
+  batch.set_query(query);
+  const auto running = std::make_shared<survey>(quorum, shard_count, std::move(batch), std::move(done));
   while (running->next_shard < std::min(shard_count, shards_at_once)) {
     running->query_next();
   }

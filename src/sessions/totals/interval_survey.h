@@ -9,7 +9,7 @@
 namespace touchline::sessions {
 
 /// There must be at least one shard. `query` is stretch_counts or delivery_counts.
-void survey_stretches(quorum_client& quorum, std::size_t shard_count, match_id match, wire::query_kind query,
-                      std::function<void(std::optional<stretch_table>)> done);
+void survey_stretches(quorum_client& quorum, std::size_t shard_count, match_id match, std::uint32_t bill,
+                      wire::query_kind query, std::function<void(std::optional<stretch_table>)> done);
 
 }  // namespace touchline::sessions

@@ -50,6 +50,7 @@ void monotonic_totals::take(const wire::statement& statement, millis now_ms,
     held.by_sponsor.assign(row.by_sponsor().begin(), row.by_sponsor().end());
     held.as_of_ms = as_of_ms;
     held.state = row.state();
+    held.bill = row.has_bill() ? std::optional(row.bill()) : std::nullopt;
     const std::uint64_t digest = row_digest(match, row);
     if (std::exchange(held.digest, digest) != digest) {
       on_change(match);
@@ -93,8 +94,15 @@ millis monotonic_totals::as_of_ms(match_id match) const {
 
 std::optional<totals> monotonic_totals::totals_of(match_id match, millis now_ms) const {
   if (const auto found = rows_.find(match); found != rows_.end() && found->second.state != wire::counting) {
-    const bool is_final = found->second.state == wire::finalized;
-    return is_final ? std::optional(totals{found->second.by_sponsor, now_ms, true}) : std::nullopt;
+    if (found->second.state != wire::finalized) {
+      return std::nullopt;
+    }
+    const wire::final_bill bill = found->second.bill.value_or(wire::final_bill());
+    return totals{found->second.by_sponsor,
+                  now_ms,
+                  true,
+                  {bill.number(), bill.shards()},
+                  {bill.delivered().begin(), bill.delivered().end()}};
   }
   if (now_ms - as_of_ms(match) > max_age_ms) {
     return std::nullopt;

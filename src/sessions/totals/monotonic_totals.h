@@ -30,6 +30,7 @@ class monotonic_totals {
     millis as_of_ms = 0;
     wire::row_state state = wire::counting;
     std::uint64_t digest = 0;
+    std::optional<wire::final_bill> bill;
   };
 
   /// No time later than `now_ms` is believed. `on_change` hears of each row whose counts have changed.

@@ -44,10 +44,13 @@ void totals_aggregator::take(const wire::report& report, millis now_ms) {
   }
 }
 
-void totals_aggregator::set_final(match_id match, std::span<const std::uint64_t> by_sponsor, millis now_ms) {
+void totals_aggregator::set_final(match_id match, const sessions::totals& stored, millis now_ms) {
   wire::row row;
   row.set_state(wire::finalized);
-  row.mutable_by_sponsor()->Assign(by_sponsor.begin(), by_sponsor.end());
+  row.mutable_by_sponsor()->Assign(stored.by_sponsor.begin(), stored.by_sponsor.end());
+  row.mutable_bill()->set_number(stored.bill.number);
+  row.mutable_bill()->set_shards(stored.bill.shards);
+  row.mutable_bill()->mutable_delivered()->Assign(stored.delivered.begin(), stored.delivered.end());
   fix(match, std::move(row), now_ms);
 }
 

@@ -2,7 +2,6 @@
 // Rows are never added by site or by machine, since a shard that changed reporter would count twice.
 #pragma once
 
-#include <span>
 #include <vector>
 
 #include "model/types.h"
@@ -25,7 +24,7 @@ class totals_aggregator {
   wire::broadcast publish(std::size_t shards_in_map, millis now_ms);
 
   /// From now on the match has these totals, whatever its shards report.
-  void set_final(match_id match, std::span<const std::uint64_t> by_sponsor, millis now_ms);
+  void set_final(match_id match, const sessions::totals& stored, millis now_ms);
   /// As origin_sessions::expect_at_least.
   void expect_at_least(match_id match, std::uint64_t total, millis seen_ms);
   /// From now on the match has no totals, unless it has final ones.

@@ -1,0 +1,127 @@
+#include "sessions/totals/bill_writer.h"
+
+#include <algorithm>
+
+#include "sessions/model/record_codec.h"
+#include "sessions/storage/partition.h"
+#include "sessions/totals/interval_survey.h"
+#include "sessions/totals/session_export.h"
+
+namespace touchline::sessions {
+namespace {
+
+constexpr std::uint32_t shards_at_once = 16;
+
+class bill_writer : public std::enable_shared_from_this<bill_writer> {
+ public:
+  bill_writer(quorum_client& quorum, match_id match, bill_id bill, std::function<void(const totals&)> done)
+      : quorum_(quorum), match_(match), counted_{.is_final = true, .bill = bill}, done_(std::move(done)) {}
+
+  void start() {
+    while (next_shard_ < std::min(counted_.bill.shards, shards_at_once)) {
+      start_shard();
+    }
+  }
+
+ private:
+  struct progress {
+    shard_id shard = 0;
+    std::optional<std::uint64_t> cursor;  // nothing once the shard has been read
+    std::uint64_t impressions = 0;
+  };
+
+  /// Calls the method with these arguments and then the callback's, unless the writer has been dropped.
+  auto then(auto method, auto... arguments) {
+    return [weak = weak_from_this(), method, arguments...](const auto& result) {
+      if (const auto self = weak.lock()) {
+        (*self.*method)(arguments..., result);
+      }
+    };
+  }
+
+  void start_shard() {
+    const shard_id shard = next_shard_++;
+    read({shard, std::uint64_t{shard} * bucket_count});
+  }
+
+  void read(const progress& at) {
+    read_export_page(quorum_, at.shard + 1, match_, 0, *at.cursor, then(&bill_writer::copy_page, at));
+  }
+
+  void copy_page(progress at, const std::optional<session_page>& page) {
+    if (!page) {
+      read(at);
+      return;
+    }
+    wire::batch batch;
+    batch.set_match(match_);
+    batch.set_flush(wire::flush_now);
+    const auto add = [&batch](const session_key& key, billed_runs billed) {
+      pack(*batch.mutable_records(), key, record{.control = control_ref({.billed = std::move(billed)})});
+    };
+    for (const session_runs& each : page->sessions) {
+      billed_runs billed{.bill = counted_.bill.number};
+      for (const auto& [first, last, sponsor] : each.runs) {
+        const std::uint64_t length = billed.runs.emplace_back(run{first, last, 0, sponsor}).length();
+        counted_.by_sponsor.resize(std::max<std::size_t>(counted_.by_sponsor.size(), sponsor + 1));
+        counted_.by_sponsor[sponsor] += length;
+        at.impressions += length;
+      }
+      add(session_key::of(each.session), std::move(billed));
+    }
+    at.cursor = page->next;
+    if (!at.cursor) {
+      add(bill_total_key, {.bill = counted_.bill.number, .shard_total = at.impressions});
+    }
+    write(at, batch);
+  }
+
+  /// A page is never read again, since some replicas may have taken it as it was.
+  void write(const progress& at, const wire::batch& batch) {
+    quorum_.call(at.shard, batch, {.on_stored = then(&bill_writer::written, at, batch)});
+  }
+
+  void written(const progress& at, const wire::batch& batch, bool stored) {
+    if (!stored) {
+      write(at, batch);
+    } else if (at.cursor) {
+      read(at);
+    } else if (++shards_written_ == counted_.bill.shards) {
+      count_deliveries();
+    } else if (next_shard_ < counted_.bill.shards) {
+      start_shard();
+    }
+  }
+
+  void count_deliveries() {
+    survey_stretches(quorum_, counted_.bill.shards, match_, 0, wire::delivery_counts,
+                     then(&bill_writer::finish));
+  }
+
+  void finish(const std::optional<stretch_table>& deliveries) {
+    if (!deliveries) {
+      count_deliveries();
+      return;
+    }
+    counted_.delivered = sum_of(*deliveries);
+    done_(counted_);
+  }
+
+  quorum_client& quorum_;
+  match_id match_;
+  totals counted_;
+  std::function<void(const totals&)> done_;
+  shard_id next_shard_ = 0;
+  std::uint32_t shards_written_ = 0;
+};
+
+}  // namespace
+
+std::shared_ptr<void> write_bill(quorum_client& quorum, match_id match, bill_id bill,
+                                 std::function<void(const totals&)> done) {
+  const auto writer = std::make_shared<bill_writer>(quorum, match, bill, std::move(done));
+  writer->start();
+  return writer;
+}
+
+}  // namespace touchline::sessions
