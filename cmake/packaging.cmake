@@ -22,9 +22,10 @@ set(CPACK_PACKAGE_DESCRIPTION_SUMMARY "Each viewer's own live match stream, asse
 set(CPACK_DEBIAN_FILE_NAME DEB-DEFAULT)
 set(CPACK_DEBIAN_PACKAGE_SECTION video)
 set(CPACK_DEBIAN_PACKAGE_SHLIBDEPS ON)
-# The fonts and the two image loaders are for bands.
+# The fonts and the two image loaders are for bands. Symbols alone would accept an OpenSSL whose
+# SSL_free_buffers frees a buffer in use (CVE-2024-4741).
 set(CPACK_DEBIAN_PACKAGE_DEPENDS
-    "ca-certificates, passwd, fonts-inter, fonts-noto-core, fonts-noto-cjk, librsvg2-common, webp-pixbuf-loader")
+    "libssl3 (>= 3.0.14), ca-certificates, passwd, fonts-inter, fonts-noto-core, fonts-noto-cjk, librsvg2-common, webp-pixbuf-loader")
 # Only origin hosts need etcd, and Debian starts a server of its own as it installs it.
 set(CPACK_DEBIAN_PACKAGE_SUGGESTS "etcd-server")
 set(CPACK_DEBIAN_PACKAGE_RECOMMENDS "ffmpeg, nftables")
