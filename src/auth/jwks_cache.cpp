@@ -28,22 +28,34 @@ struct fetch_result {
   std::string failure;
 };
 
-fetch_result fetch_and_save(const cluster::sign_in_settings& settings, const std::filesystem::path& copy) {
-  fetch_result result;
+void save(const std::string& document, const std::filesystem::path& copy) {
   try {
-    const std::string document = download(settings);
-    result.keys = parse_key_set(document);
-    if (result.keys.empty()) {
-      throw std::runtime_error("jwks_url does not lead to a JSON Web Key Set with an RS256 or ES256 key");
-    }
     if (!std::filesystem::exists(copy) || util::read_file(copy) != document) {
       util::write_file(copy, document);
     }
   } catch (const std::runtime_error& error) {
-    log::warn("cannot refresh the identity provider's keys", {{"cause", error.what()}});
-    result.failure = result.keys.empty() ? error.what() : "";  // a full disk only costs the saved copy
+    log::warn("cannot save the identity provider's keys", {{"cause", error.what()}});
+    std::error_code ignored;
+    std::filesystem::remove(copy, ignored);  // or a restart would bring back a key that has been withdrawn
   }
-  return result;
+}
+
+fetch_result fetch_and_save(const cluster::sign_in_settings& settings, const std::filesystem::path& copy) {
+  try {
+    const std::string document = download(settings);
+    auto keys = parse_key_set(document);
+    if (!keys) {
+      throw std::runtime_error("jwks_url does not lead to a JSON Web Key Set");
+    }
+    if (keys->empty()) {
+      log::warn("the identity provider has no RS256 or ES256 key, so none of its tokens is accepted");
+    }
+    save(document, copy);
+    return {.keys = std::move(*keys)};
+  } catch (const std::runtime_error& error) {
+    log::warn("cannot refresh the identity provider's keys", {{"cause", error.what()}});
+    return {.failure = error.what()};
+  }
 }
 
 }  // namespace
@@ -57,7 +69,7 @@ jwks_cache::jwks_cache(io::loop& loop, const cluster::sign_in_settings& settings
       timer_(loop),
       thread_(loop, 1, "jwks") {
   if (std::filesystem::exists(saved_copy_)) {
-    keys_ = parse_key_set(util::read_file(saved_copy_));
+    keys_ = parse_key_set(util::read_file(saved_copy_)).value_or(keys_);
   }
   fetch();
 }
@@ -78,14 +90,14 @@ void jwks_cache::schedule(millis delay_ms) {
 }
 
 void jwks_cache::fetch() {
-  static auto& failing =
-      util::gauge("touchline_jwks_failing", "1 while the identity provider's keys cannot be fetched.");
+  static auto& failing = util::gauge(
+      "touchline_jwks_failing", "1 while the identity provider's keys cannot be fetched, or none is usable.");
   fetching_ = true;
   const auto result = std::make_shared<fetch_result>();
   thread_.run([this, result] { *result = fetch_and_save(settings_, saved_copy_); },
               [this, result, served = std::exchange(waiting_, {})] {
                 failure_ = result->failure;
-                failing.Set(failure_.empty() ? 0 : 1);
+                failing.Set(result->keys.empty() ? 1 : 0);
                 if (failure_.empty()) {
                   keys_ = std::move(result->keys);
                 }

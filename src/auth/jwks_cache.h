@@ -1,5 +1,5 @@
-// Keeps the identity provider's public keys fresh. The last good set stays in use, and on disk, so viewers
-// can join while the provider is down, even at a node that has restarted.
+// Keeps the identity provider's public keys fresh. The last set that it gave, even an empty one, stays in use
+// and on disk, so viewers can join while the provider is down, even at a node that has restarted.
 #pragma once
 
 #include <filesystem>

@@ -1,5 +1,8 @@
 #include "auth/member_token.h"
 
+#include <absl/strings/ascii.h>
+#include <absl/strings/str_split.h>
+#include <absl/strings/strip.h>
 #include <fmt/format.h>
 
 #include <algorithm>
@@ -57,6 +60,11 @@ std::optional<parsed_token> parse(std::string_view token) {
 }
 
 check check_secret_signature(const parsed_token& token, const token_rules& rules) {
+  if (!rules.settings.jwks_url.empty() && !rules.settings.accept_member_secret) {
+    return fault(
+        "The member token is signed with HS256, and this service takes only its identity provider's. "
+        "Sign in there, or set accept_member_secret under [sign_in].");
+  }
   for (const std::string& secret : rules.secrets) {
     if (util::same_secret(util::hmac_sha256(secret, token.signed_text), token.signature)) {
       return std::nullopt;
@@ -104,6 +112,16 @@ check check_signature(const parsed_token& token, const token_rules& rules) {
   return fault("The member token's algorithm is {}. Sign it with HS256, RS256 or ES256.", shown(algorithm));
 }
 
+/// Access tokens from some providers have no `aud`, and name the application that they were issued to.
+const char* audience_claim(const json& claims) {
+  for (const char* name : {"aud", "client_id", "azp"}) {
+    if (!field(claims, name).is_null()) {
+      return name;
+    }
+  }
+  return "aud";
+}
+
 /// A provider signs tokens for other services too, so its tokens must name both. The member secret is this
 /// cluster's own, so a token under it may leave them out.
 check check_parties(const parsed_token& token, const token_rules& rules) {
@@ -114,14 +132,15 @@ check check_parties(const parsed_token& token, const token_rules& rules) {
     return fault("The member token's issuer ('iss') is {}, and this service accepts {}.", shown(issuer),
                  shown(wanted.issuer));
   }
-  const json audience = field(token.claims, "aud");
+  const char* claim = required ? audience_claim(token.claims) : "aud";
+  const json audience = field(token.claims, claim);
   // A value that is not a list iterates as itself.
   if ((required || !audience.is_null()) &&
       std::find(audience.begin(), audience.end(), wanted.audience) == audience.end()) {
     return fault(
-        "The member token's audience ('aud') is {}, and this service is {}. Use a token made for "
+        "The member token's audience ('{}') is {}, and this service is {}. Use a token made for "
         "it, or set audience under [sign_in].",
-        shown(audience), shown(wanted.audience));
+        claim, shown(audience), shown(wanted.audience));
   }
   return std::nullopt;
 }
@@ -149,15 +168,69 @@ check check_times(const parsed_token& token, const token_rules& rules) {
   return std::nullopt;
 }
 
-check read_list(const json& claims, const char* name, allow_list& into) {
-  const json list = field(claims, name);
-  if (list.is_null()) {
-    return std::nullopt;
+/// A claim that limits a member to some matches or sponsors.
+struct entitlement {
+  std::string_view kind;
+  const std::string& claim;  // as the settings name it, or empty
+  const char* separators;    // between names in one text
+  allow_list& into;
+};
+
+/// Providers put a namespace in front of a service's own claims, as in `custom:matches`.
+std::string usual_claim(const json& claims, std::string_view kind) {
+  if (!claims.contains(kind)) {
+    for (const auto& [name, value] : claims.items()) {
+      if (std::string_view(name).substr(name.find_last_of(":/") + 1) == kind) {
+        return name;
+      }
+    }
   }
-  if (list.is_object() || !std::ranges::all_of(list, &json::is_string)) {
-    return fault("The member token's '{}' must be a list of names.", name);
+  return std::string(kind);
+}
+
+/// Some providers' claims can only be text, which then holds a list in JSON or names between separators.
+json names_in_text(const std::string& text, const char* separators) {
+  if (json list = util::parse_json(text).value_or(nullptr); list.is_array()) {
+    return list;
   }
-  into.emplace(list.begin(), list.end());
+  json names = json::array({text});  // a sponsor's name may have a comma in it
+  const absl::string_view inner = absl::StripSuffix(absl::StripPrefix(text, "["), "]");
+  for (const absl::string_view name :
+       absl::StrSplit(inner, absl::ByAnyChar(separators), absl::SkipWhitespace())) {
+    if (name != text) {
+      names.push_back(std::string(absl::StripAsciiWhitespace(name)));
+    }
+  }
+  return names;
+}
+
+/// Null if there is none. A name that is no claim's may be a path into one, as in `app_metadata.matches`.
+json claim_named(const json& claims, const std::string& name) {
+  if (claims.contains(name)) {
+    return claims.at(name);
+  }
+  const std::size_t dot = name.rfind('.');
+  const json outer = dot == std::string::npos ? json() : claim_named(claims, name.substr(0, dot));
+  return outer.is_object() ? field(outer, name.substr(dot + 1).c_str()) : json();
+}
+
+check read_entitlement(const json& claims, const entitlement& wanted) {
+  const std::string name = wanted.claim.empty() ? usual_claim(claims, wanted.kind) : wanted.claim;
+  const json value = claim_named(claims, name);
+  if (value.is_null()) {
+    return wanted.claim.empty() ? check()
+                                : fault(
+                                      "The member token has no {}, which this service requires: the {} that "
+                                      "the member is allowed.",
+                                      shown(name), wanted.kind);
+  }
+  const json list = value.is_string() ? names_in_text(value, wanted.separators) : value;
+  if (!list.is_array() || !std::ranges::all_of(list, &json::is_string)) {
+    return fault("The member token's '{}' must be a list of names.", name.substr(0, max_shown_bytes));
+  }
+  if (list != json::array({"*"})) {
+    wanted.into.emplace(list.begin(), list.end());
+  }
   return std::nullopt;
 }
 
@@ -167,8 +240,10 @@ std::variant<member, token_fault> read_member(const json& claims, const token_ru
     return fault("The member token has no 'sub'. It must be the member's id, as text.");
   }
   member found{.id = *id};
-  for (const auto& [name, list] : {std::pair("matches", &found.matches), {"sponsors", &found.sponsors}}) {
-    if (const check failed = read_list(claims, name, *list)) {
+  for (const entitlement& each :
+       {entitlement{"matches", rules.settings.matches_claim, ", ", found.matches},
+        entitlement{"sponsors", rules.settings.sponsors_claim, ",", found.sponsors}}) {
+    if (const check failed = read_entitlement(claims, each)) {
       return *failed;
     }
   }

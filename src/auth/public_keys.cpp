@@ -6,6 +6,8 @@
 #include <openssl/evp.h>
 #include <openssl/param_build.h>
 
+#include <algorithm>
+
 #include "util/bytes.h"
 #include "util/json.h"
 
@@ -40,6 +42,12 @@ std::string bytes_in(const util::json& key, const char* name) {
   return util::from_base64url(text_in(key, name)).value_or("");
 }
 
+bool is_for_signatures(const util::json& key) {
+  const util::json operations = key.value("key_ops", util::json::array({"verify"}));
+  return text_in(key, "use", "sig") == "sig" &&
+         std::find(operations.begin(), operations.end(), "verify") != operations.end();
+}
+
 /// Null if OpenSSL refuses the parameters.
 std::shared_ptr<EVP_PKEY> import_key(const char* type, OSSL_PARAM_BLD* builder) {
   const auto parameters = own(OSSL_PARAM_BLD_to_param(builder), OSSL_PARAM_free);
@@ -63,9 +71,13 @@ std::shared_ptr<EVP_PKEY> rsa_key(const util::json& key) {
 std::shared_ptr<EVP_PKEY> p256_key(const util::json& key) {
   std::string point(1, POINT_CONVERSION_UNCOMPRESSED);
   for (const char* name : {"x", "y"}) {
-    const std::string coordinate = bytes_in(key, name);
-    // Some providers leave out leading zeros.
-    point.append(p256_number_bytes - std::min(p256_number_bytes, coordinate.size()), '\0').append(coordinate);
+    // Some providers leave out leading zeros, and some add one as a sign.
+    std::string coordinate(p256_number_bytes, '\0');
+    if (BN_bn2binpad(number_from(bytes_in(key, name)).get(),
+                     reinterpret_cast<unsigned char*>(coordinate.data()), p256_number_bytes) < 0) {
+      return nullptr;
+    }
+    point += coordinate;
   }
   const auto builder = own(OSSL_PARAM_BLD_new(), OSSL_PARAM_BLD_free);
   OSSL_PARAM_BLD_push_utf8_string(builder.get(), OSSL_PKEY_PARAM_GROUP_NAME, "P-256", 0);
@@ -99,10 +111,13 @@ bool public_key::verifies(std::string_view message, std::string_view signature) 
   return valid;
 }
 
-std::vector<public_key> parse_key_set(std::string_view text) {
+std::optional<std::vector<public_key>> parse_key_set(std::string_view text) {
   const util::json set = util::parse_json(text).value_or(nullptr);
+  if (!set.contains("keys") || !set.at("keys").is_array()) {
+    return std::nullopt;
+  }
   std::vector<public_key> keys;
-  for (const util::json& each : set.contains("keys") ? set.at("keys") : util::json::array()) {
+  for (const util::json& each : set.at("keys")) {
     public_key parsed{.id = text_in(each, "kid")};
     if (text_in(each, "kty") == "RSA") {
       parsed.algorithm = "RS256";
@@ -111,8 +126,7 @@ std::vector<public_key> parse_key_set(std::string_view text) {
       parsed.algorithm = "ES256";
       parsed.key = p256_key(each);
     }
-    if (parsed.key && text_in(each, "use", "sig") == "sig" &&
-        text_in(each, "alg", parsed.algorithm) == parsed.algorithm) {
+    if (parsed.key && is_for_signatures(each) && text_in(each, "alg", parsed.algorithm) == parsed.algorithm) {
       keys.push_back(std::move(parsed));
     }
   }

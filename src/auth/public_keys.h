@@ -4,6 +4,7 @@
 #include <openssl/types.h>
 
 #include <memory>
+#include <optional>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -19,7 +20,8 @@ struct public_key {
   [[nodiscard]] bool verifies(std::string_view message, std::string_view signature) const;
 };
 
-/// Leaves out keys that are for another use or algorithm, are malformed, or are RSA under 2,048 bits.
-std::vector<public_key> parse_key_set(std::string_view text);
+/// Leaves out keys that are for another use or algorithm, are malformed, or are RSA under 2,048 bits. A set
+/// may so be left empty. Nothing means that the text is no key set.
+std::optional<std::vector<public_key>> parse_key_set(std::string_view text);
 
 }  // namespace touchline::auth

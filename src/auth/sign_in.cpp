@@ -41,7 +41,7 @@ void sign_in::check(std::string_view token, std::string_view match, const http::
     } else if (allows(found->matches, match)) {
       allowed(*found);
     } else {
-      reply.problem(403, "The member token does not allow this match. Choose one that its 'matches' lists.");
+      reply.problem(403, "The member token does not allow this match. Choose one that it lists.");
     }
     return;
   }

@@ -35,7 +35,7 @@ class MemberToken : public ::testing::Test {
   }
   void trust(const std::vector<provider_key>& provider) {
     settings = {.jwks_url = "https://id.example/keys", .issuer = "https://id.example", .audience = "tv"};
-    keys = parse_key_set(testing::key_set(provider));
+    keys = parse_key_set(testing::key_set(provider)).value();
   }
 
   const json from_provider = claims_with({{"iss", "https://id.example"}, {"aud", "tv"}});
@@ -117,6 +117,7 @@ TEST_F(MemberToken, AProvidersTokenNeedsItsKeyIssuerAndAudience) {
   for (const char* algorithm : {"RS256", "ES256"}) {
     const provider_key key("k1", algorithm);
     trust({provider_key("k0", "ES256"), key});
+    settings.accept_member_secret = true;
     EXPECT_EQ(cause(key.token(from_provider)), "accepted");
     EXPECT_THAT(cause(provider_key("k1", algorithm).token(from_provider)), HasSubstr("does not match"));
     EXPECT_TRUE(std::get<token_fault>(read(provider_key("k2", "ES256").token(from_provider))).unknown_key);
@@ -126,19 +127,87 @@ TEST_F(MemberToken, AProvidersTokenNeedsItsKeyIssuerAndAudience) {
     EXPECT_NE(cause(hs256_token(from_provider, util::dump(key.jwk()), {{"alg", "HS256"}, {"kid", "k1"}})),
               "accepted");
   }
+}
+
+TEST_F(MemberToken, WithAProviderTheMemberSecretMustBeAskedFor) {
+  trust({});
+  EXPECT_THAT(cause_with(json::object()), HasSubstr("accept_member_secret"));
+  EXPECT_THAT(cause(hs256_token(from_provider, secret)), HasSubstr("accept_member_secret"));
+  settings.accept_member_secret = true;
   EXPECT_EQ(cause_with(json::object()), "accepted");
+}
+
+TEST_F(MemberToken, AnAccessTokenWithNoAudienceNamesItsClient) {
+  const provider_key key("k1", "ES256");
+  trust({key});
+  const auto cause_of = [&](json changes) {
+    changes["iss"] = settings.issuer;
+    return cause(key.token(claims_with(changes)));
+  };
+  EXPECT_EQ(cause_of({{"client_id", "tv"}}), "accepted");
+  EXPECT_EQ(cause_of({{"azp", "tv"}}), "accepted");
+  EXPECT_THAT(cause_of({{"client_id", "shop"}}), HasSubstr(R"(('client_id') is "shop")"));
+  EXPECT_THAT(cause_of({{"client_id", "tv"}, {"aud", "shop"}}), HasSubstr(R"(('aud') is "shop")"));
+}
+
+TEST_F(MemberToken, EntitlementsAreReadAsProvidersWriteThem) {
+  for (const char* claim : {"matches", "custom:matches", "https://tv.example/matches"}) {
+    for (const json& value : std::vector<json>{
+             {"semi", "cup"}, "semi,cup", "semi, cup", "semi cup", "[semi, cup]", R"(["semi","cup"])"}) {
+      const auto found = std::get<member>(read(hs256_token(claims_with({{claim, value}}), secret)));
+      EXPECT_TRUE(allows(found.matches, "semi") && allows(found.matches, "cup")) << claim << value;
+      EXPECT_FALSE(allows(found.matches, "final")) << claim << value;
+    }
+  }
+  const auto found = std::get<member>(read(
+      hs256_token(claims_with({{"custom:matches", ""}, {"custom:sponsors", "Big Bank,aurora"}}), secret)));
+  EXPECT_FALSE(allows(found.matches, "final") || allows(found.sponsors, "Big"));
+  EXPECT_TRUE(allows(found.sponsors, "Big Bank"));
+}
+
+TEST_F(MemberToken, AClaimThatTheSettingsNameIsRequired) {
+  settings.matches_claim = "tv.passes";
+  const auto allows_final = [&](const json& changes) {
+    return allows(std::get<member>(read(hs256_token(claims_with(changes), secret))).matches, "final");
+  };
+  EXPECT_THAT(cause_with({{"matches", {"final"}}}), HasSubstr(R"(has no "tv.passes")"));
+  EXPECT_TRUE(allows_final({{"tv.passes", {"final"}}}));
+  EXPECT_TRUE(allows_final({{"tv.passes", "*"}}));
+  EXPECT_FALSE(allows_final({{"tv", {{"passes", {"semi"}}}}, {"matches", {"final"}}}));
+  settings.sponsors_claim = "brands";
+  EXPECT_THAT(cause_with({{"tv.passes", "*"}}), HasSubstr(R"(has no "brands")"));
 }
 
 TEST(KeySet, LeavesOutWhatCannotCheckAToken) {
   const json good = provider_key("good", "ES256").jwk();
   json listed{good, provider_key("weak", "RS256", 1024).jwk(), 7, {{"kty", "oct"}, {"k", "c2VjcmV0"}}};
-  for (const json& change : std::vector<json>{{{"use", "enc"}}, {{"alg", "ES384"}}, {{"y", "AAAA"}}}) {
+  for (const json& change :
+       std::vector<json>{{{"use", "enc"}}, {{"alg", "ES384"}}, {{"y", "AAAA"}}, {{"key_ops", {"encrypt"}}}}) {
     listed.emplace_back(good).merge_patch(change);
   }
-  const auto keys = parse_key_set(util::dump({{"keys", listed}}));
+  const auto keys = parse_key_set(util::dump({{"keys", listed}})).value();
   ASSERT_EQ(keys.size(), 1U);
   EXPECT_EQ(keys.front().id, "good");
-  EXPECT_TRUE(parse_key_set("<html>").empty());
+}
+
+TEST(KeySet, AnEmptyOneIsNotTheSameAsNone) {
+  EXPECT_TRUE(parse_key_set(R"({"keys": []})").value().empty());
+  for (const char* text : {"<html>", "", "[]", R"({"error": "down"})", R"({"keys": null})"}) {
+    EXPECT_FALSE(parse_key_set(text)) << text;
+  }
+}
+
+TEST_F(MemberToken, AKeysNumbersMayHaveASignByte) {
+  for (const char* algorithm : {"RS256", "ES256"}) {
+    const provider_key key("k1", algorithm);
+    json jwk = key.jwk();
+    for (const char* name : {"x", "y", "n"}) {
+      jwk[name] = util::to_base64url('\0' + util::from_base64url(jwk.value(name, "")).value());
+    }
+    trust({});
+    keys = parse_key_set(util::dump({{"keys", {jwk}}})).value();
+    EXPECT_EQ(cause(key.token(from_provider)), "accepted");
+  }
 }
 
 }  // namespace

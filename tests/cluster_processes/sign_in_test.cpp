@@ -160,6 +160,7 @@ TEST(SignIn, AProvidersKeysRotateAndOutliveAnOutageAndARestart) {
   const json claims = claims_with({{"iss", "idp"}, {"aud", "touchline"}});
   ASSERT_TRUE(eventually([&] { return join_with(cluster, first.token(claims)).status == 201; }));
   EXPECT_THAT(join_with(cluster, second.token(claims)).body, HasSubstr("has no"));
+  EXPECT_EQ(join_with(cluster, cluster.member_token()).status, 401);
 
   util::write_file(keys_file, key_set({second}));
   EXPECT_EQ(join_with(cluster, second.token(claims)).status, 201);
@@ -172,6 +173,13 @@ TEST(SignIn, AProvidersKeysRotateAndOutliveAnOutageAndARestart) {
   const answer unknown = join_with(cluster, first.token(claims));
   EXPECT_EQ(unknown.status, 503);
   EXPECT_THAT(unknown.body, HasSubstr("cannot fetch"));
+
+  util::write_file(keys_file, key_set({}));
+  EXPECT_TRUE(eventually([&] { return join_with(cluster, second.token(claims)).status == 401; }));
+  std::filesystem::remove(keys_file);
+  cluster.restart("s0-m0");
+  cluster.wait_until_healthy();
+  EXPECT_EQ(join_with(cluster, second.token(claims)).status, 503) << "the last key stays withdrawn";
 }
 
 TEST(SignIn, InitGivesRealHostsHttpsThatEveryCommandTrusts) {

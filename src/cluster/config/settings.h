@@ -20,6 +20,9 @@ struct sign_in_settings {
   std::string jwks_ca_file;
   std::string issuer;
   std::string audience = "touchline";
+  std::string matches_claim;
+  std::string sponsors_claim;
+  bool accept_member_secret = false;
   std::uint32_t max_sessions = 5;
 };
 

@@ -51,7 +51,15 @@ constexpr auto sign_in_table = std::to_array<setting<sign_in_settings>>({
     {"jwks_ca_file", &sign_in_settings::jwks_ca_file, "path",
      "The authority of that URL's certificate. If empty, the system's."},
     {"issuer", &sign_in_settings::issuer, "", "The 'iss' of members' tokens. Required with jwks_url."},
-    {"audience", &sign_in_settings::audience, "", "A token that has an 'aud' must name this in it."},
+    {"audience", &sign_in_settings::audience, "",
+     "A token that has an 'aud' must name this in it. A provider's token with none must have it as "
+     "'client_id' or 'azp'."},
+    {"matches_claim", &sign_in_settings::matches_claim, "",
+     "The claim that lists a member's matches, which every token must then have. If empty, 'matches', where "
+     "there is one."},
+    {"sponsors_claim", &sign_in_settings::sponsors_claim, "", "The same for a member's sponsors."},
+    {"accept_member_secret", &sign_in_settings::accept_member_secret, "",
+     "With jwks_url, still accepts HS256 tokens made from member_secret, which every node holds."},
     {"max_sessions", &sign_in_settings::max_sessions, "sessions",
      "What one member may hold at a time in one match, from 1 to 100. A further join ends one."},
 });
