@@ -8,6 +8,7 @@
 #include "cluster/config/keys.h"
 #include "ctl/rotation_checks.h"
 #include "util/files.h"
+#include "util/log.h"
 
 namespace touchline::ctl {
 namespace {
@@ -52,6 +53,9 @@ class rotation {
       cluster::write_host_keys(settings_);
     }
     update_cluster_json();
+    if (signs_urls() && request_.step == rotation_step::switch_over && !request_.force) {
+      note_open_matches_if_switched();
+    }
   }
 
  private:
@@ -67,25 +71,45 @@ class rotation {
     }
   }
 
+  [[nodiscard]] bool signs_urls() const { return request_.secret == "session_key"; }
+
   void rotate_secret() {
-    const bool signs_urls = request_.secret == "session_key";
     if (request_.step == rotation_step::start) {
       state_ = {{"next", request_.value.empty() ? cluster::secrets_file::random_secret() : request_.value}};
     } else if (request_.step == rotation_step::switch_over) {
       const std::string next = state_.at("next");
       state_ = {{"previous", secrets_.text(request_.secret)}};
-      if (signs_urls && !request_.force) {
-        state_["matches"] = open_matches(cluster_);
-      }
       secrets_.set_secret(request_.secret, next);
-    } else if (signs_urls && !request_.force) {
+    } else if (signs_urls() && !request_.force) {
       require_old_sessions_closed();
     }
   }
 
-  void require_old_sessions_closed() const {
-    for (const std::string& match : open_matches(cluster_)) {
-      if (!state_.contains("matches") || std::ranges::count(state_.at("matches"), json(match)) > 0) {
+  /// An edge signs URLs with the old key until the switch reaches it. So the matches to wait for are those
+  /// that are open when every node is first seen to have the switch.
+  void note_open_matches(const std::vector<std::string>& open) {
+    state_["open_matches"] = open;
+    secrets_.amend_rotation(request_.secret, state_);
+    secrets_.write();
+  }
+
+  void note_open_matches_if_switched() {
+    try {
+      if (has_generation(cluster_, secrets_.generation())) {
+        note_open_matches(open_matches(cluster_));
+      }
+    } catch (const std::runtime_error& error) {  // the switch stands, and `finish` notes them
+      log::warn("cannot list the open matches", {{"cause", error.what()}});
+    }
+  }
+
+  void require_old_sessions_closed() {
+    const std::vector<std::string> open = open_matches(cluster_);
+    if (!state_.contains("open_matches")) {
+      note_open_matches(open);
+    }
+    for (const std::string& match : open) {
+      if (std::ranges::count(state_.at("open_matches"), json(match)) > 0) {
         throw std::runtime_error(
             fmt::format("viewers of '{}' may hold URLs under the old key; finish an hour after it ends, or "
                         "give --force to make them join again",

@@ -18,6 +18,7 @@ constexpr std::size_t parallel_requests = 32;
 /// Nodes look at their keys once a second, so one that has only just got them is asked again.
 constexpr int attempts = 4;
 constexpr std::size_t max_names_shown = 10;
+constexpr std::string_view generation_metric = "touchline_keys_generation";
 
 std::vector<std::string> serving_nodes(const cluster_file& cluster) {
   const util::json map = request_cluster(origins_of(cluster), "GET", "/v1/cluster");
@@ -48,12 +49,18 @@ std::vector<std::string> failing(const cluster_file& cluster, std::span<const st
   return failed;
 }
 
-void require_all(const cluster_file& cluster, std::vector<std::string> names, const node_test& passes,
-                 std::string_view mend) {
+std::vector<std::string> still_failing(const cluster_file& cluster, std::vector<std::string> names,
+                                       const node_test& passes) {
   for (int attempt = 0; attempt < attempts && !names.empty(); ++attempt) {
     std::this_thread::sleep_for(std::chrono::seconds(attempt == 0 ? 0 : 1));
     names = failing(cluster, names, passes);
   }
+  return names;
+}
+
+void require_all(const cluster_file& cluster, std::vector<std::string> names, const node_test& passes,
+                 std::string_view mend) {
+  names = still_failing(cluster, std::move(names), passes);
   if (!names.empty()) {
     const std::size_t count = names.size();
     names.resize(std::min(count, max_names_shown));
@@ -75,8 +82,13 @@ node_test reports(const cluster_file& cluster, std::string_view metric, std::uin
 }  // namespace
 
 void require_generation(const cluster_file& cluster, std::uint32_t generation) {
-  require_all(cluster, serving_nodes(cluster), reports(cluster, "touchline_keys_generation", generation),
+  require_all(cluster, serving_nodes(cluster), reports(cluster, generation_metric, generation),
               "copy their keys to their hosts");
+}
+
+bool has_generation(const cluster_file& cluster, std::uint32_t generation) {
+  return still_failing(cluster, serving_nodes(cluster), reports(cluster, generation_metric, generation))
+      .empty();
 }
 
 void require_origins_restarted(const cluster_file& cluster, std::uint32_t generation) {
@@ -94,12 +106,11 @@ void require_tls(const cluster_file& cluster, bool of_etcd, const http::http_cli
 }
 
 std::vector<std::string> open_matches(const cluster_file& cluster) {
-  const util::json status = request_cluster(cluster, "GET", "/v1/status");
+  const util::json listing = request_cluster(origins_of(cluster), "GET", "/v1/matches");
   std::vector<std::string> names;
-  for (const util::json& match : status.at("matches")) {
-    const std::string name = match.at("name");
-    if (!request_cluster(cluster, "GET", "/v1/matches/" + name + "/impressions").value("final", false)) {
-      names.push_back(name);
+  for (const util::json& match : listing.at("matches")) {
+    if (!match.value("final", false)) {
+      names.push_back(match.at("match"));
     }
   }
   return names;

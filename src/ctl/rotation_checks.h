@@ -1,4 +1,4 @@
-// Whether a running cluster is ready for the next step of a rotation. Each check throws, saying why not.
+// Whether a running cluster is ready for the next step of a rotation. A `require` throws, saying why not.
 #pragma once
 
 #include <string>
@@ -11,6 +11,8 @@ namespace touchline::ctl {
 
 /// Every edge and origin that has not been removed uses these keys.
 void require_generation(const cluster_file& cluster, std::uint32_t generation);
+/// The same, as an answer.
+bool has_generation(const cluster_file& cluster, std::uint32_t generation);
 /// Every origin has been restarted with these keys.
 void require_origins_restarted(const cluster_file& cluster, std::uint32_t generation);
 /// Every etcd member, or else every edge and origin that has not been removed, answers this client.

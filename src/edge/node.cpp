@@ -35,7 +35,7 @@ http::http_server_options server_options(const cluster::node_settings& settings)
           .certificate_file = settings.certificate_file,
           .key_file = settings.key_file,
           .certificate_use = {settings.public_host, settings.ca_file},
-          .ticket_secret = util::hmac_sha256(settings.secrets.session_keys.at(0), "TLS tickets")};
+          .ticket_secrets = [&settings] { return settings.secrets.session_keys; }};
 }
 
 class node final : viewer_link {

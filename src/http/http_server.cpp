@@ -24,8 +24,8 @@ std::optional<io::tls_server> tls_for(const http_server_options& options) {
   if (options.certificate_file.empty()) {
     return std::nullopt;
   }
-  return std::make_optional<io::tls_server>(options.certificate_file, options.key_file, options.ticket_secret,
-                                            options.certificate_use);
+  return std::make_optional<io::tls_server>(options.certificate_file, options.key_file,
+                                            options.ticket_secrets, options.certificate_use);
 }
 
 millis sweep_period_ms(const http_server_options& options) {

@@ -68,8 +68,9 @@ struct http_server_options {
   std::string certificate_file;
   std::string key_file;
   io::certificate_use certificate_use;
-  /// Servers that share this secret resume each other's TLS sessions.
-  std::string ticket_secret;
+  /// Servers that share one resume each other's TLS sessions. It is asked every second: see
+  /// io::ticket_secrets.
+  std::function<std::vector<std::string>()> ticket_secrets;
 };
 
 enum class deferred : std::uint8_t {

@@ -122,11 +122,11 @@ void openssl_free::operator()(SSL_CTX* context) const {
   SSL_CTX_free(context);
 }
 
-tls_server::tls_server(std::string certificate_file, std::string key_file, std::string ticket_secret,
+tls_server::tls_server(std::string certificate_file, std::string key_file, ticket_secrets secrets,
                        certificate_use use)
     : certificate_file_(std::move(certificate_file)),
       key_file_(std::move(key_file)),
-      ticket_keys_(std::move(ticket_secret)),
+      ticket_keys_(std::move(secrets)),
       use_(std::move(use)),
       loaded_(fingerprint()) {
   reloads("loaded");
@@ -176,6 +176,7 @@ tls_session tls_server::accept() const {
 
 // Refused files are tried each time, since the time of day or the trusted authorities can mend them.
 void tls_server::reload_if_changed() {
+  ticket_keys_.refresh();
   const std::string now = fingerprint();
   try {
     if (now != loaded_) {

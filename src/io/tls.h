@@ -22,8 +22,8 @@ using tls_context = std::unique_ptr<SSL_CTX, openssl_free>;
 
 class tls_server {
  public:
-  /// Servers that share a `ticket_secret` resume each other's sessions. Without one, only this server does.
-  tls_server(std::string certificate_file, std::string key_file, std::string ticket_secret,
+  /// Servers that share one of `secrets` resume each other's sessions. Without one, only this server does.
+  tls_server(std::string certificate_file, std::string key_file, ticket_secrets secrets,
              certificate_use use = {});
   tls_server(const tls_server&) = delete;
   tls_server& operator=(const tls_server&) = delete;

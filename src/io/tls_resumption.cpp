@@ -6,6 +6,7 @@
 #include <openssl/ssl.h>
 #include <openssl/x509v3.h>
 
+#include <algorithm>
 #include <array>
 #include <boost/endian/arithmetic.hpp>
 #include <cstring>
@@ -24,7 +25,7 @@ constexpr std::size_t max_saved_sessions = 4;
 
 /// The 16 bytes in front of a ticket that say which key sealed it.
 struct key_name {
-  std::array<char, 8> label{'t', 'l', '-', 't', 'i', 'c', 'k', '1'};
+  std::array<char, 8> secret_id{};
   boost::endian::big_int64_t period = 0;
 };
 
@@ -33,24 +34,28 @@ int choose_ticket_key(SSL* connection, unsigned char* name_bytes, unsigned char*
                       EVP_MAC_CTX* mac, int sealing) {
   const std::int64_t current_period = std::time(nullptr) / rotation_period_s;
   key_name name{.period = current_period};
+  if (sealing != 1) {
+    std::memcpy(&name, name_bytes, sizeof name);
+  }
+  const auto secret =
+      static_cast<const session_ticket_keys*>(SSL_CTX_get_app_data(SSL_get_SSL_CTX(connection)))
+          ->find(sealing == 1 ? std::nullopt : std::optional(name.secret_id));
+  if (!secret || name.period > current_period + 1 || name.period < current_period - periods_accepted) {
+    return 0;
+  }
   if (sealing == 1) {
+    name.secret_id = secret->id;
     std::memcpy(name_bytes, &name, sizeof name);
     if (RAND_bytes(iv, EVP_MAX_IV_LENGTH) != 1) {
       return 0;
     }
-  } else {
-    std::memcpy(&name, name_bytes, sizeof name);
-    if (name.period > current_period + 1 || name.period < current_period - periods_accepted) {
-      return 0;
-    }
   }
-  const auto& secret = *static_cast<const std::string*>(SSL_CTX_get_app_data(SSL_get_SSL_CTX(connection)));
   std::array<unsigned char, 2 * key_bytes> keys{};  // for the cipher, then for the MAC
   std::string digest = "SHA256";
   const std::array mac_parameters{OSSL_PARAM_construct_utf8_string(OSSL_MAC_PARAM_DIGEST, digest.data(), 0),
                                   OSSL_PARAM_construct_end()};
-  const bool ready = HMAC(EVP_sha512(), secret.data(), static_cast<int>(secret.size()), name_bytes,
-                          sizeof name, keys.data(), nullptr) != nullptr &&
+  const bool ready = HMAC(EVP_sha512(), secret->value.data(), static_cast<int>(secret->value.size()),
+                          name_bytes, sizeof name, keys.data(), nullptr) != nullptr &&
                      EVP_CipherInit_ex(cipher, EVP_aes_256_cbc(), nullptr, keys.data(), iv, sealing) == 1 &&
                      EVP_MAC_init(mac, &keys[key_bytes], key_bytes, mac_parameters.data()) == 1;
   return ready ? 1 : 0;
@@ -63,11 +68,32 @@ bool names_host(X509* certificate, const std::string& host) {
 
 }  // namespace
 
-session_ticket_keys::session_ticket_keys(std::string secret)
-    : secret_(secret.empty() ? util::random_bytes(key_bytes) : std::move(secret)) {}
+session_ticket_keys::session_ticket_keys(ticket_secrets secrets) : source_(std::move(secrets)) {
+  if (!source_) {
+    source_ = [own = util::random_bytes(key_bytes)] { return std::vector{own}; };
+  }
+  refresh();
+}
+
+void session_ticket_keys::refresh() {
+  std::vector<secret> now;
+  for (const std::string& each : source_()) {
+    secret& added = now.emplace_back(secret{.value = util::hmac_sha256(each, "TLS tickets")});
+    util::sha256(added.value).copy(added.id.data(), added.id.size());
+  }
+  const std::scoped_lock lock(mutex_);
+  secrets_ = std::move(now);
+}
+
+std::optional<session_ticket_keys::secret> session_ticket_keys::find(
+    const std::optional<std::array<char, 8>>& id) const {
+  const std::scoped_lock lock(mutex_);
+  const auto found = id ? std::ranges::find(secrets_, *id, &secret::id) : secrets_.begin();
+  return found == secrets_.end() ? std::nullopt : std::optional(*found);
+}
 
 void session_ticket_keys::install(SSL_CTX* context) {
-  SSL_CTX_set_app_data(context, &secret_);
+  SSL_CTX_set_app_data(context, this);
   SSL_CTX_set_timeout(context, periods_accepted * rotation_period_s);
   SSL_CTX_set_tlsext_ticket_key_evp_cb(context, choose_ticket_key);
 }

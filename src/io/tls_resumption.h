@@ -3,7 +3,11 @@
 
 #include <openssl/types.h>
 
+#include <array>
+#include <functional>
 #include <memory>
+#include <mutex>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -11,19 +15,34 @@ struct ssl_session_st;
 
 namespace touchline::io {
 
+/// The secrets as they are now. The first seals tickets, and a ticket under any of them resumes.
+using ticket_secrets = std::function<std::vector<std::string>()>;
+
 /// The keys that seal a server's session tickets. They are derived from a secret and the hour, so servers
 /// that share the secret agree on them, and rotate them, without talking. A wrong clock costs a full
 /// handshake.
 class session_ticket_keys {
  public:
-  /// An empty secret is replaced by a random one.
-  explicit session_ticket_keys(std::string secret);
+  /// Without `secrets`, it draws a random one.
+  explicit session_ticket_keys(ticket_secrets secrets);
 
   /// This object must outlive the context's sessions. They may be used on any thread.
   void install(SSL_CTX* context);
+  /// Asks for the secrets again.
+  void refresh();
+
+  /// A ticket names its secret by an id, which gives nothing away.
+  struct secret {
+    std::array<char, 8> id{};
+    std::string value;
+  };
+  /// With no `id`, the one to seal with. Nothing if there is none such.
+  [[nodiscard]] std::optional<secret> find(const std::optional<std::array<char, 8>>& id) const;
 
  private:
-  std::string secret_;
+  ticket_secrets source_;
+  mutable std::mutex mutex_;
+  std::vector<secret> secrets_;
 };
 
 /// One client's newest session with each of a few certificates. A session is offered to any host that its

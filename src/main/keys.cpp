@@ -47,6 +47,10 @@ void print_what_follows(const ctl::rotation_request& request) {
     fmt::print("{} run: touchline rotate {} switch\n",
                request.secret == ctl::https_authority ? "Give keys/ca.pem to every client, and then" : "Then",
                request.secret);
+  } else if (request.step == ctl::rotation_step::switch_over && request.secret == "session_key") {
+    fmt::print(
+        "Then, and again once the matches that it names have closed, run: touchline rotate session_key "
+        "finish\n");
   } else if (request.step == ctl::rotation_step::switch_over) {
     fmt::print("Once nothing uses the old one, run: touchline rotate {} finish\n", request.secret);
   }

@@ -149,6 +149,35 @@ TEST(Keys, EachHostRunsOnWhatItsRoleNeedsAndARotationWaitsForIt) {
   EXPECT_THAT(rotate(live, "mesh_key", "switch").output, HasSubstr("(london-m0)"));
   copy_keys(edge_host);
   EXPECT_EQ(rotate(live, "mesh_key", "switch").status, 0);
+
+  // The edge signs URLs with the old key until its keys are copied, and so for a match made after the switch.
+  for (const char* step : {"start", "switch"}) {
+    copy_keys(origin_host);
+    copy_keys(edge_host);
+    ASSERT_EQ(rotate(live, "session_key", step).status, 0);
+  }
+  const ctl::cluster_file file = ctl::read_cluster_file(live);
+  const auto create = [&](const std::string& match) {
+    return http("PUT", file.node("origin0").url + "/v1/matches/" + match, file.operator_token,
+                small_catalogue)
+                   .status /
+               100 ==
+           2;
+  };
+  ASSERT_TRUE(eventually([&] { return create("meanwhile"); }));
+  copy_keys(origin_host);
+  copy_keys(edge_host);
+  EXPECT_TRUE(eventually([&] {
+    const outcome result = rotate(live, "session_key", "finish");
+    return result.output.find("viewers of 'meanwhile'") != std::string::npos;
+  }));
+  ASSERT_TRUE(eventually([&] { return create("later"); }));
+  const std::string meanwhile = file.node("origin0").url + "/v1/matches/meanwhile";
+  ASSERT_TRUE(
+      eventually([&] { return http("POST", meanwhile + "/end", file.publisher_token).status == 200; }));
+  ASSERT_TRUE(eventually(
+      [&] { return http("DELETE", meanwhile + "?force=true", file.operator_token).status == 204; }));
+  EXPECT_TRUE(eventually([&] { return rotate(live, "session_key", "finish").status == 0; }));
 }
 
 }  // namespace

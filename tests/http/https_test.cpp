@@ -87,7 +87,9 @@ TEST_F(Https, AnEncoderThatClosesWithoutReadingLosesNoUploadToASlowServer) {
 
 TEST_F(Https, ASessionResumesAtAnyServerThatHasTheSameSecret) {
   const auto start_with = [&](const std::string& secret) {
-    start({.certificate_file = certificate_file, .key_file = key_file, .ticket_secret = secret});
+    start({.certificate_file = certificate_file, .key_file = key_file, .ticket_secrets = [secret] {
+             return std::vector{secret};
+           }});
   };
   start_with("ours");
   tls_client first(events, address);
@@ -105,7 +107,9 @@ TEST_F(Https, TheClientResumesAfterABrokenConnectionButOnlyWhereItsCertificateIs
   const http_client_options viewer{.tls = make_tls_client(certificate_file),
                                    .tls_sessions = make_tls_session_cache()};
   const auto status_at_new_server = [&](const std::string& host) {
-    start({.certificate_file = certificate_file, .key_file = key_file, .ticket_secret = "ours"});
+    start({.certificate_file = certificate_file, .key_file = key_file, .ticket_secrets = [] {
+             return std::vector<std::string>{"ours"};
+           }});
     http_connection connection(events, fmt::format("https://{}:{}", host, server->port()), viewer);
     return ask(connection, {.target = "/a"}).status;
   };

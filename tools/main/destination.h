@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "http/http_client.h"
+#include "publishing/origin_client.h"
 
 namespace touchline::cli {
 
@@ -14,9 +15,12 @@ struct destination {
   std::string ca_file;
   std::vector<std::string> origins;
   std::string publisher_token;
+  std::string publisher_token_file;
   std::string operator_token;
   std::string match = "final";
   http::http_client_options http;
+  /// The publisher's, as its file has it now.
+  publishing::token_source current_token;
 
   void declare(CLI::App& app);
   /// With all that `cluster` and `ca_file` stand for filled in. Throws if it names no origins.

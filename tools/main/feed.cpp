@@ -100,7 +100,7 @@ publishing::publisher_options choose_publishing(const feed_options& options,
   const destination to = options.to.resolved();
   publishing.origins = to.origins;
   publishing.operator_token = to.operator_token;
-  publishing.publisher_token = to.publisher_token;
+  publishing.publisher_token = to.current_token;
   publishing.match = to.match;
   publishing.http = to.http;
   publishing.choices = choose_catalogue(options);

@@ -38,16 +38,12 @@ struct ingest_options {
   bool end_match = false;
 };
 
-std::string authorization(const destination& to) {
-  return fmt::format("Authorization: Bearer {}\r\n", to.publisher_token);
-}
-
 /// A request under the match's path. Gives the body of a 2xx, and throws for anything else.
 std::string call(const destination& to, const char* verb, std::string_view path) {
   io::loop loop;
-  publishing::origin_client origins(loop, to.origins, to.http);
+  publishing::origin_client origins(loop, to.origins, to.http, to.current_token);
   http::fetched answer;
-  origins.send({verb, fmt::format("/v1/matches/{}{}", to.match, path), authorization(to)},
+  origins.send({verb, fmt::format("/v1/matches/{}{}", to.match, path)},
                [&](int status, const std::string& body) {
                  answer = {status, body};
                  loop.stop();
@@ -84,7 +80,6 @@ bool publish(const ingest_options& options, const destination& to, const ingest:
   const std::string name = "ingest-" + util::to_hex(util::random_bytes(6));
   ingest::upload_options upload{
       .folder = fmt::format("/v1/matches/{}/hls/{}/", to.match, name),
-      .headers = authorization(to),
       .delay_ms = options.delay_ms.value_or(options.input.is_live() ? default_live_delay_ms : 0)};
   if (options.delay_ms) {  // otherwise the operator's figure for the match applies
     upload.headers += fmt::format("Touchline-Delay: {}\r\n", *options.delay_ms);
@@ -92,7 +87,7 @@ bool publish(const ingest_options& options, const destination& to, const ingest:
   io::loop loop;
   std::string failure;
   const auto note = [&failure](std::string error) { failure = failure.empty() ? std::move(error) : failure; };
-  publishing::origin_client origins(loop, to.origins, to.http);
+  publishing::origin_client origins(loop, to.origins, to.http, to.current_token);
   ingest::uploader uploader(loop, origins, std::move(upload), [&](std::string error) {
     note(std::move(error));
     loop.stop();

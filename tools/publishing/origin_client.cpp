@@ -29,8 +29,8 @@ problem read_problem(std::string_view body) {
 }
 
 origin_client::origin_client(io::loop& owner, const std::vector<std::string>& origins,
-                             const http::http_client_options& http)
-    : retry_timer_(owner) {
+                             const http::http_client_options& http, token_source publisher_token)
+    : publisher_token_(std::move(publisher_token)), retry_timer_(owner) {
   for (const std::string& origin : origins) {
     routes_.push_back({origin, std::make_unique<http::http_connection>(owner, origin, http)});
   }
@@ -52,8 +52,11 @@ void origin_client::ask_next() {
   for (std::size_t tried = 0; tried < routes_.size(); ++tried) {
     const std::size_t index = std::exchange(next_, (next_ + 1) % routes_.size());
     if (!std::exchange(routes_[index].asking, true)) {
+      const std::string headers =
+          fmt::format("Authorization: Bearer {}\r\n{}",
+                      request_.token.empty() ? publisher_token_() : request_.token, request_.headers);
       routes_[index].connection->send(
-          {request_.verb, request_.target, request_.headers, chunked_ ? std::string_view() : request_.body,
+          {request_.verb, request_.target, headers, chunked_ ? std::string_view() : request_.body,
            attempt_timeout_ms, chunked_},
           [this, index](const http::client_response& response) { on_response(index, response); });
       if (chunked_) {

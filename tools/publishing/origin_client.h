@@ -19,6 +19,9 @@
 
 namespace touchline::publishing {
 
+/// Asked before each attempt, so that a publisher follows a rotation.
+using token_source = std::function<std::string()>;
+
 struct origin_request {
   std::string verb;
   std::string target;
@@ -26,6 +29,7 @@ struct origin_request {
   std::string body;
   int expected_refusal = 0;  // a status that stands without a second origin's word
   bool unfinished = false;   // append() gives the rest of the body
+  std::string token;         // if empty, the publisher's
 };
 
 /// What a refusal's body says.
@@ -42,7 +46,7 @@ class origin_client {
   using callback = std::function<void(int status, const std::string& body)>;
 
   origin_client(io::loop& owner, const std::vector<std::string>& origins,
-                const http::http_client_options& http);
+                const http::http_client_options& http, token_source publisher_token);
 
   /// Only when it is not busy.
   void send(origin_request request, callback done);
@@ -71,6 +75,7 @@ class origin_client {
   void on_response(std::size_t index, const http::client_response& response);
   void finish(std::size_t index, int status, const std::string& body);
 
+  token_source publisher_token_;
   std::vector<route> routes_;
   std::size_t next_ = 0;
   std::size_t failures_ = 0;        // of the present request

@@ -7,7 +7,6 @@
 
 #include "media/parts.h"
 #include "overlay/input/catalogue.h"
-#include "publishing/origin_client.h"
 #include "util/json.h"
 #include "util/log.h"
 
@@ -42,9 +41,9 @@ class publisher::state {
         video_(video),
         events_(events),
         observer_(std::move(observer)),
-        video_line_(owner, options_.origins, options_.http),
-        event_line_(owner, options_.origins, options_.http),
-        seal_line_(owner, options_.origins, options_.http),
+        video_line_(owner, options_.origins, options_.http, options_.publisher_token),
+        event_line_(owner, options_.origins, options_.http, options_.publisher_token),
+        seal_line_(owner, options_.origins, options_.http, options_.publisher_token),
         seal_timer_(owner),
         video_timer_(owner),
         event_timer_(owner) {
@@ -91,9 +90,10 @@ class publisher::state {
   [[nodiscard]] millis match_ms() const { return std::min(running_match_ms(), stop_at_ms_); }
 
   [[nodiscard]] origin_request request(const char* verb, std::string_view path, std::string body) const {
-    const std::string& token = path.empty() ? options_.operator_token : options_.publisher_token;
-    return {verb, fmt::format("/v1/matches/{}{}", options_.match, path),
-            fmt::format("Authorization: Bearer {}\r\n", token), std::move(body)};
+    return {.verb = verb,
+            .target = fmt::format("/v1/matches/{}{}", options_.match, path),
+            .body = std::move(body),
+            .token = path.empty() ? options_.operator_token : ""};
   }
 
   [[nodiscard]] origin_request segment_request(std::uint64_t number, millis time_ms,

@@ -15,6 +15,7 @@
 #include "io/loop.h"
 #include "model/match.pb.h"
 #include "model/types.h"
+#include "publishing/origin_client.h"
 #include "publishing/sources.h"
 
 namespace touchline::publishing {
@@ -22,7 +23,7 @@ namespace touchline::publishing {
 struct publisher_options {
   std::vector<std::string> origins;  // http://host:port
   std::string operator_token;        // empty: the match must exist already
-  std::string publisher_token;
+  token_source publisher_token;
   std::string match;
   model::catalogue choices;
   bool any_catalogue = false;  // whether a match that exists may have another

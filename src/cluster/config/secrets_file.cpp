@@ -186,6 +186,10 @@ json secrets_file::rotation_of(const std::string& name) const {
 
 void secrets_file::set_rotation(const std::string& name, const json& state) {
   stored_["generation"] = generation() + 1;
+  amend_rotation(name, state);
+}
+
+void secrets_file::amend_rotation(const std::string& name, const json& state) {
   stored_["rotating"][name] = state;
   if (state.is_null()) {
     stored_["rotating"].erase(name);

@@ -55,6 +55,8 @@ class secrets_file {
   [[nodiscard]] util::json rotation_of(const std::string& name) const;
   /// Starts a new generation. A null `state` ends the rotation.
   void set_rotation(const std::string& name, const util::json& state);
+  /// For a note that no node needs, so the generation stays.
+  void amend_rotation(const std::string& name, const util::json& state);
   void set_secret(const std::string& name, const std::string& value);
   /// Empty if this copy does not have it.
   [[nodiscard]] std::string text(const std::string& name) const;

@@ -23,7 +23,7 @@ match_publisher::match_publisher(coordinator_context& context, ladder_video* lad
       publisher_(context.loop,
                  {.origins = context.names.file().urls(ctl::process_role::origin),
                   .operator_token = context.names.file().operator_token,
-                  .publisher_token = context.names.file().publisher_token,
+                  .publisher_token = [&context] { return context.names.file().publisher_token; },
                   .match = context.match,
                   .choices = context.names.catalogue(),
                   .feed_lead_ms = context.settings.match.feed_lead_ms,
