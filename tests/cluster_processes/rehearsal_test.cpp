@@ -1,6 +1,7 @@
 // `touchline rehearse` and `touchline watch`, as a user runs them.
 #include <gmock/gmock.h>
 
+#include <csignal>
 #include <fstream>
 #include <map>
 #include <numeric>
@@ -19,6 +20,7 @@ class program_run : scratch_folder {
   explicit program_run(std::vector<std::string> words)
       : child_({with_program(std::move(words)), path() / "output"}) {}
 
+  void interrupt() { child_.signal(SIGINT); }
   int status() { return child_.wait(); }
   [[nodiscard]] std::string output() const { return util::read_file(path() / "output"); }
   [[nodiscard]] util::json report() const {
@@ -96,6 +98,21 @@ TEST(Rehearsal, FailsWhenVideoIsLate) {
   EXPECT_THAT(run.page(), HasSubstr("Rehearsal of &lt;b&gt;"));
   EXPECT_THAT(run.page(), HasSubstr("Promise 4"));
   EXPECT_THAT(run.page(), ::testing::Not(HasSubstr("Promise 3")));
+  EXPECT_THAT(run.page(), HasSubstr("Longest wait for video"));
+  const util::json longest = run.report()["by_segment"]["video_max_ms"];
+  ASSERT_TRUE(longest.is_array());
+  EXPECT_GT(*std::ranges::max_element(longest), 2300) << "the plot shows what the findings say";
+}
+
+TEST(Rehearsal, AnInterruptedRunShowsHowLongItPlayed) {
+  const scratch_folder folder;
+  program_run run({"rehearse", scenario_with(folder, ""), "--sites", "1", "--duration", "5000"});
+  ASSERT_TRUE(eventually([&] { return run.output().find("viewers  wait") != std::string::npos; }, 120000));
+  run.interrupt();
+  ASSERT_EQ(run.status(), 2) << run.output();
+  EXPECT_THAT(run.page(), HasSubstr(" s of 5000 s, seed"));
+  EXPECT_THAT(run.page(), ::testing::Not(HasSubstr(">5000 s</text>"))) << "the plots end where it did";
+  EXPECT_LT(run.report().value("played_s", 5000.0), 500);
 }
 
 TEST(Rehearsal, PlaysSeveralMatchesToDistantViewersOverLimitedLinks) {

@@ -96,6 +96,7 @@ void latency_checker::check_delay(const response_record& response, const wire::s
   const millis wanted_ms = std::max(response.wanted_ms, published.published_ms());
   const millis from_ms =
       who.kind == behaviour::slow ? wanted_ms : std::min(wanted_ms, expected_request_ms(who, published));
+  results_.time(timing::promised, response.received_ms - from_ms, response.number);
   if (response.received_ms - from_ms > promised_video_ms &&
       !facts_.origins_lost(from_ms, response.received_ms)) {
     results_.add(count::late, facts_.second(response.received_ms));
@@ -203,6 +204,7 @@ void latency_checker::time_departure(const response_record& departure) {
     if (who.catching_up) {
       results_.time(timing::displaced, never, who.next);
     }
+    results_.time(timing::promised, departure.received_ms - from_ms, who.next);
     results_.add(count::late, facts_.second(departure.received_ms));
     results_.find(topic::delay, [&] {
       return fmt::format("segment {} had not come after {} ms, session {}, last at {}{}", who.next,

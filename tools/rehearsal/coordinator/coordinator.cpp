@@ -52,7 +52,8 @@ class coordinator::state {
       results_.merge(counted);
     }
     show_notes();
-    return make_report({context_, sampler_, matches_, faults_.history(), options_.workers, failure_.empty()});
+    return make_report(
+        {context_, sampler_, matches_, faults_.history(), options_.workers, failure_.empty(), played_s_});
   }
 
   void abort(const std::string& why) {
@@ -168,6 +169,7 @@ class coordinator::state {
 
   void stop_playing() {
     enter(phase::finishing_feed);
+    played_s_ = std::clamp(context_.seconds(loop_.wall_ms()), 0.0, settings_.duration_s);
     faults_.end();
     sampler_.end();
     for (match_run& match : matches_) {
@@ -308,6 +310,7 @@ class coordinator::state {
   millis notes_allowed_ms_ = 0;
   std::size_t notes_shown_ = 0;
   std::size_t matches_ended_ = 0;
+  double played_s_ = 0;
   std::string failure_;
 };
 

@@ -76,6 +76,7 @@ enum class timing : std::uint8_t {
   headline,  // by segment; displaced viewers apart
   site,      // by site
   video,     // as `site`, but a plain segment has arrived
+  promised,  // by segment: of every viewer, as the fourth promise counts it
   from_publish,
   displaced,      // by segment
   first_segment,  // by the second of the join

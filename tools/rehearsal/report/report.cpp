@@ -146,6 +146,7 @@ json by_segment(const report_inputs& from) {
                               [&](std::uint32_t n) { return from.context.workers.overlays().servings(n); })},
       {"publish_ms", timed(timing::publish, 1)},
       {"generator_lag_max_ms", timed(timing::loop_lag, 1)},
+      {"video_max_ms", timed(timing::promised, 1)},
       {"displaced_p50_ms", timed(timing::displaced, 0.5)},
       {"displaced_max_ms", timed(timing::displaced, 1)},
       {"wait_p50_ms", timed(timing::headline, 0.5)},
@@ -177,11 +178,12 @@ json happenings(const report_inputs& from) {
   const std::vector<second_sample>& samples = from.sampled.samples();
   json all = json::array();
   for (const happening_record& each : from.history) {
-    json& entry = all.emplace_back(json{{"do", name_of(each.what)},
-                                        {"target", each.target},
-                                        {"at_s", rounded(each.at_s)},
-                                        {"until_s", rounded(each.until_s)},
-                                        {"from_outside", each.from_outside}});
+    json& entry =
+        all.emplace_back(json{{"do", name_of(each.what)},
+                              {"target", each.target},
+                              {"at_s", rounded(each.at_s)},
+                              {"until_s", rounded(std::min(each.until_s, std::optional(from.played_s)))},
+                              {"from_outside", each.from_outside}});
     // A sample shows the answers of about a second before it.
     const auto later = static_cast<std::size_t>(std::ceil(each.at_s + settled_s)) + 1;
     if (hits_machines(each.what) && later < samples.size()) {
@@ -291,6 +293,7 @@ json make_report(const report_inputs& from) {
       {"scenario", scenario_json(from.context.settings)},
       {"match", from.context.match},
       {"complete", from.complete},
+      {"played_s", rounded(from.played_s, 10)},
       {"start_ms", from.context.workers.facts().start_ms()},
       {"parts", from.context.settings.match.parts},
       {"worst_window_p99_ms",

@@ -19,6 +19,7 @@ struct report_inputs {
   std::vector<happening_record> history;
   std::size_t workers = 0;
   bool complete = true;  // false if it was cut short, or a worker's records are missing
+  double played_s = 0;
 };
 
 /// The wait of the slowest 1% in the worst five consecutive segments. Nothing if over 1% of some never

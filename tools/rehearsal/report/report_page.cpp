@@ -2,6 +2,7 @@
 #include <fmt/format.h>
 
 #include "embedded/report_style.h"
+#include "rehearsal/checker/latency_checker.h"
 #include "rehearsal/report/plot.h"
 #include "rehearsal/report/report_text.h"
 
@@ -57,16 +58,20 @@ std::vector<plot> plots(const json& report) {
   for (const auto& [name, viewers] : seconds["viewers_by_site"].items()) {
     sites.lines.push_back(each_second(name, viewers));
   }
-  return {
-      {"Wait for each segment, ms (a gap: plain, missing or none due)",
-       {each_segment("p99", segments, "wait_p99_ms"), each_segment("longest", segments, "wait_max_ms"),
-        each_segment("median", segments, "wait_p50_ms")},
+  std::vector<plot> all = {
+      {"Longest wait for video, of any viewer, ms",
+       {each_segment("longest", segments, "video_max_ms")},
+       promised_video_ms,
+       "the promise"},
+      {"Wait at the live edge, displaced viewers apart, ms (a gap: plain, missing or none due)",
+       {each_segment("p99", segments, "wait_p99_ms"), each_segment("median", segments, "wait_p50_ms")},
        300,
        "on time"},
       std::move(sites),
       {"Segments and joins a second",
        {per_second("segments", seconds["answers"]), per_second("plain", seconds["plain"]),
-        per_second("joins", seconds["joins"]), per_second("joins refused", seconds["joins_refused"])}},
+        per_second("late", seconds["late"]), per_second("joins", seconds["joins"]),
+        per_second("joins refused", seconds["joins_refused"])}},
       {"Viewers at the fullest machine",
        {each_second("viewers", seconds["fullest_machine"])},
        capacity["machine"].get<double>(),
@@ -80,6 +85,12 @@ std::vector<plot> plots(const json& report) {
       {"Cores in use",
        {rate("servers", seconds["server_cpu_s"]), rate("load generator", seconds["generator_cpu_s"])}},
   };
+  if (const json& queue = seconds["shared_queue"]; !queue.empty()) {
+    all.push_back({"The shared link, Mbit/s",
+                   {per_second("rate", queue["link_mbit"]), per_second("carried", queue["carried_mbit"]),
+                    per_second("goodput", queue["goodput_mbit"])}});
+  }
+  return all;
 }
 
 std::vector<plot_band> bands(const json& report) {
@@ -162,17 +173,18 @@ std::string report_page(const json& report) {
                                    "it did not run to its end"};
   const json& settings = report["scenario"];
   const auto duration_s = settings["duration_s"].get<double>();
+  const auto played_s = report["played_s"].get<double>();
   const int status = exit_status(report);
   std::string figures;
   for (const plot& chart : plots(report)) {
-    figures += draw(chart, bands(report), duration_s) + "\n";
+    figures += draw(chart, bands(report), std::max(played_s, 1.0)) + "\n";
   }
   return fmt::format(
       R"(<!doctype html>
 <html lang="en"><meta charset="utf-8"><meta name="viewport" content="width=device-width">
 <title>Rehearsal: {name}</title><style>{style}</style>
 <header><h1>Rehearsal of {name}: <span class="{mood}">{verdict}</span></h1>
-<p>{sites} sites of {machines} machines, {duration_s:g} s, seed {seed}</p>{broken}</header>
+<p>{sites} sites of {machines} machines, {length}, seed {seed}</p>{broken}</header>
 <div id="tiles">{tiles}</div>
 <div id="plots">{figures}</div>
 {happenings}{findings}
@@ -183,7 +195,9 @@ std::string report_page(const json& report) {
       fmt::arg("verdict", verdicts.at(static_cast<std::size_t>(status))),
       fmt::arg("sites", util::dump(settings["network"]["sites"])),
       fmt::arg("machines", util::dump(settings["network"]["machines_per_site"])),
-      fmt::arg("duration_s", duration_s), fmt::arg("seed", util::dump(settings["seed"])),
+      fmt::arg("length", played_s < duration_s ? fmt::format("{:g} s of {:g} s", played_s, duration_s)
+                                               : fmt::format("{:g} s", duration_s)),
+      fmt::arg("seed", util::dump(settings["seed"])),
       fmt::arg("broken", broken_promises(report["violations"])), fmt::arg("tiles", tiles(report)),
       fmt::arg("figures", figures),
       fmt::arg("happenings", list("Happenings", report["happenings"], happening_in_words)),
