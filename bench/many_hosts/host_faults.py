@@ -7,7 +7,7 @@ import time
 from collections.abc import Iterable
 from typing import Any
 
-CPU_SLICE_S = 0.01
+CPU_PERIOD_S = 0.02
 
 
 def sleep_until(unix_s: float) -> None:
@@ -43,17 +43,17 @@ def isolate(edges: list[dict[str, Any]], nodes: list[dict[str, Any]], until_s: f
     subprocess.run(["nft", "delete table inet isolated"], check=True)
 
 
-def take_half_of_core(core: int, until_s: float) -> None:
+def take_core(core: int, share: float, until_s: float) -> None:
     os.sched_setaffinity(0, {core})
     os.sched_setscheduler(0, os.SCHED_FIFO, os.sched_param(1))
     while (began_s := time.time()) < until_s:
-        while time.time() < began_s + CPU_SLICE_S:
+        while time.time() < began_s + share * CPU_PERIOD_S:
             pass
-        sleep_until(began_s + 2 * CPU_SLICE_S)
+        sleep_until(began_s + CPU_PERIOD_S)
 
 
-def take_half_the_cpu(until_s: float) -> None:
-    """As a hypervisor would: from edges, viewers and the network alike, in every other slice of each core."""
+def take_cpu(share: float, until_s: float) -> None:
+    """As a hypervisor would: from edges, viewers and the network alike, for that share of every 20 ms."""
     cores = os.sched_getaffinity(0)
     with multiprocessing.get_context("spawn").Pool(len(cores)) as pool:
-        pool.starmap(take_half_of_core, [(core, until_s) for core in cores], chunksize=1)
+        pool.starmap(take_core, [(core, share, until_s) for core in cores], chunksize=1)

@@ -37,9 +37,9 @@ def sample() -> dict[str, object]:
     }
 
 
-def record(file: Path, start_s: int, duration_s: int) -> None:
+def record(file: Path, start_s: float, duration_s: float) -> None:
     """Writes a line of JSON every 10 s. All its counts run from the host's start."""
     with file.open("w") as lines:
-        for at_s in range(start_s, start_s + duration_s + 1, PERIOD_S):
-            sleep_until(at_s)
+        for second in range(0, int(duration_s) + 1, PERIOD_S):
+            sleep_until(start_s + second)
             print(json.dumps(sample()), file=lines, flush=True)

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Writes a cluster in which each host runs edges of one site, and plays the viewers of another site's host.
+"""Writes a cluster in which each host runs edges of one site, and plays viewers of several other hosts.
 
 So every segment crosses the network, and each host's link is used in both directions. One certificate names
 all the hosts, which lets viewers resume their TLS sessions. Give hosts as IPv4 addresses, and copy the folder
@@ -7,11 +7,13 @@ to the same path on each.
 """
 
 import argparse
-import itertools
 import json
+import math
 import shutil
 import subprocess
 from pathlib import Path
+
+SPREAD = 6
 
 
 def make_certificate(folder: Path, hosts: list[str]) -> list[str]:
@@ -28,12 +30,20 @@ def make_certificate(folder: Path, hosts: list[str]) -> list[str]:
     return [f"--certificate={certificate}", f"--key={key}", f"--ca={certificate}"]
 
 
-def pair_hosts(hosts: list[str], sites: int, spare_hosts: list[str]) -> dict[str, str]:
-    """Maps each host to the one whose viewers it plays."""
-    half = len(hosts) // 2
-    partners = dict(zip(hosts, hosts[half:] + hosts[:half]))
-    relieved = dict(zip(spare_hosts, itertools.cycle(hosts[: len(hosts) // sites])))
-    return {host: other for host, other in partners.items() if other not in relieved.values()} | relieved
+def spread_viewers(hosts: list[str], players: list[str]) -> dict[str, list[str]]:
+    """Maps each player to the hosts whose viewers it shares with others.
+
+    A network may drop a burst that goes to one peer, so each host's viewers are on SPREAD players, if there
+    are as many. Those are far apart in the list, and so in other sites.
+    """
+    played: dict[str, list[str]] = {player: [] for player in players}
+    spread = max(SPREAD, math.ceil(len(players) / len(hosts)))
+    for index, host in enumerate(hosts):
+        first = index * len(players) // len(hosts)
+        ring = [player for player in players[first:] + players[:first] if player != host]
+        for player in {ring[(step + 1) * len(ring) // (spread + 1)] for step in range(spread)}:
+            played[player].append(host)
+    return {player: others for player, others in played.items() if others}
 
 
 def main() -> None:
@@ -41,9 +51,8 @@ def main() -> None:
     parser.add_argument("folder", type=Path)
     parser.add_argument("--sites", type=int, required=True)
     parser.add_argument("--hosts", nargs="+", required=True, help="shared evenly among the sites, in order")
-    parser.add_argument(
-        "--spare-hosts", nargs="+", default=[], help="these only play the first site's viewers"
-    )
+    parser.add_argument("--viewer-hosts", nargs="+", help="these play all the viewers, in place of --hosts")
+    parser.add_argument("--machines", type=int, default=25, help="edges in each site")
     parser.add_argument("--origins", nargs=3, required=True)
     parser.add_argument("--coordinator", required=True)
     parser.add_argument("--workers", type=int, default=2, help="processes of viewers on each host")
@@ -51,7 +60,14 @@ def main() -> None:
     folder, hosts = options.folder.resolve(), options.hosts
     folder.mkdir()
     subprocess.run(
-        ["touchline", "init", f"--dir={folder}", f"--sites={options.sites}", "--machines=25", "--threads=1"]
+        [
+            "touchline",
+            "init",
+            f"--dir={folder}",
+            f"--sites={options.sites}",
+            f"--machines={options.machines}",
+            "--threads=1",
+        ]
         + [f"--hosts={','.join(hosts)}", f"--origins={','.join(options.origins)}", "--emulate-distance"]
         + make_certificate(folder, hosts + options.origins)
         + for_init,
@@ -61,7 +77,8 @@ def main() -> None:
     layout = {
         "coordinator": options.coordinator,
         "workers": options.workers,
-        "plays_viewers_of": pair_hosts(hosts, options.sites, options.spare_hosts),
+        "sites": options.sites,
+        "plays_viewers_of": spread_viewers(hosts, options.viewer_hosts or hosts),
     }
     (folder / "layout.json").write_text(json.dumps(layout))
 

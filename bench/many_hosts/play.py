@@ -1,62 +1,97 @@
 #!/usr/bin/env python3
-"""Plays one host's part in a rehearsal on a cluster from lay_out.py, whose nodes are already running.
+"""Plays one host's part in a rehearsal on a cluster from lay_out.py, from empty disks to the report.
 
-Run it on every host with the same options, at least 20 s before the start. The hosts' clocks must agree. It
-applies the scenario's `isolate` happenings, which must name their sites by number, and no other fault.
+Run it on every host with the same options, within a few minutes. The hosts' clocks must agree. It applies the
+scenario's `isolate` happenings, which must name their sites by number, and no other fault.
 """
 
 import argparse
 import json
 import subprocess
+import sys
+import tempfile
+import time
 import tomllib
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import ExitStack
 from functools import partial
 from pathlib import Path
 from typing import Any
+from urllib.request import urlopen
 
 import host_usage
-from host_faults import isolate, sleep_until, take_half_the_cpu
+import servers
+from host_faults import isolate, sleep_until, take_cpu
 
-GATHERING_S = 20
-HALF_CPU_S = 60
+AUDIT_TIMEOUT_S = 300
 Task = tuple[float, Callable[[], object]]
 
 
-def run_touchline(arguments: list[str], log: Path) -> None:
-    with log.open("w") as output:
-        subprocess.run(["touchline", *arguments], stdout=output, stderr=output, check=True)
+def parse_options() -> tuple[argparse.Namespace, list[str]]:
+    parser = argparse.ArgumentParser(
+        description=__doc__, epilog="Other options go to `touchline rehearse`.", allow_abbrev=False
+    )
+    parser.add_argument("folder", type=Path)
+    parser.add_argument("scenario", type=Path)
+    parser.add_argument("--host", required=True, help="this host, as the layout names it")
+    parser.add_argument("--out", required=True, help="the path of the report and logs, without a suffix")
+    parser.add_argument("--scratch", type=Path, help="where the nodes' data goes, until the end")
+    parser.add_argument("--port", type=int, default=7900, help="the coordinator's")
+    parser.add_argument(
+        "--control", type=float, metavar="MBIT_S", help="a bare server at this pace (0: none)"
+    )
+    parser.add_argument("--hog-at", type=float, help="the second when a real-time process takes hosts' CPU")
+    parser.add_argument("--hog-for", type=float, default=60, help="seconds")
+    parser.add_argument("--hog-share", type=float, default=0.5, help="of each core")
+    parser.add_argument("--hog-every", type=int, default=4, help="one in this many hosts of edges")
+    return parser.parse_known_args()
 
 
-def rehearsal_tasks(
-    options: argparse.Namespace, layout: dict[str, Any], for_rehearse: list[str]
-) -> list[Task]:
-    cluster, partners = f"--cluster={options.folder}", layout["plays_viewers_of"]
-    commands = {}
-    if options.host == layout["coordinator"]:
-        commands["log"] = ["rehearse", str(options.scenario), cluster, f"--listen=0.0.0.0:{options.port}"]
-        commands["log"] += [f"--workers={layout['workers'] * len(partners)}", f"--report={options.out}.json"]
-        commands["log"] += [f"--start-at={options.start_at * 1000}", *for_rehearse]
-    if options.host in partners:
-        commands["workers.log"] = ["rehearse-worker", cluster, f"--host={partners[options.host]}"]
-        commands["workers.log"] += [f"--coordinator=http://{layout['coordinator']}:{options.port}"]
-        commands["workers.log"] += [f"--processes={layout['workers']}"]
-    return [
-        (options.start_at - GATHERING_S, partial(run_touchline, command, Path(f"{options.out}.{suffix}")))
-        for suffix, command in commands.items()
-    ]
+def ask_for_start(coordinator: str) -> float:
+    """Second 0 in Unix seconds, or 0 if it is not yet known."""
+    with urlopen(f"{coordinator}/start", timeout=5) as answer:
+        return int(answer.read()) / 1000
 
 
-def isolation_tasks(options: argparse.Namespace, scenario: dict[str, Any]) -> list[Task]:
+def wait_for_start(coordinator: str) -> float:
+    deadline_s = time.time() + servers.START_TIMEOUT_S + 60
+    while time.time() < deadline_s:
+        try:
+            if start_s := ask_for_start(coordinator):
+                return start_s
+        except OSError:
+            pass
+        time.sleep(0.5)
+    raise SystemExit("the rehearsal did not begin; see the coordinator's log")
+
+
+def wait_for_end(coordinator: str) -> None:
+    """The coordinator reads the totals after the play, so the nodes must run until it has gone."""
+    deadline_s = time.time() + AUDIT_TIMEOUT_S
+    while time.time() < deadline_s:
+        try:
+            ask_for_start(coordinator)
+        except OSError as error:
+            if isinstance(getattr(error, "reason", None), ConnectionRefusedError):
+                return
+        time.sleep(1)
+
+
+def fault_tasks(options: argparse.Namespace, scenario: dict[str, Any], start_s: float) -> list[Task]:
     settings = tomllib.loads((options.folder / "touchline.toml").read_text())
     tasks: list[Task] = []
-    for happening in scenario.get("happening", []):
+    for happening in scenario["happening"]:
         if happening["do"] == "isolate":
             site = settings["site"][int(happening["target"].removeprefix("site:"))]["name"]
             edges = [node for node in settings["node"] if node.get("site") == site]
-            at_s = options.start_at + happening["at_s"]
+            at_s = start_s + happening["at_s"]
             if any(edge["host"] == options.host for edge in edges):
                 tasks.append((at_s, partial(isolate, edges, settings["node"], at_s + happening["for_s"])))
+    hosts = list(dict.fromkeys(node["host"] for node in settings["node"] if "site" in node))
+    if options.hog_at is not None and options.host in hosts[:: options.hog_every]:
+        at_s = start_s + options.hog_at
+        tasks.append((at_s, partial(take_cpu, options.hog_share, at_s + options.hog_for)))
     return tasks
 
 
@@ -66,29 +101,52 @@ def run_on_time(task: Task) -> None:
     action()
 
 
-def main() -> None:
-    parser = argparse.ArgumentParser(description=__doc__, epilog="Other options go to `touchline rehearse`.")
-    parser.add_argument("folder", type=Path)
-    parser.add_argument("scenario", type=Path)
-    parser.add_argument("--host", required=True, help="this host, as the layout names it")
-    parser.add_argument("--start-at", type=int, required=True, help="second 0, in Unix seconds")
-    parser.add_argument("--out", required=True, help="the path of the report and logs, without a suffix")
-    parser.add_argument("--port", type=int, default=7900, help="the coordinator's")
-    parser.add_argument(
-        "--half-cpu-at", type=int, help="the second when every fourth host loses half its CPU"
-    )
-    options, for_rehearse = parser.parse_known_args()
-    layout = json.loads((options.folder / "layout.json").read_text())
-    scenario = tomllib.loads(options.scenario.read_text())
-
+def follow_schedule(options: argparse.Namespace, scenario: dict[str, Any], coordinator: str) -> None:
+    start_s = wait_for_start(coordinator)
     usage = Path(f"{options.out}.usage")
-    tasks = rehearsal_tasks(options, layout, for_rehearse) + isolation_tasks(options, scenario)
-    tasks.append((0, partial(host_usage.record, usage, options.start_at, scenario["duration_s"])))
-    if options.half_cpu_at is not None and options.host in list(layout["plays_viewers_of"])[::4]:
-        at_s = options.start_at + options.half_cpu_at
-        tasks.append((at_s, partial(take_half_the_cpu, at_s + HALF_CPU_S)))
+    tasks = fault_tasks(options, scenario, start_s)
+    tasks.append((0, partial(host_usage.record, usage, start_s, scenario["duration_s"])))
     with ThreadPoolExecutor(len(tasks)) as threads:
         list(threads.map(run_on_time, tasks))
+    wait_for_end(coordinator)
+
+
+def play(options: argparse.Namespace, for_rehearse: list[str], scratch: Path, stack: ExitStack) -> int:
+    folder, host = options.folder.resolve(), options.host
+    layout = json.loads((folder / "layout.json").read_text())
+    played, coordinator = layout["plays_viewers_of"], f"http://{layout['coordinator']}:{options.port}"
+    if options.control is None:
+        cluster, scenario_file = folder / "cluster.json", options.scenario
+        commands = servers.cluster_commands(folder, host, scratch)
+    else:
+        cluster = servers.describe_control(folder, scratch)
+        scenario_file = servers.control_scenario(options.scenario, scratch)
+        commands = servers.control_commands(folder, host, scratch, options.control)
+        for_rehearse = [*for_rehearse, "--peer"]
+    rehearse = ["touchline", "rehearse", str(scenario_file), f"--cluster={cluster}", *for_rehearse]
+    scenario = json.loads(subprocess.check_output([*rehearse, "--check", f"--sites={layout['sites']}"]))
+
+    if host in played:
+        commands["workers"] = ["touchline", "rehearse-worker", f"--cluster={cluster}"]
+        commands["workers"] += [f"--coordinator={coordinator}", f"--processes={layout['workers']}"]
+        commands["workers"] += [f"--host={','.join(played[host])}"]
+    for name, command in commands.items():
+        stack.enter_context(servers.running(command, Path(f"{options.out}.{name}.log")))
+    if host != layout["coordinator"]:
+        follow_schedule(options, scenario, coordinator)
+        return 0
+    servers.wait_until_healthy(cluster)
+    rehearse += [f"--listen=0.0.0.0:{options.port}", f"--workers={layout['workers'] * len(played)}"]
+    rehearse += [f"--report={options.out}.json"]
+    process = stack.enter_context(servers.running(rehearse, Path(f"{options.out}.log")))
+    follow_schedule(options, scenario, coordinator)
+    return process.wait(AUDIT_TIMEOUT_S)
+
+
+def main() -> None:
+    options, for_rehearse = parse_options()
+    with tempfile.TemporaryDirectory(dir=options.scratch) as scratch, ExitStack() as stack:
+        sys.exit(play(options, for_rehearse, Path(scratch), stack))
 
 
 if __name__ == "__main__":

@@ -15,7 +15,7 @@ struct rehearse_worker_options {
   std::filesystem::path cluster;
   std::string coordinator;
   std::vector<std::string> sites;
-  std::string host;
+  std::vector<std::string> hosts;
   std::size_t processes = 1;
 };
 
@@ -25,8 +25,8 @@ int run_several(const rehearse_worker_options& options) {
   if (!options.sites.empty()) {
     one.argv.push_back(fmt::format("--sites={}", fmt::join(options.sites, ",")));
   }
-  if (!options.host.empty()) {
-    one.argv.push_back("--host=" + options.host);
+  if (!options.hosts.empty()) {
+    one.argv.push_back(fmt::format("--host={}", fmt::join(options.hosts, ",")));
   }
   std::deque<ctl::child_process> children;
   while (children.size() < options.processes) {
@@ -49,12 +49,13 @@ std::vector<std::string> machines_named(const rehearse_worker_options& options,
     }
     machines.insert(machines.end(), of_site.begin(), of_site.end());
   }
-  if (!options.host.empty()) {
-    machines = cluster.names(ctl::process_role::edge);
-    std::erase_if(machines, [&](const std::string& name) { return cluster.node(name).host != options.host; });
-    if (machines.empty()) {
-      throw std::runtime_error(fmt::format("the cluster has no edge on {:?}; check --host", options.host));
+  for (const std::string& host : options.hosts) {
+    std::vector<std::string> of_host = cluster.names(ctl::process_role::edge);
+    std::erase_if(of_host, [&](const std::string& name) { return cluster.node(name).host != host; });
+    if (of_host.empty()) {
+      throw std::runtime_error(fmt::format("the cluster has no edge on {:?}; check --host", host));
     }
+    machines.insert(machines.end(), of_host.begin(), of_host.end());
   }
   return machines;
 }
@@ -90,7 +91,8 @@ action declare(CLI::App& app) {
   app.add_option("--coordinator", options->coordinator, "Where `rehearse --listen` waits")->required();
   auto* sites =
       app.add_option("--sites", options->sites, "Play the viewers of these sites (all)")->delimiter(',');
-  app.add_option("--host", options->host, "Play those who are likely to be placed on this host's edges")
+  app.add_option("--host", options->hosts, "Play those who are likely to be placed on these hosts' edges")
+      ->delimiter(',')
       ->excludes(sites);
   app.add_option("--processes", options->processes, "Workers to run here, each good for 15,000 viewers (1)")
       ->check(CLI::Range(1, 1000));

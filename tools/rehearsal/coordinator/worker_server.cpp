@@ -12,6 +12,10 @@ worker_server::worker_server(io::loop& owner, const std::string& listen, std::st
               std::bind_front(&worker_server::serve, this)) {}
 
 void worker_server::serve(const http::request& request, http::response_handle response) {
+  if (request.path == "/start") {
+    response.json(200, std::to_string(matches_.front()->facts().start_ms()));
+    return;
+  }
   const std::optional<std::string> opened = incoming_.open(request.body);
   wire::report report;
   if (request.path != exchange_path || !opened || !report.ParseFromString(*opened)) {

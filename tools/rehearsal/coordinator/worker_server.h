@@ -1,4 +1,5 @@
 // Where workers reach the coordinator. It decrypts each report and hands it to the registry of its match.
+// It also tells anybody when second 0 is, so that hosts can time the faults that they apply to themselves.
 #pragma once
 
 #include <string>

@@ -2,8 +2,6 @@
 
 #include <algorithm>
 
-#include "render/ownership.h"
-
 namespace touchline::rehearsal {
 namespace {
 
@@ -32,10 +30,8 @@ bool viewer_pool::owns(std::uint64_t slot_number, site_id site) const {
   if (!plays_at(site)) {
     return false;
   }
-  const combination choice =
-      virtual_viewer::first_choice(context_, site, context_.population.occupant(slot_number, 0));
-  const wire::part& part = parts_.at(render::owner_of(
-      choice, context_.names.catalogue(), context_.names.machines(site), [](node_id) { return true; }));
+  const wire::part& part =
+      parts_.at(virtual_viewer::likely_machine(context_, site, context_.population.occupant(slot_number, 0)));
   return part.of() > 0 && slot_number % part.of() == part.rank();
 }
 

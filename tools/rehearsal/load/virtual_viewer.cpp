@@ -4,6 +4,8 @@
 
 #include <cmath>
 
+#include "render/ownership.h"
+
 namespace touchline::rehearsal {
 namespace {
 
@@ -37,6 +39,13 @@ behaviour virtual_viewer::draw_behaviour(const viewer_context& shared, rng own) 
 combination virtual_viewer::first_choice(const viewer_context& shared, site_id nearest, const rng& own) {
   rng first_draw = own.fork(first_choices);
   return shared.population.draw_choice(first_draw, nearest);
+}
+
+node_index virtual_viewer::likely_machine(const viewer_context& shared, site_id nearest, const rng& own) {
+  const std::vector<node_index>& machines = shared.names.machines(nearest);
+  return shared.peer ? machines[own.fork(join_origins).below(machines.size())]
+                     : render::owner_of(first_choice(shared, nearest, own), shared.names.catalogue(),
+                                        machines, [](node_id) { return true; });
 }
 
 virtual_viewer::virtual_viewer(viewer_context& shared, site_id nearest, rng own)

@@ -40,7 +40,8 @@ struct viewer_context {
 
 class virtual_viewer final : private player::viewer_observer {
  public:
-  static combination first_choice(const viewer_context& shared, site_id nearest, const rng& own);
+  /// Where it will most likely be served.
+  static node_index likely_machine(const viewer_context& shared, site_id nearest, const rng& own);
 
   virtual_viewer(viewer_context& shared, site_id nearest, rng own);
 
@@ -97,6 +98,7 @@ class virtual_viewer final : private player::viewer_observer {
     context_.results.add(count::false_alarms, context_.facts.second(context_.time.now_ms()));
   }
 
+  static combination first_choice(const viewer_context& shared, site_id nearest, const rng& own);
   static behaviour draw_behaviour(const viewer_context& shared, rng own);
   void plan_change(std::uint32_t nth);
   void plan_stall(std::uint32_t nth);
