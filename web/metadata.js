@@ -4,13 +4,15 @@
  * @typedef {object} MatchEvent
  * @property {number} seq
  * @property {number} time
- * @property {'goal' | 'card' | 'retract' | 'substitution'} type
+ * @property {'goal' | 'card' | 'retract' | 'substitution' | 'shootout_kick'} type
  * @property {string} text In the viewer's language.
  * @property {'home' | 'away'} [team]
  * @property {string} [player]
  * @property {string} [player_name]
  * @property {string} [colour]
  * @property {boolean} [second_yellow]
+ * @property {boolean} [own_goal] `player` is of the other side than `team`.
+ * @property {boolean} [scored]
  * @property {number} [ref]
  * @property {string} [off]
  * @property {string} [off_name]
@@ -30,17 +32,24 @@
  * @property {{home: number, away: number}} score
  * @property {MatchEvent[]} events
  * @property {MatchEvent[]} [substitutions]
+ * @property {MatchEvent[]} [kicks]
+ * @property {MatchEvent} [banner] For an app with room for one event at a time.
  * @property {Teams} [teams]
  * @property {string} [period]
  * @property {string} [period_text]
+ * @property {number} [period_seq]
  * @property {number} [clock_s]
  * @property {{home: number, away: number}} [shootout]
+ * @property {{home: boolean[], away: boolean[]}} [shootout_kicks]
+ * @property {string} [shootout_text]
  * @property {string} [language]
  * @property {string} [stats]
  * @property {string} [sponsor]
  * @property {SponsorDetails} [sponsor_details]
  * @property {string} [title] The stats layer's name, in the viewer's language.
  * @property {unknown} [layer] Its shape depends on `stats`.
+ * @property {'none' | 'stopped'} [tracking] The layer's figures are not live.
+ * @property {string} [tracking_text]
  *
  * @typedef {object} Viewer
  * @property {string} session

@@ -41,6 +41,22 @@ export const chosen = () => ({
 export const sameChoices = (a, b) => KEYS.every((key) => a[key] === b[key]);
 
 /**
+ * What a segment says of sponsors is newer than what the page has read, and needs no token that may expire.
+ * @param {Match} match
+ * @param {import('./metadata.js').Metadata} metadata
+ * @returns {Match}
+ */
+export function withSponsorsOf({ sponsors, sponsorDetails, ...match }, { overlay, viewer: { preferences } }) {
+  const shown = overlay.sponsor;
+  if (!shown) return { ...match, sponsors, sponsorDetails };
+  return {
+    ...match,
+    sponsors: [...new Set([...sponsors, shown])].filter((id) => id === shown || id !== preferences?.sponsor),
+    sponsorDetails: { ...sponsorDetails, [shown]: overlay.sponsor_details ?? {} },
+  };
+}
+
+/**
  * A choice that the match does not offer, such as a withdrawn sponsor, falls to the first that it does.
  * @param {Match} match
  * @param {Partial<Choices>} choices

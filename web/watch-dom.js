@@ -42,5 +42,7 @@ export function update(id, children) {
 /**
  * Shows a message over the picture.
  * @param {string} message Empty for none.
+ * @param {Node[]} buttons
  */
-export const notify = (message) => update("notice", message ? [new Text(message)] : []);
+export const notify = (message, ...buttons) =>
+  update("notice", message ? [new Text(message), ...buttons] : []);

@@ -6,7 +6,9 @@ import { element, homeOnLeft, isolated } from "./watch-dom.js";
  * @typedef {'home' | 'away'} Team
  * @typedef {[number, number]} Position
  * @typedef {{id: string, name?: string, team: Team, metres: number, kmh: number | null, top_kmh: number}} Runner
+ * @typedef {{cards: number, red_cards?: number, other_cards?: number}} Cards
  * @typedef {import('./watch-locale.js').Format} Format
+ * @typedef {import('./metadata.js').Overlay['tracking']} Tracking Undefined while it is live.
  */
 
 const SVG = "http://www.w3.org/2000/svg";
@@ -29,29 +31,32 @@ function shape(tag, attributes) {
 const row = (label, value, team) =>
   element("div", `row ${team ?? ""}`, element("bdi", "label", label), element("b", "", value));
 
-/** @param {['goal' | 'card', string][]} counts */
+/** @param {[string, string][]} counts Each icon's class, and its count. */
 const counters = (...counts) =>
   element("span", "event", ...counts.flatMap(([kind, count]) => [element("i", kind), count]));
 
 /**
+ * Yellow cards, and those of another colour if there are any.
+ * @param {Cards} counts
+ * @param {Format} format
+ * @returns {[string, string][]}
+ */
+const byColour = ({ cards, red_cards: red = 0, other_cards: other = 0 }, format) =>
+  Object.entries({ "yellow card": cards - red - other, "red card": red, card: other })
+    .filter(([, count], index) => count > 0 || index === 0)
+    .map(([kind, count]) => [kind, format(count)]);
+
+/**
+ * With nothing to share out there is no bar, which would read as an even contest.
  * @param {{home: number | null, away: number | null}} shares
  * @param {(value: number | null) => string} show
  */
 function contest({ home, away }, show) {
+  const figures = [home, away].map((share) => element("b", "", isolated(show(share))));
+  const total = (home ?? 0) + (away ?? 0);
   const bar = element("div", "bar");
-  bar.style.setProperty(
-    "--share",
-    `${home || away ? (100 * (home ?? 0)) / ((home ?? 0) + (away ?? 0)) : 50}%`,
-  );
-  return homeOnLeft(
-    element(
-      "div",
-      "contest",
-      element("b", "", isolated(show(home))),
-      element("b", "", isolated(show(away))),
-      bar,
-    ),
-  );
+  bar.style.setProperty("--share", `${(100 * (home ?? 0)) / total}%`);
+  return homeOnLeft(element("div", "contest", ...figures, ...(total > 0 ? [bar] : [])));
 }
 
 /** @param {{position: Position | null | undefined, kind: string}[]} marks */
@@ -65,46 +70,53 @@ function radar(marks) {
   return pitch;
 }
 
-/** @type {Record<string, (layer: never, format: Format) => Node[]>} */
+/** @type {Record<string, (layer: never, format: Format, tracking: Tracking) => Node[]>} */
 const LAYERS = {
-  /** @param {{home: number, away: number, cards: {home: number, away: number}}} layer */
-  score: (layer, format) => [
-    contest(layer, format),
-    homeOnLeft(
-      element(
-        "div",
-        "row",
-        ...[layer.cards.home, layer.cards.away].map((count) => counters(["card", format(count)])),
-      ),
-    ),
-  ],
+  /** @param {Record<Team, number> & {[Key in keyof Cards]: Record<Team, number>}} layer */
+  score(layer, format) {
+    const { cards, red_cards, other_cards } = layer;
+    const cardsOf = (/** @type {Team} */ team) =>
+      counters(
+        ...byColour(
+          { cards: cards[team], red_cards: red_cards?.[team], other_cards: other_cards?.[team] },
+          format,
+        ),
+      );
+    return [contest(layer, format), homeOnLeft(element("div", "row", cardsOf("home"), cardsOf("away")))];
+  },
   /** @param {{home: number | null, away: number | null}} layer */
   possession: (layer, format) => [contest(layer, (share) => format(share, "percent"))],
   /** @param {{home: number, away: number, leaders: Runner[]}} layer */
-  distance: (layer, format) => [
-    contest(layer, (metres) => format((metres ?? 0) / 1000, "kilometer")),
+  distance: (layer, format, tracking) => [
+    contest(layer, (metres) => format(tracking === "none" ? null : (metres ?? 0) / 1000, "kilometer")),
     ...layer.leaders.map(({ id, name, metres, team }) => row(name ?? id, format(metres, "meter"), team)),
   ],
   /** @param {{leaders: Runner[]}} layer */
-  speed: (layer, format) =>
-    layer.leaders.map(({ id, name, kmh, team }) => row(name ?? id, format(kmh, "kilometer-per-hour"), team)),
+  speed: (layer, format, tracking) =>
+    (tracking ? [] : layer.leaders).map(({ id, name, kmh, team }) =>
+      row(name ?? id, format(kmh, "kilometer-per-hour"), team),
+    ),
   /** @param {{ball: Position | null} & Record<Team, Record<string, Position>>} layer */
-  radar: (layer) => [
-    radar([
+  radar(layer, _format, tracking) {
+    const marks = [
       ...Object.values(layer.home).map((position) => ({ position, kind: "home" })),
       ...Object.values(layer.away).map((position) => ({ position, kind: "away" })),
       { position: layer.ball, kind: "ball" },
-    ]),
-  ],
-  /** @param {Runner & {at: Position | null, goals: number, cards: number}} layer */
-  player: (layer, format) => [
+    ];
+    return tracking ? [] : [radar(marks)];
+  },
+  /** @param {Runner & Cards & {at: Position | null, goals: number}} layer */
+  player: (layer, format, tracking) => [
     row(
       layer.name ?? layer.id,
-      counters(["goal", format(layer.goals)], ["card", format(layer.cards)]),
+      counters(["goal", format(layer.goals)], ...byColour(layer, format)),
       layer.team,
     ),
-    radar([{ position: layer.at, kind: layer.team }]),
-    row(format(layer.metres, "meter"), format(layer.kmh, "kilometer-per-hour")),
+    ...(tracking ? [] : [radar([{ position: layer.at, kind: layer.team }])]),
+    row(
+      format(tracking === "none" ? null : layer.metres, "meter"),
+      format(tracking ? null : layer.kmh, "kilometer-per-hour"),
+    ),
   ],
 };
 
@@ -116,6 +128,7 @@ const LAYERS = {
 export function drawLayer(overlay, format) {
   const kind = overlay.stats?.split(":")[0] ?? "";
   if (!Object.hasOwn(LAYERS, kind)) return [];
-  const figures = LAYERS[kind](/** @type {never} */ (overlay.layer), format);
+  const figures = LAYERS[kind](/** @type {never} */ (overlay.layer), format, overlay.tracking);
+  if (overlay.tracking_text) figures.push(element("div", "not-live", overlay.tracking_text));
   return [element("div", "layer", element("h3", "", overlay.title ?? kind), ...figures)];
 }

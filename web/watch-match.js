@@ -1,4 +1,4 @@
-// Reads what a match offers from the edge that served the page, and puts the service's refusals in a viewer's words.
+// Reads what a match offers from an edge, and puts the service's refusals in a viewer's words.
 
 import { Refusal, attempt, jsonOf, sleep } from "./routes.js";
 import { notify } from "./watch-dom.js";
@@ -46,12 +46,18 @@ function allowedSponsors(token) {
 /**
  * One try. It throws a Refusal for any answer but 200.
  * @param {Link} link
+ * @param {string} [edge] If it is not the one that served the page.
  * @returns {Promise<Match>}
  */
-export async function readMatch({ match, token }) {
+export async function readMatch({ match, token }, edge = "") {
   const read = async (/** @type {string} */ suffix) => {
     const init = { headers: { Authorization: `Bearer ${encodeURI(token)}` } };
-    const answer = await attempt(`/v1/matches/${encodeURIComponent(match)}${suffix}`, init, 0, TIMEOUT_MS);
+    const answer = await attempt(
+      `${edge}/v1/matches/${encodeURIComponent(match)}${suffix}`,
+      init,
+      0,
+      TIMEOUT_MS,
+    );
     if (answer.status !== 200) throw new Refusal(answer);
     return answer;
   };

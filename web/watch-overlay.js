@@ -12,6 +12,9 @@ import { directionOf, formatFor } from "./watch-locale.js";
 
 const BANNER_MS = 8000;
 const MAX_BANNERS = 3;
+/** An event that is reported later than this is no longer news. */
+const MAX_NEWS_AGE_MS = 120_000;
+const KICKS_SHOWN = 5;
 /** @type {Record<string, number | undefined>} The minute at which each period's added time begins. */
 const LAST_MINUTE = { first_half: 45, second_half: 90, extra_first: 105, extra_second: 120 };
 
@@ -35,6 +38,27 @@ function drawClock({ period = "", clock_s = 0 }, format) {
 }
 
 /**
+ * It has its own name beside it, or at full time it would read as the result.
+ * @param {Overlay} overlay
+ * @param {Format} format
+ */
+function drawShootout({ shootout, shootout_kicks: kicks = { home: [], away: [] }, ...overlay }, format) {
+  if (!shootout) return [];
+  const name = overlay.period === "shootout" ? [] : [isolated(overlay.shootout_text ?? "Penalties")];
+  const first = Math.max(kicks.home.length, kicks.away.length, KICKS_SHOWN) - KICKS_SHOWN;
+  const marks = (/** @type {boolean[]} */ taken) =>
+    element(
+      "span",
+      "event",
+      ...taken.slice(first).map((scored) => element("i", scored ? "scored" : "missed")),
+    );
+  return [
+    ...name,
+    homeOnLeft(element("span", "shootout", marks(kicks.home), drawPair(shootout, format), marks(kicks.away))),
+  ];
+}
+
+/**
  * @param {Overlay} overlay
  * @param {Format} format
  */
@@ -47,20 +71,37 @@ function drawScore(overlay, format) {
   const details = [
     ...(overlay.period_text ? [isolated(overlay.period_text)] : []),
     ...drawClock(overlay, format),
-    ...(overlay.shootout ? [element("span", "shootout", drawPair(overlay.shootout, format))] : []),
+    ...drawShootout(overlay, format),
   ];
   return details.length > 0 ? [score, element("div", "period", ...details)] : [score];
 }
 
-/** @param {Overlay} overlay */
-function drawSponsor({ sponsor, sponsor_details: { text, colour, click, logo } = {} }) {
+/**
+ * @param {Overlay} overlay
+ * @param {string} edge
+ */
+function drawSponsor({ sponsor, sponsor_details: { text, colour, click, logo } = {} }, edge) {
   if (!sponsor) return [];
   const badge = element(click ? "a" : "div", "sponsor", isolated(text ?? sponsor));
   if (click) Object.assign(badge, { href: click, target: "_blank", rel: "noopener noreferrer sponsored" });
-  if (logo) badge.prepend(Object.assign(new Image(), { src: logo, alt: "" }));
+  if (logo) badge.prepend(Object.assign(new Image(), { src: edge + logo, alt: "" }));
   if (colour) badge.style.setProperty("--sponsor", colour);
   return [badge];
 }
+
+/** @param {MatchEvent} event */
+function iconOf({ type, colour, second_yellow, scored }) {
+  if (type === "shootout_kick") return scored ? "scored" : "missed";
+  if (colour === "red" || second_yellow) return "red card";
+  return colour === "yellow" ? "yellow card" : type;
+}
+
+/**
+ * The side whose colour goes beside the player.
+ * @param {MatchEvent} event
+ */
+const sideOf = ({ team, own_goal, player }) =>
+  own_goal && player ? { home: "away", away: "home" }[team ?? "home"] : team;
 
 /**
  * @param {MatchEvent} event
@@ -68,19 +109,22 @@ function drawSponsor({ sponsor, sponsor_details: { text, colour, click, logo } =
  * @param {string} tag
  */
 function drawEvent(event, overlay, tag) {
-  const cancelled = overlay.events.some((other) => other.type === "retract" && other.ref === event.seq);
-  const mark = element("i", event.colour === "red" || event.second_yellow ? "red card" : event.type);
+  const cancelled = overlay.events.some((other) => other.ref === event.seq && other.seq > event.seq);
+  const mark = element("i", iconOf(event));
   const player = (/** @type {string} */ arrow, name = "") => element("span", "player", arrow, isolated(name));
   const players =
     event.type === "substitution"
       ? [player("▲ ", event.on_name ?? event.on), " ", player("▼ ", event.off_name ?? event.off)]
       : [player("", event.player_name ?? event.player)];
-  const classes = `event ${event.team ?? ""} ${cancelled ? "cancelled" : ""}`;
+  const classes = `event ${sideOf(event) ?? ""} ${cancelled ? "cancelled" : ""}`;
   return element(tag, classes, mark, element("b", "", isolated(event.text)), element("span", "", ...players));
 }
 
 export class OverlayView {
-  /** @type {Map<number, number>} By `seq`: when each listed event's banner began, in the match's time. */
+  /** The edge that serves the viewer, which outlasts the one that served the page. */
+  edge = "";
+
+  /** @type {Map<number, number | null>} By `seq`: when each listed event's banner began, or null while it waits. */
   #bannerFrom = new Map();
   /** @type {number | null} */
   #previousSegment = null;
@@ -89,7 +133,9 @@ export class OverlayView {
   show(overlay) {
     const language = overlay.language ?? "en";
     const format = formatFor(language);
-    const events = [...overlay.events, ...(overlay.substitutions ?? [])].sort((a, b) => a.seq - b.seq);
+    const events = [overlay.events, overlay.substitutions ?? [], overlay.kicks ?? []]
+      .flat()
+      .sort((a, b) => a.seq - b.seq);
     for (const id of ["overlay", "events"])
       Object.assign(byId(id), { lang: language, dir: directionOf(language) });
     for (const side of /** @type {const} */ (["home", "away"])) {
@@ -99,30 +145,39 @@ export class OverlayView {
     byId("overlay").classList.toggle("in-picture", overlay.compositor === "pixels");
     const banners = this.#bannerEvents(overlay, events);
     update("score-slot", drawScore(overlay, format));
-    update("sponsor-slot", drawSponsor(overlay));
+    update("sponsor-slot", drawSponsor(overlay, this.edge));
     update(
       "banner-slot",
       banners.map((event) => element("div", "banner", drawEvent(event, overlay, "div"))),
     );
     update("layer-slot", drawLayer(overlay, format));
-    update("events", events.map((event) => drawEvent(event, overlay, "li")).reverse());
+    const listed = events.filter(
+      ({ seq }) => overlay.period !== "shootout" || seq > (overlay.period_seq ?? 0),
+    );
+    update("events", listed.map((event) => drawEvent(event, overlay, "li")).reverse());
   }
 
   /**
    * An event that was reported late still gets its banner, unless the viewer has only just joined or jumped.
+   * Goals go first, and those that find no room wait their turn.
    * @param {Overlay} overlay
    * @param {MatchEvent[]} events
    */
   #bannerEvents({ segment, time }, events) {
     const continuous = this.#previousSegment === segment - 1;
     this.#previousSegment = segment;
-    this.#bannerFrom = new Map(
-      events.map((event) => [event.seq, this.#bannerFrom.get(event.seq) ?? (continuous ? time : event.time)]),
-    );
-    return events
-      .filter(({ seq }) => time - (this.#bannerFrom.get(seq) ?? 0) < BANNER_MS)
-      .sort((a, b) => Number(a.type === "goal") - Number(b.type === "goal"))
-      .slice(-MAX_BANNERS)
-      .sort((a, b) => a.seq - b.seq);
+    const began = (/** @type {MatchEvent} */ event) => {
+      const known = this.#bannerFrom.get(event.seq);
+      const isNews = time - event.time < (continuous || known === null ? MAX_NEWS_AGE_MS : BANNER_MS);
+      return known ?? (isNews ? null : event.time);
+    };
+    const from = new Map(events.map((event) => [event.seq, began(event)]));
+    const banners = events
+      .filter(({ seq }) => time - (from.get(seq) ?? time) < BANNER_MS)
+      .sort((a, b) => Number(b.type === "goal") - Number(a.type === "goal"))
+      .slice(0, MAX_BANNERS);
+    for (const { seq } of banners) from.set(seq, from.get(seq) ?? time);
+    this.#bannerFrom = from;
+    return banners.sort((a, b) => a.seq - b.seq);
   }
 }

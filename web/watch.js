@@ -2,9 +2,9 @@
 
 import { Session, join, play } from "./player.js";
 import { Refusal } from "./routes.js";
-import { chosen, fillPickers, sameChoices } from "./watch-choices.js";
+import { chosen, fillPickers, sameChoices, withSponsorsOf } from "./watch-choices.js";
 import { Controls } from "./watch-controls.js";
-import { byId, notify } from "./watch-dom.js";
+import { byId, element, notify } from "./watch-dom.js";
 import { ENDED, explain, readMatch, waitForMatch } from "./watch-match.js";
 import { OverlayView } from "./watch-overlay.js";
 
@@ -17,6 +17,7 @@ import { OverlayView } from "./watch-overlay.js";
  * @property {import('./session.js').Choices} choices The last picked, confirmed or not.
  * @property {Match} match
  * @property {number[]} confirmed Segment numbers.
+ * @property {string} [closed] Why the service has refused the session, if it has.
  */
 
 const { Hls } = /** @type {{Hls: typeof import('hls.js').default}} */ (/** @type {unknown} */ (window));
@@ -37,15 +38,36 @@ function withStorage(use) {
   }
 }
 
+function joinAfresh() {
+  withStorage((storage) => storage.removeItem(STORAGE_KEY));
+  location.reload();
+}
+
+/**
+ * A join may end another of the member's sessions, or undo a revocation, so only the viewer may ask for one.
+ * Browsers reload pages by themselves.
+ * @param {string} cause
+ * @param {() => void} onClick
+ */
+function offerToJoin(cause, onClick) {
+  const button = Object.assign(element("button", "", "Watch here"), { type: "button", onclick: onClick });
+  notify(`This stream has been closed. ${cause}`, button);
+}
+
 class Viewing {
   #link;
   #match;
   #session;
   #confirmed;
   #view = new OverlayView();
-  #shownSponsor = "";
-  /** False once the service has refused the session. */
-  #resumable = true;
+  /** What the viewer has picked. The sponsor's picker shows its stand-in while that one is withdrawn. */
+  #choices;
+  /** @type {import('./metadata.js').Metadata | null} The latest segment to have played with a sponsor. */
+  #sponsored = null;
+  #hasPlayed = false;
+  /** @type {string | undefined} */
+  #closed;
+  #discarded = false;
 
   /**
    * @param {Link} link
@@ -58,6 +80,7 @@ class Viewing {
     this.#match = match;
     this.#session = session;
     this.#confirmed = new Set(saved?.confirmed);
+    this.#choices = saved?.choices ?? chosen();
     this.#showDelivery();
 
     const video = /** @type {HTMLVideoElement} */ (byId("video"));
@@ -75,9 +98,13 @@ class Viewing {
     session.onConnection = (connected) => (controls.connected = connected);
 
     byId("choices").removeAttribute("disabled");
-    byId("choices").addEventListener("change", () => this.#sendChoices());
+    byId("choices").addEventListener("change", ({ target }) => {
+      const { id, value } = /** @type {HTMLSelectElement} */ (target);
+      this.#choices = { ...this.#choices, [id]: value };
+      this.#sendChoices();
+    });
     byId("sponsor").addEventListener("focus", () => this.#refreshMatch());
-    if (!sameChoices(chosen(), session.preferences)) this.#sendChoices();
+    if (!sameChoices(this.#choices, session.preferences)) this.#sendChoices();
 
     // A phone may discard a hidden page without another event.
     document.addEventListener("visibilitychange", () => {
@@ -94,13 +121,12 @@ class Viewing {
   #save() {
     const saved = {
       session: this.#session,
-      choices: chosen(),
+      choices: this.#choices,
       match: this.#match,
       confirmed: [...this.#confirmed],
+      closed: this.#closed,
     };
-    withStorage((storage) =>
-      this.#resumable ? storage.setItem(STORAGE_KEY, JSON.stringify(saved)) : storage.removeItem(STORAGE_KEY),
-    );
+    if (!this.#discarded) withStorage((storage) => storage.setItem(STORAGE_KEY, JSON.stringify(saved)));
   }
 
   #showDelivery() {
@@ -111,37 +137,58 @@ class Viewing {
       showCount();
     };
     this.#session.onServer = ({ url, site, node }) => {
+      this.#view.edge = url;
       byId("site").textContent = site ?? "–";
       byId("node").textContent = node ?? new URL(url).host;
     };
   }
 
   /** @param {import('./metadata.js').Metadata} metadata */
-  #showSegment({ overlay, viewer: { preferences } }) {
+  #showSegment(metadata) {
+    const { overlay, viewer } = metadata;
+    this.#hasPlayed = true;
     this.#view.show(overlay);
     byId("segment").textContent = `${overlay.segment}${overlay.plain ? " (plain)" : ""}`;
-    if (preferences && sameChoices(preferences, chosen())) byId("change").textContent = "";
-    const sponsor = overlay.sponsor ?? this.#shownSponsor;
-    if (sponsor !== this.#shownSponsor && sponsor !== preferences?.sponsor) this.#refreshMatch(); // withdrawn
-    this.#shownSponsor = sponsor;
+    if (viewer.preferences && sameChoices(viewer.preferences, this.#choices)) byId("change").textContent = "";
+    if (!overlay.sponsor) return;
+    const changed = this.#sponsored && this.#sponsored.overlay.sponsor !== overlay.sponsor;
+    this.#sponsored = metadata;
+    this.#showChoices();
+    if (changed) this.#refreshMatch();
+  }
+
+  /** Once the viewer's choice of sponsor has reached the picture, the picker shows whichever is in it. */
+  #showChoices() {
+    const playing = this.#sponsored;
+    const reached = playing?.viewer.preferences?.sponsor === this.#choices.sponsor;
+    const match = playing && reached ? withSponsorsOf(this.#match, playing) : this.#match;
+    fillPickers(match, { ...this.#choices, ...(reached && { sponsor: playing?.overlay.sponsor }) });
   }
 
   /** Sponsors come and go during a match. */
   async #refreshMatch() {
-    this.#match = await readMatch(this.#link).catch(() => this.#match);
-    fillPickers(this.#match, chosen());
+    this.#match = await readMatch(this.#link, this.#view.edge).catch(() => this.#match);
+    this.#showChoices();
   }
 
   async #sendChoices() {
+    const sent = this.#choices;
     byId("change").textContent = "Saving…";
     try {
-      await this.#session.setPreferences(chosen());
+      await this.#session.setPreferences(sent);
       byId("change").textContent = "Saved. It shows once the buffered video has played.";
     } catch (error) {
       byId("change").textContent = `Not saved. ${explain(/** @type {Error} */ (error))}`;
+      const { language, stats, sponsor } = this.#session.preferences;
+      if (this.#choices === sent) this.#choices = { language, stats, sponsor };
+      this.#showChoices();
       await this.#refreshMatch();
-      fillPickers(this.#match, this.#session.preferences);
     }
+  }
+
+  #joinAfresh() {
+    this.#discarded = true;
+    joinAfresh();
   }
 
   /**
@@ -149,11 +196,14 @@ class Viewing {
    * @param {boolean} resumed
    */
   async #fail(error, resumed) {
-    this.#resumable = !(error instanceof Refusal);
-    if (resumed && !this.#resumable) return location.reload(); // to join afresh
+    const refused = error instanceof Refusal;
+    // What was saved has only gone stale. A 403 is the service's decision.
+    if (refused && resumed && !this.#hasPlayed && error.status !== 403) return this.#joinAfresh();
+    this.#closed = refused ? error.message : undefined;
+    this.#save();
     await this.#refreshMatch();
     if (this.#match.ended) notify(ENDED);
-    else if (error instanceof Refusal) notify(`This stream has been closed. ${error.message}`);
+    else if (refused) offerToJoin(error.message, () => this.#joinAfresh());
     else notify(`This match has no picture that this browser can play. (${error.message})`);
   }
 }
@@ -175,6 +225,7 @@ async function watch() {
     if (saved) new Session(saved.session).leave(); // sends any receipts that were left
     throw new Error(ENDED);
   }
+  if (saved?.closed) return offerToJoin(saved.closed, joinAfresh);
 
   fillPickers(match, saved?.choices ?? parameters);
   const onWait = (/** @type {number} */ seconds) =>

@@ -10,6 +10,7 @@
 #include <numeric>
 
 #include "overlay/match/match_tracker.h"
+#include "overlay/match/timed_figures.h"
 #include "pixels/base_encoding.h"
 #include "pixels/verification.h"
 #include "publishing/match_generator.h"
@@ -67,9 +68,11 @@ workload make_workload(std::uint32_t height) {
     const std::uint64_t previous_seq = tracker.feed_seq();
     std::ranges::for_each(feed.until(time_ms),
                           [&tracker](const overlay::event& event) { tracker.apply(event); });
+    const std::string previous = load.seals.empty() ? "" : load.seals.back().figures();
     model::seal& sealed = load.seals.emplace_back();
     sealed.set_time_ms(time_ms);
-    sealed.set_figures(tracker.figures(previous_seq));
+    sealed.set_figures(
+        overlay::timed_figures(tracker.figures(previous_seq), time_ms, previous, previous_seq));
   }
   for (std::uint64_t language = 0; language < settings.languages; ++language) {
     for (std::uint64_t stats = 0; stats < settings.stats; ++stats) {

@@ -2,11 +2,13 @@
 
 #include <absl/strings/str_cat.h>
 #include <fmt/format.h>
+#include <fmt/ranges.h>
 
 #include "overlay/input/catalogue.h"
 #include "overlay/input/sponsors.h"
 #include "overlay/layers.h"
 #include "overlay/match/match_clock.h"
+#include "overlay/match/players.h"
 #include "util/json.h"
 #include "util/log.h"
 
@@ -16,11 +18,12 @@ namespace {
 using incident_list = google::protobuf::RepeatedPtrField<incident>;
 using texts_by_book = std::map<const phrasebook*, std::string>;
 
-std::string player_members(const model::catalogue& choices, const std::string& key, const std::string& id) {
-  return fmt::format(R"(,"{}":{}{})", key, util::dump(id), player_name_member(choices, key + "_name", id));
-}
-
-std::string incident_members(const model::catalogue& choices, const incident& action) {
+std::string incident_members(const match_state& state, const model::catalogue& choices,
+                             const incident& action) {
+  const auto player_members = [&](const std::string& key, const std::string& id) {
+    return fmt::format(R"(,"{}":{}{})", key, util::dump(id),
+                       name_member(state, choices, key + "_name", id, players_side(action)));
+  };
   std::string members = fmt::format(R"("seq":{},"time":{},"type":"{}")", action.seq(), action.time_ms(),
                                     incident::kind_Name(action.type()));
   if (action.type() == incident::retract) {
@@ -28,14 +31,19 @@ std::string incident_members(const model::catalogue& choices, const incident& ac
   }
   members += fmt::format(R"(,"team":"{}")", side_name(action.team()));
   if (action.type() == incident::substitution) {
-    return members + player_members(choices, "off", action.off()) +
-           player_members(choices, "on", action.on());
+    return members + player_members("off", action.off()) + player_members("on", action.on());
   }
   if (action.has_player()) {
-    members += player_members(choices, "player", action.player());
+    members += player_members("player", action.player());
   }
   if (action.has_colour()) {
     members += R"(,"colour":)" + util::dump(action.colour());
+  }
+  if (action.type() == incident::shootout_kick) {
+    members += fmt::format(R"(,"scored":{})", action.scored());
+  }
+  if (action.own_goal()) {
+    members += R"(,"own_goal":true)";
   }
   return action.second_yellow() ? members + R"(,"second_yellow":true)" : members;
 }
@@ -53,7 +61,9 @@ const char* card_phrase_key(const incident& card) {
 const char* phrase_key(const incident& action) {
   switch (action.type()) {
     case incident::goal:
-      return "goal";
+      return action.own_goal() ? "own_goal" : "goal";
+    case incident::shootout_kick:
+      return action.scored() ? "kick_scored" : "kick_missed";
     case incident::card:
       return card_phrase_key(action);
     case incident::substitution:
@@ -66,18 +76,24 @@ const char* phrase_key(const incident& action) {
   }
 }
 
-void append_list(texts_by_book& texts, const char* key, const model::catalogue& choices,
-                 const incident_list& list) {
-  std::vector<std::string> members;
-  for (const incident& action : list) {
-    members.push_back(incident_members(choices, action));
+void append_incident(texts_by_book& texts, std::string_view before, const match_state& state,
+                     const model::catalogue& choices, const incident& action) {
+  const std::string members = incident_members(state, choices, action);
+  for (auto& [book, text] : texts) {
+    fmt::format_to(std::back_inserter(text), R"({}{{{},"text":{}}})", before, members,
+                   book->at(phrase_key(action)));
   }
+}
+
+void append_list(texts_by_book& texts, const char* key, const match_state& state,
+                 const model::catalogue& choices, const incident_list& list) {
   for (auto& [book, text] : texts) {
     absl::StrAppend(&text, ",\"", key, "\":[");
-    for (int index = 0; index < list.size(); ++index) {
-      absl::StrAppend(&text, index == 0 ? "{" : ",{", members[index], R"(,"text":)",
-                      book->at(phrase_key(list.Get(index))), "}");
-    }
+  }
+  for (int index = 0; index < list.size(); ++index) {
+    append_incident(texts, index == 0 ? "" : ",", state, choices, list.Get(index));
+  }
+  for (auto& [book, text] : texts) {
     text += ']';
   }
 }
@@ -93,9 +109,17 @@ std::string standing_members(const model::catalogue& choices, const model::seal&
     members += fmt::format(R"(,"period":"{}","clock_s":{})", period_state::kind_Name(state.period().name()),
                            clock_s(state.period(), sealed.time_ms()));
   }
+  if (state.period().seq() != 0) {
+    members += fmt::format(R"(,"period_seq":{})", state.period().seq());
+  }
   if (state.has_shootout()) {
     members += fmt::format(R"(,"shootout":{{"home":{},"away":{}}})", state.shootout().home(),
                            state.shootout().away());
+  }
+  if (!state.kicks().empty()) {
+    members += fmt::format(R"(,"shootout_kicks":{{"home":[{}],"away":[{}]}})",
+                           fmt::join(state.shootout().home_kicks(), ","),
+                           fmt::join(state.shootout().away_kicks(), ","));
   }
   return members;
 }
@@ -143,9 +167,21 @@ descriptors::descriptors(const model::match_info& match, const model::seal& seal
       text = R"(,"period_text":)" + book->at(period_state::kind_Name(state.period().name()));
     }
   }
-  append_list(phrased_, "events", choices, state.incidents());
+  append_list(phrased_, "events", state, choices, state.incidents());
   if (!state.substitutions().empty()) {
-    append_list(phrased_, "substitutions", choices, state.substitutions());
+    append_list(phrased_, "substitutions", state, choices, state.substitutions());
+  }
+  if (!state.kicks().empty()) {
+    for (auto& [book, text] : phrased_) {
+      text += R"(,"shootout_text":)" + book->at("shootout");
+    }
+    append_list(phrased_, "kicks", state, choices, state.kicks());
+  }
+  if (!state.banners().empty()) {
+    append_incident(phrased_, R"(,"banner":)", state, choices, state.banners(0));
+  }
+  if (state.tracking() != live) {
+    tracking_ = tracking_status_Name(state.tracking());
   }
 }
 
@@ -159,12 +195,22 @@ std::string descriptors::of(combination choice) const {
   if (const auto title = book->find(layer_kind(stats)); title != book->end()) {
     absl::StrAppend(&descriptor, R"(,"title":)", title->second);
   }
+  if (!tracking_.empty() && needs_tracking(stats)) {
+    absl::StrAppend(&descriptor, R"(,"tracking":")", tracking_, R"(","tracking_text":)",
+                    book->at("no_tracking"));
+  }
   descriptor += '}';
   return descriptor;
 }
 
 std::string descriptors::plain() const {
   return absl::StrCat(head_, R"(,"plain":true,)", standing_, phrased_.at(&phrasebook_for("en")), "}");
+}
+
+std::string plain_standing(const model::match_info& match, const model::seal& sealed) {
+  match_state state;
+  state.ParseFromString(sealed.figures());
+  return absl::StrCat(R"({"plain":true,)", standing_members(match.choices(), sealed, state), "}");
 }
 
 }  // namespace touchline::overlay

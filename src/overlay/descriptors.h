@@ -20,6 +20,7 @@ class descriptors {
   [[nodiscard]] std::string of(combination choice) const;
   /// Its events' text is in English.
   [[nodiscard]] std::string plain() const;
+  [[nodiscard]] bool tracking_is_live() const { return tracking_.empty(); }
 
  private:
   std::string head_;      // match, segment and time
@@ -27,10 +28,14 @@ class descriptors {
   std::vector<std::string> languages_;
   std::vector<const phrasebook*> books_;  // by language
   std::map<const phrasebook*, std::string>
-      phrased_;  // the members that hold phrases; languages can share a book
+      phrased_;           // the members that hold phrases; languages can share a book
+  std::string tracking_;  // its status; empty while it is live
   std::vector<std::string> stats_;
   std::vector<std::string> layers_;    // by stats layer
   std::vector<std::string> sponsors_;  // `sponsor` and its details
 };
+
+/// The plain descriptor's score, teams, period and shoot-out, without the work of making the rest.
+std::string plain_standing(const model::match_info& match, const model::seal& sealed);
 
 }  // namespace touchline::overlay

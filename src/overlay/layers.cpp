@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "overlay/input/catalogue.h"
+#include "overlay/match/players.h"
 #include "util/json.h"
 
 namespace touchline::overlay {
@@ -29,16 +30,19 @@ std::uint64_t metres(std::uint64_t cm) {
   return (cm + 50) / 100;
 }
 
-std::string id_members(const model::catalogue& choices, const std::string& id) {
-  return R"("id":)" + util::dump(id) + player_name_member(choices, "name", id);
+/// As a catalogue tells apart two players who have one id.
+std::string id_with_side(const std::string& id, side team) {
+  return team == no_side ? id : fmt::format("{}:{}", side_name(team), id);
+}
+
+std::string id_members(const match_state& state, const model::catalogue& choices,
+                       const player_state& player) {
+  return R"("id":)" + util::dump(player.id()) +
+         name_member(state, choices, "name", player.id(), player.team());
 }
 
 std::string position(const spot& at) {
   return fmt::format("[{},{}]", from_hundredths(at.x_cm()), from_hundredths(at.y_cm()));
-}
-
-bool in_frame(const player_state& player) {
-  return player.has_at() && player.unseen_ms() == 0;
 }
 
 /// The players of either side with the most of something. Ties keep their order.
@@ -56,7 +60,7 @@ std::string leaders(const match_state& state, const model::catalogue& choices, c
   std::vector<std::string> rows;
   rows.reserve(ranked.size());
   for (const player_state* player : ranked) {
-    rows.push_back(fmt::format(R"({{{},"team":"{}",{}}})", id_members(choices, player->id()),
+    rows.push_back(fmt::format(R"({{{},"team":"{}",{}}})", id_members(state, choices, *player),
                                side_name(player->team()), show(*player)));
   }
   return fmt::format("[{}]", fmt::join(rows, ","));
@@ -75,9 +79,21 @@ std::string no_layer(const match_state& /*state*/, const model::catalogue& /*cho
   return "{}";
 }
 
+std::string unless_zero(std::string_view key, std::uint32_t count) {
+  return count == 0 ? "" : fmt::format(R"(,"{}":{})", key, count);
+}
+
+std::string unless_zero(std::string_view key, std::uint32_t home, std::uint32_t away) {
+  return home + away == 0 ? "" : fmt::format(R"(,"{}":{{"home":{},"away":{}}})", key, home, away);
+}
+
 std::string score_layer(const match_state& state, const model::catalogue& /*choices*/) {
-  return fmt::format(R"({{"home":{},"away":{},"cards":{{"home":{},"away":{}}}}})", state.home().goals(),
-                     state.away().goals(), state.home().cards(), state.away().cards());
+  const team_state& home = state.home();
+  const team_state& away = state.away();
+  return fmt::format(R"({{"home":{},"away":{},"cards":{{"home":{},"away":{}}}{}{}}})", home.goals(),
+                     away.goals(), home.cards(), away.cards(),
+                     unless_zero("red_cards", home.red_cards(), away.red_cards()),
+                     unless_zero("other_cards", home.other_cards(), away.other_cards()));
 }
 
 std::string possession_layer(const match_state& state, const model::catalogue& /*choices*/) {
@@ -118,14 +134,32 @@ std::string radar_layer(const match_state& state, const model::catalogue& /*choi
                      team_positions(state, away_side));
 }
 
+/// `wanted` is an id, with or without its side. Of two players with that id, it is the first to be seen.
+player_state player_of_layer(const match_state& state, const std::string& wanted) {
+  for (const player_state& each : state.players()) {
+    if (each.id() == wanted || id_with_side(each.id(), each.team()) == wanted) {
+      return each;
+    }
+  }
+  player_state unseen;
+  unseen.set_id(wanted);
+  for (const side team : {home_side, away_side}) {
+    if (const std::string prefix = id_with_side("", team); wanted.starts_with(prefix)) {
+      unseen.set_id(wanted.substr(prefix.size()));
+      unseen.set_team(team);
+    }
+  }
+  return unseen;
+}
+
 std::string player_layer(const match_state& state, const model::catalogue& choices, const std::string& id) {
-  const auto found = std::find_if(state.players().begin(), state.players().end(),
-                                  [&id](const player_state& each) { return each.id() == id; });
-  const player_state& player = found == state.players().end() ? player_state::default_instance() : *found;
-  return fmt::format(R"({{{},"team":{},"at":{},{},{},"goals":{},"cards":{}}})", id_members(choices, id),
-                     player.team() == no_side ? "null" : util::dump(side_name(player.team())),
-                     in_frame(player) ? position(player.at()) : "null", distance_members(player),
-                     speed_members(player), player.goals(), player.cards());
+  const player_state player = player_of_layer(state, id);
+  return fmt::format(
+      R"({{{},"team":{},"at":{},{},{},"goals":{},"cards":{}{}{}}})", id_members(state, choices, player),
+      player.team() == no_side ? "null" : util::dump(side_name(player.team())),
+      in_frame(player) ? position(player.at()) : "null", distance_members(player), speed_members(player),
+      player.goals(), player.cards(), unless_zero("red_cards", player.red_cards()),
+      unless_zero("other_cards", player.other_cards()));
 }
 
 struct match_layer {
@@ -160,6 +194,16 @@ std::string layer_json(const match_state& state, const model::catalogue& choices
   }
   const auto* const layer = std::ranges::find(match_layers, stats, &match_layer::name);
   return layer == match_layers.end() ? no_layer(state, choices) : layer->render(state, choices);
+}
+
+bool needs_tracking(std::string_view stats) {
+  return stats != "none" && stats != "score";
+}
+
+std::string name_member(const match_state& state, const model::catalogue& choices, std::string_view key,
+                        const std::string& id, side team) {
+  const std::string member = player_name_member(choices, key, id_with_side(id, team));
+  return member.empty() && !is_on_both_sides(state, id) ? player_name_member(choices, key, id) : member;
 }
 
 std::string_view side_name(side team) {

@@ -18,6 +18,13 @@ std::string_view layer_kind(std::string_view stats);
 std::string layer_json(const match_state& state, const model::catalogue& choices, std::string_view stats);
 
 /// "home" or "away".
+/// Whether the layer's figures come from tracking.
+bool needs_tracking(std::string_view stats);
+
+/// `,"KEY":"Ana Silva"`, or nothing if the catalogue has no name that is surely this player's.
+std::string name_member(const match_state& state, const model::catalogue& choices, std::string_view key,
+                        const std::string& id, side team);
+
 std::string_view side_name(side team);
 
 }  // namespace touchline::overlay

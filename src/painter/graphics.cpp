@@ -66,6 +66,18 @@ void draw_ball(const band_context& band, const json& /*ball*/, const rectangle& 
   }
 }
 
+void draw_cross(const band_context& band, const json& cross, const rectangle& slot) {
+  const rectangle box = slot.centred(slot.width, slot.width).inset(band.job.scale);
+  cairo_t* context = band.target.context();
+  cairo_move_to(context, box.x, box.y);
+  cairo_rel_line_to(context, box.width, box.height);
+  cairo_move_to(context, box.x + box.width, box.y);
+  cairo_rel_line_to(context, -box.width, box.height);
+  band.target.use(colour::parse(cross.at("colour")));
+  cairo_set_line_width(context, 4 * band.job.scale);
+  cairo_stroke(context);
+}
+
 void draw_bar(const band_context& band, const json& bar, const rectangle& slot) {
   const double gap = std::round(4 * band.job.scale);
   const rectangle whole = slot.centred(slot.width, 14 * band.job.scale);
@@ -117,6 +129,9 @@ std::unique_ptr<item> make_graphic(const band_context& band, const json& content
   const json& kind = content.at("kind");
   if (kind == "shape") {
     return make(content.at("width").get<double>() * band.job.scale, false, draw_shape);
+  }
+  if (kind == "cross") {
+    return make(content.at("width").get<double>() * band.job.scale, false, draw_cross);
   }
   if (kind == "ball") {
     return make(ball_width * band.job.scale, false, draw_ball);

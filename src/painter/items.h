@@ -13,6 +13,7 @@ struct band_context {
   const pixels::paint_job& job;
   colour background;
   std::string language;
+  std::string& flaw;  // what paint() returns
 };
 
 class item {

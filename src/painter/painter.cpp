@@ -68,11 +68,12 @@ void draw_row(const item_list& items, const rectangle& room, double gap_width, b
 
 class cairo_painter final : public pixels::painter {
  public:
-  void paint(const pixels::paint_job& job) const override {
+  [[nodiscard]] std::string paint(const pixels::paint_job& job) const override {
     const json content = json::parse(job.content);
     const canvas target(job);
+    std::string flaw;
     const band_context band{target, job, colour::parse(content.at("background")),
-                            content.value("language", "en")};
+                            content.value("language", "en"), flaw};
     target.use(band.background);
     cairo_paint(target.context());
     const rectangle shown{0, 0, static_cast<double>(job.width), static_cast<double>(job.height)};
@@ -82,6 +83,7 @@ class cairo_painter final : public pixels::painter {
     draw_row(make_items(band, content.at("items")),
              shown.centred(shown.width - (2 * margin * job.scale), shown.height), gap * job.scale,
              content.at("rtl"));
+    return flaw;
   }
 };
 

@@ -13,7 +13,9 @@ constexpr const char* font_families = "Inter, Noto Sans Arabic UI, Noto Sans, sa
 constexpr double capital_height = 0.727;
 constexpr double box_padding = 0.42;
 constexpr double box_height = 1.28;
-constexpr double two_line_scale = 0.75;
+/// Sizes of wrapped text, in a picture 1280 wide.
+constexpr int largest_wrapped_size = 21;
+constexpr int smallest_legible_size = 16;
 
 PangoContext* shared_context() {
   thread_local const auto context = [] {
@@ -61,7 +63,11 @@ class text final : public item {
                         size_ / 6);
     }
     if (shrinks() && slot.width < width()) {
-      cut_to(slot.width);
+      content_.contains("wrap") ? wrap_in(slot) : cut_to(slot.width);
+    }
+    if (pango_layout_get_unknown_glyphs_count(layout_.get()) > 0) {
+      band_.flaw =
+          "Its text has a character that no font here can draw. Leave that out, or put it in the logo.";
     }
     const PangoRectangle used = extents();
     const double top = pango_layout_get_line_count(layout_.get()) > 1
@@ -89,11 +95,23 @@ class text final : public item {
   void cut_to(double width) {
     pango_layout_set_width(layout_.get(), pango_units_from_double(width));
     pango_layout_set_ellipsize(layout_.get(), PANGO_ELLIPSIZE_END);
-    if (content_.contains("wrap")) {
-      set_font(two_line_scale);
-      pango_layout_set_height(layout_.get(), -2);
-      pango_layout_set_wrap(layout_.get(), PANGO_WRAP_WORD_CHAR);
-      pango_layout_set_alignment(layout_.get(), PANGO_ALIGN_CENTER);
+  }
+
+  /// The end of a sponsor's text is where its warning is, so it is never cut.
+  void wrap_in(const rectangle& slot) {
+    pango_layout_set_width(layout_.get(), pango_units_from_double(slot.width));
+    pango_layout_set_wrap(layout_.get(), PANGO_WRAP_WORD_CHAR);
+    pango_layout_set_alignment(layout_.get(), PANGO_ALIGN_CENTER);
+    int size = largest_wrapped_size + 1;
+    for (bool fits = false; !fits && size > 4;) {
+      set_font(--size / content_.at("size").get<double>());
+      fits = extents().height <= slot.height;
+    }
+    if (size < smallest_legible_size) {
+      band_.flaw =
+          "Its text is too long to be read in its band, which holds about 120 letters, or 70 beside a wide "
+          "logo. "
+          "Shorten the text, or go without the logo.";
     }
   }
 

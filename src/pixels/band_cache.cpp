@@ -11,19 +11,24 @@ namespace touchline::pixels {
 
 using media::h264::macroblock_pixels;
 
-image draw_band(const layout& places, const area& where, std::string_view content, std::string_view logo) {
+image draw_band(const layout& places, const area& where, std::string_view content, std::string_view logo,
+                std::string* flaw) {
   const std::uint32_t right = std::min((where.column + where.columns) * macroblock_pixels, places.width);
   const std::uint32_t bottom = std::min((where.row + where.rows) * macroblock_pixels,
                                         (places.band_rows * macroblock_pixels) - places.crop_bottom);
   image band(where.columns, where.rows);
-  load_painter().paint({.content = content,
-                        .logo = logo,
-                        .pixels = band.pixels,
-                        .stride = static_cast<int>(where.columns * macroblock_pixels),
-                        .width = static_cast<int>(right - (where.column * macroblock_pixels)),
-                        .height = static_cast<int>(bottom - (where.row * macroblock_pixels)),
-                        .scale = places.width / 1280.0,
-                        .divided = where.column > 0});
+  std::string found =
+      load_painter().paint({.content = content,
+                            .logo = logo,
+                            .pixels = band.pixels,
+                            .stride = static_cast<int>(where.columns * macroblock_pixels),
+                            .width = static_cast<int>(right - (where.column * macroblock_pixels)),
+                            .height = static_cast<int>(bottom - (where.row * macroblock_pixels)),
+                            .scale = places.width / 1280.0,
+                            .divided = where.column > 0});
+  if (flaw != nullptr) {
+    *flaw = std::move(found);
+  }
   return band;
 }
 

@@ -33,8 +33,10 @@ class lazy {
   std::optional<Value> value_;
 };
 
-/// `content` is as band_content.h makes it, and `logo` an image file or empty.
-image draw_band(const layout& places, const area& where, std::string_view content, std::string_view logo);
+/// `content` is as band_content.h makes it, and `logo` an image file or empty. `flaw` gets what the painter
+/// returns.
+image draw_band(const layout& places, const area& where, std::string_view content, std::string_view logo,
+                std::string* flaw = nullptr);
 
 class band_cache {
  public:

@@ -5,7 +5,7 @@
 
 #include <algorithm>
 #include <cmath>
-#include <tuple>
+#include <functional>
 
 namespace touchline::pixels {
 namespace {
@@ -18,10 +18,9 @@ constexpr const char* white = "#ffffff";
 constexpr const char* muted = "#c3cde0";
 constexpr const char* gold = "#ffd23f";
 constexpr const char* red = "#f0383f";
+constexpr const char* green = "#2fbf71";
 constexpr double caption_size = 20;
 constexpr double figure_size = 27;
-/// An event stands out for this long after its stamp.
-constexpr std::int64_t fresh_ms = 12'000;
 
 json text(std::string words, double size, const char* colour = white, bool bold = true) {
   return {{"kind", "text"}, {"text", std::move(words)}, {"size", size}, {"colour", colour}, {"bold", bold}};
@@ -105,28 +104,18 @@ json speed_text(const json& kmh, const number_style& style, double size) {
   return text(fmt::format("{} {}", decimal(kmh, 1, 1, style), style.kmh), size);
 }
 
-bool is_fresh(const json& descriptor, const json& event) {
-  return descriptor.at("time").get<std::int64_t>() - event.at("time").get<std::int64_t>() < fresh_ms;
-}
-
-/// The last in feed order, except that nothing displaces a fresh goal but another, or a retraction.
+/// The last goal or card of this period that stands.
 const json* latest_event(const json& descriptor) {
-  const auto rank = [&descriptor](const json& event) {
-    const bool changes_score = event.at("type") == "goal" || event.at("type") == "retract";
-    return std::tuple(changes_score && is_fresh(descriptor, event), event.at("seq").get<std::uint64_t>());
-  };
   const json& events = descriptor.at("events");
   const json* latest = nullptr;
-  const auto consider = [&](const json& list) {
-    for (const json& event : list) {
-      const bool retracted = std::ranges::any_of(
-          events, [&event](const json& other) { return other.value("ref", json()) == event.at("seq"); });
-      latest = !retracted && (latest == nullptr || rank(*latest) < rank(event)) ? &event : latest;
+  for (const json& event : events) {
+    const bool retracted = std::ranges::any_of(events, [&event](const json& other) {
+      return other.value("ref", json()) == event.at("seq") && other.at("seq") > event.at("seq");
+    });
+    if (!retracted && event.at("type") != "retract" &&
+        event.at("seq") > descriptor.value("period_seq", json(0))) {
+      latest = &event;
     }
-  };
-  consider(events);
-  if (const auto substitutions = descriptor.find("substitutions"); substitutions != descriptor.end()) {
-    consider(*substitutions);
   }
   return latest;
 }
@@ -138,18 +127,28 @@ const char* card_colour(const json& card) {
   return card.value("colour", "") == "yellow" ? gold : muted;
 }
 
-/// Once it is no longer fresh, an icon stands for its words.
-void add_event(std::vector<json>& items, const json& descriptor, const json& event, bool fresh) {
-  const char* ink = fresh ? panel : muted;
-  const bool has_icon = event.at("type") == "goal" || event.at("type") == "card";
-  if (has_icon) {
-    items.push_back(event.at("type") == "goal" ? ball_icon() : card_icon(card_colour(event)));
+/// A miss differs in shape too, for those who cannot tell red from green.
+json kick_mark(bool scored) {
+  return scored ? shape(green, 14, 14, 7) : json{{"kind", "cross"}, {"colour", red}, {"width", 14}};
+}
+
+/// Outside its banner, an icon stands for its words where it can.
+void add_event(std::vector<json>& items, const json& descriptor, const json& event, bool is_banner) {
+  const char* ink = is_banner ? panel : muted;
+  const bool own_goal = event.contains("own_goal");
+  if (event.at("type") == "card") {
+    items.push_back(card_icon(card_colour(event)));
+  } else if (event.at("type") == "goal" || event.value("scored", false)) {
+    items.push_back(ball_icon());
+  } else if (event.contains("scored")) {
+    items.push_back(kick_mark(false));
   }
-  if (fresh || !has_icon) {
+  if (is_banner || own_goal) {
     items.push_back(text(event.at("text"), caption_size, ink));
   }
-  if (event.contains("team")) {
-    items.push_back(team_dot(descriptor, event.at("team")));
+  if (event.contains("team")) {  // the colour of the player beside it
+    const bool is_home = (event.at("team") == "home") != (own_goal && event.contains("player"));
+    items.push_back(team_dot(descriptor, is_home ? "home" : "away"));
   }
   if (event.contains("on")) {
     items.push_back(text("↑" + name_in(event, "on", "on_name"), caption_size, ink, false));
@@ -159,35 +158,82 @@ void add_event(std::vector<json>& items, const json& descriptor, const json& eve
   }
 }
 
+/// Each side's latest kicks, with home on the left as in the score below.
+json shootout_caption(const json& descriptor) {
+  constexpr std::size_t room_for = 5;
+  const json& kicks = descriptor.at("shootout_kicks");
+  const std::size_t rounds = std::max({kicks.at("home").size(), kicks.at("away").size(), room_for});
+  std::vector<json> items;
+  const auto add_kicks = [&](const json& taken) {
+    for (std::size_t round = rounds - room_for; round < rounds; ++round) {
+      items.push_back(round < taken.size() ? kick_mark(taken[round]) : shape(muted, 14, 3, 1));
+    }
+  };
+  add_kicks(kicks.at("home"));
+  items.insert(
+      items.end(),
+      {space(), text(descriptor.value("period_text", descriptor.at("shootout_text")), caption_size, muted),
+       space()});
+  add_kicks(kicks.at("away"));
+  return caption(descriptor, {}, caption_panel, std::move(items));
+}
+
+/// With nothing to share out there is no bar, which would read as an even contest.
 json contest(const json& descriptor, const json& home_text, const json& away_text) {
   const json& layer = descriptor.at("layer");
   const double home = layer.at("home").is_number() ? layer.at("home").get<double>() : 0;
   const double away = layer.at("away").is_number() ? layer.at("away").get<double>() : 0;
+  if (home + away == 0) {
+    return row(panel, {home_text, space(), away_text});
+  }
   const json bar{
       {"kind", "bar"},
-      {"share", home + away > 0 ? std::round(200 * home / (home + away)) / 200 : 0.5},
+      {"share", std::round(200 * home / (home + away)) / 200},
       {"colours", json::array({team_colour(descriptor, "home"), team_colour(descriptor, "away")})}};
   return row(panel, {home_text, bar, away_text});
 }
 
-json count_text(const json& count) {
-  return text(count.dump(), figure_size);
+/// `figure`, which is of this moment, or null if tracking is not live.
+json if_live(const json& descriptor, const json& figure) {
+  return descriptor.contains("tracking") ? json() : figure;
+}
+
+/// `figure`, which is a total so far, or null if there has been no tracking to add up.
+json if_tracked(const json& descriptor, const json& figure) {
+  return descriptor.value("tracking", "") == "none" ? json() : figure;
+}
+
+/// Goals, yellow cards, and cards of another colour if there are any. `count` reads a member of the layer.
+void add_tally(std::vector<json>& items, const json& goals, const std::function<int(const char*)>& count) {
+  const int reds = count("red_cards");
+  const int others = count("other_cards");
+  items.insert(items.end(), {ball_icon(), text(goals.dump(), figure_size)});
+  for (const auto& [colour, cards] :
+       {std::pair{gold, count("cards") - reds - others}, {red, reds}, {muted, others}}) {
+    if (cards > 0 || (colour == gold && reds + others == 0)) {
+      items.insert(items.end(), {card_icon(colour), text(std::to_string(cards), figure_size)});
+    }
+  }
 }
 
 json goals_and_cards(const json& descriptor) {
   const json& layer = descriptor.at("layer");
+  // The colours alone name the sides once there are more cards than there is room for.
+  const bool has_room = !layer.contains("red_cards") && !layer.contains("other_cards");
   std::vector<json> items{space()};
   for (const std::string side : {"home", "away"}) {
-    items.insert(items.end(), {team_mark(descriptor, side), text(team_label(descriptor, side), 22, muted),
-                               ball_icon(), count_text(layer.at(side)), card_icon(gold),
-                               count_text(layer.at("cards").at(side)), space()});
+    items.insert(items.end(), {team_mark(descriptor, side),
+                               text(has_room ? team_label(descriptor, side) : "", 22, muted)});
+    add_tally(items, layer.at(side),
+              [&](const char* key) { return layer.value(key, json::object()).value(side, 0); });
+    items.push_back(space());
   }
   return row(panel, std::move(items));
 }
 
 json fastest_players(const json& descriptor, const number_style& style) {
   constexpr std::size_t room_for = 2;
-  const json& leaders = descriptor.at("layer").at("leaders");
+  const json leaders = if_live(descriptor, descriptor.at("layer").at("leaders"));
   std::vector<json> items;
   for (std::size_t place = 0; place < std::min(leaders.size(), room_for); ++place) {
     const json& leader = leaders[place];
@@ -198,12 +244,12 @@ json fastest_players(const json& descriptor, const number_style& style) {
   return row(panel, std::move(items), style.right_to_left);
 }
 
-json player_figures(const json& layer, const number_style& style) {
-  return row(
-      panel,
-      {distance_text(layer.at("metres"), 2, style, 25), space(), speed_text(layer.at("kmh"), style, 25),
-       space(), ball_icon(), count_text(layer.at("goals")), card_icon(gold), count_text(layer.at("cards"))},
-      style.right_to_left);
+json player_figures(const json& descriptor, const number_style& style) {
+  const json& layer = descriptor.at("layer");
+  std::vector<json> items{distance_text(if_tracked(descriptor, layer.at("metres")), 2, style, 25), space(),
+                          speed_text(if_live(descriptor, layer.at("kmh")), style, 25), space()};
+  add_tally(items, layer.at("goals"), [&layer](const char* key) { return layer.value(key, 0); });
+  return row(panel, std::move(items), style.right_to_left);
 }
 
 json radar(const json& descriptor) {
@@ -228,16 +274,20 @@ number_style style_in(const std::map<std::string, std::string, std::less<>>& phr
 }
 
 json score_caption(const json& descriptor, const number_style& style) {
-  const json* event = latest_event(descriptor);
   std::vector<json> items;
-  if (event != nullptr && is_fresh(descriptor, *event)) {
+  if (const auto banner = descriptor.find("banner"); banner != descriptor.end()) {
     items.push_back(space());
-    add_event(items, descriptor, *event, true);
+    add_event(items, descriptor, *banner, true);
     items.push_back(space());
-    return caption(descriptor, style, event->at("type") == "goal" ? gold : white, std::move(items));
+    return caption(descriptor, style,
+                   banner->at("type") == "goal" || banner->value("scored", false) ? gold : white,
+                   std::move(items));
+  }
+  if (descriptor.contains("shootout_kicks")) {
+    return shootout_caption(descriptor);
   }
   items = {text(descriptor.value("period_text", ""), caption_size, muted), space()};
-  if (event != nullptr && event->at("type") != "substitution") {
+  if (const json* event = latest_event(descriptor)) {
     add_event(items, descriptor, *event, false);
   }
   return caption(descriptor, style, caption_panel, std::move(items));
@@ -265,8 +315,8 @@ json score_figures(const json& descriptor) {
   return row(panel, std::move(items));
 }
 
-bool is_whole_band(std::string_view stats) {
-  return stats == "radar" || stats == "none";
+bool is_whole_band(std::string_view stats, bool tracking_is_live) {
+  return stats == "none" || (stats == "radar" && tracking_is_live);
 }
 
 json stats_whole(const json& descriptor) {
@@ -291,6 +341,9 @@ json stats_caption(const json& descriptor, const number_style& style) {
   } else if (descriptor.at("stats") == "speed") {
     items.push_back(text(style.kmh, caption_size, muted, false));
   }
+  if (descriptor.contains("tracking_text")) {
+    items.insert(items.end(), {space(), text(descriptor.at("tracking_text"), caption_size, gold, false)});
+  }
   return caption(descriptor, style, caption_panel, std::move(items));
 }
 
@@ -307,10 +360,13 @@ json stats_figures(const json& descriptor, const number_style& style) {
     return contest(descriptor, percent(layer.at("home")), percent(layer.at("away")));
   }
   if (stats == "distance") {
-    return contest(descriptor, distance_text(layer.at("home"), 1, style, figure_size),
-                   distance_text(layer.at("away"), 1, style, figure_size));
+    return contest(descriptor, distance_text(if_tracked(descriptor, layer.at("home")), 1, style, figure_size),
+                   distance_text(if_tracked(descriptor, layer.at("away")), 1, style, figure_size));
   }
-  return stats == "speed" ? fastest_players(descriptor, style) : player_figures(layer, style);
+  if (stats == "radar") {  // it has a caption only when there is nothing to show
+    return empty_band();
+  }
+  return stats == "speed" ? fastest_players(descriptor, style) : player_figures(descriptor, style);
 }
 
 json sponsor_whole(const json& descriptor, const std::string& logo_hash) {

@@ -4,11 +4,11 @@
 // Content is a row of `items` on a `background`, from right to left if `rtl`. Sizes are in pixels of a
 // picture 1280 wide. Each item has a `kind`:
 //   text    `text`, `size`, `colour`, `bold`; on a `box` of that colour; centred in a fixed `width`, or else
-//   it
-//           shrinks to fit; with `wrap`, on two lines if need be; left out beside a logo if
-//           `without_logo_only`
+//           shrunk and then cut to fit; with `wrap`, on as many lines and as small as it takes to be whole;
+//           left out beside a logo if `without_logo_only`
 //   shape   `colour`, `width`, `height`, `radius`
 //   ball    a football
+//   cross   `colour`, `width`
 //   space   takes a share of the width that is left over
 //   bar     the same, in two `colours` that meet at `share`
 //   pitch   `marks`, each with `at` in metres, `colour` and `radius`
@@ -35,14 +35,14 @@ struct number_style {
 /// From a language's phrases, each of which is a JSON string.
 number_style style_in(const std::map<std::string, std::string, std::less<>>& phrases);
 
-/// The period, and the latest event.
+/// The banner. Without one, the period and its latest event, or the shoot-out's kicks.
 util::json score_caption(const util::json& descriptor, const number_style& style);
 /// The same in every language. A plain descriptor's has no clock.
 util::json score_figures(const util::json& descriptor);
 
 /// Whether a stats layer is one band as high as its column, the same in every language, and not a
 /// caption and figures.
-bool is_whole_band(std::string_view stats);
+bool is_whole_band(std::string_view stats, bool tracking_is_live);
 util::json stats_whole(const util::json& descriptor);
 util::json stats_caption(const util::json& descriptor, const number_style& style);
 util::json stats_figures(const util::json& descriptor, const number_style& style);

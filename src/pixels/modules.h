@@ -25,7 +25,8 @@ struct paint_job {
 class painter {
  public:
   virtual ~painter() = default;
-  virtual void paint(const paint_job& job) const = 0;
+  /// Returns why a viewer could not make out all of a sponsor's text or logo, with the mend, or nothing.
+  [[nodiscard]] virtual std::string paint(const paint_job& job) const = 0;
 };
 
 struct decoded_picture {

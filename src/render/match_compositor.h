@@ -9,7 +9,7 @@ namespace touchline::render {
 
 class match_compositor final : public compositor {
  public:
-  match_compositor(util::scheduler& clock, feed::follower& feed, executor run) : pixels_(clock, feed) {
+  match_compositor(util::scheduler& clock, feed::follower& feed, executor run) : pixels_(clock, feed, run) {
     feed.watch([run = std::move(run), warm = false](const feed::match& match) mutable {
       if (match.info.choices().pixels() && match.info.ended_ms() == 0 && !std::exchange(warm, true)) {
         run(pixel_compositor::warm_up, [](double /*cpu_ms*/) {});

@@ -1,11 +1,19 @@
 #include "render/pixel_compositor.h"
 
+#include "media/h264/avc_track.h"
 #include "model/tunables.h"
+#include "overlay/descriptors.h"
 #include "pixels/band_content.h"
-#include "render/pixel_source.h"
 #include "util/log.h"
 
 namespace touchline::render {
+namespace {
+
+util::json plain_score(const model::match_info& match, const model::seal& sealed) {
+  return pixels::score_figures(util::json::parse(overlay::plain_standing(match, sealed)));
+}
+
+}  // namespace
 
 void pixel_compositor::warm_up() {
   try {
@@ -17,7 +25,7 @@ void pixel_compositor::warm_up() {
   }
 }
 
-void pixel_compositor::load(const model::match_info& /*match*/, const model::seal& sealed,
+void pixel_compositor::load(const model::match_info& match, const model::seal& sealed,
                             const std::function<void()>& done) {
   auto count_down = [left = std::make_shared<int>(sealed.sponsors_size() + 1), done] {
     if (--*left == 0) {
@@ -34,11 +42,52 @@ void pixel_compositor::load(const model::match_info& /*match*/, const model::sea
       fetch(sponsor.logo_hash(), count_down);
     }
   }
-  fetch(sealed.init_hash(), count_down);
-  expiry_timer_.once(2 * tune::cache_age_ms(), [this] { blobs_.clear(); });
-  absl::erase_if(blobs_, [this](const auto& each) {
-    return clock_.now_ms() - each.second.wanted_ms > tune::cache_age_ms();
+  fetch(sealed.init_hash(), [this, hash = sealed.init_hash(), score = plain_score(match, sealed),
+                             count_down] { draw_plain(hash, score, count_down); });
+  forget_unwanted();
+  expiry_timer_.once(2 * tune::cache_age_ms(), [this] { forget_unwanted(); });
+}
+
+void pixel_compositor::forget_unwanted() {
+  const millis oldest_ms = clock_.now_ms() - tune::cache_age_ms();
+  absl::erase_if(blobs_, [&](const auto& each) { return each.second.wanted_ms < oldest_ms; });
+  absl::erase_if(plain_, [&](const auto& each) {
+    return each.second.wanted_ms < oldest_ms && each.second.waiting.empty();
   });
+}
+
+void pixel_compositor::draw_plain(const std::string& init_hash, const util::json& score,
+                                  std::function<void()> done) {
+  const std::pair key{init_hash, util::dump(score)};
+  plain_bands& known = plain_[key];
+  known.wanted_ms = clock_.now_ms();
+  shared_bytes init = bytes_of(init_hash);
+  if (!init || !known.bands.empty()) {
+    done();
+    return;
+  }
+  known.waiting.push_back(std::move(done));
+  if (known.waiting.size() > 1) {
+    return;
+  }
+  auto drawn = std::make_shared<held_bands>();
+  run_(
+      [drawn, cache = bands_, init = std::move(init), score] {
+        try {
+          const pixels::layout places(media::h264::read_avc_track(*init).stream.sequence.width());
+          *drawn = draw_plain_bands(*cache, places, score);
+        } catch (const std::exception& failure) {
+          log::error("this machine cannot draw bands", {{"cause", failure.what()}});
+        }
+      },
+      [this, key, drawn](double /*cpu_ms*/) {
+        plain_bands& finished = plain_.at(key);
+        finished.bands = std::move(*drawn);
+        finished.wanted_ms = clock_.now_ms();
+        for (const auto& each : std::exchange(finished.waiting, {})) {
+          each();
+        }
+      });
 }
 
 void pixel_compositor::fetch(const std::string& hash, std::function<void()> done) {
@@ -72,6 +121,10 @@ std::shared_ptr<const prepared_source> pixel_compositor::prepare(const source_ke
   if (!init) {
     throw std::runtime_error("its initialisation segment could not be fetched");
   }
+  const auto plain = plain_.find(std::pair(sealed.init_hash(), util::dump(plain_score(match, sealed))));
+  if (plain == plain_.end() || plain->second.bands.empty()) {
+    throw std::runtime_error("its plain bands could not be drawn");
+  }
   logo_table logos;
   for (const model::sponsor& sponsor : sealed.sponsors()) {
     if (shared_bytes bytes = bytes_of(sponsor.logo_hash())) {
@@ -80,7 +133,7 @@ std::shared_ptr<const prepared_source> pixel_compositor::prepare(const source_ke
   }
   // The origin has counted the key frames. All that matters here is that the first part had one.
   return make_pixel_source(match, sealed, pixels::splicer(*init, *base, key.part > 1 ? 1 : 0),
-                           std::move(logos), bands_, key.part);
+                           std::move(logos), bands_, key.part, plain->second.bands);
 }
 
 }  // namespace touchline::render

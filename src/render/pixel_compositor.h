@@ -6,21 +6,23 @@
 
 #include "feed/follower.h"
 #include "pixels/band_cache.h"
-#include "render/compositor.h"
+#include "render/pixel_source.h"
+#include "render/render_scheduler.h"
 #include "util/scheduler.h"
 
 namespace touchline::render {
 
 class pixel_compositor final : public compositor {
  public:
-  pixel_compositor(util::scheduler& clock, feed::follower& feed)
-      : clock_(clock), feed_(feed), expiry_timer_(clock) {}
+  pixel_compositor(util::scheduler& clock, feed::follower& feed, executor run)
+      : clock_(clock), feed_(feed), run_(std::move(run)), expiry_timer_(clock) {}
 
   /// Loads the painter and its fonts, which the first segment should not have to wait for. Any thread will
   /// do.
   static void warm_up();
 
   /// Gets the initialisation segment and the logos. Video waits for one attempt at each logo, and no more.
+  /// If the score is new, a compositing thread then draws the plain bands, so that the loop never has to.
   void load(const model::match_info& match, const model::seal& sealed,
             const std::function<void()>& done) override;
   std::shared_ptr<const prepared_source> prepare(const source_key& key, const model::match_info& match,
@@ -34,12 +36,23 @@ class pixel_compositor final : public compositor {
     bool failed = false;
   };
 
+  struct plain_bands {
+    held_bands bands;
+    std::vector<std::function<void()>> waiting;  // while they are being drawn
+    millis wanted_ms = 0;
+  };
+
+  void forget_unwanted();
+  void draw_plain(const std::string& init_hash, const util::json& score, std::function<void()> done);
   void fetch(const std::string& hash, std::function<void()> done);
   [[nodiscard]] shared_bytes bytes_of(const std::string& hash) const;
 
   util::scheduler& clock_;
   feed::follower& feed_;
+  executor run_;
   absl::flat_hash_map<std::string, blob> blobs_;  // by hash
+  /// By the hash of the initialisation segment, which fixes the width, and the content of the score band.
+  absl::flat_hash_map<std::pair<std::string, std::string>, plain_bands> plain_;
   std::shared_ptr<pixels::band_cache> bands_ = std::make_shared<pixels::band_cache>();
   util::timer expiry_timer_;
 };

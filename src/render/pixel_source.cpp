@@ -6,6 +6,7 @@
 
 #include "overlay/compositor.h"
 #include "overlay/descriptors.h"
+#include "overlay/input/sponsors.h"
 #include "pixels/band_content.h"
 #include "util/bytes.h"
 
@@ -33,25 +34,30 @@ struct band_key {
 class pixel_source final : public prepared_source {
  public:
   pixel_source(const model::match_info& match, const model::seal& sealed, pixels::splicer base,
-               logo_table logos, std::shared_ptr<pixels::band_cache> cache, int part)
+               logo_table logos, std::shared_ptr<pixels::band_cache> cache, int part, held_bands plain_bands)
       : sealed_(sealed),
         part_(part),
         descriptors_(match, sealed),
         base_(std::move(base)),
         logos_(std::move(logos)),
-        cache_(std::move(cache)) {
+        cache_(std::move(cache)),
+        plain_bands_(std::move(plain_bands)) {
     for (const std::string& language : match.choices().languages()) {
       styles_.push_back(pixels::style_in(overlay::phrasebook_for(language)));
       first_with_style_.push_back(
           static_cast<std::uint16_t>(std::ranges::find(styles_, styles_.back()) - styles_.begin()));
     }
     for (const std::string& stats : match.choices().stats()) {
-      whole_stats_.push_back(pixels::is_whole_band(stats));
+      whole_stats_.push_back(pixels::is_whole_band(stats, descriptors_.tracking_is_live()));
     }
   }
 
   [[nodiscard]] buffer_chain render(combination variant) const override {
     const auto [language, stats, sponsor] = variant;
+    const model::sponsor* record = overlay::find_record(sealed_.sponsors(), sponsor);
+    if (record != nullptr && !record->logo_hash().empty() && !logos_.contains(sponsor)) {
+      throw std::runtime_error("its sponsor's logo could not be fetched");  // so it is plain, and not billed
+    }
     const std::string descriptor = descriptors_.of(variant);
     if (whole_stats_.at(stats)) {
       return assemble(descriptor, {{band_column::score, band_part::caption, {language}},
@@ -142,6 +148,7 @@ class pixel_source final : public prepared_source {
   pixels::splicer base_;
   logo_table logos_;
   std::shared_ptr<pixels::band_cache> cache_;
+  held_bands plain_bands_;
   // By language.
   std::vector<pixels::number_style> styles_;
   std::vector<std::uint16_t> first_with_style_;
@@ -153,13 +160,21 @@ class pixel_source final : public prepared_source {
 
 }  // namespace
 
+held_bands draw_plain_bands(pixels::band_cache& cache, const pixels::layout& places,
+                            const util::json& score) {
+  pixels::black_row(places.columns);  // the splicer's, which is encoded on first use
+  return {cache.get(places, places.area_of(band_column::score, band_part::whole), score),
+          cache.get(places, places.area_of(band_column::stats, band_part::whole), pixels::empty_band()),
+          cache.get(places, places.area_of(band_column::sponsor, band_part::whole), pixels::empty_band())};
+}
+
 std::shared_ptr<const prepared_source> make_pixel_source(const model::match_info& match,
                                                          const model::seal& sealed, pixels::splicer base,
                                                          logo_table logos,
-                                                         std::shared_ptr<pixels::band_cache> cache,
-                                                         int part) {
+                                                         std::shared_ptr<pixels::band_cache> cache, int part,
+                                                         held_bands plain_bands) {
   return std::make_shared<pixel_source>(match, sealed, std::move(base), std::move(logos), std::move(cache),
-                                        part);
+                                        part, std::move(plain_bands));
 }
 
 }  // namespace touchline::render

@@ -16,11 +16,18 @@ struct logo {
 /// By the sponsor's index.
 using logo_table = std::map<std::uint32_t, logo>;
 
-/// `part` counts from 1, and `base` is then made of that part alone; 0 is the whole segment.
+/// Bands that a cache keeps for as long as they are held.
+using held_bands = std::vector<std::shared_ptr<const pixels::encoded_band>>;
+
+/// Draws and encodes all that a plain segment needs. `score` is pixels::score_figures() of its descriptor.
+held_bands draw_plain_bands(pixels::band_cache& cache, const pixels::layout& places, const util::json& score);
+
+/// `part` counts from 1, and `base` is then made of that part alone; 0 is the whole segment. With
+/// `plain_bands`, plain() only joins buffers.
 std::shared_ptr<const prepared_source> make_pixel_source(const model::match_info& match,
                                                          const model::seal& sealed, pixels::splicer base,
                                                          logo_table logos,
                                                          std::shared_ptr<pixels::band_cache> cache,
-                                                         int part = 0);
+                                                         int part = 0, held_bands plain_bands = {});
 
 }  // namespace touchline::render

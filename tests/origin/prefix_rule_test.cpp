@@ -1,6 +1,7 @@
 // An event feed and an encoder publish at once to random origins, through random faults. Every seal is then
 // judged against the rule as it is written. A seed replays a failure.
 #include "overlay/match/match_tracker.h"
+#include "overlay/match/timed_figures.h"
 #include "three_origins.h"
 
 namespace touchline::origin {
@@ -42,6 +43,7 @@ class match_day {
   void judge() {
     ASSERT_EQ(confirmed_segments_, segments);
     overlay::match_tracker model;
+    std::string figures;
     for (segment_number number = 0; number < segments; ++number) {
       const model::seal sealed = rig_.seal(0, number);
       const std::uint64_t before = model.feed_seq();
@@ -51,7 +53,8 @@ class match_day {
       while (model.feed_seq() < sealed.feed_seq()) {
         model.apply(overlay::parse_events(lines_.at(model.feed_seq())).events.front());
       }
-      ASSERT_EQ(sealed.figures(), model.figures(before));
+      figures = overlay::timed_figures(model.figures(before), sealed.time_ms(), figures, before);
+      ASSERT_EQ(sealed.figures(), figures);
       for (node_id id = 0; id < 3; ++id) {
         ASSERT_EQ(rig_.seal(id, number).SerializeAsString(), sealed.SerializeAsString());
         ASSERT_EQ(rig_.read(id, sealed.base_hash()), std::to_string(number));

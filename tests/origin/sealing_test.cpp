@@ -1,6 +1,7 @@
 #include <gmock/gmock.h>
 
 #include "overlay/match/match_tracker.h"
+#include "overlay/match/timed_figures.h"
 #include "three_origins.h"
 
 namespace touchline::origin {
@@ -139,6 +140,7 @@ TEST(Events, AppliedAheadGiveTheSameFiguresAsAppliedInOrder) {
   EXPECT_EQ(rig.at(1).context().checkpoints.nearest(*rig.feed(1).match("final"), 5000).feed_seq, 4096U);
   const auto events = overlay::parse_events(lines).events;
   overlay::match_tracker model;
+  std::string figures;
   segment_number number = 0;
   for (const std::uint64_t shown : {10, 1024, 2047, 4200, 5000}) {
     const std::uint64_t before = model.feed_seq();
@@ -146,7 +148,9 @@ TEST(Events, AppliedAheadGiveTheSameFiguresAsAppliedInOrder) {
       model.apply(events[model.feed_seq()]);
     }
     ASSERT_EQ(rig.put(1, number, static_cast<millis>(shown)).status, 201);
-    EXPECT_EQ(rig.seal(1, number++).figures(), model.figures(before));
+    const auto sealed = rig.seal(1, number++);
+    figures = overlay::timed_figures(model.figures(before), sealed.time_ms(), figures, before);
+    EXPECT_EQ(sealed.figures(), figures);
   }
 }
 

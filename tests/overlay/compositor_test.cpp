@@ -32,7 +32,10 @@ model::seal short_match() {
   match.add(1799099998000, R"("type":"card","team":"away","player":"<script>","colour":"yellow")");
   match.add(1799100001000, fmt::format(R"("type":"retract","ref":{})",
                                        match.add(1799100000900, R"("type":"goal","team":"away")")));
-  return match.seal();
+  model::seal sealed = match.seal();
+  sealed.set_figures(
+      match.folded.figures(0));  // untimed, as cd23e78 stored them: their bytes must not change
+  return sealed;
 }
 
 TEST(descriptors, match_the_golden_file) {

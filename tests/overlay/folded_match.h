@@ -7,6 +7,7 @@
 #include "overlay/input/catalogue.h"
 #include "overlay/layers.h"
 #include "overlay/match/match_tracker.h"
+#include "overlay/match/timed_figures.h"
 #include "util/json.h"
 
 namespace touchline::overlay {
@@ -22,11 +23,18 @@ struct folded_match {
   }
 
   [[nodiscard]] model::seal seal(std::uint64_t previous_feed_seq = 0) const {
+    model::seal previous;
+    previous.set_feed_seq(previous_feed_seq);
+    return seal_at(1799100002000, previous);
+  }
+
+  [[nodiscard]] model::seal seal_at(millis time_ms, const model::seal& previous) const {
     model::seal sealed;
     sealed.set_number(17);
-    sealed.set_time_ms(1799100002000);
+    sealed.set_time_ms(time_ms);
     sealed.set_feed_seq(folded.feed_seq());
-    sealed.set_figures(folded.figures(previous_feed_seq));
+    sealed.set_figures(
+        timed_figures(folded.figures(previous.feed_seq()), time_ms, previous.figures(), previous.feed_seq()));
     sealed.set_duration_ms(2000);
     sealed.set_timescale(12800);
     sealed.set_media_time(17 * 25600);

@@ -2,8 +2,11 @@
 
 #include <set>
 
+#include "overlay/input/sponsors.h"
 #include "pixels/band_content.h"
 #include "pixels/real_video.h"
+#include "render/pixel_compositor.h"
+#include "support/fake_rendering.h"
 #include "util/metrics.h"
 
 namespace touchline::pixels {
@@ -22,7 +25,7 @@ class bands : public ::testing::Test, protected banded_match {
  protected:
   bands() {
     add(now_ms - 60'000, R"("type":"period","period":"first_half")");
-    add(now_ms - 50'000,
+    add(now_ms - 1000,
         R"("type":"tracking","ball":{"x":1,"y":1},"players":[{"id":"h9","team":"home","x":1,"y":2}])");
   }
 
@@ -32,9 +35,10 @@ class bands : public ::testing::Test, protected banded_match {
   [[nodiscard]] std::string shown(const render::buffer_chain& segment, std::string_view column) const {
     return samples_in(composite_init(base.init) + join(segment), column);
   }
-  [[nodiscard]] std::string event_caption() const {
-    return score_caption(util::json::parse(overlay::descriptors(info, seal()).of({})), {}).dump();
+  [[nodiscard]] util::json descriptor(std::uint16_t stats = 0) const {
+    return util::json::parse(overlay::descriptors(info, seal()).of({.stats = stats}));
   }
+  [[nodiscard]] std::string event_caption() const { return score_caption(descriptor(), {}).dump(); }
   static double encoded() {
     return util::counter("touchline_bands_encoded_total", "Bands that this machine has drawn and encoded.")
         .Value();
@@ -90,7 +94,7 @@ TEST_F(bands, combinations_share_their_video_and_segments_share_their_bands) {
   const double before = encoded();
   add(now_ms - 1000, R"("type":"shootout_kick","team":"home","scored":true)");
   render_all(*source(), segments);
-  EXPECT_EQ(encoded() - before, 1) << "only the score has changed";
+  EXPECT_EQ(encoded() - before, 1 + 4) << "only the score has changed, and its caption in each language";
 }
 
 TEST_F(bands, a_logo_of_any_format_is_drawn_and_a_damaged_one_leaves_the_name) {
@@ -119,6 +123,83 @@ TEST_F(bands, a_fresh_goal_outranks_a_later_card_until_it_is_retracted) {
   add(now_ms - 1000, fmt::format(R"("type":"retract","ref":{})", goal));
   EXPECT_THAT(event_caption(), HasSubstr("Goal disallowed"));
   EXPECT_THAT(event_caption(), Not(HasSubstr("Silva")));
+}
+
+TEST_F(bands, nothing_of_an_earlier_period_lingers_and_a_shootout_shows_its_misses) {
+  add(now_ms - 900'000, R"("type":"card","team":"home","player":"h9","colour":"red")");
+  add(now_ms - 800'000,
+      fmt::format(R"("type":"retract","ref":{})", add(now_ms - 850'000, R"("type":"goal","team":"home")")));
+  EXPECT_THAT(event_caption(), ::testing::AllOf(HasSubstr("Silva"), Not(HasSubstr("disallowed"))));
+  add(now_ms - 300'000, R"("type":"period","period":"shootout")");
+  EXPECT_THAT(event_caption(), Not(HasSubstr("Silva")));
+  add(now_ms - 200'000, R"("type":"shootout_kick","team":"away","scored":false)");
+  EXPECT_THAT(event_caption(), ::testing::AllOf(HasSubstr("cross"), HasSubstr("Penalties")));
+  add(now_ms - 1000, R"("type":"shootout_kick","team":"home","player":"h9","scored":false)");
+  EXPECT_THAT(event_caption(), ::testing::AllOf(HasSubstr("Missed"), HasSubstr("Silva")));
+}
+
+TEST_F(bands, a_red_card_is_red_and_an_own_goal_has_its_players_colour) {
+  add(now_ms - 1000, R"("type":"card","team":"home","player":"h9","colour":"red")");
+  for (const std::uint16_t stats : {1, 6}) {
+    EXPECT_THAT(stats_figures(descriptor(stats), {}).dump(), HasSubstr("#f0383f"));
+  }
+  add(now_ms - 1000, R"("type":"goal","team":"away","player":"h9")");
+  EXPECT_THAT(event_caption(), ::testing::AllOf(HasSubstr("Own goal"), HasSubstr("#ff4d5e")));
+}
+
+TEST_F(bands, figures_that_are_not_live_are_not_drawn) {
+  EXPECT_THAT(stats_figures(descriptor(2), {}).dump(), Not(HasSubstr("bar"))) << "nobody has had the ball";
+  add(now_ms - 500, R"("type":"tracking","players":[{"id":"h9","team":"home","x":3,"y":2}])");
+  const auto radar_and_speed = [this](millis time_ms) {
+    const auto from = render::make_pixel_source(info, seal_at(time_ms, {}),
+                                                splicer(base.init, base.segments.at(0)), {}, cache);
+    return std::vector{shown(from->render({0, 5, 0}), stats_column),
+                       shown(from->render({0, 4, 0}), "240:24:240:336")};
+  };
+  const auto live = radar_and_speed(now_ms);
+  const auto stopped = radar_and_speed(now_ms + 10'000);
+  EXPECT_TRUE(live[0] != stopped[0]);
+  EXPECT_TRUE(live[1] != stopped[1]);
+}
+
+TEST_F(bands, a_sponsor_whose_logo_could_not_be_fetched_is_not_rendered) {
+  overlay::set_logo(*info.mutable_choices(), "aurora", "hash");
+  model::seal sealed = seal();
+  *sealed.mutable_sponsors() = info.choices().sponsor_records();
+  const auto from =
+      render::make_pixel_source(info, sealed, splicer(base.init, base.segments.at(0)), {}, cache);
+  EXPECT_THROW(static_cast<void>(from->render({})), std::runtime_error);
+  EXPECT_FALSE(from->render({.sponsor = 1}).empty());
+}
+
+TEST_F(bands, the_loop_draws_nothing_for_a_plain_segment) {
+  testing::fake_world world(1);
+  testing::fake_feed feed(world[0]);
+  feed.base = share(base.init);
+  int jobs = 0;
+  double encoded_in_jobs = 0;
+  render::pixel_compositor compositor(world[0], feed, [&](const auto& work, const auto& done) {
+    const double before = encoded();
+    work();
+    ++jobs;
+    encoded_in_jobs += encoded() - before;
+    done(0);
+  });
+  const double before = encoded();
+  const auto answer_plain = [&] {
+    render::buffer_chain body;
+    compositor.load(info, seal(), [&] {
+      body = compositor.prepare({}, info, seal(), share(base.segments.at(0)))->plain();
+    });
+    EXPECT_FALSE(body.empty());
+  };
+  answer_plain();
+  answer_plain();
+  EXPECT_EQ(jobs, 1) << "the score is the same";
+  add(now_ms - 1000, R"("type":"goal","team":"home")");
+  answer_plain();
+  EXPECT_EQ(jobs, 2);
+  EXPECT_EQ(encoded() - before, encoded_in_jobs);
 }
 
 }  // namespace

@@ -42,6 +42,18 @@ sessions::preferences_callback answer_with_preferences(const session_request& re
   };
 }
 
+void change_preferences(const edge_context& edge, const session_claims& session,
+                        sessions::change_request change, const sessions::preferences_callback& answer) {
+  edge.sessions.change(session, std::move(change),
+                       [&edge, id = session.session, answer](const sessions::preferences_result& result) {
+                         // If the viewer is served here, its very next segment can show the change.
+                         if (const viewer_slot* viewer = edge.viewers.find(id)) {
+                           edge.sessions.refresh(viewer->lease, 0, [](bool /*renewed*/) {});
+                         }
+                         answer(result);
+                       });
+}
+
 }  // namespace
 
 void get_preferences(const edge_context& edge, const session_request& request) {
@@ -51,7 +63,7 @@ void get_preferences(const edge_context& edge, const session_request& request) {
 void put_preferences(const edge_context& edge, const session_request& request) {
   const overlay::parsed_choice parsed =
       overlay::parse_choice(request.match.info.choices(), request.http.body);
-  if (!parsed.error.empty()) {
+  if (!parsed.error.empty() && !parsed.withdrawn) {
     request.reply.problem(parsed.status, parsed.error);
     return;
   }
@@ -70,15 +82,22 @@ void put_preferences(const edge_context& edge, const session_request& request) {
   if (!change.attempt) {
     change.client_known_ms = request.reply.probe_client();
   }
-  edge.sessions.change(request.session, std::move(change),
-                       [&edge, session = request.session.session, answer = answer_with_preferences(request)](
-                           const sessions::preferences_result& result) {
-                         // If the viewer is served here, its very next segment can show the change.
-                         if (const viewer_slot* viewer = edge.viewers.find(session)) {
-                           edge.sessions.refresh(viewer->lease, 0, [](bool /*renewed*/) {});
-                         }
-                         answer(result);
-                       });
+  if (!parsed.withdrawn) {
+    change_preferences(edge, request.session, std::move(change), answer_with_preferences(request));
+    return;
+  }
+  // Nobody may choose a withdrawn sponsor, but those who had it may keep it and change the rest.
+  edge.sessions.read(request.session,
+                     [&edge, session = request.session, reply = request.reply, change, parsed,
+                      answer = answer_with_preferences(request)](const sessions::preferences_result& now) {
+                       if (now.status != sessions::outcome::confirmed) {
+                         refuse_unconfirmed(reply, now.status);
+                       } else if (now.chosen.choice.sponsor != parsed.choice.sponsor) {
+                         reply.problem(parsed.status, parsed.error);
+                       } else {
+                         change_preferences(edge, session, change, answer);
+                       }
+                     });
 }
 
 void refuse_unconfirmed(const http::response_handle& reply, sessions::outcome status) {

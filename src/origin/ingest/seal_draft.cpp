@@ -8,6 +8,7 @@
 #include "origin/metadata/fingerprints.h"
 #include "origin/metadata/stretch_times.h"
 #include "overlay/hls/playlists.h"
+#include "overlay/match/timed_figures.h"
 
 namespace touchline::origin {
 namespace {
@@ -67,6 +68,7 @@ previous_segment as_previous(const model::seal& sealed, const segment_position& 
   previous.set_time_ms(sealed.time_ms());
   previous.set_date_offset_ms(sealed.date_offset_ms());
   previous.set_feed_seq(sealed.feed_seq());
+  previous.set_banners(overlay::banner_queue(sealed.figures()));
   previous.set_base_hash(sealed.base_hash());
   previous.set_init_hash(sealed.init_hash());
   previous.set_duration_ms(sealed.duration_ms());
@@ -134,7 +136,11 @@ transaction seal_next(const match_metadata& match, video_head head, const seal_f
                       const event_applier::result& applied) {
   stored_seal stored;
   stored.set_sealed_by(facts.signature);
-  const model::seal& sealed = *stored.mutable_sealed() = make_seal(head, facts, applied);
+  model::seal& sealed = *stored.mutable_sealed() = make_seal(head, facts, applied);
+  if (!head.has_open()) {  // the first part fixes what a segment shows
+    sealed.set_figures(overlay::timed_figures(applied.figures, sealed.time_ms(), head.previous().banners(),
+                                              head.previous().feed_seq()));
+  }
 
   transaction work;
   head.set_snapshot(applied.snapshot);

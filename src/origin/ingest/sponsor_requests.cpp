@@ -4,11 +4,21 @@
 
 #include "origin/ingest/seal_draft.h"
 #include "overlay/input/sponsors.h"
+#include "pixels/sponsor_check.h"
 
 namespace touchline::origin {
 namespace {
 
 using catalogue_edit = std::function<overlay::sponsor_edit(model::catalogue&)>;
+
+publish_result try_drawing(const util::json& descriptor, const shared_bytes& logo) {
+  try {
+    const std::string flaw = pixels::check_sponsor(descriptor, logo ? std::string_view(*logo) : "");
+    return {flaw.empty() ? 200 : 422, "The sponsor has not been changed. " + flaw};
+  } catch (const std::exception& failure) {
+    return {503, fmt::format("This origin cannot try how the sponsor would be drawn: {}.", failure.what())};
+  }
+}
 
 class sponsor_change final : public operation {
  public:
@@ -30,11 +40,50 @@ class sponsor_change final : public operation {
       answer_if_fresh(done(attempted_status_.value_or(result.status)));
     } else if (head.info().ended_ms() != 0) {
       answer({409, "The match has ended, so its sponsors can no longer change."});
-    } else if (!refuse_if_late(match) && (!logo_ || secure(*logo_))) {
+    } else if (!refuse_if_late(match) && can_be_drawn(choices) && (!logo_ || secure(*logo_))) {
       attempted_status_ = result.status;
       choices.set_revision(choices.revision() + 1);
       commit(match.id(), replace_head(match, head), done(result.status));
     }
+  }
+
+  /// True if it is known to be. Otherwise it starts to find out. Only in a pixels match is the text ours to
+  /// draw.
+  bool can_be_drawn(const model::catalogue& choices) {
+    const model::sponsor* record = overlay::find_record(choices, sponsor_);
+    if (record == nullptr || record->withdrawn() || !(choices.pixels() || logo_)) {
+      return true;
+    }
+    if (record->SerializeAsString() == drawn_) {
+      if (verdict_.status != 200) {
+        answer_if_fresh(verdict_);
+      }
+      return verdict_.status == 200;
+    }
+    const std::string& hash = record->logo_hash();
+    if (!hash.empty() && !logo_ && stored_logo_.hash != hash) {
+      context().blobs.read(hash, then([this, hash](shared_bytes bytes) {
+                             stored_logo_ = {hash, std::move(bytes)};
+                             if (!stored_logo_.bytes) {
+                               answer({503, "This origin cannot read the sponsor's logo. Try another."});
+                             }
+                           }));
+      return false;
+    }
+    util::json descriptor{{"sponsor", sponsor_}};
+    if (choices.pixels()) {
+      descriptor["sponsor_details"] = overlay::details_json(match_name(), *record);
+    }
+    compute(
+        context().verifier,
+        [descriptor, logo = hash.empty() ? nullptr : logo_.value_or(stored_logo_).bytes] {
+          return try_drawing(descriptor, logo);
+        },
+        then([this, tried = record->SerializeAsString()](const publish_result& verdict) {
+          drawn_ = tried;
+          verdict_ = verdict;
+        }));
+    return false;
   }
 
   [[nodiscard]] publish_result done(int status) const {
@@ -44,6 +93,9 @@ class sponsor_change final : public operation {
   std::string sponsor_;
   catalogue_edit edit_;
   std::optional<blob> logo_;
+  blob stored_logo_;
+  std::string drawn_;  // the record that has been tried
+  publish_result verdict_;
   std::optional<int> attempted_status_;  // of a write whose answer may have been lost
 };
 

@@ -234,6 +234,7 @@ parsed_choice parse_choice(const model::catalogue& choices, std::string_view bod
   result.choice.sponsor = read_choice(*object, sponsor_rule, choices.sponsors(), result);
   if (result.status == 200 && is_withdrawn(choices, result.choice.sponsor)) {
     read_choice(*object, sponsor_rule, open_sponsors(choices), result);
+    result.withdrawn = result.status != 200;
   }
   return result;
 }

@@ -29,8 +29,9 @@ bool same_catalogue(const model::catalogue& a, const model::catalogue& b);
 
 struct parsed_choice {
   combination choice;
-  int status = 200;   // 400 if the body is malformed, 422 if a value is outside the catalogue
-  std::string error;  // the cause and the mend
+  int status = 200;        // 400 if the body is malformed, 422 if a value is outside the catalogue
+  std::string error;       // the cause and the mend
+  bool withdrawn = false;  // all that is wrong is that the sponsor is, and `choice` holds
 };
 
 /// Reads {"language", "stats", "sponsor"}. Other members are ignored; language tags compare without case.

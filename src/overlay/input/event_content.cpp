@@ -137,6 +137,9 @@ class content_reader {
     if (const json& player = member(object, "player"); !player.is_null()) {
       action.set_player(read_name(player, "player"));
     }
+    if (const json& own = member(object, "own_goal"); own.is_boolean()) {
+      content_.own_goal = own.get<bool>();
+    }
     if (const json& colour = member(object, "colour"); kind == incident::card && !colour.is_null()) {
       action.set_colour(read_name(colour, "colour"));
     }

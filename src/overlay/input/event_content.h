@@ -25,6 +25,7 @@ struct tracking_frame {
 struct event_content {
   std::optional<tracking_frame> frame;
   std::optional<incident> action;  // without its seq and time
+  std::optional<bool> own_goal;    // if a goal says whether it is one
   std::optional<period_state::kind> period;
   std::string error;  // if not empty, the others mean nothing
 };

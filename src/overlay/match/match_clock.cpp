@@ -38,6 +38,11 @@ void begin_period(match_state& state, period_state::kind period, millis time_ms)
   state.mutable_period()->set_name(period);
   state.mutable_period()->set_began_ms(time_ms);
   state.mutable_period()->set_start_s(start_s);
+  state.mutable_period()->set_seq(state.feed_seq());
+}
+
+bool in_play(const match_state& state) {
+  return !state.has_period() || rule_of(state.period().name()).running;
 }
 
 std::int64_t clock_s(const period_state& period, millis time_ms) {

@@ -9,6 +9,9 @@ namespace touchline::overlay {
 /// A break stops the clock where it stood.
 void begin_period(match_state& state, period_state::kind period, millis time_ms);
 
+/// False in a break, the shoot-out and after the match. A feed that names no periods is always in play.
+bool in_play(const match_state& state);
+
 /// Whole seconds, at a segment's own time.
 std::int64_t clock_s(const period_state& period, millis time_ms);
 

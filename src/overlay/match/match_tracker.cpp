@@ -2,10 +2,12 @@
 
 #include <algorithm>
 #include <set>
+#include <tuple>
 
 #include "overlay/input/event_content.h"
 #include "overlay/match/match_clock.h"
 #include "overlay/match/movement.h"
+#include "overlay/match/players.h"
 #include "util/json.h"
 
 namespace touchline::overlay {
@@ -13,6 +15,8 @@ namespace {
 
 constexpr std::uint32_t state_format = 1;
 constexpr int always_listed = 5;
+/// For each side. The longest shoot-outs on record have had under 30.
+constexpr int max_kicks_shown = 32;
 
 using incident_list = google::protobuf::RepeatedPtrField<incident>;
 
@@ -35,8 +39,8 @@ void count(match_state& state, const incident& action, int change) {
   if (team_state* team = team_of(state, action.team())) {
     add_to(*team, action.type(), change);
   }
-  if (action.has_player()) {
-    add_to(player_named(state, action.player()), action.type(), change);
+  if (action.has_player() && !action.own_goal()) {
+    add_to(player_named(state, action.player(), action.team()), action.type(), change);
   }
 }
 
@@ -62,24 +66,60 @@ void cancel(match_state& state, incident& retraction) {
   }
 }
 
-/// Worked out afresh for each seal, because retracting a first yellow card undoes the second.
+/// Worked out afresh for each seal, because retracting a first yellow card undoes the second. By Law 10, a
+/// caution is not carried into the shoot-out.
 void mark_second_yellows(incident_list& incidents) {
-  std::set<std::pair<side, std::string>> booked;
+  std::set<std::tuple<side, std::string, bool>> booked;
   for (incident& each : incidents) {
     const bool counts = each.colour() == "yellow" && each.has_player() && !each.retracted();
-    each.set_second_yellow(each.colour() == "second_yellow" ||
-                           (counts && !booked.emplace(each.team(), each.player()).second));
+    each.set_second_yellow(
+        each.colour() == "second_yellow" ||
+        (counts && !booked.emplace(each.team(), each.player(), each.in_shootout()).second));
+  }
+}
+
+/// A second yellow card counts as red, unless the feed has also sent the red card that follows it.
+void count_card_colours(match_state& state) {
+  std::set<std::pair<side, std::string>> sent_off;
+  for (const incident& each : state.incidents()) {
+    if (each.colour() == "red" && !each.retracted()) {
+      sent_off.emplace(each.team(), each.player());
+    }
+  }
+  for (const incident& card : state.incidents()) {
+    if (card.type() != incident::card || card.retracted()) {
+      continue;
+    }
+    const bool red =
+        card.colour() == "red" ||
+        (card.second_yellow() && (!card.has_player() || sent_off.emplace(card.team(), card.player()).second));
+    const bool other = !red && !card.second_yellow() && card.colour() != "yellow";
+    const auto add = [&](auto& counters) {
+      counters.set_red_cards(counters.red_cards() + (red ? 1 : 0));
+      counters.set_other_cards(counters.other_cards() + (other ? 1 : 0));
+    };
+    add(*team_of(state, card.team()));
+    if (card.has_player()) {
+      add(player_named(state, card.player(), card.team()));
+    }
   }
 }
 
 void total_kicks(match_state& state) {
   for (const incident& kick : state.kicks()) {
     shootout_score& score = *state.mutable_shootout();
-    if (kick.scored() && !kick.retracted()) {
+    if (kick.retracted()) {
+      continue;
+    }
+    if (kick.scored()) {
       kick.team() == home_side ? score.set_home(score.home() + 1) : score.set_away(score.away() + 1);
     }
+    auto& outcomes = kick.team() == home_side ? *score.mutable_home_kicks() : *score.mutable_away_kicks();
+    if (outcomes.size() == max_kicks_shown) {
+      outcomes.erase(outcomes.begin());
+    }
+    outcomes.Add(kick.scored());
   }
-  state.clear_kicks();
 }
 
 void keep_listed(incident_list& list, std::uint64_t previous_feed_seq) {
@@ -114,11 +154,19 @@ void match_tracker::apply(const event& next) {
   if (content.frame) {
     apply_frame(state_, next.time_ms, *content.frame);
   } else if (content.period) {
+    if (*content.period == period_state::first_half && !state_.has_period()) {
+      kick_off(state_, next.time_ms);
+    }
     begin_period(state_, *content.period, next.time_ms);
   } else if (content.action) {
     incident& action = *content.action;
     action.set_seq(next.seq);
     action.set_time_ms(next.time_ms);
+    action.set_own_goal(action.type() == incident::goal &&
+                        content.own_goal.value_or(is_own_goal(state_, action)));
+    action.set_in_shootout(action.type() == incident::card &&
+                           state_.period().name() == period_state::shootout);
+    note_sides(state_, action);
     if (action.type() == incident::retract) {
       cancel(state_, action);
     } else {
@@ -132,13 +180,13 @@ void match_tracker::apply(const event& next) {
 std::string match_tracker::figures(std::uint64_t previous_feed_seq) const {
   match_state shown = state_;
   mark_second_yellows(*shown.mutable_incidents());
+  count_card_colours(shown);
   total_kicks(shown);
   keep_listed(*shown.mutable_incidents(), previous_feed_seq);
-  incident_list& substitutions = *shown.mutable_substitutions();
-  substitutions.erase(
-      std::remove_if(substitutions.begin(), substitutions.end(), std::mem_fn(&incident::retracted)),
-      substitutions.end());
-  keep_listed(substitutions, previous_feed_seq);
+  for (incident_list* list : {shown.mutable_substitutions(), shown.mutable_kicks()}) {
+    list->erase(std::remove_if(list->begin(), list->end(), std::mem_fn(&incident::retracted)), list->end());
+    keep_listed(*list, previous_feed_seq);
+  }
   return shown.SerializeAsString();
 }
 

@@ -3,11 +3,12 @@
 #include <algorithm>
 #include <cmath>
 
+#include "overlay/match/match_clock.h"
+#include "overlay/match/players.h"
+
 namespace touchline::overlay {
 namespace {
 
-constexpr int max_players = 128;
-constexpr millis max_gap_ms = 5000;
 /// More than a stamp may run ahead of the origin's clock: only a clock that was reset steps back so far.
 constexpr millis clock_reset_ms = 15'000;
 constexpr millis speed_smoothing_ms = 400;
@@ -25,7 +26,7 @@ std::int64_t distance_cm(const spot& from, const spot& to) {
 void advance_time(match_state& state, millis elapsed_ms) {
   const bool continuous = elapsed_ms > 0 && elapsed_ms <= max_gap_ms;
   if (team_state* holder = team_of(state, state.holder());
-      holder != nullptr && continuous && state.has_ball()) {
+      holder != nullptr && continuous && state.has_ball() && in_play(state)) {
     holder->set_possession_ms(holder->possession_ms() + static_cast<std::uint64_t>(elapsed_ms));
   }
   state.clear_ball();
@@ -41,22 +42,22 @@ void advance_time(match_state& state, millis elapsed_ms) {
 void add_step(match_state& state, player_state& player, const spot& to) {
   const millis taken_ms = player.unseen_ms();
   const std::int64_t step_cm = std::min(distance_cm(player.at(), to), max_speed_cm_s * taken_ms / 1000);
-  player.set_distance_cm(player.distance_cm() + static_cast<std::uint64_t>(step_cm));
-  if (team_state* team = team_of(state, player.team())) {
-    team->set_distance_cm(team->distance_cm() + static_cast<std::uint64_t>(step_cm));
-  }
   const millis weight_ms = std::min(taken_ms, speed_smoothing_ms);
   const std::int64_t blended =
       step_cm * 1000 / taken_ms * weight_ms + player.speed_cm_s() * (speed_smoothing_ms - weight_ms);
   player.set_speed_cm_s(static_cast<std::uint32_t>(blended / speed_smoothing_ms));
+  if (!in_play(state)) {
+    return;
+  }
   player.set_top_speed_cm_s(std::max(player.top_speed_cm_s(), player.speed_cm_s()));
+  player.set_distance_cm(player.distance_cm() + static_cast<std::uint64_t>(step_cm));
+  if (team_state* team = team_of(state, player.team())) {
+    team->set_distance_cm(team->distance_cm() + static_cast<std::uint64_t>(step_cm));
+  }
 }
 
 void update_position(match_state& state, const player_position& position) {
-  player_state& player = player_named(state, position.id);
-  if (position.team != no_side) {
-    player.set_team(position.team);
-  }
+  player_state& player = tracked_player(state, position.id, position.team);
   if (player.has_at() && player.unseen_ms() > 0) {
     add_step(state, player, position.at);
   }
@@ -68,7 +69,7 @@ void update_position(match_state& state, const player_position& position) {
 void update_possession(match_state& state) {
   std::int64_t nearest_cm = ball_control_cm + 1;
   for (const player_state& player : state.players()) {
-    if (player.has_at() && player.unseen_ms() == 0 && player.team() != no_side) {
+    if (in_frame(player) && player.team() != no_side) {
       if (const std::int64_t apart_cm = distance_cm(player.at(), state.ball()); apart_cm < nearest_cm) {
         nearest_cm = apart_cm;
         state.set_holder(player.team());
@@ -99,27 +100,18 @@ void apply_frame(match_state& state, millis time_ms, const tracking_frame& frame
   }
 }
 
-player_state& player_named(match_state& state, const std::string& id) {
-  auto& players = *state.mutable_players();
-  const auto named = [&id](const player_state& player) { return player.id() == id; };
-  if (const auto found = std::find_if(players.begin(), players.end(), named); found != players.end()) {
-    return *found;
+void kick_off(match_state& state, millis time_ms) {
+  if (!state.has_frame_ms() || state.frame_ms() - time_ms > max_gap_ms) {
+    return;
   }
-  if (players.size() >= max_players) {
-    players.erase(std::max_element(players.begin(), players.end(), [](const auto& a, const auto& b) {
-      return a.unseen_ms() < b.unseen_ms();
-    }));
+  for (team_state* team : {state.mutable_home(), state.mutable_away()}) {
+    team->clear_possession_ms();
+    team->clear_distance_cm();
   }
-  player_state& added = *players.Add();
-  added.set_id(id);
-  return added;
-}
-
-team_state* team_of(match_state& state, side team) {
-  if (team == no_side) {
-    return nullptr;
+  for (player_state& player : *state.mutable_players()) {
+    player.clear_distance_cm();
+    player.clear_top_speed_cm_s();
   }
-  return team == home_side ? state.mutable_home() : state.mutable_away();
 }
 
 }  // namespace touchline::overlay

@@ -3,20 +3,19 @@
 // little older is dropped. After a long gap, or a long step back, players are placed afresh.
 #pragma once
 
-#include <string>
-
 #include "overlay/input/event_content.h"
 #include "overlay/state.pb.h"
 #include "util/types.h"
 
 namespace touchline::overlay {
 
+/// Tracking that is silent for longer has stopped.
+constexpr millis max_gap_ms = 5000;
+
+/// Distance, top speed and possession count only while the match is in play.
 void apply_frame(match_state& state, millis time_ms, const tracking_frame& frame);
 
-/// Adds the player if need be. When there are too many, the one unseen for longest makes room.
-player_state& player_named(match_state& state, const std::string& id);
-
-/// Null for no_side.
-team_state* team_of(match_state& state, side team);
+/// Drops the figures of the warm-up, unless the kick-off is reported so late that they are of the match too.
+void kick_off(match_state& state, millis time_ms);
 
 }  // namespace touchline::overlay

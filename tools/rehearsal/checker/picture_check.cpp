@@ -44,7 +44,7 @@ std::vector<band> bands_of(const json& descriptor) {
   std::vector<band> bands{{band_column::score, band_part::figures, pixels::score_figures(descriptor)},
                           {band_column::score, band_part::caption, pixels::score_caption(descriptor, style)},
                           {band_column::sponsor, band_part::whole, pixels::sponsor_whole(descriptor, "")}};
-  if (pixels::is_whole_band(descriptor.at("stats").get<std::string>())) {
+  if (pixels::is_whole_band(descriptor.at("stats").get<std::string>(), !descriptor.contains("tracking"))) {
     bands.push_back({band_column::stats, band_part::whole, pixels::stats_whole(descriptor)});
   } else {
     bands.push_back({band_column::stats, band_part::caption, pixels::stats_caption(descriptor, style)});

@@ -1,0 +1,198 @@
+// What a follower of the game would notice: own goals, the colour of cards, shirt numbers, breaks and
+// banners.
+#include <gmock/gmock.h>
+
+#include "overlay/folded_match.h"
+
+namespace touchline::overlay {
+namespace {
+
+using ::testing::ElementsAre;
+using ::testing::HasSubstr;
+using util::json;
+
+class football : public ::testing::Test, protected folded_match {
+ protected:
+  std::uint64_t report(std::string_view members, millis ago_ms = 0) { return add(now_ms - ago_ms, members); }
+  void period(std::string_view name) { report(fmt::format(R"("type":"period","period":"{}")", name)); }
+  std::uint64_t card(std::string_view player, std::string_view colour) {
+    return report(fmt::format(R"("type":"card","team":"away","player":"{}","colour":"{}")", player, colour));
+  }
+  std::uint64_t kick(std::string_view team, bool scored) {
+    return report(
+        fmt::format(R"("type":"shootout_kick","team":"{}","player":"h9","scored":{})", team, scored));
+  }
+  void retract(std::uint64_t seq) { report(fmt::format(R"("type":"retract","ref":{})", seq)); }
+  void track(std::string_view home_id, double home_x, std::string_view away_id, double away_x) {
+    report(fmt::format(
+        R"("type":"tracking","ball":{{"x":{1},"y":0}},"players":[)"
+        R"({{"id":"{0}","team":"home","x":{1},"y":0}},{{"id":"{2}","team":"away","x":{3},"y":0}}])",
+        home_id, home_x, away_id, away_x));
+  }
+
+  /// The descriptor of the next segment, which then lasts `duration_ms`.
+  json next(std::uint16_t stats = 0, millis duration_ms = 2000) {
+    sealed = seal_at(now_ms, sealed);
+    now_ms += duration_ms;
+    return json::parse(descriptors(info, sealed).of({.stats = stats}));
+  }
+  std::vector<std::string> banners(int segments, millis duration_ms = 2000) {
+    std::vector<std::string> texts;
+    texts.reserve(segments);
+    for (int count = 0; count < segments; ++count) {
+      texts.push_back(next(0, duration_ms).value("/banner/text"_json_pointer, ""));
+    }
+    return texts;
+  }
+  json figures_of(std::string_view stats) { return json::parse(layer(stats)); }
+
+  model::match_info info = match_with(R"({"languages":["en"],"stats":["score","radar"],"sponsors":["a"],
+      "players":{"9":"Somebody","away:9":"Kim","a4":"Bea"}})");
+  millis now_ms = 1799100000000;
+  model::seal sealed;
+};
+
+TEST_F(football, red_cards_are_counted_apart) {
+  card("a1", "yellow");
+  EXPECT_EQ(layer("score"), R"({"home":0,"away":0,"cards":{"home":0,"away":1}})");
+  card("a1", "yellow");
+  const std::uint64_t straight = card("a2", "red");
+  EXPECT_EQ(figures_of("score")["red_cards"].dump(), R"({"home":0,"away":2})");
+  card("a1", "red");
+  EXPECT_EQ(figures_of("player:a1")["red_cards"], 1) << "one player is sent off once";
+  retract(straight);
+  report(R"("type":"card","team":"home")");
+  EXPECT_EQ(layer("score"), R"({"home":0,"away":0,"cards":{"home":1,"away":3},)"
+                            R"("red_cards":{"home":0,"away":1},"other_cards":{"home":1,"away":0}})");
+}
+
+TEST_F(football, a_caution_is_not_carried_into_the_shootout) {
+  card("a1", "yellow");
+  period("shootout");
+  card("a1", "yellow");
+  EXPECT_EQ(next()["events"][1]["text"], "Yellow card");
+}
+
+TEST_F(football, an_own_goal_counts_for_the_side_and_not_for_the_player) {
+  track("h9", 0, "a4", 9);
+  const std::uint64_t goal = report(R"("type":"goal","team":"home","player":"a4")");
+  const json shown = next();
+  EXPECT_EQ(shown["score"]["home"], 1);
+  EXPECT_THAT(
+      shown["events"][0].dump(),
+      HasSubstr(R"("team":"home","player":"a4","player_name":"Bea","own_goal":true,"text":"Own goal")"));
+  EXPECT_EQ(figures_of("player:a4")["goals"], 0);
+  report(R"("type":"goal","team":"away","player":"a4")");
+  retract(goal);
+  EXPECT_EQ(figures_of("player:a4")["goals"], 1);
+}
+
+TEST_F(football, without_tracking_an_own_goal_is_declared_or_known_from_an_id_that_is_no_shirt_number) {
+  card("a4", "yellow");
+  card("9", "yellow");
+  report(R"("type":"goal","team":"home","player":"a4")");
+  report(R"("type":"goal","team":"home","player":9)");
+  report(R"("type":"goal","team":"home","player":9,"ownGoal":true)");
+  const json events = next()["events"];
+  EXPECT_EQ(events[2]["text"], "Own goal");
+  EXPECT_EQ(events[3]["text"], "Goal!");
+  EXPECT_EQ(events[4]["text"], "Own goal");
+  EXPECT_EQ(events[4]["player_name"], "Kim");
+  EXPECT_THAT(parse_events(R"({"seq":1,"time":1,"type":"goal","team":"home","own_goal":"yes"})").error,
+              HasSubstr("true or false"));
+}
+
+TEST_F(football, both_sides_and_an_official_may_have_one_number) {
+  for (const int step : {0, 1}) {
+    now_ms += 1000;
+    track("9", step, "9", 20 + (3 * step));
+    report(R"("type":"tracking","players":[{"id":9,"team":"referee","x":40,"y":0}])");
+  }
+  report(R"("type":"goal","team":"away","player":9)");
+  report(R"("type":"card","team":"home","player":9,"colour":"yellow")");
+  EXPECT_EQ(layer("radar"), R"({"ball":[1.0,0.0],"home":{"9":[1.0,0.0]},"away":{"9":[23.0,0.0]}})");
+  EXPECT_THAT(layer("player:away:9"), HasSubstr(R"({"id":"9","team":"away","at":[23.0,0.0],"metres":3,)"));
+  EXPECT_THAT(layer("player:away:9"), HasSubstr(R"("goals":1,"cards":0)"));
+  EXPECT_THAT(layer("player:home:9"), HasSubstr(R"("goals":0,"cards":1)"));
+  const json events = next()["events"];
+  EXPECT_EQ(events[0]["player_name"], "Kim");
+  EXPECT_FALSE(events[1].contains("player_name")) << "the catalogue does not say which 9 is Somebody";
+}
+
+TEST_F(football, a_frame_with_one_player_in_two_places_is_refused) {
+  EXPECT_THAT(parse_events(R"({"seq":1,"time":1,"type":"tracking","players":[)"
+                           R"({"id":9,"team":"H","x":1,"y":1},{"id":"9","team":"home","x":2,"y":2}]})")
+                  .error,
+              HasSubstr(R"("9" twice)"));
+}
+
+TEST_F(football, the_warm_up_and_the_break_add_to_no_total) {
+  double x = 0;
+  const auto run_for_two_seconds = [&] {
+    for (int step = 0; step < 2; ++step) {
+      now_ms += 1000;
+      track("h9", x += 5, "a4", -20);
+    }
+  };
+  run_for_two_seconds();
+  period("first_half");
+  EXPECT_EQ(layer("possession"), R"({"home":null,"away":null})");
+  run_for_two_seconds();
+  period("half_time");
+  run_for_two_seconds();
+  EXPECT_EQ(figures_of("distance")["home"], 10);
+}
+
+TEST_F(football, a_layer_says_when_its_tracking_is_not_live) {
+  EXPECT_EQ(next(1)["tracking"], "none");
+  track("h9", 0, "a4", 9);
+  EXPECT_FALSE(next(1, 6000).contains("tracking"));
+  const json stale = next(1);
+  EXPECT_EQ(stale["tracking"], "stopped");
+  EXPECT_EQ(stale["tracking_text"], "No live data");
+  EXPECT_FALSE(next(0).contains("tracking")) << "the score needs none";
+}
+
+TEST_F(football, the_shootout_has_its_takers_and_misses) {
+  kick("home", true);
+  kick("away", false);
+  retract(kick("home", false));
+  const json shown = next();
+  EXPECT_EQ(shown["shootout_kicks"].dump(), R"({"home":[true],"away":[false]})");
+  EXPECT_EQ(shown["kicks"].size(), 2U);
+  EXPECT_THAT(shown["kicks"][1].dump(), HasSubstr(R"("player":"h9","scored":false,"text":"Missed")"));
+}
+
+TEST_F(football, a_card_just_after_a_goal_has_its_turn) {
+  report(R"("type":"goal","team":"home")", 1000);
+  card("a4", "red");
+  EXPECT_THAT(banners(10), ElementsAre("Goal!", "Goal!", "Goal!", "Red card", "Red card", "Red card",
+                                       "Red card", "Red card", "Red card", ""));
+}
+
+TEST_F(football, a_goal_goes_first_and_every_substitution_follows_however_long_segments_are) {
+  for (const char* player : {"h1", "h2"}) {
+    report(fmt::format(R"("type":"substitution","team":"home","off":"{0}","on":"{0}0")", player));
+  }
+  report(R"("type":"goal","team":"home")");
+  EXPECT_THAT(banners(4, 20'000), ElementsAre("Goal!", "Substitution", "Substitution", ""));
+}
+
+TEST_F(football, a_late_report_has_a_banner_unless_it_is_old_news) {
+  report(R"("type":"card","team":"home","colour":"red")", 600'000);
+  report(R"("type":"card","team":"home","colour":"yellow")", 40'000);
+  EXPECT_THAT(banners(3, 6000), ElementsAre("Yellow card", "Yellow card", ""));
+  period("half_time");
+  report(R"("type":"card","team":"home","colour":"red")", 40'000);
+  EXPECT_THAT(banners(1), ElementsAre(""));
+}
+
+TEST_F(football, a_retraction_takes_the_banner_from_what_it_cancels) {
+  const std::uint64_t goal = report(R"("type":"goal","team":"home")");
+  next();
+  retract(goal);
+  EXPECT_THAT(banners(2, 12'000), ElementsAre("Goal disallowed", ""));
+}
+
+}  // namespace
+}  // namespace touchline::overlay
