@@ -20,6 +20,10 @@ std::string checksum_of(const fs::path& file) {
 
 }  // namespace
 
+bool backup_folder::has_blob(const std::string& hash) const {
+  return fs::exists(blobs() / hash) && checksum_of(blobs() / hash) == hash;
+}
+
 void backup_folder::write_manifest(const cluster::data_owner& restored) const {
   nlohmann::json files;
   for (const fs::directory_entry& entry : fs::recursive_directory_iterator(path)) {
@@ -35,7 +39,15 @@ void backup_folder::write_manifest(const cluster::data_owner& restored) const {
 }
 
 cluster::data_owner backup_folder::verify() const {
-  if (!fs::exists(path / manifest_name)) {
+  std::error_code unreadable;
+  const bool finished = fs::exists(path / manifest_name, unreadable);
+  if (unreadable) {
+    throw std::system_error(
+        unreadable,
+        fmt::format("give {0} to the user that the nodes run as, with 'sudo chown -R touchline: {0}'",
+                    path.string()));
+  }
+  if (!finished) {
     throw std::runtime_error(
         fmt::format("{} is not a finished backup: it has no {}", path.string(), manifest_name));
   }

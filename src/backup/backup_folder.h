@@ -1,7 +1,7 @@
-// What a backup's folder holds. The manifest is written last, so a folder that has one is complete.
+// What a backup's folder holds. The manifest is written last, so a folder that has one is finished.
 //
 //   manifest.json   the cluster's id, a seed for the ids of restored stores, and each file's SHA-256
-//   keys.json       the store's keys in etcd: matches, seals, events, final totals and the cluster map
+//   keys.json       the store's keys in etcd: matches, seals, events, totals and the cluster map
 //   blobs/HASH      the segments, logos and large batches of events that those refer to
 //   edges/NAME.db   each edge's session replicas
 #pragma once
@@ -13,6 +13,8 @@
 
 namespace touchline::backup {
 
+enum class missing_blobs : std::uint8_t { refuse, accept };
+
 struct backup_folder {
   std::filesystem::path path;
 
@@ -20,6 +22,9 @@ struct backup_folder {
   [[nodiscard]] std::filesystem::path blobs() const { return path / "blobs"; }
   [[nodiscard]] std::filesystem::path edges() const { return path / "edges"; }
   [[nodiscard]] std::filesystem::path edge(const std::string& name) const { return edges() / (name + ".db"); }
+
+  /// Whether it has an intact copy. The hash is in hex.
+  [[nodiscard]] bool has_blob(const std::string& hash) const;
 
   /// Lists every file that is there now. Throws.
   void write_manifest(const cluster::data_owner& restored) const;

@@ -2,11 +2,14 @@
 
 #include <fmt/format.h>
 
-#include "backup/backup_folder.h"
+#include <algorithm>
+
+#include "backup/store_contents.h"
 #include "cluster/data_folder.h"
+#include "cluster/map_check.h"
 #include "io/socket.h"
 #include "origin/etcd/member_disk.h"
-#include "origin/etcd/store_loader.h"
+#include "origin/etcd/store_locator.h"
 #include "store/sqlite_file.h"
 #include "util/bytes.h"
 #include "util/files.h"
@@ -16,10 +19,13 @@ namespace {
 
 namespace fs = std::filesystem;
 
-void copy_durably(const fs::path& from, const fs::path& to) {
-  fs::create_directories(to.parent_path());
-  util::write_file(to, util::read_file(from));
-}
+constexpr const char* unstarted_mark = "restored";
+
+/// What the origins are given.
+struct store_contents {
+  origin::stored_keys keys;
+  std::set<std::string> blobs;
+};
 
 void require_stopped(const cluster::node_settings& node) {
   try {
@@ -30,50 +36,109 @@ void require_stopped(const cluster::node_settings& node) {
   }
 }
 
-void restore_node(const backup_folder& from, const cluster::data_owner& owner,
-                  const cluster::node_settings& node) {
+void require_same_nodes(const cluster::cluster_map& map, const cluster::cluster_map& roster) {
+  for (int id = 0; id < map.nodes_size(); ++id) {
+    if (id >= roster.nodes_size() || roster.nodes(id).name() != map.nodes(id).name()) {
+      throw std::runtime_error(fmt::format(
+          "the settings lack the backup's node {}, or have it in another place. Hosts and ports may change, "
+          "but keep the nodes' names and order",
+          map.nodes(id).name()));
+    }
+  }
+}
+
+store_contents read_store(const backup_folder& from, const cluster::cluster_map& roster,
+                          missing_blobs policy) {
+  store_contents store{.keys = origin::read_keys(from.keys())};
+  cluster::cluster_map map = map_in(store.keys);
+  require_same_nodes(map, roster);
+  cluster::set_addresses(map, roster);
+  store.keys[origin::map_key] = map.SerializeAsString();
+
+  if (const auto lacking = replicas_lacking(map, [&](auto& edge) { return fs::exists(from.edge(edge)); });
+      !lacking.empty()) {
+    throw std::runtime_error(
+        fmt::format("the backup lacks most replicas of a shard ({}); use another", fmt::join(lacking, ", ")));
+  }
+  store.blobs = blobs_named_in(store.keys);
+  const std::size_t named = store.blobs.size();
+  const std::size_t missing = std::erase_if(store.blobs, [&](auto& hash) { return !from.has_blob(hash); });
+  if (missing > 0 && policy == missing_blobs::refuse) {
+    throw std::runtime_error(
+        fmt::format("the backup lacks {} of the {} segments, logos and batches of events that it names. Use "
+                    "another, or add --partial to restore the rest",
+                    missing, named));
+  }
+  return store;
+}
+
+void copy_durably(const fs::path& from, const fs::path& to) {
+  fs::create_directories(to.parent_path());
+  util::write_file(to, util::read_file(from));
+}
+
+void write_data(const backup_folder& from, const store_contents& store, const cluster::data_owner& owner,
+                const cluster::node_settings& node, const fs::path& to) {
+  if (node.role == cluster::process_role::origin) {
+    origin::write_keys(to / origin::keys_to_load, store.keys);
+    for (const std::string& hash : store.blobs) {
+      copy_durably(from.blobs() / hash, to / "blobs-1" / hash);
+    }
+  } else if (fs::exists(from.edge(node.name))) {
+    copy_durably(from.edge(node.name), to / "ledger.db");
+    store::sqlite_file(to / "ledger.db").set_owner(owner.label());
+  }
+  util::write_file(to / unstarted_mark, "");
+}
+
+/// Only renames files, and makes empty ones.
+void switch_over(const cluster::node_settings& node, const cluster::data_owner& owner) {
   if (node.role == cluster::process_role::etcd) {
     const origin::member_disk disk(node.data_dir);
     disk.set_log_aside({});
     disk.mark_unused();
-    return;
-  }
-  cluster::open_data_folder(node.data_dir, owner.cluster_id);
-  cluster::reassign_data_folder(node.data_dir, owner);
-  if (node.role == cluster::process_role::origin) {
-    copy_durably(from.keys(), node.data_dir / origin::keys_to_load);
-    std::error_code no_blobs;
-    for (const fs::directory_entry& blob : fs::directory_iterator(from.blobs(), no_blobs)) {
-      copy_durably(blob, node.data_dir / "blobs-1" / blob.path().filename());
-    }
-  } else if (fs::exists(from.edge(node.name))) {
-    copy_durably(from.edge(node.name), node.data_dir / "ledger.db");
-    store::sqlite_file(node.data_dir / "ledger.db").set_owner(owner.label());
+  } else if (cluster::place_of(node.data_dir, owner) != node.data_dir) {
+    cluster::reassign_data_folder(node.data_dir, owner);
   }
 }
 
 }  // namespace
 
 void restore_backup(const fs::path& folder, const std::vector<cluster::node_settings>& nodes,
-                    std::uint32_t attempt) {
+                    std::uint32_t attempt, missing_blobs policy) {
   const backup_folder from{folder};
   cluster::data_owner owner = from.verify();
   owner.store = util::stable_hash(owner.store, attempt);
+  std::vector<const cluster::node_settings*> unwritten;
   for (const cluster::node_settings& node : nodes) {
     if (node.owner.cluster_id != owner.cluster_id) {
       throw std::runtime_error(
           "the backup is of another cluster; use the settings and keys that it ran with");
     }
     require_stopped(node);
-    if (cluster::has_held(node.data_dir, owner)) {
-      throw std::runtime_error(
-          fmt::format("{} has been restored from this backup before; add --attempt {} on every host",
-                      node.name, attempt + 1));
+    if (node.role == cluster::process_role::etcd) {
+      continue;
+    }
+    cluster::open_data_folder(node.data_dir, owner.cluster_id);
+    if (const std::optional<fs::path> place = cluster::place_of(node.data_dir, owner); !place) {
+      unwritten.push_back(&node);
+    } else if (!fs::exists(*place / unstarted_mark)) {
+      throw std::runtime_error(fmt::format(
+          "{} has run from this backup before; add --attempt {} on every host", node.name, attempt + 1));
     }
   }
-  for (const cluster::node_settings& node : nodes) {
-    restore_node(from, owner, node);
+  const store_contents store = read_store(from, nodes.front().roster, policy);
+  for (const cluster::node_settings* node : unwritten) {
+    cluster::add_set_aside(node->data_dir, owner,
+                           [&](const fs::path& to) { write_data(from, store, owner, *node, to); });
   }
+  for (const cluster::node_settings& node : nodes) {
+    switch_over(node, owner);
+  }
+}
+
+void note_start(const fs::path& data_dir) {
+  fs::remove(data_dir / unstarted_mark);
 }
 
 }  // namespace touchline::backup

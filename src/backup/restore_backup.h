@@ -7,13 +7,18 @@
 #include <filesystem>
 #include <vector>
 
+#include "backup/backup_folder.h"
 #include "cluster/config/settings.h"
 
 namespace touchline::backup {
 
-/// What the nodes' data folders held is set aside. Throws before it changes anything if the backup is damaged
-/// or another cluster's, or a node is running or has had this attempt before.
+/// What the nodes' data folders held is set aside, once every node's new data is on disk. Throws before that
+/// if the backup is damaged, incomplete or another cluster's, or a node is running or has run this attempt
+/// before. So a restore that fails can be repeated.
 void restore_backup(const std::filesystem::path& folder, const std::vector<cluster::node_settings>& nodes,
-                    std::uint32_t attempt);
+                    std::uint32_t attempt, missing_blobs policy);
+
+/// A node calls this before it uses its data. The attempt that restored it cannot be repeated from then on.
+void note_start(const std::filesystem::path& data_dir);
 
 }  // namespace touchline::backup

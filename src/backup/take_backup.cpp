@@ -8,10 +8,8 @@
 #include <thread>
 
 #include "backup/backup_folder.h"
+#include "backup/store_contents.h"
 #include "ctl/operator_client.h"
-#include "origin/etcd/store_loader.h"
-#include "origin/etcd/store_locator.h"
-#include "origin/metadata/match_metadata.h"
 #include "util/bytes.h"
 #include "util/files.h"
 
@@ -23,115 +21,110 @@ using util::json;
 
 constexpr int max_attempts = 10;
 constexpr std::chrono::seconds attempt_gap{2};
-constexpr millis request_timeout_ms = 20'000;
+constexpr millis page_timeout_ms = 6000;
+constexpr millis transfer_timeout_ms = 20'000;
 
 struct store_dump {
   std::string cluster_id;
   std::string store;
   origin::stored_keys keys;
-
-  [[nodiscard]] cluster::cluster_map map() const {
-    cluster::cluster_map parsed;
-    if (const auto found = keys.find(origin::map_key);
-        found == keys.end() || !parsed.ParseFromString(found->second)) {
-      throw std::runtime_error("the cluster has no map yet; wait until it is healthy");
-    }
-    return parsed;
-  }
 };
 
-std::set<std::string> blobs_named_in(const origin::stored_keys& keys) {
-  std::map<match_id, origin::match_metadata> matches;
-  for (const auto& [key, value] : keys) {
-    if (const auto parsed = origin::parse_key(key)) {
-      matches[parsed->match].absorb(*parsed, {key, value, 1});
-    }
-  }
-  std::set<std::string> hashes;
-  for (const auto& [id, match] : matches) {
-    match.list_blobs(hashes);
-  }
-  return hashes;
-}
-
-/// Why the copies are too few. Empty if they will do.
-std::string lacking_majority(const cluster::cluster_map& map,
-                             const std::map<node_id, std::string>& failures) {
-  for (const cluster::shard_entry& shard : map.shards()) {
-    std::vector<std::string> missing;
-    for (const node_id replica : shard.replicas()) {
-      if (failures.contains(replica)) {
-        missing.push_back(failures.at(replica));
-      }
-    }
-    if (2 * std::ssize(missing) >= shard.replicas_size()) {
-      return fmt::format("too few replicas of a shard could be copied:\n  {}", fmt::join(missing, "\n  "));
-    }
-  }
-  return "";
+std::string cause_of(const http::fetched& failure) {
+  const json problem = util::parse_json(failure.body).value_or(nullptr);
+  return problem.is_object() ? problem.value("detail", "") : failure.body;
 }
 
 class copier {
  public:
-  copier(const ctl::cluster_file& cluster, backup_folder to)
-      : origins_(ctl::origins_of(cluster)), client_(ctl::client_options_for(cluster)), to_(std::move(to)) {}
+  copier(const ctl::cluster_file& cluster, backup_folder to, missing_blobs policy)
+      : origins_(ctl::origins_of(cluster).nodes),
+        authorization_(fmt::format("Authorization: Bearer {}\r\n", cluster.operator_token)),
+        client_(ctl::client_options_for(cluster)),
+        to_(std::move(to)),
+        policy_(policy) {}
 
-  /// Why it must be tried again. Empty if the backup is complete.
-  std::string attempt(std::vector<std::string>& left_out) const {
+  /// Why it must be tried again. Empty if the backup has been made.
+  std::string attempt(backup_gaps& gaps) {
     for (const fs::path& part : {to_.edges(), to_.blobs()}) {
       fs::remove_all(part);
       fs::create_directory(part);
     }
-    const store_dump before = dump({"map"});
-    const cluster::cluster_map map = before.map();
-    std::map<node_id, std::string> failures;
-    left_out.clear();
-    for (int id = 0; id < map.nodes_size(); ++id) {
-      const cluster::node_entry& node = map.nodes(id);
+    store_dump kept = dump({"map", "totals"});
+    const cluster::cluster_map map = map_in(kept.keys);
+    std::map<std::string, std::string> failures;
+    gaps = {};
+    for (const cluster::node_entry& node : map.nodes()) {
       if (node.role() != cluster::edge || node.state() == cluster::removed) {
         continue;
       }
-      if (const std::string failure = copy_edge(node, before.store); !failure.empty()) {
-        left_out.push_back(node.name());
-        failures[id] = node.name() + ": " + failure;
+      if (const std::string failure = copy_edge(node, kept.store); !failure.empty()) {
+        gaps.edges.push_back(node.name());
+        failures[node.name()] = failure;
       }
     }
-    if (std::string lacking = lacking_majority(map, failures); !lacking.empty()) {
-      return lacking;
+    std::string lacking;
+    for (const std::string& name :
+         replicas_lacking(map, [&](auto& edge) { return fs::exists(to_.edge(edge)); })) {
+      lacking += fmt::format("\n  {}: {}", name, failures[name]);
     }
-    const store_dump after = dump({"map", "feed"});
-    if (after.store != before.store || after.map().epoch() != map.epoch()) {
+    if (!lacking.empty()) {
+      return "too few replicas of a shard could be copied:" + lacking;
+    }
+    if (map_in(dump({"map"}, kept.store).keys).epoch() != map.epoch()) {
       return "the cluster map kept changing; wait until machines have stopped coming and going";
     }
-    origin::write_keys(to_.keys(), after.keys);
-    copy_blobs(blobs_named_in(after.keys));
-    to_.write_manifest({after.cluster_id, cluster::random_store_id()});
+    kept.keys.merge(copy_feed(kept.store, gaps));
+    origin::write_keys(to_.keys(), kept.keys);
+    to_.write_manifest({kept.cluster_id, cluster::random_store_id()});
     return "";
   }
 
  private:
-  [[nodiscard]] http::fetched call(const std::string& url, std::string_view verb,
-                                   const std::string& target) const {
-    const std::string authorization = fmt::format("Authorization: Bearer {}\r\n", origins_.operator_token);
-    return http::fetch(url, {verb, target, authorization, {}, request_timeout_ms}, client_);
+  [[nodiscard]] http::fetched call(const std::string& url, std::string_view verb, const std::string& target,
+                                   millis timeout_ms = transfer_timeout_ms) const {
+    return http::fetch(url, {verb, target, authorization_, {}, timeout_ms}, client_);
   }
 
-  [[nodiscard]] store_dump dump(std::initializer_list<const char*> folders) const {
-    store_dump found;
+  /// The first 200, or else what each origin said. The origin that gives it is asked first next time.
+  http::fetched ask_origins(const std::string& target, millis timeout_ms) {
+    http::fetched failures;
+    for (auto origin = origins_.begin(); origin != origins_.end(); ++origin) {
+      http::fetched answer = call(origin->url, "GET", target, timeout_ms);
+      if (answer.status == 200) {
+        std::ranges::rotate(origins_, origin);
+        return answer;
+      }
+      failures.body += fmt::format("\n  {}: {}", origin->name, cause_of(answer));
+    }
+    return failures;
+  }
+
+  /// As of one revision. Throws if a page is of another store than `store`, or than the first page.
+  store_dump dump(std::initializer_list<const char*> folders, const std::string& store = {}) {
+    store_dump found{.store = store};
     std::uint64_t revision = 0;
     for (const char* folder : folders) {
       for (std::string after;;) {
-        const json page = ctl::request_cluster(
-            origins_, "GET", fmt::format("/v1/backup/keys/{}?revision={}&after={}", folder, revision, after));
+        const http::fetched answer = ask_origins(
+            fmt::format("/v1/backup/keys/{}?revision={}&after={}", folder, revision, after), page_timeout_ms);
+        if (answer.status != 200) {
+          throw std::runtime_error("no backup was made, because no origin could read the store:" +
+                                   answer.body);
+        }
+        const json page = json::parse(answer.body);
+        if (!found.store.empty() && page.at("store") != found.store) {
+          throw std::runtime_error(
+              "no backup was made, because the cluster changed to another store meanwhile");
+        }
         found.cluster_id = page.at("cluster");
         found.store = page.at("store");
         revision = page.at("revision");
         if (page.at("keys").empty()) {
           break;
         }
-        for (const auto& [key, value] : page.at("keys").items()) {
-          found.keys[after = key] = util::from_base64url(value.get<std::string>()).value_or("");
-        }
+        found.keys.merge(origin::decode_keys(page.at("keys").get<origin::stored_keys>()));
+        after = std::prev(page.at("keys").end()).key();
       }
     }
     return found;
@@ -141,8 +134,11 @@ class copier {
   [[nodiscard]] std::string copy_edge(const cluster::node_entry& node, const std::string& store) const {
     const http::fetched made = call(node.public_url(), "POST", "/v1/backup");
     const json copy = util::parse_json(made.body).value_or(nullptr);
-    if (made.status != 201 || copy.at("store") != store) {
-      return copy.is_object() ? copy.value("detail", "it is in another store") : made.body;
+    if (made.status != 201) {
+      return fmt::format("it made no copy ({})", cause_of(made));
+    }
+    if (copy.at("store") != store) {
+      return "it is in another store";
     }
     std::string bytes;
     while (bytes.size() < copy.at("bytes")) {
@@ -150,7 +146,7 @@ class copier {
           call(node.public_url(), "GET",
                fmt::format("/v1/backup/{}/{}", copy.at("copy").get<std::string>(), bytes.size()));
       if (piece.status != 200 || piece.body.empty()) {
-        return "its copy broke off: " + piece.body;
+        return "its copy broke off: " + cause_of(piece);
       }
       bytes += piece.body;
     }
@@ -158,48 +154,83 @@ class copier {
     return "";
   }
 
-  /// A live match's oldest segments pass out of retention meanwhile, and are left out.
-  void copy_blobs(const std::set<std::string>& hashes) const {
-    std::vector<std::string> urls = origins_.urls(ctl::process_role::origin);
-    for (const std::string& hash : hashes) {
-      http::fetched blob;
-      for (std::size_t tried = 0; blob.status != 200 && blob.status != 404; ++tried) {
-        if (tried == urls.size()) {
-          throw std::runtime_error("no origin could supply a segment: " + blob.body);
-        }
-        std::ranges::rotate(urls, urls.begin() + (tried == 0 ? 0 : 1));
-        blob = call(urls.front(), "GET", "/v1/backup/blobs/" + util::to_hex(hash));
+  /// Why it failed. Empty if it did not.
+  std::string copy_blob(const std::string& hash) {
+    const http::fetched blob = ask_origins("/v1/backup/blobs/" + hash, transfer_timeout_ms);
+    if (blob.status != 200) {
+      return blob.body;
+    }
+    if (util::to_hex(util::sha256(blob.body)) != hash) {
+      return " it was altered on the way";
+    }
+    util::write_file(to_.blobs() / hash, blob.body);
+    return "";
+  }
+
+  /// Gives the matches' keys, having copied every blob that they name. A live match's oldest segments pass
+  /// out of retention meanwhile. Only newer keys can show that, and those are then the ones to keep.
+  origin::stored_keys copy_feed(const std::string& store, backup_gaps& gaps) {
+    origin::stored_keys keys = dump({"feed"}, store).keys;
+    std::set<std::string> named = blobs_named_in(keys);
+    std::set<std::string> tried;
+    for (auto next = named.begin(); next != named.end();) {
+      const std::string hash = *next++;
+      const std::string failure = tried.insert(hash).second ? copy_blob(hash) : "";
+      if (failure.empty()) {
+        continue;
       }
-      if (blob.status == 200) {
-        util::write_file(to_.blobs() / util::to_hex(hash), blob.body);
+      keys = dump({"feed"}, store).keys;
+      named = blobs_named_in(keys);
+      next = named.begin();
+      if (!named.contains(hash)) {
+        tried.erase(hash);
+      } else if (policy_ == missing_blobs::refuse) {
+        throw std::runtime_error(fmt::format(
+            "no backup was made, because no origin could supply {}, a segment, logo or batch of events that "
+            "the store names:{}\nBring the origins back. If it is lost for good, add --partial",
+            hash, failure));
       }
     }
+    gaps.blobs = std::ranges::count_if(named, [this](auto& hash) { return !fs::exists(to_.blobs() / hash); });
+    return keys;
   }
 
-  ctl::cluster_file origins_;
+  std::vector<ctl::node_record> origins_;
+  std::string authorization_;
   http::http_client_options client_;
   backup_folder to_;
+  missing_blobs policy_;
 };
 
-}  // namespace
-
-std::vector<std::string> take_backup(const ctl::cluster_file& cluster, const fs::path& folder) {
-  if (fs::exists(folder) && !fs::is_empty(folder)) {
-    throw std::runtime_error(fmt::format("{} is not empty; name a new folder", folder.string()));
-  }
-  fs::create_directories(folder);
-  fs::permissions(folder, fs::perms::owner_all);
-  const copier from(cluster, {folder});
+backup_gaps copy_cluster(copier from) {
   for (int attempt = 1;; ++attempt) {
-    std::vector<std::string> left_out;
-    const std::string blocker = from.attempt(left_out);
+    backup_gaps gaps;
+    const std::string blocker = from.attempt(gaps);
     if (blocker.empty()) {
-      return left_out;
+      return gaps;
     }
     if (attempt == max_attempts) {
       throw std::runtime_error("no backup was made, because " + blocker);
     }
     std::this_thread::sleep_for(attempt_gap);
+  }
+}
+
+}  // namespace
+
+backup_gaps take_backup(const ctl::cluster_file& cluster, const fs::path& folder, missing_blobs policy) {
+  if (fs::exists(folder) && !fs::is_empty(folder)) {
+    throw std::runtime_error(fmt::format("{} is not empty; name a new folder", folder.string()));
+  }
+  fs::create_directories(folder);
+  fs::permissions(folder, fs::perms::owner_all);
+  try {
+    return copy_cluster({cluster, {folder}, policy});
+  } catch (const std::exception&) {  // so that the command can be repeated
+    for (const fs::directory_entry& part : fs::directory_iterator(folder)) {
+      fs::remove_all(part);
+    }
+    throw;
   }
 }
 

@@ -56,7 +56,9 @@ void finish_move(const fs::path& folder, const std::string& next) {
   if (const std::vector<std::string> previous = labels_in(folder, owner_mark); !previous.empty()) {
     const bool claimable = previous.size() == 1 && !previous.front().ends_with(store_text(no_store));
     const fs::path destination = folder / set_aside / (claimable ? previous.front() : unclaimable_label());
-    log::warn("data of another cluster or store is set aside", {{"folder", destination.string()}});
+    if (!data_in(folder).empty()) {
+      log::warn("data of another cluster or store is set aside", {{"folder", destination.string()}});
+    }
     move_data(folder, destination);
     for (const std::string& label : previous) {
       fs::remove(folder / (owner_mark + label));
@@ -110,8 +112,26 @@ void reassign_data_folder(const fs::path& folder, const data_owner& next) {
   }
 }
 
-bool has_held(const fs::path& folder, const data_owner& owner) {
-  return fs::exists(folder / (owner_mark + owner.label())) || fs::exists(folder / set_aside / owner.label());
+std::optional<fs::path> place_of(const fs::path& folder, const data_owner& owner) {
+  if (fs::exists(folder / (owner_mark + owner.label()))) {
+    return folder;
+  }
+  const fs::path aside = folder / set_aside / owner.label();
+  return fs::exists(aside) ? std::optional(aside) : std::nullopt;
+}
+
+void add_set_aside(const fs::path& folder, const data_owner& owner,
+                   const std::function<void(const fs::path&)>& write) {
+  const fs::path draft = folder / set_aside / "draft";
+  fs::remove_all(draft);
+  fs::create_directories(draft);
+  try {
+    write(draft);
+  } catch (const std::exception&) {
+    fs::remove_all(draft);
+    throw;
+  }
+  fs::rename(draft, folder / set_aside / owner.label());
 }
 
 }  // namespace touchline::cluster

@@ -4,6 +4,8 @@
 #pragma once
 
 #include <filesystem>
+#include <functional>
+#include <optional>
 #include <string>
 
 #include "cluster/data_owner.h"
@@ -16,7 +18,12 @@ data_owner open_data_folder(const std::filesystem::path& folder, const std::stri
 /// Gives an opened folder to another store. None of its files may be open. Throws.
 void reassign_data_folder(const std::filesystem::path& folder, const data_owner& next);
 
-/// Whether the folder is this owner's, or has some of its data set aside.
-bool has_held(const std::filesystem::path& folder, const data_owner& owner);
+/// Where the folder has this owner's data: itself, or a folder that is set aside. Nothing if it has none.
+std::optional<std::filesystem::path> place_of(const std::filesystem::path& folder, const data_owner& owner);
+
+/// Has `write` fill a new folder, and sets that aside for an owner that has no data here: all of it, or
+/// nothing if `write` throws or the process dies.
+void add_set_aside(const std::filesystem::path& folder, const data_owner& owner,
+                   const std::function<void(const std::filesystem::path&)>& write);
 
 }  // namespace touchline::cluster

@@ -3,6 +3,7 @@
 
 #include "backup/restore_backup.h"
 #include "backup/take_backup.h"
+#include "cluster/config/keys.h"
 #include "main/cluster_option.h"
 #include "main/command.h"
 #include "main/host_options.h"
@@ -15,18 +16,45 @@ struct backup_options {
   host_options here;
   std::filesystem::path folder;
   std::uint32_t attempt = 1;
+  bool partial = false;
+
+  [[nodiscard]] backup::missing_blobs policy() const {
+    return partial ? backup::missing_blobs::accept : backup::missing_blobs::refuse;
+  }
 };
 
 int back_up(const backup_options& options) {
-  const std::vector<std::string> left_out =
-      backup::take_backup(ctl::read_cluster_file(options.cluster), options.folder);
-  if (!left_out.empty()) {
+  const backup::backup_gaps gaps =
+      backup::take_backup(ctl::read_cluster_file(options.cluster), options.folder, options.policy());
+  if (!gaps.edges.empty()) {
     fmt::print("These edges could not be copied, but other replicas have their data: {}\n",
-               fmt::join(left_out, ", "));
+               fmt::join(gaps.edges, ", "));
   }
-  fmt::print("The backup is complete: {}\nIt does not hold the settings and keys, which a restore needs.\n",
-             options.folder.string());
-  return 0;
+  if (gaps.blobs > 0) {
+    fmt::print("The backup lacks {} segments, logos or batches of events, so restore it with --partial: {}\n",
+               gaps.blobs, options.folder.string());
+  } else {
+    fmt::print("The backup is complete: {}\n", options.folder.string());
+  }
+  fmt::print("It does not hold the settings and keys, which a restore needs.\n");
+  return gaps.blobs > 0 ? 1 : 0;
+}
+
+/// Every member needs the same certificate, so only a host that runs them all can issue a new one itself.
+void require_etcd_certificate(const cluster::settings_file& file,
+                              const std::vector<cluster::node_settings>& here) {
+  const auto members = std::ranges::count(here, ctl::process_role::etcd, &cluster::node_settings::role);
+  const std::vector<std::string> hosts = cluster::etcd_hosts(file);
+  if (members == 0 || cluster::etcd_certificate_fits(file)) {
+    return;
+  }
+  if (members < std::ssize(hosts)) {
+    throw std::runtime_error(
+        "etcd's certificate does not name the origin hosts of these settings. Run 'touchline keys' in the "
+        "folder that 'touchline init' wrote, copy each host's keys to it, and run this again");
+  }
+  cluster::issue_etcd_files(file.resolve(file.keys_dir), hosts);
+  fmt::print("etcd has a new certificate, for {}.\n", fmt::join(hosts, ", "));
 }
 
 int restore(const backup_options& options) {
@@ -34,7 +62,8 @@ int restore(const backup_options& options) {
   for (const ctl::node_record& node : options.here.nodes()) {
     nodes.push_back(cluster::load_node_settings(options.here.settings, node.name, options.here.data_dir));
   }
-  backup::restore_backup(options.folder, nodes, options.attempt);
+  backup::restore_backup(options.folder, nodes, options.attempt, options.policy());
+  require_etcd_certificate(cluster::read_settings_file(options.here.settings), nodes);
   for (const cluster::node_settings& node : nodes) {
     fmt::print("Restored {}\n", node.data_dir.string());
   }
@@ -46,6 +75,8 @@ action declare_backup(CLI::App& app) {
   auto options = std::make_shared<backup_options>();
   add_cluster_option(app, options->cluster);
   app.add_option("folder", options->folder, "A new folder for the backup")->required();
+  app.add_flag("--partial", options->partial,
+               "Go on without segments, logos or events that no origin supplies");
   app.footer("Example:\n  touchline backup --cluster live backups/after-the-final");
   return [options] { return back_up(*options); };
 }
@@ -58,6 +89,8 @@ action declare_restore(CLI::App& app) {
       ->check(CLI::ExistingDirectory);
   app.add_option("--attempt", options->attempt,
                  "Counts the restores from this backup; the same on every host (1)");
+  app.add_flag("--partial", options->partial,
+               "Go on without segments, logos or events that the backup lacks");
   app.footer(R"(Stop the whole cluster, and run this on every host. What the nodes held is set aside.
 
 Examples:

@@ -6,15 +6,41 @@
 
 #include "cluster/config/host_certificates.h"
 #include "cluster/config/host_keys.h"
+#include "cluster/config/keys.h"
 #include "cluster/config/secrets_file.h"
 #include "ctl/cluster_layout.h"
 #include "ctl/key_rotation.h"
+#include "http/http_client.h"
 #include "main/cluster_option.h"
 #include "main/command.h"
 #include "util/files.h"
 
 namespace touchline::cli {
 namespace {
+
+/// Members trust only their own certificate, so those that run must change it by a rotation.
+void follow_origin_hosts(const cluster::settings_file& file) {
+  if (cluster::etcd_certificate_fits(file)) {
+    return;
+  }
+  const std::filesystem::path keys_dir = file.resolve(file.keys_dir);
+  static_cast<void>(cluster::read_operators_secrets(keys_dir));
+  const auto runs = [&](const cluster::node_section& node) {  // any answer will do, so plain HTTP does
+    return node.role == cluster::process_role::origin &&
+           http::fetch("http://" + cluster::host_and_port(node.host, node.port),
+                       {.target = "/healthz", .timeout_ms = 3000}, {})
+                   .status != 0;
+  };
+  if (std::ranges::any_of(file.nodes, runs)) {
+    fmt::print(
+        "etcd's certificate does not name every origin host. Replace it with 'touchline rotate {} start', or "
+        "stop the origins and run this again.\n",
+        ctl::etcd_authority);
+    return;
+  }
+  cluster::issue_etcd_files(keys_dir, cluster::etcd_hosts(file));
+  fmt::print("etcd has a new certificate, for the new origin hosts. Stop any old ones before you copy it.\n");
+}
 
 action declare_keys(CLI::App& app) {
   auto dir = std::make_shared<std::filesystem::path>();
@@ -26,6 +52,7 @@ Example:
   return [dir] {
     const cluster::settings_file file = cluster::read_settings_file(*dir / cluster::settings_file_name);
     cluster::issue_host_certificates(file);
+    follow_origin_hosts(file);
     cluster::write_host_keys(file);
     ctl::record_cluster(file, *dir / "cluster.json");
     fmt::print("Copy {}/HOST/keys to each host.\n", cluster::host_keys_folder(file).string());

@@ -4,6 +4,7 @@
 #include <cmath>
 #include <csignal>
 
+#include "backup/restore_backup.h"
 #include "cluster/config/key_reloader.h"
 #include "cluster/data_folder.h"
 #include "cluster/link_policy.h"
@@ -56,6 +57,7 @@ rpc::mesh_options mesh_options(const cluster::node_settings& settings, const clu
 
 /// Runs an edge or an origin until a signal stops it, or it learns of another store, which it then returns.
 std::optional<cluster::store_id> run_in_store(cluster::node_settings settings) {
+  backup::note_start(settings.data_dir);
   io::loop loop;
   const cluster::key_reloader keys(loop, settings);
   bool signalled = false;

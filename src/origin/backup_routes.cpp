@@ -21,7 +21,7 @@ bool backup_routes::handle(const http::request& request, const http::response_ha
   }
   const admin::path_parts path = admin::split_path(request.path);
   const std::string_view kind = request.verb == http::method::get && path.size() == 4 ? path[2] : "";
-  if (kind == "keys" && (path[3] == "feed" || path[3] == "map")) {
+  if (kind == "keys" && (path[3] == "feed" || path[3] == "map" || path[3] == "totals")) {
     send_keys(path[3], request, reply);
   } else if (const auto hash = kind == "blobs" ? util::from_hex(path[3]) : std::nullopt) {
     send_blob(*hash, reply);
@@ -61,7 +61,7 @@ void backup_routes::send_blob(std::string_view hash, const http::response_handle
     if (bytes) {
       reply.respond({.content_type = "application/octet-stream", .headers = http::no_store, .tail = bytes});
     } else {
-      reply.problem(404, "No origin in reach has that blob.");
+      reply.problem(503, "This origin lacks that blob, and no other supplied it in time.");
     }
   });
 }

@@ -18,6 +18,15 @@ fs::path with_suffix(fs::path path, std::string_view suffix) {
   return path += suffix;
 }
 
+/// NAME.damaged, or else NAME.damaged.2 and so on: an earlier copy may hold what no other file does.
+fs::path unused_damaged_name(const fs::path& path) {
+  fs::path name = with_suffix(path, ".damaged");
+  for (int number = 2; fs::exists(name); ++number) {
+    name = with_suffix(path, fmt::format(".damaged.{}", number));
+  }
+  return name;
+}
+
 class sqlite_disk final : public disk {
  public:
   sqlite_disk(io::loop& owner, fs::path path, file_owner claim)
@@ -104,8 +113,9 @@ class sqlite_disk final : public disk {
 
   /// Says what became of the old file.
   std::string replace_file() {
-    const fs::path aside = with_suffix(path_, ".damaged");
+    fs::path aside = path_;
     try {
+      aside = unused_damaged_name(path_);
       move_to(aside);
       sqlite_file fresh(path_);
       fresh.set_owner(claim_.label);

@@ -1,5 +1,6 @@
 // The real disk: one SQLite file, worked by a thread of its own.
-// A corrupt file is renamed to NAME.damaged, and what is intact in it is copied to a new one.
+// A corrupt file is renamed to NAME.damaged, or .damaged.2 and so on, and what is intact in it is copied to a
+// new one.
 #pragma once
 
 #include <filesystem>

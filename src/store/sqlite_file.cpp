@@ -153,8 +153,7 @@ void sqlite_file::check(int code) const {
   if (code == SQLITE_IOERR || code == SQLITE_CANTOPEN) {
     cause += ": " + std::generic_category().message(sqlite3_system_errno(database_.get()));
   }
-  // The statements are fixed, so a plain error means that the file's schema is not the one written here.
-  throw file_error(cause, code == SQLITE_CORRUPT || code == SQLITE_NOTADB || code == SQLITE_ERROR);
+  throw file_error(cause, code == SQLITE_CORRUPT || code == SQLITE_NOTADB);
 }
 
 void sqlite_file::execute(const char* sql) {

@@ -1,4 +1,5 @@
 // Backing up a running cluster, and restoring it onto empty disks or over newer data.
+#include <absl/strings/str_replace.h>
 #include <gmock/gmock.h>
 
 #include "faults/disks.h"
@@ -18,6 +19,48 @@ class backups : public ::testing::Test {
   [[nodiscard]] outcome restore(const std::string& attempt = "1") const {
     return run_program({"restore", "--settings", cluster.file().settings_file, "--attempt", attempt, folder});
   }
+  void stop_every_node() {
+    for (const ctl::node_record& node : std::vector(cluster.file().nodes)) {
+      cluster.kill(node.name);
+    }
+  }
+  void start_every_node() {
+    for (const ctl::node_record& node : std::vector(cluster.file().nodes)) {
+      cluster.restart(node.name);
+    }
+    cluster.wait_until_healthy();
+  }
+  /// As a backup would be if it had never had the file.
+  void leave_out(const std::string& name) const {
+    util::json manifest = util::json::parse(util::read_file(folder + "/manifest.json"));
+    ASSERT_EQ(manifest["files"].erase(name), 1U);
+    util::write_file(folder + "/manifest.json", util::dump(manifest));
+    std::filesystem::remove(folder + "/" + name);
+  }
+  /// The settings and keys in another folder, with the origins on other hosts. Gives the settings file.
+  [[nodiscard]] std::string move_origins(const std::filesystem::path& to) const {
+    std::string settings = util::read_file(cluster.file().settings_file);
+    for (const std::string& origin : cluster.file().names(ctl::process_role::origin)) {
+      const std::string host = cluster.file().node(origin).host;
+      const std::string moved = "127.222" + host.substr(host.find('.', 4));
+      absl::StrReplaceAll({{'"' + host + '"', '"' + moved + '"'}}, &settings);
+    }
+    std::filesystem::copy(cluster.dir() / "keys", to / "keys");
+    util::write_file(to / "touchline.toml", settings);
+    return to / "touchline.toml";
+  }
+  static void expect_old_video_in(const std::filesystem::path& dir) {
+    local::local_cluster moved({.dir = dir, .program = TOUCHLINE_PROGRAM});
+    moved.wait_until_healthy(60'000);
+    answer joined;
+    ASSERT_TRUE(eventually([&] {
+      joined = http("POST", moved.file().node("s0-m0").url + "/v1/matches/final/sessions",
+                    ctl::mint_member_token(moved.file().member_secret, "alice"), usual_choice);
+      return joined.status == 201;
+    }));
+    EXPECT_TRUE(
+        http("GET", joined.json()["urls"][0].get<std::string>() + "/0.m4s").body.ends_with("old video"));
+  }
   void restart_from_backup(bool disks_are_lost, const std::string& attempt = "1") {
     const std::vector<ctl::node_record> nodes = cluster.file().nodes;
     for (const ctl::node_record& node : nodes) {
@@ -29,10 +72,7 @@ class backups : public ::testing::Test {
     }
     const outcome restored = restore(attempt);
     ASSERT_EQ(restored.status, 0) << restored.output;
-    for (const ctl::node_record& node : nodes) {
-      cluster.restart(node.name);
-    }
-    cluster.wait_until_healthy();
+    start_every_node();
   }
 
   running_cluster cluster{3, 1};
@@ -74,6 +114,110 @@ TEST_F(backups, nothing_from_after_the_backup_leaks_into_the_restored_store) {
   EXPECT_EQ(http("POST", cluster.url("s0-m0") + "/v1/backup", cluster.file().monitor_token).status, 401);
   EXPECT_EQ(http("GET", cluster.url("origin0") + "/v1/backup/keys/map", cluster.file().monitor_token).status,
             401);
+}
+
+TEST_F(backups, none_is_made_while_no_origin_supplies_a_segment_that_the_store_names) {
+  earn_an_impression(cluster);
+  cluster.kill("origin1");
+  cluster.kill("origin2");
+  cluster.kill("origin0");
+  ASSERT_EQ(faults::wipe_disk(cluster.file().node("origin0").data_dir), "");
+  cluster.restart("origin0");
+  ASSERT_TRUE(eventually([&] { return cluster.operate("origin0", "/v1/backup/keys/map").status == 200; }));
+  const outcome refused = back_up();
+  EXPECT_EQ(refused.status, 2);
+  EXPECT_THAT(refused.output, HasSubstr("no origin could supply"));
+
+  const outcome partial = run_program({"backup", "--cluster", cluster.dir(), "--partial", folder});
+  EXPECT_EQ(partial.status, 1);
+  EXPECT_THAT(partial.output, HasSubstr("lacks 1 "));
+  std::filesystem::remove_all(folder);
+
+  cluster.restart("origin1");
+  cluster.restart("origin2");
+  cluster.wait_until_healthy();
+  EXPECT_THAT(back_up().output, HasSubstr("is complete"));
+  EXPECT_EQ(util::read_file(folder + "/blobs/" + util::to_hex(util::sha256("old video"))), "old video");
+}
+
+TEST_F(backups, one_that_lacks_what_its_keys_name_is_not_restored) {
+  earn_an_impression(cluster);
+  ASSERT_EQ(back_up().status, 0);
+  stop_every_node();
+  leave_out("blobs/" + util::to_hex(util::sha256("old video")));
+  EXPECT_THAT(restore().output, HasSubstr("lacks 1 of the 1 "));
+  const std::vector<std::string> partly{"restore", "--settings", cluster.file().settings_file, "--partial",
+                                        folder};
+  EXPECT_EQ(run_program(partly).status, 0);
+  leave_out("edges/s0-m0.db");
+  leave_out("edges/s1-m0.db");
+  EXPECT_THAT(run_program(partly).output, HasSubstr("lacks most replicas"));
+}
+
+TEST_F(backups, a_restore_that_ran_out_of_space_can_be_repeated) {
+  earn_an_impression(cluster);
+  ASSERT_EQ(back_up().status, 0);
+  stop_every_node();
+  for (const std::string at_the_limit : {"trap '' XFSZ", "ulimit -c 0"}) {  // a write fails; the process dies
+    EXPECT_NE(
+        ctl::child_process({{"sh", "-c", at_the_limit + "; ulimit -f 8; exec \"$@\"", "sh", TOUCHLINE_PROGRAM,
+                             "restore", "--settings", cluster.file().settings_file, folder},
+                            cluster.dir() / "output"})
+            .wait(),
+        0);
+  }
+  for (int repeat = 0; repeat < 2; ++repeat) {
+    const outcome restored = restore();
+    ASSERT_EQ(restored.status, 0) << restored.output;
+  }
+  start_every_node();
+  EXPECT_EQ(settled_total(cluster, "s0-m0", "final"), 1);
+}
+
+TEST_F(backups, impressions_are_reported_lost_if_the_edges_were_left_out_of_a_restore) {
+  earn_an_impression(cluster);
+  ASSERT_EQ(settled_total(cluster, "origin0", "final"), 1);
+  ASSERT_TRUE(eventually(
+      [&] { return !cluster.operate("origin0", "/v1/backup/keys/totals").json()["keys"].empty(); }));
+  ASSERT_EQ(back_up().status, 0);
+  stop_every_node();
+  for (const std::string& origin : cluster.file().names(ctl::process_role::origin)) {
+    ASSERT_EQ(run_program({"restore", "--settings", cluster.file().settings_file, "--host",
+                           cluster.file().node(origin).host, folder})
+                  .status,
+              0);
+  }
+  start_every_node();
+  EXPECT_TRUE(eventually([&] { return !cluster.operate("origin0", "/v1/status").json()["lost"].empty(); }));
+}
+
+TEST_F(backups, one_host_restores_a_cluster_whose_origins_have_new_host_names) {
+  earn_an_impression(cluster);
+  ASSERT_EQ(back_up().status, 0);
+  stop_every_node();
+  const scratch_folder elsewhere;
+  const outcome restored = run_program({"restore", "--settings", move_origins(elsewhere.path()), folder});
+  ASSERT_EQ(restored.status, 0) << restored.output;
+  expect_old_video_in(elsewhere.path());
+}
+
+TEST_F(backups, several_hosts_do_so_once_they_have_new_keys) {
+  earn_an_impression(cluster);
+  ASSERT_EQ(back_up().status, 0);
+  stop_every_node();
+  const scratch_folder elsewhere;
+  const std::string settings = move_origins(elsewhere.path());
+  const auto restore_host = [&](const cluster::node_section& node) {
+    return run_program({"restore", "--settings", settings, "--host", node.host, folder});
+  };
+  const std::vector<cluster::node_section> nodes = cluster::read_settings_file(settings).nodes;
+  EXPECT_THAT(restore_host(nodes.back()).output, HasSubstr("Run 'touchline keys'"));
+  EXPECT_THAT(run_program({"keys", "--dir", elsewhere.path()}).output,
+              HasSubstr("etcd has a new certificate"));
+  for (const cluster::node_section& node : nodes) {
+    ASSERT_EQ(restore_host(node).status, 0);
+  }
+  expect_old_video_in(elsewhere.path());
 }
 
 }  // namespace

@@ -45,6 +45,13 @@ class SqliteDisk : public ::testing::Test {
     return result;
   }
 
+  void execute(const char* sql) const {
+    sqlite3* database = nullptr;
+    sqlite3_open(path.c_str(), &database);
+    EXPECT_EQ(sqlite3_exec(database, sql, nullptr, nullptr, nullptr), SQLITE_OK);
+    sqlite3_close(database);
+  }
+
   testing::scratch_folder folder;
   std::filesystem::path path = folder.path() / "data" / "test.db";
 };
@@ -79,12 +86,28 @@ TEST_F(SqliteDisk, AFileOfGarbageIsSetAside) {
   EXPECT_EQ(read(""), "b=y ");
 }
 
+TEST_F(SqliteDisk, EveryDamagedCopyIsKept) {
+  commit({{action::put, "a", "x"}});
+  for (const char filler : {'1', '2', '3'}) {
+    util::write_file(path, std::string(20'000, filler));
+    read("", health::damaged);
+  }
+  EXPECT_EQ(util::read_file(path.string() + ".damaged").back(), '1');
+  EXPECT_EQ(util::read_file(path.string() + ".damaged.2").back(), '2');
+  EXPECT_EQ(util::read_file(path.string() + ".damaged.3").back(), '3');
+}
+
+TEST_F(SqliteDisk, AnErrorThatIsNotCorruptionLeavesTheFileAlone) {
+  commit({{action::put, "a", "x"}});
+  execute("ALTER TABLE items RENAME TO elsewhere");
+  EXPECT_NE(read("", health::failed).find("no such table"), std::string::npos);
+  execute("ALTER TABLE elsewhere RENAME TO items");
+  EXPECT_EQ(read(""), "a=x ");
+}
+
 TEST_F(SqliteDisk, ANewerFormatIsRefusedAndLeftAlone) {
   commit({{action::put, "a", "x"}});
-  sqlite3* database = nullptr;
-  sqlite3_open(path.c_str(), &database);
-  sqlite3_exec(database, "PRAGMA user_version = 3", nullptr, nullptr, nullptr);
-  sqlite3_close(database);
+  execute("PRAGMA user_version = 3");
   EXPECT_NE(read("", health::failed).find("run the newer release"), std::string::npos);
   EXPECT_FALSE(exists(path.parent_path() / "test.db.damaged"));
 }

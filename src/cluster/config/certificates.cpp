@@ -113,4 +113,11 @@ certified_key issue_certificate(const certified_key& authority, const std::vecto
   return to_pem(certificate.get(), key.get());
 }
 
+bool names_host(const std::string& certificate, const std::string& host) {
+  const owned<X509> parsed(PEM_read_bio_X509(reader_of(certificate).get(), nullptr, nullptr, nullptr),
+                           X509_free);
+  return parsed && (is_ip_address(host) ? X509_check_ip_asc(parsed.get(), host.c_str(), 0)
+                                        : X509_check_host(parsed.get(), host.c_str(), 0, 0, nullptr)) == 1;
+}
+
 }  // namespace touchline::cluster

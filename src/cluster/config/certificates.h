@@ -18,4 +18,7 @@ certified_key make_authority();
 /// server's own certificate.
 certified_key issue_certificate(const certified_key& authority, const std::vector<std::string>& hosts);
 
+/// Whether the first certificate in the PEM text is good for that name or address.
+bool names_host(const std::string& certificate, const std::string& host);
+
 }  // namespace touchline::cluster

@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include <algorithm>
+
 #include "cluster/config/certificates.h"
 #include "util/files.h"
 
@@ -21,6 +23,13 @@ std::vector<std::string> etcd_hosts(const settings_file& file) {
     }
   }
   return hosts;
+}
+
+bool etcd_certificate_fits(const settings_file& file) {
+  const std::string certificate_file = own_etcd_files(file.resolve(file.keys_dir)).certificate_file;
+  return std::ranges::all_of(etcd_hosts(file), [&](const std::string& host) {
+    return names_host(util::read_file(certificate_file), host);
+  });
 }
 
 void issue_etcd_files(const std::filesystem::path& folder, const std::vector<std::string>& hosts) {

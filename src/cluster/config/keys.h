@@ -22,6 +22,8 @@ secrets_file read_operators_secrets(const std::filesystem::path& folder);
 etcd_access own_etcd_files(const std::filesystem::path& folder);
 /// Those of the cluster's own etcd members.
 std::vector<std::string> etcd_hosts(const settings_file& file);
+/// Whether etcd's certificate names all of those.
+bool etcd_certificate_fits(const settings_file& file);
 /// A new authority, and one certificate under it for all of those hosts.
 void issue_etcd_files(const std::filesystem::path& folder, const std::vector<std::string>& hosts);
 

@@ -24,16 +24,19 @@ void write_keys(const std::filesystem::path& file, const stored_keys& keys) {
   util::write_file(file, encoded.dump());
 }
 
-stored_keys read_keys(const std::filesystem::path& file) {
-  auto keys = nlohmann::json::parse(util::read_file(file)).get<stored_keys>();
-  for (auto& [key, value] : keys) {
+stored_keys decode_keys(stored_keys encoded) {
+  for (auto& [key, value] : encoded) {
     std::optional<std::string> decoded = util::from_base64url(value);
     if (!decoded) {
-      throw std::runtime_error(file.string() + " is damaged at " + key);
+      throw std::runtime_error("the backup's keys are damaged at " + key);
     }
     value = std::move(*decoded);
   }
-  return keys;
+  return encoded;
+}
+
+stored_keys read_keys(const std::filesystem::path& file) {
+  return decode_keys(nlohmann::json::parse(util::read_file(file)).get<stored_keys>());
 }
 
 store_loader::store_loader(util::scheduler& clock, etcd& root, cluster::data_owner owner,

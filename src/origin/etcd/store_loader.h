@@ -19,7 +19,8 @@ using stored_keys = std::map<std::string, std::string>;
 /// In an origin's data folder, until it has been loaded.
 constexpr const char* keys_to_load = "restored-keys.json";
 
-/// Both throw.
+/// These throw. In a file, and on the way to one, values are in base64url.
+stored_keys decode_keys(stored_keys encoded);
 void write_keys(const std::filesystem::path& file, const stored_keys& keys);
 stored_keys read_keys(const std::filesystem::path& file);
 

@@ -1,0 +1,55 @@
+#include "backup/store_contents.h"
+
+#include <map>
+
+#include "origin/etcd/store_locator.h"
+#include "origin/metadata/match_metadata.h"
+#include "util/bytes.h"
+
+namespace touchline::backup {
+
+cluster::cluster_map map_in(const origin::stored_keys& keys) {
+  cluster::cluster_map parsed;
+  if (const auto found = keys.find(origin::map_key);
+      found == keys.end() || !parsed.ParseFromString(found->second)) {
+    throw std::runtime_error("the store has no cluster map; back up a cluster once it is healthy");
+  }
+  return parsed;
+}
+
+std::set<std::string> blobs_named_in(const origin::stored_keys& keys) {
+  std::map<match_id, origin::match_metadata> matches;
+  for (const auto& [key, value] : keys) {
+    const auto parsed = origin::parse_key(key);
+    if (parsed && !matches[parsed->match].absorb(*parsed, {key, value, 1})) {
+      throw std::runtime_error("the store's record " + key + " is damaged, or from a later release");
+    }
+  }
+  std::set<std::string> hashes;
+  for (const auto& [id, match] : matches) {
+    match.list_blobs(hashes);
+  }
+  std::set<std::string> names;
+  for (const std::string& hash : hashes) {
+    names.insert(util::to_hex(hash));
+  }
+  return names;
+}
+
+std::vector<std::string> replicas_lacking(const cluster::cluster_map& map,
+                                          const std::function<bool(const std::string&)>& is_copied) {
+  for (const cluster::shard_entry& shard : map.shards()) {
+    std::vector<std::string> lacking;
+    for (const node_id replica : shard.replicas()) {
+      if (const std::string& name = map.nodes(static_cast<int>(replica)).name(); !is_copied(name)) {
+        lacking.push_back(name);
+      }
+    }
+    if (!lacking.empty() && 2 * std::ssize(lacking) >= shard.replicas_size()) {
+      return lacking;
+    }
+  }
+  return {};
+}
+
+}  // namespace touchline::backup

@@ -1,0 +1,23 @@
+// What a store's keys name. A backup is checked against this, both when it is taken and when it is restored.
+#pragma once
+
+#include <functional>
+#include <set>
+#include <string>
+#include <vector>
+
+#include "cluster/map.pb.h"
+#include "origin/etcd/store_loader.h"
+
+namespace touchline::backup {
+
+/// Both throw if a record is missing or cannot be read.
+cluster::cluster_map map_in(const origin::stored_keys& keys);
+/// Hashes in hex.
+std::set<std::string> blobs_named_in(const origin::stored_keys& keys);
+
+/// The replicas without a copy, of a shard that lacks a majority of copies. Empty if no shard does.
+std::vector<std::string> replicas_lacking(const cluster::cluster_map& map,
+                                          const std::function<bool(const std::string& edge)>& is_copied);
+
+}  // namespace touchline::backup
