@@ -22,30 +22,52 @@ function conditionsOf({ sites, origins, matches }) {
     })),
     ...origins.map(({ name, state }) => ({ key: `origin ${name}`, name, state, text: state })),
     ...matches.map(({ name, state }) => ({ key: `match ${name}`, name, state, text: state })),
-  ].filter(({ state }) => state !== "unknown");
+  ];
 }
 
 export class ChangeLog {
   #list;
   /** @type {Map<string, {condition: Condition, line?: HTMLElement}>} */
   #latest = new Map();
+  /** @type {Set<string> | null} What had no known state in the last status. Null before the first. */
+  #unknown = null;
+  #interrupted = false;
 
   /** @param {HTMLElement} list */
   constructor(list) {
     this.#list = list;
   }
 
+  /** Statuses have been missed, so the next may bring changes that are not new. */
+  interrupt() {
+    this.#interrupted = true;
+  }
+
+  /**
+   * A line has a plain time only if the page saw the change happen.
+   * @param {string} key
+   * @param {number} timeMs
+   */
+  #when(key, timeMs) {
+    const unseen = this.#unknown === null || this.#unknown.has(key);
+    if (unseen && !this.#latest.has(key)) return "earlier";
+    return unseen || this.#interrupted ? `by ${clock(timeMs)}` : clock(timeMs);
+  }
+
   /** @param {import("./control-client.js").Status} status */
   update(status) {
-    for (const condition of conditionsOf(status)) {
+    const conditions = conditionsOf(status);
+    for (const condition of conditions) {
       const { key, name, state, text } = condition;
       const before = this.#latest.get(key)?.condition;
-      if (before?.text === text) continue;
-      const time = html("time", {}, clock(status.time));
+      if (state === "unknown" || before?.text === text) continue;
+      const time = html("time", {}, this.#when(key, status.time));
       const line = html("li", { class: state }, time, `${name} `, html("span", {}, text));
       if (before || !NORMAL_STATES.includes(state)) this.#list.prepend(line);
       this.#latest.set(key, { condition, line });
     }
+    this.#unknown = new Set(conditions.filter(({ state }) => state === "unknown").map(({ key }) => key));
+    this.#interrupted = false;
     const lasting = [...this.#latest.values()].filter(({ condition }) =>
       LASTING_STATES.includes(condition.state),
     );

@@ -21,7 +21,8 @@
  * @property {number} x
  * @property {number} y
  * @property {string[]} silent
- * @property {string[]} drained
+ * @property {{name: string, shards: number, viewers: number | null}[]} [draining]
+ * @property {string[]} drained Safe to stop.
  * @property {Record<string, number>} guests
  */
 /** @typedef {Figures & SiteDetails} Site */
@@ -62,16 +63,16 @@ export class OperatorClient {
   }
 
   /**
-   * Fails only once every known node has.
-   * @returns {Promise<Status>}
+   * Fails only once every known node has. `ageMs` is for how long an edge had already held that status.
+   * @returns {Promise<{status: Status, ageMs: number}>}
    */
   async status() {
     for (let attempt = 1; ; attempt++) {
       try {
-        /** @type {Status} */
-        const status = await this.#get("/v1/status");
+        /** @type {{body: Status, headers: Headers}} */
+        const { body: status, headers } = await this.#get("/v1/status");
         this.#nodes = [...new Set([...this.#nodes, ...status.origins.map((origin) => origin.url)])];
-        return status;
+        return { status, ageMs: Number(headers.get("Touchline-Age")) };
       } catch (error) {
         if (error instanceof WrongToken) throw error;
         this.#nodes.push(...this.#nodes.splice(0, 1));
@@ -84,8 +85,8 @@ export class OperatorClient {
    * @param {string} match
    * @returns {Promise<Totals>}
    */
-  totals(match) {
-    return this.#get(`/v1/matches/${encodeURIComponent(match)}/impressions`);
+  async totals(match) {
+    return (await this.#get(`/v1/matches/${encodeURIComponent(match)}/impressions`)).body;
   }
 
   /** @param {string} path */
@@ -98,6 +99,6 @@ export class OperatorClient {
     if (response.status === 401) throw new WrongToken();
     const body = await response.json();
     if (!response.ok) throw new Error(body.detail);
-    return body;
+    return { body, headers: response.headers };
   }
 }

@@ -98,8 +98,14 @@ export function drawSites(sites) {
     );
 }
 
+/** @param {NonNullable<Site["draining"]>[number]} machine */
+function drawDraining({ name, shards, viewers }) {
+  const left = `${count(shards)} shards and ${viewers === null ? "perhaps some" : count(viewers)} viewers left`;
+  return html("li", { class: "warning" }, html("span", {}, "draining"), ` ${name}`, html("small", {}, left));
+}
+
 /**
- * One line for each site that has machines out of service.
+ * One line for each site that has machines out of service, and one for each machine on its way out.
  * @param {Site[]} sites
  */
 export function drawMachines(sites) {
@@ -110,6 +116,7 @@ export function drawMachines(sites) {
   };
   const lines = [
     ...sites.flatMap((site) => line(site, site.silent, "down", "silent")),
+    ...sites.flatMap((site) => site.draining ?? []).map(drawDraining),
     ...sites.flatMap((site) => line(site, site.drained, "draining", "drained")),
   ];
   return lines.length > 0 ? lines : [html("li", {}, "None")];

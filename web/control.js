@@ -9,11 +9,12 @@ import { TotalsPanel } from "./control-totals.js";
 /** @typedef {import("./control-client.js").Status} Status */
 
 const PERIOD_MS = 1000;
+/** By then two statuses have been missed. */
+const STALE_AFTER_MS = 3500;
 const HISTORY_LENGTH = 120;
 const TOKEN_KEY = "touchline.operator";
 /** The worst first. */
 const TROUBLES = ["down", "stalled", "lagging", "unhealthy", "degraded", "full", "draining", "unknown"];
-const MAX_HEADLINE_TROUBLES = 3;
 const MAX_HEADLINE_NAMES = 2;
 
 const changes = new ChangeLog(byId("change-list"));
@@ -22,6 +23,8 @@ const totals = new TotalsPanel();
 const recent = [];
 /** @type {OperatorClient | null} The latest sign-in's. */
 let activeClient = null;
+/** @type {ReturnType<typeof setTimeout> | undefined} */
+let staleTimer;
 
 /** @type {(state: string, text: string) => void} */
 function showHeadline(state, text) {
@@ -42,7 +45,7 @@ function summarise({ origins, matches, sites, network, lost }) {
     const impressions = lost.reduce((sum, loss) => sum + loss.impressions, 0);
     troubles.unshift({ state: "down", text: `at least ${count(impressions)} impressions lost` });
   }
-  const texts = troubles.slice(0, MAX_HEADLINE_TROUBLES).map((trouble) => trouble.text);
+  const texts = troubles.map((trouble) => trouble.text);
   const machines = `${count(network.machines_up)} of ${count(network.machines)} machines up`;
   showHeadline(troubles[0]?.state ?? "ok", [...texts, machines].join(" · "));
 }
@@ -65,8 +68,21 @@ function showStatus(status) {
   totals.listMatches(status.matches);
 }
 
+/** Whatever the page last knew, it now claims nothing to be live or well. */
+function showStale() {
+  byId("room").classList.add("stale");
+  for (const state of document.querySelectorAll(
+    "#origins span, #matches li:not(.ended) span, #sites td:nth-child(2)",
+  )) {
+    state.textContent = "unknown";
+  }
+  showHeadline("down", "No origin answers, so any figures here are old. Still trying.");
+  changes.interrupt();
+}
+
 /** @param {string} reason */
 function signOut(reason) {
+  clearTimeout(staleTimer);
   activeClient = null;
   sessionStorage.removeItem(TOKEN_KEY);
   byId("room").hidden = true;
@@ -79,17 +95,23 @@ function signOut(reason) {
  * @param {OperatorClient} client
  */
 async function follow(client) {
+  /** @param {number} ageMs */
+  const expectNews = (ageMs) => {
+    clearTimeout(staleTimer);
+    staleTimer = setTimeout(showStale, STALE_AFTER_MS - ageMs);
+  };
   activeClient = client;
+  clearTimeout(staleTimer);
   while (activeClient === client) {
-    const status = await client.status().catch((/** @type {Error} */ error) => error);
+    const answer = await client.status().catch((/** @type {Error} */ error) => error);
     if (activeClient !== client) return;
-    if (status instanceof WrongToken) {
+    if (answer instanceof WrongToken) {
       signOut("That is not this cluster's operator token.");
-    } else if (status instanceof Error) {
-      byId("room").classList.add("stale");
-      showHeadline("down", "No origin answers, so any figures here are old. Still trying.");
+    } else if (answer instanceof Error) {
+      showStale();
     } else {
-      showStatus(status);
+      showStatus(answer.status);
+      expectNews(answer.ageMs);
       totals.refresh(client);
     }
     await new Promise((resume) => setTimeout(resume, PERIOD_MS));

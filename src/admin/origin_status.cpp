@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "admin/status.h"
+#include "cluster/map_json.h"
 
 namespace touchline::admin {
 namespace {
@@ -118,17 +119,37 @@ machine_status origin_status::status_of(node_id edge) const {
           .silent = report == nullptr && !heard_of && (listened_long_enough() || state == cluster::dead)};
 }
 
+/// Of a machine that is being drained. Nothing until it has reported since then, or is known to be silent.
+std::optional<std::uint32_t> origin_status::viewers_left(node_id edge, const machine_status& machine) const {
+  if (machine.report == nullptr) {
+    return machine.silent ? std::optional(0U) : std::nullopt;
+  }
+  const std::uint64_t epoch = machine.report->epoch();  // 0 from a machine that has no map
+  const bool current = epoch == 0 || epoch >= view_.node(edge).command_epoch();
+  return current ? std::optional(machine.report->viewers() + machine.report->lingering()) : std::nullopt;
+}
+
 /// Also adds the site's machines to `network`.
-json origin_status::describe_site(site_id id, machine_summary& network) const {
+json origin_status::describe_site(site_id id, const std::vector<int>& shards,
+                                  machine_summary& network) const {
   machine_summary summary;
   json silent = json::array();
+  json draining = json::array();
   json drained = json::array();
   for (const node_id edge : view_.machines_of(id)) {
     const machine_status machine = status_of(edge);
     summary.add(machine);
     network.add(machine);
-    if (machine.drained || machine.silent) {
-      (machine.drained ? drained : silent).push_back(view_.node(edge).name());
+    const std::string& name = view_.node(edge).name();
+    if (!machine.drained) {
+      if (machine.silent) {
+        silent.push_back(name);
+      }
+    } else if (const auto viewers = viewers_left(edge, machine); shards.at(edge) == 0 && viewers == 0U) {
+      drained.push_back(name);
+    } else {
+      draining.push_back(
+          {{"name", name}, {"shards", shards.at(edge)}, {"viewers", viewers ? json(*viewers) : json()}});
     }
   }
   const auto& sites = view_.map().sites();
@@ -136,6 +157,7 @@ json origin_status::describe_site(site_id id, machine_summary& network) const {
   json described{{"name", site.name()}, {"x", site.x()}, {"y", site.y()}};
   described.update(summary.to_json());
   described["silent"] = std::move(silent);
+  described["draining"] = std::move(draining);
   described["drained"] = std::move(drained);
   described["guests"] = json::object();
   for (const auto& [from, count] : summary.guests()) {
@@ -169,9 +191,10 @@ millis origin_status::shown_time_ms() const {
 json origin_status::snapshot() const {
   machine_summary machines;
   json sites = json::array();
+  const std::vector<int> shards = cluster::shards_by_node(view_.map());
   for (site_id id = 0; id < static_cast<site_id>(view_.map().sites_size()); ++id) {
     if (!view_.machines_of(id).empty()) {
-      sites.push_back(describe_site(id, machines));
+      sites.push_back(describe_site(id, shards, machines));
     }
   }
   json origins = json::array();

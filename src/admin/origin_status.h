@@ -54,7 +54,9 @@ class origin_status {
   [[nodiscard]] bool listened_long_enough() const;
   [[nodiscard]] const status_report* recent_report(node_id node) const;
   [[nodiscard]] machine_status status_of(node_id edge) const;
-  [[nodiscard]] util::json describe_site(site_id id, machine_summary& network) const;
+  [[nodiscard]] util::json describe_site(site_id id, const std::vector<int>& shards,
+                                         machine_summary& network) const;
+  [[nodiscard]] std::optional<std::uint32_t> viewers_left(node_id edge, const machine_status& machine) const;
   [[nodiscard]] util::json describe_origin(node_id id) const;
   [[nodiscard]] millis shown_time_ms() const;
 

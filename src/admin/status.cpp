@@ -1,5 +1,7 @@
 #include "admin/status.h"
 
+#include <fmt/format.h>
+
 #include <deque>
 
 #include "admin/status.pb.h"
@@ -29,6 +31,8 @@ status_report difference(const reading& before, const reading& now) {
   status_report report;
   report.set_viewers(now.figures.viewers);
   report.set_capacity(now.figures.capacity);
+  report.set_lingering(now.figures.lingering);
+  report.set_epoch(now.figures.epoch);
   report.set_current(now.figures.current);
   report.set_cut_off(now.figures.cut_off);
   report.set_feed_lag_ms(now.figures.feed_lag_ms);
@@ -109,7 +113,8 @@ void edge_status::serve(http::response_handle reply) {
   const millis now_ms = state_->clock.now_ms();
   state_->wanted_until_ms = now_ms + interest_ms;
   if (now_ms < state_->fresh_until_ms) {
-    reply.json(200, state_->snapshot);
+    const millis age_ms = now_ms + snapshot_lifetime_ms - state_->fresh_until_ms;
+    reply.json(200, state_->snapshot, fmt::format("Touchline-Age: {}\r\n", age_ms));
   } else if (state_->held.size() < max_held_status_requests) {
     state_->held.push_back({reply, now_ms});
   } else {

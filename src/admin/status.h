@@ -31,6 +31,8 @@ struct edge_figures {
   bool cut_off = false;  // see feed/relay/outage_monitor.h
   /// From the sealing of the newest segment to its arrival here.
   millis feed_lag_ms = 0;
+  std::uint32_t lingering = 0;  // see edge/routes/lingering_players.h
+  std::uint64_t epoch = 0;      // of its map
 };
 
 class edge_status {

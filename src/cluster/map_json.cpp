@@ -7,18 +7,6 @@
 namespace touchline::cluster {
 namespace {
 
-std::vector<int> shards_by_node(const cluster_map& map) {
-  std::vector<int> counts(map.nodes_size());
-  for (const shard_entry& shard : map.shards()) {
-    std::set<std::uint32_t> involved(shard.replicas().begin(), shard.replicas().end());
-    involved.insert(shard.successors().begin(), shard.successors().end());
-    for (const std::uint32_t node : involved) {
-      ++counts.at(node);
-    }
-  }
-  return counts;
-}
-
 /// Throws if the document has the wrong shape.
 std::optional<cluster_map> read_roster(const util::json& document) {
   cluster_map roster;
@@ -49,6 +37,18 @@ std::optional<cluster_map> read_roster(const util::json& document) {
 }
 
 }  // namespace
+
+std::vector<int> shards_by_node(const cluster_map& map) {
+  std::vector<int> counts(map.nodes_size());
+  for (const shard_entry& shard : map.shards()) {
+    std::set<std::uint32_t> involved(shard.replicas().begin(), shard.replicas().end());
+    involved.insert(shard.successors().begin(), shard.successors().end());
+    for (const std::uint32_t node : involved) {
+      ++counts.at(node);
+    }
+  }
+  return counts;
+}
 
 util::json to_json(const cluster_map& map) {
   util::json sites = util::json::array();

@@ -2,11 +2,15 @@
 #pragma once
 
 #include <optional>
+#include <vector>
 
 #include "cluster/map.pb.h"
 #include "util/json.h"
 
 namespace touchline::cluster {
+
+/// By node id, how many shards each keeps or is about to.
+std::vector<int> shards_by_node(const cluster_map& map);
 
 /// {"epoch", "sites": [{"name", "x", "y"}], "nodes": [{"name", "role", "site", "url", "peer_address",
 /// "state", "shards"}]}. `shards` counts those that the node keeps, or is about to.

@@ -1,10 +1,10 @@
 #include "ctl/maintenance.h"
 
-#include <absl/strings/numbers.h>
 #include <fmt/format.h>
 
 #include <algorithm>
 #include <chrono>
+#include <map>
 #include <thread>
 
 #include "cluster/map_json.h"
@@ -37,8 +37,7 @@ maintenance::maintenance(cluster_file file, maintenance_limits limits)
     : file_(std::move(file)),
       origins_(origins_of(file_)),
       limits_(limits),
-      client_(client_options_for(file_)),
-      authorisation_(fmt::format("Authorization: Bearer {}\r\n", file_.operator_token)) {}
+      client_(client_options_for(file_)) {}
 
 std::string maintenance::poll_until_clear(millis limit_ms, const std::function<std::string()>& blocker) {
   const auto deadline = std::chrono::steady_clock::now() + std::chrono::milliseconds(limit_ms);
@@ -105,19 +104,25 @@ void maintenance::send_command(const name_list& names, std::string_view what) {
   }
 }
 
-/// A machine that does not answer serves nobody.
-std::uint64_t maintenance::viewers_at(const util::json& entry) {
-  constexpr std::string_view label = "\ntouchline_viewers ";
-  const std::string text =
-      http::fetch(entry.at("url").get<std::string>(),
-                  {.target = "/metrics", .headers = authorisation_, .timeout_ms = 1000}, client_)
-          .body;
-  const std::size_t at = text.find(label);
-  const std::size_t from = at + label.size();
-  double viewers = 0;
-  const bool found =
-      at != std::string::npos && absl::SimpleAtod(text.substr(from, text.find('\n', from) - from), &viewers);
-  return found ? static_cast<std::uint64_t>(viewers) : 0;
+std::string maintenance::drain_blocker(const name_list& machines, std::uint64_t& viewers) {
+  const util::json status = request_cluster(origins_, "GET", "/v1/status");
+  std::map<std::string, util::json> viewers_at;
+  for (const util::json& site : status.at("sites")) {
+    for (const util::json& name : site.at("drained")) {
+      viewers_at[name] = 0;
+    }
+    for (const util::json& machine : site.value("draining", util::json::array())) {
+      viewers_at[machine.at("name")] = machine.at("viewers");
+    }
+  }
+  viewers = 0;
+  for (const std::string& name : machines) {
+    if (viewers_at[name].is_null()) {
+      return fmt::format("the origins cannot tell whether {} has viewers", name);
+    }
+    viewers += viewers_at[name].get<std::uint64_t>();
+  }
+  return "";
 }
 
 std::uint64_t maintenance::drain(const name_list& names) {
@@ -134,12 +139,9 @@ std::uint64_t maintenance::drain(const name_list& names) {
   });
   std::uint64_t viewers = 0;
   poll_until_clear(limits_.for_viewers_ms, [&] {
-    viewers = 0;
-    for (const util::json& entry : entries(leaving)) {
-      viewers += viewers_at(entry);
-    }
-    return viewers == 0 ? "" : "viewers remain";
+    return drain_blocker(leaving, viewers).empty() && viewers == 0 ? "" : "viewers may remain";
   });
+  await([&] { return drain_blocker(leaving, viewers); });
   return viewers;
 }
 
@@ -161,15 +163,16 @@ void maintenance::undrain(const name_list& names) {
   });
 }
 
-void maintenance::remove(const name_list& names) {
+std::uint64_t maintenance::remove(const name_list& names) {
   name_list in_use;
   for (const util::json& entry : entries(machines(names))) {
     if (entry.at("state") != "removed") {
       in_use.push_back(entry.at("name"));
     }
   }
-  drain(in_use);
+  const std::uint64_t viewers = drain(in_use);
   send_command(names, "remove");
+  return viewers;
 }
 
 name_list maintenance::publish(const cluster::cluster_map& roster) {

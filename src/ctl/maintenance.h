@@ -32,7 +32,8 @@ class maintenance {
   std::uint64_t drain(const name_list& names);
   /// Returns when they are healthy and active.
   void undrain(const name_list& names);
-  void remove(const name_list& names);
+  /// Drains them first, and gives the same count.
+  std::uint64_t remove(const name_list& names);
   /// Tells the origins of the sites and nodes that the settings file has gained, and names the new edges.
   name_list publish(const cluster::cluster_map& roster);
 
@@ -42,7 +43,8 @@ class maintenance {
  private:
   void send_command(const name_list& names, std::string_view what);
   std::vector<util::json> entries(const name_list& machines);
-  std::uint64_t viewers_at(const util::json& entry);
+  /// Sets `viewers` to those of these drained machines. If it cannot, it says why.
+  std::string drain_blocker(const name_list& machines, std::uint64_t& viewers);
   /// Polls until `blocker` gives empty text. Gives the last blocker if time runs out.
   static std::string poll_until_clear(millis limit_ms, const std::function<std::string()>& blocker);
   void await(const std::function<std::string()>& blocker) const;
@@ -51,7 +53,6 @@ class maintenance {
   cluster_file origins_;  // only they answer for the map
   maintenance_limits limits_;
   http::http_client_options client_;
-  std::string authorisation_;
 };
 
 }  // namespace touchline::ctl

@@ -128,7 +128,9 @@ class node final : viewer_link {
             .joins_refused = joins_.joins_refused(),
             .current = feed_->current(),
             .cut_off = feed_->cut_off(),
-            .feed_lag_ms = feed_lag_ms_};
+            .feed_lag_ms = feed_lag_ms_,
+            .lingering = router_.lingering(),
+            .epoch = edge_.view.map().epoch()};
   }
 
   millis feed_lag_ms_ = 0;

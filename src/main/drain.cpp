@@ -38,8 +38,11 @@ int undrain(ctl::maintenance& cluster, const ctl::name_list& names) {
 }
 
 int remove(ctl::maintenance& cluster, const ctl::name_list& names) {
-  cluster.remove(names);
+  const std::uint64_t viewers = cluster.remove(names);
   fmt::print("Removed for good: {}\n", fmt::join(names, ", "));
+  if (viewers > 0) {
+    fmt::print("{} viewers would not be moved, and now use their fallbacks.\n", viewers);
+  }
   fmt::print("Stop the processes. Leave their sections in the settings file: ids are never reused.\n");
   return 0;
 }

@@ -37,6 +37,11 @@ void print_machines(const json& site) {
       fmt::print("{}: {}\n", list, fmt::join(site.at(list).get<std::vector<std::string>>(), " "));
     }
   }
+  for (const json& machine : site.value("draining", json::array())) {
+    fmt::print("draining: {}, with {} shards and {} viewers left\n", machine.value("name", ""),
+               machine.value("shards", 0),
+               machine.at("viewers").is_null() ? "unknown" : machine.at("viewers").dump());
+  }
 }
 
 void print_origin(const json& origin) {

@@ -166,6 +166,34 @@ TEST_F(Status, ADrainedSiteThatIsStoppedIsNoFault) {
   EXPECT_EQ(snapshot()["network"]["state"], "ok");
 }
 
+TEST_F(Status, AMachineIsDrainedOnlyOnceItHasNoShardAndNobodyUsesIt) {
+  const auto lists = [&] {
+    run_with_all(2);
+    return json{snapshot()["sites"][0]["draining"], snapshot()["sites"][0]["drained"]};
+  };
+  const auto draining = [](int shards, const json& viewers) {
+    return json{json::array({{{"name", "a-m0"}, {"shards", shards}, {"viewers", viewers}}}), json::array()};
+  };
+  cluster::cluster_map next = view.map();
+  next.set_epoch(2);
+  next.mutable_nodes(0)->set_state(cluster::draining);
+  next.mutable_nodes(0)->set_command_epoch(2);
+  next.add_shards()->add_replicas(0);
+  view.adopt(next);
+  figures = {.epoch = 2};
+  EXPECT_EQ(lists(), draining(1, 0));
+
+  next.set_epoch(3);
+  next.mutable_shards(0)->set_replicas(0, 1);
+  view.adopt(next);
+  figures = {.viewers = 2, .lingering = 1, .epoch = 3};
+  EXPECT_EQ(lists(), draining(0, 3));
+  figures = {.epoch = 1};
+  EXPECT_EQ(lists(), draining(0, nullptr)) << "it has not heard of the drain";
+  figures = {.epoch = 3};
+  EXPECT_EQ(lists(), json({json::array(), json::array({"a-m0"})}));
+}
+
 TEST_F(Status, LostImpressionsAreListedByTheirMatchsName) {
   matches = {{.id = 1, .name = "cup"}, {.id = 2, .name = "final"}};
   cluster::cluster_map next = view.map();

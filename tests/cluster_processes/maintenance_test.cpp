@@ -44,6 +44,22 @@ TEST(maintenance, a_drained_machine_can_be_stopped_and_put_back) {
   EXPECT_EQ(http("POST", cluster.url("origin0") + "/v1/cluster/sites/s0/drain", "wrong token").status, 401);
 }
 
+TEST(maintenance, a_stock_player_counts_against_a_drain_until_it_leaves) {
+  running_cluster cluster(3, 1);
+  cluster.create_match("final");
+  cluster.publish_segment("final", 0, "video");
+  const std::string url = cluster.join("s0-m0", "final").at("urls").at(0);
+  const std::string machine = cluster.node_at(url);
+  ctl::maintenance steps(cluster.file(), {.for_viewers_ms = 2500});
+  steps.drain({machine});
+  ASSERT_TRUE(eventually([&] {
+    return http("GET", url + "/live.m3u8").status == 200 && http("GET", url + "/0.m4s").status == 307;
+  }));
+  EXPECT_TRUE(eventually([&] { return steps.drain({machine}) == 1; }, 20'000));
+  EXPECT_EQ(http("DELETE", url).status, 204);
+  EXPECT_TRUE(eventually([&] { return steps.drain({machine}) == 0; }));
+}
+
 TEST(maintenance, a_load_balancer_can_tell_a_drained_or_unhealthy_edge_with_any_method) {
   running_cluster cluster(3, 1);
   const auto status = [&](const char* verb, const char* path) {

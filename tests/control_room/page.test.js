@@ -124,6 +124,44 @@ test("the control room", async (t) => {
     ]);
   });
 
+  await t.test("names every trouble in its headline", async (t) => {
+    const page = await open(t, DESKTOP, troubledNetwork());
+    assert.match(await page.textContent("#headline"), /origin1 unhealthy · s3 degraded · s4 full/);
+  });
+
+  await t.test("says what a machine has left until it is drained", async (t) => {
+    const status = troubledNetwork();
+    status.sites[5].draining = [{ name: "s5-m0", shards: 34, viewers: 2 }];
+    const page = await open(t, DESKTOP, status);
+    assert.match(await page.textContent("#machines .warning"), /^draining s5-m0.*34 shards and 2 viewers/);
+  });
+
+  await t.test("gives a change a time only if it saw it happen", async (t) => {
+    const status = troubledNetwork();
+    const page = await open(t, DESKTOP, status);
+    const when = (text) => page.locator("#change-list li", { hasText: text }).locator("time").textContent();
+    assert.equal(await when("s0 down"), "earlier");
+    status.sites[9].state = "full";
+    assert.match(await when("s9 full"), /\d\d:\d\d:\d\d$/);
+  });
+
+  await t.test("goes stale while its request still waits, and recovers", async (t) => {
+    const status = troubledNetwork();
+    const page = await open(t, DESKTOP, status);
+    const held = [];
+    await page.evaluate("AbortSignal.timeout = () => new AbortController().signal");
+    const hold = (route) => held.push(route);
+    await page.route("**/v1/status", hold);
+    await eventually("a request that waits", () => held.length === 1);
+    await page.locator("#headline.down", { hasText: "No origin answers" }).waitFor();
+    assert.doesNotMatch(await page.textContent("#matches"), /live/);
+    status.sites[9].state = "full";
+    await held[0].fulfill({ json: status });
+    await page.unroute("**/v1/status", hold);
+    assert.match(await page.locator("#change-list li", { hasText: "s9 full" }).textContent(), /^by \d/);
+    await page.locator("#matches", { hasText: "live" }).waitFor();
+  });
+
   await t.test("puts lost impressions before everything else", async (t) => {
     const lost = [{ match: "final", shard: 3, impressions: 1200 }];
     const page = await open(t, DESKTOP, { ...troubledNetwork(), lost });

@@ -197,6 +197,7 @@ void router::of_track(session_request request, std::string_view rest) {
 void router::dispatch(const session_request& request, std::string_view resource) {
   using enum http::method;
   const http::method verb = request.http.verb;
+  lingering_.note(request, resource);
   if (verb == get && request.track == 0 && resource.starts_with(track_prefix)) {
     of_track(request, resource.substr(track_prefix.size()));
   } else if (verb == get && resource.ends_with(segment_suffix)) {

@@ -6,6 +6,7 @@
 #include "edge/delivery/segment_handler.h"
 #include "edge/delivery/standby_handler.h"
 #include "edge/routes/join_handler.h"
+#include "edge/routes/lingering_players.h"
 #include "edge/routes/playlist_handler.h"
 #include "edge/routes/session_gate.h"
 #include "edge/routes/session_routes.h"
@@ -32,6 +33,8 @@ class router {
   void with_match(std::string_view name, http::response_handle reply,
                   std::function<void(const feed::match&)> found);
 
+  [[nodiscard]] std::uint32_t lingering() const { return lingering_.count(); }
+
  private:
   void join(const http::request& request, std::string_view match, http::response_handle reply);
   void of_session(const http::request& request, std::string_view rest, http::response_handle reply);
@@ -44,6 +47,7 @@ class router {
   auth::sign_in& members_;
   handlers to_;
   session_gate gate_;
+  lingering_players lingering_{edge_};
 };
 
 }  // namespace touchline::edge
