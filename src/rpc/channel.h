@@ -25,7 +25,7 @@ enum class channel : std::uint8_t {
   health = 20,
 };
 
-/// Two nodes have a connection for each, so that large messages cannot hold up the others.
+/// Two nodes may have a connection for each, so that large messages cannot hold up the others.
 enum class lane : std::uint8_t { control, bulk };
 
 struct channel_info {

@@ -15,6 +15,7 @@ namespace {
 constexpr millis sweep_period_ms = 1000;
 
 constexpr std::size_t max_inbound = 1024;
+constexpr std::size_t max_shared_bulk_bytes = std::size_t{96} << 10;
 
 class mesh final : public transport, public mesh_connection::observer {
  public:
@@ -35,7 +36,7 @@ class mesh final : public transport, public mesh_connection::observer {
   bool send(node_id to, channel on, std::string_view bytes) override { return send_parts(to, on, {bytes}); }
 
   bool send_parts(node_id to, channel on, std::initializer_list<std::string_view> parts) override {
-    return context_.options.admits(to) && link_to(to, lane_of(on)).send(on, parts);
+    return context_.options.admits(to) && link_to(to, lane_for(to, on, total_size(parts))).send(on, parts);
   }
 
   void flush() override {
@@ -80,6 +81,17 @@ class mesh final : public transport, public mesh_connection::observer {
 
   mesh_link& link_to(node_id peer, lane on) {
     return links_.try_emplace({peer, on}, context_, peer, on).first->second;
+  }
+
+  /// A little bulk traffic holds nothing up, so it shares the control lane's connection and its packets.
+  [[nodiscard]] lane lane_for(node_id peer, channel on, std::size_t bytes) const {
+    if (lane_of(on) == lane::control || links_.contains({peer, lane::bulk})) {
+      return lane_of(on);
+    }
+    const auto control = links_.find({peer, lane::control});
+    const bool fits = control != links_.end() && control->second.is_open() &&
+                      control->second.queued_bytes(on) + bytes <= max_shared_bulk_bytes;
+    return fits ? lane::control : lane::bulk;
   }
 
   void deliver(node_id from, channel on, std::string_view bytes) {

@@ -1,8 +1,10 @@
 #include "sessions/edge_sessions.h"
 
+#include "sessions/client/delegated_calls.h"
 #include "sessions/client/delivery_writer.h"
 #include "sessions/client/lease_table.h"
 #include "sessions/client/member_admission.h"
+#include "sessions/client/posted_receipts.h"
 #include "sessions/client/preference_change.h"
 #include "sessions/client/session_client.h"
 #include "sessions/edge_metrics.h"
@@ -29,7 +31,9 @@ class edge_sessions_impl final : public edge_sessions {
         quorum_(context.clock, channel_, shards_),
         leases_(context.clock, quorum_),
         deliveries_(context.clock, quorum_),
-        client_(quorum_),
+        delegated_(context.clock, channel_, shards_, context.view, gossip),
+        client_(delegated_),
+        posted_(context.clock, channel_, shards_, context.view, leases_, client_),
         random_(context.random),
         replicas_(context, shards_, channel_, quorum_, *disk_, limits),
         reporter_(replicas_, context.time, gossip),
@@ -71,14 +75,20 @@ class edge_sessions_impl final : public edge_sessions {
 
   void change(const session_claims& session, change_request request, preferences_callback done) override {
     change_preferences({context_.clock, quorum_, random_}, session, std::move(request),
-                       replicas_.highest_version(session), std::move(done));
+                       replicas_.highest_version(session),
+                       [this, session, done = std::move(done)](const preferences_result& result) {
+                         if (result.status == outcome::confirmed) {
+                           leases_.adopt(session, result.chosen);  // so that the very next segment shows it
+                         }
+                         done(result);
+                       });
   }
   void read(const session_claims& session, preferences_callback done) override {
     client_.read(session, std::move(done));
   }
   void record(const session_claims& session, std::vector<impression> seen,
               std::function<void(outcome)> done) override {
-    client_.record(session, seen, std::move(done));
+    posted_.record(session, std::move(seen), std::move(done));
   }
   void note_delivery(match_id match, session_id session, impression delivered) override {
     deliveries_.add(match, session, delivered);
@@ -88,7 +98,7 @@ class edge_sessions_impl final : public edge_sessions {
     client_.end(match, session, from, std::move(done));
   }
   void admit(const admission_request& request, std::function<void(const admission_result&)> done) override {
-    admit_member(quorum_, client_, request, std::move(done));
+    admit_member(delegated_, client_, request, std::move(done));
   }
   void depart(const session_claims& session) override { announce_departure(quorum_, session); }
 
@@ -105,7 +115,9 @@ class edge_sessions_impl final : public edge_sessions {
   quorum_client quorum_;
   lease_table leases_;
   delivery_writer deliveries_;
+  delegated_calls delegated_;
   session_client client_;
+  posted_receipts posted_;
   std::mt19937_64 random_;
   replica_server replicas_;
   totals_reporter reporter_;

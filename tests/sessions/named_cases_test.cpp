@@ -1,6 +1,7 @@
 // Particular histories of faults, played on the simulated cluster.
 #include <ranges>
 
+#include "sessions/sessions.pb.h"
 #include "sessions/simulated_shard.h"
 
 namespace touchline::testing {
@@ -188,9 +189,14 @@ TEST_F(NamedCase, ASeasonOfOldMatchesStaysReadableAndOutOfTheBroadcasts) {
 
   std::size_t largest_broadcast = 0;
   cluster[home].hear = [&](node_id, std::string_view bytes) {
-    largest_broadcast = std::max(largest_broadcast, bytes.size());
+    sessions::wire::broadcast heard;
+    ASSERT_TRUE(heard.ParseFromString(std::string(bytes)));
+    if (world[home].wall_ms() - heard.totals().as_of_ms() < 5000) {  // the simulation also replays old ones
+      largest_broadcast = std::max(largest_broadcast, bytes.size());
+    }
   };
   world.run_for(2000);
+  EXPECT_GT(largest_broadcast, 0);
   EXPECT_LT(largest_broadcast, 250);
 }
 

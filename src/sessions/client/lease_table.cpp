@@ -11,13 +11,14 @@
 namespace touchline::sessions {
 namespace {
 
-constexpr millis renew_again_ms = 400;
 /// Only a frozen machine holds acknowledgements this long. The match's receipts may have closed meanwhile.
 constexpr millis max_ack_age_ms = 5000;
 
 constexpr millis tick_ms = 50;
 constexpr millis gather_urgent_ms = 2;
-constexpr millis refresh_retry_ms = 150;
+constexpr millis max_posted_wait_ms = 400;
+/// A late answer still renews a lease, and a late flush still confirms.
+constexpr millis round_timeout_ms = 10'000;
 constexpr millis refresh_timeout_ms = 400;
 
 /// For each session. Beyond these, acknowledgements and confirmations are dropped, and the player repeats its
@@ -57,6 +58,7 @@ lease_id lease_table::attach(const session_claims& session, bool just_joined) {
   taken.valid_until_ms = just_joined ? now_ms + lease_ms : 0;
   taken.fetched_ms.reset();
   taken.ended = false;
+  taken.renewing = false;
   taken.in = joined;
   taken.place = static_cast<std::uint32_t>(joined->members.size());
   joined->members.push_back(lease);
@@ -84,13 +86,9 @@ void lease_table::detach(lease_id lease) {
 }
 
 std::optional<millis> lease_table::idle_ms(match_id match, shard_id shard, const session_key& key) const {
-  const auto served = matches_.find(match);
-  if (served == matches_.end() || !served->second.groups.contains(shard)) {
-    return std::nullopt;
-  }
-  std::optional<millis> fetched_ms;  // a released lease can outlast the taking of a new one
-  for (const lease_id lease : served->second.groups.at(shard)->members) {
-    fetched_ms = slots_[lease].key == key ? std::max(fetched_ms, slots_[lease].fetched_ms) : fetched_ms;
+  std::optional<millis> fetched_ms;
+  for (const lease_id lease : leases_of(match, shard, key)) {
+    fetched_ms = std::max(fetched_ms, slots_[lease].fetched_ms);
   }
   return time_since(fetched_ms, clock_.now_ms());
 }
@@ -98,7 +96,7 @@ std::optional<millis> lease_table::idle_ms(match_id match, shard_id shard, const
 void lease_table::refresh(lease_id lease, millis margin_ms, std::function<void(bool)> done) {
   const millis now_ms = clock_.now_ms();
   const bool valid = leased(lease, now_ms + margin_ms).has_value();
-  if (valid || now_ms - slots_[lease].requested_ms >= refresh_retry_ms) {
+  if (!slots_[lease].renewing) {
     renew_soon(lease);
   }
   waiters_.push_back(
@@ -134,8 +132,9 @@ void lease_table::queue_ack(lease_id lease, impression seen) {
   if (acks.empty()) {
     held.in->first_ack_ms = clock_.now_ms();
   }
-  if (const lease_ref ref{lease, held.generation};
-      held.ack_place >= acks.size() || acks[held.ack_place].of != ref) {
+  if (const lease_ref ref{lease, held.generation}; held.ack_place >= acks.size() ||
+                                                   acks[held.ack_place].of != ref ||
+                                                   held.in->posted.contains(held.ack_place)) {
     held.ack_place = static_cast<std::uint32_t>(acks.size());
     acks.emplace_back(held.key, ref);
     held.in->schedule->count_ack();
@@ -149,6 +148,48 @@ void lease_table::take_confirmed(lease_id lease, std::vector<segment_number>& ou
   auto& confirmed = slots_[lease].confirmed;
   out.insert(out.end(), confirmed.begin(), confirmed.end());
   confirmed.clear();
+}
+
+void lease_table::adopt(const session_claims& session, const preferences& chosen) {
+  for (const lease_id lease :
+       leases_of(session.match, session.session.shard, session_key::of(session.session))) {
+    if (!ended(lease) && outranks(chosen, slots_[lease].known)) {
+      slots_[lease].known = chosen;
+      on_change_(lease);
+    }
+  }
+}
+
+bool lease_table::post(match_id match, shard_id shard, const session_key& key, const run_list& runs,
+                       std::function<void(bool)> done) {
+  const millis now_ms = clock_.now_ms();
+  for (const lease_id lease : leases_of(match, shard, key)) {
+    if (!leased(lease, now_ms)) {
+      continue;
+    }
+    group& waiting = *slots_[lease].in;
+    waiting.first_ack_ms = waiting.acks.empty() ? now_ms : waiting.first_ack_ms;
+    waiting.posted[waiting.acks.size()] = std::move(done);
+    waiting.acks.emplace_back(key, lease_ref{lease, slots_[lease].generation}, runs);
+    waiting.schedule->send_acks_by(now_ms + posted_wait_ms());
+    return true;
+  }
+  return false;
+}
+
+millis lease_table::posted_wait_ms() const {
+  return std::min(std::ssize(slots_) - std::ssize(free_), max_posted_wait_ms);
+}
+
+/// There can be two, since a released lease can outlast the taking of a new one.
+std::vector<lease_id> lease_table::leases_of(match_id match, shard_id shard, const session_key& key) const {
+  std::vector<lease_id> found;
+  if (const auto served = matches_.find(match);
+      served != matches_.end() && served->second.groups.contains(shard)) {
+    std::ranges::copy_if(served->second.groups.at(shard)->members, std::back_inserter(found),
+                         [&](lease_id lease) { return slots_[lease].key == key; });
+  }
+  return found;
 }
 
 lease_table::slot* lease_table::resolve(lease_ref ref) {
@@ -177,10 +218,9 @@ void lease_table::send_due_round(const std::shared_ptr<group>& of, round_schedul
   using enum round_schedule::round_kind;
   if (now_ms - of->first_ack_ms > max_ack_age_ms) {
     of->acks.clear();
+    of->posted.clear();
   }
-  const bool overdue =
-      now_ms - of->renewed_ms >= max_renewal_age_ms && now_ms - of->tried_ms >= renew_again_ms;
-  if (!of->members.empty() && (due == renewal || overdue)) {
+  if (!of->members.empty() && due == renewal) {
     renew_all(of, now_ms);
   } else if (!of->acks.empty() && due != none) {
     send(*of, take_acks(*of, now_ms));
@@ -189,7 +229,7 @@ void lease_table::send_due_round(const std::shared_ptr<group>& of, round_schedul
 
 void lease_table::renew_soon(lease_id lease) {
   slot& held = slots_[lease];
-  held.requested_ms = clock_.now_ms();
+  held.renewing = true;
   if (held.in->urgent.empty()) {
     urgent_groups_.push_back(held.in);
   }
@@ -207,7 +247,14 @@ void lease_table::renew_urgent() {
         add_record(batch, ref, held->key);
       }
     }
-    send(*each, std::move(batch));
+    const auto on_read = [this, asked = batch.leases](bool /*answered*/) {
+      for (const lease_ref ref : asked) {
+        if (slot* held = resolve(ref)) {
+          held->renewing = false;
+        }
+      }
+    };
+    send(*each, std::move(batch), on_read);
   }
 }
 
@@ -219,7 +266,7 @@ void lease_table::add_record(round& batch, lease_ref ref, const session_key& key
 }
 
 lease_table::round lease_table::take_acks(group& from, millis now_ms) {
-  round batch{.sent_ms = now_ms};
+  round batch{.sent_ms = now_ms, .posted = std::exchange(from.posted, {})};
   batch.leases.reserve(from.acks.size());
   batch.acks.reserve(from.acks.size());
   for (queued_acks& queued : from.acks) {
@@ -248,21 +295,22 @@ void lease_table::renew_all(const std::shared_ptr<group>& due, millis now_ms) {
     metrics().lapsed_rounds.Increment();
     log::warn("leases have lapsed", {{"shard", due->shard}, {"viewers", due->members.size()}});
   }
-  due->tried_ms = now_ms;
-  send(*due, std::move(batch), [due, now_ms] { due->renewed_ms = std::max(due->renewed_ms, now_ms); });
+  send(*due, std::move(batch),
+       [due, now_ms](bool answered) { due->renewed_ms = std::max(due->renewed_ms, answered ? now_ms : 0); });
 }
 
-void lease_table::send(const group& from, round batch, std::function<void()> on_renewed) {
+void lease_table::send(const group& from, round batch, std::function<void(bool)> on_read) {
   wire::batch request;
   request.set_match(from.match);
   request.set_records(std::move(batch.records));
   request.set_idle(std::move(batch.idle));
   request.set_query(wire::record_updates);
   const auto sent = std::make_shared<round>(std::move(batch));
-  call_handlers handlers{.on_answer = [this, sent](const wire::answer& answer) { learn(*sent, answer); }};
-  handlers.on_read = [this, sent, on_renewed = std::move(on_renewed)](bool answered) {
-    if (answered && on_renewed) {
-      on_renewed();
+  call_handlers handlers{.on_answer = [this, sent](const wire::answer& answer) { learn(*sent, answer); },
+                         .timeout_ms = lease_ms};
+  handlers.on_read = [this, sent, on_read = std::move(on_read)](bool answered) {
+    if (on_read) {
+      on_read(answered);
     }
     if (answered) {
       extend(*sent);
@@ -275,7 +323,11 @@ void lease_table::send(const group& from, round batch, std::function<void()> on_
       if (stored) {
         confirm(*sent);
       }
+      for (const auto& [index, done] : sent->posted) {
+        done(stored);
+      }
     };
+    handlers.timeout_ms = round_timeout_ms;
   }
   quorum_.call(from.shard, std::move(request), std::move(handlers));
 }
@@ -285,6 +337,9 @@ void lease_table::learn(round& batch, const wire::answer& answer) {
     const std::size_t index = update.index();
     if (update.has_refused_from() && index < batch.acks.size()) {
       batch.acks[index] = runs_before(batch.acks[index], update.refused_from());
+      if (const auto posted = batch.posted.find(index); posted != batch.posted.end()) {
+        std::exchange(posted->second, [](bool /*confirmed*/) {})(false);
+      }
     }
     slot* held = index < batch.leases.size() ? resolve(batch.leases[index]) : nullptr;
     if (!held || held->ended) {
@@ -320,7 +375,7 @@ void lease_table::extend(const round& batch) {
 
 void lease_table::confirm(const round& batch) {
   for (std::size_t index = 0; index < batch.acks.size(); ++index) {
-    if (slot* held = resolve(batch.leases[index])) {
+    if (slot* held = resolve(batch.leases[index]); held && !batch.posted.contains(index)) {
       for (const run& stored : batch.acks[index]) {
         confirm_run(*held, stored);
       }

@@ -43,6 +43,15 @@ class lease_table {
   void acknowledge(lease_id lease, impression seen);
   void take_confirmed(lease_id lease, std::vector<segment_number>& out);
 
+  /// Takes a confirmed change, if the session is served here.
+  void adopt(const session_claims& session, const preferences& chosen);
+  /// Queues the runs for a round that leaves within posted_wait_ms(). False if the session has no lease here.
+  /// Otherwise `done` may be told later whether all are confirmed.
+  bool post(match_id match, shard_id shard, const session_key& key, const run_list& runs,
+            std::function<void(bool)> done);
+  /// The more viewers there are, the likelier it is that others will share the round.
+  [[nodiscard]] millis posted_wait_ms() const;
+
  private:
   /// Outlives its lease harmlessly: a slot's generation changes when it is freed.
   struct lease_ref {
@@ -55,6 +64,8 @@ class lease_table {
     lease_ref of;
     run_list runs;
   };
+  /// Who waits for those that were posted, by their place among the acknowledgements.
+  using posted_acks = std::map<std::size_t, std::function<void(bool)>>;
   /// The sessions that share their replicas and their match, and so a batch.
   struct group {
     shard_id shard = 0;
@@ -62,9 +73,9 @@ class lease_table {
     round_schedule* schedule = nullptr;  // the match's, which lasts while the group has members
     std::vector<lease_id> members;
     std::vector<queued_acks> acks;
+    posted_acks posted;
     std::vector<lease_ref> urgent;
     millis renewed_ms = 0;    // the sending of the last full round that succeeded
-    millis tried_ms = 0;      // the sending of the last full round
     millis first_ack_ms = 0;  // when the oldest of `acks` was queued
   };
   struct match_groups {
@@ -78,12 +89,12 @@ class lease_table {
     absl::InlinedVector<segment_number, 4> confirmed;
     millis valid_until_ms = 0;
     std::optional<millis> fetched_ms;
-    millis requested_ms = 0;
     std::shared_ptr<group> in;
     std::uint32_t place = 0;  // among the group's members
     std::uint32_t generation = 0;
     std::uint32_t ack_place = 0;  // among the group's acks, if the entry there is its own
     bool ended = false;
+    bool renewing = false;  // in an urgent round that has not ended
   };
   /// One batch on its way. The records that carry acknowledgements come first.
   struct round {
@@ -92,6 +103,7 @@ class lease_table {
     std::string idle;
     std::vector<lease_ref> leases;
     std::vector<run_list> acks;  // less those that a replica has refused
+    posted_acks posted;
   };
   struct waiter {
     lease_ref of;
@@ -101,6 +113,7 @@ class lease_table {
   };
 
   slot* resolve(lease_ref ref);
+  [[nodiscard]] std::vector<lease_id> leases_of(match_id match, shard_id shard, const session_key& key) const;
   void tick();
   void queue_ack(lease_id lease, impression seen);
   void queue_unleased_acks(lease_id lease);
@@ -110,7 +123,7 @@ class lease_table {
   void add_record(round& batch, lease_ref ref, const session_key& key, std::span<const run> runs = {});
   round take_acks(group& from, millis now_ms);
   void renew_all(const std::shared_ptr<group>& due, millis now_ms);
-  void send(const group& from, round batch, std::function<void()> on_renewed = nullptr);
+  void send(const group& from, round batch, std::function<void(bool)> on_read = nullptr);
   void learn(round& batch, const wire::answer& answer);
   void extend(const round& batch);
   void confirm(const round& batch);

@@ -1,14 +1,13 @@
 #include "sessions/client/quorum_client.h"
 
-#include <array>
 #include <utility>
 
 namespace touchline::sessions {
 namespace {
 
 constexpr millis sweep_ms = 50;
-constexpr millis lifetime_ms = 1500;
-constexpr std::array<millis, 3> resend_after_ms{200, 550, 1000};
+/// About the longest round trip, and the time in which a broken link is made again.
+constexpr millis retry_after_ms = 200;
 constexpr std::size_t max_open_calls = 50'000;
 
 void finish(std::function<void(bool)>& handler, bool success) {
@@ -29,7 +28,7 @@ void quorum_client::call(shard_id shard, wire::batch batch, call_handlers handle
   call->handlers = std::move(handlers);
   call->started_ms = clock_.now_ms();
   if (calls_.size() > max_open_calls) {
-    call->started_ms -= lifetime_ms;  // the next sweep fails it
+    call->started_ms -= call->handlers.timeout_ms;  // the next sweep fails it
   } else {
     attempt(call);
   }
@@ -45,13 +44,16 @@ void quorum_client::attempt(call_ref call) {
   }
   call->reply_to.emplace(channel_,
                          [this, call](node_id from, const wire::reply& reply) { take(call, from, reply); });
-  call->attempted_ms = clock_.now_ms();
-  call->resends = 0;
+  call->flushes.emplace(clock_, channel_, call->request.shard(), *entry,
+                        [call] { finish(call->handlers.on_stored, true); });
+  call->retry_ms = clock_.now_ms() + retry_after_ms;
+  call->sent.clear();
   call->answered.clear();
   call->stored.clear();
   call->request.set_id(call->reply_to->id());
   *call->request.mutable_entry() = *entry;
   for (const node_id member : members_of(*entry)) {
+    call->sent.try_emplace(member, channel_.peers(), member, rpc::channel::sessions);
     channel_.send(member, call->request);
   }
 }
@@ -59,7 +61,7 @@ void quorum_client::attempt(call_ref call) {
 void quorum_client::take(call_ref call, node_id from, const wire::reply& reply) {
   if (reply.has_newer_entry()) {
     // A machine that has just woken must not send an expired write again.
-    if (clock_.now_ms() - call->started_ms < lifetime_ms) {
+    if (clock_.now_ms() - call->started_ms < call->handlers.timeout_ms) {
       attempt(call);
     }
     return;
@@ -80,9 +82,10 @@ void quorum_client::take(call_ref call, node_id from, const wire::reply& reply) 
       finish(call->handlers.on_all_answered, true);
     }
   }
-  if (reply.stored() && clock_.now_ms() - call->attempted_ms < flush_window_ms) {
+  if (reply.stored() && call->flushes && call->handlers.on_stored) {
     include(call->stored, from);
-    if (is_write_quorum(call->request.entry(), call->stored)) {
+    call->flushes->heard(from, reply);
+    if (call->flushes->confirmed_by(call->stored)) {
       finish(call->handlers.on_stored, true);
     }
   }
@@ -100,23 +103,22 @@ void quorum_client::take_conflict(call_ref call, node_id from, const wire::confl
   }
 }
 
-void quorum_client::resend(open_call& call) {
-  // The first resend is too early to expect a flush, and the last too late to use one.
-  const bool wants_flush = call.handlers.on_stored && call.resends == 1;
-  for (const node_id member : members_of(call.request.entry())) {
-    if ((call.handlers.on_read && !holds(call.answered, member)) ||
-        (wants_flush && !holds(call.stored, member))) {
+void quorum_client::retry(open_call& call) {
+  for (auto& [member, copies] : call.sent) {
+    const bool awaited = (call.handlers.on_read && !holds(call.answered, member)) ||
+                         (call.handlers.on_stored && !holds(call.stored, member));
+    if (awaited && copies.retry_if_lost()) {
       channel_.send(member, call.request);
     }
   }
-  ++call.resends;
+  call.retry_ms = clock_.now_ms() + retry_after_ms;
   finish(call.handlers.on_all_answered, false);
 }
 
 void quorum_client::sweep() {
   const millis now_ms = clock_.now_ms();
   for (auto call = calls_.begin(); call != calls_.end();) {
-    if (now_ms - call->started_ms >= lifetime_ms) {
+    if (now_ms - call->started_ms >= call->handlers.timeout_ms) {
       failures_.Increment();
       finish(call->handlers.on_read, false);
       finish(call->handlers.on_stored, false);
@@ -126,9 +128,8 @@ void quorum_client::sweep() {
     }
     if (!call->reply_to) {
       attempt(call);
-    } else if (call->resends < resend_after_ms.size() &&
-               now_ms - call->attempted_ms >= resend_after_ms[call->resends]) {
-      resend(*call);
+    } else if (now_ms >= call->retry_ms) {
+      retry(*call);
     }
     call = call->finished() ? calls_.erase(call) : std::next(call);
   }

@@ -1,13 +1,13 @@
 // Sends one batch to all of a shard's members, and says when enough have answered and enough have flushed.
 // There is no leader and no failure detector: a dead or silent minority costs nothing.
+// A member gets the batch again only if its link has lost something, so slowness adds no traffic.
 #pragma once
 
 #include <functional>
 #include <list>
 #include <optional>
 
-#include "sessions/client/rpc_channel.h"
-#include "sessions/model/quorum.h"
+#include "sessions/client/flush_quorum.h"
 #include "util/metrics.h"
 #include "util/scheduler.h"
 
@@ -21,18 +21,20 @@ struct call_handlers {
   std::function<void(bool)> on_read;
   /// Once. True means that the records are confirmed.
   std::function<void(bool)> on_stored;
-  /// Once. False means that a member had not answered by the time of the first resend.
+  /// Once. False means that a member had not answered within 200 ms.
   std::function<void(bool)> on_all_answered;
   /// For a reservation: a replica has refused it before a majority granted it. That ends the call.
   std::function<void(const wire::conflict&)> on_conflict;
+  /// Those that have not run by then are told false. This suits a request that somebody waits for.
+  millis timeout_ms = 1500;
 };
 
 class quorum_client {
  public:
   quorum_client(util::scheduler& clock, rpc_channel& channel, const shard_table& shards);
+  virtual ~quorum_client() = default;
 
-  /// Ends within 1.5 s.
-  void call(shard_id shard, wire::batch batch, call_handlers handlers);
+  virtual void call(shard_id shard, wire::batch batch, call_handlers handlers);
 
  private:
   struct open_call {
@@ -41,8 +43,9 @@ class quorum_client {
     millis started_ms = 0;
     // One attempt lasts for one term of the shard.
     std::optional<rpc_channel::address> reply_to;
-    millis attempted_ms = 0;
-    std::size_t resends = 0;
+    std::optional<flush_quorum> flushes;
+    std::map<node_id, rpc::peer_call> sent;
+    millis retry_ms = 0;
     node_set answered;
     node_set stored;
 
@@ -55,7 +58,7 @@ class quorum_client {
   void attempt(call_ref call);
   void take(call_ref call, node_id from, const wire::reply& reply);
   void take_conflict(call_ref call, node_id from, const wire::conflict& conflict);
-  void resend(open_call& call);
+  void retry(open_call& call);
   void sweep();
 
   util::scheduler& clock_;

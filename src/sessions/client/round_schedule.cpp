@@ -6,6 +6,8 @@ namespace {
 /// How long the second half of a burst's acknowledgements takes to follow the first.
 constexpr millis burst_tail_ms = 300;
 constexpr millis min_renewal_age_ms = segment_period_ms * 3 / 4;
+/// Leaves time for a lost packet to be sent again before the leases lapse.
+constexpr millis max_renewal_age_ms = 2200;
 constexpr millis straggler_period_ms = 500;
 /// Later than this after a renewal, the next burst may have begun, and a round would split it.
 constexpr millis last_straggler_round_ms = segment_period_ms * 3 / 5;
@@ -22,10 +24,13 @@ round_schedule::round_kind round_schedule::next_round(millis now_ms) {
     renewed_ms_ = sent_ms_ = now_ms;
     acks_ = 0;
     half_acked_ms_.reset();
+    acks_due_ms_.reset();
     return round_kind::renewal;
   }
-  if (age_ms <= last_straggler_round_ms && now_ms - sent_ms_ >= straggler_period_ms) {
+  const bool stragglers_due = age_ms <= last_straggler_round_ms && now_ms - sent_ms_ >= straggler_period_ms;
+  if (stragglers_due || (acks_due_ms_ && now_ms >= *acks_due_ms_)) {
     sent_ms_ = now_ms;
+    acks_due_ms_.reset();
     return round_kind::acks_only;
   }
   return round_kind::none;

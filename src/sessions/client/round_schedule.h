@@ -5,15 +5,13 @@
 // acknowledgements go in smaller rounds in between. Each match has its own schedule and delays no other work.
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 #include <optional>
 
 #include "model/types.h"
 
 namespace touchline::sessions {
-
-/// Leases of this age are renewed whatever the schedule says. It leaves time to try again before they lapse.
-constexpr millis max_renewal_age_ms = 2200;
 
 class round_schedule {
  public:
@@ -25,6 +23,8 @@ class round_schedule {
   void remove_session() { --sessions_; }
   /// Counts a session that has queued its first acknowledgement for the next round.
   void count_ack() { ++acks_; }
+  /// For acknowledgements that somebody waits for.
+  void send_acks_by(millis by_ms) { acks_due_ms_ = std::min(acks_due_ms_.value_or(by_ms), by_ms); }
 
   /// The round that is due, which is then taken as sent. Call it many times a second.
   round_kind next_round(millis now_ms);
@@ -33,6 +33,7 @@ class round_schedule {
   std::size_t sessions_ = 0;
   std::size_t acks_ = 0;  // since the last renewal
   std::optional<millis> half_acked_ms_;
+  std::optional<millis> acks_due_ms_;
   millis renewed_ms_;
   millis sent_ms_;
 };

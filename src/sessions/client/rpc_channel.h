@@ -7,12 +7,15 @@
 #include <functional>
 #include <map>
 
-#include "rpc/transport.h"
+#include "rpc/peer_call.h"
 #include "sessions/model/shard_table.h"
 #include "sessions/sessions.pb.h"
 #include "util/scheduler.h"
 
 namespace touchline::sessions {
+
+/// An empty reply that will find its way back.
+wire::reply reply_to(const wire::request& request);
 
 class rpc_channel {
  public:
@@ -38,10 +41,18 @@ class rpc_channel {
   rpc_channel(util::scheduler& clock, rpc::transport& peers, shard_table& shards, std::uint64_t first_id);
 
   /// The table has adopted the entry in a request or a refusal before any handler sees it.
-  void on_request(request_handler handler) { on_request_ = std::move(handler); }
+  void on_request(wire::request::BodyCase kind, request_handler handler) {
+    handlers_[kind] = std::move(handler);
+  }
+
+  [[nodiscard]] rpc::transport& peers() const { return peers_; }
 
   void send(node_id to, const wire::request& request);
   void send(node_id to, wire::reply reply);
+  /// It leaves with the next message to that peer, or within 80 ms.
+  void send_soon(node_id to, wire::reply reply);
+  /// The gateway passes it on, and its replies back, unless it is the destination itself.
+  void send_through(node_id gateway, node_id to, wire::request request);
   /// For repairs and exports: large ones take the bulk connection, where they cannot hold up a lease.
   void send_bulk(node_id to, wire::request request);
   void send_bulk(node_id to, wire::reply reply);
@@ -50,15 +61,19 @@ class rpc_channel {
 
  private:
   wire::envelope& envelope_for(node_id to);
-  void open(node_id from, const wire::envelope& envelope);
+  void open(node_id from, wire::envelope& envelope);
+  void take(node_id from, wire::request& request);
+  void take(node_id from, wire::reply& reply);
 
   rpc::transport& peers_;
   shard_table& shards_;
   std::uint64_t next_id_;
-  request_handler on_request_ = [](node_id, const wire::request&) {};
+  std::map<wire::request::BodyCase, request_handler> handlers_;
   absl::flat_hash_map<std::uint64_t, reply_handler> waiting_;
   std::map<node_id, wire::envelope> outgoing_;
+  std::map<node_id, wire::envelope> unhurried_;
   util::timer flush_timer_;
+  util::timer unhurried_timer_;
 };
 
 }  // namespace touchline::sessions

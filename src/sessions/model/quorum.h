@@ -12,8 +12,7 @@
 
 namespace touchline::sessions {
 
-/// A flush counts only if it is heard of this soon after its request was sent. A restarted replica waits
-/// longer than this before it recovers, so a flush that it has forgotten completes no write that it misses.
+/// A flush that is heard of this soon after its request was sent needs no roll call (flush_quorum.h).
 constexpr millis flush_window_ms = 1000;
 
 using node_list = google::protobuf::RepeatedField<node_id>;

@@ -10,6 +10,8 @@ constexpr std::uint32_t large_page_bytes = 256 << 10;
 constexpr millis poll_ms = 100;
 constexpr millis small_page_timeout_ms = 400;
 constexpr millis large_page_timeout_ms = 800;
+/// A member says nothing while it reads its disk or recovers, so in the end silence is taken for a loss.
+constexpr millis max_silence_ms = 3000;
 
 void count_repair(const wire::page& page) {
   for (const wire::difference& each : page.differences()) {
@@ -26,7 +28,7 @@ repair_fetch::repair_fetch(const replica_context& context, shard_id shard, const
       reply_to_(context.channel,
                 [this](node_id from, const wire::reply& reply) {
                   if (reply.has_compared()) {
-                    take(from, reply.compared());
+                    take(from, reply);
                   }
                 }),
       timer_(context.clock) {
@@ -49,7 +51,7 @@ void repair_fetch::send_due_requests() {
   }
   bool described = false;
   for (auto& [member, state] : unfinished_) {
-    if (now_ms < state.request_at_ms || (state.has_more && sending_large_)) {
+    if (now_ms < state.request_at_ms || (state.has_more && sending_large_) || !may_send(member, state)) {
       continue;
     }
     if (!std::exchange(described, true)) {
@@ -58,11 +60,20 @@ void repair_fetch::send_due_requests() {
     if (state.has_more) {
       sending_large_ = member;
     }
+    state.sent_ms = now_ms;
     state.request_at_ms = now_ms + (state.has_more ? large_page_timeout_ms : small_page_timeout_ms);
     request_.mutable_compare()->set_position(state.position);
     request_.mutable_compare()->set_budget_bytes(state.has_more ? large_page_bytes : small_page_bytes);
     context_.channel.send(member, request_);
   }
+}
+
+bool repair_fetch::may_send(node_id member, const source& state) {
+  const auto [open, is_first] =
+      unanswered_.try_emplace(member, context_.channel.peers(), member, rpc::channel::sessions);
+  return is_first ||
+         (context_.clock.now_ms() - state.sent_ms < max_silence_ms ? open->second.retry_if_lost()
+                                                                   : open->second.retry_unanswered());
 }
 
 void repair_fetch::describe_partitions() {
@@ -74,12 +85,14 @@ void repair_fetch::describe_partitions() {
   }
 }
 
-void repair_fetch::take(node_id from, const wire::page& page) {
+void repair_fetch::take(node_id from, const wire::reply& reply) {
+  const wire::page& page = reply.compared();
   const auto found = unfinished_.find(from);
   if (found == unfinished_.end() || page.position() != found->second.position) {
     return;
   }
   source& state = found->second;
+  unanswered_.erase(from);
   if (sending_large_ == from) {
     sending_large_.reset();
   }
@@ -104,7 +117,7 @@ void repair_fetch::take(node_id from, const wire::page& page) {
       state = {.request_at_ms = now_ms + small_page_timeout_ms};
     }
   }
-  on_page_(from, page);
+  on_page_(from, reply);
   if (unfinished_.empty()) {
     timer_.stop();
   }

@@ -20,7 +20,7 @@ class repair_fetch {
     bool reporting = false;
   };
   /// Runs after the page has been merged. It must not destroy the fetch.
-  using page_handler = std::function<void(node_id from, const wire::page&)>;
+  using page_handler = std::function<void(node_id from, const wire::reply&)>;
 
   repair_fetch(const replica_context& context, shard_id shard, const cluster::shard_entry& entry,
                options chosen, page_handler on_page);
@@ -38,17 +38,20 @@ class repair_fetch {
     millis request_at_ms = 0;
     bool has_more = false;
     bool counts = true;
+    millis sent_ms = 0;  // the newest copy of the open request
   };
 
   void send_due_requests();
+  [[nodiscard]] bool may_send(node_id member, const source& state);
   void describe_partitions();
-  void take(node_id from, const wire::page& page);
+  void take(node_id from, const wire::reply& reply);
 
   replica_context context_;
   page_handler on_page_;
   rpc_channel::address reply_to_;
   wire::request request_;
   std::map<node_id, source> unfinished_;
+  std::map<node_id, rpc::peer_call> unanswered_;
   std::optional<node_id> sending_large_;
   node_set finished_;
   node_set counted_;

@@ -1,6 +1,7 @@
 #include "sessions/replica/repair_round.h"
 
 #include <limits>
+#include <utility>
 
 #include "sessions/replica/diff_page.h"
 
@@ -18,16 +19,18 @@ repair_round::repair_round(const replica_context& context, shard_id shard, const
       shard_(shard),
       entry_(entry),
       on_done_(std::move(on_done)),
-      started_ms_(context.clock.now_ms()),
+      flushes_(context.clock, context.channel, shard, entry, [this] { succeed(); }),
       target_(context.partitions.describe(shard)),
       fetch_(context, shard, entry, {.reporting = reporting},
-             [this](node_id from, const wire::page& page) { take_page(from, page); }) {
+             [this](node_id from, const wire::reply& reply) { take_page(from, reply); }) {
   for (const node_id member : members_of(entry)) {
     members_[member].holds = target_;  // until it says where it differs
   }
 }
 
-void repair_round::take_page(node_id from, const wire::page& page) {
+void repair_round::take_page(node_id from, const wire::reply& reply) {
+  const wire::page& page = reply.compared();
+  flushes_.heard(from, reply);
   member_state& member = members_[from];
   for (const wire::difference& each : page.differences()) {
     member.holds[each.match()].clear_digest();
@@ -123,9 +126,13 @@ void repair_round::conclude() {
       flushed.push_back(member);
     }
   }
-  if (!succeeded_ && is_write_quorum(entry_, flushed) &&
-      context_.clock.now_ms() - started_ms_ < flush_window_ms) {
-    succeeded_ = true;
+  if (!succeeded_ && flushes_.confirmed_by(flushed)) {
+    succeed();
+  }
+}
+
+void repair_round::succeed() {
+  if (!std::exchange(succeeded_, true)) {
     on_done_(target_);
   }
 }

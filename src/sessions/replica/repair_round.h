@@ -29,17 +29,18 @@ class repair_round {
     bool in_sync = false;        // `holds` covers the target
   };
 
-  void take_page(node_id from, const wire::page& page);
+  void take_page(node_id from, const wire::reply& reply);
   void sync(node_id member);
   bool sync_partition(node_id member, match_id match, const wire::summary& target);
   void push(node_id member, match_id match, std::string records);
   void conclude();
+  void succeed();
 
   replica_context context_;
   shard_id shard_;
   cluster::shard_entry entry_;
   std::function<void(const summaries&)> on_done_;
-  millis started_ms_;
+  flush_quorum flushes_;
   summaries target_;  // what will be reported
   bool target_fixed_ = false;
   bool succeeded_ = false;

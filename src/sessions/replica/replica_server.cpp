@@ -13,13 +13,6 @@ namespace {
 /// Longer than the flush window on any clock that runs within a tenth of the right rate.
 constexpr millis recovery_wait_ms = flush_window_ms * 11 / 10;
 
-wire::reply reply_to(const wire::request& request) {
-  wire::reply reply;
-  reply.set_id(request.id());
-  reply.set_shard(request.shard());
-  return reply;
-}
-
 }  // namespace
 
 replica_server::replica_server(const session_context& node, shard_table& shards, rpc_channel& channel,
@@ -29,11 +22,14 @@ replica_server::replica_server(const session_context& node, shard_table& shards,
           node.clock, disk, limits, [this] { start(); }, [this] { restart(); }),
       context_{node.clock, node.view, channel, quorum, partitions_},
       receipts_closed_(node.receipts_closed),
-      recover_after_ms_(node.clock.now_ms() + recovery_wait_ms) {
+      recover_after_ms_(node.clock.now_ms() + recovery_wait_ms),
+      incarnation_(node.random) {
   shards_.watch([this](shard_id shard) { reconcile(shard); });
   node.view.watch([this] { erase_deleted_matches(); });
   erase_deleted_matches();
-  channel.on_request([this](node_id from, const wire::request& request) { handle(from, request); });
+  for (const auto kind : {wire::request::kMerge, wire::request::kCompare, wire::request::kRollCall}) {
+    channel.on_request(kind, std::bind_front(&replica_server::handle, this));
+  }
 }
 
 bool replica_server::recovered() const {
@@ -81,6 +77,7 @@ void replica_server::restart() {
     on_loss_(shard);
   }
   replicas_.clear();
+  ++incarnation_;
   recover_after_ms_ = context_.clock.now_ms() + recovery_wait_ms;
 }
 
@@ -127,7 +124,15 @@ void replica_server::handle(node_id from, const wire::request& request) {
     merge(from, request, found->second.counts());
   } else if (found != replicas_.end() && request.has_compare()) {
     compare(from, request, found->second.counts());
+  } else if (request.has_roll_call()) {
+    context_.channel.send(from, vote_on(request));
   }
+}
+
+wire::reply replica_server::vote_on(const wire::request& request) const {
+  wire::reply reply = reply_to(request);
+  reply.set_incarnation(incarnation_);
+  return reply;
 }
 
 void replica_server::merge(node_id from, const wire::request& request, bool counts) {
@@ -160,7 +165,7 @@ void replica_server::merge(node_id from, const wire::request& request, bool coun
   if (batch.bill() != 0 && !partitions_.open(name)->holds_whole_bill(batch.bill())) {
     return;
   }
-  wire::reply flushed = reply_to(request);
+  wire::reply flushed = vote_on(request);
   flushed.set_stored(true);
   if (has_refusal(answer) || batch.query() == wire::reservation) {
     *flushed.mutable_answered() = answer;  // it changes what the flush means, and the first reply may be lost
@@ -179,6 +184,9 @@ void replica_server::merge(node_id from, const wire::request& request, bool coun
     *reply.mutable_answered() = std::move(answer);
     if (batch.query() == wire::all_runs) {
       context_.channel.send_bulk(from, std::move(reply));
+    } else if (batch.flush() != wire::no_flush) {
+      context_.channel.send_soon(from,
+                                 std::move(reply));  // in one packet with the flush, unless that is slow
     } else {
       context_.channel.send(from, std::move(reply));
     }
@@ -208,7 +216,7 @@ void replica_server::compare(node_id from, const wire::request& request, bool co
   if (!counts && !request.compare().even_if_recovering()) {
     return;
   }
-  wire::reply reply = reply_to(request);
+  wire::reply reply = vote_on(request);
   wire::page& page = *reply.mutable_compared() = differences(partitions_, request.shard(), request.compare());
   page.set_counts(counts);
   page.set_flushed(partitions_.wal().flushed());

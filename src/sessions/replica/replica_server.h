@@ -1,6 +1,6 @@
 // Keeps the shards that name this machine, and answers for them.
 // It refuses a request from an older term than its own. It merges whatever else it is sent, even while it
-// recovers, but votes only when it counts. A lease never waits for the disk.
+// recovers, but votes only when it counts. A lease waits at most a moment for the disk.
 #pragma once
 
 #include <map>
@@ -38,6 +38,7 @@ class replica_server {
   void restart();
   void reconcile(shard_id shard);
   void handle(node_id from, const wire::request& request);
+  [[nodiscard]] wire::reply vote_on(const wire::request& request) const;
   void merge(node_id from, const wire::request& request, bool counts);
   [[nodiscard]] bool admit_reservation(node_id from, const wire::request& request, bool counts);
   void compare(node_id from, const wire::request& request, bool counts);
@@ -47,6 +48,7 @@ class replica_server {
   replica_context context_;
   std::function<bool(match_id)> receipts_closed_;
   millis recover_after_ms_;
+  std::uint64_t incarnation_;
   presence_log presence_{context_.clock};
   std::map<shard_id, shard_replica> replicas_;
   std::function<void(shard_id)> on_loss_;

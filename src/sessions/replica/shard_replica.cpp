@@ -41,7 +41,7 @@ void shard_replica::tick() {
 void shard_replica::keep_fetching(void (shard_replica::*check)()) {
   if (!fetch_) {
     fetch_.emplace(context_, shard_, entry_, repair_fetch::options{.even_if_recovering = !counts_},
-                   [this, check](node_id, const wire::page&) { std::invoke(check, this); });
+                   [this, check](node_id, const wire::reply&) { std::invoke(check, this); });
   }
   std::invoke(check, this);  // the map may have excused a replica
 }

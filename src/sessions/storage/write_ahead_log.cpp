@@ -113,7 +113,7 @@ void write_ahead_log::committed(const store::outcome& result) {
   metrics().flush_time.Observe(static_cast<double>(taken_ms) / 1000);
   if (taken_ms >= flush_window_ms) {
     metrics().disk_slow.Increment();
-    log::warn("the session store's flush was too slow to confirm anything", {{"taken_ms", taken_ms}});
+    log::warn("the session store's flush took over a second", {{"taken_ms", taken_ms}});
   }
   group_commit done = std::exchange(current_, {});
   writing_ = false;

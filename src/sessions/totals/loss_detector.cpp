@@ -29,7 +29,8 @@ std::vector<cluster::loss> loss_detector::check(shard_id shard, const monotonic_
       continue;
     }
     const auto since = short_since_ms_.try_emplace({shard, match}, statement.as_of_ms()).first;
-    if (statement.as_of_ms() - since->second >= confirm_loss_after_ms) {
+    if (statement.as_of_ms() - since->second >= confirm_loss_after_ms &&
+        statement.as_of_ms() > row.taken_ms) {
       short_since_ms_.erase(since);
       cluster::loss& loss = losses.emplace_back();
       loss.set_shard(shard);

@@ -1,8 +1,8 @@
 // Notices when a shard has lost impressions that a majority of its replicas had flushed, which takes the loss
 // of more disks than the fault model allows.
 //
-// A shard's rows count only what a majority has flushed, so a later row never counts less. Rows can overtake
-// each other, so a loss is declared only when they have stayed short for some time.
+// A shard's rows count only what a majority has flushed, so a row that was begun after another had
+// arrived never counts less. A loss is declared when such a row is short, and rows have been for some time.
 #pragma once
 
 #include <map>
@@ -14,8 +14,8 @@
 
 namespace touchline::sessions {
 
-/// A repair round ends within the flush window, so rounds that begin this far apart do not overlap.
-constexpr millis confirm_loss_after_ms = 2 * flush_window_ms;
+/// Far more than nodes' cluster times differ by.
+constexpr millis confirm_loss_after_ms = 2000;
 
 class loss_detector {
  public:

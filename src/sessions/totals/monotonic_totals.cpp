@@ -49,6 +49,7 @@ void monotonic_totals::take(const wire::statement& statement, millis now_ms,
     }
     held.by_sponsor.assign(row.by_sponsor().begin(), row.by_sponsor().end());
     held.as_of_ms = as_of_ms;
+    held.taken_ms = now_ms;
     held.state = row.state();
     held.bill = row.has_bill() ? std::optional(row.bill()) : std::nullopt;
     const std::uint64_t digest = row_digest(match, row);
@@ -59,6 +60,8 @@ void monotonic_totals::take(const wire::statement& statement, millis now_ms,
   if (statement.as_of_ms() >= std::min(now_ms, newest_ms_)) {
     omitted_below_ = statement.omitted_below();
   }
+  const bool follows_another = newest_ms_ != 0 && statement.as_of_ms() > newest_ms_;
+  advance(advanced_ms_, follows_another ? now_ms : statement.as_of_ms(), now_ms);
   advance(newest_ms_, statement.as_of_ms(), now_ms);
   take_omitted(statement, now_ms);
 }

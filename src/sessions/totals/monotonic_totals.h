@@ -28,6 +28,7 @@ class monotonic_totals {
   struct held_row {
     std::vector<std::uint64_t> by_sponsor;
     millis as_of_ms = 0;
+    millis taken_ms = 0;
     wire::row_state state = wire::counting;
     std::uint64_t digest = 0;
     std::optional<wire::final_bill> bill;
@@ -48,6 +49,8 @@ class monotonic_totals {
   [[nodiscard]] match_id omitted_below() const { return omitted_below_; }
   /// Of the newest statement.
   [[nodiscard]] millis newest_ms() const { return newest_ms_; }
+  /// When a statement last replaced an older one, or else the date of the first.
+  [[nodiscard]] millis advanced_ms() const { return advanced_ms_; }
   /// Of the match, known or not, whose time is the oldest.
   [[nodiscard]] millis oldest_ms() const { return oldest_ms_; }
   /// Nothing if it is withdrawn, or too old to be shown.
@@ -58,6 +61,7 @@ class monotonic_totals {
 
   std::map<match_id, held_row> rows_;
   match_id omitted_below_ = 0;
+  millis advanced_ms_ = 0;
   millis newest_ms_ = 0;
   millis verified_ms_ = 0;  // when the omitted rows were last found to be those held
   millis oldest_ms_ = 0;

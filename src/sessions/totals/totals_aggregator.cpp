@@ -5,7 +5,10 @@
 namespace touchline::sessions {
 namespace {
 
-constexpr millis overdue_after_ms = 2500;
+/// Rows that are old but keep coming are left to their reporter for longer: more would slow the network
+/// further.
+constexpr millis overdue_after_silence_ms = 2000;
+constexpr millis overdue_at_age_ms = 12'000;
 constexpr int max_overdue_listed = 512;
 constexpr std::size_t max_shards = 1 << 20;
 /// A row is in every broadcast for this long after it has changed.
@@ -84,8 +87,9 @@ wire::broadcast totals_aggregator::publish(std::size_t shards_in_map, millis now
   expect(shards_in_map);
   wire::broadcast broadcast;
   for (shard_id shard = 0; shard < shards_.size(); ++shard) {
-    if (now_ms - shards_[shard].newest_ms() > overdue_after_ms &&
-        broadcast.overdue_shards_size() < max_overdue_listed) {
+    const bool overdue = now_ms - shards_[shard].advanced_ms() > overdue_after_silence_ms ||
+                         now_ms - shards_[shard].newest_ms() > overdue_at_age_ms;
+    if (overdue && broadcast.overdue_shards_size() < max_overdue_listed) {
       broadcast.add_overdue_shards(shard);
     }
   }

@@ -13,6 +13,8 @@ constexpr millis takeover_stagger_ms = 150;
 /// Repair rounds fail when machines are swamped, which is also when they find most to repair and so cost
 /// most.
 constexpr millis max_back_off_ms = 3000;
+/// Leaves room for the next row within the 30 s that totals may age.
+constexpr millis max_round_ms = 12'000;
 constexpr millis progress_period_ms = 300;
 
 /// The number of replicas, for a node that is none.
@@ -70,10 +72,8 @@ void totals_reporter::tick() {
     const millis back_off_ms = std::min(state.failures * repair_period_ms, max_back_off_ms);
     if (responsible && since_ms >= back_off_ms + (due ? min_repair_gap_ms : takeover_ms)) {
       start_repair(shard, each.entry());
-    } else if (since_ms >= takeover_ms) {
-      state.current.reset();
-      state.row.reset();
     }
+    forget_old(state);
   }
   if (report_due_ || (handing_over && now_ms - reported_ms_ >= progress_period_ms)) {
     report();
@@ -108,19 +108,40 @@ void totals_reporter::on_broadcast(std::string_view bytes) {
 void totals_reporter::start_repair(shard_id shard, const cluster::shard_entry& entry) {
   shard_state& state = state_of(shard);
   const auto as_of_ms = time_.earliest_ms();
-  const bool failed = std::exchange(state.outcome_due, true);
+  // A round that is only as slow as the last one has not failed, so the others need not take over.
+  const bool failed = state.repaired_ms > state.succeeded_began_ms &&
+                      (state.failures > 0 ||
+                       clock_.now_ms() - state.succeeded_began_ms - repair_period_ms > 2 * state.took_ms);
   const bool reporting = as_of_ms && !failed;
   state.failures += failed ? 1 : 0;
   state.repaired_ms = clock_.now_ms();
-  state.current.emplace(server_.context(), shard, entry, reporting,
-                        [this, &state, as_of_ms](const summaries& partitions) {
-                          state.outcome_due = false;
-                          state.failures = 0;
-                          if (as_of_ms) {
-                            state.row = statement_of(partitions, *as_of_ms, state.statements_made++);
-                            report_due_ = true;
-                          }
-                        });
+  const auto on_done = [this, &state, as_of_ms, began_ms = state.repaired_ms](const summaries& partitions) {
+    if (began_ms > state.succeeded_began_ms) {
+      state.succeeded_began_ms = began_ms;
+      state.took_ms = clock_.now_ms() - began_ms;
+      state.failures = 0;
+      if (as_of_ms) {
+        state.row = statement_of(partitions, *as_of_ms, state.statements_made++);
+        state.row_made_ms = clock_.now_ms();
+        report_due_ = true;
+      }
+    }
+  };
+  state.rounds.try_emplace(state.repaired_ms, server_.context(), shard, entry, reporting, on_done);
+}
+
+/// A round that has succeeded goes on for a while, to repair the slower members.
+void totals_reporter::forget_old(shard_state& state) {
+  const millis now_ms = clock_.now_ms();
+  std::erase_if(state.rounds, [&](const auto& each) {
+    const millis began_ms = each.first;
+    const bool of_use = began_ms > state.succeeded_began_ms ||
+                        (began_ms == state.repaired_ms && now_ms - began_ms < takeover_ms);
+    return !of_use || now_ms - began_ms >= max_round_ms;
+  });
+  if (now_ms - state.row_made_ms >= takeover_ms) {
+    state.row.reset();
+  }
 }
 
 /// A note replaces the last, so each has all the rows.

@@ -30,10 +30,12 @@ class totals_reporter {
   struct shard_state {
     millis heard_ms = 0;  // of a replica that comes before this one
     millis repaired_ms = 0;
-    millis failures = 0;  // in a row
-    bool outcome_due = false;
-    std::optional<repair_round> current;
+    millis failures = 0;                    // in a row
+    std::map<millis, repair_round> rounds;  // by when each began. A slow one goes on beside the next.
     std::optional<wire::statement> row;
+    millis succeeded_began_ms = 0;  // of the newest round that has succeeded
+    millis took_ms = 0;             // likewise
+    millis row_made_ms = 0;
     std::uint64_t statements_made = 0;
   };
 
@@ -41,6 +43,7 @@ class totals_reporter {
   void on_other_reporter(shard_id shard, node_id other);
   void on_broadcast(std::string_view bytes);
   void start_repair(shard_id shard, const cluster::shard_entry& entry);
+  void forget_old(shard_state& state);
   void report();
 
   replica_server& server_;

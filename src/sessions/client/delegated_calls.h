@@ -1,0 +1,60 @@
+// Calls to shards that this machine has nothing else to do with, such as those that hold members' records.
+// Made directly, they would give every edge a link to every replica.
+//
+// One of the shard's replicas, the *coordinator*, makes the call over the links that it has anyway, and sends
+// back the outcome. Sites take turns at which replica they ask, and each reaches it through one of its own
+// machines, the *gateway*. So a coordinator has a link from a fifth of the sites, and a gateway has a few.
+//
+// Any replica can coordinate, so after a silence the next is asked too. The batch may then be merged twice,
+// which rules out reservations.
+#pragma once
+
+#include <list>
+#include <map>
+
+#include "cluster/gossip.h"
+#include "sessions/client/quorum_client.h"
+
+namespace touchline::sessions {
+
+class delegated_calls final : public quorum_client {
+ public:
+  delegated_calls(util::scheduler& clock, rpc_channel& channel, const shard_table& shards,
+                  const cluster::map_view& view, const cluster::gossip& site);
+
+  void call(shard_id shard, wire::batch batch, call_handlers handlers) override;
+
+ private:
+  struct open_call {
+    open_call(util::scheduler& clock, rpc::retry_budget& budget)
+        : retries(budget), hedge_timer(clock), deadline(clock) {}
+
+    wire::request request;
+    call_handlers handlers;
+    node_set asked;  // coordinators and gateways
+    std::optional<rpc_channel::address> reply_to;
+    rpc::retry_state retries;
+    util::timer hedge_timer;
+    util::timer deadline;
+  };
+  using call_ref = std::list<open_call>::iterator;
+
+  void ask_next(open_call& call);
+  void hedge(open_call& call);
+  void finish(call_ref call, const wire::delegated_result& outcome);
+  [[nodiscard]] std::optional<node_id> next_coordinator(const open_call& call) const;
+  [[nodiscard]] node_id gateway_to(node_id coordinator, const open_call& call) const;
+  [[nodiscard]] millis round_trip_ms(node_id from, node_id to) const;
+  void coordinate(node_id from, const wire::request& request);
+
+  util::scheduler& clock_;
+  rpc_channel& channel_;
+  const shard_table& shards_;
+  const cluster::map_view& view_;
+  const cluster::gossip& site_;
+  rpc::retry_budget budget_;
+  std::list<open_call> calls_;
+  std::map<node_id, millis> passed_over_until_ms_;  // coordinators that have been silent
+};
+
+}  // namespace touchline::sessions

@@ -1,0 +1,88 @@
+// The session store when everything is slow, as behind a full queue or on starved hosts.
+#include "sessions/sessions.pb.h"
+#include "sessions/simulated_shard.h"
+
+namespace touchline::testing {
+namespace {
+
+class SlowNetwork : public simulated_shard {
+ protected:
+  /// One viewer at home acknowledges a segment a period. Returns how many messages the home sent.
+  std::uint64_t watch(int segments) {
+    const std::uint64_t before = world[home].messages_sent;
+    for (int left = segments; left > 0; --left) {
+      at(home).acknowledge(lease, {next++, 0, 0});
+      world.run_for(2000);
+      at(home).take_confirmed(lease, confirmed);
+    }
+    return world[home].messages_sent - before;
+  }
+  millis totals_age_ms() {
+    const auto found = cluster[home].accounts().totals_of(match);
+    return world[home].wall_ms() - (found ? found->complete_as_of_ms : 0);
+  }
+  void SetUp() override {
+    simulated_shard::SetUp();
+    lease = at(home).attach(viewer, true);
+  }
+
+  sessions::lease_id lease = 0;
+  segment_number next = 0;
+  std::vector<segment_number> confirmed;
+};
+
+TEST_F(SlowNetwork, ARoundTripOfOverASecondStillConfirmsAndCountsAndAddsLittleTraffic) {
+  const std::uint64_t usual = watch(20);
+  world.network.delay_ms = 600;
+  const std::uint64_t slow = watch(20);
+  EXPECT_GE(confirmed.size(), 30);
+  EXPECT_LT(totals_age_ms(), 10'000);
+  EXPECT_LT(slow, 2 * usual);
+}
+
+TEST_F(SlowNetwork, LeasesHoldAndTotalsStayFreshThroughAFullQueue) {
+  world.network.delay_ms = 100;
+  world.network.jitter_ms = 250;  // as when TCP repeats a packet
+  for (int period = 0; period < 30; ++period) {
+    watch(1);
+    EXPECT_TRUE(leased(home, lease));
+    EXPECT_LT(totals_age_ms(), period < 2 ? world[home].wall_ms() + 1 : 5000);
+  }
+}
+
+TEST_F(SlowNetwork, DisksThatTakeSecondsStillConfirmAndCount) {
+  for (const node_id replica : replicas) {
+    cluster[replica].media.latency_ms = 2500;
+  }
+  watch(30);
+  EXPECT_GE(confirmed.size(), 25);
+  EXPECT_LT(totals_age_ms(), 15'000);
+}
+
+/// The second replica flushes, is wiped, and recovers from three that the write has yet to reach.
+TEST_F(SlowNetwork, ALateFlushCompletesNoWriteThatAReplicaHasSinceForgotten) {
+  world.network.distance_ms = [this](node_id from, node_id to) {
+    return from == home && to == replicas[2] ? 3000 : 0;
+  };
+  world.cut({home}, {replicas[3], replicas[4]});
+  ASSERT_TRUE(leased(home, lease));
+  at(home).acknowledge(lease, {5, 0, 0});
+  world.run_for(800);
+  cluster.kill(replicas[1]);
+  cluster[replicas[1]].media.stored.clear();
+  world.cut_one_way(replicas[1], home);
+  cluster.start(replicas[1]);
+  ASSERT_LT(world.run_until([&] { return at(replicas[1]).ready(); }, 2000), 2000);
+  world.heal();
+  world.filter = [this](node_id from, node_id to, rpc::channel, std::string_view bytes) {
+    sessions::wire::envelope sent;
+    sent.ParseFromString(std::string(bytes));
+    const bool writes = std::ranges::any_of(sent.requests(), &sessions::wire::request::has_merge);
+    return from != home || to == home || !writes;
+  };
+  world.run_for(8000);
+  EXPECT_TRUE(take_confirmed(home, lease).empty()) << "a forgotten flush counted";
+}
+
+}  // namespace
+}  // namespace touchline::testing
