@@ -134,6 +134,19 @@ model::track& add_track(model::seal& sealed, std::uint32_t height, std::uint64_t
   return track;
 }
 
+TEST(playlists, start_at_the_first_wanted_segment_but_have_three) {
+  feed::match match;
+  for (int count = 0; count < 12; ++count) {
+    add_segment(match).set_target_duration_s(6);
+  }
+  const auto master = [&](segment_number first) { return master_playlist(match, {"a"}, {}, {}, first); };
+  EXPECT_THAT(master(6), HasSubstr("a/live.m3u8?from=6\n"));
+  EXPECT_THAT(master(12), HasSubstr("a/live.m3u8?from=9\n"));
+  EXPECT_THAT(live_playlist(match, 0, {}, 6), HasSubstr("MEDIA-SEQUENCE:6\n"));
+  match.info.set_ended_ms(1);
+  EXPECT_THAT(master(6), HasSubstr("a/live.m3u8\n"));
+}
+
 TEST(playlists, the_master_repeats_the_ladder_for_each_url_and_prefers_the_viewers_language) {
   feed::match match;
   model::seal& sealed = add_segment(match);

@@ -26,6 +26,12 @@ bool is_ffmpeg(const http::request& request) {
   return request.header("User-Agent").starts_with("Lavf/");
 }
 
+/// video.js starts three target durations behind whatever the playlists say, which can be before the
+/// session's first receipt. It cannot be told from other players in a browser.
+bool may_start_too_early(const http::request& request) {
+  return request.header("User-Agent").starts_with("Mozilla/");
+}
+
 /// ffmpeg and Chromium's own <video> never fail over. They take every variant for a rung, and would use other
 /// sites with nothing wrong. No form of playlist stops that and still lets video.js fail over.
 bool mistakes_fallbacks_for_rungs(const http::request& request) {
@@ -64,16 +70,18 @@ void playlist_handler::master(const session_request& request) {
   const auto withdrawn = [&](track_id track) {
     return is_ffmpeg(request.http) && edge_.renditions.is_withdrawn(request.match, track);
   };
-  request.reply.respond(
-      {.content_type = playlist_type,
-       .headers = http::no_store,
-       .body = overlay::master_playlist(request.match, urls, language_of(request), withdrawn)});
+  request.reply.respond({.content_type = playlist_type,
+                         .headers = http::no_store,
+                         .body = overlay::master_playlist(
+                             request.match, urls, language_of(request), withdrawn,
+                             may_start_too_early(request.http) ? request.session.first_receipt : 0)});
 }
 
 void playlist_handler::live(const session_request& request) {
   mark_stock_player(request);
   const auto wanted = admin::parse_number(request.http.parameter("_HLS_msn").value_or("0"));
   const auto part = admin::parse_number(request.http.parameter("_HLS_part").value_or(""));
+  const auto from = admin::parse_number(request.http.parameter("from").value_or("0")).value_or(0);
   const feed::match& match = request.match;
   if (edge_.outage.cut_off()) {  // its playlist could be behind one that the player has seen elsewhere
     refuse_not_current(request.reply);
@@ -94,10 +102,10 @@ void playlist_handler::live(const session_request& request) {
         return satisfied(match, *wanted, part) || edge_.outage.cut_off() || !reply.open();
       },
       default_hold_ms(match),
-      [this, &match, wanted, part, reply = request.reply, track = request.track,
+      [this, &match, wanted, part, from, reply = request.reply, track = request.track,
        keeps_init = is_ffmpeg(request.http)] {
         if (satisfied(match, *wanted, part)) {
-          send(reply, match, track, keeps_init);
+          send(reply, match, track, keeps_init, from);
         } else if (edge_.outage.cut_off()) {
           refuse_not_current(reply);
         } else {
@@ -148,12 +156,17 @@ void playlist_handler::match_changed(const feed::match& match) {
 }
 
 void playlist_handler::send(const http::response_handle& reply, const feed::match& match, track_id track,
-                            bool keeps_init) {
-  shared_bytes& text = playlists_[match.info.id()][{track, keeps_init}];
+                            bool keeps_init, std::uint64_t from) {
+  const std::size_t most =
+      from < match.next() ? std::min<std::size_t>(match.next() - from, overlay::max_listed_segments) : 1;
+  shared_bytes& text = playlists_[match.info.id()][{track, keeps_init, most}];
   if (!text) {
-    text = share(overlay::live_playlist(match, track, [&](segment_number number) {
-      return keeps_init ? track : edge_.renditions.track_for(match, number, track);
-    }));
+    text = share(overlay::live_playlist(
+        match, track,
+        [&](segment_number number) {
+          return keeps_init ? track : edge_.renditions.track_for(match, number, track);
+        },
+        most));
   }
   const cluster::node_entry& self = edge_.view.node(edge_.view.self());
   const std::string headers =

@@ -19,12 +19,15 @@ class playlist_handler {
 
  private:
   void mark_stock_player(const session_request& request) const;
-  void send(const http::response_handle& reply, const feed::match& match, track_id track, bool keeps_init);
+  void send(const http::response_handle& reply, const feed::match& match, track_id track, bool keeps_init,
+            std::uint64_t from);
   [[nodiscard]] std::string_view language_of(const session_request& request) const;
 
   edge_context edge_;
-  /// Every viewer of a match gets the same text, by track and by whether its player keeps its first init.
-  absl::flat_hash_map<match_id, absl::flat_hash_map<std::pair<track_id, bool>, shared_bytes>> playlists_;
+  /// Every viewer of a match gets the same text, by track, by whether its player keeps its first init, and by
+  /// length.
+  absl::flat_hash_map<match_id, absl::flat_hash_map<std::tuple<track_id, bool, std::size_t>, shared_bytes>>
+      playlists_;
 };
 
 }  // namespace touchline::edge

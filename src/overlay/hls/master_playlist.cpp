@@ -69,9 +69,15 @@ millis period_of(const feed::match& match) {
   return longest_ms;
 }
 
-std::string playlist_url(const std::string& session_url, track_id id) {
-  return id == 0 ? session_url + "/live.m3u8" : fmt::format("{}/tracks/{}/live.m3u8", session_url, id);
-}
+/// The media playlists on one machine.
+struct playlist_urls {
+  std::string session;
+  std::string query;
+
+  [[nodiscard]] std::string of(track_id id) const {
+    return fmt::format("{}{}/live.m3u8{}", session, id == 0 ? "" : fmt::format("/tracks/{}", id), query);
+  }
+};
 
 /// 2 for the same tag, 1 for the same language in another region or script, and otherwise 0.
 int likeness(std::string_view a, std::string_view b) {
@@ -93,7 +99,7 @@ void put_default_first(std::vector<rendition>& commentaries, std::string_view la
   }
 }
 
-void append_commentaries(std::string& text, const ladder& tracks, const std::string& session_url,
+void append_commentaries(std::string& text, const ladder& tracks, const playlist_urls& urls,
                          const std::string& group) {
   std::vector<std::string> languages;
   for (const auto& [id, track] : tracks.commentaries) {
@@ -105,7 +111,7 @@ void append_commentaries(std::string& text, const ladder& tracks, const std::str
         "#EXT-X-MEDIA:TYPE=AUDIO,GROUP-ID=\"{}\",NAME=\"{}\",{}DEFAULT={},AUTOSELECT={},URI=\"{}\"\n", group,
         earlier == 0 ? label : fmt::format("{} {}", label, earlier + 1),
         track.language().empty() ? "" : fmt::format("LANGUAGE=\"{}\",", track.language()),
-        languages.size() == 1 ? "YES" : "NO", earlier == 0 ? "YES" : "NO", playlist_url(session_url, id));
+        languages.size() == 1 ? "YES" : "NO", earlier == 0 ? "YES" : "NO", urls.of(id));
   }
 }
 
@@ -141,24 +147,32 @@ std::string attributes_of(const model::track& variant, const ladder& tracks, mil
 }  // namespace
 
 std::string master_playlist(const feed::match& match, const std::vector<std::string>& session_urls,
-                            std::string_view language, const std::function<bool(track_id)>& withdrawn) {
+                            std::string_view language, const std::function<bool(track_id)>& withdrawn,
+                            segment_number first_wanted) {
   ladder tracks = ladder_of(match);
   std::erase_if(tracks.variants, [&](const rendition& each) { return withdrawn && withdrawn(each.id); });
   put_default_first(tracks.commentaries, language);
   const millis period_ms = period_of(match);
   std::string text = "#EXTM3U\n#EXT-X-VERSION:6\n";
+  std::string query;
   // Left to itself a player starts three target durations behind, which is more than it needs.
-  if (match.info.ended_ms() == 0 && !is_low_latency(match) &&
-      target_duration_s(match) > (period_ms + 500) / 1000) {
-    text += fmt::format("#EXT-X-START:TIME-OFFSET=-{}\n", (3 * period_ms + 500) / 1000);
+  if (match.info.ended_ms() == 0 && target_duration_s(match) > (period_ms + 500) / 1000) {
+    if (!is_low_latency(match)) {
+      text += fmt::format("#EXT-X-START:TIME-OFFSET=-{}\n", (3 * period_ms + 500) / 1000);
+    }
+    const segment_number start = match.next() - std::min<segment_number>(match.next(), 3);
+    if (const segment_number from = std::min(first_wanted, start); from != 0) {
+      query = fmt::format("?from={}", from);
+    }
   }
   for (std::size_t route = 0; route < session_urls.size(); ++route) {
     const std::string group = fmt::format("audio-{}", route + 1);
-    append_commentaries(text, tracks, session_urls[route], group);
+    const playlist_urls urls{session_urls[route], query};
+    append_commentaries(text, tracks, urls, group);
     for (const auto& [id, track] : tracks.variants) {
-      text += fmt::format("#EXT-X-STREAM-INF:{}{}\n{}\n", attributes_of(track, tracks, period_ms),
-                          tracks.commentaries.empty() ? "" : fmt::format(",AUDIO=\"{}\"", group),
-                          playlist_url(session_urls[route], id));
+      text +=
+          fmt::format("#EXT-X-STREAM-INF:{}{}\n{}\n", attributes_of(track, tracks, period_ms),
+                      tracks.commentaries.empty() ? "" : fmt::format(",AUDIO=\"{}\"", group), urls.of(id));
     }
   }
   return text;
