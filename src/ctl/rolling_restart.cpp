@@ -61,6 +61,9 @@ void rolling_restart::run(maintenance& cluster, const cluster_file& file) const 
   for (const std::string& name : cluster.machines_in_state("draining")) {
     report(fmt::format("{} was left alone: it was already drained ('touchline undrain' puts it back)", name));
   }
+  for (const std::string& name : cluster.machines_in_state("dead")) {
+    report(fmt::format("{} is not heard from, and may not have been restarted", name));
+  }
 }
 
 }  // namespace touchline::ctl

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <boost/endian/conversion.hpp>
 #include <fstream>
+#include <system_error>
 
 #include "origin/etcd_log.pb.h"
 
@@ -43,8 +44,10 @@ void apply(const wal::record& record, log_summary& summary) {
 
 std::vector<fs::path> log_files(const fs::path& wal_folder) {
   std::vector<fs::path> files;
-  std::error_code no_folder;
-  for (const fs::directory_entry& entry : fs::directory_iterator(wal_folder, no_folder)) {
+  if (!fs::exists(wal_folder)) {
+    return files;
+  }
+  for (const fs::directory_entry& entry : fs::directory_iterator(wal_folder)) {
     if (entry.path().extension() == ".wal") {
       files.push_back(entry.path());
     }
@@ -60,6 +63,9 @@ log_summary summarise_log(const fs::path& wal_folder) {
     const std::uintmax_t file_bytes = fs::file_size(path);
     for (wal::record record; read_record(file, file_bytes, record);) {
       apply(record, summary);
+    }
+    if (!file.is_open() || file.bad()) {
+      throw std::system_error(errno, std::generic_category(), "cannot read " + path.string());
     }
   }
   return summary;

@@ -21,10 +21,10 @@ struct log_summary {
   log_position last;
 };
 
-/// Oldest first. Empty if there is no such folder.
+/// Oldest first. Empty if there is no such folder. Throws if it cannot be read.
 std::vector<std::filesystem::path> log_files(const std::filesystem::path& wal_folder);
 
-/// A damaged log ends where the damage begins.
+/// A damaged log ends where the damage begins. Throws if a file cannot be read.
 log_summary summarise_log(const std::filesystem::path& wal_folder);
 
 }  // namespace touchline::origin
