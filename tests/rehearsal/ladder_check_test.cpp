@@ -66,9 +66,9 @@ struct LadderCheck : ::testing::Test {
     const std::string goal = R"("type":"goal","team":"home","player":"h9")";
     wire::update update;
     *update.mutable_incident() = *log.event_sending(
-        own_time_ms - 60'000, fmt::format(R"({{"seq":1,"time":{},{}}})", own_time_ms - 60'000, goal));
+        own_time_ms - 300'000, fmt::format(R"({{"seq":1,"time":{},{}}})", own_time_ms - 300'000, goal));
     facts.apply(update);
-    match.add(own_time_ms - 60'000, goal);
+    match.add(own_time_ms - 300'000, goal);
     later = match;
     later.add(own_time_ms + 1000, goal);
     wire::segment segment;
