@@ -121,9 +121,7 @@ void playlist_handler::init(const session_request& request) {
                      .headers = http::no_store,
                      .tail = overlay::served_init(match.info.choices(), std::move(bytes))});
     } else {
-      reply.problem(
-          404,
-          "There is no such initialisation segment. Use the name in the playlist, once one is published.");
+      reply.problem(503, "This machine could not get that initialisation segment. Ask the next URL.");
     }
   };
   const auto version = request.http.parameter("v");
@@ -145,7 +143,8 @@ void playlist_handler::init(const session_request& request) {
       edge_.feed.fetch(hash, answer);
     }
   } else if (edge_.feed.current()) {
-    answer(nullptr);
+    request.reply.problem(
+        404, "There is no such initialisation segment. Use the name in the playlist, once one is published.");
   } else {
     refuse_not_current(request.reply);
   }
