@@ -4,20 +4,13 @@
 // each composite once however often it is asked, so a cache is never charged for compositing twice.
 // One process takes the feed and forwards it to the others, of which there is one a core.
 #include <absl/container/flat_hash_map.h>
-#include <absl/strings/str_split.h>
 #include <fmt/format.h>
 
 #include <CLI/CLI.hpp>
 #include <algorithm>
-#include <filesystem>
 #include <map>
 
-#include "admin/numbers.h"
-#include "http/http_client.h"
-#include "http/http_server.h"
-#include "overlay/compositor.h"
-#include "overlay/input/catalogue.h"
-#include "overlay/match/match_tracker.h"
+#include "peer_feed.h"
 #include "segment_folder.h"
 #include "util/memory.h"
 
@@ -32,19 +25,12 @@ struct backend_options {
   std::string folder;
 };
 
-std::optional<std::uint16_t> index_in(const google::protobuf::RepeatedPtrField<std::string>& list,
-                                      const std::string& entry) {
-  const auto found = std::find(list.begin(), list.end(), entry);
-  return found == list.end() ? std::nullopt : std::optional<std::uint16_t>(found - list.begin());
-}
-
 class backend {
  public:
   backend(io::loop& loop, backend_options options)
-      : loop_(loop),
-        options_(std::move(options)),
-        others_(loop),
-        server_(loop, {.listen = options_.listen, .max_body_bytes = std::size_t{8} << 20},
+      : options_(std::move(options)),
+        feed_(loop, options_.forward_to, std::bind_front(&backend::add, this)),
+        server_(loop, {.listen = options_.listen, .max_body_bytes = peer_feed::max_segment_bytes},
                 std::bind_front(&backend::handle, this)) {}
 
  private:
@@ -56,39 +42,21 @@ class backend {
   };
 
   void handle(const http::request& request, http::response_handle reply) {
-    const std::vector<std::string> path = absl::StrSplit(std::string(request.path), '/', absl::SkipEmpty());
-    if (path.size() == 7 && path[1] == "peer") {
-      get(path, reply);
-    } else if (request.verb != http::method::put) {
-      reply.json(200, "{}");  // a peer's overlays need show no events
-    } else if (path.size() == 3) {
-      match_.set_name(path[2]);
-      *match_.mutable_choices() = overlay::parse_catalogue(request.body).choices;
-      forward(request, "");
-      reply.json(201, "{}");
-    } else {
-      put_segment(admin::parse_number(path.back()).value(), request);
-      reply.json(201, "{}");
+    if (!request.path.starts_with(peer_prefix)) {
+      feed_.take(request, reply);
+      return;
     }
-  }
-
-  /// /v1/peer/MATCH/LANGUAGE/STATS/SPONSOR/N.m4s
-  void get(const std::vector<std::string>& path, http::response_handle reply) {
-    const auto language = index_in(match_.choices().languages(), path[3]);
-    const auto stats = index_in(match_.choices().stats(), path[4]);
-    const auto sponsor = index_in(match_.choices().sponsors(), path[5]);
-    const auto number = admin::parse_number(std::filesystem::path(path[6]).stem().string());
-    if (!language || !stats || !sponsor || !number || *number + kept_segments < next_) {
+    const std::optional<peer_request> asked = parse_peer_path(request.path, feed_.match());
+    if (!asked || asked->number + kept_segments < next_) {
       reply.problem(404,
                     "There is no such composite. Ask for a recent segment, with choices from the catalogue.");
       return;
     }
-    segment& wanted = segments_[*number];
-    const combination choice{*language, *stats, *sponsor};
+    segment& wanted = segments_[asked->number];
     if (wanted.composer) {
-      answer(wanted, choice, reply);
+      answer(wanted, asked->choice, reply);
     } else {
-      wanted.held.emplace_back(choice, reply);
+      wanted.held.emplace_back(asked->choice, reply);
     }
   }
 
@@ -100,23 +68,11 @@ class backend {
     reply.respond({.content_type = "video/mp4", .headers = wanted.headers, .tail = made});
   }
 
-  void put_segment(std::uint64_t number, const http::request& request) {
-    const auto time_ms = admin::parse_number(request.header("Touchline-Time")).value();
-    const auto arrived_ms =
-        admin::parse_number(request.header("Touchline-Arrived")).value_or(loop_.wall_ms());
+  void add(peer_segment published) {
+    const std::uint64_t number = published.sealed.number();
     segment& arrived = segments_[number];
-    arrived.headers = fmt::format("Touchline-Arrived: {}\r\n", arrived_ms);
-    forward(request, fmt::format("{}Touchline-Time: {}\r\n", arrived.headers, time_ms));
-
-    model::seal sealed;
-    sealed.set_number(number);
-    sealed.set_time_ms(static_cast<millis>(time_ms));
-    sealed.set_figures(overlay::match_tracker().figures(0));
-    sealed.set_duration_ms(segment_period_ms);
-    sealed.set_timescale(1000);
-    sealed.set_media_time(time_ms);
-    arrived.composer =
-        std::make_unique<overlay::compositor>(match_, sealed, share(std::string(request.body)));
+    arrived.headers = fmt::format("Touchline-Arrived: {}\r\n", published.first_arrived_ms);
+    arrived.composer = std::move(published.composer);
     if (!options_.folder.empty()) {
       add_segment_file(options_.folder, number, arrived.composer->composite({}));
     }
@@ -127,18 +83,9 @@ class backend {
     std::erase_if(segments_, [this](const auto& entry) { return entry.first + kept_segments < next_; });
   }
 
-  void forward(const http::request& request, std::string_view headers) {
-    for (const std::string& origin : options_.forward_to) {
-      others_.send(origin, {.verb = "PUT", .target = request.path, .headers = headers, .body = request.body},
-                   [](const http::client_response&) {});
-    }
-  }
-
-  io::loop& loop_;
   backend_options options_;
-  http::http_client others_;
+  peer_feed feed_;
   http::http_server server_;
-  model::match_info match_;
   std::map<std::uint64_t, segment> segments_;
   std::uint64_t next_ = 0;
 };

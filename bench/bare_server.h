@@ -1,5 +1,5 @@
 // The least that a server can do for a held request: one write of bytes that were ready beforehand.
-// It parses nothing but the segment's number, and prints what each burst cost, which gives the floor.
+// It parses nothing but the segment's number, and prints what each burst cost.
 #pragma once
 
 #include <sys/epoll.h>

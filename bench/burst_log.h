@@ -8,6 +8,12 @@
 
 namespace touchline::bench {
 
+inline double cpu_us(clockid_t clock) {
+  timespec used{};
+  static_cast<void>(clock_gettime(clock, &used));
+  return static_cast<double>(used.tv_sec) * 1e6 + static_cast<double>(used.tv_nsec) / 1e3;
+}
+
 class burst_log {
  public:
   void begin() { began_us_ = cpu_us(CLOCK_THREAD_CPUTIME_ID); }
@@ -19,12 +25,6 @@ class burst_log {
   }
 
  private:
-  static double cpu_us(clockid_t clock) {
-    timespec used{};
-    static_cast<void>(clock_gettime(clock, &used));
-    return static_cast<double>(used.tv_sec) * 1e6 + static_cast<double>(used.tv_nsec) / 1e3;
-  }
-
   double began_us_ = 0;
   double process_us_ = 0;
 };

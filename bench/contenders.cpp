@@ -138,6 +138,20 @@ void start_varnish(int rush_exponent, stage& on, std::size_t viewers) {
   }
 }
 
+void start_lean(bool https, stage& on, std::size_t viewers) {
+  std::vector<std::string> argv{on.load().programs / "touchline_bench_lean", "--feed", on.new_address()};
+  on.add_origin(argv.back());
+  if (https) {
+    on.issue_certificate();
+    argv.insert(argv.end(), {"--certificate", on.path("certificate.pem"), "--key", on.path("key.pem")});
+  }
+  argv.emplace_back("--listen");
+  for (std::size_t threads = processes_for(on.load(), viewers * 21 / 20); threads > 0; --threads) {
+    on.add_edge(argv.emplace_back(on.new_address()));
+  }
+  on.start(argv);
+}
+
 contender nginx(std::string tuning, const nginx_tuning& settings) {
   return {.name = "nginx",
           .tuning = std::move(tuning),
@@ -151,6 +165,11 @@ std::vector<contender> all_contenders() {
   return {
       {"touchline", "defaults"},
       {.name = "touchline", .tuning = "defaults", .https = true},
+      {"floor", "the lean server", std::bind_front(start_lean, false)},
+      {.name = "floor",
+       .tuning = "the lean server",
+       .start = std::bind_front(start_lean, true),
+       .https = true},
       nginx("waking lock", {.waking_lock = true}),
       nginx("waking lock, not pinned", {.waking_lock = true, .pinned = false}),
       nginx("no lock", {}),

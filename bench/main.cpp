@@ -1,4 +1,5 @@
-// `make bench`: viewers per core for Touchline Edge, nginx and Varnish, on the same cores and viewers.
+// `make bench`: viewers per core for Touchline Edge, the lean server, nginx and Varnish, on the same cores
+// and viewers.
 #include <absl/strings/str_split.h>
 
 #include <CLI/CLI.hpp>
@@ -7,6 +8,7 @@
 #include <map>
 
 #include "io/loop.h"
+#include "local/private_network.h"
 #include "results.h"
 #include "search.h"
 #include "util/bytes.h"
@@ -17,21 +19,33 @@ namespace touchline::bench {
 namespace {
 
 constexpr std::size_t max_server_cores = 12;
-constexpr std::size_t max_floor_measurements = 3;
 
-/// Only where a search starts. It should be near the answer, since that is where tunings are compared.
-std::size_t first_viewers_a_core(std::string_view name) {
-  static const std::map<std::string_view, std::size_t> guesses{
-      {"nginx", 1800}, {"varnish", 900}, {"touchline_https", 4000}, {"nginx_https", 1500}};
-  const auto found = guesses.find(name);
-  return found != guesses.end() ? found->second : 6000;
+struct row {
+  std::string_view name;
+  /// Only where a search starts. It should be near the answer, since that is where tunings are compared.
+  double guess_a_core;
+};
+
+constexpr std::array<row, 8> rows{{{"touchline_https", 7000},
+                                   {"floor_https", 9500},
+                                   {"nginx_https", 1800},
+                                   {"touchline", 7500},
+                                   {"floor", 10'000},
+                                   {"nginx", 2100},
+                                   {"varnish", 1100},
+                                   {"nginx_static", 7000}}};
+
+std::vector<std::string> row_names() {
+  std::vector<std::string> names;
+  std::ranges::transform(rows, std::back_inserter(names),
+                         [](const row& each) { return std::string(each.name); });
+  return names;
 }
 
 struct options {
   workload load;
   std::size_t cores = 0;
-  std::vector<std::string> only{"touchline",       "nginx",       "varnish", "nginx_static",
-                                "touchline_https", "nginx_https", "floor"};
+  std::vector<std::string> only = row_names();
   std::string tuning;
   search_plan plan;
   std::string server;
@@ -81,45 +95,52 @@ void share_out_cores(options& chosen) {
   }
 }
 
-search_plan plan_for(const options& chosen, std::string_view name) {
-  search_plan plan = chosen.plan;
-  if (plan.first_viewers == 0) {
-    plan.first_viewers = first_viewers_a_core(name) * chosen.load.server_cores.size();
-  }
-  return plan;
-}
-
 results measure(const options& chosen) {
   results found;
+  double speed = 1;  // of this machine, as the first row found it against its guess
+  const auto measure_row = [&](const row& which, const std::vector<contender>& tunings) {
+    const double guess = which.guess_a_core * static_cast<double>(chosen.load.server_cores.size());
+    search_plan plan = chosen.plan;
+    plan.first_viewers =
+        plan.first_viewers > 0 ? plan.first_viewers : static_cast<std::size_t>(guess * speed);
+    const trial* best = best_of(found.searches.emplace_back(search(chosen.load, tunings, plan)));
+    if (found.searches.size() == 1 && best != nullptr) {
+      speed = static_cast<double>(best->viewers) / guess;
+    }
+  };
   if (!chosen.server.empty()) {
-    const contender server = file_server("server", absl::StrSplit(chosen.server, ' '), chosen.processes);
-    found.searches.push_back(search(chosen.load, {server}, plan_for(chosen, server.name)));
+    measure_row(rows.back(), {file_server("server", absl::StrSplit(chosen.server, ' '), chosen.processes)});
     return found;
   }
-  std::size_t largest_audience = plan_for(chosen, "floor").first_viewers;
-  const bool wants_floor = std::ranges::count(chosen.only, "floor") > 0;
   for (const std::string& name : chosen.only) {
     std::vector<contender> tunings = all_contenders();
     std::erase_if(tunings, [&](const contender& each) {
       return each.row() != name || each.tuning.find(chosen.tuning) == std::string::npos;
     });
-    if (tunings.empty()) {
-      continue;
+    if (!tunings.empty()) {
+      measure_row(*std::ranges::find(rows, name, &row::name), tunings);
     }
-    const trial* best =
-        best_of(found.searches.emplace_back(search(chosen.load, tunings, plan_for(chosen, name))));
-    largest_audience = std::max(largest_audience, best != nullptr ? best->viewers : 0);
-    if (wants_floor && found.floors.size() < max_floor_measurements) {
-      found.floors.push_back(measure_floor(chosen.load, largest_audience));
-    }
-  }
-  if (wants_floor && found.floors.empty()) {
-    found.floors.push_back(measure_floor(chosen.load, largest_audience));
   }
   return found;
 }
 
+/// A command that is given with --server may need the network that it was started in.
+bool enter_network_with_ordinary_mtu(const options& chosen) {
+  if (!chosen.server.empty()) {
+    return false;
+  }
+  std::string refusal = local::enter_private_network();
+  if (refusal.empty()) {
+    refusal = local::run_iproute("ip", "link set lo mtu 1500\n");
+  }
+  if (!refusal.empty()) {
+    std::cout << "Loopback keeps its own MTU, since " << refusal << '\n';
+  }
+  return refusal.empty();
+}
+
 int run(options& chosen) {
+  chosen.load.ordinary_mtu = enter_network_with_ordinary_mtu(chosen);
   pause_for(0);
   const io::loop raises_the_file_limit;
   share_out_cores(chosen);

@@ -1,32 +1,57 @@
 #include "results.h"
 
-#include <fmt/format.h>
+#include <fmt/ranges.h>
 
 #include <algorithm>
+#include <set>
 
 #include "search.h"
 
 namespace touchline::bench {
 namespace {
 
-constexpr std::string_view row = "{:<17} {:>12} {:>8} {:>8}  {}\n";
+constexpr std::string_view row = "{:<14} {:>8} {:>8}  {}\n";
 
 std::size_t per_core(const workload& load, std::size_t viewers) {
   return viewers / load.server_cores.size();
 }
 
-std::string headline_text(const trial& run) {
-  return run.headline_ms ? fmt::format("{:.0f} ms", *run.headline_ms) : "-";
+/// Null if the row was not measured, or no trial passed.
+const trial* best_in(const results& found, std::string_view name, bool https) {
+  const auto search = std::ranges::find_if(found.searches, [&](const std::vector<trial>& trials) {
+    return trials.front().name == name && trials.front().https == https;
+  });
+  return search == found.searches.end() ? nullptr : best_of(*search);
 }
 
-std::string row_name(const trial& run) {
-  return run.https ? run.name + " (HTTPS)" : run.name;
+std::string server_row(const workload& load, const results& found, const std::string& name) {
+  std::vector<std::string> figures;
+  std::vector<std::string> notes;
+  for (const bool https : {true, false}) {
+    const trial* best = best_in(found, name, https);
+    figures.push_back(best != nullptr ? std::to_string(per_core(load, best->viewers)) : "-");
+    if (best != nullptr) {
+      notes.push_back(fmt::format("{}, {:.0f} ms", best->tuning, *best->headline_ms));
+    }
+  }
+  return fmt::format(row, name, figures[0], figures[1],
+                     notes.empty() ? "no trial passed" : fmt::to_string(fmt::join(notes, "; ")));
 }
 
-/// Of an even number, the higher, which flatters the product less.
-std::optional<floor_figures> median_of(std::vector<floor_figures> floors) {
-  std::ranges::sort(floors, {}, &floor_figures::viewers);
-  return floors.empty() ? std::nullopt : std::optional(floors[floors.size() / 2]);
+std::string ratio_row(const results& found, const std::string& other) {
+  const auto ratio = [&](bool https) {
+    const trial* ours = best_in(found, "touchline", https);
+    const trial* theirs = best_in(found, other, https);
+    return ours != nullptr && theirs != nullptr
+               ? fmt::format("{:.2f}",
+                             static_cast<double>(ours->viewers) / static_cast<double>(theirs->viewers))
+               : "-";
+  };
+  return fmt::format(row, "over " + other, ratio(true), ratio(false), "");
+}
+
+double each(double total, std::size_t count) {
+  return total / static_cast<double>(std::max<std::size_t>(count, 1));
 }
 
 util::json trial_json(const trial& run) {
@@ -34,29 +59,45 @@ util::json trial_json(const trial& run) {
           {"passed", run.passed()}, {"fault", run.fault},   {"report", run.report}};
 }
 
+util::json floor_json(const workload& load, const trial& best) {
+  const burst_figures& cost = best.cost;
+  return {{"composite_us", each(cost.compositing_us, cost.composites)},
+          {"write_us", each(cost.writing_us, cost.answers)},
+          {"period_us", each(cost.period_us - cost.compositing_us, cost.answers)},
+          {"trial", trial_json(best)},
+          {"each_viewers_per_core", util::json::array({per_core(load, best.viewers)})}};
+}
+
 }  // namespace
 
 std::string results_table(const workload& load, const results& found) {
   std::string table =
-      fmt::format("\nMost viewers with the slowest 1% under {} ms; {} cores serve and {} watch\n", limit_ms,
-                  load.server_cores.size(), load.viewer_cores.size());
+      fmt::format("\nViewers a core with the slowest 1% under {} ms; {} cores serve and {} watch; {}\n",
+                  limit_ms, load.server_cores.size(), load.viewer_cores.size(),
+                  load.ordinary_mtu ? "MTU 1500" : "loopback's own MTU");
   if (load.match.parts > 1) {
     table += fmt::format("Each segment came in {} parts\n", load.match.parts);
   }
-  table += fmt::format(row, "server", "viewers/core", "viewers", "headline", "");
+  table += fmt::format(row, "server", "HTTPS", "plain", "tuning and headline");
+  std::set<std::string> shown;
   for (const auto& trials : found.searches) {
-    const trial* best = best_of(trials);
-    table += best != nullptr ? fmt::format(row, row_name(*best), per_core(load, best->viewers), best->viewers,
-                                           headline_text(*best), best->tuning)
-                             : fmt::format(row, row_name(trials.front()), 0, 0, "-", "no trial passed");
+    if (shown.insert(trials.front().name).second) {
+      table += server_row(load, found, trials.front().name);
+    }
   }
-  if (const auto floor = median_of(found.floors)) {
-    const auto viewers = static_cast<std::size_t>(floor->viewers);
-    table += fmt::format(row, "floor", per_core(load, viewers), viewers, "",
-                         fmt::format("computed, median of {}: {:.0f} us a composite, {:.2f} us a write",
-                                     found.floors.size(), floor->composite_us, floor->write_us));
-    table += fmt::format("The load generator, against a server that only writes: {} with {} viewers\n",
-                         headline_text(floor->bare), floor->bare.viewers);
+  for (const std::string other : {"nginx", "floor"}) {
+    if (shown.contains("touchline") && shown.contains(other)) {
+      table += ratio_row(found, other);
+    }
+  }
+  for (const bool https : {true, false}) {
+    if (const trial* best = best_in(found, "floor", https)) {
+      const util::json cost = floor_json(load, *best);
+      table += fmt::format(
+          "The floor, {}: {:.0f} us a composite; for a viewer, {:.1f} us in the burst and {:.1f} in all\n",
+          https ? "HTTPS" : "plain", cost.at("composite_us").get<double>(), cost.at("write_us").get<double>(),
+          cost.at("period_us").get<double>());
+    }
   }
   return table;
 }
@@ -72,6 +113,7 @@ util::json results_json(const workload& load, const results& found) {
                  {"parts", load.match.parts},
                  {"combinations", load.match.languages * load.match.stats * load.match.sponsors},
                  {"choice_skew", load.choice_skew},
+                 {"mtu", load.ordinary_mtu ? 1500 : 65536},
                  {"seed", load.match.seed}};
   for (const auto& trials : found.searches) {
     const trial* best = best_of(trials);
@@ -81,13 +123,9 @@ util::json results_json(const workload& load, const results& found) {
       all["trials"].push_back(trial_json(run));
     }
   }
-  if (const auto floor = median_of(found.floors)) {
-    all["viewers_per_core"]["floor"] = per_core(load, static_cast<std::size_t>(floor->viewers));
-    all["floor"] = {{"composite_us", floor->composite_us},
-                    {"write_us", floor->write_us},
-                    {"trial", trial_json(floor->bare)}};
-    for (const floor_figures& each : found.floors) {
-      all["floor"]["each_viewers_per_core"].push_back(per_core(load, static_cast<std::size_t>(each.viewers)));
+  for (const bool https : {true, false}) {
+    if (const trial* best = best_in(found, "floor", https)) {
+      all[https ? "floor_https" : "floor"] = floor_json(load, *best);
     }
   }
   return all;

@@ -1,13 +1,12 @@
 // The benchmark's findings, as one table and as JSON.
 #pragma once
 
-#include "floor.h"
+#include "trial.h"
 
 namespace touchline::bench {
 
 struct results {
-  std::vector<std::vector<trial>> searches;  // one for each server, and none empty
-  std::vector<floor_figures> floors;         // measured at different times, since the machine's speed drifts
+  std::vector<std::vector<trial>> searches;  // one for each row, and none empty
 };
 
 std::string results_table(const workload& load, const results& found);

@@ -11,6 +11,8 @@ namespace {
 constexpr double never = std::numeric_limits<double>::infinity();
 constexpr double aim_ms = limit_ms * 0.95;
 constexpr double max_growth = 3;
+/// A tuning that is this many times as slow as the quickest is not tried again.
+constexpr double hopeless_ratio = 1.5;
 
 double wait_of(const trial& run) {
   return run.fault.empty() ? run.headline_ms.value_or(never) : never;
@@ -69,11 +71,18 @@ std::vector<trial> search(const workload& load, std::vector<contender> tunings, 
     if (!first_round && !quickest.passed()) {
       break;
     }
+    std::vector<contender> rivals;
+    for (std::size_t other = 0; other < tunings.size(); ++other) {
+      const double wait_ms = wait_of(trials.at(trials.size() - tunings.size() + other));
+      if (other != place && wait_ms <= hopeless_ratio * wait_of(quickest)) {
+        rivals.push_back(tunings[other]);
+      }
+    }
     const bracket known = close_in(load, tunings.at(place), quickest, plan, trials);
     if (plan.max_trials == 0 || std::isinf(known.failed)) {
       break;
     }
-    tunings.erase(tunings.begin() + static_cast<std::ptrdiff_t>(place));
+    tunings = std::move(rivals);
     viewers = static_cast<std::size_t>(known.failed);
   }
   return trials;

@@ -11,8 +11,8 @@ struct search_plan {
   double precision = 0.06;     // between the largest audience that passed and the smallest that failed
 };
 
-/// Tries every tuning on the first audience and goes on with the quickest, then likewise with the others from
-/// the audience that it failed. Returns every trial.
+/// Tries every tuning on the first audience and goes on with the quickest, then likewise with its close
+/// rivals from the audience that it failed. Returns every trial.
 std::vector<trial> search(const workload& load, std::vector<contender> tunings, const search_plan& plan);
 
 /// The trial with the most viewers among those that passed, or null.

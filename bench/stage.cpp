@@ -89,9 +89,13 @@ std::vector<std::string> stage::start_backends(std::size_t count, bool pinned) {
     origin.insert(origin.end(), {"--forward", "http://" + addresses.back()});
   }
   start(origin);
-  cluster_.nodes.push_back(
-      {.name = "origin0", .role = ctl::process_role::origin, .url = "http://" + origin[1]});
+  add_origin(origin[1]);
   return addresses;
+}
+
+void stage::add_origin(const std::string& address) {
+  cluster_.nodes.push_back(
+      {.name = "origin0", .role = ctl::process_role::origin, .url = "http://" + address});
 }
 
 void stage::add_edge(const std::string& address) {

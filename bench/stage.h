@@ -27,6 +27,8 @@ class stage {
   void issue_certificate();
   /// One compositing backend for each of `count` cores, and one more to take the feed. Returns the former.
   std::vector<std::string> start_backends(std::size_t count, bool pinned = false);
+  /// The publisher will call this one.
+  void add_origin(const std::string& address);
   /// Viewers will be spread evenly over these.
   void add_edge(const std::string& address);
   [[nodiscard]] std::size_t edges() const { return cluster_.nodes.size() - 1; }

@@ -4,6 +4,7 @@
 #include <optional>
 
 #include "contenders.h"
+#include "lean/burst_figures.h"
 #include "util/json.h"
 
 namespace touchline::bench {
@@ -16,6 +17,7 @@ struct trial {
   std::optional<double> headline_ms;  // nothing if over 1% never arrived
   std::string fault;                  // why the run does not count, whatever its speed
   util::json report;
+  burst_figures cost;  // the lean server's, summed over its threads and the segments after the joins
 
   [[nodiscard]] bool passed() const { return fault.empty() && headline_ms && *headline_ms < limit_ms; }
 };

@@ -1,0 +1,95 @@
+// The segments that the lean server's threads share. Whichever thread first wants a composite makes it, so
+// each is made once on the host, and no thread waits while it has other work.
+#pragma once
+
+#include <atomic>
+#include <map>
+#include <memory>
+#include <mutex>
+#include <vector>
+
+#include "../peer_feed.h"
+
+namespace touchline::bench {
+
+class shared_segment {
+ public:
+  shared_segment(peer_segment published, model::match_info of, millis arrived_here_ms)
+      : sealed(std::move(published.sealed)),
+        match(std::move(of)),
+        arrived_ms(arrived_here_ms),
+        composer_(std::move(published.composer)),
+        composites_(index_of(last_choice()) + 1) {}
+
+  /// Makes the composite, unless another thread has begun to. Returns whether it did.
+  bool try_to_make(combination choice) {
+    composite& slot = composites_[index_of(choice)];
+    if (slot.claimed.exchange(true)) {
+      return false;
+    }
+    slot.bytes = share(composer_->composite(choice));
+    slot.ready = true;
+    slot.ready.notify_all();
+    return true;
+  }
+  [[nodiscard]] bool is_ready(combination choice) const { return composites_[index_of(choice)].ready; }
+  /// Waits for the thread that is making it.
+  [[nodiscard]] const shared_bytes& bytes_of(combination choice) const {
+    const composite& slot = composites_[index_of(choice)];
+    slot.ready.wait(false);
+    return slot.bytes;
+  }
+
+  const model::seal sealed;
+  const model::match_info match;
+  const millis arrived_ms;
+
+ private:
+  struct composite {
+    std::atomic<bool> claimed = false;
+    std::atomic<bool> ready = false;
+    shared_bytes bytes;
+  };
+
+  [[nodiscard]] combination last_choice() const {
+    const auto& all = match.choices();
+    return {static_cast<std::uint16_t>(all.languages_size() - 1),
+            static_cast<std::uint16_t>(all.stats_size() - 1),
+            static_cast<std::uint16_t>(all.sponsors_size() - 1)};
+  }
+
+  [[nodiscard]] std::size_t index_of(combination choice) const {
+    const combination last = last_choice();
+    return (std::size_t{choice.language} * (last.stats + 1) + choice.stats) * (last.sponsor + 1) +
+           choice.sponsor;
+  }
+
+  std::unique_ptr<overlay::compositor> composer_;
+  std::vector<composite> composites_;
+};
+
+class segment_store {
+ public:
+  using segments = std::map<std::uint64_t, std::shared_ptr<shared_segment>>;
+
+  void add(const std::shared_ptr<shared_segment>& newest) {
+    const std::lock_guard lock(mutex_);
+    kept_.emplace(newest->sealed.number(), newest);
+    if (kept_.size() > kept_segments) {
+      kept_.erase(kept_.begin());
+    }
+  }
+
+  [[nodiscard]] segments snapshot() const {
+    const std::lock_guard lock(mutex_);
+    return kept_;
+  }
+
+ private:
+  static constexpr std::size_t kept_segments = 8;
+
+  mutable std::mutex mutex_;
+  segments kept_;
+};
+
+}  // namespace touchline::bench

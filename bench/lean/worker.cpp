@@ -1,0 +1,221 @@
+#include "worker.h"
+
+#include <poll.h>
+#include <sys/epoll.h>
+#include <sys/eventfd.h>
+
+#include <iostream>
+#include <thread>
+
+#include "../burst_log.h"
+#include "burst_figures.h"
+#include "overlay/input/catalogue.h"
+
+namespace touchline::bench {
+namespace {
+
+using namespace std::chrono_literals;
+
+/// Requests that are read together cost fewer wakings.
+constexpr int gathering_ms = 20;
+constexpr auto flush_after_burst = 1s;
+/// Enough to keep the link busy while a sleep runs over.
+constexpr auto pacing_lead = 1ms;
+
+double thread_cpu_us() {
+  return cpu_us(CLOCK_THREAD_CPUTIME_ID);
+}
+
+}  // namespace
+
+worker::worker(worker_options options, const segment_store& store, int wakeup)
+    : options_(std::move(options)),
+      store_(store),
+      wakeup_(wakeup),
+      listener_(io::listen_on(options_.listen)) {
+  events_.add(listener_.get(), EPOLLIN, has_callers_);
+  events_.add(wakeup_, EPOLLIN, has_segment_);
+}
+
+void worker::run() {
+  for (;;) {
+    const bool had_work = events_.first_queued_ms(util::priority::peers).has_value();
+    const bool more_waits = events_.collect(had_work ? 0 : 100, 0) == io::poller::max_batch;
+    events_.run_batch(util::priority::peers);
+    if (std::exchange(has_segment_.raised, false)) {
+      take_segments();
+    }
+    if (std::exchange(has_callers_.raised, false)) {
+      accept_viewers();
+    }
+    if (clock::now() >= flush_due_) {
+      flush_due_ = clock::time_point::max();
+      receipts_.flush();
+    }
+    if (!std::exchange(reads_promptly_, false) && !more_waits && !had_work) {
+      pollfd segment{.fd = wakeup_, .events = POLLIN};
+      poll(&segment, 1, gathering_ms);
+    }
+  }
+}
+
+void worker::accept_viewers() {
+  while (io::unique_fd socket{accept4(listener_.get(), nullptr, nullptr, SOCK_NONBLOCK | SOCK_CLOEXEC)}) {
+    viewers_.emplace_back(*this, viewers_.size())
+        .stream.open(std::move(socket), options_.tls != nullptr ? options_.tls->accept() : nullptr);
+  }
+  reads_promptly_ = true;
+}
+
+void worker::serve(viewer& who, std::uint32_t events) {
+  reads_promptly_ |= who.stream.queued_bytes() > 0;
+  who.stream.notice(events);
+  std::string_view input = who.stream.read(request_);
+  if (!who.input.empty()) {
+    input = who.input.append(input);
+  }
+  // A viewer sends one request at a time, and only a list of receipts comes as a body.
+  const bool whole = input.ends_with(input.starts_with("POST") ? "]}" : "\r\n\r\n");
+  const bool refused = whole ? !take_request(who, input) : input.size() >= request_.size();
+  who.input = std::string(whole ? "" : input);
+  if (refused || who.stream.ended()) {
+    who.stream.close();
+  } else if (who.stream.has_input()) {
+    who.stream.revisit();
+  }
+}
+
+bool worker::take_request(viewer& who, std::string_view request) {
+  if (request.starts_with("POST")) {
+    take_posted_receipts(who, request);
+    return true;
+  }
+  request.remove_prefix(request.find(' ') + 1);
+  const std::string_view target = request.substr(0, request.find(' '));
+  if (segments_.empty() || !target.starts_with(peer_prefix)) {
+    // A player asks again. A worker on another host sets its clock by the header.
+    const auto now_ms = std::chrono::system_clock::now().time_since_epoch() / 1ms;
+    who.stream.write({std::string_view(
+        fmt::format("HTTP/1.1 204 No Content\r\nTouchline-Cluster-Time: {}\r\n\r\n", now_ms))});
+    reads_promptly_ = true;
+    return true;
+  }
+  const auto& [newest, newest_segment] = *segments_.rbegin();
+  const auto asked = parse_peer_path(target.substr(0, target.find('?')), newest_segment->match);
+  if (!asked) {
+    return false;
+  }
+  if (const std::size_t at = target.find("ack="); at != std::string_view::npos) {
+    who.acked = receipts_.take(target.substr(at + 4), 1);
+    who.acked_at_flush = receipts_.flushes();
+  }
+  if (asked->number > newest) {
+    held_[asked->number][asked->choice].push_back(&who);
+    who.stream.queue_session_ticket();
+    who.stream.flush();
+    return true;
+  }
+  const auto old = segments_.find(asked->number);
+  if (old != segments_.end()) {
+    old->second->try_to_make(asked->choice);
+    answer(who, *old->second, old->second->bytes_of(asked->choice),
+           overlay::choice_members(old->second->match.choices(), asked->choice));
+  }
+  return old != segments_.end();
+}
+
+/// These are few, and are confirmed without waiting for their flush.
+void worker::take_posted_receipts(viewer& who, std::string_view request) {
+  const segment_list acked = receipts_.take(request.substr(request.rfind('[') + 2), 3);
+  const std::string body = fmt::format(R"({{"acked":[{}]}})", fmt::join(acked, ","));
+  who.stream.write(
+      {std::string_view(fmt::format("HTTP/1.1 200 OK\r\nContent-Length: {}\r\n\r\n{}", body.size(), body))});
+}
+
+void worker::take_segments() {
+  eventfd_t count = 0;
+  eventfd_read(wakeup_, &count);
+  const segment_store::segments before =
+      std::exchange(segments_, store_.snapshot());  // freed after the burst
+  for (const auto& [number, segment] : segments_) {
+    if (const auto waiting = held_.extract(number)) {
+      write_burst(*segment, waiting.mapped());
+    }
+  }
+  flush_due_ = clock::now() + flush_after_burst;
+}
+
+void worker::write_burst(shared_segment& segment, const by_combination& held) {
+  const double began_us = thread_cpu_us();
+  burst_figures cost;
+  std::vector<const by_combination::value_type*> elsewhere;
+  const auto write_all = [&](const by_combination::value_type& group) {
+    const shared_bytes& composite = segment.bytes_of(group.first);
+    const std::string choices = overlay::choice_members(segment.match.choices(), group.first);
+    for (viewer* who : group.second) {
+      answer(*who, segment, composite, choices);
+    }
+    cost.answers += group.second.size();
+  };
+  for (const auto& group : held) {
+    if (!segment.is_ready(group.first)) {
+      const double from_us = thread_cpu_us();
+      cost.composites += segment.try_to_make(group.first) ? 1 : 0;
+      cost.compositing_us += thread_cpu_us() - from_us;
+    }
+    if (segment.is_ready(group.first)) {
+      write_all(group);
+    } else {
+      elsewhere.push_back(&group);
+    }
+  }
+  for (const auto* group : elsewhere) {
+    write_all(*group);
+  }
+  const double ended_us = thread_cpu_us();
+  std::cout << fmt::format("{} {:.0f} {} {:.0f} {:.0f}\n", cost.answers,
+                           ended_us - began_us - cost.compositing_us, cost.composites, cost.compositing_us,
+                           ended_us - std::exchange(period_began_us_, ended_us))
+            << std::flush;
+}
+
+void worker::answer(viewer& who, const shared_segment& segment, const shared_bytes& composite,
+                    std::string_view choices) {
+  if (!who.stream.is_open()) {
+    return;
+  }
+  const auto number = static_cast<std::uint32_t>(segment.sealed.number());
+  const receipt_log::receipt receipt = receipt_log::sign({who.id, number});
+  json_.clear();
+  fmt::format_to(
+      std::back_inserter(json_),
+      FMT_COMPILE(R"({{"session":"{:032x}","segment":{},"preferences":{{"version":0,{}}},"receipt":"{}"}})"),
+      who.id, number, choices, std::string_view(receipt.data(), receipt.size()));
+  box_.clear();
+  overlay::append_viewer_box(box_, segment.sealed, json_);
+  head_.clear();
+  fmt::format_to(std::back_inserter(head_),
+                 FMT_COMPILE("HTTP/1.1 200 OK\r\nContent-Type: video/mp4\r\nContent-Length: {}\r\n"
+                             "Access-Control-Allow-Origin: *\r\nAccess-Control-Expose-Headers: *\r\n"
+                             "Cache-Control: no-store\r\nTouchline-Arrived: {}\r\n"),
+                 box_.size() + composite->size(), segment.arrived_ms);
+  if (!who.acked.empty() && who.acked_at_flush < receipts_.flushes()) {
+    fmt::format_to(std::back_inserter(head_), "Touchline-Acked: {}\r\n", fmt::join(who.acked, ","));
+    who.acked.clear();
+  }
+  head_.append("\r\n").append(box_);
+  keep_pace(head_.size() + composite->size());
+  who.stream.write({std::string_view(head_), composite});
+  reads_promptly_ |= who.stream.queued_bytes() > 0;
+}
+
+void worker::keep_pace(std::size_t bytes) {
+  if (options_.mbit_s > 0) {
+    std::this_thread::sleep_until(link_free_ - pacing_lead);
+    link_free_ =
+        std::max(link_free_, clock::now()) +
+        std::chrono::nanoseconds(static_cast<long>(static_cast<double>(bytes) * 8000 / options_.mbit_s));
+  }
+}
+
+}  // namespace touchline::bench
