@@ -3,26 +3,41 @@
 **Problem.** ffmpeg's own uploads go to one URL, check no certificate and never retry. The right command line also depends on
 the source (its size, rate and audio streams) and on the match (bands need a base made to a contract).
 
-## Knowing the source before encoding it
+## What reads the source
 
 | Option | Outcome |
 |---|---|
 | ffprobe, then ffmpeg | Opens the input twice. An SRT or RTMP caller is hung up on after the first. Rejected on paper. |
-| libavformat in the program | One process, but over a hundred shared libraries at every start, and a crash in a decoder is ours. Rejected on paper. |
+| FFmpeg's libraries in `touchline-tools` | Over a hundred shared libraries at every start, and a crash in a decoder loses the upload queue. Rejected on paper. |
 | One ffmpeg copies packets to NUT, a second encodes | NUT has no tag for some codecs and loses rotation. Rejected on paper. |
-| **One ffmpeg decodes to raw NUT, a second encodes** | Chosen. The first 32 KiB are peeked at and given to ffprobe. The frames then go from one to the other, not through us. |
+| One ffmpeg decodes to raw NUT, a second encodes | Built first. It works for clean sources, and failed in the ways below. |
+| **FFmpeg's libraries in a child process of our own** | Chosen. |
 
-The price is that raw NUT loses the colour matrix, so the size decides it. Converting standard definition in each rung's
-scaler goes through RGB. With that, ffmpeg's default AAC search and a 25 fps pattern, the encoder of a 360-line ladder took 78% of a
-core. It now converts once, before the split. That filter, `colormatrix`, corrupts ffmpeg's heap at odd sizes, so the decoder makes them even.
+| With two ffmpegs | Cause |
+|---|---|
+| A live source over HTTP was dated 5 s ahead | `-re` was chosen by the URL's scheme, and paces reading, so the probing backlog was never worked off. |
+| Timestamps that restart lost video, and sound did not return after 13 s | ffmpeg 5.1 mends jumps only in MPEG-TS, with one offset for all streams that any of them can move. |
+| A late or missing commentary held back the picture | No filter makes silence by the picture's clock, and a graph waits for all its inputs. |
+| Captions, the colour matrix and a change of shape were lost | Raw NUT carries none of them. |
 
-The encoder writes into a temporary folder, watched with inotify. That gives the files in the order in which they were finished,
-with no port to guard. They are sent one at a time, so a backlog drains evenly over the tracks.
+No option reaches any of these, so `touchline-transcoder` owns the timeline and leaves codecs, filters and containers to the libraries. It costs
+about 2,000 lines. A 12 s clip of 1080i with two commentaries took 26.4 to 28.2 s of CPU, against 28.2 to 29.7 s
+before (three runs each, alternately, on a busy machine). `--input-option` now takes the libraries' options and four of the command line's.
+
+Converting standard definition in each rung's scaler goes through RGB. With that, the default AAC search and a 25 fps pattern, a
+360-line ladder took 78% of a core. It is converted once, before the split. That filter, `colormatrix`, corrupts the heap at odd
+sizes, so they are made even first.
+
+What the tests with faulty sources then showed of my own code:
+
+- The MPEG-TS demuxer gives the last two frames before a loss only when video resumes. They pulled the timeline back over 14 s that
+  sound had filled, and the hole was then closed a second time.
+- After a restart, sound comes before the picture that reveals the jump. Writing it discarded all later samples, which the encoder had yet to take.
 
 ## Own times
 
 The origin dates a segment from its arrival, and cannot see how long decoding and encoding took. Goals would show that much early.
-The decoder therefore also lists each packet as it reads it, and the packet that came soonest fixes the timeline.
+A thread that does nothing but read therefore notes each packet's arrival, and the packet that came soonest fixes the timeline.
 
 Stating the difference in `Touchline-Delay` needed no change at the origin, but counts a slow encoder twice: the origin keeps its
 anchor while the delay grows. So segments carry `Touchline-Captured`, and the origin takes the earlier of that and its own figure.
@@ -30,8 +45,12 @@ anchor while the delay grows. So segments carry `Touchline-Captured`, and the or
 
 **My first version was 2.5 s late** in the first segments, which the test with numbered frames caught. I had assumed that packets are
 read as they arrive. ffmpeg probes MPEG-TS for 5 s first, and the first segments were dated while that backlog was still being read.
-Now the clock assumes the longest backlog until a second of media takes a second to arrive, and the origin applies the newest
-segment's figure to those that it still holds. `-fflags nobuffer` would remove the backlog by dropping those 5 s.
+`-fflags nobuffer` would remove the backlog by dropping those 5 s. Now the reader empties it at once, and encoding starts when two
+seconds in a row have come at their own pace. The same start tells a live stream from a recording on HTTP or a pipe: only a
+recording can be read a minute ahead.
+
+After a gap the least offset is too low for good. It rises only by a step that was seen between two frames, and only once the offset has held
+within 25 ms for 4 s. Congestion builds up without a step, and a stall drains, so neither passes.
 
 The delay before the ingest host stays unknown. The default of 1 s for live inputs is a guess that errs towards late goals.
 
@@ -54,4 +73,4 @@ them confined to two cores.
 
 - **A ladder for the built-in match.** A 720p25 ladder with two commentaries took 0.6 of a core in `touchline ingest` alone, before the
   origin decodes each rung to verify it. That is too much beside a whole cluster on two cores.
-- **Silence for an audio stream that stops.** ffmpeg 5.1 has no filter that the picture's clock can drive.
+- **A new size after a change of shape.** It needs a new init and a discontinuity in every rung, so the new shape is fitted into the old frame.

@@ -37,3 +37,25 @@ sealing at once would leave segment 0 ahead by 3.2 s and segment 1 by 1.2 s. Gue
 start's events late by the guess. So the first segment waits until one arrives no more than 200 ms ahead of its pace. A healthy
 start pays one segment period for that, once. A restart pays little more than it would anyway, since it has to wait for the old
 run to fall silent.
+
+## Never ahead, and not behind for good
+
+The table above still has own times ahead, by up to 94 ms, and 319 ms was seen after a slow start. The anchor is an upper bound, so
+with no delay stated it is always ahead, by the quickest segment's encoding and upload. The hold also let a backlog through that
+shrank by under 200 ms a segment, or that outlasted the 15 s.
+
+| Change | Why this figure |
+|---|---|
+| 350 ms is assumed if nothing states a delay | It covers what was seen, and keeps own times within 500 ms of the picture. |
+| While segments still gain over 200 ms, own times are 10 s earlier | The backlog that remains is unknown, and late events break no promise. |
+| The anchor rises with `Touchline-Captured` | The earlier of the two figures counted, so an ingest that knew of a gap was overruled for good. |
+| One step of over 3.5 s, steady for four segments, is a gap | A proxy that tries three origins adds up to 3 s, steadily. A longer queue builds up or drains, and is still reported as lag. |
+
+I also tried holding the start until a segment gains under 80 ms, and under 125. A clock that runs 5% fast was then held too, and its first
+segment was dated 330 ms early. The origin cannot tell such a clock from a backlog that drains as slowly, so the bound stays at 200 ms, and a
+slower drain is ahead by whatever of it the 350 ms do not cover.
+
+The rule for gaps is a judgement. A delay line of over 3.5 s that is switched into the path with unbroken timestamps looks just the same, and
+would put own times ahead by its length. An operator who does that must state the delay.
+
+`touchline ingest` dates frames itself: see [ingest-command.md](ingest-command.md#own-times).

@@ -36,6 +36,7 @@
  * @property {number} [newest_age_ms]
  * @property {number} [lag_ms]
  * @property {number} [discontinuities]
+ * @property {string[]} [left_out]
  */
 /**
  * @typedef {object} Status

@@ -38,6 +38,9 @@ util::json match_figures::to_json(millis now_ms) const {
   if (lag_ms && !ended) {
     shown["lag_ms"] = *lag_ms;
   }
+  if (!left_out.empty()) {
+    shown["left_out"] = left_out;
+  }
   return shown;
 }
 

@@ -7,6 +7,7 @@
 #include <optional>
 #include <string>
 #include <string_view>
+#include <vector>
 
 #include "model/match.pb.h"
 #include "model/types.h"
@@ -25,6 +26,7 @@ struct match_figures {
   std::shared_ptr<const model::seal> newest;  // null before the first
   /// How much later than at its best the encoder's segments now arrive. Empty if they bring their own times.
   std::optional<millis> lag_ms;
+  std::vector<std::string> left_out;  // what its encoders have had and viewers do not get
 
   /// `now_ms` is cluster time.
   [[nodiscard]] match_state state(millis now_ms) const;

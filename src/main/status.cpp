@@ -65,6 +65,9 @@ void print_match(const json& match) {
   if (const int discontinuities = match.value("discontinuities", 0); discontinuities > 0) {
     fmt::print(", discontinuities: {}", discontinuities);
   }
+  if (match.contains("left_out")) {
+    fmt::print(", LEFT OUT: {}", fmt::join(match.at("left_out").get<std::vector<std::string>>(), ", "));
+  }
   fmt::print("{}\n",
              state == "lagging" ? ". If the picture's delay has changed, PUT /v1/matches/{match}/delay" : "");
 }

@@ -13,7 +13,6 @@
 namespace touchline::media {
 namespace {
 
-constexpr std::size_t max_tracks = 32;
 constexpr std::uint64_t longest_segment_s = 3600;
 
 /// Of a sample's flags (8.8.3).

@@ -12,6 +12,9 @@
 
 namespace touchline::media {
 
+/// Of one file. One with more is taken for damaged.
+constexpr std::size_t max_tracks = 32;
+
 /// An initialisation segment, described by its first video track, or else its first track.
 struct init_info {
   std::uint32_t track_id = 0;

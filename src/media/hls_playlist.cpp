@@ -4,6 +4,7 @@
 #include <absl/strings/str_split.h>
 
 #include <algorithm>
+#include <array>
 #include <utility>
 
 #include "media/language.h"
@@ -18,6 +19,35 @@ std::string attribute(std::string_view line, const std::string& name) {
   const std::size_t at = std::min(line.find(':' + name + "=\""), line.find(',' + name + "=\""));
   const std::string_view value = at == std::string_view::npos ? "" : line.substr(at + name.size() + 3);
   return std::string(value.substr(0, value.find('"')));
+}
+
+struct dropped_tag {
+  std::string_view start;
+  std::string_view containing;
+  const char* meaning;
+};
+
+/// The first that fits counts.
+constexpr std::array<dropped_tag, 9> dropped_tags{{{"#EXT-X-CUE", "", "SCTE-35 cues"},
+                                                   {"#EXT-X-SCTE35", "", "SCTE-35 cues"},
+                                                   {"#EXT-OATCLS-SCTE35", "", "SCTE-35 cues"},
+                                                   {"#EXT-X-SPLICEPOINT-SCTE35", "", "SCTE-35 cues"},
+                                                   {"#EXT-X-DATERANGE", "SCTE35-", "SCTE-35 cues"},
+                                                   {"#EXT-X-DATERANGE", "", "date ranges"},
+                                                   {"#EXT-X-MEDIA:", "TYPE=SUBTITLES", "subtitles"},
+                                                   {"#EXT-X-I-FRAME-STREAM-INF", "", "I-frame playlists"},
+                                                   {"#EXT-X-SESSION-DATA", "", "session data"}}};
+
+void note_dropped_tag(std::string_view line, hls_playlist& playlist) {
+  const auto* tag = std::ranges::find_if(dropped_tags, [line](const dropped_tag& each) {
+    return line.starts_with(each.start) && line.find(each.containing) != std::string_view::npos;
+  });
+  if (tag != dropped_tags.end()) {
+    playlist.left_out.insert(tag->meaning);
+  }
+  playlist.encrypted =
+      playlist.encrypted || ((line.starts_with("#EXT-X-KEY:") || line.starts_with("#EXT-X-SESSION-KEY:")) &&
+                             line.find("METHOD=NONE") == std::string_view::npos);
 }
 
 }  // namespace
@@ -36,6 +66,7 @@ hls_playlist read_playlist(std::string_view text) {
   for (const absl::string_view raw : absl::StrSplit(absl::string_view(text.data(), text.size()), '\n')) {
     const std::string line(absl::StripAsciiWhitespace(raw));
     const bool is_uri = !line.empty() && line.front() != '#';
+    note_dropped_tag(line, playlist);
     if (line.starts_with("#EXT-X-STREAM-INF:")) {
       awaits_variant = true;
     } else if (line.starts_with("#EXT-X-MEDIA:") && !attribute(line, "URI").empty()) {

@@ -1,6 +1,7 @@
 // What an encoder's own HLS playlist says about its files.
 #pragma once
 
+#include <set>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -18,6 +19,8 @@ struct hls_playlist {
   std::string init_uri;  // of the last EXT-X-MAP
   std::vector<std::string> segment_uris;  // those that follow it
   bool ended = false;
+  bool encrypted = false;
+  std::set<std::string> left_out;  // what it has that viewers' playlists will not, in our own words
 };
 
 hls_playlist read_playlist(std::string_view text);

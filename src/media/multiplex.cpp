@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "media/box_writer.h"
+#include "media/fmp4.h"
 
 namespace touchline::media {
 namespace {
@@ -76,11 +77,14 @@ std::string init_of(std::string_view multiplex, std::string_view trak) {
 }  // namespace
 
 std::vector<separate_init> split_init(std::string_view multiplex) {
+  if (!read_init(multiplex)) {
+    return {};  // which bounds the tracks, each of which costs a pass over all
+  }
   std::vector<separate_init> inits;
   for (std::string_view rest = find_box(multiplex, {"moov"}); const auto child = take_box(rest);) {
     const std::string_view kind =
         field_reader(find_box(child->content, {"mdia", "hdlr"})).skip(8).rest().substr(0, 4);
-    if (child->type == "trak" && (kind == "vide" || kind == "soun")) {
+    if (child->type == "trak" && (kind == "vide" || kind == "soun") && id_of(child->content) != 0) {
       inits.push_back({id_of(child->content), kind == "vide", init_of(multiplex, child->content)});
     }
   }

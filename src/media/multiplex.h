@@ -18,7 +18,7 @@ struct separate_init {
   std::string bytes;
 };
 
-/// One for each track of video or sound, in order, with video first.
+/// One for each track of video or sound, in order, with video first. One with no id is left out.
 std::vector<separate_init> split_init(std::string_view multiplex);
 
 }  // namespace touchline::media

@@ -131,7 +131,8 @@ class node {
                          .segments = head.next,
                          .ended = head.info.ended_ms() != 0,
                          .newest = publishing_.feed().find(head.info.id(), head.next - 1),
-                         .lag_ms = encoder.present ? std::optional(encoder.lag_ms) : std::nullopt});
+                         .lag_ms = encoder.present ? std::optional(encoder.lag_ms) : std::nullopt,
+                         .left_out = encoder.left_out});
     }
     return figures;
   }

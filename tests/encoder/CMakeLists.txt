@@ -3,9 +3,12 @@ add_test(NAME encoder.uploads COMMAND python3 -B -m unittest encoder.test_upload
 add_test(NAME encoder.tracks COMMAND python3 -B -m unittest encoder.test_tracks)
 add_test(NAME encoder.ingest COMMAND python3 -B -m unittest encoder.test_ingest)
 add_test(NAME encoder.parts COMMAND python3 -B -m unittest encoder.test_parts)
-add_test(NAME encoder.rotation COMMAND Python3::Interpreter -B -m unittest encoder.test_rotation)
+add_test(NAME encoder.rotation COMMAND python3 -B -m unittest encoder.test_rotation)
+foreach(group OwnTimes Timestamps Dropouts Pictures)
+  add_test(NAME encoder.sources.${group} COMMAND python3 -B -m unittest encoder.test_sources.${group})
+endforeach()
 add_test(NAME encoder.faults COMMAND python3 -B -m encoder $<TARGET_FILE:touchline> --seconds 30)
-set_tests_properties(encoder.uploads encoder.tracks encoder.ingest encoder.parts encoder.rotation encoder.faults
-                     PROPERTIES TIMEOUT 600 COST 100
+get_directory_property(suites TESTS)
+set_tests_properties(${suites} PROPERTIES TIMEOUT 600 COST 100
                      WORKING_DIRECTORY ${PROJECT_SOURCE_DIR}/tests
                      ENVIRONMENT TOUCHLINE_PROGRAM=$<TARGET_FILE:touchline>)

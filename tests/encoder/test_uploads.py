@@ -218,6 +218,41 @@ class Refusals(Case):
                 self.assertEqual(response.status, 422, cause)
                 self.assertIn(cause, response.json()["detail"])
 
+    def test_encrypted_video(self) -> None:
+        key = "0" * 32
+        cenc = encoded(
+            output="-movflags empty_moov+frag_keyframe+default_base_moof -f mp4 "
+            f"-encryption_scheme cenc-aes-ctr -encryption_key {key} -encryption_kid {key}"
+        )["live.m3u8"]
+        init = cenc[: cenc.index(b"moof") - 4]
+        protected = (
+            b"<MPD><Period><AdaptationSet>%b</AdaptationSet></Period></MPD>"
+            % b"<ContentProtection/><Representation/>"
+        )
+        for path, body in (
+            ("/init", init),
+            ("/hls/init.mp4", init),
+            ("/hls/live.m3u8", b'#EXTM3U\n#EXT-X-KEY:METHOD=AES-128,URI="key"\n#EXTINF:2,\nlive0.m4s\n'),
+            ("/hls/master.m3u8", b'#EXTM3U\n#EXT-X-SESSION-KEY:METHOD=SAMPLE-AES,URI="key"\n'),
+            ("/hls/live.mpd", protected),
+            ("/hls/live0.m4s", bytes(range(256))),
+        ):
+            response = self.put(path, body)
+            self.assertEqual(response.status, 422, path)
+            self.assertIn("encrypted", response.json()["detail"])
+        self.assertEqual(self.put("/hls/live.m3u8", b"#EXTM3U\n#EXT-X-KEY:METHOD=NONE\n").status, 200)
+
+    def test_what_is_left_out_is_logged_and_in_the_status(self) -> None:
+        self.upload("init.mp4", "live0.m4s")
+        for tag in (b"#EXT-X-CUE-OUT:30", b'#EXT-X-MEDIA:TYPE=SUBTITLES,URI="en.m3u8"', b"#EXT-X-CUE-IN"):
+            self.assertEqual(self.put("/hls/live.m3u8", b"#EXTM3U\n" + tag).status, 200)
+        command = [os.environ["TOUCHLINE_PROGRAM"], "status", f"--cluster={self.rig.folder / 'cluster'}"]
+        until(
+            lambda: subprocess.run(command, capture_output=True).stdout,
+            lambda text: b"LEFT OUT: SCTE-35 cues, subtitles\n" in text,
+        )
+        until(lambda: '"what":"SCTE-35 cues"' in self.rig.origin_logs())
+
     def test_a_wrong_url_is_logged_and_counted(self) -> None:
         metric = 'touchline_publish_requests_total{route="encoder",status="404"}'
         before = self.rig.count(metric)

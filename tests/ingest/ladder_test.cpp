@@ -1,15 +1,12 @@
 #include "ingest/ladder.h"
 
-#include <fmt/format.h>
 #include <gmock/gmock.h>
 
-#include "ingest/capture_clock.h"
-#include "ingest/commands.h"
+#include "ingest/input.h"
 
 namespace touchline::ingest {
 namespace {
 
-using ::testing::Contains;
 using ::testing::ElementsAre;
 
 std::vector<int> heights(const source_info& source, const ladder_options& options = {}) {
@@ -57,47 +54,19 @@ TEST(Ladder, RefusesOptionsThatMakeNoSense) {
   EXPECT_THROW(plan_ladder({1280, 720, {}, {"eng"}}, {.languages = {"en", "es"}}), std::runtime_error);
 }
 
-TEST(Source, ReadsShapeRateAndLanguages) {
-  const source_info source = parse_probe(R"({"streams": [
-      {"codec_type": "video", "width": 720, "height": 576, "sample_aspect_ratio": "64:45", "r_frame_rate": "50/1"},
-      {"codec_type": "audio", "tags": {"language": "spa"}}, {"codec_type": "audio", "tags": {"language": "und"}},
-      {"codec_type": "audio", "tags": {"language": "x v:0,\""}}, {"codec_type": "audio"}]})");
-  EXPECT_EQ(source.width, 1024);
-  EXPECT_EQ(source.rate.value(), 50);
-  EXPECT_THAT(source.languages, ElementsAre("spa", "", "", ""));
-  EXPECT_THROW(parse_probe("{}"), std::runtime_error);
+TEST(Ladder, KeepsATrackForALiveCommentaryThatHasNotStarted) {
+  EXPECT_THAT(plan_ladder({1280, 720, {}, {"eng"}, true}, {.languages = {"en", "es"}}).languages,
+              ElementsAre("en", "es"));
 }
 
-TEST(Input, IsPacedUnlessLiveAndShownWithoutSecrets) {
-  EXPECT_THAT(decoder_command({"https://host/match.mp4"}), Contains("-re"));
-  EXPECT_THAT(decoder_command({"srt://host:9000"}), ::testing::Not(Contains("-re")));
+TEST(Source, TakesOnlyHarmlessLanguageTags) {
+  EXPECT_TRUE(is_language_tag("pt-BR"));
+  EXPECT_FALSE(is_language_tag("x v:0,\""));
+}
+
+TEST(Input, IsShownWithoutSecrets) {
   EXPECT_EQ(input_options{"srt://host:9000?passphrase=secret"}.shown(), "srt://host:9000");
   EXPECT_EQ(input_options{"rtmp://ann:secret@host/live/key"}.shown(), "rtmp://host");
-}
-
-/// Packets a second apart on the media timeline, which arrive at these times.
-millis offset_after(millis max_backlog_ms, const std::vector<millis>& arrivals_ms) {
-  capture_clock clock(max_backlog_ms);
-  clock.observe("#tb 0: 1/90000", 0);
-  clock.observe("#sar 0: 64/45", 0);
-  EXPECT_EQ(clock.arrival_ms(0), std::nullopt);
-  int ticks = 0;
-  for (const millis arrived_ms : arrivals_ms) {
-    clock.observe(fmt::format("0, {:10}, {:10},     3600,    31621, 0xa2ce040a", ticks, ticks + 3600),
-                  arrived_ms);
-    ticks += 90'000;
-  }
-  return clock.arrival_ms(7000).value_or(0) - 7000;
-}
-
-TEST(CaptureClock, GoesByThePacketThatCameSoonest) {
-  EXPECT_EQ(offset_after(5000, {13'000, 13'010, 13'020, 13'030, 14'030}), 10'030);
-  EXPECT_EQ(offset_after(0, {10'000, 11'000, 12'900, 14'800}), 10'000) << "a slow encoder";
-}
-
-TEST(CaptureClock, AssumesTheLongestBacklogUntilItHasCaughtUp) {
-  EXPECT_EQ(offset_after(5000, {13'000, 13'900, 14'800, 15'700}), 8000);
-  EXPECT_EQ(offset_after(5000, {13'000, 16'000, 16'010}), 8000) << "a wait for the encoder to start";
 }
 
 }  // namespace

@@ -109,10 +109,27 @@ class Encoder : public ::testing::Test {
   }
   const video_head& head() { return rig.feed(0).match("final")->video(); }
   millis own_time_ms(segment_number number) { return rig.seal(0, number).time_ms() - began_ms; }
+  /// For an encoder that states no delay, of which the origins assume one.
   void expect_own_times(segment_number first, segment_number last, millis first_ms, millis step_ms = 2000) {
+    expect_stated_times(first, last, first_ms - 350, step_ms);
+  }
+  void expect_stated_times(segment_number first, segment_number last, millis first_ms,
+                           millis step_ms = 2000) {
     for (segment_number number = first; number <= last; ++number) {
       EXPECT_NEAR(own_time_ms(number), first_ms + step_ms * (number - first), 250) << "segment " << number;
     }
+  }
+  void expect_none_ahead(segment_number last) {
+    for (segment_number number = 0; number <= last; ++number) {
+      EXPECT_LE(own_time_ms(number), millis{2000} * number) << "segment " << number;
+    }
+  }
+  /// From `touchline ingest`, which says when it was filmed.
+  void captured_at(millis at_ms, int number, millis captured_ms) {
+    upload_at(at_ms, names('A', number, number), [=, this](const publish_queue& at) {
+      return upload_segment(at, "final", {fmt::format("live{}.m4s", number), {}, began_ms + captured_ms},
+                            stream('A').segments.at(number));
+    });
   }
   publish_result answer_to(const std::string& label) {
     return answers.at(label)->value_or(publish_result{0});
@@ -192,7 +209,8 @@ TEST_F(Encoder, CarriesOnInAMatchWhoseHeadHasOnlyAnInitInForce) {
   rig.put(0, 0, began_ms, stream('A').segments.at(0));
   on_time(main, 1, 4);
   EXPECT_EQ(play(), "A0 | " + names('A', 1, 4));
-  expect_own_times(0, 4, 0);
+  expect_stated_times(0, 0, 0);
+  expect_own_times(1, 4, 2000);
 }
 
 TEST_F(Encoder, ARestartWaitsForItsOwnInit) {
@@ -298,6 +316,57 @@ TEST_F(Encoder, OwnTimesFollowThePictureThroughABunchedStart) {
   expect_own_times(0, 5, 0);
 }
 
+/// By how much each segment comes sooner than the one before, and for how many that lasts.
+class SlowStart : public Encoder, public ::testing::WithParamInterface<std::pair<millis, int>> {};
+
+TEST_P(SlowStart, PutsNoOwnTimeAhead) {
+  const auto [gain_ms, count] = GetParam();
+  constexpr millis encoding_ms = 120;
+  init_at(1999, main);
+  for (int number = 0; number < 30; ++number) {
+    segment_at(main.due_ms(number) + encoding_ms + (gain_ms * std::max(count - number, 0)), main, number);
+  }
+  EXPECT_EQ(play(), names('A', 0, 29));
+  expect_none_ahead(29);
+  expect_own_times(28, 29, 56'000 + encoding_ms);
+}
+
+INSTANTIATE_TEST_SUITE_P(, SlowStart,
+                         ::testing::Values(std::pair(0, 0), std::pair(190, 2), std::pair(100, 2),
+                                           std::pair(300, 20), std::pair(900, 5)));
+
+TEST_F(Encoder, OwnTimesCatchUpAfterTheSourceHasPaused) {
+  on_time(main, 0, 3);
+  on_time({'A', 13'000}, 4, 12);
+  EXPECT_EQ(play(), names('A', 0, 12));
+  expect_own_times(0, 6, 0);
+  expect_own_times(7, 12, 27'000);
+  EXPECT_EQ(encoder_status_of(head()).lag_ms, 0);
+}
+
+TEST_F(Encoder, AQueueThatBuildsUpOrDrainsIsNoPause) {
+  on_time(main, 0, 3);
+  for (int number = 4; number < 40; ++number) {
+    const millis queue_ms = number < 20 ? std::min(millis{1000} * (number - 3), millis{4000})
+                                        : 9000 - (millis{100} * (number - 20));
+    segment_at(main.due_ms(number) + queue_ms, main, number);
+  }
+  EXPECT_EQ(play(), names('A', 0, 39));
+  expect_none_ahead(39);
+}
+
+TEST_F(Encoder, OwnTimesFollowCaptureTimesOverAGap) {
+  init_at(1999, main);
+  for (int number = 0; number < 8; ++number) {
+    const millis gap_ms = number < 4 ? 0 : 2500;
+    captured_at(main.due_ms(number) + gap_ms + 100, number, (millis{2000} * number) + gap_ms);
+  }
+  EXPECT_EQ(play(), names('A', 0, 7));
+  expect_stated_times(0, 3, 0);
+  expect_stated_times(4, 7, 10'500);
+  EXPECT_EQ(encoder_status_of(head()).lag_ms, 0);
+}
+
 class Drift : public Encoder, public ::testing::WithParamInterface<millis> {};
 
 TEST_P(Drift, IsFollowed) {
@@ -322,7 +391,7 @@ TEST_F(Encoder, ALastingLagShowsEventsLateAndIsReportedUntilCorrected) {
   EXPECT_EQ(rig.ask(1, correct_delay(rig.at(1), "final", 1000)).status, 200);
   on_time({'A', 3000}, 20, 22);
   play();
-  expect_own_times(20, 22, 42'000);
+  expect_stated_times(20, 22, 42'000);
   EXPECT_EQ(encoder_status_of(head()).lag_ms, 0);
 }
 
@@ -331,21 +400,17 @@ TEST_F(Encoder, ARestartWithADelayCorrectsOwnTimes) {
   on_time({'B', 6200, "live", "init.mp4", 5000}, 0, 4);
   EXPECT_EQ(play(), "A0 A1 A2 | " + names('B', 0, 4));
   EXPECT_EQ(own_time_ms(4), own_time_ms(2) + 2);
-  expect_own_times(5, 7, 5200);
+  expect_stated_times(5, 7, 5200);
 }
 
 TEST_F(Encoder, AStatedCaptureTimeCountsUnlessItIsLaterThanIsPossible) {
   init_at(1999, main);
   for (int number = 0; number < 6; ++number) {
-    const millis captured_ms = began_ms + (millis{2000} * number) + (number < 3 ? -1500 : 60'000);
-    upload_at(main.due_ms(number), names('A', number, number), [=](const publish_queue& at) {
-      return upload_segment(at, "final", {fmt::format("live{}.m4s", number), {}, captured_ms},
-                            stream('A').segments.at(number));
-    });
+    captured_at(main.due_ms(number), number, (millis{2000} * number) + (number < 3 ? -1500 : 60'000));
   }
   EXPECT_EQ(play(), names('A', 0, 5));
-  expect_own_times(0, 2, -1500);
-  expect_own_times(3, 5, 6000);
+  expect_stated_times(0, 2, -1500);
+  expect_stated_times(3, 5, 6000);
 }
 
 TEST_F(Encoder, AStagedSegmentOutlivesItsOriginAndTheEndWaitsForIt) {

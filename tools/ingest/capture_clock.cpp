@@ -1,59 +1,71 @@
 #include "ingest/capture_clock.h"
 
-#include <absl/strings/numbers.h>
-#include <absl/strings/str_split.h>
-
 #include <algorithm>
-#include <cmath>
-#include <string>
+#include <limits>
+#include <ranges>
 #include <utility>
-#include <vector>
 
 namespace touchline::ingest {
 namespace {
 
-/// How much slower than ours a source's clock may run, and be followed.
-constexpr double max_drift = 1e-4;
-/// Packets come at their own pace if a stretch of media takes its own length to arrive, within the tolerance.
-constexpr double pace_stretch_ms = 1000;
-constexpr double pace_tolerance_ms = 25;
+/// Offsets are compared by the least in each window, which jitter hardly moves.
+constexpr millis window_ms = 1000;
+constexpr millis tolerance_ms = 25;
+/// How much slower than ours a source's clock may run in each window, and be followed.
+constexpr millis max_drift_ms = 1;
+/// A smaller step may be a frame's own length.
+constexpr millis min_gap_ms = 250;
+/// For how long the offset must hold after a step, before that is taken for a gap.
+constexpr std::size_t windows_after_gap = 4;
+constexpr millis max_backlog_ms = 10'000;
 
 }  // namespace
 
-void capture_clock::observe(std::string_view line, millis now_ms) {
-  // "#tb 0: 1/90000" comes first, and then "0, DTS, PTS, ..." for each packet.
-  const std::vector<std::string> fields = absl::StrSplit(std::string(line), absl::ByAnyChar(",:/"));
-  double first = 0;
-  double second = 0;
-  if (fields.size() < 3 || !absl::SimpleAtod(fields[1], &first) || !absl::SimpleAtod(fields[2], &second)) {
-    return;
+void capture_clock::observe(millis media_ms, millis arrived_ms) {
+  const millis offset_ms = arrived_ms - media_ms;
+  if (!open_) {
+    offsets_ms_[std::numeric_limits<millis>::min()] = offset_at_last_close_ms_ = last_offset_ms_ = offset_ms;
+    open_ = {arrived_ms, offset_ms};
+  } else if (arrived_ms - open_->opened_ms >= window_ms) {
+    close_window();
+    open_ = {arrived_ms, offset_ms};
   }
-  if (fields[0] == "#tb 0") {
-    tick_ms_ = 1000 * first / second;
-  } else if (fields[0] == "0") {
-    observe({first * tick_ms_, static_cast<double>(now_ms) - (first * tick_ms_)}, now_ms);
+  open_->min_offset_ms = std::min(open_->min_offset_ms, offset_ms);
+  min_offset_ms() = std::min(min_offset_ms(), offset_ms);
+  if (const millis step_ms = offset_ms - std::exchange(last_offset_ms_, offset_ms); step_ms >= min_gap_ms) {
+    gap_ = {media_ms, gap_.length_ms + step_ms};
   }
+  gap_.length_ms = std::min(gap_.length_ms, offset_ms - min_offset_ms());
 }
 
-void capture_clock::observe(packet next, millis now_ms) {
-  if (!checkpoint_) {
-    checkpoint_ = next;
-    first_offset_ms_ = min_offset_ms_ = next.offset_ms;
-  } else if (next.media_ms >= checkpoint_->media_ms + pace_stretch_ms) {
-    caught_up_ = caught_up_ || std::abs(next.offset_ms - checkpoint_->offset_ms) <= pace_tolerance_ms;
-    checkpoint_ = next;
+void capture_clock::close_window() {
+  minima_ms_.push_back(open_->min_offset_ms);
+  if (minima_ms_.size() > windows_after_gap) {
+    minima_ms_.pop_front();
   }
-  const double drift_ms = static_cast<double>(now_ms - std::exchange(observed_ms_, now_ms)) * max_drift;
-  min_offset_ms_ = std::min(min_offset_ms_ + drift_ms, next.offset_ms);
+  const millis rise_ms = std::ranges::min(minima_ms_) - min_offset_ms();
+  if (const millis gap_ms = std::min(rise_ms, gap_.length_ms);
+      gap_ms > tolerance_ms && is_steady(windows_after_gap)) {
+    const millis offset_ms = min_offset_ms() + gap_ms;
+    offsets_ms_[std::max(gap_.media_ms, offsets_ms_.rbegin()->first)] = offset_ms;
+    gap_.length_ms = 0;
+  } else {
+    min_offset_ms() += std::clamp<millis>(rise_ms, 0, max_drift_ms);
+  }
+  draining_ = std::exchange(offset_at_last_close_ms_, min_offset_ms()) - min_offset_ms() > 2 * tolerance_ms;
 }
 
-std::optional<millis> capture_clock::arrival_ms(millis media_ms) const {
-  if (!checkpoint_) {
-    return std::nullopt;
+bool capture_clock::is_steady(std::size_t windows) const {
+  if (minima_ms_.size() < windows) {
+    return false;
   }
-  const double cautious_ms =
-      std::min(min_offset_ms_, first_offset_ms_ - static_cast<double>(max_backlog_ms_));
-  return media_ms + std::llround(caught_up_ ? min_offset_ms_ : cautious_ms);
+  const auto [least_ms, most_ms] =
+      std::ranges::minmax(minima_ms_ | std::views::drop(minima_ms_.size() - windows));
+  return most_ms - least_ms <= tolerance_ms;
+}
+
+millis capture_clock::arrival_ms(millis media_ms) const {
+  return media_ms + std::prev(offsets_ms_.upper_bound(media_ms))->second - (draining_ ? max_backlog_ms : 0);
 }
 
 }  // namespace touchline::ingest

@@ -1,12 +1,15 @@
-// When each moment of the media timeline reached this host. No frame arrives before it was filmed, so the
-// packet that came soonest gives the best bound, however long the decoder and the encoder then take.
+// When each moment of a live source reached this host. No frame arrives before it was filmed, so the packet
+// that came soonest gives the best bound, however long the decoder and the encoder then take.
 //
-// A live input first lies unread while ffmpeg probes it. Until that backlog has been worked off and packets
-// come at the pace at which they play, the clock assumes the longest backlog that there can be.
+// A packet's *offset* is its arrival less its media time. The least offset falls at once. It rises only after
+// a gap: the offset stepped up, and then neither fell back, as it does when a queue drains, nor went on
+// rising.
 #pragma once
 
+#include <cstdint>
+#include <deque>
+#include <map>
 #include <optional>
-#include <string_view>
 
 #include "util/types.h"
 
@@ -14,28 +17,35 @@ namespace touchline::ingest {
 
 class capture_clock {
  public:
-  explicit capture_clock(millis max_backlog_ms) : max_backlog_ms_(max_backlog_ms) {}
+  /// For each video packet, as it is read. Arrivals are monotonic times.
+  void observe(millis media_ms, millis arrived_ms);
 
-  /// Takes each line of ffmpeg's framecrc output as it comes. Times are monotonic.
-  void observe(std::string_view line, millis now_ms);
-  /// Nothing before the first packet.
-  [[nodiscard]] std::optional<millis> arrival_ms(millis media_ms) const;
+  /// Whether packets come at the pace at which they play, so that no backlog hides their age.
+  [[nodiscard]] bool keeps_pace() const { return is_steady(2); }
+  /// While a backlog is being worked off, it is early by the longest that is expected. After observe().
+  [[nodiscard]] millis arrival_ms(millis media_ms) const;
 
  private:
-  struct packet {
-    double media_ms = 0;
-    double offset_ms = 0;  // arrival less media time
+  struct window {
+    millis opened_ms = 0;
+    millis min_offset_ms = 0;
+  };
+  struct gap {
+    millis media_ms = 0;   // where the latest step was
+    millis length_ms = 0;  // of all steps that have not been made up for
   };
 
-  void observe(packet next, millis now_ms);
+  void close_window();
+  [[nodiscard]] bool is_steady(std::size_t windows) const;
+  millis& min_offset_ms() { return offsets_ms_.rbegin()->second; }
 
-  millis max_backlog_ms_;
-  double tick_ms_ = 0;
-  std::optional<packet> checkpoint_;  // a recent one, to judge the pace by
-  bool caught_up_ = false;
-  double first_offset_ms_ = 0;
-  double min_offset_ms_ = 0;
-  millis observed_ms_ = 0;
+  std::map<millis, millis> offsets_ms_;  // the least, of each stretch between gaps, by where that starts
+  std::optional<window> open_;
+  std::deque<millis> minima_ms_;  // of the latest windows
+  gap gap_;
+  millis last_offset_ms_ = 0;
+  millis offset_at_last_close_ms_ = 0;
+  bool draining_ = false;
 };
 
 }  // namespace touchline::ingest

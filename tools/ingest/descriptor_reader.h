@@ -2,7 +2,6 @@
 #pragma once
 
 #include <functional>
-#include <string>
 #include <string_view>
 
 #include "io/loop.h"
@@ -18,21 +17,14 @@ class descriptor_reader final : public io::watcher {
   descriptor_reader(io::loop& owner, io::unique_fd source, handler on_bytes);
   ~descriptor_reader() override;
 
-  [[nodiscard]] int fd() const { return source_.get(); }
-  /// Reads all that is there now.
-  void drain();
-
  private:
-  void on_ready(std::uint32_t /*events*/) override { drain(); }
+  [[nodiscard]] int fd() const { return source_.get(); }
+  void on_ready(std::uint32_t events) override;
 
   io::loop& loop_;
   io::unique_fd source_;
   handler on_bytes_;
 };
-
-/// A handler that cuts the bytes into lines.
-descriptor_reader::handler by_line(std::function<void(std::string_view line)> on_line,
-                                   std::function<void()> on_end);
 
 /// A connected pair of blocking sockets.
 struct channel {

@@ -72,8 +72,12 @@ std::vector<std::string> choose_languages(const source_info& source, const ladde
     return source.languages;
   }
   if (options.languages.size() > source.languages.size()) {
-    throw std::runtime_error(fmt::format("--languages names {} audio streams, and the input has {}",
-                                         options.languages.size(), source.languages.size()));
+    const std::string lack = fmt::format("--languages names {} audio streams, and the input has {}",
+                                         options.languages.size(), source.languages.size());
+    if (!source.live) {
+      throw std::runtime_error(lack);
+    }
+    log::warn("a commentary is silent until its stream starts", {{"cause", lack}});
   }
   return options.languages;
 }

@@ -1,4 +1,4 @@
-// What the input holds, as ffprobe reports it from the start of the decoded stream.
+// What the input holds when it starts.
 #pragma once
 
 #include <cstdint>
@@ -20,14 +20,10 @@ struct source_info {
   int height = 0;
   frame_rate rate;
   std::vector<std::string> languages;  // one for each audio stream; empty where the stream does not say
+  bool live = false;                   // so more streams may come
 };
 
-/// ffprobe's command, without the file's name.
-std::vector<std::string> probe_command();
-/// Reads that command's output. Throws if it shows no picture.
-source_info parse_probe(std::string_view output);
-
-/// Shaped like a BCP 47 tag or an ISO 639-2 code, and so safe in ffmpeg's options and in a playlist.
+/// Shaped like a BCP 47 tag or an ISO 639-2 code, and so safe in a muxer's options and in a playlist.
 bool is_language_tag(std::string_view text);
 
 }  // namespace touchline::ingest

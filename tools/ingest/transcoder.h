@@ -1,16 +1,14 @@
-// Runs the decoder and the encoder (commands.h), and gives the HLS files that they make.
+// Runs `touchline-transcoder`, and gives the HLS files that it makes. It is a process of its own, so that a
+// decoder's crash loses nothing that is waiting for an origin, and no other command loads FFmpeg's libraries.
 #pragma once
 
 #include <functional>
 #include <memory>
-#include <optional>
 #include <string>
 
 #include "ctl/child_process.h"
-#include "ingest/capture_clock.h"
-#include "ingest/commands.h"
-#include "ingest/multiplex_cutter.h"
-#include "ingest/output_folder.h"
+#include "ingest/descriptor_reader.h"
+#include "ingest/transcoding.h"
 
 namespace touchline::ingest {
 
@@ -22,48 +20,20 @@ struct transcoder_observer {
 
 class transcoder {
  public:
-  /// `name` is for its temporary folder. Throws if ffmpeg cannot be started.
-  transcoder(io::loop& owner, const std::string& name, input_options input, ladder_options options,
-             transcoder_observer observer);
+  /// Throws if the process cannot be started.
+  transcoder(io::loop& owner, const transcoding_job& job, transcoder_observer observer);
 
-  /// Closes the input. What has been read is still encoded.
+  /// Closes the input. What has been read of a live one is still encoded.
   void stop();
 
  private:
-  /// One ffmpeg, and the last that it complained of.
-  struct stage {
-    std::unique_ptr<ctl::child_process> process;
-    std::unique_ptr<descriptor_reader> log;
-    std::string complaints;
-    std::optional<int> status;
-  };
+  void on_output(std::string_view bytes);
 
-  void start(stage& which, std::vector<std::string> command, std::vector<int> descriptors);
-  void on_complaint(stage& which, std::string_view line);
-  void on_packet(std::string_view line);
-  void await_first_frames();
-  void start_encoder(std::string_view first_bytes);
-  [[nodiscard]] source_info probe(std::string_view first_bytes) const;
-  void on_file(hls_file file);
-  void on_encoder_exit();
-  [[nodiscard]] std::string input_error() const;
-
-  io::loop& loop_;
-  input_options input_;
-  ladder_options options_;
   transcoder_observer observer_;
-  output_folder folder_;
-  channel frames_;  // from the decoder to the encoder
-  std::unique_ptr<descriptor_reader> packets_;
-  std::optional<multiplex_cutter> cutter_;  // these two get nothing unless segments are in parts
-  std::unique_ptr<descriptor_reader> multiplex_;
-  capture_clock clock_;
-  ladder plan_;
-  stage decoder_;
-  stage encoder_;
-  util::timer startup_;
-  util::timer silence_;
-  bool stopped_ = false;
+  std::unique_ptr<ctl::child_process> process_;
+  std::unique_ptr<descriptor_reader> output_;
+  std::string unread_;
+  std::string failure_;
 };
 
 }  // namespace touchline::ingest

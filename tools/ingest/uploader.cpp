@@ -2,7 +2,6 @@
 
 #include <fmt/format.h>
 
-#include "ingest/commands.h"
 #include "util/log.h"
 
 namespace touchline::ingest {
@@ -47,7 +46,7 @@ void uploader::finish() {
 
 void uploader::drop_stale_files() {
   const std::size_t dropped = std::erase_if(queue_, [this](const waiting_file& each) {
-    return each.file.arrived_ms && clock_.now_ms() - each.since_ms > max_backlog_ms;
+    return each.file.captured_ms && clock_.now_ms() - each.since_ms > max_backlog_ms;
   });
   if (dropped > 0) {
     log::warn("segments were dropped, as no origin took them in time", {{"files", dropped}});
@@ -68,8 +67,8 @@ void uploader::send_next() {
   queue_.pop_front();
   sending_ = file.name;
   std::string headers = options_.headers + file.headers;
-  if (file.arrived_ms) {
-    headers += fmt::format("Touchline-Captured: {}\r\n", *file.arrived_ms - options_.delay_ms);
+  if (file.captured_ms) {
+    headers += fmt::format("Touchline-Captured: {}\r\n", *file.captured_ms);
   }
   origins_.send(
       {.verb = "PUT",

@@ -17,7 +17,6 @@ constexpr millis max_backlog_ms = 30'000;
 struct upload_options {
   std::string folder;   // /v1/matches/{match}/hls/{this encoder}/
   std::string headers;  // for every request
-  millis delay_ms = 0;  // from the camera to this host
 };
 
 class uploader {

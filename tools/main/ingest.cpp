@@ -24,8 +24,6 @@ Create the match first. It stays open when the input ends, so the command can be
 the same match stands by, and takes over when the first stops.)";
 
 constexpr millis request_timeout_ms = 10'000;
-/// Covers SRT's own latency and a contribution encoder's, which cannot be seen from here.
-constexpr millis default_live_delay_ms = 1000;
 /// Shorter ones gain little, and could be too short to hold any sound.
 constexpr int max_parts = 10;
 
@@ -78,9 +76,7 @@ ingest::ladder_options choose_ladder(const ingest_options& options, const destin
 /// True if the input came to its end.
 bool publish(const ingest_options& options, const destination& to, const ingest::ladder_options& ladder) {
   const std::string name = "ingest-" + util::to_hex(util::random_bytes(6));
-  ingest::upload_options upload{
-      .folder = fmt::format("/v1/matches/{}/hls/{}/", to.match, name),
-      .delay_ms = options.delay_ms.value_or(options.input.is_live() ? default_live_delay_ms : 0)};
+  ingest::upload_options upload{.folder = fmt::format("/v1/matches/{}/hls/{}/", to.match, name)};
   if (options.delay_ms) {  // otherwise the operator's figure for the match applies
     upload.headers += fmt::format("Touchline-Delay: {}\r\n", *options.delay_ms);
   }
@@ -92,7 +88,7 @@ bool publish(const ingest_options& options, const destination& to, const ingest:
     note(std::move(error));
     loop.stop();
   });
-  ingest::transcoder transcoder(loop, name, options.input, ladder,
+  ingest::transcoder transcoder(loop, {options.input, ladder, options.delay_ms},
                                 {.file = [&](ingest::hls_file file) { uploader.add(std::move(file)); },
                                  .finished =
                                      [&](std::string error) {
@@ -126,7 +122,7 @@ action declare(CLI::App& app) {
                  "A file, or a URL that ffmpeg can read: srt://, rtmp://, udp://")
       ->required();
   app.add_flag("--listen", options->input.listen, "Wait at the input's address for the source to connect");
-  app.add_option("--input-option", options->input.ffmpeg, "NAME=VALUE, for ffmpeg's input: stream_loop=-1");
+  app.add_option("--input-option", options->input.ffmpeg, "NAME=VALUE, for the demuxer: stream_loop=-1");
   app.add_option("--rungs", options->rungs, "Heights, each perhaps with its kbit/s: 1080,720:2500,360")
       ->delimiter(',');
   app.add_option("--segment-seconds", options->ladder.segment_s, "The length of a segment")

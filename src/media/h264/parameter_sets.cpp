@@ -105,6 +105,7 @@ located_sps locate(std::string_view rbsp) {
   sps.vui_at = in.position();
   sps.end_at = in.position() + in.remaining();
   values.frames_a_second = read_frame_rate(in);
+  require(in.position() <= sps.end_at, "its SPS is cut short");
   return sps;
 }
 

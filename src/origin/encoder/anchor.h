@@ -1,13 +1,17 @@
 // When a segment's first frame was filmed. A segment cannot end after it arrives, so a run's media timeline
 // is anchored on the least transit time seen, as NTP trusts its quickest round trip. The anchor falls at
 // once, which shows events later. It rises only as gently as a slow encoder clock would move it: a sudden
-// rise may be a queue on the way, behind which the picture is old, and is reported as lag instead.
+// rise may be a queue on the way, behind which the picture is old, and is reported as lag instead. It is
+// taken for a gap in the source only if the encoder's capture times say so, or if no queue could behave like
+// that.
 #pragma once
 
 #include "origin/encoder/state.h"
 
 namespace touchline::origin::encoder {
 
+/// Before the run's newest segment joins its spans, if that says when it was filmed.
+void note_capture(encoder_run& run, const media_span& added, millis captured_ms);
 /// After `added` has joined the run's spans.
 void update_anchor(encoder_run& run, const media_span& added);
 /// False while the run's segments come faster than they play, as a backlog does.
@@ -16,7 +20,7 @@ bool anchor_is_settled(const encoder_run& run);
 /// How long the run's picture takes from the camera to an origin, at its quickest.
 millis delay_ms(const encoder_state& state, const encoder_run& run);
 /// Capture times count only if they are earlier, so a fast clock at the encoder cannot bring events forward.
-millis own_time_ms(const encoder_state& state, const encoder_run& run, const media_span& span);
+millis own_time_ms(const encoder_state& state, const encoder_run& run, const queued_segment& due);
 
 /// The operator says that the picture now takes this long, lag included.
 void correct_delay(encoder_state& state, millis corrected_ms);

@@ -9,6 +9,7 @@ namespace touchline::origin::encoder {
 namespace {
 
 constexpr int max_listings = 6 * max_tracks;
+constexpr int max_left_out = 16;
 constexpr int max_playlists = 4 * max_tracks;
 /// A playlist's init is noted from its first segments only, unless a later one is in doubt.
 constexpr std::size_t max_listed_segments = 2;
@@ -91,9 +92,19 @@ void add_ending(encoder_state& state, const std::string& segment_path, millis ar
 
 }  // namespace
 
+bool add_left_out(encoder_state& state, const std::set<std::string>& things) {
+  const int before = state.left_out_size();
+  for (const std::string& thing : things) {
+    if (state.left_out_size() < max_left_out && std::ranges::count(state.left_out(), thing) == 0) {
+      state.add_left_out(thing);
+    }
+  }
+  return state.left_out_size() != before;
+}
+
 bool add_playlist(encoder_state& state, std::string_view path, const media::hls_playlist& playlist,
                   millis arrived_ms) {
-  bool changed = false;
+  bool changed = add_left_out(state, playlist.left_out);
   for (std::size_t index = 0; index < playlist.renditions.size(); ++index) {
     const auto& [uri, language] = playlist.renditions[index];
     changed |= add_rendition(state, path, resolve(path, uri), index, language);

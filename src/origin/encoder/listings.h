@@ -10,7 +10,8 @@
 
 namespace touchline::origin::encoder {
 
-/// These two are false if the file says nothing new, which spares a write for most of them.
+/// These three are false if they are told nothing new, which spares a write for most files.
+bool add_left_out(encoder_state& state, const std::set<std::string>& things);
 bool add_playlist(encoder_state& state, std::string_view path, const media::hls_playlist& playlist,
                   millis arrived_ms);
 bool add_manifest(encoder_state& state, std::string_view path,

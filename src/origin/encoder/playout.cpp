@@ -83,11 +83,12 @@ std::optional<due_segment> take_due_segment(encoder_state& state, millis now_ms)
   if (now_ms - queue.first->staged_ms() < tune::late_track_ms() && !followers_are_ready(state, queue.span)) {
     return std::nullopt;
   }
+  const millis own_ms = own_time_ms(state, *run, {queue.first, queue.span});
   track_set set = take_tracks(state, {queue.first, queue.span});
   due.segment = set.first.segment;
   due.init = set.first.init;
   due.timing = timing_of(due.segment, due.init).value_or(media::segment_timing{});
-  due.own_time_ms = own_time_ms(state, *run, queue.span) + set.start_ms - queue.span.start_ms();
+  due.own_time_ms = own_ms + set.start_ms - queue.span.start_ms();
   due.tracks = std::move(set);
   state.set_sealed_run(run->id());
   return due;

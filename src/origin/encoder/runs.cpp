@@ -160,7 +160,7 @@ void join(encoder_state& state, encoder_run& run, staged_segment& segment, const
     run.set_delay_ms(segment.delay_ms());
   }
   if (segment.has_captured_ms() && run.newest().id() == segment.id()) {
-    run.set_capture_offset_ms(segment.captured_ms() - span.start_ms());
+    note_capture(run, span, segment.captured_ms());
   }
   run.set_heard_ms(now_ms);
   auto& spans = *run.mutable_spans();

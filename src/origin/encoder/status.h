@@ -3,6 +3,8 @@
 #pragma once
 
 #include <cstdint>
+#include <string>
+#include <vector>
 
 #include "model/types.h"
 #include "origin/records.pb.h"
@@ -17,6 +19,7 @@ struct encoder_status {
   std::uint32_t standby_encoders = 0;
   std::uint32_t waiting_segments = 0;
   std::uint32_t discontinuities = 0;
+  std::vector<std::string> left_out;  // what encoders have had and viewers do not get, oldest first
 };
 
 encoder_status encoder_status_of(const video_head& head);

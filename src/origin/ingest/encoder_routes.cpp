@@ -21,6 +21,7 @@ namespace {
 using media::container;
 
 constexpr std::uint64_t max_delay_ms = 600'000;
+constexpr std::size_t max_phrase_bytes = 64;
 
 bool is_under_hls(const admin::path_parts& path) {
   return path.size() >= 5 && path[0] == "v1" && path[1] == "matches" && path[3] == "hls";
@@ -29,6 +30,18 @@ bool is_under_hls(const admin::path_parts& path) {
 publish_result not_fmp4(std::string_view what) {
   return {422,
           fmt::format("This is {}, and segments must be fMP4. Give ffmpeg -hls_segment_type fmp4.", what)};
+}
+
+publish_result encrypted() {
+  return {
+      422,
+      "This video is encrypted, and viewers are given no keys, so nobody could play it. Turn the encoder's "
+      "encryption off. Sessions' URLs and TLS protect it."};
+}
+
+/// Only such text can reach a log, a terminal and a page as it is.
+bool is_plain_phrase(std::string_view text) {
+  return !text.empty() && text.size() <= max_phrase_bytes && std::ranges::all_of(text, absl::ascii_isprint);
 }
 
 /// What a request says before its body.
@@ -54,6 +67,13 @@ std::optional<publish_result> read_segment_headers(const http::request& request,
   const auto parts = read_planned_parts(request);
   if (const auto* refusal = std::get_if<publish_result>(&parts)) {
     return *refusal;
+  }
+  const std::string left_out(request.header("Touchline-Left-Out"));
+  for (const absl::string_view phrase : absl::StrSplit(left_out, ',', absl::SkipWhitespace())) {
+    if (!is_plain_phrase(*label.segment.left_out.emplace(absl::StripAsciiWhitespace(phrase)).first)) {
+      return publish_result{400,
+                            "Touchline-Left-Out is a list of phrases, each of up to 64 ASCII characters."};
+    }
   }
   label.segment.delay_ms = delay_ms;
   label.segment.captured_ms = captured_ms;
@@ -92,12 +112,17 @@ parsed_request read_file(const publish_queue& at, const file_label& label, std::
                                  : upload_segment(at, label.match, label.segment, std::string(body), arrived);
   }
   if (kind == container::hls_playlist) {
-    return upload_playlist(at, label.match, label.segment.path, media::read_playlist(body));
+    media::hls_playlist playlist = media::read_playlist(body);
+    return playlist.encrypted ? parsed_request(encrypted())
+                              : upload_playlist(at, label.match, label.segment.path, std::move(playlist));
   }
   if (auto manifest = kind == container::unknown ? media::read_manifest(body) : std::nullopt) {
-    return upload_manifest(at, label.match, label.segment.path, std::move(*manifest));
+    return std::ranges::any_of(*manifest, [](const auto& each) { return each.files.encrypted; })
+               ? parsed_request(encrypted())
+               : upload_manifest(at, label.match, label.segment.path, std::move(*manifest));
   }
-  return refuse_container(kind).value_or(not_fmp4(body.empty() ? "an empty file" : "an unknown format"));
+  return refuse_container(kind).value_or(
+      not_fmp4(body.empty() ? "an empty file" : "an unknown format, or is encrypted"));
 }
 
 /// Whatever is wrong with a part is wrong with the whole file, and is refused then.
@@ -167,6 +192,8 @@ std::optional<publish_result> refuse_container(container kind) {
           422,
           "This segment has a base_data_offset, which points into a whole file, so players could not "
           "find its samples. Give ffmpeg -movflags +default_base_moof, or use its HLS muxer."};
+    case container::encrypted_mp4:
+      return encrypted();
     case container::truncated_mp4:
       return publish_result{422, "This fMP4 file is cut short. Check the encoder, and the path from it."};
     case container::whole_mp4:

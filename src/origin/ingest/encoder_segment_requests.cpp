@@ -40,6 +40,7 @@ class media_upload : public encoder_request {
       : encoder_request(context, std::move(name)),
         base_(std::move(bytes)),
         arrived_(std::move(arrived)),
+        left_out_(label.left_out),
         segment_(encoder::describe_segment(base_.hash, *base_.bytes)) {
     segment_.set_id(signature());
     segment_.set_path(label.path);
@@ -63,6 +64,7 @@ class media_upload : public encoder_request {
 
   dropped_segments stage(video_head& head) {
     adopt_init_in_force(head, segment_);
+    encoder::add_left_out(*head.mutable_encoders(), left_out_);
     segment_.set_arrived_ms(arrived_ms());
     segment_.set_staged_ms(cluster_time_ms());
     *head.mutable_encoders()->add_staged() = segment_;
@@ -86,6 +88,7 @@ class media_upload : public encoder_request {
  private:
   blob base_;
   arrived_parts arrived_;
+  std::set<std::string> left_out_;
   staged_segment segment_;
 };
 

@@ -4,6 +4,7 @@
 #include "origin/encoder/staging.h"
 #include "origin/encoder/status.h"
 #include "origin/ingest/encoder_requests.h"
+#include "util/log.h"
 #include "util/metrics.h"
 
 namespace touchline::origin {
@@ -21,7 +22,14 @@ staged_sealer::staged_sealer(publish_queue& requests)
 
 void staged_sealer::on_change(match_id id) {
   const video_head& head = requests_.context().feed.matches().at(id).video();
-  if (const encoder_status status = encoder_status_of(head); status.present) {
+  const encoder_status status = encoder_status_of(head);
+  for (std::size_t index = 0; head.info().ended_ms() == 0 && index < status.left_out.size(); ++index) {
+    if (logged_omissions_.emplace(id, index).second) {
+      log::warn("part of the encoder's stream is left out",
+                {{"match", head.info().name()}, {"what", status.left_out[index]}});
+    }
+  }
+  if (status.present) {
     util::gauge("touchline_encoder_lag_seconds",
                 "How much later than at their quickest an encoder's segments arrive",
                 {{"match", head.info().name()}})

@@ -3,6 +3,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 
 #include "origin/ingest/publish_queue.h"
 
@@ -25,6 +26,7 @@ class staged_sealer {
 
   publish_queue& requests_;
   std::map<match_id, watched_match> watched_;  // those with segments to seal
+  std::set<std::pair<match_id, std::size_t>> logged_omissions_;
   util::timer next_check_;
 };
 

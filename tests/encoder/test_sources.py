@@ -1,0 +1,259 @@
+"""`touchline ingest` with sources as they really arrive. Most are sent all at once, to save time."""
+import re
+import time
+from typing import Any
+from urllib.parse import urljoin
+
+from independent import segment
+
+from .contribution import (
+    H264,
+    PICTURE,
+    TONE,
+    Source,
+    ffmpeg,
+    flv_without_sound,
+    frame_counts,
+    frames_of_ts,
+    sounding,
+    ts_with_cues,
+    ts_without,
+    with_captions,
+)
+from .rig import CATALOGUE, until
+from .test_ingest import streams_of
+from .test_parts import PatientCase
+
+TS = "-pes_payload_size 0 -f mpegts"
+
+
+def counts(frames: int) -> list[int]:
+    return [number % 100 for number in range(frames)]
+
+
+class SourceCase(PatientCase):
+    def start(self, *options: str, scheme: str = "tcp") -> tuple[Source, Any]:
+        source = self.enterContext(Source(scheme))
+        return source, self.ingest(source.url, "--end", *options)
+
+    def publish(self, stream: bytes, *options: str) -> str:
+        """Returns the log."""
+        source, process = self.start(*options)
+        source.send(stream)
+        source.close()
+        self.expect_exit(process, 0)
+        return self.log(process)
+
+    def new_match(self, pixels: bool = False) -> None:
+        self.match = self.rig.create_match(CATALOGUE | ({"compositor": "pixels"} if pixels else {}))
+        self.session = self.rig.join(self.match, self.rig.cluster.edges[0])["urls"][0]
+
+    def media(self, playlist: str = "live.m3u8") -> bytes:
+        _, init, segments = self.download(urljoin(self.session + "/", playlist))
+        return init + b"".join(segments)
+
+    def commentaries(self) -> list[str]:
+        self.media()
+        master = self.get(self.session + "/master.m3u8").decode()
+        return [sounding(self.media(uri)) for uri in re.findall(r'TYPE=AUDIO.*URI="(.*?)"', master)]
+
+
+class OwnTimes(SourceCase):
+    def errors_ms(self, filmed_ms: list[int]) -> list[int]:
+        """Of each segment: its own time, less when it was filmed."""
+        segments = self.download(self.session + "/live.m3u8")[2]
+        return [
+            segment.parse(each).overlay["time"] - at
+            for each, at in zip(segments, filmed_ms[::50], strict=True)
+        ]
+
+    def test_a_live_source_over_http_with_a_backlog_is_never_ahead(self) -> None:
+        source, process = self.start(scheme="http")
+        filmed_ms = source.play(frames_of_ts(ffmpeg(f"{PICTURE} -t 10 {H264} {TS}")), backlog=100)
+        source.close()
+        self.expect_exit(process, 0, '"live":"true"')
+        self.assertLessEqual(max(self.errors_ms(filmed_ms)), 0)
+
+    def test_own_times_catch_up_after_a_gap(self) -> None:
+        frames = frames_of_ts(ffmpeg(f"{PICTURE} -t 60 {H264} {TS}"))
+        source, process = self.start()
+        filmed_ms = source.play(frames[:100])
+        time.sleep(6)
+
+        def has_caught_up() -> bool:
+            number = self.published() - 1
+            own_ms = segment.parse(self.get(f"{self.session}/{number}.m4s")).overlay["time"]
+            return number >= 2 and own_ms > filmed_ms[0] + number * 2000 + 3000
+
+        filmed_ms += source.play(frames[100:], until_true=has_caught_up)
+        source.close()
+        self.expect_exit(process, 0)
+        errors_ms = self.errors_ms(filmed_ms)
+        self.assertLessEqual(max(errors_ms), 0)
+        self.assertGreater(errors_ms[-1], -4000)
+
+    def test_a_recording_in_a_stream_is_played_at_its_own_pace(self) -> None:
+        source, process = self.start(scheme="http")
+        source.send(ffmpeg(f"{PICTURE} -t 90 {H264} {TS}"))
+        until(self.published)
+        process.terminate()
+        self.expect_exit(process, 0, '"live":"false"')
+        self.assertLess(self.published(), 30)
+
+
+class Timestamps(SourceCase):
+    def test_flv_that_restarts_at_zero(self) -> None:
+        flv = ffmpeg(f"{PICTURE} {TONE} -t 4 {H264} -c:a aac -f flv")
+        self.publish(flv + flv[13:] + flv[13:])
+        self.assertEqual(frame_counts(self.media()), counts(300))
+        self.assertEqual(self.commentaries(), ["#" * 12])
+
+    def test_mpeg_ts_that_jumps_either_way(self) -> None:
+        self.publish(
+            b"".join(
+                ffmpeg(f"{PICTURE} {TONE} -t 4 {H264} -output_ts_offset {start} {TS}")
+                for start in (50, 47, 9000, 0)
+            )
+        )
+        self.assertEqual(frame_counts(self.media()), counts(400))
+        self.assertEqual(self.commentaries(), ["#" * 16])
+
+    def test_a_source_that_restarts_with_other_pids(self) -> None:
+        source, process = self.start()
+        source.send(ffmpeg(f"{PICTURE} {TONE} -t 8 {H264} {TS}"))
+        until(lambda: self.published() >= 3)
+        source.send(ffmpeg(f"{PICTURE} {TONE} -t 4 {H264} -mpegts_start_pid 300 -tables_version 1 {TS}"))
+        source.close()
+        self.expect_exit(process, 0)
+        frames = frame_counts(self.media())
+        self.assertEqual((frames[:190], frames[-90:]), (counts(190), counts(100)[10:]))
+        self.assertRegex(self.commentaries()[0], "^#{11,12}$")
+
+    def test_a_file_in_a_loop(self) -> None:
+        source = self.make("loop.mp4", f"{PICTURE} {TONE} -t 1 -c:v libx264 -crf 1")
+        self.expect_exit(self.ingest(source, "--end", "--input-option=stream_loop=2"), 0)
+        self.assertEqual(frame_counts(self.media()), 3 * counts(25))
+        self.assertEqual(self.commentaries(), ["###"])
+
+
+class Dropouts(SourceCase):
+    def without(self, index: int, lost: range, seconds: int) -> bytes:
+        """A picture and two commentaries, of which one is lost for those frames."""
+        stream = ffmpeg(f"{PICTURE} {TONE} {TONE} -t {seconds} -map 0 -map 1 -map 2 {H264} {TS}")
+        return ts_without(stream, index, lost)
+
+    def test_sound_returns_after_13_seconds(self) -> None:
+        for options in ((), ("--parts=5",)):
+            self.new_match()
+            self.publish(self.without(2, range(50, 375), 18), *options)
+            self.assertEqual(frame_counts(self.media()), counts(450))
+            self.assertEqual(self.commentaries(), ["#" * 18, "##" + "." * 13 + "###"])
+
+    def test_a_commentary_that_starts_late_holds_nothing_back(self) -> None:
+        frames = frames_of_ts(self.without(2, range(300), 16))
+        source, process = self.start("--parts=5")
+        source.send(b"".join(frames[:250]))
+        until(lambda: self.published() >= 4)
+        source.send(b"".join(frames[250:]))
+        source.close()
+        self.expect_exit(process, 0, "replaced by silence")
+        self.assertEqual(frame_counts(self.media()), counts(400))
+        self.assertEqual(self.commentaries(), ["#" * 16, "." * 12 + "####"])
+
+    def test_flv_whose_sound_starts_late(self) -> None:
+        self.publish(
+            flv_without_sound(
+                ffmpeg(f"{PICTURE} {TONE} -t 10 {H264} -c:a aac -flvflags no_metadata -f flv"), 8000
+            )
+        )
+        self.assertEqual(self.commentaries(), ["." * 8 + "##"])
+
+    def test_sound_goes_on_without_the_picture(self) -> None:
+        self.publish(self.without(0, range(50, 400), 18))
+        frames = frame_counts(self.media())
+        self.assertEqual((frames[:25], frames[400:]), (counts(25), counts(50)))
+        self.assertLessEqual(set(frames[25:400]), set(range(25, 50)))
+        self.assertEqual(self.commentaries(), ["#" * 18] * 2)
+
+    def test_sound_that_changes_its_format(self) -> None:
+        self.publish(
+            b"".join(
+                ffmpeg(f"{PICTURE} {TONE} -t 2 {H264} -c:a ac3 {options} {TS}")
+                for options in ("-ac 6", "-ac 1 -ar 32000 -output_ts_offset 2")
+            )
+        )
+        self.assertEqual(self.commentaries(), ["####"])
+
+
+class Pictures(SourceCase):
+    def test_a_change_of_shape_is_followed(self) -> None:
+        self.publish(
+            b"".join(
+                ffmpeg(f"-f lavfi -i color=white:size=96x72 -t 2 -aspect {shape} {H264} {TS}")
+                for shape in ("16:9", "4:3", "16:9")
+            )
+        )
+        rows = ffmpeg("-i - -vf format=gray,crop=128:1:0:36 -f rawvideo", self.media())
+        widths = [sum(level > 127 for level in rows[at : at + 128]) for at in range(0, len(rows), 128)]
+        self.assertEqual(widths, [128] * 50 + [96] * 50 + [128] * 50)
+
+    def test_hevc_fields_are_woven_into_frames(self) -> None:
+        self.publish(
+            ffmpeg(
+                "-f lavfi -i testsrc2=size=256x144 -t 2 -vf setfield=tff,separatefields -c:v libx265 "
+                f"-preset ultrafast -x265-params interlace=tff:log-level=none:pools=1 {TS}"
+            )
+        )
+        picture = streams_of(self.media())[0]
+        self.assertEqual(
+            [picture[key] for key in ("width", "height", "r_frame_rate", "nb_read_frames")],
+            [256, 144, "25/1", "50"],
+        )
+
+    def test_the_colour_matrix_is_the_one_in_the_tag(self) -> None:
+        for size, matrix, tag in (
+            ("64x36", "bt709", "bt709"),
+            ("64x600", "bt601", "smpte170m"),
+            ("64x36", "bt2020", "bt2020nc"),
+            ("64x36", "bt601", "unknown"),
+        ):
+            self.new_match()
+            self.publish(
+                ffmpeg(
+                    f"-f lavfi -i color=0x20c040:size={size},format=rgb24 -t 1 "
+                    f"-vf scale=out_color_matrix={matrix},format=yuv420p -colorspace {tag} {H264} {TS}"
+                )
+            )
+            colour = ffmpeg("-i - -frames 1 -vf format=rgb24,crop=1:1 -f rawvideo", self.media())
+            for got, wanted in zip(colour, (0x20, 0xC0, 0x40), strict=True):
+                self.assertAlmostEqual(got, wanted, delta=4, msg=tag)
+
+    def test_a_turned_picture_is_upright(self) -> None:
+        flat = self.make("flat.mp4", f"{PICTURE} -t 1 {H264}")
+        self.expect_exit(
+            self.ingest(self.make("turned.mp4", f"-i {flat} -c copy -metadata:s:v rotate=90"), "--end"), 0
+        )
+        picture = streams_of(self.media())[0]
+        self.assertEqual((picture["width"], picture["height"]), (36, 64))
+
+    def test_captions_reach_the_viewer(self) -> None:
+        for rate, pixels, options in ((25, False, ()), (100, True, ("--parts=5",))):
+            self.new_match(pixels)
+            bare = ffmpeg(f"-f lavfi -i color=size=64x36:rate={rate} -t 2 {H264} -aud 1 -f h264")
+            self.publish(
+                ffmpeg(f"-r {rate} -i - -c copy {TS}", with_captions(bare, "WHAT A GOAL!")), *options
+            )
+            watched = self.folder / "watched.mp4"
+            watched.write_bytes(self.media())
+            self.assertIn(b"WHAT A GOAL!", ffmpeg(f"-f lavfi -i movie={watched}[out+subcc] -map s -f srt"))
+
+    def test_what_is_left_out_is_logged_and_in_the_status(self) -> None:
+        log = self.publish(ts_with_cues(ffmpeg(f"{PICTURE} {TONE} -t 2 {H264} {TS}")))
+        self.assertIn('"what":"SCTE-35 cues"', log)
+        cluster = self.rig.cluster
+        until(
+            lambda: self.rig.request(
+                "GET", cluster.origins[0].url + "/v1/status", token=cluster.operator_token
+            ),
+            lambda status: b'"left_out":["SCTE-35 cues"]' in status.body,
+        )

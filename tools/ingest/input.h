@@ -1,0 +1,22 @@
+// Where the source is, and how to open it.
+#pragma once
+
+#include <string>
+#include <vector>
+
+namespace touchline::ingest {
+
+struct input_options {
+  std::string url;
+  bool listen = false;              // wait for the source to connect
+  std::vector<std::string> ffmpeg;  // NAME=VALUE
+
+  /// Empty for a file.
+  [[nodiscard]] std::string scheme() const;
+  /// The transport carries nothing but live video. Others, such as HTTP and pipes, may carry either kind.
+  [[nodiscard]] bool is_always_live() const;
+  /// Without the parts of a URL that may hold a password or a stream key.
+  [[nodiscard]] std::string shown() const;
+};
+
+}  // namespace touchline::ingest

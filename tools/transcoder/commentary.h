@@ -1,0 +1,36 @@
+// One commentary, from decoded sound of any format to stereo frames with no holes. The picture's clock drives
+// it: sound that has not come a little after its picture is replaced by silence, so that nothing waits for
+// it.
+#pragma once
+
+#include "ingest/sound_buffer.h"
+#include "transcoder/av.h"
+#include "transcoder/muxer.h"
+
+namespace touchline::ingest {
+
+class commentary {
+ public:
+  /// `number` is for the log.
+  explicit commentary(std::size_t number) : number_(number) {}
+
+  void add(AVFrame& sound);
+  /// The next frame, or null if it is not due. The output starts at `start_us` on the source's timeline, and
+  /// has pictures for `length_us`. At the end nothing more is waited for.
+  av::frame take(std::int64_t start_us, std::int64_t length_us, bool ending);
+
+ private:
+  void note(bool sounding);
+
+  std::size_t number_;
+  av::resampler resampler_;
+  sound_buffer buffer_;
+  /// AAC's first frame precedes the sound. Making room for it spares the edit list that would shift every
+  /// part from its place in the playlist, where hls.js then waits for sound that it already has.
+  std::int64_t taken_ = samples_a_frame;
+  std::optional<std::int64_t> due_;  // the position in the buffer of the next frame
+  std::int64_t extra_wait_ = 0;      // in samples, for a source that sends its sound long after its picture
+  std::int64_t missing_ = 0;         // samples in a row
+};
+
+}  // namespace touchline::ingest

@@ -1,0 +1,36 @@
+// Decodes one track. A packet that cannot be decoded costs only itself.
+#pragma once
+
+#include <functional>
+
+#include "transcoder/demuxer.h"
+
+namespace touchline::ingest {
+
+class decoder {
+ public:
+  /// The frame's `pts` is in microseconds, and is always set.
+  using handler = std::function<void(AVFrame& frame, const stream_format& format)>;
+
+  /// With `threads` at 0, the library chooses.
+  decoder(int threads, omissions& left_out, handler on_frame)
+      : threads_(threads), left_out_(left_out), on_frame_(std::move(on_frame)) {}
+
+  /// Throws if the picture's codec is unknown.
+  void add(const source_packet& packet);
+  /// Gives the frames that it still holds.
+  void flush();
+
+ private:
+  void open(const AVCodecParameters& parameters);
+  void decode(const AVPacket* packet);
+
+  int threads_;
+  omissions& left_out_;
+  handler on_frame_;
+  std::shared_ptr<const stream_format> format_;
+  av::codec codec_;  // null if there is none for the format
+  std::int64_t next_us_ = 0;
+};
+
+}  // namespace touchline::ingest

@@ -1,0 +1,260 @@
+#include "transcoder/demuxer.h"
+
+extern "C" {
+#include <libavdevice/avdevice.h>
+#include <libavutil/display.h>
+#include <libavutil/opt.h>
+#include <libavutil/parseutils.h>
+#include <libavutil/time.h>
+}
+
+#include <absl/strings/numbers.h>
+#include <absl/strings/str_split.h>
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <cmath>
+#include <filesystem>
+#include <map>
+#include <span>
+
+#include "util/log.h"
+
+namespace touchline::ingest {
+namespace {
+
+/// How much of the input may be read to find its streams.
+constexpr std::int64_t max_probe_us = 5'000'000;
+/// A track that has had nothing for this long can take another stream.
+constexpr std::int64_t stopped_after_us = 1'000'000;
+constexpr std::uint32_t scte35_stream_type = 0x86;
+/// The short names of ffmpeg's command line.
+const std::map<std::string, std::string> option_aliases{{"r", "framerate"},
+                                                        {"s", "video_size"},
+                                                        {"pix_fmt", "pixel_format"},
+                                                        {"ar", "sample_rate"},
+                                                        {"ac", "channels"}};
+
+std::string location_of(const input_options& input) {
+  if (input.url == "-") {
+    return "pipe:";
+  }
+  // What comes before a colon in a file's name would be taken for a protocol.
+  std::error_code not_a_file;
+  return std::filesystem::exists(input.url, not_a_file) ? "file:" + input.url : input.url;
+}
+
+std::int64_t parse_duration_us(const std::string& option, const std::string& value) {
+  std::int64_t duration_us = 0;
+  av::check(av_parse_time(&duration_us, value.c_str(), 1), "read --input-option " + option);
+  return duration_us;
+}
+
+bool is_picture(const AVStream& stream) {
+  return stream.codecpar->codec_type == AVMEDIA_TYPE_VIDEO &&
+         (stream.disposition & AV_DISPOSITION_ATTACHED_PIC) == 0;
+}
+
+bool is_sound(const AVStream& stream) {
+  return stream.codecpar->codec_type == AVMEDIA_TYPE_AUDIO;
+}
+
+std::string language_of(const AVStream& stream) {
+  const AVDictionaryEntry* tag = av_dict_get(stream.metadata, "language", nullptr, 0);
+  return tag != nullptr && is_language_tag(tag->value) && std::string_view(tag->value) != "und" ? tag->value
+                                                                                                : "";
+}
+
+/// FLV's header announces sound, whose stream does not exist until its first packet.
+bool awaits_sound(AVFormatContext& context) {
+  constexpr std::int64_t flv_has_audio = 4;
+  std::int64_t missing = 0;
+  return av_opt_get_int(&context, "missing_streams", AV_OPT_SEARCH_CHILDREN, &missing) >= 0 &&
+         (missing & flv_has_audio) != 0;
+}
+
+std::string omission_of(const AVStream& stream) {
+  const AVCodecID codec = stream.codecpar->codec_id;
+  switch (stream.codecpar->codec_type) {
+    case AVMEDIA_TYPE_VIDEO:
+      return "further video streams";
+    case AVMEDIA_TYPE_AUDIO:
+      return "further audio streams";
+    case AVMEDIA_TYPE_SUBTITLE:
+      return fmt::format("subtitles ({})", avcodec_get_name(codec));
+    default:
+      break;
+  }
+  // Without their registration descriptor, cues are known only by their stream type.
+  if (codec == AV_CODEC_ID_SCTE_35 || stream.codecpar->codec_tag == scte35_stream_type) {
+    return "SCTE-35 cues";
+  }
+  return codec == AV_CODEC_ID_NONE ? "timecode or unknown data"
+                                   : fmt::format("data ({})", avcodec_get_name(codec));
+}
+
+std::shared_ptr<const stream_format> format_of(const AVStream& stream) {
+  auto format = std::make_shared<stream_format>();
+  format->codec.reset(avcodec_parameters_alloc());
+  av::check(avcodec_parameters_copy(format->codec.get(), stream.codecpar), "describe a stream");
+  // A container's figure overrides the codec's only if they differ, so that the codec's can change later.
+  if (av_cmp_q(stream.sample_aspect_ratio, stream.codecpar->sample_aspect_ratio) != 0) {
+    format->aspect = stream.sample_aspect_ratio;
+  }
+  if (const std::uint8_t* matrix = av_stream_get_side_data(&stream, AV_PKT_DATA_DISPLAYMATRIX, nullptr)) {
+    const double degrees = -av_display_rotation_get(reinterpret_cast<const std::int32_t*>(matrix));
+    format->quarter_turns = std::isnan(degrees) ? 0 : static_cast<int>((std::lround(degrees / 90) + 4) % 4);
+  }
+  return format;
+}
+
+}  // namespace
+
+demuxer::demuxer(const input_options& input, std::size_t commentaries, omissions& left_out)
+    : left_out_(left_out) {
+  avdevice_register_all();
+  open(input);
+  av::check(avformat_find_stream_info(context_.get(), nullptr), "find the streams of " + input.shown());
+  choose_streams(input, commentaries);
+  const bool has_end =
+      context_->duration > 0 && context_->duration_estimation_method != AVFMT_DURATION_FROM_BITRATE;
+  recording_ =
+      !input.is_always_live() && (std::string_view(context_->iformat->name) == "lavfi" ||
+                                  (has_end && context_->pb != nullptr && context_->pb->seekable != 0));
+  if (skip_us_ != 0 && !rewind()) {
+    throw std::runtime_error(fmt::format("ffmpeg cannot seek in {}", input.shown()));
+  }
+}
+
+void demuxer::open(const input_options& input) {
+  av::dictionary options;
+  options.set("analyzeduration", std::to_string(max_probe_us));
+  if (input.listen) {
+    input.scheme() == "srt" ? options.set("mode", "listener") : options.set("listen", "1");
+  }
+  const AVInputFormat* container = nullptr;
+  for (const std::string& option : input.ffmpeg) {
+    const std::pair<std::string, std::string> fields = absl::StrSplit(option, absl::MaxSplits('=', 1));
+    const auto& [name, value] = fields;
+    if (name == "f") {
+      container = av_find_input_format(value.c_str());
+      av::check(container == nullptr ? AVERROR_DEMUXER_NOT_FOUND : 0, "read --input-option " + option);
+    } else if (name == "stream_loop") {
+      av::check(absl::SimpleAtoi(value, &loops_) ? 0 : AVERROR(EINVAL), "read --input-option " + option);
+    } else if (name == "ss") {
+      skip_us_ = parse_duration_us(option, value);
+    } else if (name == "t") {
+      remaining_us_ = parse_duration_us(option, value);
+    } else {
+      options.set(option_aliases.contains(name) ? option_aliases.at(name) : name, value);
+    }
+  }
+  AVFormatContext* opened = nullptr;
+  if (const int error = avformat_open_input(&opened, location_of(input).c_str(), container, options.get());
+      error < 0) {
+    throw std::runtime_error(fmt::format("ffmpeg cannot read {}: {}.{}", input.shown(), av::describe(error),
+                                         input.is_always_live() && !input.listen
+                                             ? " Is the source running? If it calls us, add --listen."
+                                             : ""));
+  }
+  context_.reset(opened);
+  if (const AVDictionaryEntry* unknown = av_dict_get(*options.get(), "", nullptr, AV_DICT_IGNORE_SUFFIX)) {
+    throw std::runtime_error(fmt::format("{} has no input option '{}'", input.shown(), unknown->key));
+  }
+}
+
+void demuxer::choose_streams(const input_options& input, std::size_t commentaries) {
+  tracks_.resize(1);
+  first_streams_ = static_cast<int>(context_->nb_streams);
+  for (AVStream* stream : std::span(context_->streams, context_->nb_streams)) {
+    if (is_picture(*stream) && tracks_[picture_track].stream < 0) {
+      tracks_[picture_track].stream = stream->index;
+      if (const AVRational rate = av_guess_frame_rate(context_.get(), stream, nullptr);
+          rate.num > 0 && rate.den > 0) {
+        rate_ = {rate.num, rate.den};
+      }
+    } else if (is_sound(*stream)) {
+      tracks_.push_back({stream->index});
+      languages_.push_back(language_of(*stream));
+    } else if (stream->codecpar->codec_type != AVMEDIA_TYPE_VIDEO || is_picture(*stream)) {
+      left_out_.add(omission_of(*stream));
+    }
+  }
+  if (tracks_[picture_track].stream < 0) {
+    throw std::runtime_error(fmt::format("{} has no video", input.shown()));
+  }
+  if (awaits_sound(*context_) && input.is_always_live()) {
+    languages_.emplace_back();
+  }
+  tracks_.resize(1 + (commentaries != 0 ? commentaries : languages_.size()));
+}
+
+demuxer::track* demuxer::track_of(const AVStream& stream) {
+  const std::int64_t now_us = av_gettime_relative();
+  auto found = std::ranges::find(tracks_, stream.index, &track::stream);
+  if (found == tracks_.end() && (stream.index >= first_streams_ || replaced_.contains(stream.index))) {
+    found = std::ranges::find_if(tracks_, [&](const track& each) {
+      const bool of_its_kind = &each == &tracks_[picture_track] ? is_picture(stream) : is_sound(stream);
+      return of_its_kind &&
+             (each.stream < 0 || (now_us - each.heard_us > stopped_after_us &&
+                                  language_of(*context_->streams[each.stream]) == language_of(stream)));
+    });
+  }
+  if (found == tracks_.end()) {
+    return nullptr;
+  }
+  if (found->stream != stream.index) {
+    replaced_.insert(std::exchange(found->stream, stream.index));
+    found->format.reset();
+  }
+  if (!found->format || found->format->codec->codec_id != stream.codecpar->codec_id) {
+    found->format = format_of(stream);
+  }
+  found->heard_us = now_us;
+  return &*found;
+}
+
+bool demuxer::rewind() {
+  const std::int64_t start_us =
+      (context_->start_time == AV_NOPTS_VALUE ? 0 : context_->start_time) + skip_us_;
+  // MPEG-TS is searched by decoding time, and its first picture is decoded before the stream's start.
+  const std::int64_t target_us = skip_us_ == 0 ? start_us - AV_TIME_BASE : start_us;
+  return avformat_seek_file(context_.get(), -1, INT64_MIN, target_us, target_us, 0) >= 0 ||
+         avformat_seek_file(context_.get(), -1, INT64_MIN, start_us, start_us, 0) >= 0;
+}
+
+std::optional<source_packet> demuxer::read() {
+  for (bool rewound = false; remaining_us_.value_or(1) > 0;) {
+    av::packet data(av_packet_alloc());
+    const int result = av_read_frame(context_.get(), data.get());
+    if (result == AVERROR(EAGAIN)) {
+      av_usleep(10'000);
+      continue;
+    }
+    if (result == AVERROR_EOF && loops_ != 0 && !std::exchange(rewound, true) && rewind()) {
+      --loops_;
+      continue;
+    }
+    if (result < 0) {
+      log::info("the input has ended", {{"cause", av::describe(result)}});
+      break;
+    }
+    const AVStream& stream = *context_->streams[data->stream_index];
+    const track* owner = track_of(stream);
+    if (owner == nullptr) {
+      if ((stream.disposition & AV_DISPOSITION_ATTACHED_PIC) == 0 && !replaced_.contains(stream.index)) {
+        left_out_.add(omission_of(stream));
+      }
+      continue;
+    }
+    av_packet_rescale_ts(data.get(), stream.time_base, av::microseconds);
+    if (is_picture(stream)) {
+      data->duration = data->duration > 0 ? data->duration : std::llround(1e6 / rate_.value());
+      remaining_us_ = remaining_us_ ? std::optional(*remaining_us_ - data->duration) : std::nullopt;
+    }
+    return source_packet{static_cast<std::size_t>(owner - tracks_.data()), std::move(data), owner->format};
+  }
+  return std::nullopt;
+}
+
+}  // namespace touchline::ingest

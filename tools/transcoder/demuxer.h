@@ -1,0 +1,73 @@
+// Opens the input, once, and gives the packets of the streams that are published. Each belongs to a *track*:
+// the picture, or a commentary. A track whose stream has stopped takes the next of its kind that appears, as
+// happens when a source restarts with other PIDs.
+#pragma once
+
+#include <optional>
+#include <set>
+#include <vector>
+
+#include "ingest/input.h"
+#include "ingest/source.h"
+#include "transcoder/av.h"
+#include "transcoder/omissions.h"
+
+namespace touchline::ingest {
+
+/// The commentaries follow it.
+constexpr std::size_t picture_track = 0;
+
+/// What a decoder needs. A track gets a new one when its stream or its codec changes.
+struct stream_format {
+  av::parameters codec;
+  AVRational aspect{};    // of a pixel, if the container says
+  int quarter_turns = 0;  // clockwise
+};
+
+struct source_packet {
+  std::size_t track = 0;
+  av::packet data;  // its times are in microseconds, and it has a duration
+  std::shared_ptr<const stream_format> format;
+};
+
+class demuxer {
+ public:
+  /// Blocks until the streams are known. There are `commentaries`, or if that is 0, one for each audio
+  /// stream. Throws if the input cannot be read or has no video.
+  demuxer(const input_options& input, std::size_t commentaries, omissions& left_out);
+
+  /// Nothing at the end.
+  std::optional<source_packet> read();
+
+  /// It can be read at any speed: it is a file with an end, or is generated.
+  [[nodiscard]] bool is_recording() const { return recording_; }
+  [[nodiscard]] frame_rate rate() const { return rate_; }
+  /// Of the audio streams that there were at the start.
+  [[nodiscard]] const std::vector<std::string>& languages() const { return languages_; }
+
+ private:
+  struct track {
+    int stream = -1;
+    std::shared_ptr<const stream_format> format;
+    std::int64_t heard_us = 0;
+  };
+
+  void open(const input_options& input);
+  void choose_streams(const input_options& input, std::size_t commentaries);
+  track* track_of(const AVStream& stream);
+  bool rewind();
+
+  omissions& left_out_;
+  av::input context_;
+  std::vector<track> tracks_;
+  std::vector<std::string> languages_;
+  frame_rate rate_;
+  bool recording_ = false;
+  int first_streams_ = 0;
+  std::set<int> replaced_;  // streams that had a track, and may come back
+  std::int64_t loops_ = 0;  // negative for ever
+  std::int64_t skip_us_ = 0;
+  std::optional<std::int64_t> remaining_us_;
+};
+
+}  // namespace touchline::ingest

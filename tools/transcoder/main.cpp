@@ -1,0 +1,46 @@
+// `touchline-transcoder`, which `touchline ingest` runs: see ingest/transcoding.h. SIGTERM closes the input.
+#include <fmt/core.h>
+
+#include <atomic>
+#include <csignal>
+#include <cstdlib>
+#include <iostream>
+
+#include "transcoder/pipeline.h"
+
+namespace touchline::ingest {
+namespace {
+
+std::atomic<bool> stopping = false;
+
+void send(transcoding_report report) {
+  std::cout << serialize(std::move(report)) << std::flush;
+}
+
+/// The process ends here, with the reader's thread perhaps still using the pipeline.
+[[noreturn]] void transcode(const transcoding_job& job) {
+  av::log_errors(job.input.url, job.input.shown());
+  pipeline work(job, [] { return stopping.load(); }, [](hls_file file) { send({.file = std::move(file)}); });
+  try {
+    work.run();
+    std::quick_exit(0);
+  } catch (const std::runtime_error& error) {
+    send({.failure = error.what()});
+    std::quick_exit(2);
+  }
+}
+
+}  // namespace
+}  // namespace touchline::ingest
+
+int main(int argc, char** argv) {
+  try {
+    if (std::signal(SIGTERM, [](int) { touchline::ingest::stopping = true; }) == SIG_ERR) {
+      throw std::runtime_error("the process could not be set up");
+    }
+    touchline::ingest::transcode(touchline::ingest::from_argument(argc == 2 ? argv[1] : ""));
+  } catch (const std::exception& error) {
+    fmt::print(stderr, "touchline-transcoder: {}\n", error.what());
+    return 2;
+  }
+}

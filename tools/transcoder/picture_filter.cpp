@@ -1,0 +1,170 @@
+#include "transcoder/picture_filter.h"
+
+extern "C" {
+#include <libavfilter/buffersink.h>
+#include <libavfilter/buffersrc.h>
+#include <libavutil/pixdesc.h>
+}
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <array>
+#include <cmath>
+
+namespace touchline::ingest {
+namespace {
+
+constexpr int max_standard_definition_height = 576;
+constexpr std::array turns{"", "transpose=clock,", "hflip,vflip,", "transpose=cclock,"};
+
+bool is_rgb(const picture_format& format) {
+  return (av_pix_fmt_desc_get(static_cast<AVPixelFormat>(format.pixel_format))->flags &
+          (AV_PIX_FMT_FLAG_RGB | AV_PIX_FMT_FLAG_PAL)) != 0;
+}
+
+/// By a name that both `scale` and `colormatrix` know. Without a tag the size decides, as it does in players.
+std::string_view matrix_of(const picture_format& format) {
+  if (is_rgb(format)) {
+    return "bt709";
+  }
+  switch (format.matrix) {
+    case AVCOL_SPC_BT709:
+      return "bt709";
+    case AVCOL_SPC_BT470BG:
+    case AVCOL_SPC_SMPTE170M:
+      return "bt601";
+    case AVCOL_SPC_FCC:
+      return "fcc";
+    case AVCOL_SPC_SMPTE240M:
+      return "smpte240m";
+    case AVCOL_SPC_BT2020_NCL:
+    case AVCOL_SPC_BT2020_CL:
+      return "bt2020";
+    default:
+      return format.height * (format.fields ? 2 : 1) <= max_standard_definition_height ? "bt601" : "bt709";
+  }
+}
+
+/// What is done once, for all rungs. Converting the matrix in each rung's scaler would go through RGB.
+std::string common_filters(const picture_format& format) {
+  const std::string_view matrix = matrix_of(format);
+  // An odd last line or column goes: 4:2:0 has no place for it, and colormatrix would write past the frame.
+  return fmt::format(
+      "{0}bwdif=mode=send_frame:deint=interlaced,{1}crop=2*trunc(iw/2):2*trunc(ih/2),"
+      "scale=in_color_matrix={2}:out_color_matrix={2}:out_range=tv,format=yuv420p,{3}"
+      "setparams=range=tv:colorspace=bt709:field_mode=prog",
+      format.fields ? "weave=first_field=top," : "", turns.at(format.quarter_turns), matrix,
+      matrix == "bt709" ? "" : fmt::format("colormatrix={}:bt709,", matrix));
+}
+
+pixels::base_encoding ordinary_encoding(const source_info& source, int height) {
+  const double scale =
+      std::min(static_cast<double>(height) / source.height, (height * 16.0 / 9) / source.width);
+  const auto even = [](double length, double limit) {
+    return std::max(std::min(std::lround(length / 2), std::lround(std::floor(limit / 2))), 1L) * 2;
+  };
+  // A shape within 2% of the frame's fills it, so that rounding leaves no black line.
+  return {.filter = fmt::format("scale=w='if(lt(dar,0.98*{0}/{1}),2*ceil({1}*dar/2),{0})':"
+                                "h='if(gt(dar,1.02*{0}/{1}),2*ceil({0}/dar/2),{1})':out_color_matrix=bt709:"
+                                "out_range=tv,setsar=1,format=yuv420p,pad={0}:{1}:(ow-iw)/2:(oh-ih)/2:black",
+                                even(source.width * scale, source.width),
+                                even(source.height * scale, source.height)),
+          // Each thread and each B-frame would delay the picture by a frame. Headers are repeated for the
+          // reason in base_encoding.cpp.
+          .options = {{"c", "libx264"},
+                      {"preset", "veryfast"},
+                      {"x264-params",
+                       fmt::format("threads={}:bframes=0:scenecut=0:repeat-headers=1", height > 720 ? 4 : 2)},
+                      {"colorspace", "bt709"},
+                      {"color_primaries", "bt709"},
+                      {"color_trc", "bt709"},
+                      {"color_range", "tv"}}};
+}
+
+}  // namespace
+
+picture_format picture_format::of(const AVFrame& picture, const stream_format& stream) {
+  const AVRational aspect = stream.aspect.num > 0 ? stream.aspect : picture.sample_aspect_ratio;
+  const bool known = aspect.num > 0 && aspect.den > 0;
+  return {.width = picture.width,
+          .height = picture.height,
+          .pixel_format = picture.format,
+          .aspect_across = known ? aspect.num : 1,
+          .aspect_down = known ? aspect.den : 1,
+          .matrix = picture.colorspace,
+          .range = picture.color_range,
+          // HEVC codes each field as a picture of its own, and its decoder flags only those as interlaced.
+          .fields = stream.codec->codec_id == AV_CODEC_ID_HEVC && picture.interlaced_frame != 0,
+          .quarter_turns = stream.quarter_turns};
+}
+
+void picture_format::describe(source_info& source) const {
+  const double aspect = static_cast<double>(aspect_across) / aspect_down;
+  const int columns = width / 2 * 2;
+  const int lines = fields ? height * 2 : height / 2 * 2;
+  const bool sideways = quarter_turns % 2 != 0;
+  source.width = sideways ? lines / aspect : columns * aspect;
+  source.height = sideways ? columns : lines;
+  source.rate.seconds *= fields ? 2 : 1;
+}
+
+pixels::base_encoding encoding_of(const ladder& plan, const rung& which) {
+  return plan.pixels ? pixels::base_encoding_for(which.height) : ordinary_encoding(plan.source, which.height);
+}
+
+picture_filter::picture_filter(const picture_format& format, const ladder& plan)
+    : format_(format), graph_(avfilter_graph_alloc()) {
+  std::string text = fmt::format(
+      "sws_flags=bicubic;buffer@source=video_size={}x{}:pix_fmt={}:time_base=1/1000000:pixel_aspect={}/"
+      "{},{},split={}",
+      format.width, format.height, format.pixel_format, format.aspect_across, format.aspect_down,
+      common_filters(format), plan.rungs.size());
+  std::string branches;
+  for (std::size_t index = 0; index < plan.rungs.size(); ++index) {
+    text += fmt::format("[rung{}]", index);
+    branches +=
+        fmt::format(";[rung{0}]{1},buffersink@rung{0}", index, encoding_of(plan, plan.rungs[index]).filter);
+  }
+  AVFilterInOut* inputs = nullptr;  // both stay empty
+  AVFilterInOut* outputs = nullptr;
+  av::check(avfilter_graph_parse2(graph_.get(), (text + branches).c_str(), &inputs, &outputs),
+            "filter this picture");
+  av::check(avfilter_graph_config(graph_.get(), nullptr), "filter this picture");
+  source_ = avfilter_graph_get_filter(graph_.get(), "buffer@source");
+  for (std::size_t index = 0; index < plan.rungs.size(); ++index) {
+    sinks_.push_back(
+        avfilter_graph_get_filter(graph_.get(), fmt::format("buffersink@rung{}", index).c_str()));
+  }
+}
+
+void picture_filter::add(AVFrame* picture) {
+  if (picture != nullptr) {
+    picture->sample_aspect_ratio = {format_.aspect_across, format_.aspect_down};
+  }
+  if (picture != nullptr && format_.fields) {
+    const bool is_top = picture->top_field_first != 0;
+    if (is_top == top_field_us_.has_value()) {
+      return;  // its partner was lost, and it would swap the fields of every later frame
+    }
+    picture->pts = top_field_us_.value_or(picture->pts);
+    top_field_us_ = is_top ? std::optional(picture->pts) : std::nullopt;
+  }
+  av::check(av_buffersrc_add_frame(source_, picture), "filter a picture");
+}
+
+rung_frames picture_filter::take() {
+  rung_frames frames;
+  for (AVFilterContext* sink : sinks_) {
+    av::frame& frame = frames.emplace_back(av_frame_alloc());
+    const int result = av_buffersink_get_frame(sink, frame.get());
+    if (result == AVERROR(EAGAIN) || result == AVERROR_EOF) {
+      return {};
+    }
+    av::check(result, "filter a picture");
+    frame->pts = av_rescale_q(frame->pts, av_buffersink_get_time_base(sink), av::microseconds);
+  }
+  return frames;
+}
+
+}  // namespace touchline::ingest

@@ -1,0 +1,54 @@
+// Turns decoded pictures of one format into each rung's: progressive, upright, BT.709, and in square pixels.
+#pragma once
+
+#include <vector>
+
+#include "ingest/ladder.h"
+#include "pixels/base_encoding.h"
+#include "transcoder/demuxer.h"
+
+namespace touchline::ingest {
+
+/// All that the filters depend on. A source can change any of it from one frame to the next.
+struct picture_format {
+  int width = 0;
+  int height = 0;
+  int pixel_format = 0;
+  int aspect_across = 1;  // of a pixel
+  int aspect_down = 1;
+  AVColorSpace matrix = AVCOL_SPC_UNSPECIFIED;
+  AVColorRange range = AVCOL_RANGE_UNSPECIFIED;
+  bool fields = false;  // each picture is half of a frame
+  int quarter_turns = 0;
+
+  static picture_format of(const AVFrame& picture, const stream_format& stream);
+  /// Adds the size as it is displayed. Two fields count as one frame.
+  void describe(source_info& source) const;
+  bool operator==(const picture_format&) const = default;
+};
+
+/// A rung's size is fixed by the source's first shape, and any later shape is fitted within it.
+pixels::base_encoding encoding_of(const ladder& plan, const rung& which);
+
+/// One frame of each rung.
+using rung_frames = std::vector<av::frame>;
+
+class picture_filter {
+ public:
+  picture_filter(const picture_format& format, const ladder& plan);
+
+  [[nodiscard]] const picture_format& format() const { return format_; }
+  /// Null at the end.
+  void add(AVFrame* picture);
+  /// Empty if there is none yet. Times are in microseconds.
+  rung_frames take();
+
+ private:
+  picture_format format_;
+  av::graph graph_;
+  AVFilterContext* source_ = nullptr;
+  std::vector<AVFilterContext*> sinks_;
+  std::optional<std::int64_t> top_field_us_;  // of one that waits for its bottom field
+};
+
+}  // namespace touchline::ingest

@@ -1,0 +1,187 @@
+#include "transcoder/pipeline.h"
+
+#include <absl/strings/str_join.h>
+#include <fmt/format.h>
+
+#include <cstring>
+#include <stdexcept>
+
+#include "util/log.h"
+
+namespace touchline::ingest {
+namespace {
+
+/// Covers SRT's own latency and a contribution encoder's, which cannot be seen from here.
+constexpr millis default_live_delay_ms = 1000;
+/// Each after the first holds back a frame, and the library would take up to 16.
+constexpr int decoder_threads_for_parts = 3;
+/// How far sound may go on without a picture before the last one is repeated.
+constexpr std::int64_t picture_wait_us = 1'200'000;
+
+void log_plan(const ladder& plan) {
+  const auto describe = [](std::string* text, const rung& each) {
+    *text += fmt::format("{}:{}", each.height, each.kbit_s);
+  };
+  log::info("encoding", {{"input", fmt::format("{:.0f}x{}", plan.source.width, plan.source.height)},
+                         {"live", plan.source.live},
+                         {"frames_a_second", fmt::format("{:.4g}", plan.rate.value())},
+                         {"rungs", absl::StrJoin(plan.rungs, ",", describe)},
+                         {"audio_streams", plan.languages.size()},
+                         {"languages", absl::StrJoin(plan.languages, ",")},
+                         {"parts", plan.in_parts() ? plan.parts() : 1},
+                         {"pixels", plan.pixels}});
+}
+
+bool is_hdr(const AVFrame& picture) {
+  return picture.color_trc == AVCOL_TRC_SMPTE2084 || picture.color_trc == AVCOL_TRC_ARIB_STD_B67;
+}
+
+}  // namespace
+
+pipeline::pipeline(transcoding_job job, std::function<bool()> stopping, std::function<void(hls_file)> on_file)
+    : job_(std::move(job)),
+      stopping_(std::move(stopping)),
+      on_file_(std::move(on_file)),
+      reader_(job_.input, job_.ladder.languages.size(), left_out_, stopping_) {}
+
+void pipeline::run() {
+  const std::optional<source_info> started = reader_.await_start();
+  if (!started) {
+    return;
+  }
+  source_ = *started;
+  decoders_.emplace_back(job_.ladder.parts > 1 ? decoder_threads_for_parts : 0, left_out_,
+                         std::bind_front(&pipeline::add_picture, this));
+  const std::size_t count =
+      (job_.ladder.languages.empty() ? source_.languages : job_.ladder.languages).size();
+  for (std::size_t index = 0; index < count; ++index) {
+    commentaries_.emplace_back(index + 1);
+    decoders_.emplace_back(1, left_out_, [this, index](AVFrame& sound, const stream_format&) {
+      commentaries_[index].add(sound);
+    });
+  }
+  while (const std::optional<timed_packet> next = reader_.next()) {
+    add(*next);
+  }
+  std::ranges::for_each(decoders_, &decoder::flush);
+  filter(nullptr);
+  if (muxer_) {
+    encode_sound(true);
+    muxer_->finish();
+  } else if (!stopping_()) {
+    throw std::runtime_error(fmt::format("no picture of {} could be decoded", job_.input.shown()));
+  }
+}
+
+void pipeline::add(const timed_packet& next) {
+  position_us_ = next.position_us;
+  decoders_[next.packet.track].add(next.packet);
+  if (muxer_ && next.packet.track != picture_track) {
+    if (next.position_us - next.picture_us > picture_wait_us) {
+      repeat_until(std::min(next.time_us, next.position_us) - picture_wait_us);
+    }
+    encode_sound(false);
+  }
+}
+
+void pipeline::add_picture(AVFrame& picture, const stream_format& stream) {
+  const picture_format format = picture_format::of(picture, stream);
+  if (format.width < 2 || format.height < 2) {
+    return;
+  }
+  if (!filter_) {
+    format.describe(source_);
+    plan_ = plan_ladder(source_, job_.ladder);
+    log_plan(plan_);
+  }
+  if (!filter_ || filter_->format() != format) {
+    filter(nullptr);
+    if (filter_) {
+      source_info now;
+      format.describe(now);
+      log::info("the picture's format has changed",
+                {{"input", fmt::format("{:.0f}x{}", now.width, now.height)}});
+    }
+    filter_.emplace(format, plan_);
+  }
+  if (is_hdr(picture)) {
+    left_out_.add("HDR (not tone-mapped)");
+  }
+  captions_.take_from(picture);
+  filter(&picture);
+}
+
+void pipeline::filter(AVFrame* picture) {
+  if (!filter_) {
+    return;
+  }
+  filter_->add(picture);
+  for (rung_frames frames = filter_->take(); !frames.empty(); frames = filter_->take()) {
+    show(std::move(frames));
+  }
+}
+
+std::int64_t pipeline::length_us() const {
+  return av_rescale(frames_, plan_.rate.seconds * AV_TIME_BASE, plan_.rate.frames);
+}
+
+std::int64_t pipeline::frame_us() const {
+  return av_rescale(plan_.rate.seconds, AV_TIME_BASE, plan_.rate.frames);
+}
+
+/// A frame is dropped or repeated only once it is three quarters of a frame out, so that jitter does neither.
+void pipeline::show(rung_frames frames) {
+  const std::int64_t time_us = frames.front()->pts;
+  if (!muxer_) {
+    start_us_ = time_us;
+    muxer_.emplace(plan_, frames, std::bind_front(&pipeline::publish, this));
+  }
+  const std::int64_t slack_us = frame_us() * 3 / 4;
+  repeat_until(time_us - slack_us);
+  shown_ = std::move(frames);
+  if (time_us > start_us_ + length_us() - slack_us) {
+    encode_frame();
+  }
+}
+
+void pipeline::repeat_until(std::int64_t time_us) {
+  // A damaged presentation time is not to be trusted further than the timeline has got.
+  for (time_us = std::min(time_us, position_us_ + picture_wait_us); start_us_ + length_us() < time_us;) {
+    encode_frame();
+  }
+}
+
+void pipeline::encode_frame() {
+  const std::string captions = captions_.due_before(start_us_ + length_us() + (frame_us() * 3 / 4));
+  for (std::size_t track = 0; track < shown_.size(); ++track) {
+    const av::frame frame(av_frame_clone(shown_[track].get()));
+    frame->pts = frames_;
+    frame->pict_type = AV_PICTURE_TYPE_NONE;
+    if (!captions.empty()) {
+      std::memcpy(av_frame_new_side_data(frame.get(), AV_FRAME_DATA_A53_CC, captions.size())->data,
+                  captions.data(), captions.size());
+    }
+    muxer_->add(track, frame.get());
+  }
+  ++frames_;
+  encode_sound(false);
+}
+
+void pipeline::encode_sound(bool ending) {
+  for (std::size_t index = 0; index < commentaries_.size(); ++index) {
+    while (const av::frame frame = commentaries_[index].take(start_us_, length_us(), ending)) {
+      muxer_->add(plan_.rungs.size() + index, frame.get());
+    }
+  }
+}
+
+void pipeline::publish(hls_file file) {
+  if (const auto index = segment_index(file.name); index && !file.continues) {
+    file.captured_ms = reader_.arrival_ms(start_us_ + plan_.start_us(*index)) -
+                       job_.delay_ms.value_or(source_.live ? default_live_delay_ms : 0);
+    file.headers += left_out_.header();
+  }
+  on_file_(std::move(file));
+}
+
+}  // namespace touchline::ingest

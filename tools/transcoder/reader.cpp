@@ -1,0 +1,194 @@
+#include "transcoder/reader.h"
+
+extern "C" {
+#include <libavutil/time.h>
+}
+
+#include <algorithm>
+#include <thread>
+
+#include "util/log.h"
+
+namespace touchline::ingest {
+namespace {
+
+constexpr std::int64_t second_us = 1'000'000;
+/// How far the reader goes ahead of the encoder, or of real time. No live source starts with more in hand.
+constexpr std::int64_t max_live_lead_us = 60 * second_us;
+/// Enough to put a badly interleaved file in order.
+constexpr std::int64_t max_recording_lead_us = max_hole_us;
+constexpr std::size_t max_queued_bytes = std::size_t{256} << 20;
+/// A source that comes in bursts is never seen to keep pace.
+constexpr std::int64_t max_start_us = 8 * second_us;
+/// A source that ends or fills the queue at its start is a recording if it came this much faster than it
+/// plays.
+constexpr std::int64_t min_recording_speed = 4;
+constexpr std::int64_t silence_warning_us = 5 * second_us;
+constexpr auto poll_period = std::chrono::milliseconds(10);
+
+std::size_t weight_of(const source_packet& packet) {
+  return static_cast<std::size_t>(packet.data->size) + sizeof(AVPacket) + sizeof(timed_packet);
+}
+
+}  // namespace
+
+reader::reader(input_options input, std::size_t commentaries, omissions& left_out,
+               std::function<bool()> stopping)
+    : input_(std::move(input)), stopping_(std::move(stopping)) {
+  log::info("waiting for the input", {{"input", input_.shown()}});
+  std::thread([this, commentaries, &left_out] { run(commentaries, left_out); }).detach();
+}
+
+void reader::run(std::size_t commentaries, omissions& left_out) {
+  std::string failure;
+  try {
+    demuxer source(input_, commentaries, left_out);
+    {
+      const std::scoped_lock lock(mutex_);
+      source_ = source_info{.rate = source.rate(), .languages = source.languages()};
+      live_ = source.is_recording() ? std::optional(false) : std::nullopt;
+      opened_us_ = picture_heard_us_ = av_gettime_relative();
+    }
+    for (std::optional<source_packet> packet; !stopping_() && (packet = source.read());) {
+      add(std::move(*packet));
+    }
+  } catch (const std::runtime_error& error) {
+    failure = error.what();
+  }
+  const std::scoped_lock lock(mutex_);
+  failure_ = failure;
+  ended_ = true;
+  changed_.notify_all();
+}
+
+void reader::add(source_packet packet) {
+  const std::int64_t now_us = av_gettime_relative();
+  std::unique_lock lock(mutex_);
+  const std::int64_t time_us = place(packet, now_us);
+  queued_bytes_ += weight_of(packet);
+  std::deque<timed_packet>& queue = queues_[packet.track];
+  queue.push_back({std::move(packet), time_us, std::max(timeline_.position_us(), picture_us_), picture_us_});
+  changed_.notify_all();
+  while (is_full()) {
+    wait(lock);
+  }
+}
+
+/// Moves the packet's timestamps to the timeline, and gives its place there.
+std::int64_t reader::place(const source_packet& packet, std::int64_t now_us) {
+  AVPacket& data = *packet.data;
+  const bool is_picture = packet.track == picture_track;
+  const std::int64_t stamp_us = is_picture || data.pts == AV_NOPTS_VALUE ? data.dts : data.pts;
+  std::int64_t shift_us = timeline_.picture_shift_us();
+  if (stamp_us != AV_NOPTS_VALUE) {
+    // A live source cannot have lost more than the time for which nothing came.
+    const std::int64_t hole_us =
+        live_.value_or(false) ? std::min(now_us - picture_heard_us_ + second_us, max_hole_us) : max_hole_us;
+    shift_us = is_picture ? timeline_.place_picture({stamp_us, data.duration}, hole_us)
+                          : timeline_.place_sound(packet.track, {stamp_us, data.duration});
+  }
+  for (std::int64_t* each : {&data.pts, &data.dts}) {
+    *each += *each == AV_NOPTS_VALUE ? 0 : shift_us;
+  }
+  if (!is_picture) {
+    return stamp_us != AV_NOPTS_VALUE ? stamp_us + shift_us : picture_us_;
+  }
+  if (stamp_us == AV_NOPTS_VALUE && data.pts == AV_NOPTS_VALUE) {  // a bare elementary stream
+    data.dts = picture_us_ + data.duration;
+  }
+  picture_us_ = data.dts != AV_NOPTS_VALUE ? data.dts : data.pts;
+  picture_heard_us_ = now_us;
+  if (!play_offset_us_) {
+    play_offset_us_ = now_us - picture_us_;
+    given_us_ = picture_us_;
+  }
+  // A frame is sent after it is filmed, so its presentation time, which is the later, gives the better bound.
+  clock_.observe(std::clamp(data.pts, picture_us_, picture_us_ + second_us) / 1000, now_us / 1000);
+  return picture_us_;
+}
+
+std::int64_t reader::lead_us() const {
+  const std::int64_t now_us = av_gettime_relative();
+  // No source's clock gains a part in a thousand.
+  const std::int64_t played_us = now_us + ((now_us - opened_us_) / 1000) - *play_offset_us_;
+  return picture_us_ - std::min(played_us, given_us_);
+}
+
+bool reader::is_full() const {
+  return queued_bytes_ > max_queued_bytes ||
+         (play_offset_us_ && lead_us() > (live_.value_or(true) ? max_live_lead_us : max_recording_lead_us));
+}
+
+void reader::wait(std::unique_lock<std::mutex>& lock) {
+  changed_.wait_for(lock, poll_period);
+  const std::int64_t now_us = av_gettime_relative();
+  if (source_ && live_.value_or(true) &&
+      now_us - std::max(picture_heard_us_, warned_us_) > silence_warning_us) {
+    warned_us_ = now_us;
+    log::warn("no video is coming from the input", {{"input", input_.shown()}});
+  }
+}
+
+std::optional<source_info> reader::await_start() {
+  std::unique_lock lock(mutex_);
+  for (; !live_; wait(lock)) {
+    if (!failure_.empty()) {
+      throw std::runtime_error(failure_);
+    }
+    if (!source_) {
+      if (stopping_()) {
+        return std::nullopt;
+      }
+      continue;
+    }
+    const std::int64_t open_for_us = av_gettime_relative() - opened_us_;
+    if (ended_ || is_full()) {
+      live_ = input_.is_always_live() || picture_us_ - given_us_ < min_recording_speed * open_for_us;
+    } else if (clock_.keeps_pace() || open_for_us > max_start_us || stopping_()) {
+      live_ = true;
+    }
+  }
+  source_->live = *live_;
+  return source_;
+}
+
+std::deque<timed_packet>* reader::earliest_queue() {
+  std::deque<timed_packet>* earliest = nullptr;
+  for (auto& [track, queue] : queues_) {
+    if (!queue.empty() && (earliest == nullptr || queue.front().time_us < earliest->front().time_us)) {
+      earliest = &queue;
+    }
+  }
+  return earliest;
+}
+
+std::optional<timed_packet> reader::next() {
+  std::unique_lock lock(mutex_);
+  for (;; wait(lock)) {
+    std::deque<timed_packet>* queue = earliest_queue();
+    if (queue == nullptr ? ended_ || stopping_() : !*live_ && stopping_()) {
+      return std::nullopt;
+    }
+    if (queue == nullptr) {
+      continue;
+    }
+    if (const std::int64_t time_us = queue->front().time_us;
+        *live_ || !play_offset_us_ || time_us + *play_offset_us_ <= av_gettime_relative()) {
+      timed_packet taken = std::move(queue->front());
+      queue->pop_front();
+      queued_bytes_ -= weight_of(taken.packet);
+      given_us_ = taken.packet.track == picture_track ? time_us : given_us_;
+      changed_.notify_all();
+      return taken;
+    }
+  }
+}
+
+millis reader::arrival_ms(std::int64_t time_us) const {
+  const std::scoped_lock lock(mutex_);
+  const millis monotonic_ms =
+      *live_ ? clock_.arrival_ms(time_us / 1000) : (time_us + *play_offset_us_) / 1000;
+  return monotonic_ms + ((av_gettime() - av_gettime_relative()) / 1000);
+}
+
+}  // namespace touchline::ingest
