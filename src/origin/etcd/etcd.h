@@ -67,6 +67,7 @@ struct outcome {
   bool held = false;  // every condition held
   revision at = 0;    // what the reads saw, and the `modified` of whatever was written
   std::vector<std::vector<key_value>> reads;  // one list for each range asked, in order of key
+  std::int64_t term = 0;                      // rises with each election
 
   [[nodiscard]] bool answered() const { return error.empty(); }
 };

@@ -1,44 +1,63 @@
 #include "origin/etcd/etcd_gateway.h"
 
+#include <algorithm>
+#include <tuple>
+
 #include "origin/etcd/etcd_wire.h"
 #include "util/log.h"
 
 namespace touchline::origin {
 namespace {
 
-constexpr millis timeout_ms = 2000;
-/// Attempts come quickly for as long as an election takes, and then slowly, to spare an etcd that is busy.
-constexpr std::size_t quick_attempts = 9;
-constexpr millis quick_gap_ms = 80;
-constexpr millis slow_gap_ms = 300;
-/// Each attempt holds a connection until it is answered or times out.
-constexpr std::size_t max_in_flight_per_member = 128;
+constexpr millis call_timeout_ms = 2000;
+/// etcd gives up first, after 6 or 7 s.
+constexpr millis request_timeout_ms = 10'000;
+constexpr millis min_hedge_after_ms = 80;
+constexpr std::size_t max_open_requests = 8;
 constexpr std::size_t max_error_bytes = 200;
 constexpr std::string_view json_header = "Content-Type: application/json\r\n";
 
 }  // namespace
 
 struct etcd_gateway::call {
-  explicit call(util::scheduler& clock) : next_attempt(clock), deadline(clock) {}
+  explicit call(util::scheduler& clock) : pause(clock), deadline(clock) {}
 
   std::string body;
+  quota member::* kind = nullptr;
   callback done;
-  std::size_t first_member = 0;
   std::size_t attempts = 0;
-  std::string last_error = "no member answered";
-  util::timer next_attempt;
+  std::size_t failures = 0;
+  const member* failed_at = nullptr;
+  util::timer pause;  // nothing is repeated until it ends
   util::timer deadline;
+};
+
+/// One copy of a call, at one member.
+struct etcd_gateway::attempt {
+  attempt(member& to, quota& charged, millis now_ms)
+      : at(to), share(charged), retry(charged.retries), sent_ms(now_ms) {
+    ++share.open;
+  }
+  attempt(const attempt&) = delete;
+  attempt& operator=(const attempt&) = delete;
+  ~attempt() { --share.open; }
+
+  member& at;
+  quota& share;
+  rpc::retry_state retry;
+  millis sent_ms;
 };
 
 etcd_gateway::etcd_gateway(io::loop& loop, const cluster::etcd_access& access,
                            http::http_client_options client)
     : loop_(loop), prefix_(access.prefix), http_(loop, std::move(client)) {
   for (const std::string& url : access.endpoints) {
-    members_.push_back({.url = url});
+    members_.emplace_back(loop, url);
   }
   if (members_.empty()) {
     throw std::runtime_error("an origin needs etcd: name its endpoints in the settings file");
   }
+  preferred_ = &members_.front();
 }
 
 etcd_gateway::~etcd_gateway() = default;
@@ -47,40 +66,95 @@ void etcd_gateway::run(const transaction& work, callback done) {
   const std::uint64_t id = ++calls_made_;
   call& started = *(calls_[id] = std::make_unique<call>(loop_));
   started.body = encode_transaction(work, prefix_);
+  started.kind = work.puts.empty() && work.erases.empty() ? &member::reads : &member::writes;
   started.done = std::move(done);
-  started.first_member = preferred_;
-  started.deadline.once(timeout_ms, [this, id] {
+  started.deadline.once(call_timeout_ms, [this, id] {
     failures_.Increment();
-    const std::string& cause = calls_.at(id)->last_error;
+    const std::string cause = last_error_.empty() ? "no member answered" : last_error_;
     log::warn("etcd did not answer", {{"cause", cause}});
     finish(id, {.error = cause});
   });
-  attempt(id);
+  started.pause.once(hedge_after_ms(), [this] { send_all_due(); });
+  send_if_due(id, started);
 }
 
-void etcd_gateway::attempt(std::uint64_t id) {
-  call& pending = *calls_.at(id);
-  repeats_.Increment(pending.attempts > 0 ? 1 : 0);
-  const std::size_t to = (pending.first_member + pending.attempts++) % members_.size();
-  pending.next_attempt.once(pending.attempts < quick_attempts ? quick_gap_ms : slow_gap_ms,
-                            [this, id] { attempt(id); });
-  if (members_[to].in_flight >= max_in_flight_per_member) {
+millis etcd_gateway::hedge_after_ms() const {
+  return std::clamp(static_cast<millis>(4 * usual_answer_ms_), min_hedge_after_ms, call_timeout_ms / 2);
+}
+
+void etcd_gateway::send_all_due() {
+  for (const auto& [id, pending] : calls_) {
+    send_if_due(id, *pending);
+  }
+}
+
+void etcd_gateway::send_if_due(std::uint64_t id, call& pending) {
+  std::vector<const member*> asked;
+  for (auto each = attempts_.lower_bound({id, 0}); each != attempts_.lower_bound({id + 1, 0}); ++each) {
+    asked.push_back(&each->second->at);
+  }
+  if (asked.size() > members_.size() / 2) {  // if etcd works at all, so does one of a majority
     return;
   }
-  ++members_[to].in_flight;
-  http_.send(members_[to].url,
+  for (member* to : candidates(pending, asked)) {
+    const bool is_first = pending.attempts == 0 && (to == preferred_ || preferred_->down);
+    if (!is_first && pending.pause.pending()) {
+      return;
+    }
+    auto copy = std::make_unique<attempt>(*to, to->*pending.kind, loop_.now_ms());
+    if (is_first || copy->retry.try_retry()) {
+      send(id, pending, std::move(copy));
+      return;
+    }
+  }
+}
+
+std::vector<etcd_gateway::member*> etcd_gateway::candidates(const call& pending,
+                                                            const std::vector<const member*>& asked) {
+  std::vector<member*> found;
+  for (member& each : members_) {
+    if (!each.down && (each.*pending.kind).open < max_open_requests &&
+        std::ranges::count(asked, &each) == 0) {
+      found.push_back(&each);
+    }
+  }
+  std::ranges::stable_sort(found, {}, [&](const member* each) {
+    return std::tuple(each == pending.failed_at, each != preferred_, each->reads.open + each->writes.open);
+  });
+  return found;
+}
+
+void etcd_gateway::send(std::uint64_t id, call& pending, std::unique_ptr<attempt> copy) {
+  member& to = copy->at;
+  repeats_.Increment(pending.attempts > 0 ? 1 : 0);
+  const attempt_id which{id, pending.attempts++};
+  attempts_[which] = std::move(copy);
+  pending.pause.once(hedge_after_ms(), [this] { send_all_due(); });
+  http_.send(to.url,
              {.verb = "POST",
               .target = "/v3/kv/txn",
               .headers = json_header,
               .body = pending.body,
-              .timeout_ms = timeout_ms},
-             [this, id, to](const http::client_response& response) { on_response(id, to, response); });
+              .timeout_ms = request_timeout_ms},
+             [this, which, &to](const http::client_response& response) { on_response(which, to, response); });
 }
 
-void etcd_gateway::on_response(std::uint64_t id, std::size_t from, const http::client_response& response) {
-  --members_[from].in_flight;
-  const auto found = calls_.find(id);
+void etcd_gateway::on_response(attempt_id which, member& from, const http::client_response& response) {
+  if (const auto ended = attempts_.extract(which);
+      ended && response.status == 200 && calls_.contains(which.first)) {
+    usual_answer_ms_ +=
+        (static_cast<double>(loop_.now_ms() - ended.mapped()->sent_ms) - usual_answer_ms_) / 8;
+  }
+  // Until a member has started, its port is closed or gives the member's own reports.
+  if (response.header("Content-Type").starts_with("application/json")) {
+    from.down = false;
+    from.redial.reset();
+  } else {
+    mark_down(from);
+  }
+  const auto found = calls_.find(which.first);
   if (found == calls_.end()) {
+    send_all_due();
     return;
   }
   outcome result =
@@ -89,20 +163,43 @@ void etcd_gateway::on_response(std::uint64_t id, std::size_t from, const http::c
           : outcome{.error = std::string(response.status == 0 ? response.error
                                                               : response.body.substr(0, max_error_bytes))};
   if (response.status == 200 && result.answered()) {
-    preferred_ = from;
-    finish(id, std::move(result));
-    return;
+    preferred_ = &from;
+    last_error_.clear();
+    note_term(result.term);
+    finish(which.first, std::move(result));
+  } else {
+    last_error_ = from.url + ": " + result.error;
+    on_failure(*found->second, from);
   }
-  call& pending = *found->second;
-  pending.last_error = members_[from].url + ": " + result.error;
-  if (pending.attempts < members_.size()) {
-    attempt(id);
+}
+
+void etcd_gateway::on_failure(call& pending, const member& from) {
+  pending.failed_at = &from;
+  if (++pending.failures < members_.size()) {
+    pending.pause.stop();
+  }
+  send_all_due();
+}
+
+void etcd_gateway::mark_down(member& which) {
+  if (!std::exchange(which.down, true)) {
+    which.redial.retry([this, &which] {
+      which.down = false;
+      send_all_due();
+    });
+  }
+}
+
+void etcd_gateway::note_term(std::int64_t term) {
+  if (const std::int64_t before = std::exchange(term_, term); before != term && before != 0) {
+    std::erase_if(attempts_, [](const auto& each) { return &each.second->share == &each.second->at.writes; });
   }
 }
 
 void etcd_gateway::finish(std::uint64_t id, outcome result) {
   const callback done = std::move(calls_.at(id)->done);
   calls_.erase(id);
+  send_all_due();
   done(std::move(result));
 }
 

@@ -1,8 +1,16 @@
-// The client of a real etcd, through its JSON gateway over mutual TLS.
-// A member that is frozen, or that passed a request to a leader that has died, says nothing for seconds. So
-// a request that is not answered promptly is also sent to the next member, and the first answer wins.
+// The client of a real etcd, through its JSON gateway over mutual TLS. A slow etcd gets no more work, and no
+// more handshakes, for being slow.
+//
+// - A member has only so many requests open. Further calls wait here, and one that times out here is never
+// sent.
+// - A request outlasts its call, since giving up on it would close its connection.
+// - A frozen member says nothing, so a call that takes much longer than usual is also sent to another member,
+//   within that member's retry budget. The first answer wins.
+// - A call goes to the same member again only once its copy there has failed, or after an election: a write
+//   that was passed to the old leader is lost, and etcd does not say so for seconds.
 #pragma once
 
+#include <deque>
 #include <map>
 #include <memory>
 #include <string>
@@ -11,6 +19,7 @@
 #include "cluster/config/settings.h"
 #include "http/http_client.h"
 #include "origin/etcd/etcd.h"
+#include "rpc/retry.h"
 #include "util/metrics.h"
 
 namespace touchline::origin {
@@ -24,21 +33,46 @@ class etcd_gateway final : public etcd {
 
  private:
   struct call;
+  struct attempt;
+  using attempt_id = std::pair<std::uint64_t, std::size_t>;  // its call, and its place among that call's
+  /// A member's open reads, or its open writes. Reads have room of their own, as they tell of an election.
+  struct quota {
+    std::size_t open = 0;
+    rpc::retry_budget retries;
+  };
   struct member {
+    member(util::scheduler& clock, std::string address) : url(std::move(address)), redial(clock, redials) {}
+
     std::string url;
-    std::size_t in_flight = 0;
+    quota reads;
+    quota writes;
+    bool down = false;  // until `redial` says to try it again
+    rpc::retry_budget redials;
+    rpc::retry_loop redial;
   };
 
-  void attempt(std::uint64_t id);
-  void on_response(std::uint64_t id, std::size_t from, const http::client_response& response);
+  void send_all_due();
+  void send_if_due(std::uint64_t id, call& pending);
+  /// Those that have room and no copy of the call, the best first.
+  std::vector<member*> candidates(const call& pending, const std::vector<const member*>& asked);
+  void send(std::uint64_t id, call& pending, std::unique_ptr<attempt> copy);
+  void on_response(attempt_id which, member& from, const http::client_response& response);
+  void on_failure(call& pending, const member& from);
+  void mark_down(member& which);
+  void note_term(std::int64_t term);
   void finish(std::uint64_t id, outcome result);
+  [[nodiscard]] millis hedge_after_ms() const;
 
   io::loop& loop_;
   std::string prefix_;
-  std::vector<member> members_;
-  std::size_t preferred_ = 0;  // the member that answered last
+  std::deque<member> members_;
+  member* preferred_ = nullptr;  // it answered last
+  std::int64_t term_ = 0;        // Raft's, as of the last answer
+  double usual_answer_ms_ = 0;
+  std::string last_error_;  // since the last answer
   std::uint64_t calls_made_ = 0;
   std::map<std::uint64_t, std::unique_ptr<call>> calls_;
+  std::map<attempt_id, std::unique_ptr<attempt>> attempts_;  // those that may still be answered
   prometheus::Counter& failures_ =
       util::counter("touchline_etcd_failures_total", "Transactions that no etcd member answered");
   prometheus::Counter& repeats_ =

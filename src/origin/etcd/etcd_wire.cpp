@@ -90,7 +90,8 @@ outcome decode_outcome(std::string_view body, const std::string& prefix) {
   try {
     const json answer = json::parse(body);
     outcome result{.held = answer.value("succeeded", false),
-                   .at = decode_revision(answer.at("header").at("revision"))};
+                   .at = decode_revision(answer.at("header").at("revision")),
+                   .term = decode_revision(answer.at("header").value("raft_term", json("0")))};
     if (answer.contains("responses")) {
       for (const json& response : answer["responses"]) {
         if (response.contains("response_range")) {

@@ -1,0 +1,121 @@
+// What etcd's members are sent while they are slow, frozen, not yet started, or electing a leader.
+#include "origin/etcd/etcd_gateway.h"
+
+#include <gmock/gmock.h>
+
+#include <set>
+
+#include "http/http_server.h"
+#include "support/io_harness.h"
+
+namespace touchline::origin {
+namespace {
+
+using harness::run_until;
+
+/// Holds every request, unless it has been told how to answer.
+struct fake_member {
+  explicit fake_member(io::loop& loop)
+      : server(loop, {.listen = "127.0.0.1:0"}, [this](const http::request& request, http::response_handle reply) {
+          bodies.emplace_back(request.body);
+          replies.push_back(reply);
+          answer(request.body, reply);
+        }) {}
+
+  std::vector<std::string> bodies;
+  std::vector<http::response_handle> replies;
+  std::function<void(std::string_view, http::response_handle)> answer = [](auto, auto) {};
+  http::http_server server;
+};
+
+void succeed(http::response_handle reply, int term) {
+  reply.json(200, fmt::format(R"({{"header":{{"revision":"7","raft_term":"{}"}},"succeeded":true}})", term));
+}
+
+class EtcdGateway : public ::testing::Test {
+ protected:
+  EtcdGateway() {
+    cluster::etcd_access access;
+    for (int index = 0; index < 3; ++index) {
+      access.endpoints.push_back(fmt::format("http://127.0.0.1:{}", members.emplace_back(loop).server.port()));
+    }
+    gateway.emplace(loop, access, http::http_client_options{});
+  }
+
+  void run(const transaction& work) {
+    gateway->run(work, [this](outcome result) { outcomes.push_back(std::move(result)); });
+  }
+  void write(int key) { run({.puts = {{std::to_string(key), "value"}}}); }
+  void read() { run({.reads = {{.first = "key"}}}); }
+  bool ended(std::size_t calls) {
+    return run_until(loop, [&] { return outcomes.size() == calls; });
+  }
+  [[nodiscard]] std::size_t requests() const {
+    return members[0].bodies.size() + members[1].bodies.size() + members[2].bodies.size();
+  }
+
+  io::loop loop;
+  std::deque<fake_member> members;
+  std::vector<outcome> outcomes;
+  std::optional<etcd_gateway> gateway;
+};
+
+TEST_F(EtcdGateway, SlowMembersGetNoCallTwiceAndKeepTheirConnections) {
+  for (int key = 0; key < 40; ++key) {
+    write(key);
+  }
+  ASSERT_TRUE(ended(40));
+  EXPECT_THAT(outcomes, ::testing::Each(::testing::Property(&outcome::answered, false)));
+  EXPECT_LE(requests(), 8 + 3 + 3);
+  for (const fake_member& each : members) {
+    EXPECT_EQ(std::set(each.bodies.begin(), each.bodies.end()).size(), each.bodies.size());
+    EXPECT_TRUE(std::ranges::none_of(each.replies, &http::response_handle::client_gone));
+  }
+}
+
+TEST_F(EtcdGateway, EveryCallGetsPastAFrozenMember) {
+  members[1].answer = members[2].answer = [](auto, auto reply) { succeed(reply, 2); };
+  for (int key = 0; key < 40; ++key) {
+    write(key);
+  }
+  ASSERT_TRUE(ended(40));
+  EXPECT_THAT(outcomes, ::testing::Each(::testing::Property(&outcome::answered, true)));
+}
+
+TEST_F(EtcdGateway, AWriteThatTheOldLeaderTookIsSentAgainOnceAReadShowsAnElection) {
+  int term = 2;
+  for (fake_member& each : members) {
+    each.answer = [&term](std::string_view body, auto reply) {
+      if (term > 2 || body.find("request_put") == std::string_view::npos) {
+        succeed(reply, term);
+      }
+    };
+  }
+  read();
+  ASSERT_TRUE(ended(1));
+  const std::size_t before = requests();
+  write(1);
+  ASSERT_TRUE(run_until(loop, [&] { return requests() >= before + 2; }));
+  term = 3;
+  read();
+  ASSERT_TRUE(ended(3));
+  EXPECT_THAT(outcomes, ::testing::Each(::testing::Property(&outcome::answered, true)));
+}
+
+TEST_F(EtcdGateway, MembersThatHaveNotStartedAreAskedLessAndLessOften) {
+  for (fake_member& each : members) {
+    each.answer = [](auto, auto reply) { reply.problem(404, "This is not etcd yet."); };
+  }
+  read();
+  ASSERT_TRUE(ended(1));
+  EXPECT_THAT(outcomes[0].error, ::testing::HasSubstr("not etcd yet"));
+  EXPECT_LE(requests(), 3 * 6);
+
+  members[2].answer = [](auto, auto reply) { succeed(reply, 2); };
+  read();
+  ASSERT_TRUE(ended(2));
+  EXPECT_TRUE(outcomes[1].answered());
+}
+
+}  // namespace
+}  // namespace touchline::origin
