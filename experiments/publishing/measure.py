@@ -207,7 +207,14 @@ def seal_at_any(cluster: Cluster, pool: ThreadPoolExecutor, origins: list[int], 
     for origin in origins * 3:
         line = cluster.connect(f"origin{origin}")
         attempts.add(
-            pool.submit(cluster.ask, line, "PUT", f"faults/segments/{number}", b"%d" % number, number + 1)
+            pool.submit(
+                cluster.ask,
+                line,
+                "PUT",
+                f"faults/segments/{number}",
+                b"%d" % number,
+                KICKOFF_MS + number * 2000,
+            )
         )
         done, attempts = wait(attempts, 0.5, FIRST_COMPLETED)
         if any(attempt.exception() is None for attempt in done):

@@ -110,7 +110,7 @@ class Run(ExitStack):
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("program", type=os.path.abspath)
+    parser.add_argument("program")
     parser.add_argument("--port", type=int, default=18100)
     parser.add_argument("--cores", type=int, nargs=3, default=[0, 1, 2])
     parser.add_argument("--busy-loops", type=int, default=1, help="on each of those cores")

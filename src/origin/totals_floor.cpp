@@ -6,23 +6,28 @@ namespace touchline::origin {
 namespace {
 
 constexpr const char* floors_key = "totals/floors";
-constexpr millis load_retry_ms = 100;
 constexpr millis save_period_ms = 2000;
 
 }  // namespace
 
 totals_floor::totals_floor(util::scheduler& clock, const cluster::cluster_clock& time, etcd& store,
                            const metadata_cache& matches, sessions::origin_sessions& sessions)
-    : time_(time), store_(store), matches_(matches), sessions_(sessions), timer_(clock) {
+    : time_(time),
+      store_(store),
+      matches_(matches),
+      sessions_(sessions),
+      load_retry_(clock, store.retries()),
+      timer_(clock) {
   load();
 }
 
 void totals_floor::load() {
   store_.run({.reads = {{.first = floors_key}}}, [this](const outcome& result) {
     if (!result.answered()) {
-      timer_.once(load_retry_ms, [this] { load(); });
+      load_retry_.retry([this] { load(); });
       return;
     }
+    load_retry_.reset();
     for (const key_value& entry : result.reads.front()) {
       floors_.ParseFromString(entry.value);
     }

@@ -26,6 +26,7 @@ class totals_floor {
   sessions::origin_sessions& sessions_;
   stored_floors floors_;
   bool unsaved_ = false;
+  rpc::retry_loop load_retry_;
   util::timer timer_;
 };
 

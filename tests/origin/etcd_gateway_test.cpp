@@ -16,11 +16,12 @@ using harness::run_until;
 /// Holds every request, unless it has been told how to answer.
 struct fake_member {
   explicit fake_member(io::loop& loop)
-      : server(loop, {.listen = "127.0.0.1:0"}, [this](const http::request& request, http::response_handle reply) {
-          bodies.emplace_back(request.body);
-          replies.push_back(reply);
-          answer(request.body, reply);
-        }) {}
+      : server(loop, {.listen = "127.0.0.1:0"},
+               [this](const http::request& request, http::response_handle reply) {
+                 bodies.emplace_back(request.body);
+                 replies.push_back(reply);
+                 answer(request.body, reply);
+               }) {}
 
   std::vector<std::string> bodies;
   std::vector<http::response_handle> replies;
@@ -37,7 +38,8 @@ class EtcdGateway : public ::testing::Test {
   EtcdGateway() {
     cluster::etcd_access access;
     for (int index = 0; index < 3; ++index) {
-      access.endpoints.push_back(fmt::format("http://127.0.0.1:{}", members.emplace_back(loop).server.port()));
+      access.endpoints.push_back(
+          fmt::format("http://127.0.0.1:{}", members.emplace_back(loop).server.port()));
     }
     gateway.emplace(loop, access, http::http_client_options{});
   }

@@ -11,6 +11,8 @@
 #include <utility>
 #include <vector>
 
+#include "rpc/retry.h"
+
 namespace touchline::origin {
 
 /// etcd's clock: it rises by one with every transaction that writes.
@@ -81,6 +83,12 @@ class etcd {
 
   /// `done` runs once, never before this returns, and within about 3 s.
   virtual void run(const transaction& work, callback done) = 0;
+
+  /// For callers that try until they are answered.
+  rpc::retry_budget& retries() { return retries_; }
+
+ private:
+  rpc::retry_budget retries_;
 };
 
 }  // namespace touchline::origin

@@ -12,7 +12,6 @@ namespace {
 /// Within etcd's default limits on a transaction.
 constexpr std::size_t max_batch_keys = 100;
 constexpr std::size_t max_batch_bytes = std::size_t{512} << 10;
-constexpr millis retry_ms = 500;
 
 }  // namespace
 
@@ -45,7 +44,7 @@ store_loader::store_loader(util::scheduler& clock, etcd& root, cluster::data_own
       owner_(std::move(owner)),
       file_(std::move(file)),
       loading_(std::filesystem::exists(file_)),
-      retry_(clock) {
+      retry_(clock, root.retries()) {
   if (loading_) {
     unwritten_ = read_keys(file_);
     write_batch();
@@ -68,8 +67,11 @@ void store_loader::write_batch() {
   }
   root_.run(work, [this, next](const outcome& result) {
     if (!result.answered()) {
-      retry_.once(retry_ms, [this] { write_batch(); });
-    } else if (!result.reads.at(0).empty()) {
+      retry_.retry([this] { write_batch(); });
+      return;
+    }
+    retry_.reset();
+    if (!result.reads.at(0).empty()) {
       on_founded(result.reads.at(0).front().value);
     } else {
       unwritten_.erase(unwritten_.begin(), next);

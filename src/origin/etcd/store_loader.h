@@ -43,7 +43,7 @@ class store_loader {
   bool loading_;
   stored_keys unwritten_;
   std::string problem_;
-  util::timer retry_;
+  rpc::retry_loop retry_;
 };
 
 }  // namespace touchline::origin

@@ -11,8 +11,6 @@ namespace {
 
 constexpr const char* unnamed_owner_key = "owner";
 constexpr revision never_written = 1;
-constexpr millis retry_ms = 100;
-constexpr millis refusal_retry_ms = 2000;
 
 }  // namespace
 
@@ -30,7 +28,7 @@ store_locator::store_locator(util::scheduler& clock, etcd& root, cluster::data_o
       owner_(std::move(owner)),
       own_etcd_(own_etcd),
       on_change_(std::move(on_change)),
-      retry_(clock) {}
+      retry_(clock, root.retries()) {}
 
 void store_locator::locate() {
   if (!std::exchange(looking_, true)) {
@@ -45,7 +43,7 @@ void store_locator::run(transaction work) {
 
 void store_locator::on_answer(const outcome& result) {
   if (!result.answered()) {
-    retry_.once(retry_ms, [this] { run({}); });
+    retry_.retry([this] { run({}); });
     return;
   }
   const std::string key = store_id_key(owner_);
@@ -53,6 +51,7 @@ void store_locator::on_answer(const outcome& result) {
   const bool unclaimed_store = result.reads.at(1).empty() && !result.reads.at(2).empty();
   if (cluster::store_id found = 0; !stored.empty() && absl::SimpleHexAtoi(stored.front().value, &found)) {
     looking_ = false;
+    retry_.reset();
     problem_.clear();
     if (found != owner_.store) {
       on_change_(found);
@@ -70,7 +69,7 @@ void store_locator::on_answer(const outcome& result) {
         "etcd does not hold this cluster's store. Check [etcd] in the settings, or restore etcd. To found "
         "a new store instead, start an origin with an empty data folder.";
     log::error("this origin does not use etcd", {{"cause", problem_}});
-    retry_.once(refusal_retry_ms, [this] { run({}); });
+    retry_.retry([this] { run({}); });
   }
 }
 

@@ -44,7 +44,7 @@ class store_locator {
   cluster::store_change on_change_;
   bool looking_ = false;
   std::string problem_;
-  util::timer retry_;
+  rpc::retry_loop retry_;
 };
 
 }  // namespace touchline::origin

@@ -171,8 +171,7 @@ void metadata_cache::on_polled(millis sent_ms, const outcome& result) {
   }
   was_current_ = current();
   current_gauge.Set(was_current_ ? 1 : 0);
-  const millis period_ms = result.answered() ? poll_period_ms : retry_ms;
-  next_poll_.once(std::max<millis>(0, sent_ms + period_ms - clock_.now_ms()), [this] { poll(); });
+  next_poll_.once(std::max<millis>(0, sent_ms + poll_period_ms - clock_.now_ms()), [this] { poll(); });
 }
 
 void metadata_cache::broadcast_commit(const transaction& work, revision at) {
