@@ -1,11 +1,9 @@
 add_executable(touchline_bench_backend backend.cpp peer_feed.cpp)
 add_executable(touchline_bench_lean lean/main.cpp lean/worker.cpp peer_feed.cpp)
 add_executable(touchline_bench_bare bare_server.cpp)
-add_executable(touchline_bench_control many_hosts/control_server.cpp)
 add_executable(touchline_bench main.cpp contenders.cpp results.cpp search.cpp stage.cpp trial.cpp)
 touchline_embed(touchline_bench peer_configs bench/nginx.conf bench/nginx_hold.lua bench/varnish.vcl)
-foreach(program touchline_bench touchline_bench_backend touchline_bench_bare touchline_bench_lean
-                touchline_bench_control)
+foreach(program touchline_bench touchline_bench_backend touchline_bench_bare touchline_bench_lean)
   target_link_libraries(${program} PRIVATE touchline_all)
 endforeach()
 add_dependencies(touchline_bench touchline touchline_bench_backend touchline_bench_bare touchline_bench_lean)

@@ -39,7 +39,7 @@ def parse_options() -> tuple[argparse.Namespace, list[str]]:
     parser.add_argument("--scratch", type=Path, help="where the nodes' data goes, until the end")
     parser.add_argument("--port", type=int, default=7900, help="the coordinator's")
     parser.add_argument(
-        "--control", type=float, metavar="MBIT_S", help="a bare server at this pace (0: none)"
+        "--control", type=float, metavar="MBIT_S", help="the lean server, paced so for each edge"
     )
     parser.add_argument("--hog-at", type=float, help="the second when a real-time process takes hosts' CPU")
     parser.add_argument("--hog-for", type=float, default=60, help="seconds")
@@ -121,7 +121,7 @@ def play(options: argparse.Namespace, for_rehearse: list[str], scratch: Path, st
     else:
         cluster = servers.describe_control(folder, scratch)
         scenario_file = servers.control_scenario(options.scenario, scratch)
-        commands = servers.control_commands(folder, host, scratch, options.control)
+        commands = servers.control_commands(folder, host, options.control)
         for_rehearse = [*for_rehearse, "--peer"]
     rehearse = ["touchline", "rehearse", str(scenario_file), f"--cluster={cluster}", *for_rehearse]
     scenario = json.loads(subprocess.check_output([*rehearse, "--check", f"--sites={layout['sites']}"]))

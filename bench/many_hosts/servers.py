@@ -35,21 +35,16 @@ def cluster_commands(folder: Path, host: str, scratch: Path) -> Commands:
     return {"nodes": [*command, f"--data-dir={scratch}/data"]} if has_nodes else {}
 
 
-def control_commands(folder: Path, host: str, scratch: Path, mbit_s: float) -> Commands:
-    """The first origin's host passes each segment to every other, where a server takes each edge's port."""
+def control_commands(folder: Path, host: str, mbit_s: float) -> Commands:
+    """The first origin's host feeds the edges' hosts, where a thread takes each edge's port."""
     nodes = read_nodes(folder)
+    lean = ["touchline_bench_lean", f"--feed=0.0.0.0:{FEED_PORT}"]
     edges = [node for node in nodes if "site" in node]
-    feed = ["touchline_bench_backend", f"0.0.0.0:{FEED_PORT}"]
     if host == next(node["host"] for node in nodes if node.get("role") == "origin"):
-        return {"feed": feed + sorted({f"--forward=http://{edge['host']}:{FEED_PORT}" for edge in edges})}
-    segments = scratch / "segments"
-    segments.mkdir()
-    shared = [str(segments), f"--certificate={folder}/shared.pem", f"--key={folder}/shared.key"]
-    return {"feed": [*feed, f"--folder={segments}"]} | {
-        edge["name"]: ["touchline_bench_control", f"0.0.0.0:{edge['port']}", *shared, f"--mbit-s={mbit_s}"]
-        for edge in edges
-        if edge["host"] == host
-    }
+        return {"lean": lean + sorted({f"--forward=http://{edge['host']}:{FEED_PORT}" for edge in edges})}
+    listen = [f"--listen=0.0.0.0:{edge['port']}" for edge in edges if edge["host"] == host]
+    lean += [f"--certificate={folder}/shared.pem", f"--key={folder}/shared.key"]
+    return {"lean": [*lean, *listen, f"--mbit={mbit_s * len(listen)}"]} if listen else {}
 
 
 def describe_control(folder: Path, scratch: Path) -> Path:
@@ -64,12 +59,9 @@ def describe_control(folder: Path, scratch: Path) -> Path:
 
 
 def control_scenario(scenario: Path, scratch: Path) -> Path:
-    """The same audience, with one combination and nothing going wrong."""
+    """The same audience, with nothing going wrong."""
     file = scratch / "control.toml"
-    file.write_text(
-        f"based_on = {json.dumps(str(scenario.resolve()))}\nhappening = []\n"
-        "match = { languages = 1, stats = 1, sponsors = 1 }\n"
-    )
+    file.write_text(f"based_on = {json.dumps(str(scenario.resolve()))}\nhappening = []\n")
     return file
 
 
