@@ -9,11 +9,34 @@ and woke two hours later turned a final 0 into 1. A `POST /acks` waiting in its 
 |---|---|
 | Only stop late receipts at the edge | One that a frozen replica has already stored still spreads by repair. |
 | Freeze each shard's contents | Repair must go on after that, and cannot tell a late receipt from one that a wiped replica lacks. It needs a digest of every shard in etcd. |
-| **Store the totals in the match's head, by compare-and-set** | Chosen. A session's runs can exceed the bill by a receipt that was never confirmed. |
+| **Store the totals in the match's head, by compare-and-set** | Chosen at first. A session's runs could exceed the totals by a receipt that was never confirmed. |
 
 Storing alone would let a woken edge *confirm* a receipt that the bill lacks, so replicas also refuse new receipts after the hour, and
 an edge drops those that it has queued for over 5 s. The stored totals reach edges in the ordinary broadcast, as a row that nothing
 replaces. The feed could have carried them, but it treats an ended match as unchanging.
+
+### One bill for all three answers
+
+That exception was a wrong answer. A machine stored a receipt unconfirmed, and came back after the totals were final. The
+final bills then said 2 in all, 3 by stretch and 3 by session. They also said `final` with no sessions at all, once every edge had lost its disk.
+
+| Option | Trouble |
+|---|---|
+| Wait for every replica before the totals are final | With three sites nothing replaces a dead one, so there might never be a bill. |
+| A replica that missed the close drops its runs | It must learn that they are final before it repairs, which races with the origin. It may also hold a last copy. |
+| The replicas agree on a frozen set | That is consensus in each shard, which the store is built to avoid. |
+| Keep the export as blobs at the origins | Edges serve exports and single sessions too, and blobs are retired with the video. |
+| **Copy the runs once, into the same records, under a number from etcd** | Chosen. Repair, handover, backup and deletion carry the copy with no new code. It doubles an ended match's runs on disk. |
+
+Only the origin that took a number writes under it, and it never reads a page twice, so any merge of copies is a subset of one set.
+A total for each shard then tells a replica whether it has all of that set. A later number replaces an earlier, and only the last may be stored.
+The time that a bill takes at full size has not been measured. It reads what the export below reads, 16 shards at a time, and writes it once.
+
+### When a stretch starts
+
+`from_minute` was the segment number times 2 s, so with 6 s segments minute 15 was billed as minute 5. Seals are erased after five minutes, so the
+head now adds up their lengths, and notes the sum at every 150th. Own times would have been simpler, but they stand still for video that is sent
+faster than it plays. Stretches of five minutes would have changed what `first` and `last` mean, and every replica would need the times.
 
 ## Lost
 

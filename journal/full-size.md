@@ -282,8 +282,9 @@ was left to test a cure:
    one that wins needs a new standby too. Deliveries fell from 520,000 a second to 340,000 as hedges rose sixfold, and never recovered.
 
 Two smaller things. The opening, 300,000 joins in 5 s, made 8,273 segments late and had 72,823 joins refused; at the same rate a site, runs of 10 and 15 sites had none late. And
-some of the 1,749 findings about impressions were segments with an overlay and no receipt. We take those for members whose joins timed out more than five times, since a session that replaces another
-[earns nothing for its segments](../docs/security.md). The checker does not model that, and we did not confirm it.
+some of the 1,749 findings about impressions were segments with an overlay and no receipt. In that code an overlay lacked a receipt only before the session's first receipt, and these viewers
+start at the newest segment. So their joins were a member's sixth or later, after earlier ones had timed out, and ended a session while one of its replicas took over 200 ms to answer.
+Such a join then forfeited every segment that existed. We reproduced that in the simulation and [removed the rule](member-limit.md#what-changed-on-the-way). The run itself has not been repeated.
 
 ### Runs 11 and 12: what the same VMs could carry
 

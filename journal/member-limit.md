@@ -57,12 +57,16 @@ has not been measured. By count it is five requests and five replies a join, and
   session's edge learns of the end up to 3 s late, so the successor would have lost that much, and the newest segment
   even if nobody had earned it. Asking the ended session's replicas what it earned loses nothing.
 - **Refused, yet counted.** An acknowledgement can reach one replica before the end and the others after it. It gets 403,
-  and repair then spreads it: 141 of the 21,516 above. So the end listens to every replica, and if one stays silent the
-  successor skips all segments that exist.
+  and repair then spreads it: 141 of the 21,516 above. So the end listens to every replica. At first, if one stayed silent, the
+  successor skipped all segments that existed. That cost a sponsor up to six shown segments at every such join, to guard against a
+  receipt that only the silent replica held. The majority's answers already cover all that can be confirmed, so the rule is gone.
 - **Tombstones.** A grow-only record would grow with every join of an abuser. Ended sessions are simply removed. Repair
   can bring one back, and the next join ends it again.
 - **Who is still watching.** "Oldest first" would end the television when a phone reloads five times. Impressions do not
-  tell, since stock players acknowledge nothing. Lease rounds do, so replicas keep the last 3 s of them as raw bytes and
-  search only when asked: one copy a batch, and nothing for each viewer.
+  tell, since stock players acknowledge nothing. We took a lease to mean watching, and that was wrong: an abandoned session keeps its
+  lease for 30 s, so the television was still the one to end. Each round now has a byte a session, for the time since its last request.
+  Replicas keep the last 3 s of rounds as raw bytes, and search only when asked. Rounds alone are up to 2 s old, and say nothing of a session that has
+  just joined, so the replica that serves the viewer answers from its own table. The time since the last request is not enough either:
+  a television between two segments has been idle for longer than four sessions that a phone opened in the last second. So a session that has kept on fetching comes last.
 - **Links.** With members spread over all 4,000 shards, every edge would need a link to every other. They use 64 shards,
   chosen from the count that the match was created with, so adding machines moves nobody's record.

@@ -130,6 +130,22 @@ TEST_F(Parts, AreCompositedAsTheyComeAndAChangeInMidSegmentShows) {
   expect_parts(1, 4, R"("feed_seq":1,)");
 }
 
+TEST_F(Parts, EarnThoughTheEncoderSendsFewerThanItDeclares) {
+  for (segment_number number = 0; number < 2; ++number) {
+    ASSERT_EQ(upload(cluster, "origin0", number, time_ms + number).finish(first_parts(3)).status, 201);
+  }
+  upload put(cluster, "origin0", 2, time_ms + 2);
+  put.send(first_parts(3));
+  const auto receipt_of_part = [&](int index) {
+    answer got;
+    EXPECT_TRUE(eventually(
+        [&] { return (got = http("GET", fmt::format("{}/2.m4s?part={}", session, index))).status == 200; }));
+    return receipt_in(got.body);
+  };
+  EXPECT_EQ(receipt_of_part(1), "");
+  EXPECT_NE(receipt_of_part(2), "");
+}
+
 TEST_F(Parts, AChunkedBodyWithoutTheHeaderIsOneWholeSegment) {
   upload put(cluster, "origin0", 0, time_ms, "");
   put.send(first_parts(2));

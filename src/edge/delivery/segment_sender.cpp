@@ -1,5 +1,6 @@
 #include "edge/delivery/segment_sender.h"
 
+#include "edge/delivery/last_part.h"
 #include "overlay/input/catalogue.h"
 
 namespace touchline::edge {
@@ -85,13 +86,14 @@ void segment_sender::send_video(const segment_request& request, const render::de
   // Of a segment that is fetched in parts, only the last carries the receipt.
   const bool completes = request.part == 0 ||
                          (request.number < request.match->next() && request.part == seal.sealed.parts_size());
+  const bool earns = completes || reaches_usual_length(*request.match, seal.sealed, request.part);
   const std::optional<std::uint16_t> sponsor = sponsor_seen(request, ready);
-  http::response response = responses_.segment(viewer, *request.match, seal, chosen,
-                                               completes ? sponsor : std::nullopt, request.part);
+  http::response response =
+      responses_.segment(viewer, *request.match, seal, chosen, earns ? sponsor : std::nullopt, request.part);
   response.chain = ready.body;
   if (chosen && !plain) {
-    response.on_delivered = deliveries_.callback_for(
-        request, {request.number, ready.variant->sponsor, chosen->version}, completes);
+    response.on_delivered =
+        deliveries_.callback_for(request, {request.number, ready.variant->sponsor, chosen->version}, earns);
   }
   const millis wait_ms = std::max<millis>(now_ms - seal.arrived_local_ms, 0);
   if (!request.early) {  // it shows when the next is due
