@@ -17,3 +17,22 @@ that store ids exist to stop. So a restore founds a new store. Its id is drawn w
 
 A test that restored one backup twice then failed: both restores had the same id, so a session URL from the first was valid in the second. The id now
 also depends on `--attempt`, and a host that has seen an attempt refuses it again. What remains: on emptied disks, only the operator knows the count.
+
+## What "complete" has to mean
+
+With one origin emptied and two frozen, a backup said "complete" with 0 of 12 blobs. An origin answered 404 both when a blob had passed out of
+retention and when its peers had not replied within a second, and the command took every 404 for the first.
+
+| Option | Outcome |
+|---|---|
+| Origins tell "no peer has it" from "a peer is silent" | Not enough. A blob that every disk has lost would still pass for an expired one. |
+| Allow the oldest few segments to be missing | A guess, and the keys would name what the backup lacks, so a restore could check nothing. |
+| **When a blob cannot be had, read the keys again** | Chosen. If the newer keys no longer name it, they are the ones kept. Otherwise there is no backup. Both commands check by one rule. |
+
+That same cluster now gets exit status 2 after 41 s, which is two time-outs. With only one origin frozen, a backup takes 6.6 s.
+
+## An encoder that began after the backup
+
+`ingest` sends its inits once, so a restored store lacks them, and refused its segments for good. The first fix sent them again after 2.5 s
+without an answer, on the guess that no cluster stops and starts faster. On one host it did: the whole restore fell between two segments. And a
+store that has an earlier encoder's init may guess that one for a segment that arrives first. So each segment now names its init, and an origin that lacks it says so.

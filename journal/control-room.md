@@ -30,3 +30,11 @@ Only the last was built; the others were ruled out by counting.
 The first map drew sites at their true places. The neighbours of the killed site were 10 ms away on a plane of
 80, so their rings overlapped and hid exactly the arrows that mattered. Sites are now pushed apart until an arrow
 fits between them, which gives up true distances.
+
+## Saying only what is known
+
+- With every origin frozen the page stayed green for 15 to 22 s, because it gave up only after a 5 s time-out at each node in turn. Shorter time-outs
+  would fail on slow links. A timer on the age of the last status is independent of them: the page turned grey after 2.9 s when an edge served it, and 3.0 s when an origin did.
+- `drain` read each machine's `touchline_viewers`, and took no answer for no viewers. The page used the map's state alone. Now the origins decide, from the
+  reports, and both read that. A stock player has no slot on a drained edge, so the edge counts its requests.
+- Failing `/healthz` on a drained edge would have told load balancers, but scripts and `undrain` wait for it before they put a machine back. Hence `/readyz`.

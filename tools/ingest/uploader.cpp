@@ -70,6 +70,16 @@ void uploader::send_next() {
   if (file.captured_ms) {
     headers += fmt::format("Touchline-Captured: {}\r\n", *file.captured_ms);
   }
+  const auto is_called = [](std::string name) {
+    return [name = std::move(name)](const waiting_file& each) { return each.file.name == name; };
+  };
+  const std::string init = file.name.substr(0, file.name.find('_')) + "_init.mp4";
+  if (file.name == init || file.name == "master.m3u8") {
+    std::erase_if(setup_files_, is_called(file.name));
+    setup_files_.push_back({file});
+  } else if (std::ranges::any_of(setup_files_, is_called(init))) {
+    headers += fmt::format("Touchline-Init: {}\r\n", init);
+  }
   origins_.send(
       {.verb = "PUT",
        .target = options_.folder + file.name,
@@ -85,6 +95,9 @@ void uploader::on_answer(const std::string& name, int status, const std::string&
   if (status == 409 && problem.expected) {  // under hls/, only the end of a match gives that
     log::info("the match has ended");
     conclude(role_ == role::unknown ? problem.detail : "");
+  } else if (status == 412) {
+    log::warn("the origins lack this encoder's inits, which are sent again", {{"lost", name}});
+    queue_.insert(queue_.begin(), setup_files_.begin(), setup_files_.end());
   } else if (status != 409 && status / 100 != 2) {
     conclude(fmt::format("the origins refused {} with {}: {}", name, status, problem.detail));
   } else if (segment_index(name) && is_top_rung(name) && problem.parts_kept == 0) {

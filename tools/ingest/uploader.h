@@ -1,4 +1,6 @@
 // Sends an encoder's files to the origins, one at a time and in order, each until an origin has answered.
+// Each segment names its init. Origins that lack that, having been restored from a backup, answer 412, and
+// get the files that an encoder writes only once again.
 #pragma once
 
 #include <deque>
@@ -49,7 +51,8 @@ class uploader {
   upload_options options_;
   callback done_;
   std::deque<waiting_file> queue_;
-  std::string sending_;  // the name of the last file to leave the queue
+  std::string sending_;                   // the name of the last file to leave the queue
+  std::deque<waiting_file> setup_files_;  // the inits and the master playlist that have left it
   util::timer final_timeout_;
   role role_ = role::unknown;
 };

@@ -27,6 +27,7 @@ struct segment_label {
   std::string path;
   std::optional<millis> delay_ms;     // how long the picture takes from the camera to an origin
   std::optional<millis> captured_ms;  // when the first frame was filmed
+  std::string init_name;              // of the init beside it, if the encoder says
   std::set<std::string> left_out;     // what the encoder's source has and its output lacks
 };
 submission upload_segment(const publish_queue& at, std::string name, const segment_label& label,

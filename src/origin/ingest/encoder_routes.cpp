@@ -75,6 +75,7 @@ std::optional<publish_result> read_segment_headers(const http::request& request,
                             "Touchline-Left-Out is a list of phrases, each of up to 64 ASCII characters."};
     }
   }
+  label.segment.init_name = request.header("Touchline-Init");
   label.segment.delay_ms = delay_ms;
   label.segment.captured_ms = captured_ms;
   label.planned_parts = std::get<std::uint32_t>(parts);

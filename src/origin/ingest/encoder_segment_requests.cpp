@@ -41,6 +41,7 @@ class media_upload : public encoder_request {
         base_(std::move(bytes)),
         arrived_(std::move(arrived)),
         left_out_(label.left_out),
+        init_name_(label.init_name),
         segment_(encoder::describe_segment(base_.hash, *base_.bytes)) {
     segment_.set_id(signature());
     segment_.set_path(label.path);
@@ -61,6 +62,12 @@ class media_upload : public encoder_request {
   [[nodiscard]] const blob& base() const { return base_; }
   [[nodiscard]] const arrived_parts& arrived() const { return arrived_; }
   [[nodiscard]] const staged_segment& segment() const { return segment_; }
+
+  /// As after a restore from a backup. No other encoder's init must be guessed for it then.
+  [[nodiscard]] bool lacks_named_init(const encoder_state& state) const {
+    const std::string path = std::string(encoder::folder_of(segment_.path())) + init_name_;
+    return !init_name_.empty() && std::ranges::count(state.inits(), path, &encoder_init::path) == 0;
+  }
 
   dropped_segments stage(video_head& head) {
     adopt_init_in_force(head, segment_);
@@ -89,6 +96,7 @@ class media_upload : public encoder_request {
   blob base_;
   arrived_parts arrived_;
   std::set<std::string> left_out_;
+  std::string init_name_;
   staged_segment segment_;
 };
 
@@ -112,6 +120,8 @@ class segment_upload final : public media_upload {
                                       ? pixels::check_slices(*base().bytes)
                                       : std::nullopt) {
       answer({422, *unfit});
+    } else if (lacks_named_init(stored)) {
+      answer_if_fresh({412, "The init that Touchline-Init names is not here. Send it, and go on."});
     } else if (stored.open_run() != 0 && close_open(match, base(), arrived())) {
       return;
     } else if (const encoder_run* original = second_copy_of(stored)) {
@@ -194,7 +204,8 @@ class part_upload final : public media_upload {
   }
 
   bool open(const match_metadata& match) {
-    if (arrived().parts.size() > 1 || match.video().info().ended_ms() != 0) {
+    if (arrived().parts.size() > 1 || match.video().info().ended_ms() != 0 ||
+        lacks_named_init(match.video().encoders())) {
       return false;
     }
     video_head head = match.video();
