@@ -71,7 +71,7 @@ class certificate_reload : public ::testing::TestWithParam<bool> {
       write(ca_file, {root});
     }
     write(chain_file, chain);
-    server.emplace(chain_file, key_file, "", certificate_use{"edge.example.com", ca_file});
+    server.emplace(chain_file, key_file, ticket_secrets{}, certificate_use{"edge.example.com", ca_file});
   }
   bool takes(const std::vector<issued>& chain) {
     write(chain_file, chain);
