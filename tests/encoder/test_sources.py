@@ -175,6 +175,17 @@ class Dropouts(SourceCase):
         self.assertLessEqual(set(frames[25:400]), set(range(25, 50)))
         self.assertEqual(self.commentaries(), ["#" * 18] * 2)
 
+    def test_a_picture_that_starts_late_has_its_own_rate(self) -> None:
+        stream = ffmpeg(f"{PICTURE},fps=30 {TONE} -t 16 {H264} -g 30 {TS}")
+        self.publish(ts_without(stream, 0, range(360)))
+        picture = streams_of(self.media())[0]
+        self.assertEqual((picture["r_frame_rate"], picture["nb_read_frames"]), ("30/1", "120"))
+        self.assertEqual(self.commentaries(), ["####"])
+
+    def test_a_slow_picture_is_not_taken_for_a_lost_one(self) -> None:
+        self.publish(ffmpeg(f"{PICTURE.replace('rate=25', 'rate=1')} {TONE} -t 12 {H264} {TS}"))
+        self.assertEqual(frame_counts(self.media()), counts(12))
+
     def test_sound_that_changes_its_format(self) -> None:
         self.publish(
             b"".join(
@@ -246,6 +257,9 @@ class Pictures(SourceCase):
             watched = self.folder / "watched.mp4"
             watched.write_bytes(self.media())
             self.assertIn(b"WHAT A GOAL!", ffmpeg(f"-f lavfi -i movie={watched}[out+subcc] -map s -f srt"))
+            master = self.get(self.session + "/master.m3u8").decode()
+            self.assertEqual(re.findall(r'INSTREAM-ID="(.*)"', master), ["CC1"])
+            self.assertIn('CLOSED-CAPTIONS="captions"', master)
 
     def test_what_is_left_out_is_logged_and_in_the_status(self) -> None:
         log = self.publish(ts_with_cues(ffmpeg(f"{PICTURE} {TONE} -t 2 {H264} {TS}")))
@@ -257,3 +271,19 @@ class Pictures(SourceCase):
             ),
             lambda status: b'"left_out":["SCTE-35 cues"]' in status.body,
         )
+
+
+class PartTarget(SourceCase):
+    def test_it_neither_changes_nor_is_exceeded_when_the_encoders_parts_change(self) -> None:
+        stream = ffmpeg(f"{PICTURE} {TONE} -t 4 {H264} {TS}")
+        for run, (parts, targets) in enumerate(((5, ["0.440"]), (2, []), (10, ["0.440"]), (5, ["0.440"]))):
+            with Source() as source:
+                process = self.ingest(source.url, f"--parts={parts}")
+                source.send(stream)
+            self.expect_exit(process, 0)
+            until(lambda: self.published() == 2 * run + 2)
+            playlist = self.get(self.session + "/live.m3u8").decode()
+            self.assertEqual(re.findall(r"PART-TARGET=(.*)", playlist), targets)
+            durations = [float(each) for each in re.findall(r"PART:DURATION=([\d.]+)", playlist)]
+            self.assertEqual(bool(durations), bool(targets))
+            self.assertLessEqual(max(durations, default=0), 0.44)

@@ -199,7 +199,7 @@ TEST(playlists, each_track_of_a_multiplex_lists_its_parts_and_reports_on_the_oth
   auto open = std::make_shared<feed::held_seal>(*match.seals.back());
   open->sealed.set_number(1);
   match.open = open;
-  EXPECT_THAT(live_playlist(match), HasSubstr("PART-TARGET=0.406\n"));
+  EXPECT_THAT(live_playlist(match), HasSubstr("PART-TARGET=0.440\n"));
   EXPECT_THAT(live_playlist(match), EndsWith(R"(#EXT-X-PART:DURATION=0.400,URI="1.m4s?part=0",INDEPENDENT=YES
 #EXT-X-PART:DURATION=0.400,URI="1.m4s?part=1"
 #EXT-X-PRELOAD-HINT:TYPE=PART,URI="1.m4s?part=2"

@@ -32,7 +32,7 @@ test("low latency", async (t) => {
       fetch(`${urls[0]}/live.m3u8?_HLS_msn=3&_HLS_part=1`).then((answer) => answer.text()),
       fetch(`${urls[0]}/3.m4s?part=1`),
     ]);
-    assert.match(listing, /PART-HOLD-BACK=1\.500\n#EXT-X-PART-INF:PART-TARGET=0\.500\n/);
+    assert.match(listing, /PART-HOLD-BACK=1\.650\n#EXT-X-PART-INF:PART-TARGET=0\.550\n/);
     assert.match(listing, /^#EXT-X-PART:DURATION=0\.500,URI="3\.m4s\?part=1"$/m);
     assert.equal(part.status, 200);
     assert.equal((await fetch(`${urls[0]}/3.m4s?part=${PARTS}`)).status, 404);

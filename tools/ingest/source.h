@@ -21,6 +21,7 @@ struct source_info {
   frame_rate rate;
   std::vector<std::string> languages;  // one for each audio stream; empty where the stream does not say
   bool live = false;                   // so more streams may come
+  bool rate_known = false;             // otherwise the picture had not started, and `rate` is a guess
 };
 
 /// Shaped like a BCP 47 tag or an ISO 639-2 code, and so safe in a muxer's options and in a playlist.

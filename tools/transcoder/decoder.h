@@ -12,7 +12,6 @@ class decoder {
   /// The frame's `pts` is in microseconds, and is always set.
   using handler = std::function<void(AVFrame& frame, const stream_format& format)>;
 
-  /// With `threads` at 0, the library chooses.
   decoder(int threads, omissions& left_out, handler on_frame)
       : threads_(threads), left_out_(left_out), on_frame_(std::move(on_frame)) {}
 
@@ -20,6 +19,8 @@ class decoder {
   void add(const source_packet& packet);
   /// Gives the frames that it still holds.
   void flush();
+  /// What the pictures themselves say. Only while it is giving one.
+  [[nodiscard]] AVRational coded_rate() const { return codec_->framerate; }
 
  private:
   void open(const AVCodecParameters& parameters);

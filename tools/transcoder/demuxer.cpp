@@ -110,6 +110,13 @@ std::shared_ptr<const stream_format> format_of(const AVStream& stream) {
 
 }  // namespace
 
+std::optional<frame_rate> plausible_rate(AVRational rate) {
+  constexpr double max_frames_a_second = 300;
+  return rate.num > 0 && rate.den > 0 && av_q2d(rate) <= max_frames_a_second
+             ? std::optional(frame_rate{rate.num, rate.den})
+             : std::nullopt;
+}
+
 demuxer::demuxer(const input_options& input, std::size_t commentaries, omissions& left_out)
     : left_out_(left_out) {
   avdevice_register_all();
@@ -169,10 +176,7 @@ void demuxer::choose_streams(const input_options& input, std::size_t commentarie
   for (AVStream* stream : std::span(context_->streams, context_->nb_streams)) {
     if (is_picture(*stream) && tracks_[picture_track].stream < 0) {
       tracks_[picture_track].stream = stream->index;
-      if (const AVRational rate = av_guess_frame_rate(context_.get(), stream, nullptr);
-          rate.num > 0 && rate.den > 0) {
-        rate_ = {rate.num, rate.den};
-      }
+      rate_ = plausible_rate(av_guess_frame_rate(context_.get(), stream, nullptr));
     } else if (is_sound(*stream)) {
       tracks_.push_back({stream->index});
       languages_.push_back(language_of(*stream));
@@ -249,7 +253,8 @@ std::optional<source_packet> demuxer::read() {
     }
     av_packet_rescale_ts(data.get(), stream.time_base, av::microseconds);
     if (is_picture(stream)) {
-      data->duration = data->duration > 0 ? data->duration : std::llround(1e6 / rate_.value());
+      data->duration =
+          data->duration > 0 ? data->duration : std::llround(1e6 / rate_.value_or(frame_rate{}).value());
       remaining_us_ = remaining_us_ ? std::optional(*remaining_us_ - data->duration) : std::nullopt;
     }
     return source_packet{static_cast<std::size_t>(owner - tracks_.data()), std::move(data), owner->format};

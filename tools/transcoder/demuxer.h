@@ -30,6 +30,9 @@ struct source_packet {
   std::shared_ptr<const stream_format> format;
 };
 
+/// Nothing for what the libraries give when they do not know, which may be a time base.
+std::optional<frame_rate> plausible_rate(AVRational rate);
+
 class demuxer {
  public:
   /// Blocks until the streams are known. There are `commentaries`, or if that is 0, one for each audio
@@ -41,7 +44,8 @@ class demuxer {
 
   /// It can be read at any speed: it is a file with an end, or is generated.
   [[nodiscard]] bool is_recording() const { return recording_; }
-  [[nodiscard]] frame_rate rate() const { return rate_; }
+  /// Nothing if the picture has not started.
+  [[nodiscard]] std::optional<frame_rate> rate() const { return rate_; }
   /// Of the audio streams that there were at the start.
   [[nodiscard]] const std::vector<std::string>& languages() const { return languages_; }
 
@@ -61,7 +65,7 @@ class demuxer {
   av::input context_;
   std::vector<track> tracks_;
   std::vector<std::string> languages_;
-  frame_rate rate_;
+  std::optional<frame_rate> rate_;
   bool recording_ = false;
   int first_streams_ = 0;
   std::set<int> replaced_;  // streams that had a track, and may come back

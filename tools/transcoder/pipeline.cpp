@@ -3,6 +3,7 @@
 #include <absl/strings/str_join.h>
 #include <fmt/format.h>
 
+#include <cmath>
 #include <cstring>
 #include <stdexcept>
 
@@ -13,10 +14,12 @@ namespace {
 
 /// Covers SRT's own latency and a contribution encoder's, which cannot be seen from here.
 constexpr millis default_live_delay_ms = 1000;
-/// Each after the first holds back a frame, and the library would take up to 16.
-constexpr int decoder_threads_for_parts = 3;
-/// How far sound may go on without a picture before the last one is repeated.
-constexpr std::int64_t picture_wait_us = 1'200'000;
+/// How long the decoder may hold pictures back, which it does by a frame for each of its threads.
+constexpr double max_decoding_s = 0.3;
+constexpr double max_decoding_in_parts_s = 0.12;
+/// Those that reordering and deinterlacing hold back.
+constexpr std::int64_t frames_in_hand = 4;
+constexpr std::int64_t max_interleave_us = 1'000'000;
 
 void log_plan(const ladder& plan) {
   const auto describe = [](std::string* text, const rung& each) {
@@ -32,8 +35,17 @@ void log_plan(const ladder& plan) {
                          {"pixels", plan.pixels}});
 }
 
-bool is_hdr(const AVFrame& picture) {
-  return picture.color_trc == AVCOL_TRC_SMPTE2084 || picture.color_trc == AVCOL_TRC_ARIB_STD_B67;
+int decoder_threads(const transcoding_job& job, frame_rate rate) {
+  const double frames = rate.value() * (job.ladder.parts > 1 ? max_decoding_in_parts_s : max_decoding_s);
+  return std::clamp(static_cast<int>(std::lround(frames)), 1, 16);
+}
+
+void note_lost_colour(const AVFrame& picture, omissions& left_out) {
+  if (picture.color_trc == AVCOL_TRC_SMPTE2084 || picture.color_trc == AVCOL_TRC_ARIB_STD_B67) {
+    left_out.add("HDR (not tone-mapped)");
+  } else if (picture.color_primaries == AVCOL_PRI_BT2020) {
+    left_out.add("wide colour gamut (not converted)");
+  }
 }
 
 }  // namespace
@@ -50,7 +62,7 @@ void pipeline::run() {
     return;
   }
   source_ = *started;
-  decoders_.emplace_back(job_.ladder.parts > 1 ? decoder_threads_for_parts : 0, left_out_,
+  decoders_.emplace_back(decoder_threads(job_, source_.rate), left_out_,
                          std::bind_front(&pipeline::add_picture, this));
   const std::size_t count =
       (job_.ladder.languages.empty() ? source_.languages : job_.ladder.languages).size();
@@ -77,8 +89,8 @@ void pipeline::add(const timed_packet& next) {
   position_us_ = next.position_us;
   decoders_[next.packet.track].add(next.packet);
   if (muxer_ && next.packet.track != picture_track) {
-    if (next.position_us - next.picture_us > picture_wait_us) {
-      repeat_until(std::min(next.time_us, next.position_us) - picture_wait_us);
+    if (next.position_us - next.picture_us > picture_wait_us()) {
+      repeat_until(std::min(next.time_us, next.position_us) - picture_wait_us());
     }
     encode_sound(false);
   }
@@ -90,6 +102,10 @@ void pipeline::add_picture(AVFrame& picture, const stream_format& stream) {
     return;
   }
   if (!filter_) {
+    if (const auto rate = plausible_rate(decoders_[picture_track].coded_rate());
+        rate && !source_.rate_known) {
+      source_.rate = *rate;
+    }
     format.describe(source_);
     plan_ = plan_ladder(source_, job_.ladder);
     log_plan(plan_);
@@ -104,9 +120,7 @@ void pipeline::add_picture(AVFrame& picture, const stream_format& stream) {
     }
     filter_.emplace(format, plan_);
   }
-  if (is_hdr(picture)) {
-    left_out_.add("HDR (not tone-mapped)");
-  }
+  note_lost_colour(picture, left_out_);
   captions_.take_from(picture);
   filter(&picture);
 }
@@ -129,6 +143,11 @@ std::int64_t pipeline::frame_us() const {
   return av_rescale(plan_.rate.seconds, AV_TIME_BASE, plan_.rate.frames);
 }
 
+/// How far sound may go on without a picture before the last one is repeated.
+std::int64_t pipeline::picture_wait_us() const {
+  return max_interleave_us + (frames_in_hand * frame_us());
+}
+
 /// A frame is dropped or repeated only once it is three quarters of a frame out, so that jitter does neither.
 void pipeline::show(rung_frames frames) {
   const std::int64_t time_us = frames.front()->pts;
@@ -146,7 +165,7 @@ void pipeline::show(rung_frames frames) {
 
 void pipeline::repeat_until(std::int64_t time_us) {
   // A damaged presentation time is not to be trusted further than the timeline has got.
-  for (time_us = std::min(time_us, position_us_ + picture_wait_us); start_us_ + length_us() < time_us;) {
+  for (time_us = std::min(time_us, position_us_ + picture_wait_us()); start_us_ + length_us() < time_us;) {
     encode_frame();
   }
 }

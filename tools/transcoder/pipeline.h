@@ -31,6 +31,7 @@ class pipeline {
   /// Of the output so far.
   [[nodiscard]] std::int64_t length_us() const;
   [[nodiscard]] std::int64_t frame_us() const;
+  [[nodiscard]] std::int64_t picture_wait_us() const;
 
   transcoding_job job_;
   std::function<bool()> stopping_;

@@ -45,7 +45,9 @@ void reader::run(std::size_t commentaries, omissions& left_out) {
     demuxer source(input_, commentaries, left_out);
     {
       const std::scoped_lock lock(mutex_);
-      source_ = source_info{.rate = source.rate(), .languages = source.languages()};
+      source_ = source_info{.rate = source.rate().value_or(frame_rate{}),
+                            .languages = source.languages(),
+                            .rate_known = source.rate().has_value()};
       live_ = source.is_recording() ? std::optional(false) : std::nullopt;
       opened_us_ = picture_heard_us_ = av_gettime_relative();
     }

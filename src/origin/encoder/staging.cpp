@@ -1,5 +1,6 @@
 #include "origin/encoder/staging.h"
 
+#include "media/captions.h"
 #include "origin/encoder/inits.h"
 #include "origin/encoder/ladder.h"
 #include "origin/encoder/runs.h"
@@ -167,6 +168,7 @@ staged_segment describe_segment(std::string hash, std::string_view bytes) {
   staged_segment segment;
   segment.set_hash(std::move(hash));
   segment.set_size(static_cast<std::uint32_t>(bytes.size()));
+  segment.set_caption_channels(media::caption_channels(bytes));
   segment.set_first_sequence(fragments.first_sequence);
   segment.set_last_sequence(fragments.last_sequence);
   for (const media::track_samples& samples : fragments.tracks) {

@@ -5,8 +5,10 @@
 #include <algorithm>
 
 #include "feed/follower.h"
+#include "origin/encoder/listings.h"
 #include "origin/metadata/fingerprints.h"
 #include "origin/metadata/stretch_times.h"
+#include "overlay/hls/part_tags.h"
 #include "overlay/hls/playlists.h"
 #include "overlay/match/timed_figures.h"
 
@@ -60,6 +62,10 @@ model::seal make_seal(const video_head& head, const seal_facts& facts, const eve
   sealed.mutable_parts()->Add(facts.segment.parts.begin(), facts.segment.parts.end());
   sealed.set_planned_parts(facts.segment.planned_parts);
   sealed.set_date_offset_ms(date_offset_ms(head, sealed));
+  sealed.set_part_target_ms(head.previous().part_target_ms() != 0 || facts.segment.opens || !place.timing
+                                ? head.previous().part_target_ms()
+                                : overlay::choose_part_target_ms(sealed));
+  sealed.set_caption_channels(head.previous().caption_channels() | place.caption_channels);
   return sealed;
 }
 
@@ -67,6 +73,8 @@ previous_segment as_previous(const model::seal& sealed, const segment_position& 
   previous_segment previous;
   previous.set_time_ms(sealed.time_ms());
   previous.set_date_offset_ms(sealed.date_offset_ms());
+  previous.set_part_target_ms(sealed.part_target_ms());
+  previous.set_caption_channels(sealed.caption_channels());
   previous.set_feed_seq(sealed.feed_seq());
   previous.set_banners(overlay::banner_queue(sealed.figures()));
   previous.set_base_hash(sealed.base_hash());
@@ -144,6 +152,9 @@ transaction seal_next(const match_metadata& match, video_head head, const seal_f
 
   transaction work;
   head.set_snapshot(applied.snapshot);
+  if (!overlay::parts_fit_target(sealed)) {
+    encoder::add_left_out(*head.mutable_encoders(), {"parts longer than the match's first"});
+  }
   if (facts.segment.opens) {
     *head.mutable_open() = sealed;
     head.mutable_previous()->set_feed_seq(sealed.feed_seq());

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <cstdlib>
 
+#include "media/captions.h"
+
 namespace touchline::origin {
 namespace {
 
@@ -51,18 +53,23 @@ segment_position place_published(const video_head& head, std::string_view bytes,
       media::read_segment(bytes, {.track_id = head.init().track_id(),
                                   .timescale = head.init().timescale(),
                                   .default_sample_duration = head.init().default_sample_duration()});
-  return {.time_ms = time_ms, .timing = timing, .break_cause = media_break(head, timing)};
+  return {.time_ms = time_ms,
+          .timing = timing,
+          .break_cause = media_break(head, timing),
+          .caption_channels = media::caption_channels(bytes)};
 }
 
 segment_position place_uploaded(const video_head& head, const encoder::due_segment& due) {
   if (head.next() == 0) {
-    return {.time_ms = due.own_time_ms, .timing = due.timing};
+    return {
+        .time_ms = due.own_time_ms, .timing = due.timing, .caption_channels = due.segment.caption_channels()};
   }
   // Own times only rise. After a correction they creep, and show no new event, until the picture has caught
   // up.
   return {.time_ms = std::max(due.own_time_ms, head.previous().time_ms() + 1),
           .timing = due.timing,
-          .break_cause = encoder_break(head, due)};
+          .break_cause = encoder_break(head, due),
+          .caption_channels = due.segment.caption_channels()};
 }
 
 }  // namespace touchline::origin

@@ -16,6 +16,7 @@ struct segment_position {
   millis time_ms = 0;
   std::optional<media::segment_timing> timing;  // if the segment and its init are fMP4
   std::string_view break_cause;                 // empty if it carries on
+  std::uint32_t caption_channels = 0;
 };
 
 /// Puts an initialisation segment in force, for the segments that follow.

@@ -115,6 +115,19 @@ void append_commentaries(std::string& text, const ladder& tracks, const playlist
   }
 }
 
+/// Returns the attribute that refers to them, if there are any.
+std::string append_captions(std::string& text, std::uint32_t channels) {
+  for (int channel = 1; channel <= 4; ++channel) {
+    if ((channels >> (channel - 1) & 1) != 0) {
+      fmt::format_to(
+          std::back_inserter(text),
+          "#EXT-X-MEDIA:TYPE=CLOSED-CAPTIONS,GROUP-ID=\"captions\",NAME=\"CC{0}\",INSTREAM-ID=\"CC{0}\"\n",
+          channel);
+    }
+  }
+  return channels == 0 ? "" : ",CLOSED-CAPTIONS=\"captions\"";
+}
+
 /// Those of a variant and of all that may be played with it. Empty if any is unknown.
 std::string codecs_of(const model::track& variant, const ladder& tracks) {
   std::vector<std::string> codecs = absl::StrSplit(variant.codecs(), ',');
@@ -165,13 +178,14 @@ std::string master_playlist(const feed::match& match, const std::vector<std::str
       query = fmt::format("?from={}", from);
     }
   }
+  const std::string captions = append_captions(text, match.newest_seal().caption_channels());
   for (std::size_t route = 0; route < session_urls.size(); ++route) {
     const std::string group = fmt::format("audio-{}", route + 1);
     const playlist_urls urls{session_urls[route], query};
     append_commentaries(text, tracks, urls, group);
     for (const auto& [id, track] : tracks.variants) {
       text +=
-          fmt::format("#EXT-X-STREAM-INF:{}{}\n{}\n", attributes_of(track, tracks, period_ms),
+          fmt::format("#EXT-X-STREAM-INF:{}{}{}\n{}\n", attributes_of(track, tracks, period_ms), captions,
                       tracks.commentaries.empty() ? "" : fmt::format(",AUDIO=\"{}\"", group), urls.of(id));
     }
   }

@@ -11,6 +11,19 @@ namespace {
 
 /// A player at the live edge is three parts behind it, and starts at a segment's first.
 constexpr segment_number segments_with_parts = 3;
+/// One frame of AAC, by which a part's sound can outlast its picture.
+constexpr millis sound_frame_ms = 24;
+
+/// Of any track.
+millis longest_part_ms(const model::seal& sealed) {
+  std::int64_t longest_us = 0;
+  for (const model::part& part : sealed.parts()) {
+    for (track_id id = 0; model::has_track(sealed, id); ++id) {
+      longest_us = std::max(longest_us, model::duration_us(part, model::id_in_multiplex(sealed, id)));
+    }
+  }
+  return (longest_us + 999) / 1000;
+}
 
 }  // namespace
 
@@ -20,28 +33,32 @@ std::string listed_track::parameter(char separator) const {
 
 bool is_low_latency(const feed::match& match) {
   const model::seal& newest = match.newest_seal();
-  return !newest.parts().empty() && !newest.init_hash().empty();
+  return !newest.parts().empty() && !newest.init_hash().empty() && parts_fit_target(newest) &&
+         (match.open_parts() == 0 || parts_fit_target(match.open->sealed));
+}
+
+std::uint32_t choose_part_target_ms(const model::seal& sealed) {
+  millis target_ms = longest_part_ms(sealed);
+  for (const model::part& part : sealed.parts()) {
+    // Room for an encoder that cuts a frame late, while its usual parts stay over the 85% that HLS asks for.
+    const millis usual_ms = part.duration_ms();
+    target_ms = std::max(target_ms, usual_ms + std::max(usual_ms / 10, sound_frame_ms));
+  }
+  return static_cast<std::uint32_t>(target_ms);
+}
+
+bool parts_fit_target(const model::seal& sealed) {
+  return sealed.part_target_ms() == 0 || longest_part_ms(sealed) <= sealed.part_target_ms();
 }
 
 millis part_target_ms(const feed::match& match) {
-  std::int64_t longest_us = 0;
-  const auto include = [&longest_us](const std::shared_ptr<const feed::held_seal>& held) {
-    for (const model::part& part : held->sealed.parts()) {
-      for (track_id id = 0; model::has_track(held->sealed, id); ++id) {
-        longest_us = std::max(longest_us, model::duration_us(part, model::id_in_multiplex(held->sealed, id)));
-      }
-    }
-  };
-  std::ranges::for_each(match.seals, include);
-  if (match.open_parts() > 0) {
-    include(match.open);
-  }
-  return (longest_us + 999) / 1000;
+  const model::seal& newest = match.newest_seal();
+  return newest.part_target_ms() != 0 ? newest.part_target_ms() : choose_part_target_ms(newest);
 }
 
 void append_parts(std::string& text, const feed::match& match, const model::seal& sealed,
                   listed_track track) {
-  if (sealed.number() + segments_with_parts < match.next()) {
+  if (sealed.number() + segments_with_parts < match.next() || !parts_fit_target(sealed)) {
     return;
   }
   for (int index = 0; index < sealed.parts_size(); ++index) {

@@ -20,7 +20,11 @@ struct listed_track {
 /// Whether the playlist lists parts.
 bool is_low_latency(const feed::match& match);
 
-/// The longest part among the held segments and the open one.
+/// For a match's first segment in parts to fix, since HLS lets it neither change nor be exceeded. 0 if it is
+/// whole.
+std::uint32_t choose_part_target_ms(const model::seal& sealed);
+/// A playlist can list no others.
+bool parts_fit_target(const model::seal& sealed);
 millis part_target_ms(const feed::match& match);
 
 /// Names each of the segment's parts `N.m4s?part=INDEX`, if it is near enough to the live edge to list them.
