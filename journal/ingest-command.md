@@ -32,6 +32,7 @@ What the tests with faulty sources then showed of my own code:
 
 - The MPEG-TS demuxer gives the last two frames before a loss only when video resumes. They pulled the timeline back over 14 s that
   sound had filled, and the hole was then closed a second time.
+- It also gives every frame two frames after it came, so with `--delay-ms 0` own times were 80 ms ahead. The clock allows for that.
 - After a restart, sound comes before the picture that reveals the jump. Writing it discarded all later samples, which the encoder had yet to take.
 
 ## Own times

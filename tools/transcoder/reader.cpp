@@ -24,6 +24,8 @@ constexpr std::int64_t max_start_us = 8 * second_us;
 /// plays.
 constexpr std::int64_t min_recording_speed = 4;
 constexpr std::int64_t silence_warning_us = 5 * second_us;
+/// In MPEG-TS a frame is known to be whole only when the next starts, and the parser then waits for one more.
+constexpr std::int64_t frames_held_by_demuxer = 2;
 constexpr auto poll_period = std::chrono::milliseconds(10);
 
 std::size_t weight_of(const source_packet& packet) {
@@ -105,7 +107,8 @@ std::int64_t reader::place(const source_packet& packet, std::int64_t now_us) {
     given_us_ = picture_us_;
   }
   // A frame is sent after it is filmed, so its presentation time, which is the later, gives the better bound.
-  clock_.observe(std::clamp(data.pts, picture_us_, picture_us_ + second_us) / 1000, now_us / 1000);
+  const std::int64_t shown_us = std::clamp(data.pts, picture_us_, picture_us_ + second_us);
+  clock_.observe((shown_us + (frames_held_by_demuxer * data.duration)) / 1000, now_us / 1000);
   return picture_us_;
 }
 
