@@ -82,11 +82,11 @@ check check_public_signature(const parsed_token& token, const token_rules& rules
   }
   bool named = false;
   for (const public_key& key : rules.public_keys) {
-    if (algorithm == key.algorithm && (key_id.is_null() || key_id == key.id)) {
+    if (algorithm == key.algorithm && (key_id.is_null() || key.id.empty() || key_id == key.id)) {
       if (key.verifies(token.signed_text, token.signature)) {
         return std::nullopt;
       }
-      named = !key_id.is_null();
+      named |= key_id == key.id;
     }
   }
   if (named) {

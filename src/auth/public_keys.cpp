@@ -1,5 +1,6 @@
 #include "auth/public_keys.h"
 
+#include <absl/strings/str_replace.h>
 #include <openssl/core_names.h>
 #include <openssl/ecdsa.h>
 #include <openssl/err.h>
@@ -38,8 +39,9 @@ std::string text_in(const util::json& key, const char* name, const std::string& 
   return found != key.end() && found->is_string() ? found->get<std::string>() : otherwise;
 }
 
+/// Some providers use the ordinary base64 alphabet.
 std::string bytes_in(const util::json& key, const char* name) {
-  return util::from_base64url(text_in(key, name)).value_or("");
+  return util::from_base64url(absl::StrReplaceAll(text_in(key, name), {{"+", "-"}, {"/", "_"}})).value_or("");
 }
 
 bool is_for_signatures(const util::json& key) {

@@ -1,5 +1,6 @@
 #include "auth/member_token.h"
 
+#include <absl/strings/escaping.h>
 #include <gmock/gmock.h>
 
 #include "support/jwt.h"
@@ -197,13 +198,14 @@ TEST(KeySet, AnEmptyOneIsNotTheSameAsNone) {
   }
 }
 
-TEST_F(MemberToken, AKeysNumbersMayHaveASignByte) {
+TEST_F(MemberToken, AKeyMayHaveASignByteOrdinaryBase64AndNoId) {
   for (const char* algorithm : {"RS256", "ES256"}) {
     const provider_key key("k1", algorithm);
     json jwk = key.jwk();
     for (const char* name : {"x", "y", "n"}) {
-      jwk[name] = util::to_base64url('\0' + util::from_base64url(jwk.value(name, "")).value());
+      jwk[name] = absl::Base64Escape('\0' + util::from_base64url(jwk.value(name, "")).value());
     }
+    jwk.erase("kid");
     trust({});
     keys = parse_key_set(util::dump({{"keys", {jwk}}})).value();
     EXPECT_EQ(cause(key.token(from_provider)), "accepted");

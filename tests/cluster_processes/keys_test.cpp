@@ -3,6 +3,7 @@
 
 #include <list>
 
+#include "ctl/operator_client.h"
 #include "support/live_match.h"
 #include "support/program.h"
 
@@ -102,6 +103,30 @@ TEST(Keys, TheHttpsAuthorityRotatesWithoutARestart) {
     EXPECT_EQ(run_program({"status", "--cluster", cluster.dir()}).status, 0);
   }
   EXPECT_THAT(util::read_file(cluster.file().ca_file), Not(HasSubstr(old_authority)));
+}
+
+TEST(Keys, ARunningFeedComesToTrustTheNewAuthority) {
+  running_cluster cluster({.sites = 1, .machines = 1, .https = true});
+  const ctl::child_process feed(
+      {program_with({"feed", "--cluster", cluster.dir()}), cluster.dir() / "feed.log"});
+  const auto segments = [&] {
+    try {
+      const util::json listed = ctl::request_cluster(ctl::origins_of(cluster.file()), "GET", "/v1/matches");
+      return listed.value("/matches/0/segments"_json_pointer, 0);
+    } catch (const std::runtime_error&) {
+      return 0;
+    }
+  };
+  ASSERT_TRUE(eventually([&] { return segments() > 0; }));
+  for (const char* step : {"start", "switch", "finish"}) {
+    ASSERT_EQ(rotate(cluster.dir(), "https", step).status, 0);
+  }
+  for (const char* origin : {"origin0", "origin1", "origin2"}) {  // so that the feed needs a new handshake
+    cluster.restart(origin);
+  }
+  int before = 0;
+  ASSERT_TRUE(eventually([&] { return (before = segments()) > 0; }));
+  EXPECT_TRUE(eventually([&] { return segments() > before + 1; }));
 }
 
 TEST(Keys, EachHostRunsOnWhatItsRoleNeedsAndARotationWaitsForIt) {

@@ -81,7 +81,7 @@ class publishing : public ::testing::Test {
   std::vector<std::unique_ptr<http::http_server>> servers;
   match_settings settings{.tracking_hz = 2};
   publisher_options options{.operator_token = "operator",
-                            .publisher_token = [] { return "publisher"; },
+                            .publisher = [] { return credentials{"publisher"}; },
                             .match = "cup",
                             .segments = 10,
                             .speed = 50};

@@ -24,19 +24,24 @@ std::string token_in_text_file(const fs::path& file) {
   return token;
 }
 
-/// Reads the file now, and again whenever it has changed. While it cannot be read, the last token stays.
-publishing::token_source token_from(const fs::path& file, std::string (*read)(const fs::path&)) {
+std::shared_ptr<io::tls_client> authority_in(const fs::path& file) {
+  return http::make_tls_client(file);
+}
+
+/// Reads the file now, and again whenever it has changed. While it cannot be read, the last value stays.
+template <class Value>
+std::function<Value()> follow(const fs::path& file, Value (*read)(const fs::path&)) {
   const fs::file_time_type written = fs::last_write_time(file);
-  return [file, read, written = written, token = read(file)]() mutable {
+  return [file, read, written = written, value = read(file)]() mutable {
     try {
       if (const auto now = fs::last_write_time(file); now != written) {
-        token = read(file);
+        value = read(file);
         written = now;
       }
     } catch (const std::runtime_error& error) {
-      log::warn("keeping the publisher's token", {{"cause", error.what()}});
+      log::warn("keeping what the file held before", {{"file", file.string()}, {"cause", error.what()}});
     }
-    return token;
+    return value;
   };
 }
 
@@ -61,20 +66,20 @@ void destination::declare(CLI::App& app) {
 
 destination destination::resolved() const {
   destination found = *this;
+  std::function<std::string()> token;
   if (origins.empty() && !cluster.empty()) {
     const ctl::cluster_file file = ctl::read_cluster_file(cluster);
     found.origins = file.urls(ctl::process_role::origin);
-    found.current_token =
-        token_from(fs::is_directory(cluster) ? fs::path(cluster) / "cluster.json" : fs::path(cluster),
+    token = follow(fs::is_directory(cluster) ? fs::path(cluster) / "cluster.json" : fs::path(cluster),
                    token_in_cluster_file);
     found.operator_token = file.operator_token;
     found.ca_file = ca_file.empty() ? file.ca_file : ca_file;
   } else if (!publisher_token_file.empty()) {
-    found.current_token = token_from(publisher_token_file, token_in_text_file);
+    token = follow(publisher_token_file, token_in_text_file);
   } else if (!publisher_token.empty()) {
-    found.current_token = [token = publisher_token] { return token; };
+    token = [fixed = publisher_token] { return fixed; };
   }
-  if (found.origins.empty() || !found.current_token) {
+  if (found.origins.empty() || !token) {
     throw std::runtime_error(
         "name the cluster: --cluster DIR, or --origin URL and TOUCHLINE_PUBLISHER_TOKEN");
   }
@@ -84,9 +89,10 @@ destination destination::resolved() const {
       throw std::runtime_error("each --origin must be a URL, such as http://127.0.0.1:8100");
     }
   }
-  if (!found.ca_file.empty()) {
-    found.http.tls = http::make_tls_client(found.ca_file);
-  }
+  found.publisher = [token,
+                     authority = found.ca_file.empty() ? nullptr : follow(found.ca_file, authority_in)] {
+    return publishing::credentials{token(), authority ? authority() : nullptr};
+  };
   return found;
 }
 

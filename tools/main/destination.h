@@ -5,7 +5,6 @@
 #include <string>
 #include <vector>
 
-#include "http/http_client.h"
 #include "publishing/origin_client.h"
 
 namespace touchline::cli {
@@ -18,9 +17,8 @@ struct destination {
   std::string publisher_token_file;
   std::string operator_token;
   std::string match = "final";
-  http::http_client_options http;
-  /// The publisher's, as its file has it now.
-  publishing::token_source current_token;
+  /// The token and the authority, as their files have them now.
+  publishing::credential_source publisher;
 
   void declare(CLI::App& app);
   /// With all that `cluster` and `ca_file` stand for filled in. Throws if it names no origins.

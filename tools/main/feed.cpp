@@ -100,9 +100,8 @@ publishing::publisher_options choose_publishing(const feed_options& options,
   const destination to = options.to.resolved();
   publishing.origins = to.origins;
   publishing.operator_token = to.operator_token;
-  publishing.publisher_token = to.current_token;
+  publishing.publisher = to.publisher;
   publishing.match = to.match;
-  publishing.http = to.http;
   publishing.choices = choose_catalogue(options);
   publishing.any_catalogue = options.catalogue_file.empty();
   publishing.segments = choose_length(options, file);

@@ -39,7 +39,7 @@ struct ingest_options {
 /// A request under the match's path. Gives the body of a 2xx, and throws for anything else.
 std::string call(const destination& to, const char* verb, std::string_view path) {
   io::loop loop;
-  publishing::origin_client origins(loop, to.origins, to.http, to.current_token);
+  publishing::origin_client origins(loop, to.origins, {}, to.publisher);
   http::fetched answer;
   origins.send({verb, fmt::format("/v1/matches/{}{}", to.match, path)},
                [&](int status, const std::string& body) {
@@ -83,7 +83,7 @@ bool publish(const ingest_options& options, const destination& to, const ingest:
   io::loop loop;
   std::string failure;
   const auto note = [&failure](std::string error) { failure = failure.empty() ? std::move(error) : failure; };
-  publishing::origin_client origins(loop, to.origins, to.http, to.current_token);
+  publishing::origin_client origins(loop, to.origins, {}, to.publisher);
   ingest::uploader uploader(loop, origins, std::move(upload), [&](std::string error) {
     note(std::move(error));
     loop.stop();

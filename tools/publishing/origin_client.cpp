@@ -29,10 +29,10 @@ problem read_problem(std::string_view body) {
 }
 
 origin_client::origin_client(io::loop& owner, const std::vector<std::string>& origins,
-                             const http::http_client_options& http, token_source publisher_token)
-    : publisher_token_(std::move(publisher_token)), retry_timer_(owner) {
+                             http::http_client_options http, credential_source publisher)
+    : loop_(owner), http_(std::move(http)), publisher_(std::move(publisher)), retry_timer_(owner) {
   for (const std::string& origin : origins) {
-    routes_.push_back({origin, std::make_unique<http::http_connection>(owner, origin, http)});
+    routes_.push_back({origin, std::make_unique<http::http_connection>(owner, origin, http_), http_.tls});
   }
 }
 
@@ -52,19 +52,28 @@ void origin_client::ask_next() {
   for (std::size_t tried = 0; tried < routes_.size(); ++tried) {
     const std::size_t index = std::exchange(next_, (next_ + 1) % routes_.size());
     if (!std::exchange(routes_[index].asking, true)) {
-      const std::string headers =
-          fmt::format("Authorization: Bearer {}\r\n{}",
-                      request_.token.empty() ? publisher_token_() : request_.token, request_.headers);
-      routes_[index].connection->send(
-          {request_.verb, request_.target, headers, chunked_ ? std::string_view() : request_.body,
-           attempt_timeout_ms, chunked_},
-          [this, index](const http::client_response& response) { on_response(index, response); });
-      if (chunked_) {
-        routes_[index].connection->send_chunk(request_.body, !request_.unfinished);
-      }
+      ask(index);
       await_answer();
       return;
     }
+  }
+}
+
+void origin_client::ask(std::size_t index) {
+  route& to = routes_[index];
+  const credentials current = publisher_();
+  if (current.tls && std::exchange(to.tls, current.tls) != current.tls) {
+    http_.tls = current.tls;
+    to.connection = std::make_unique<http::http_connection>(loop_, to.origin, http_);
+  }
+  const std::string headers =
+      fmt::format("Authorization: Bearer {}\r\n{}", request_.token.empty() ? current.token : request_.token,
+                  request_.headers);
+  to.connection->send({request_.verb, request_.target, headers, chunked_ ? std::string_view() : request_.body,
+                       attempt_timeout_ms, chunked_},
+                      [this, index](const http::client_response& response) { on_response(index, response); });
+  if (chunked_) {
+    to.connection->send_chunk(request_.body, !request_.unfinished);
   }
 }
 

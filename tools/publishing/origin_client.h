@@ -19,8 +19,12 @@
 
 namespace touchline::publishing {
 
+struct credentials {
+  std::string token;
+  std::shared_ptr<io::tls_client> tls;  // whom to trust; if null, as the client's options say
+};
 /// Asked before each attempt, so that a publisher follows a rotation.
-using token_source = std::function<std::string()>;
+using credential_source = std::function<credentials()>;
 
 struct origin_request {
   std::string verb;
@@ -45,8 +49,8 @@ class origin_client {
   /// It may send the next request.
   using callback = std::function<void(int status, const std::string& body)>;
 
-  origin_client(io::loop& owner, const std::vector<std::string>& origins,
-                const http::http_client_options& http, token_source publisher_token);
+  origin_client(io::loop& owner, const std::vector<std::string>& origins, http::http_client_options http,
+                credential_source publisher);
 
   /// Only when it is not busy.
   void send(origin_request request, callback done);
@@ -60,6 +64,7 @@ class origin_client {
   struct route {
     std::string origin;
     std::unique_ptr<http::http_connection> connection;
+    std::shared_ptr<io::tls_client> tls;  // that the connection was made with
     bool asking = false;
     bool failed = false;  // it has refused the present request, or could not be reached
   };
@@ -71,11 +76,14 @@ class origin_client {
   };
 
   void ask_next();
+  void ask(std::size_t index);
   void await_answer();
   void on_response(std::size_t index, const http::client_response& response);
   void finish(std::size_t index, int status, const std::string& body);
 
-  token_source publisher_token_;
+  io::loop& loop_;
+  http::http_client_options http_;
+  credential_source publisher_;
   std::vector<route> routes_;
   std::size_t next_ = 0;
   std::size_t failures_ = 0;        // of the present request

@@ -41,9 +41,9 @@ class publisher::state {
         video_(video),
         events_(events),
         observer_(std::move(observer)),
-        video_line_(owner, options_.origins, options_.http, options_.publisher_token),
-        event_line_(owner, options_.origins, options_.http, options_.publisher_token),
-        seal_line_(owner, options_.origins, options_.http, options_.publisher_token),
+        video_line_(owner, options_.origins, options_.http, options_.publisher),
+        event_line_(owner, options_.origins, options_.http, options_.publisher),
+        seal_line_(owner, options_.origins, options_.http, options_.publisher),
         seal_timer_(owner),
         video_timer_(owner),
         event_timer_(owner) {

@@ -23,7 +23,7 @@ namespace touchline::publishing {
 struct publisher_options {
   std::vector<std::string> origins;  // http://host:port
   std::string operator_token;        // empty: the match must exist already
-  token_source publisher_token;
+  credential_source publisher;
   std::string match;
   model::catalogue choices;
   bool any_catalogue = false;  // whether a match that exists may have another

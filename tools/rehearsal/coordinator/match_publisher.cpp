@@ -20,19 +20,20 @@ match_publisher::match_publisher(coordinator_context& context, ladder_video* lad
       on_started_(std::move(on_started)),
       video_(context.settings.match),
       events_(context.settings.match),
-      publisher_(context.loop,
-                 {.origins = context.names.file().urls(ctl::process_role::origin),
-                  .operator_token = context.names.file().operator_token,
-                  .publisher_token = [&context] { return context.names.file().publisher_token; },
-                  .match = context.match,
-                  .choices = context.names.catalogue(),
-                  .feed_lead_ms = context.settings.match.feed_lead_ms,
-                  .min_video_delay_ms = ladder != nullptr ? encoding_delay_ms : 0,
-                  .parts = context.settings.match.parts,
-                  .end_match = false,
-                  .http = context.connections},
-                 ladder != nullptr ? static_cast<publishing::video_source&>(*ladder) : video_, events_,
-                 observer(std::move(feed_ended))) {}
+      publisher_(
+          context.loop,
+          {.origins = context.names.file().urls(ctl::process_role::origin),
+           .operator_token = context.names.file().operator_token,
+           .publisher = [&context] { return publishing::credentials{context.names.file().publisher_token}; },
+           .match = context.match,
+           .choices = context.names.catalogue(),
+           .feed_lead_ms = context.settings.match.feed_lead_ms,
+           .min_video_delay_ms = ladder != nullptr ? encoding_delay_ms : 0,
+           .parts = context.settings.match.parts,
+           .end_match = false,
+           .http = context.connections},
+          ladder != nullptr ? static_cast<publishing::video_source&>(*ladder) : video_, events_,
+          observer(std::move(feed_ended))) {}
 
 publishing::publisher_observer match_publisher::observer(std::function<void(const std::string&)> feed_ended) {
   return {.segment_sending = std::bind_front(&match_publisher::segment_sending, this),
