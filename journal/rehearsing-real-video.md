@@ -136,7 +136,10 @@ crowded host. No run had a violation, and each counted its impressions exactly. 
 | `mid-seal`, seed 56 | 2,816 | 0; 0 | 1,549; 863 | 538; 150 |
 | The seven `cases`, seed 57 | 531 | 274; 0 | 973; 598 | 78 to 511; 30 to 262 |
 
-In `mid-seal`, 71 of 560,977 answers held another rung than was asked for. I did not find out why.
+In `mid-seal`, 71 of 560,977 answers held another rung than was asked for. Two things send another rung, both by design, and the answer says so. An origin fills in
+for a track that is 1.5 s late, but that reaches every viewer of the rung: about 890 here. An edge whose link seems full sends a lower rung to its own viewers, who ask with
+`rendition=any`. Only that fits 71, and it changes no bill, since a segment earns the same in any rung. What made the link seem full is not known. Three shorter runs on cd23e78, with
+`mid-seal`'s faults and with edges cut off during their bursts, had no such answer in 88,017.
 
 ## Segments that close short
 
