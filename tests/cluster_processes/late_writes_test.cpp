@@ -148,6 +148,35 @@ TEST(the_bill, agrees_by_sponsor_stretch_and_session_when_an_unconfirmed_receipt
   EXPECT_EQ(totals_at(match, "origin0", "?by=session")["status"], 503);
 }
 
+TEST(the_bill, is_written_again_if_its_origin_dies_before_it_is_stored) {
+  watched_match match({.sites = 3, .machines = 1, .capacity = 100, .steppable_clocks = true});
+  match.cluster.end_match("final");
+  ASSERT_EQ(match.total_at("origin0"), 1);
+  std::this_thread::sleep_for(1s);  // for the third replica's flush
+  const std::array origins{"origin0", "origin1", "origin2"};
+  match.limit_files("s1-m0", 8000);
+  match.limit_files("s2-m0", 8000);
+  for (const std::string origin : origins) {
+    match.cluster.step_clock(origin, 2 * 3'600'000);
+  }
+  ASSERT_TRUE(
+      eventually([&] { return metric(match.cluster, "s1-m0", "touchline_ledger_disk_behind") == 1; }));
+  EXPECT_NE(totals_at(match, "origin0")["final"], true);
+  for (const std::string origin : origins) {
+    match.cluster.kill(origin);
+  }
+  match.limit_files("s1-m0", RLIM_INFINITY);
+  match.limit_files("s2-m0", RLIM_INFINITY);
+  for (const std::string origin : origins) {
+    match.cluster.restart(origin);
+  }
+  util::json bill;
+  ASSERT_TRUE(
+      eventually([&] { return (bill = totals_at(match, "s0-m0", "?by=stretch"))["final"] == true; }, 90'000))
+      << bill;
+  EXPECT_EQ(bill["total"], 1);
+}
+
 TEST(the_bill, gives_a_stretch_the_minute_at_which_it_was_played) {
   running_cluster cluster(3, 1);
   cluster.create_match("final");

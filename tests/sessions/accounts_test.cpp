@@ -60,12 +60,15 @@ TEST_F(Accounts, ABillNeverChangesAndIsNeverReadInPart) {
     at(home).detach(lease);
   }
   ASSERT_TRUE(record(home, {5, 0, 7}));
+  at(home).note_delivery(match, viewer.session, {7, 0, 7});
+  world.run_for(11'000);
   ASSERT_EQ(totals(home), (counts{1, others}));
   const sessions::totals abandoned = write_bill(0, 1);
   cluster.kill(replicas[4]);
   ASSERT_TRUE(record(home, {6, 0, 7}));
   const sessions::totals billed = write_bill(1, 2);
   EXPECT_EQ(billed.by_sponsor, (counts{2, others}));
+  EXPECT_EQ(billed.delivered, counts{1});
 
   ASSERT_TRUE(record(home, {7, 0, 7}));
   ASSERT_TRUE(record(home, {5, 1, 3}));  // a lower version takes the segment from its sponsor
