@@ -1,6 +1,6 @@
 #include "origin/totals_finalizer.h"
 
-#include "origin/ingest/seal_draft.h"
+#include "origin/ingest/seals/seal_draft.h"
 #include "sessions/model/receipt_window.h"
 #include "sessions/totals/monotonic_totals.h"
 

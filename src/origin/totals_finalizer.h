@@ -7,7 +7,7 @@
 #include <map>
 #include <memory>
 
-#include "origin/ingest/publish_queue.h"
+#include "origin/ingest/queue/publish_queue.h"
 #include "origin/metadata/metadata_cache.h"
 #include "sessions/origin_sessions.h"
 

@@ -5,7 +5,7 @@
 
 #include "model/tracks.h"
 #include "origin/encoder/status.h"
-#include "origin/ingest/encoder_requests.h"
+#include "origin/ingest/uploads/encoder_requests.h"
 #include "support/ffmpeg.h"
 #include "three_origins.h"
 

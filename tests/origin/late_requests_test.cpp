@@ -1,5 +1,5 @@
 // A write that the network held back reaches an origin before the news that its client has gone.
-#include "origin/ingest/encoder_requests.h"
+#include "origin/ingest/uploads/encoder_requests.h"
 #include "origin/three_origins.h"
 
 namespace touchline::origin {

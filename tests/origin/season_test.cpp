@@ -1,7 +1,7 @@
 // Many matches on one cluster: listing and deleting them, and what they cost the live one.
 #include <gmock/gmock.h>
 
-#include "origin/ingest/match_admin_requests.h"
+#include "origin/ingest/requests/match_admin_requests.h"
 #include "origin/three_origins.h"
 #include "util/json.h"
 

@@ -9,7 +9,7 @@
 
 #include "model/types.h"
 #include "origin/ingest/publishing.h"
-#include "origin/ingest/requests.h"
+#include "origin/ingest/requests/requests.h"
 #include "support/fake_etcd.h"
 #include "support/fake_world.h"
 #include "util/bytes.h"

@@ -1,9 +1,9 @@
 #include "origin/ingest/publishing.h"
 
-#include "origin/ingest/encoder_requests.h"
-#include "origin/ingest/requests.h"
-#include "origin/ingest/seal_draft.h"
-#include "origin/ingest/sealing.h"
+#include "origin/ingest/requests/requests.h"
+#include "origin/ingest/seals/seal_draft.h"
+#include "origin/ingest/seals/sealing.h"
+#include "origin/ingest/uploads/encoder_requests.h"
 
 namespace touchline::origin {
 namespace {

@@ -4,9 +4,9 @@
 #include <filesystem>
 
 #include "origin/blobs/blob_repair.h"
-#include "origin/ingest/abandonment_monitor.h"
-#include "origin/ingest/publish_queue.h"
-#include "origin/ingest/staged_sealer.h"
+#include "origin/ingest/queue/publish_queue.h"
+#include "origin/ingest/seals/abandonment_monitor.h"
+#include "origin/ingest/uploads/staged_sealer.h"
 #include "origin/metadata/metadata_cache.h"
 
 namespace touchline::origin {

@@ -1,0 +1,164 @@
+#include "origin/ingest/queue/operation.h"
+
+#include <fmt/format.h>
+
+#include "util/bytes.h"
+
+namespace touchline::origin {
+namespace {
+
+constexpr millis retry_pause_ms = 100;
+/// The silence after which a publisher tries another origin.
+constexpr millis publisher_timeout_ms = 500;
+
+}  // namespace
+
+operation::operation(const publishing_context& context, std::string match_name)
+    : context_(context),
+      match_name_(std::move(match_name)),
+      signature_(util::random_u64()),
+      pause_(context.clock),
+      deadline_(context.clock) {}
+
+void operation::begin(request_source source, millis timeout_ms, std::function<void()> wake, callback done) {
+  source_ = std::move(source);
+  wake_ = std::move(wake);
+  done_ = std::move(done);
+  deadline_.once(timeout_ms, [this] {
+    answer({503, fmt::format("The request is not confirmed: {}. Repeat it, here or at another origin.",
+                             timeout_cause_)});
+  });
+}
+
+void operation::advance() {
+  if (busy_ || pause_.pending() || answered()) {
+    return;
+  }
+  if (!context_.time.now_ms()) {
+    timeout_cause_ = "this origin has not learnt the time from the others";
+  } else if (const match_metadata* match = context_.feed.match(match_name_); match == nullptr) {
+    step_without_match();
+  } else if (!fresh_ && may_have_been_deleted(*match)) {
+    refresh();
+  } else {
+    step(*match);
+  }
+}
+
+bool operation::may_have_been_deleted(const match_metadata& match) const {
+  return match.video().info().ended_ms() != 0 || !context_.feed.current();
+}
+
+void operation::step_without_match() {
+  answer_if_fresh({404, "There is no such match. Create it with PUT /v1/matches/{match}."});
+}
+
+void operation::answer(const publish_result& result) {
+  deadline_.stop();
+  wake_();
+  std::exchange(done_, nullptr)(result);
+}
+
+void operation::answer_if_fresh(const publish_result& result) {
+  if (fresh_) {
+    answer(result);
+  } else {
+    refresh();
+  }
+}
+
+void operation::refresh() {
+  timeout_cause_ = "etcd has not answered";
+  context_.feed.refresh({}, then([this](const outcome& read) { note(read); }));
+}
+
+void operation::commit(match_id id, transaction work, publish_result if_held, std::function<void()> on_held) {
+  timeout_cause_ = "etcd has not answered";
+  context_.feed.commit(
+      id, std::move(work),
+      then([this, id, if_held = std::move(if_held), on_held = std::move(on_held)](const outcome& result) {
+        note(result);
+        if (result.held) {
+          if (on_held) {
+            on_held();
+          }
+          answer(if_held);
+        } else if (result.answered() && !events_at_conflict_) {
+          events_at_conflict_ = context_.feed.matches().at(id).stored_through();
+        }
+      }));
+}
+
+void operation::commit_and_go_on(match_id id, transaction work, std::function<void()> on_held) {
+  timeout_cause_ = "etcd has not answered";
+  context_.feed.commit(id, std::move(work), then([this, on_held = std::move(on_held)](const outcome& result) {
+                         note(result);
+                         if (result.held) {
+                           on_held();
+                         }
+                       }));
+}
+
+bool operation::refuse_if_late(const match_metadata& match) {
+  if (age_ms() < publisher_timeout_ms) {
+    head_seen_in_time_ = match.video_at();
+  }
+  if (!client_known_ms_) {
+    client_known_ms_ = source_.probe_client();
+  }
+  if (const millis wait_ms = *client_known_ms_ - context_.clock.now_ms(); wait_ms > 0) {
+    pause_.once(wait_ms, wake_);
+    return true;
+  }
+  const bool late = source_.client_gone() || head_seen_in_time_ != match.video_at();
+  if (late) {
+    answer({503,
+            "The request waited here so long that a newer one may have overtaken it, and was dropped. Repeat "
+            "it if it still holds."});
+  }
+  return late;
+}
+
+bool operation::secure(const blob& item) {
+  if (secured_hashes_.contains(item.hash)) {
+    return true;
+  }
+  timeout_cause_ = "two origins have not flushed the bytes";
+  context_.blobs.secure(
+      item, then([this, hash = item.hash](const std::string& error) {
+        if (error.empty()) {
+          secured_hashes_.insert(hash);
+        } else {
+          answer(
+              {503, fmt::format("Nothing was stored: {}. Mend those origins or their disks, and repeat it.",
+                                error)});
+        }
+      }));
+  return false;
+}
+
+const std::string* operation::fingerprint_page(record kind, match_id id, std::uint64_t page) {
+  const std::string key = key_of(kind, id, page);
+  if (const auto found = pages_.find(key); found != pages_.end()) {
+    return &found->second;
+  }
+  timeout_cause_ = "etcd has not answered";
+  context_.feed.refresh({{.first = key}}, then([this, key](const outcome& read) {
+                          note(read);
+                          if (read.answered()) {
+                            pages_[key] = read.reads.front().empty() ? "" : read.reads.front().front().value;
+                          }
+                        }));
+  return nullptr;
+}
+
+void operation::note(const outcome& result) {
+  if (result.answered()) {
+    fresh_ = true;
+    timeout_cause_ = "this origin is catching up";
+  } else {
+    pause_.once(retry_pause_ms, wake_);
+  }
+}
+
+}  // namespace touchline::origin

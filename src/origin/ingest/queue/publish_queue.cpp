@@ -1,0 +1,54 @@
+#include "origin/ingest/queue/publish_queue.h"
+
+namespace touchline::origin {
+namespace {
+
+/// For each kind of lane, over all matches.
+constexpr std::size_t max_waiting_requests = 1024;
+constexpr std::size_t max_waiting_bytes = std::size_t{256} << 20;
+
+}  // namespace
+
+publish_queue::publish_queue(publishing_context context)
+    : context_(std::move(context)), waker_(context_.clock) {
+  context_.feed.on_progress([this] { wake(); });
+}
+
+void publish_queue::submit(submission job, operation::callback done) {
+  load& waiting = loads_[job.queue];
+  if (waiting.requests >= max_waiting_requests || waiting.bytes + job.bytes > max_waiting_bytes) {
+    done({503, "Too many requests are waiting at this origin. Repeat this one later, or at another origin."});
+    return;
+  }
+  ++waiting.requests;
+  waiting.bytes += job.bytes;
+  job.request->begin(
+      job.source.value_or(request_source{context_.clock.now_ms()}),
+      job.timeout_ms + time_to_move_ms(job.bytes), [this] { wake(); }, std::move(done));
+  auto& queue = lanes_[{job.request->match_name(), job.queue}];
+  queue.push_back(std::move(job));
+  queue.front().request->advance();
+}
+
+void publish_queue::wake() {
+  if (!waker_.pending() && !lanes_.empty()) {
+    waker_.once(0, [this] { advance_all(); });
+  }
+}
+
+void publish_queue::advance_all() {
+  for (auto& [name, queue] : lanes_) {
+    while (!queue.empty()) {
+      queue.front().request->advance();
+      if (!queue.front().request->answered()) {
+        break;
+      }
+      --loads_[name.second].requests;
+      loads_[name.second].bytes -= queue.front().bytes;
+      queue.pop_front();
+    }
+  }
+  std::erase_if(lanes_, [](const auto& entry) { return entry.second.empty(); });
+}
+
+}  // namespace touchline::origin

@@ -1,0 +1,91 @@
+#include "origin/ingest/requests/match_admin_requests.h"
+
+#include <limits>
+
+#include "origin/ingest/seals/seal_draft.h"
+#include "util/json.h"
+
+namespace touchline::origin {
+namespace {
+
+util::json describe(const video_head& head) {
+  const model::match_info& info = head.info();
+  const bool ended = info.ended_ms() != 0;
+  const char* const running = head.next() == 0 ? "waiting" : "live";
+  return {{"match", info.name()},
+          {"state", ended ? "ended" : running},
+          {"segments", head.next()},
+          {"ended", ended ? util::json(info.ended_ms()) : util::json()},
+          {"final", head.has_final_totals()}};
+}
+
+class listing final : public operation {
+ public:
+  explicit listing(const publishing_context& context) : operation(context, "") {}
+
+ private:
+  void step(const match_metadata& /*match*/) override { step_without_match(); }
+
+  void step_without_match() override {
+    util::json matches = util::json::array();
+    for (const auto& [id, match] : context().feed.matches()) {
+      if (match.exists() && !match.video().info().deleted()) {
+        matches.push_back(describe(match.video()));
+      }
+    }
+    answer_if_fresh({200, util::dump({{"matches", std::move(matches)}})});
+  }
+};
+
+class deletion final : public operation {
+ public:
+  deletion(const publishing_context& context, std::string name, bool force)
+      : operation(context, std::move(name)), force_(force) {}
+
+ private:
+  void step(const match_metadata& match) override {
+    if (tried_.value_or(match.id()) != match.id()) {  // the name has been used again since
+      answer({204});
+    } else if (match.video().info().ended_ms() == 0) {
+      answer_if_fresh({409, "The match has not ended. End it first."});
+    } else if (!force_ && !match.video().has_final_totals()) {
+      answer_if_fresh({409,
+                       "The match's totals are not final, which they are an hour after its end. Wait, or add "
+                       "?force=true to lose them."});
+    } else if (!refuse_if_late(match)) {
+      tried_ = match.id();
+      commit(match.id(), erase(match), {204});
+    }
+  }
+
+  void step_without_match() override { tried_ ? answer({204}) : operation::step_without_match(); }
+
+  static transaction erase(const match_metadata& match) {
+    video_head tombstone;
+    tombstone.set_format(stored_format);
+    *tombstone.mutable_info() = match.video().info();
+    tombstone.mutable_info()->clear_choices();
+    tombstone.mutable_info()->clear_stretch_starts_ms();
+    tombstone.mutable_info()->set_deleted(true);
+    tombstone.set_next(match.video().next());
+    transaction work = retire(match, std::move(tombstone));
+    work.erases.push_back(
+        range_of(record::segment_fingerprints, match.id(), 0, std::numeric_limits<std::uint64_t>::max()));
+    return work;
+  }
+
+  bool force_;
+  std::optional<match_id> tried_;
+};
+
+}  // namespace
+
+submission list_matches(const publish_queue& at) {
+  return {std::make_shared<listing>(at.context()), lane::lookup};
+}
+
+submission delete_match(const publish_queue& at, std::string name, bool force) {
+  return {std::make_shared<deletion>(at.context(), std::move(name), force), lane::edits};
+}
+
+}  // namespace touchline::origin

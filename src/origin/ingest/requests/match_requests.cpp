@@ -1,0 +1,167 @@
+// The requests that change a match's video head without sealing anything.
+#include "media/fmp4.h"
+#include "origin/ingest/requests/requests.h"
+#include "origin/ingest/seals/closing.h"
+#include "origin/ingest/seals/seal_draft.h"
+#include "overlay/input/catalogue.h"
+#include "pixels/verification.h"
+#include "util/json.h"
+
+namespace touchline::origin {
+namespace {
+
+/// How long the end waits for an encoder's staged segments to be sealed.
+constexpr millis max_drain_ms = 8000;
+
+std::string describe(const std::string& name) {
+  return util::dump({{"match", name}});
+}
+
+class creation final : public operation {
+ public:
+  creation(const publishing_context& context, std::string name, model::catalogue choices)
+      : operation(context, std::move(name)), choices_(std::move(choices)) {}
+
+ private:
+  void step(const match_metadata& match) override {
+    if (overlay::same_catalogue(match.video().info().choices(), choices_)) {
+      answer({match.video().created_by() == signature() ? 201 : 200, describe(match_name())});
+    } else {
+      answer({409, "The match exists with another catalogue, which cannot change. Use another name."});
+    }
+  }
+
+  /// Ids are taken in order, and all below the free one have other names or are deleted: so names are unique.
+  void step_without_match() override {
+    const match_id id = context().feed.free_id();
+    video_head head;
+    head.set_format(stored_format);
+    head.set_created_by(signature());
+    head.mutable_info()->set_id(id);
+    head.mutable_info()->set_name(match_name());
+    head.mutable_info()->set_shard_count(static_cast<std::uint32_t>(context().view.map().shards_size()));
+    *head.mutable_info()->mutable_choices() = choices_;
+    const std::string key = key_of(record::video_head, id);
+    commit(id, {.conditions = {{key, 0}}, .puts = {{key, head.SerializeAsString()}}},
+           {201, describe(match_name())});
+  }
+
+  model::catalogue choices_;
+};
+
+class lookup final : public operation {
+ public:
+  using operation::operation;
+
+ private:
+  void step(const match_metadata& /*match*/) override { answer({200, describe(match_name())}); }
+  /// Totals stay readable while etcd is down.
+  [[nodiscard]] bool may_have_been_deleted(const match_metadata& match) const override {
+    return context().feed.current() && operation::may_have_been_deleted(match);
+  }
+};
+
+class ending final : public closing {
+ public:
+  using closing::closing;
+
+ private:
+  void step(const match_metadata& match) override {
+    video_head head = match.video();
+    const publish_result ended{200, util::dump({{"match", match_name()}, {"segments", head.next()}})};
+    if (head.info().ended_ms() != 0) {
+      answer(ended);
+      return;
+    }
+    if (head.has_open()) {
+      close_short(match);
+      return;
+    }
+    if (encoder::has_segments_to_seal(head.encoders()) && age_ms() < max_drain_ms) {
+      return;
+    }
+    head.mutable_encoders()->clear_staged();
+    head.mutable_info()->set_ended_ms(cluster_time_ms());
+    head.mutable_info()->set_segment_count(head.next());
+    commit(match.id(), replace_head(match, head), ended);
+  }
+};
+
+class retirement final : public operation {
+ public:
+  using operation::operation;
+
+ private:
+  void step(const match_metadata& match) override {
+    if (is_retired(match.video())) {
+      answer({});
+    } else {
+      commit(match.id(), retire(match, match.video()), {});
+    }
+  }
+};
+
+class init_change final : public closing {
+ public:
+  init_change(const publishing_context& context, std::string name, std::string bytes,
+              std::optional<std::uint64_t> for_segment)
+      : closing(context, std::move(name)), init_(blob::of(std::move(bytes))), for_segment_(for_segment) {}
+
+ private:
+  void step(const match_metadata& match) override {
+    video_head head = match.video();
+    const segment_number next = next_number(head);
+    const bool is_first = head.init().hash().empty() && next == 0;
+    if (head.init().hash() == init_.hash) {
+      answer_if_fresh({tried_ ? 201 : 200, describe(match_name())});
+    } else if (head.info().ended_ms() != 0) {
+      answer({409, "The match has ended. Publish to a new match."});
+    } else if (const auto refusal =
+                   head.info().choices().pixels() ? pixels::check_init(*init_.bytes) : std::nullopt) {
+      answer({422, *refusal});
+    } else if (for_segment_.value_or(next) != next) {
+      answer_if_fresh({409, "Touchline-Segment is not the next segment, so this init was not taken.", next});
+    } else if (head.has_open()) {
+      if (!refuse_if_late(match)) {
+        close_short(match);
+      }
+    } else if ((is_first || !refuse_if_late(match)) && secure(init_)) {
+      tried_ = true;
+      set_init(head, init_.hash, media::read_init(*init_.bytes).value_or(media::init_info{}));
+      commit(match.id(), replace_head(match, head), {201, describe(match_name())});
+    }
+  }
+
+  blob init_;
+  std::optional<std::uint64_t> for_segment_;
+  bool tried_ = false;
+};
+
+}  // namespace
+
+submission create_match(const publish_queue& at, std::string name, model::catalogue choices) {
+  return {std::make_shared<creation>(at.context(), std::move(name), std::move(choices))};
+}
+
+submission look_up_match(const publish_queue& at, std::string name) {
+  return {std::make_shared<lookup>(at.context(), std::move(name)), lane::lookup};
+}
+
+submission end_match(const publish_queue& at, std::string name) {
+  submission job{std::make_shared<ending>(at.context(), std::move(name))};
+  job.timeout_ms += max_drain_ms;
+  return job;
+}
+
+submission retire_match(const publish_queue& at, std::string name) {
+  return {std::make_shared<retirement>(at.context(), std::move(name))};
+}
+
+submission put_init(const publish_queue& at, std::string name, std::string bytes,
+                    std::optional<std::uint64_t> for_segment) {
+  const std::size_t size = bytes.size();
+  return {std::make_shared<init_change>(at.context(), std::move(name), std::move(bytes), for_segment),
+          lane::video, size};
+}
+
+}  // namespace touchline::origin

@@ -1,0 +1,104 @@
+#include "origin/ingest/routes/part_sink.h"
+
+#include <fmt/format.h>
+
+#include <utility>
+
+#include "admin/numbers.h"
+#include "media/parts.h"
+
+namespace touchline::origin {
+namespace {
+
+/// Seals one part at a time, in order. The end of the body overtakes the parts that are still to be sealed,
+/// so a segment that comes all at once costs one seal.
+class part_sink final : public http::body_sink, public std::enable_shared_from_this<part_sink> {
+ public:
+  part_sink(publish_queue& queue, std::uint32_t planned, part_requests requests, operation::callback respond)
+      : queue_(queue),
+        requests_(std::move(requests)),
+        respond_(std::move(respond)),
+        arrived_{planned},
+        next_part_(queue.context().clock) {}
+
+  void on_data(std::string_view bytes) override {
+    body_ += bytes;
+    next_part_.once(0, [this] { seal_next_part(); });
+  }
+
+  void on_end() override {
+    if (respond_) {
+      submit(requests_.whole(std::exchange(body_, {}), arrived_), std::exchange(respond_, nullptr));
+    }
+  }
+
+  /// Every whole part is kept, and the segment stays open, since the encoder may repeat it here or elsewhere.
+  void on_abort() override {
+    if (respond_) {
+      respond_ = [](const publish_result&) {};
+      seal_next_part();
+    }
+  }
+
+ private:
+  /// Only after the one before is confirmed, or it could follow another encoder's.
+  void seal_next_part() {
+    if (!respond_ || sealing_ || arrived_.parts.size() + 1 == arrived_.planned) {
+      return;
+    }
+    std::string_view rest = std::string_view(body_).substr(taken_bytes_);
+    if (const auto part = media::take_part(rest)) {
+      sealing_ = true;
+      taken_bytes_ += part->size();
+      arrived_.parts.push_back(blob::of(std::string(*part)));
+      submit(requests_.part(arrived_),
+             [self = shared_from_this()](const publish_result& result) { self->on_sealed(result); });
+    }
+  }
+
+  void on_sealed(const publish_result& result) {
+    sealing_ = false;
+    if (result.status < 400) {
+      queue_.context().clock.after(0, [self = shared_from_this()] { self->seal_next_part(); });
+    } else if (respond_) {
+      std::exchange(respond_, nullptr)(result);
+    }
+  }
+
+  void submit(parsed_request parsed, operation::callback done) {
+    if (auto* job = std::get_if<submission>(&parsed)) {
+      queue_.submit(std::move(*job), std::move(done));
+    } else {
+      done(std::get<publish_result>(parsed));
+    }
+  }
+
+  publish_queue& queue_;
+  part_requests requests_;
+  operation::callback respond_;  // null once there is nothing more to do
+  std::string body_;
+  std::size_t taken_bytes_ = 0;
+  arrived_parts arrived_;
+  bool sealing_ = false;
+  util::timer next_part_;
+};
+
+}  // namespace
+
+std::variant<std::uint32_t, publish_result> read_planned_parts(const http::request& request) {
+  const std::string_view text = request.header("Touchline-Parts");
+  const std::uint64_t parts = text.empty() ? 1 : admin::parse_number(text).value_or(0);
+  if (parts < 1 || parts > media::max_parts) {
+    return publish_result{
+        400, fmt::format("Touchline-Parts is how many parts the segment will have, from 1 to {}.",
+                         media::max_parts)};
+  }
+  return static_cast<std::uint32_t>(parts);
+}
+
+std::shared_ptr<http::body_sink> make_part_sink(publish_queue& queue, std::uint32_t planned,
+                                                part_requests requests, operation::callback respond) {
+  return std::make_shared<part_sink>(queue, planned, std::move(requests), std::move(respond));
+}
+
+}  // namespace touchline::origin

@@ -1,0 +1,259 @@
+#include "origin/ingest/routes/routes.h"
+
+#include <absl/strings/ascii.h>
+
+#include <algorithm>
+#include <array>
+#include <span>
+#include <utility>
+
+#include "admin/numbers.h"
+#include "origin/ingest/requests/match_admin_requests.h"
+#include "origin/ingest/requests/requests.h"
+#include "origin/ingest/requests/sponsor_requests.h"
+#include "origin/ingest/routes/encoder_routes.h"
+#include "origin/ingest/routes/segment_upload.h"
+#include "overlay/input/catalogue.h"
+#include "overlay/input/event_time.h"
+#include "util/json.h"
+#include "util/log.h"
+#include "util/metrics.h"
+
+namespace touchline::origin {
+namespace {
+
+using admin::path_parts;
+using http::method;
+
+constexpr std::size_t max_name_bytes = 64;
+constexpr std::size_t max_logged_path_bytes = 160;
+
+std::string match_of(const path_parts& path) {
+  return std::string(path[2]);
+}
+
+bool valid_name(std::string_view name) {
+  return !name.empty() && name.size() <= max_name_bytes && name.front() != '.' &&
+         std::ranges::all_of(name, [](unsigned char letter) {
+           return absl::ascii_isalnum(letter) || letter == '-' || letter == '_' || letter == '.';
+         });
+}
+
+parsed_request read_match(const publish_queue& at, const http::request& request, const path_parts& path) {
+  if (!valid_name(path[2])) {
+    return publish_result{400,
+                          "A match's name is up to 64 letters, digits, '-', '_' and '.', with no '.' first."};
+  }
+  auto parsed = overlay::parse_catalogue(request.body);
+  if (!parsed.error.empty()) {
+    return publish_result{400, parsed.error};
+  }
+  return create_match(at, match_of(path), std::move(parsed.choices));
+}
+
+parsed_request read_init(const publish_queue& at, const http::request& request, const path_parts& path) {
+  const std::string_view header = request.header("Touchline-Segment");
+  const auto for_segment = admin::parse_number(header);
+  if (!header.empty() && !for_segment) {
+    return publish_result{400, "Touchline-Segment is the number of the first segment that this init is for."};
+  }
+  if (request.body.empty()) {
+    return publish_result{400, "The body is empty. Send the initialisation segment's bytes."};
+  }
+  if (auto refusal = refuse_container(media::identify(request.body))) {
+    return *refusal;
+  }
+  return put_init(at, match_of(path), std::string(request.body), for_segment);
+}
+
+parsed_request read_events(const publish_queue& at, const http::request& request, const path_parts& path) {
+  return post_events(at, match_of(path), std::string(request.body), overlay::min_unix_ms);
+}
+
+parsed_request read_end(const publish_queue& at, const http::request& /*request*/, const path_parts& path) {
+  return end_match(at, match_of(path));
+}
+
+parsed_request read_sponsor(const publish_queue& at, const http::request& request, const path_parts& path) {
+  const auto change = path.size() == 5 ? change_sponsor : change_logo;
+  return change(at, match_of(path), http::percent_decoded(path[4]),
+                request.verb == method::put ? std::optional<std::string>(request.body) : std::nullopt);
+}
+
+parsed_request read_listing(const publish_queue& at, const http::request& /*request*/,
+                            const path_parts& /*path*/) {
+  return list_matches(at);
+}
+
+parsed_request read_deletion(const publish_queue& at, const http::request& request, const path_parts& path) {
+  const std::string force = request.parameter("force").value_or("false");
+  if (force != "true" && force != "false") {
+    return publish_result{400, "`force` is true or false."};
+  }
+  return delete_match(at, match_of(path), force == "true");
+}
+
+enum class role : std::uint8_t { publisher, operator_only, operator_or_monitor };
+
+struct route {
+  const char* name;  // labels the metrics
+  role sender;
+  parsed_request (*read)(const publish_queue&, const http::request&, const path_parts&);
+  method verb = method::put;
+  std::string_view pattern;  // what follows /v1/matches/{match}, with * for any one part
+};
+
+constexpr route encoder_route{"encoder", role::publisher, read_encoder_request};
+constexpr route listing_route{"matches", role::operator_or_monitor, read_listing};
+constexpr auto routes = std::to_array<route>({
+    {"delete", role::operator_only, read_deletion, method::del, ""},
+    {"match", role::operator_only, read_match, method::put, ""},
+    {"segment", role::publisher, read_segment, method::put, "segments/*"},
+    {"init", role::publisher, read_init, method::put, "init"},
+    {"events", role::publisher, read_events, method::post, "events"},
+    {"end", role::publisher, read_end, method::post, "end"},
+    {"delay", role::operator_only, read_delay_request, method::put, "delay"},
+    {"sponsor", role::operator_only, read_sponsor, method::put, "sponsors/*"},
+    {"sponsor", role::operator_only, read_sponsor, method::del, "sponsors/*"},
+    {"sponsor", role::operator_only, read_sponsor, method::put, "sponsors/*/logo"},
+    {"sponsor", role::operator_only, read_sponsor, method::del, "sponsors/*/logo"},
+});
+
+/// Null if the request is not one of publishing.
+const route* route_of(const http::request& request, const path_parts& path) {
+  const auto part_matches = [](std::string_view pattern, std::string_view part) {
+    return pattern == "*" || pattern == part;
+  };
+  if (request.verb == method::get && path == path_parts{"v1", "matches"}) {
+    return &listing_route;
+  }
+  if (path.size() >= 3 && path[0] == "v1" && path[1] == "matches") {
+    for (const route& each : routes) {
+      if (each.verb == request.verb &&
+          std::ranges::equal(admin::split_path(each.pattern), std::span(path).subspan(3), part_matches)) {
+        return &each;
+      }
+    }
+  }
+  return is_encoder_request(request, path) ? &encoder_route : nullptr;
+}
+
+prometheus::Counter& requests_answered(const route& by, int status) {
+  return util::counter("touchline_publish_requests_total", "Publishing requests, by how they were answered",
+                       {{"route", by.name}, {"status", std::to_string(status)}});
+}
+
+prometheus::Histogram& confirmation_times(const route& by) {
+  return util::latency_histogram("touchline_publish_seconds",
+                                 "From a whole publishing request to its confirmation", {{"route", by.name}});
+}
+
+void register_metrics(const route& of) {
+  for (const int status : {200, 201, 400, 401, 404, 409, 413, 422, 503}) {
+    requests_answered(of, status);
+  }
+  confirmation_times(of);
+}
+
+void record_answer(const route& by, std::string_view path, int status, std::string_view text) {
+  requests_answered(by, status).Increment();
+  if (status >= 400) {
+    log::warn("publishing refused",
+              {{"path", path.substr(0, max_logged_path_bytes)}, {"status", status}, {"cause", text}});
+  }
+}
+
+operation::callback responder(const route& by, const http::request& request,
+                              const http::response_handle& reply, const util::scheduler& clock) {
+  return [&by, reply, &clock, began_ms = clock.now_ms(),
+          target = std::string(request.path)](const publish_result& result) {
+    record_answer(by, target, result.status, result.text);
+    if (result.status < 400) {
+      // A streamed body ends long after its request began.
+      const millis whole_ms = std::max(began_ms, reply.open() ? reply.completed_ms() : 0);
+      confirmation_times(by).Observe(static_cast<double>(clock.now_ms() - whole_ms) / 1000);
+      reply.json(result.status, result.text, http::no_store);
+    } else if (result.parts_kept > 0 && result.expected) {
+      reply.problem_with(result.status, result.text,
+                         {{"expected", *result.expected}, {"parts_kept", result.parts_kept}});
+    } else if (result.parts_kept > 0) {
+      reply.problem_with(result.status, result.text, {{"parts_kept", result.parts_kept}});
+    } else {
+      reply.problem(result.status, result.text, result.status == 503 ? "Retry-After: 1\r\n" : "",
+                    result.expected);
+    }
+  };
+}
+
+bool authorise(const cluster::keys& secrets, const route& wanted, const http::request& request,
+               const http::response_handle& reply) {
+  if (wanted.sender == role::operator_or_monitor) {
+    return admin::authorise_read(request, reply, secrets);
+  }
+  const bool allowed = wanted.sender == role::operator_only
+                           ? admin::authorise(request, reply, secrets.operator_token, "operator")
+                           : admin::authorise(request, reply, secrets.publisher_token, "publisher");
+  if (!allowed) {
+    record_answer(wanted, request.path, 401, "The bearer token is missing or wrong.");
+  }
+  return allowed;
+}
+
+}  // namespace
+
+publishing_routes::publishing_routes(const cluster::keys& secrets, publish_queue& queue)
+    : secrets_(secrets), queue_(queue) {
+  std::ranges::for_each(routes, register_metrics);
+  register_metrics(encoder_route);
+  register_metrics(listing_route);
+}
+
+void publishing_routes::attach(http::http_server& server) {
+  server.on_head([this](const http::request& request, const http::response_handle& reply) {
+    return check_head(request, reply);
+  });
+  server.on_refusal([](const http::request& request, int status, std::string_view detail) {
+    if (const route* wanted = route_of(request, admin::split_path(request.path))) {
+      record_answer(*wanted, request.path, status, detail);
+    }
+  });
+}
+
+/// Every other request with a body is the operator's, or a publisher's mistake that is owed a 404.
+std::shared_ptr<http::body_sink> publishing_routes::check_head(const http::request& request,
+                                                               const http::response_handle& reply) const {
+  const path_parts path = admin::split_path(request.path);
+  if (const route* wanted = route_of(request, path)) {
+    if (authorise(secrets_, *wanted, request, reply) &&
+        (wanted->read == read_segment || wanted == &encoder_route)) {
+      const auto stream = wanted == &encoder_route ? stream_encoder_file : stream_segment;
+      return stream(queue_, request, path, responder(*wanted, request, reply, queue_.context().clock));
+    }
+  } else if (!secrets_.publisher_token.accepts(request.bearer())) {
+    admin::authorise(request, reply, secrets_.operator_token, "operator");
+  }
+  return nullptr;
+}
+
+bool publishing_routes::handle(const http::request& request, const http::response_handle& reply) {
+  const path_parts path = admin::split_path(request.path);
+  const route* wanted = route_of(request, path);
+  if (wanted == nullptr || !authorise(secrets_, *wanted, request, reply)) {
+    return wanted != nullptr;
+  }
+  const util::scheduler& clock = queue_.context().clock;
+  const operation::callback respond = responder(*wanted, request, reply, clock);
+  parsed_request parsed = wanted->read(queue_, request, path);
+  if (auto* job = std::get_if<submission>(&parsed)) {
+    // A segment's own time is reckoned from its last byte.
+    const millis arrived_ms = wanted == &encoder_route ? reply.completed_ms() : reply.arrived_ms();
+    job->source = {reply.open() ? arrived_ms : clock.now_ms(), [reply] { return reply.client_gone(); },
+                   [reply] { return reply.probe_client(); }};
+    queue_.submit(std::move(*job), respond);
+  } else {
+    respond(std::get<publish_result>(parsed));
+  }
+  return true;
+}
+
+}  // namespace touchline::origin

@@ -1,0 +1,46 @@
+// A segment that comes in parts is open from its first part until its last. Its own time, its events and each
+// sealed part are fixed, since viewers may have seen them. If the rest never comes it closes short.
+#pragma once
+
+#include <map>
+#include <string>
+
+#include "origin/ingest/queue/publish_queue.h"
+#include "origin/ingest/seals/seal_draft.h"
+
+namespace touchline::origin {
+
+/// An open segment has taken its number.
+inline segment_number next_number(const video_head& head) {
+  return head.next() + (head.has_open() ? 1 : 0);
+}
+
+/// The init in force gives its duration, if it is fMP4.
+model::part describe_part(const video_head& head, std::string_view bytes, std::uint32_t index,
+                          std::uint32_t planned);
+/// Of all of a segment's bytes. None for a whole segment.
+std::vector<model::part> describe_parts(const video_head& head, std::string_view bytes,
+                                        std::uint32_t planned);
+
+/// A request that cannot go on while a segment is open.
+class closing : public operation {
+ public:
+  using operation::operation;
+
+  static void register_metrics();
+
+ protected:
+  /// Takes the next step towards closing the open segment with the parts that it has. It does not answer.
+  void close_short(const match_metadata& match);
+  /// Closes the open segment with these bytes, which must be secure and begin with the parts that it has.
+  [[nodiscard]] transaction close_as(const match_metadata& match, const blob& base,
+                                     std::vector<model::part> parts) const;
+
+ private:
+  std::map<std::string, shared_bytes> parts_;  // by hash
+};
+
+/// Closes that segment short, unless it has gained a part or has closed.
+submission close_abandoned(const publish_queue& at, std::string name, segment_number number, int parts);
+
+}  // namespace touchline::origin

@@ -1,0 +1,66 @@
+// The part of sealing that carries on with a segment which is open, however it was published.
+#include "origin/encoder/state.h"
+#include "origin/ingest/seals/sealing.h"
+
+namespace touchline::origin {
+namespace {
+
+blob joined(const std::vector<blob>& parts) {
+  std::string bytes;
+  for (const blob& part : parts) {
+    bytes += *part.bytes;
+  }
+  return blob::of(std::move(bytes));
+}
+
+}  // namespace
+
+bool sealing::extend_open(const match_metadata& match, const arrived_parts& arrived) {
+  const model::seal& open = match.video().open();
+  const auto [kept, given] =
+      std::ranges::mismatch(open.parts(), arrived.parts, {}, &model::part::hash, &blob::hash);
+  const bool stored = given == arrived.parts.end();
+  if (!match.video().has_open() || open.planned_parts() != arrived.planned ||
+      (!stored && (kept != open.parts().end() || given + 1 != arrived.parts.end()))) {
+    return false;
+  }
+  if (stored) {
+    answer(sealed(200, open.number()));
+  } else if ((!match.video().info().choices().pixels() ||
+              open_takes_bands(match, joined(arrived.parts), arrived)) &&
+             secure(*given)) {
+    video_head head = match.video();
+    *head.mutable_open()->add_parts() =
+        describe_part(head, *given->bytes, open.parts_size(), arrived.planned);
+    commit(match.id(), replace_head(match, head), sealed(201, open.number()));
+  }
+  return true;
+}
+
+bool sealing::close_open(const match_metadata& match, const blob& base, const arrived_parts& arrived) {
+  if (!match.video().has_open()) {
+    return false;
+  }
+  const model::seal& open = match.video().open();
+  const std::vector<model::part> parts = describe_parts(match.video(), *base.bytes, open.planned_parts());
+  if (std::ranges::mismatch(open.parts(), parts, {}, &model::part::hash, &model::part::hash).in1 !=
+      open.parts().end()) {
+    return false;
+  }
+  if (open_takes_bands(match, base, arrived) && secure(base)) {
+    commit(match.id(), close_as(match, base, parts), sealed(201, open.number()));
+  }
+  return true;
+}
+
+bool sealing::open_takes_bands(const match_metadata& match, const blob& so_far,
+                               const arrived_parts& arrived) {
+  const video_head& head = match.video();
+  const encoder_run* run = encoder::find_run(head.encoders(), head.encoders().open_run());
+  const bool multiplex = run != nullptr && encoder::is_multiplex(*run);
+  return takes_bands(
+      match, {multiplex ? run->init().hash() : head.init().hash(), multiplex, so_far, arrived.verifier},
+      [this](const publish_result& refusal) { answer(refusal); });
+}
+
+}  // namespace touchline::origin

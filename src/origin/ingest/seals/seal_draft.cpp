@@ -1,0 +1,212 @@
+#include "origin/ingest/seals/seal_draft.h"
+
+#include <limits>
+
+#include <algorithm>
+
+#include "feed/follower.h"
+#include "origin/encoder/listings.h"
+#include "origin/metadata/fingerprints.h"
+#include "origin/metadata/stretch_times.h"
+#include "overlay/hls/part_tags.h"
+#include "overlay/hls/playlists.h"
+#include "overlay/match/timed_figures.h"
+
+namespace touchline::origin {
+namespace {
+
+/// A little longer than the sites keep a segment, so that they never ask for one that is gone.
+constexpr millis kept_ms = feed::retention_ms + 10'000;
+constexpr segment_number max_kept_seals = 4096;
+
+/// An encoder's own times wander and step, as the origins learn its delay. Players place parts by their
+/// dates, and lose video if those are even a millisecond off the media. So dates keep to the media until a
+/// discontinuity.
+millis date_offset_ms(const video_head& head, const model::seal& sealed) {
+  const previous_segment& previous = head.previous();
+  if (sealed.planned_parts() == 0 || head.encoders().sealed_run() == 0 || head.next() == 0 ||
+      sealed.discontinuities() != previous.discontinuities()) {
+    return 0;
+  }
+  return previous.time_ms() + previous.date_offset_ms() + previous.duration_ms() - sealed.time_ms();
+}
+
+model::seal make_seal(const video_head& head, const seal_facts& facts, const event_applier::result& applied) {
+  const segment_position& place = facts.segment.place;
+  model::seal sealed;
+  sealed.set_match(head.info().id());
+  sealed.set_number(head.next());
+  sealed.set_time_ms(place.time_ms);
+  sealed.set_feed_seq(applied.feed_seq);
+  sealed.set_figures(applied.figures);
+  sealed.set_base_hash(facts.segment.hash);
+  sealed.set_init_hash(head.init().hash());
+  sealed.set_discontinuities(head.has_open()
+                                 ? head.open().discontinuities()
+                                 : head.previous().discontinuities() + (place.break_cause.empty() ? 0 : 1));
+  sealed.set_sealed_ms(facts.now_ms);
+  sealed.set_duration_ms(
+      static_cast<std::uint32_t>(place.timing ? place.timing->duration_ms : segment_period_ms));
+  sealed.set_timescale(place.timing ? head.init().timescale() : 1000);
+  sealed.set_media_time(place.timing ? place.timing->presentation_time
+                                     : static_cast<std::uint64_t>(place.time_ms));
+  sealed.set_peak_bits_per_s(std::max(head.previous().peak_bits_per_s(),
+                                      overlay::bits_per_s(facts.segment.bytes, sealed.duration_ms())));
+  sealed.set_target_duration_s(head.previous().target_duration_s() != 0
+                                   ? head.previous().target_duration_s()
+                                   : overlay::choose_target_duration_s(head.info().choices(),
+                                                                       sealed.duration_ms(),
+                                                                       place.timing.has_value()));
+  sealed.mutable_tracks()->Assign(facts.segment.tracks.begin(), facts.segment.tracks.end());
+  *sealed.mutable_sponsors() = head.info().choices().sponsor_records();
+  sealed.mutable_parts()->Add(facts.segment.parts.begin(), facts.segment.parts.end());
+  sealed.set_planned_parts(facts.segment.planned_parts);
+  sealed.set_date_offset_ms(date_offset_ms(head, sealed));
+  sealed.set_part_target_ms(head.previous().part_target_ms() != 0 || facts.segment.opens || !place.timing
+                                ? head.previous().part_target_ms()
+                                : overlay::choose_part_target_ms(sealed));
+  sealed.set_caption_channels(head.previous().caption_channels() | place.caption_channels);
+  return sealed;
+}
+
+previous_segment as_previous(const model::seal& sealed, const segment_position& place) {
+  previous_segment previous;
+  previous.set_time_ms(sealed.time_ms());
+  previous.set_date_offset_ms(sealed.date_offset_ms());
+  previous.set_part_target_ms(sealed.part_target_ms());
+  previous.set_caption_channels(sealed.caption_channels());
+  previous.set_feed_seq(sealed.feed_seq());
+  previous.set_banners(overlay::banner_queue(sealed.figures()));
+  previous.set_base_hash(sealed.base_hash());
+  previous.set_init_hash(sealed.init_hash());
+  previous.set_duration_ms(sealed.duration_ms());
+  previous.set_discontinuities(sealed.discontinuities());
+  previous.set_peak_bits_per_s(sealed.peak_bits_per_s());
+  previous.set_target_duration_s(sealed.target_duration_s());
+  if (place.timing) {
+    previous.set_decode_start(place.timing->decode_time);
+    previous.set_decode_end(place.timing->decode_time + place.timing->duration);
+  }
+  return previous;
+}
+
+/// Age is the media that has followed, so neither a stall nor a wrong clock erases anything.
+segment_number first_kept(const match_metadata& match, const model::seal& newest) {
+  segment_number first = newest.number();
+  for (millis behind_ms = 0; first > match.video().first() && newest.number() - first + 1 < max_kept_seals;
+       --first) {
+    const auto stored = match.seal(first - 1);
+    behind_ms += stored ? stored->sealed().duration_ms() : 0;
+    if (behind_ms > kept_ms) {
+      break;
+    }
+  }
+  return first;
+}
+
+void expire_segments(const match_metadata& match, const model::seal& newest, video_head& head,
+                     transaction& work) {
+  head.mutable_open_segment_page()->append(segment_fingerprint(newest.base_hash(), newest.time_ms()));
+  if (head.next() % segments_a_page == 0) {
+    work.puts.emplace_back(
+        key_of(record::segment_fingerprints, match.id(), newest.number() / segments_a_page),
+        head.open_segment_page());
+    head.clear_open_segment_page();
+  }
+  if (const segment_number first = first_kept(match, newest); first > head.first()) {
+    work.erases.push_back(range_of(record::seal, match.id(), head.first(), first));
+    head.set_first(first);
+  }
+}
+
+void expire_events(const match_metadata& match, const event_applier::result& applied, video_head& head,
+                   transaction& work) {
+  if (applied.event_pages.empty()) {
+    return;
+  }
+  for (const std::string& page : applied.event_pages) {
+    work.puts.emplace_back(
+        key_of(record::event_fingerprints, match.id(), head.fingerprinted_events() / events_a_page), page);
+    head.set_fingerprinted_events(head.fingerprinted_events() + events_a_page);
+  }
+  const batch& boundary = match.batch_with(head.fingerprinted_events());
+  const std::uint64_t dropped =
+      boundary.last == head.fingerprinted_events() ? boundary.last : boundary.first - 1;
+  if (dropped > head.dropped_events()) {
+    work.erases.push_back(range_of(record::batch, match.id(), head.dropped_events() + 1, dropped + 1));
+    head.set_dropped_events(dropped);
+  }
+}
+
+}  // namespace
+
+transaction seal_next(const match_metadata& match, video_head head, const seal_facts& facts,
+                      const event_applier::result& applied) {
+  stored_seal stored;
+  stored.set_sealed_by(facts.signature);
+  model::seal& sealed = *stored.mutable_sealed() = make_seal(head, facts, applied);
+  if (!head.has_open()) {  // the first part fixes what a segment shows
+    sealed.set_figures(overlay::timed_figures(applied.figures, sealed.time_ms(), head.previous().banners(),
+                                              head.previous().feed_seq()));
+  }
+
+  transaction work;
+  head.set_snapshot(applied.snapshot);
+  if (!overlay::parts_fit_target(sealed)) {
+    encoder::add_left_out(*head.mutable_encoders(), {"parts longer than the match's first"});
+  }
+  if (facts.segment.opens) {
+    *head.mutable_open() = sealed;
+    head.mutable_previous()->set_feed_seq(sealed.feed_seq());
+  } else {
+    head.clear_open();
+    head.set_next(sealed.number() + 1);
+    time_stretches(head, std::exchange(*head.mutable_previous(), as_previous(sealed, facts.segment.place)));
+    work.puts.emplace_back(key_of(record::seal, match.id(), sealed.number()), stored.SerializeAsString());
+    expire_segments(match, sealed, head, work);
+  }
+  expire_events(match, applied, head, work);
+  return replace_head(match, head, std::move(work));
+}
+
+transaction close_segment(const match_metadata& match, video_head head, const seal_facts& facts) {
+  const event_applier::result shown{.valid = true,
+                                    .feed_seq = head.open().feed_seq(),
+                                    .snapshot = head.snapshot(),
+                                    .figures = head.open().figures()};
+  return seal_next(match, std::move(head), facts, shown);
+}
+
+transaction replace_head(const match_metadata& match, const video_head& head, transaction along_with) {
+  const std::string key = key_of(record::video_head, match.id());
+  along_with.conditions.push_back({key, match.video_at()});
+  along_with.puts.emplace_back(key, head.SerializeAsString());
+  return along_with;
+}
+
+bool is_retired(const video_head& head) {
+  return head.retired() && head.first() == head.next();  // a79dc75 kept the last segment
+}
+
+transaction retire(const match_metadata& match, video_head head) {
+  head.set_retired(true);
+  head.set_first(head.next());
+  head.set_dropped_events(match.stored_through());
+  head.clear_snapshot();
+  head.clear_encoders();
+  head.mutable_init()->clear_hash();
+  event_head events;
+  events.set_stored_through(match.stored_through());
+
+  // Writing the event head too makes a batch that is on its way lose its race.
+  const std::string events_key = key_of(record::event_head, match.id());
+  transaction work = replace_head(match, head);
+  work.conditions.push_back({events_key, match.events_at()});
+  work.puts.emplace_back(events_key, events.SerializeAsString());
+  for (const record kind : {record::seal, record::batch, record::event_fingerprints}) {
+    work.erases.push_back(range_of(kind, match.id(), 0, std::numeric_limits<std::uint64_t>::max()));
+  }
+  return work;
+}
+
+}  // namespace touchline::origin

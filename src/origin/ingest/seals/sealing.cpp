@@ -1,0 +1,83 @@
+#include "origin/ingest/seals/sealing.h"
+
+#include <fmt/format.h>
+
+#include "util/log.h"
+#include "util/metrics.h"
+
+namespace touchline::origin {
+namespace {
+
+prometheus::Counter& discontinuities(std::string_view cause) {
+  return util::counter("touchline_discontinuities_total",
+                       "Segments that did not carry on from the one before", {{"cause", std::string(cause)}});
+}
+
+void report_discontinuity(const std::string& match, segment_number number, std::string_view cause) {
+  discontinuities(cause).Increment();
+  log::warn("discontinuity", {{"match", match}, {"segment", number}, {"cause", cause}});
+}
+
+}  // namespace
+
+publish_result sealed(int status, std::uint64_t number) {
+  return {status, fmt::format(R"({{"segment":{}}})", number)};
+}
+
+publish_result match_has_ended(const match_metadata& match) {
+  return {409, "The match has ended. Publish to a new match.", match.video().next()};
+}
+
+void sealing::register_metrics() {
+  closing::register_metrics();
+  for (const char* cause : {"encoder_restarted", "encoder_switched", "new_init", "numbers_skipped",
+                            "long_segment", "timestamps_jumped"}) {
+    discontinuities(cause);
+  }
+}
+
+void sealing::seal(const match_metadata& match, video_head head, const segment_facts& segment,
+                   std::function<void()> on_sealed) {
+  if (match.video().has_open()) {
+    close_short(match);
+    return;
+  }
+  const std::uint64_t feed_seq = prefix_for(match, segment.place.time_ms);
+  const bool closed = feed_seq < match.loaded_through();
+  if (!closed && match.loaded_through() < events_at_conflict().value_or(match.stored_through())) {
+    return;
+  }
+  std::optional<unchanged> no_new_events;
+  if (!closed && !events_at_conflict()) {
+    no_new_events = {key_of(record::event_head, match.id()), match.events_at()};
+  }
+  auto on_held = [this, number = head.next(), cause = segment.place.break_cause,
+                  on_sealed = std::move(on_sealed)] {
+    if (!cause.empty()) {
+      report_discontinuity(match_name(), number, cause);
+    }
+    if (on_sealed) {
+      on_sealed();
+    }
+  };
+  auto write = [this, &match, head = std::move(head), segment, no_new_events, on_held = std::move(on_held),
+                from = match.video_at()](const event_applier::result& applied) {
+    if (match.video_at() != from) {
+      return;
+    }
+    if (!applied.valid) {
+      answer({500, "This release cannot read the match's stored state. Run the release that wrote it."});
+      return;
+    }
+    transaction work = seal_next(match, head, {segment, cluster_time_ms(), signature()}, applied);
+    if (no_new_events) {
+      work.conditions.push_back(*no_new_events);
+    }
+    commit(match.id(), std::move(work), sealed(201, head.next()), on_held);
+  };
+  compute(context().video_worker,
+          event_applier::for_seal(match, context().checkpoints.nearest(match, feed_seq), feed_seq),
+          then(std::move(write)));
+}
+
+}  // namespace touchline::origin

@@ -1,0 +1,151 @@
+#include "origin/ingest/uploads/encoder_request.h"
+
+#include <array>
+
+#include "origin/encoder/parts.h"
+#include "origin/ingest/uploads/encoder_requests.h"
+#include "util/json.h"
+#include "util/log.h"
+#include "util/metrics.h"
+
+namespace touchline::origin {
+namespace {
+
+using encoder::drop_cause;
+
+constexpr int remembered_requests = 64;
+/// In the order of `drop_cause`.
+constexpr std::array drop_cause_names{"standby", "no_video", "too_late", "no_init"};
+
+prometheus::Counter& drops(const char* cause) {
+  return util::counter("touchline_encoder_segments_dropped_total",
+                       "Segments uploaded under hls/ that viewers do not get", {{"cause", cause}});
+}
+
+}  // namespace
+
+publish_result refusal_for(drop_cause cause) {
+  switch (cause) {
+    case drop_cause::standby:
+      return {409,
+              "Another encoder is live on this match. This one stands by, and takes over if that one stops."};
+    case drop_cause::no_video:
+      return {409, "No video has come to go with this audio. Send both from one encoder."};
+    case drop_cause::too_late:
+      return {409, "Later segments have been published without this one. Check the path from the encoder."};
+    case drop_cause::no_init:
+      break;
+  }
+  return {
+      409,
+      "No initialisation segment that fits this segment has arrived. Restart the encoder, and give ffmpeg "
+      "-hls_fmp4_init_resend 1."};
+}
+
+void put_in_force(video_head& head, const encoder_init& init) {
+  const encoder_init& first = init.members().empty() ? init : init.members(0);
+  set_init(head, first.hash(),
+           {.track_id = first.track_id(),
+            .timescale = first.timescale(),
+            .default_sample_duration = first.default_sample_duration()});
+}
+
+publish_result encoder_request::accepted(int status) const {
+  return {status, util::dump({{"match", match_name()}})};
+}
+
+encoder_request::dropped_segments encoder_request::settle(video_head& head) const {
+  return encoder::settle(*head.mutable_encoders(), cluster_time_ms());
+}
+
+void encoder_request::save(const match_metadata& match, video_head head, const dropped_segments& dropped,
+                           const publish_result& result) {
+  sign(head, result);
+  commit(match.id(), replace_head(match, head), result, [this, dropped] { report(dropped); });
+}
+
+bool encoder_request::seal_if_due(const match_metadata& match, video_head head,
+                                  const dropped_segments& dropped, std::uint64_t id, const blob* first_part) {
+  encoder_state& state = *head.mutable_encoders();
+  const auto due = encoder::take_due_segment(state, cluster_time_ms());
+  const auto is_own = [id](const encoder::taken_segment& each) { return each.segment.id() == id; };
+  // Players learn of another init from a whole segment.
+  if (!due || std::ranges::none_of(due->tracks.taken, is_own) ||
+      (first_part != nullptr && due->init.hash() != head.init().hash())) {
+    return false;
+  }
+  if (!all_take_bands(match, state, due->tracks)) {
+    return true;
+  }
+  sign(head, sealed(201, head.next()));
+  put_in_force(head, due->init);
+  segment_facts segment{due->segment.hash(), due->segment.size(), place_uploaded(head, *due),
+                        due->tracks.tracks};
+  if (const std::uint32_t planned = due->segment.planned_parts();
+      planned != 0 && encoder::is_one_stream(state)) {
+    const shared_bytes bytes = first_part != nullptr ? first_part->bytes : bytes_of({segment.hash});
+    if (!bytes) {
+      return true;
+    }
+    segment.parts = describe_parts(head, *bytes, planned);
+    segment.planned_parts = planned;
+    segment.opens = first_part != nullptr;
+    state.set_open_run(segment.opens ? state.active_run() : 0);
+  }
+  seal(match, std::move(head), segment, [this, dropped] { report(dropped); });
+  return true;
+}
+
+bool encoder_request::all_take_bands(const match_metadata& match, const encoder_state& state,
+                                     const encoder::track_set& tracks) {
+  return std::ranges::all_of(tracks.taken, [&](const encoder::taken_segment& taken) {
+    const encoder_run& run = *encoder::find_run(state, taken.segment.run());
+    return encoder::is_separate_audio(state, run.init()) ||
+           taken.segment.verified_init() == run.init().hash() ||
+           takes_bands(match, {run.init().hash(), encoder::is_multiplex(run), {taken.segment.hash()}},
+                       [&](const publish_result& refusal) { unstage(match, taken.segment, refusal); });
+  });
+}
+
+void encoder_request::step(const match_metadata& match) {
+  if (std::ranges::count(match.video().encoders().requests(), signature()) > 0) {
+    answer(outcome_);
+  } else {
+    update(match);
+  }
+}
+
+void encoder_request::unstage(const match_metadata& match, const staged_segment& segment,
+                              const publish_result& refusal) {
+  log::warn("a staged segment was dropped",
+            {{"match", match_name()}, {"path", segment.path()}, {"cause", refusal.text}});
+  video_head head = match.video();
+  auto& staged = *head.mutable_encoders()->mutable_staged();
+  staged.erase(std::remove_if(staged.begin(), staged.end(),
+                              [&segment](const auto& each) { return each.id() == segment.id(); }),
+               staged.end());
+  save(match, std::move(head), {}, refusal);
+}
+
+void encoder_request::sign(video_head& head, const publish_result& result) {
+  outcome_ = result;
+  head.mutable_encoders()->add_requests(signature());
+  encoder::keep_last(*head.mutable_encoders()->mutable_requests(), remembered_requests);
+}
+
+void encoder_request::report(const dropped_segments& dropped) const {
+  for (const encoder::dropped_segment& segment : dropped) {
+    drops(drop_cause_names.at(static_cast<std::size_t>(segment.cause))).Increment();
+    if (segment.id != signature()) {  // this request's own refusal is logged with its answer
+      log::warn(
+          "a staged segment was dropped",
+          {{"match", match_name()}, {"path", segment.path}, {"cause", refusal_for(segment.cause).text}});
+    }
+  }
+}
+
+void register_encoder_metrics() {
+  std::ranges::for_each(drop_cause_names, drops);
+}
+
+}  // namespace touchline::origin

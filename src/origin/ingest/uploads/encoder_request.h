@@ -1,0 +1,47 @@
+// What the requests of encoder_requests.h share. Each works on a copy of the video head, and writes it back
+// by compare-and-set.
+#pragma once
+
+#include "origin/encoder/staging.h"
+#include "origin/encoder/tracks.h"
+#include "origin/ingest/seals/sealing.h"
+
+namespace touchline::origin {
+
+publish_result refusal_for(encoder::drop_cause cause);
+
+/// Of a multiplex, its first track's.
+void put_in_force(video_head& head, const encoder_init& init);
+
+class encoder_request : public sealing {
+ public:
+  using sealing::sealing;
+
+ protected:
+  using dropped_segments = std::vector<encoder::dropped_segment>;
+
+  /// As operation::step(), but never after this request's own write.
+  virtual void update(const match_metadata& match) = 0;
+
+  [[nodiscard]] millis arrived_ms() const { return cluster_time_ms() - age_ms(); }
+  [[nodiscard]] publish_result accepted(int status) const;
+  dropped_segments settle(video_head& head) const;
+  void save(const match_metadata& match, video_head head, const dropped_segments& dropped,
+            const publish_result& result);
+  /// Seals the segment with this id, if it is the one that is due. `first_part` is for a segment of which
+  /// that is all that has come, and which is left open.
+  bool seal_if_due(const match_metadata& match, video_head head, const dropped_segments& dropped,
+                   std::uint64_t id, const blob* first_part = nullptr);
+
+ private:
+  void step(const match_metadata& match) final;
+  bool all_take_bands(const match_metadata& match, const encoder_state& state,
+                      const encoder::track_set& tracks);
+  void unstage(const match_metadata& match, const staged_segment& segment, const publish_result& refusal);
+  void sign(video_head& head, const publish_result& result);
+  void report(const dropped_segments& dropped) const;
+
+  publish_result outcome_;  // of its latest write, whose answer may be lost
+};
+
+}  // namespace touchline::origin

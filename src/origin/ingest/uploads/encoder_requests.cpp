@@ -1,0 +1,201 @@
+#include "origin/ingest/uploads/encoder_requests.h"
+
+#include "media/multiplex.h"
+#include "origin/encoder/anchor.h"
+#include "origin/encoder/inits.h"
+#include "origin/encoder/listings.h"
+#include "origin/ingest/uploads/encoder_request.h"
+#include "overlay/hls/playlists.h"
+#include "pixels/verification.h"
+#include "util/json.h"
+
+namespace touchline::origin {
+namespace {
+
+class init_upload final : public encoder_request {
+ public:
+  init_upload(const publishing_context& context, std::string name, init_label label, std::string bytes)
+      : encoder_request(context, std::move(name)),
+        label_(std::move(label)),
+        init_(blob::of(std::move(bytes))) {
+    if (std::vector tracks =
+            label_.multiplex ? media::split_init(*init_.bytes) : std::vector<media::separate_init>();
+        tracks.size() > 1) {
+      for (media::separate_init& track : tracks) {
+        members_.push_back({track.id_in_multiplex, blob::of(std::move(track.bytes))});
+      }
+    }
+  }
+
+ private:
+  struct member {
+    std::uint32_t id = 0;
+    blob init;
+  };
+
+  void update(const match_metadata& match) override {
+    video_head head = match.video();
+    const bool known = std::ranges::count(head.encoders().inits(), init_.hash, &encoder_init::hash) > 0;
+    if (head.info().ended_ms() != 0) {
+      answer(known ? accepted(200) : match_has_ended(match));
+    } else if (const auto unfit = unfitness(head.info().choices())) {
+      answer({422, *unfit});
+    } else if ((known || secure(init_)) &&
+               std::ranges::all_of(members_, [this](const member& each) { return secure(each.init); })) {
+      const encoder_init init = describe(head.info().choices());
+      encoder::add_init(*head.mutable_encoders(), init);
+      if (!members_.empty() && init.members_size() < init.track_ids_size()) {
+        encoder::add_left_out(*head.mutable_encoders(), {"tracks that are neither video nor sound"});
+      }
+      if (next_number(head) == 0 && !encoder::is_separate_audio(head.encoders(), init)) {
+        put_in_force(head, init);  // for viewers who join before the first segment
+      }
+      const dropped_segments dropped = settle(head);
+      save(match, head, dropped, accepted(known ? 200 : 201));
+    }
+  }
+
+  [[nodiscard]] std::optional<std::string> unfitness(const model::catalogue& choices) const {
+    if (std::ssize(members_) > encoder::max_tracks) {
+      return "This initialisation segment has more than 16 tracks. Send fewer.";
+    }
+    for (const member& each : members_.empty() ? std::vector{member{.init = init_}} : members_) {
+      const auto info = media::read_init(*each.init.bytes);
+      if (!info || !media::read_init(*init_.bytes)) {
+        return "This initialisation segment describes no track. Give ffmpeg -hls_segment_type fmp4.";
+      }
+      if (auto unfit =
+              choices.pixels() && info->video ? pixels::check_init(*each.init.bytes) : std::nullopt) {
+        return unfit;
+      }
+    }
+    return std::nullopt;
+  }
+
+  /// Pictures have the size at which viewers get them.
+  [[nodiscard]] encoder_init describe(const model::catalogue& choices) const {
+    const auto as_served = [&choices](const blob& init) {
+      return encoder::describe_init(
+          init.hash,
+          media::read_init(*overlay::served_init(choices, init.bytes)).value_or(media::init_info{}));
+    };
+    encoder_init init =
+        members_.empty()
+            ? as_served(init_)
+            : encoder::describe_init(init_.hash, media::read_init(*init_.bytes).value_or(media::init_info{}));
+    init.set_path(label_.path);
+    init.set_arrived_ms(arrived_ms());
+    auto language = label_.languages.begin();
+    for (const member& each : members_) {
+      encoder_init& track = *init.add_members() = as_served(each.init);
+      track.set_track_id(each.id);
+      track.clear_track_ids();
+      if (!track.video() && language != label_.languages.end()) {
+        track.set_language(language->empty() ? track.language() : *language);
+        ++language;
+      }
+    }
+    return init;
+  }
+
+  init_label label_;
+  blob init_;
+  std::vector<member> members_;  // of a multiplex
+};
+
+/// Its end does not end the match: a stopped encoder writes one too, and may be started again.
+class playlist_upload final : public encoder_request {
+ public:
+  /// False if it says nothing new.
+  using addition = std::function<bool(encoder_state&, millis arrived_ms)>;
+
+  playlist_upload(const publishing_context& context, std::string name, addition add)
+      : encoder_request(context, std::move(name)), add_(std::move(add)) {}
+
+ private:
+  void update(const match_metadata& match) override {
+    video_head head = match.video();
+    if (head.info().ended_ms() == 0 && add_(*head.mutable_encoders(), arrived_ms())) {
+      const dropped_segments dropped = settle(head);
+      save(match, head, dropped, accepted(200));
+    } else {
+      answer(accepted(200));
+    }
+  }
+
+  addition add_;
+};
+
+class delay_correction final : public encoder_request {
+ public:
+  delay_correction(const publishing_context& context, std::string name, millis delay_ms)
+      : encoder_request(context, std::move(name)), delay_ms_(delay_ms) {}
+
+ private:
+  void update(const match_metadata& match) override {
+    video_head head = match.video();
+    if (head.info().ended_ms() != 0) {
+      answer(match_has_ended(match));
+    } else if (!refuse_if_late(match)) {
+      encoder::correct_delay(*head.mutable_encoders(), delay_ms_);
+      save(match, head, {}, {200, util::dump({{"match", match_name()}, {"delay_ms", delay_ms_}})});
+    }
+  }
+
+  millis delay_ms_;
+};
+
+class staged_sealing final : public encoder_request {
+ public:
+  staged_sealing(const publishing_context& context, std::string name, std::uint64_t id)
+      : encoder_request(context, std::move(name)), id_(id) {}
+
+ private:
+  void update(const match_metadata& match) override {
+    video_head head = match.video();
+    const dropped_segments dropped = settle(head);
+    if (head.info().ended_ms() != 0 || !seal_if_due(match, std::move(head), dropped, id_)) {
+      answer(accepted(200));
+    }
+  }
+
+  std::uint64_t id_;
+};
+
+}  // namespace
+
+submission upload_init(const publish_queue& at, std::string name, init_label label, std::string bytes) {
+  const std::size_t size = bytes.size();
+  return {std::make_shared<init_upload>(at.context(), std::move(name), std::move(label), std::move(bytes)),
+          lane::video, size, encoder_timeout_ms};
+}
+
+submission upload_playlist(const publish_queue& at, std::string name, std::string path,
+                           media::hls_playlist playlist) {
+  auto add = [path = std::move(path), playlist = std::move(playlist)](encoder_state& state,
+                                                                      millis arrived_ms) {
+    return encoder::add_playlist(state, path, playlist, arrived_ms);
+  };
+  return {std::make_shared<playlist_upload>(at.context(), std::move(name), std::move(add)), lane::video, 0,
+          encoder_timeout_ms};
+}
+
+submission upload_manifest(const publish_queue& at, std::string name, std::string path,
+                           std::vector<media::dash_representation> manifest) {
+  auto add = [path = std::move(path), manifest = std::move(manifest)](encoder_state& state,
+                                                                      millis arrived_ms) {
+    return encoder::add_manifest(state, path, manifest, arrived_ms);
+  };
+  return {std::make_shared<playlist_upload>(at.context(), std::move(name), std::move(add)), lane::video, 0,
+          encoder_timeout_ms};
+}
+
+submission correct_delay(const publish_queue& at, std::string name, millis delay_ms) {
+  return {std::make_shared<delay_correction>(at.context(), std::move(name), delay_ms), lane::edits};
+}
+
+submission seal_staged(const publish_queue& at, std::string name, std::uint64_t staged_id) {
+  return {std::make_shared<staged_sealing>(at.context(), std::move(name), staged_id), lane::staged};
+}
+
+}  // namespace touchline::origin

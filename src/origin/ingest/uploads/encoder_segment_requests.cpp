@@ -1,0 +1,238 @@
+// An encoder's media segments, and the parts of one.
+#include "media/parts.h"
+#include "origin/encoder/inits.h"
+#include "origin/encoder/listings.h"
+#include "origin/encoder/parts.h"
+#include "origin/encoder/runs.h"
+#include "origin/ingest/uploads/encoder_request.h"
+#include "origin/ingest/uploads/encoder_requests.h"
+#include "pixels/verification.h"
+#include "util/bytes.h"
+
+namespace touchline::origin {
+namespace {
+
+using encoder::drop_cause;
+
+/// One that came by PUT /init serves an encoder too.
+void adopt_init_in_force(video_head& head, const staged_segment& segment) {
+  const init_record& in_force = head.init();
+  const auto has_it = [&in_force](const encoder_init& init) {
+    return init.hash() == in_force.hash() ||
+           std::ranges::count(init.members(), in_force.hash(), &encoder_init::hash) > 0;
+  };
+  if (in_force.timescale() == 0 || std::ranges::any_of(head.encoders().inits(), has_it)) {
+    return;
+  }
+  const media::init_info info{
+      .track_id = in_force.track_id(),
+      .timescale = in_force.timescale(),
+      .default_sample_duration = in_force.default_sample_duration(),
+      .video = std::ranges::any_of(segment.tracks(), &encoder_track::has_delta_frames)};
+  encoder::add_init(*head.mutable_encoders(), encoder::describe_init(in_force.hash(), info));
+}
+
+/// Brings a segment, or as much of one as has come.
+class media_upload : public encoder_request {
+ public:
+  media_upload(const publishing_context& context, std::string name, const segment_label& label, blob bytes,
+               arrived_parts arrived)
+      : encoder_request(context, std::move(name)),
+        base_(std::move(bytes)),
+        arrived_(std::move(arrived)),
+        left_out_(label.left_out),
+        init_name_(label.init_name),
+        segment_(encoder::describe_segment(base_.hash, *base_.bytes)) {
+    segment_.set_id(signature());
+    segment_.set_path(label.path);
+    segment_.set_origin(context.view.self());
+    if (label.delay_ms) {
+      segment_.set_delay_ms(*label.delay_ms);
+    }
+    if (label.captured_ms) {
+      segment_.set_captured_ms(*label.captured_ms);
+    }
+    if (const auto parts = media::split_parts(*base_.bytes, arrived_.planned); !parts.empty()) {
+      segment_.set_planned_parts(arrived_.planned);
+      segment_.set_first_part_hash(util::sha256(parts.front()));
+    }
+  }
+
+ protected:
+  [[nodiscard]] const blob& base() const { return base_; }
+  [[nodiscard]] const arrived_parts& arrived() const { return arrived_; }
+  [[nodiscard]] const staged_segment& segment() const { return segment_; }
+
+  /// As after a restore from a backup. No other encoder's init must be guessed for it then.
+  [[nodiscard]] bool lacks_named_init(const encoder_state& state) const {
+    const std::string path = std::string(encoder::folder_of(segment_.path())) + init_name_;
+    return !init_name_.empty() && std::ranges::count(state.inits(), path, &encoder_init::path) == 0;
+  }
+
+  dropped_segments stage(video_head& head) {
+    adopt_init_in_force(head, segment_);
+    encoder::add_left_out(*head.mutable_encoders(), left_out_);
+    segment_.set_arrived_ms(arrived_ms());
+    segment_.set_staged_ms(cluster_time_ms());
+    *head.mutable_encoders()->add_staged() = segment_;
+    return settle(head);
+  }
+
+  /// Its encoder can only be told now. A segment whose init is not known yet is verified when it is due,
+  /// and so is sound, whose picture may be yet to come.
+  bool fits_its_run(const match_metadata& match, encoder_state& state) {
+    const auto own = std::ranges::find(*state.mutable_staged(), signature(), &staged_segment::id);
+    const encoder_run* run = encoder::find_run(state, own->run());
+    if (run == nullptr || run->init_guessed() || run->init().hash().empty() || !run->init().video() ||
+        (!run->has_sealed() && run->spans_size() == 1 && encoder::shares_folder(state, own->path()))) {
+      return true;
+    }
+    own->set_verified_init(run->init().hash());
+    return takes_bands(match, {run->init().hash(), encoder::is_multiplex(*run), base_, arrived_.verifier},
+                       [this](const publish_result& unfit) { answer(unfit); });
+  }
+
+ private:
+  blob base_;
+  arrived_parts arrived_;
+  std::set<std::string> left_out_;
+  std::string init_name_;
+  staged_segment segment_;
+};
+
+class segment_upload final : public media_upload {
+ public:
+  using media_upload::media_upload;
+
+ private:
+  void update(const match_metadata& match) override {
+    const encoder_state& stored = match.video().encoders();
+    if (segment().planned_parts() != 0 && !match.has_all_seals()) {
+      return;  // only the seals can tell a repeat from the rest of a segment that closed short
+    }
+    if (segment().tracks().empty()) {
+      answer({422, "This fMP4 segment is damaged, or lacks a tfdt box. Give ffmpeg -hls_segment_type fmp4."});
+    } else if (match.video().info().ended_ms() != 0) {
+      answer(encoder::run_with(stored, segment()) != nullptr && parts_kept(match) == 0
+                 ? accepted(200)
+                 : match_has_ended(match));
+    } else if (const auto unfit = match.video().info().choices().pixels()
+                                      ? pixels::check_slices(*base().bytes)
+                                      : std::nullopt) {
+      answer({422, *unfit});
+    } else if (lacks_named_init(stored)) {
+      answer_if_fresh({412, "The init that Touchline-Init names is not here. Send it, and go on."});
+    } else if (stored.open_run() != 0 && close_open(match, base(), arrived())) {
+      return;
+    } else if (const encoder_run* original = second_copy_of(stored)) {
+      answer(outcome_of_repeat(match, *original));
+    } else if (stored.staged_size() < encoder::max_staged_segments || has_room_once_settled(match.video())) {
+      keep(match);
+    }
+  }
+
+  /// A segment in parts goes to two origins at once, and the slower needs no write to know it for a repeat.
+  [[nodiscard]] const encoder_run* second_copy_of(const encoder_state& state) const {
+    const encoder_run* run = segment().planned_parts() != 0 && segment().first_sequence() > 1
+                                 ? encoder::run_with(state, segment())
+                                 : nullptr;
+    return run != nullptr && run->id() == state.active_run() && run->newest().path() == segment().path()
+               ? run
+               : nullptr;
+  }
+
+  /// 0 unless it has been sealed without its last parts.
+  [[nodiscard]] int parts_kept(const match_metadata& match) const {
+    for (segment_number number = match.video().next();
+         segment().planned_parts() != 0 && number > match.video().first(); --number) {
+      const auto stored = match.seal(number - 1);
+      if (stored && !stored->sealed().parts().empty() &&
+          stored->sealed().parts(0).hash() == segment().first_part_hash()) {
+        return stored->sealed().base_hash() == base().hash ? 0 : stored->sealed().parts_size();
+      }
+    }
+    return 0;
+  }
+
+  [[nodiscard]] bool has_room_once_settled(video_head head) const {
+    settle(head);
+    return head.encoders().staged_size() < encoder::max_staged_segments;
+  }
+
+  void keep(const match_metadata& match) {
+    video_head head = match.video();
+    const dropped_segments dropped = stage(head);
+    if (const auto own = std::ranges::find(dropped, signature(), &encoder::dropped_segment::id);
+        own != dropped.end()) {
+      save(match, head, dropped, refusal_for(own->cause));
+    } else if (fits_its_run(match, *head.mutable_encoders()) && secure(base()) &&
+               !seal_if_due(match, head, dropped, signature())) {
+      save(match, head, dropped, outcome_of_staging(match, head.encoders()));
+    }
+  }
+
+  [[nodiscard]] publish_result outcome_of_staging(const match_metadata& match,
+                                                  const encoder_state& state) const {
+    const auto own = std::ranges::find(state.staged(), signature(), &staged_segment::id);
+    const encoder_run* original = own->duplicate() ? encoder::run_with(state, segment()) : nullptr;
+    return original == nullptr ? publish_result{201, R"({"staged":true})"}
+                               : outcome_of_repeat(match, *original);
+  }
+
+  [[nodiscard]] publish_result outcome_of_repeat(const match_metadata& match,
+                                                 const encoder_run& original) const {
+    if (const int kept = parts_kept(match); kept > 0) {
+      return {
+          409,
+          "This segment closed short, as the rest of its parts did not come in time. Go on with the next.",
+          std::nullopt, kept};
+    }
+    return original.standby() && !original.has_sealed() ? refusal_for(drop_cause::standby) : accepted(200);
+  }
+};
+
+/// Its base is the first part. If it cannot be sealed it is passed over, and the whole segment will bring it.
+class part_upload final : public media_upload {
+ public:
+  using media_upload::media_upload;
+
+ private:
+  void update(const match_metadata& match) override {
+    if (!extend_open(match, arrived()) && !open(match)) {
+      answer_if_fresh(accepted(200));
+    }
+  }
+
+  bool open(const match_metadata& match) {
+    if (arrived().parts.size() > 1 || match.video().info().ended_ms() != 0 ||
+        lacks_named_init(match.video().encoders())) {
+      return false;
+    }
+    video_head head = match.video();
+    const dropped_segments dropped = stage(head);
+    return encoder::may_open(*head.mutable_encoders(), signature()) &&
+           (!fits_its_run(match, *head.mutable_encoders()) || !secure(base()) ||
+            seal_if_due(match, head, dropped, signature(), &base()));
+  }
+};
+
+}  // namespace
+
+submission upload_segment(const publish_queue& at, std::string name, const segment_label& label,
+                          std::string bytes, arrived_parts arrived) {
+  const std::size_t size = bytes.size();
+  return {std::make_shared<segment_upload>(at.context(), std::move(name), label, blob::of(std::move(bytes)),
+                                           std::move(arrived)),
+          lane::video, size, encoder_timeout_ms};
+}
+
+submission upload_part(const publish_queue& at, std::string name, const segment_label& label,
+                       arrived_parts arrived) {
+  const std::size_t size = arrived.parts.back().bytes->size();
+  blob first = arrived.parts.front();
+  return {std::make_shared<part_upload>(at.context(), std::move(name), label, std::move(first),
+                                        std::move(arrived)),
+          lane::video, size, encoder_timeout_ms};
+}
+
+}  // namespace touchline::origin
