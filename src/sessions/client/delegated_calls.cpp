@@ -62,7 +62,9 @@ void delegated_calls::call(shard_id shard, wire::batch batch, call_handlers hand
   wanted.set_read(handlers.on_read != nullptr);
   wanted.set_stored(handlers.on_stored != nullptr);
   wanted.set_all_answered(handlers.on_all_answered != nullptr);
-  call->deadline.once(handlers.timeout_ms, [this, call] { finish(call, {}); });
+  call->deadline.once(handlers.timeout_ms, [this, call] {
+ count_failure();
+ finish(call, {}); });
   call->handlers = std::move(handlers);
   ask_next(*call);
 }

@@ -119,7 +119,7 @@ void quorum_client::sweep() {
   const millis now_ms = clock_.now_ms();
   for (auto call = calls_.begin(); call != calls_.end();) {
     if (now_ms - call->started_ms >= call->handlers.timeout_ms) {
-      failures_.Increment();
+      count_failure();
       finish(call->handlers.on_read, false);
       finish(call->handlers.on_stored, false);
       finish(call->handlers.on_all_answered, false);

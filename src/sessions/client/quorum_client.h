@@ -36,6 +36,9 @@ class quorum_client {
 
   virtual void call(shard_id shard, wire::batch batch, call_handlers handlers);
 
+ protected:
+  void count_failure() { failures_.Increment(); }
+
  private:
   struct open_call {
     wire::request request;
