@@ -108,7 +108,7 @@ class session_store {
   [[nodiscard]] virtual preferences last_known(lease_id lease) const = 0;
   /// The session has been ended, so leased() has no answer for good.
   [[nodiscard]] virtual bool ended(lease_id lease) const = 0;
-  /// Asks the replicas now, batched with others. True as soon as leased() has an answer for `margin_ms` from
+  /// Asks the replicas if need be, with others. True as soon as leased() has an answer for `margin_ms` from
   /// then; false after 400 ms.
   virtual void refresh(lease_id lease, millis margin_ms, std::function<void(bool)> done) = 0;
   /// Runs when last_known() or ended() changes.
@@ -121,6 +121,7 @@ class session_store {
   virtual void take_confirmed(lease_id lease, std::vector<segment_number>& out) = 0;
 
   // These need no lease.
+  /// If the viewer is served here, its very next segment shows a confirmed change.
   virtual void change(const session_claims& session, change_request request, preferences_callback done) = 0;
   virtual void read(const session_claims& session, preferences_callback done) = 0;
   virtual void record(const session_claims& session, std::vector<impression> seen,

@@ -42,18 +42,6 @@ sessions::preferences_callback answer_with_preferences(const session_request& re
   };
 }
 
-void change_preferences(const edge_context& edge, const session_claims& session,
-                        sessions::change_request change, const sessions::preferences_callback& answer) {
-  edge.sessions.change(session, std::move(change),
-                       [&edge, id = session.session, answer](const sessions::preferences_result& result) {
-                         // If the viewer is served here, its very next segment can show the change.
-                         if (const viewer_slot* viewer = edge.viewers.find(id)) {
-                           edge.sessions.refresh(viewer->lease, 0, [](bool /*renewed*/) {});
-                         }
-                         answer(result);
-                       });
-}
-
 }  // namespace
 
 void get_preferences(const edge_context& edge, const session_request& request) {
@@ -83,7 +71,7 @@ void put_preferences(const edge_context& edge, const session_request& request) {
     change.client_known_ms = request.reply.probe_client();
   }
   if (!parsed.withdrawn) {
-    change_preferences(edge, request.session, std::move(change), answer_with_preferences(request));
+    edge.sessions.change(request.session, std::move(change), answer_with_preferences(request));
     return;
   }
   // Nobody may choose a withdrawn sponsor, but those who had it may keep it and change the rest.
@@ -95,7 +83,7 @@ void put_preferences(const edge_context& edge, const session_request& request) {
                        } else if (now.chosen.choice.sponsor != parsed.choice.sponsor) {
                          reply.problem(parsed.status, parsed.error);
                        } else {
-                         change_preferences(edge, session, change, answer);
+                         edge.sessions.change(session, change, answer);
                        }
                      });
 }

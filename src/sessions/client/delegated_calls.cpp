@@ -10,6 +10,7 @@ namespace {
 /// Beyond the round trips: for the machines on the way, and for a flush.
 constexpr millis hedge_margin_ms = 150;
 constexpr millis pass_over_ms = 2000;
+constexpr millis calls_averaged = 8;
 
 /// A call that this machine makes for another. The reply leaves once each step that was asked for has ended.
 struct coordinated_call {
@@ -55,6 +56,7 @@ void delegated_calls::call(shard_id shard, wire::batch batch, call_handlers hand
   const auto call = calls_.emplace(calls_.end(), clock_, budget_);
   call->reply_to.emplace(
       channel_, [this, call](node_id, const wire::reply& reply) { finish(call, reply.coordinated()); });
+  call->began_ms = clock_.now_ms();
   call->request.set_id(call->reply_to->id());
   call->request.set_shard(shard);
   wire::delegation& wanted = *call->request.mutable_delegated();
@@ -63,8 +65,9 @@ void delegated_calls::call(shard_id shard, wire::batch batch, call_handlers hand
   wanted.set_stored(handlers.on_stored != nullptr);
   wanted.set_all_answered(handlers.on_all_answered != nullptr);
   call->deadline.once(handlers.timeout_ms, [this, call] {
- count_failure();
- finish(call, {}); });
+    count_failure();
+    finish(call, {});
+  });
   call->handlers = std::move(handlers);
   ask_next(*call);
 }
@@ -83,12 +86,13 @@ void delegated_calls::ask_next(open_call& call) {
   for (const node_id replica : shards_.find(call.request.shard())->replicas()) {
     farthest_ms = std::max(farthest_ms, round_trip_ms(*coordinator, replica));
   }
-  call.hedge_timer.once(round_trip_ms(view_.self(), *coordinator) + farthest_ms + hedge_margin_ms,
-                        [this, &call, silent = *coordinator] {
-                          passed_over_until_ms_[silent] = clock_.now_ms() + pass_over_ms;
-                          call.retries.attempt_failed();
-                          hedge(call);
-                        });
+  const millis expected_ms = round_trip_ms(view_.self(), *coordinator) + farthest_ms + hedge_margin_ms;
+  // When all calls are slow, another coordinator is no quicker.
+  call.hedge_timer.once(std::max(expected_ms, 2 * usual_ms_), [this, &call, silent = *coordinator] {
+    passed_over_until_ms_[silent] = clock_.now_ms() + pass_over_ms;
+    call.retries.attempt_failed();
+    hedge(call);
+  });
 }
 
 void delegated_calls::hedge(open_call& call) {
@@ -101,6 +105,7 @@ void delegated_calls::hedge(open_call& call) {
 
 void delegated_calls::finish(call_ref call, const wire::delegated_result& outcome) {
   const call_handlers handlers = std::move(call->handlers);
+  usual_ms_ += (clock_.now_ms() - call->began_ms - usual_ms_) / calls_averaged;
   calls_.erase(call);
   if (handlers.on_answer) {
     std::ranges::for_each(outcome.answers(), handlers.on_answer);

@@ -31,6 +31,7 @@ class delegated_calls final : public quorum_client {
 
     wire::request request;
     call_handlers handlers;
+    millis began_ms = 0;
     node_set asked;  // coordinators and gateways
     std::optional<rpc_channel::address> reply_to;
     rpc::retry_state retries;
@@ -54,6 +55,7 @@ class delegated_calls final : public quorum_client {
   const cluster::gossip& site_;
   rpc::retry_budget budget_;
   std::list<open_call> calls_;
+  millis usual_ms_ = 0;                             // a moving average of how long calls take
   std::map<node_id, millis> passed_over_until_ms_;  // coordinators that have been silent
 };
 

@@ -96,7 +96,7 @@ std::optional<millis> lease_table::idle_ms(match_id match, shard_id shard, const
 void lease_table::refresh(lease_id lease, millis margin_ms, std::function<void(bool)> done) {
   const millis now_ms = clock_.now_ms();
   const bool valid = leased(lease, now_ms + margin_ms).has_value();
-  if (!slots_[lease].renewing) {
+  if (!valid && !slots_[lease].renewing) {
     renew_soon(lease);
   }
   waiters_.push_back(

@@ -5,6 +5,8 @@ namespace {
 
 constexpr std::size_t bulk_bytes = 32 << 10;
 constexpr millis unhurried_wait_ms = 80;
+/// A write between hosts costs far more than what it carries, so a busy peer gets a hundred a second at most.
+constexpr millis spacing_ms = 10;
 
 }  // namespace
 
@@ -25,7 +27,7 @@ rpc_channel::address::address(rpc_channel& channel, reply_handler handler)
 
 rpc_channel::rpc_channel(util::scheduler& clock, rpc::transport& peers, shard_table& shards,
                          std::uint64_t first_id)
-    : peers_(peers), shards_(shards), next_id_(first_id), flush_timer_(clock), unhurried_timer_(clock) {
+    : clock_(clock), peers_(peers), shards_(shards), next_id_(first_id), flush_timer_(clock) {
   for (const rpc::channel lane : {rpc::channel::sessions, rpc::channel::sessions_bulk}) {
     peers_.listen_for<wire::envelope>(
         lane, [this](node_id from, wire::envelope& envelope) { open(from, envelope); });
@@ -41,14 +43,7 @@ void rpc_channel::send(node_id to, wire::reply reply) {
 }
 
 void rpc_channel::send_soon(node_id to, wire::reply reply) {
-  *(outgoing_.contains(to) ? outgoing_ : unhurried_)[to].add_replies() = std::move(reply);
-  if (!unhurried_timer_.pending()) {
-    unhurried_timer_.once(unhurried_wait_ms, [this] {
-      while (!unhurried_.empty()) {
-        envelope_for(unhurried_.begin()->first);
-      }
-    });
-  }
+  *envelope_for(to, unhurried_wait_ms).add_replies() = std::move(reply);
 }
 
 void rpc_channel::send_through(node_id gateway, node_id to, wire::request request) {
@@ -76,23 +71,34 @@ void rpc_channel::send_bulk(node_id to, wire::reply reply) {
   }
 }
 
-wire::envelope& rpc_channel::envelope_for(node_id to) {
-  if (!flush_timer_.pending()) {
-    flush_timer_.once(0, [this] { flush(); });
+wire::envelope& rpc_channel::envelope_for(node_id to, millis wait_ms) {
+  const millis due_ms = std::max(clock_.now_ms() + wait_ms, not_before_ms_[to]);
+  outbox& waiting = outgoing_.try_emplace(to, wire::envelope(), due_ms).first->second;
+  waiting.due_ms = std::min(waiting.due_ms, due_ms);
+  flush_at(due_ms);
+  return waiting.envelope;
+}
+
+void rpc_channel::flush_at(millis due_ms) {
+  if (!flush_timer_.pending() || due_ms < flush_due_ms_) {
+    flush_due_ms_ = due_ms;
+    flush_timer_.once(due_ms - clock_.now_ms(), [this] { flush(); });
   }
-  outgoing_.insert(unhurried_.extract(to));
-  if (unhurried_.empty()) {
-    unhurried_timer_.stop();
-  }
-  return outgoing_[to];
 }
 
 void rpc_channel::flush() {
   flush_timer_.stop();
-  for (const auto& [to, envelope] : outgoing_) {
-    peers_.send_message(to, rpc::channel::sessions, envelope);
-  }
-  outgoing_.clear();
+  const millis now_ms = clock_.now_ms();
+  std::erase_if(outgoing_, [this, now_ms](const auto& each) {
+    const auto& [to, waiting] = each;
+    if (waiting.due_ms > now_ms) {
+      flush_at(waiting.due_ms);
+      return false;
+    }
+    peers_.send_message(to, rpc::channel::sessions, waiting.envelope);
+    not_before_ms_[to] = now_ms + spacing_ms;
+    return true;
+  });
 }
 
 void rpc_channel::open(node_id from, wire::envelope& envelope) {

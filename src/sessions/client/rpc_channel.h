@@ -1,5 +1,5 @@
-// The session store's use of the transport: all that one turn of the loop has for a peer goes in one message,
-// and each reply finds whoever waits for it.
+// The session store's use of the transport: each reply finds whoever waits for it, and all that is ready for
+// a peer goes in one message. That leaves at once, unless the peer has had one in the last 10 ms.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
@@ -56,24 +56,32 @@ class rpc_channel {
   /// For repairs and exports: large ones take the bulk connection, where they cannot hold up a lease.
   void send_bulk(node_id to, wire::request request);
   void send_bulk(node_id to, wire::reply reply);
-  /// Hands over now what would otherwise wait for the loop's next turn.
+  /// Hands over now what is due, which would otherwise wait for the loop's next turn.
   void flush();
 
  private:
-  wire::envelope& envelope_for(node_id to);
+  struct outbox {
+    wire::envelope envelope;
+    millis due_ms = 0;
+  };
+
+  /// It leaves within `wait_ms`, or as soon after that as the spacing allows.
+  wire::envelope& envelope_for(node_id to, millis wait_ms = 0);
+  void flush_at(millis due_ms);
   void open(node_id from, wire::envelope& envelope);
   void take(node_id from, wire::request& request);
   void take(node_id from, wire::reply& reply);
 
+  util::scheduler& clock_;
   rpc::transport& peers_;
   shard_table& shards_;
   std::uint64_t next_id_;
   std::map<wire::request::BodyCase, request_handler> handlers_;
   absl::flat_hash_map<std::uint64_t, reply_handler> waiting_;
-  std::map<node_id, wire::envelope> outgoing_;
-  std::map<node_id, wire::envelope> unhurried_;
+  std::map<node_id, outbox> outgoing_;
+  absl::flat_hash_map<node_id, millis> not_before_ms_;
   util::timer flush_timer_;
-  util::timer unhurried_timer_;
+  millis flush_due_ms_ = 0;
 };
 
 }  // namespace touchline::sessions
