@@ -2,8 +2,8 @@
 
 ## Getting through an election
 
-A request to a frozen member, or one that a follower passed to a dead leader, is silent for seconds. The client sends it again to the next
-member every 80 ms and takes the first answer. Every write is a compare-and-set, so a second run is harmless.
+A request to a frozen member, or one that a follower passed to a dead leader, is silent for seconds. The client first sent it again to the next
+member every 80 ms and took the first answer, which [overwhelmed a slow etcd](etcd-retries.md). Every write is a compare-and-set, so a second run is harmless.
 
 From the fault to a confirmed seal, with both processes of the leader's machine hit and a publisher that tries another origin after an error
 or 500 ms (`experiments/publishing/measure.py`, eight faults each, on a host loaded by other work):
