@@ -19,9 +19,11 @@ PARTS = 5
 class PatientCase(Case):
     """A busy test machine can hold up an encoder for longer than an origin usually waits for a part."""
 
+    tunables = "abandoned_after_ms=10000"
+
     @classmethod
     def setUpClass(cls) -> None:
-        with mock.patch.dict(os.environ, TOUCHLINE_TUNABLES="abandoned_after_ms=10000"):
+        with mock.patch.dict(os.environ, TOUCHLINE_TUNABLES=cls.tunables):
             super().setUpClass()
 
     def await_open_segment(self) -> None:

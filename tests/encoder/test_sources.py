@@ -32,6 +32,8 @@ def counts(frames: int) -> list[int]:
 
 
 class SourceCase(PatientCase):
+    tunables = PatientCase.tunables + ",late_track_ms=10000"
+
     def start(self, *options: str, scheme: str = "tcp") -> tuple[Source, Any]:
         source = self.enterContext(Source(scheme))
         return source, self.ingest(source.url, "--end", *options)
@@ -81,9 +83,10 @@ class OwnTimes(SourceCase):
         time.sleep(6)
 
         def has_caught_up() -> bool:
-            number = self.published() - 1
+            if (number := self.published() - 1) < 2:
+                return False
             own_ms = segment.parse(self.get(f"{self.session}/{number}.m4s")).overlay["time"]
-            return number >= 2 and own_ms > filmed_ms[0] + number * 2000 + 3000
+            return own_ms > filmed_ms[0] + number * 2000 + 3000
 
         filmed_ms += source.play(frames[100:], until_true=has_caught_up)
         source.close()

@@ -16,6 +16,8 @@ namespace touchline::ingest {
 namespace {
 
 constexpr int max_standard_definition_height = 576;
+/// A container may count either frames or fields.
+constexpr double max_interlaced_frame_rate = 31;
 constexpr std::array turns{"", "transpose=clock,", "hflip,vflip,", "transpose=cclock,"};
 
 bool is_rgb(const picture_format& format) {
@@ -106,7 +108,7 @@ void picture_format::describe(source_info& source) const {
   const bool sideways = quarter_turns % 2 != 0;
   source.width = sideways ? lines / aspect : columns * aspect;
   source.height = sideways ? columns : lines;
-  source.rate.seconds *= fields ? 2 : 1;
+  source.rate.seconds *= fields && source.rate.value() > max_interlaced_frame_rate ? 2 : 1;
 }
 
 pixels::base_encoding encoding_of(const ladder& plan, const rung& which) {
