@@ -73,8 +73,9 @@ class OwnTimes(SourceCase):
         source, process = self.start(scheme="http")
         filmed_ms = source.play(frames_of_ts(ffmpeg(f"{PICTURE} -t 10 {H264} {TS}")), backlog=100)
         source.close()
-        self.expect_exit(process, 0, '"live":"true"')
+        self.expect_exit(process, 0)
         self.assertLessEqual(max(self.errors_ms(filmed_ms)), 0)
+        self.assertIn('"live":"true"', self.log(process))
 
     def test_own_times_catch_up_after_a_gap(self) -> None:
         frames = frames_of_ts(ffmpeg(f"{PICTURE} -t 60 {H264} {TS}"))
@@ -85,7 +86,7 @@ class OwnTimes(SourceCase):
         def has_caught_up() -> bool:
             if (number := self.published() - 1) < 2:
                 return False
-            own_ms = segment.parse(self.get(f"{self.session}/{number}.m4s")).overlay["time"]
+            own_ms: int = segment.parse(self.get(f"{self.session}/{number}.m4s")).overlay["time"]
             return own_ms > filmed_ms[0] + number * 2000 + 3000
 
         filmed_ms += source.play(frames[100:], until_true=has_caught_up)
