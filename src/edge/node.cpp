@@ -92,8 +92,8 @@ class node final : viewer_link {
  private:
   void defer_reading(millis for_ms, http::deferred which) override { server_.defer_reading(for_ms, which); }
   void limit_backlog(int connections, millis for_ms) override { server_.limit_backlog(connections, for_ms); }
-  [[nodiscard]] bool saturated() const override { return server_.saturated(); }
-  [[nodiscard]] http::drain_stats drain() const override { return server_.drain(); }
+  [[nodiscard]] bool writers_busy() const override { return server_.writers_busy(); }
+  http::send_window& window() override { return server_.window(); }
 
   admin::node_facts facts(const cluster::cluster_clock& time) {
     return {.problem =

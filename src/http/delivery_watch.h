@@ -24,7 +24,8 @@ class delivery_watch {
 
   /// `finished` says that a FIN has been sent, which the kernel counts as a byte.
   void report(const io::stream& stream, bool finished) {
-    if (in_kernel_ == 0 || io::unacknowledged_bytes(stream.fd()) > (finished ? 1 : 0)) {
+    const auto left = in_kernel_ == 0 ? std::nullopt : io::unacknowledged_bytes(stream.fd());
+    if (!left || *left > (finished ? 1 : 0)) {
       return;
     }
     for (; in_kernel_ > 0; --in_kernel_) {

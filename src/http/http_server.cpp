@@ -83,24 +83,15 @@ struct http_server::state {
     for (server_connection& connection : connections) {
       connection.enforce_deadline(running_ms);
     }
-    const drain_stats drained = drain();
+    const download_stats drained = context.window.downloads();
     connections_gauge.Set(static_cast<double>(context.open_connections));
     buffered_gauge.Set(static_cast<double>(context.buffered_bytes));
-    unsent_gauge.Set(static_cast<double>(drained.unsent_bytes));
-    window_gauge.Set(static_cast<double>(context.bodies.window_bytes()));
+    unsent_gauge.Set(static_cast<double>(drained.unacknowledged_bytes));
+    window_gauge.Set(context.window.window_bytes());
     drain_gauge.Set(static_cast<double>(drained.median_ms) / 1000);
     if (tls) {
       tls->reload_if_changed();
     }
-  }
-
-  [[nodiscard]] drain_stats drain() const {
-    drain_stats stats = context.drain.stats();
-    stats.unsent_bytes += context.queued_bytes + context.bodies.waiting_bytes();
-    stats.blocked_connections = context.blocked_connections;
-    stats.large_bodies = context.bodies.total();
-    stats.total_bytes = context.total_bytes;
-    return stats;
   }
 
   void resume_reading() {
@@ -122,7 +113,7 @@ struct http_server::state {
   prometheus::Gauge& unsent_gauge = util::gauge("touchline_http_unsent_bytes",
                                                 "Bytes of responses that clients have not acknowledged yet.");
   prometheus::Gauge& window_gauge = util::gauge(
-      "touchline_http_window_bytes", "Bytes of large responses that may be on their way through the link.");
+      "touchline_http_window_bytes", "Bytes of responses that may be on their way through the link.");
   prometheus::Gauge& drain_gauge =
       util::gauge("touchline_http_drain_seconds",
                   "The median time from writing a segment until its client has all of it.");
@@ -163,14 +154,12 @@ void http_server::limit_backlog(int connections, millis for_ms) {
   state_->listener.limit_backlog(connections, for_ms);
 }
 
-bool http_server::saturated() const {
-  const server_context& context = state_->context;
-  return (context.writers != nullptr && context.writers->saturated()) ||
-         (context.link.limited() && context.link.ahead_of_link(context.owner.now_ms()));
+bool http_server::writers_busy() const {
+  return state_->writers && state_->writers->saturated();
 }
 
-drain_stats http_server::drain() const {
-  return state_->drain();
+send_window& http_server::window() {
+  return state_->context.window;
 }
 
 std::uint16_t http_server::port() const {

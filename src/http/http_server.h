@@ -10,8 +10,8 @@
 #include <string>
 #include <string_view>
 
-#include "http/body_scheduler.h"
 #include "http/response_handle.h"
+#include "http/send_window.h"
 #include "io/certificate_check.h"
 #include "io/loop.h"
 
@@ -30,25 +30,6 @@ class body_sink {
   virtual void on_abort() = 0;
 };
 
-/// How well clients keep up with responses that have shared buffers, from a sample of them.
-struct drain_stats {
-  /// From a response's hand-off until the client's host has acknowledged all of it, over the last 2 s. One
-  /// that is still under way counts once it has taken longer than most. An idle link gives a round trip and
-  /// up to 60 ms.
-  millis median_ms = 0;
-  millis p90_ms = 0;
-  std::size_t samples = 0;
-  /// Handed off and not acknowledged: exact for what this process holds, estimated for what the kernel does.
-  std::size_t unsent_bytes = 0;
-  /// Connections whose socket is full.
-  std::size_t blocked_connections = 0;
-  /// All responses with a body that were handed off since the server started.
-  std::uint64_t total_bytes = 0;
-  /// Since the server started: the time for which more than a few stragglers have been under way.
-  millis busy_ms = 0;
-  body_scheduler::totals large_bodies;
-};
-
 struct http_server_options {
   std::string listen;  // host:port
   std::size_t max_connections = 19000;
@@ -58,11 +39,11 @@ struct http_server_options {
   /// These four leave out the time in which the process is stalled.
   millis idle_timeout_ms = 60'000;     // between requests
   millis request_timeout_ms = 10'000;  // to send a request; a body gets a second more for each 64 KB sent
-  millis hold_timeout_ms = 120'000;    // for the handler to respond, or to append more
+  millis hold_timeout_ms = 120'000;    // for the handler to respond
   millis write_timeout_ms = 30'000;    // how far a client may fall behind reading 64 KB a second
   /// Above 1, whole responses that have shared buffers are written by this many threads.
   std::size_t write_threads = 1;
-  /// Above 0, saturated() holds a burst to this many megabits a second.
+  /// Above 0, the window's pace never passes this many megabits a second.
   std::uint32_t burst_mbit_s = 0;
   /// HTTPS if both are set. The files are read again when they change.
   std::string certificate_file;
@@ -105,11 +86,10 @@ class http_server {
   /// See io::listener.
   void limit_backlog(int connections, millis for_ms);
 
-  /// Whether a burst of responses should pause for a millisecond, for the write threads or the link to catch
-  /// up.
-  [[nodiscard]] bool saturated() const;
-  /// Costs a few microseconds and no system call.
-  [[nodiscard]] drain_stats drain() const;
+  /// A burst of responses should pause for a millisecond, for the write threads to catch up.
+  [[nodiscard]] bool writers_busy() const;
+  /// Every response counts against it. It is for the handler to hold back those that can wait.
+  send_window& window();
 
   [[nodiscard]] std::uint16_t port() const;
 

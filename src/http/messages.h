@@ -54,8 +54,7 @@ struct response {
   /// For respond(): runs some time after the client's host has acknowledged the last byte of the body. It
   /// never runs for HEAD, or if the connection ends before that is known. It must not use the connection.
   std::function<void()> on_delivered;
-  /// The client's next request is read before others, most of which will only be held. On a full link,
-  /// this response goes first too.
+  /// The client's next request is read before others, most of which will only be held.
   bool read_next_promptly = false;
 
   [[nodiscard]] std::size_t body_bytes() const;

@@ -92,7 +92,7 @@ std::string refusal_response(refusal reason, const http_server_options& limits, 
   const std::string body = problem_body(text.status, detail_of(reason, limits), util::json::object());
   head_buffer head;
   format_head({.status = text.status, .content_type = problem_type, .headers = text.headers, .body = body},
-              {}, framing::length, head);
+              {}, head);
   return fmt::to_string(head) + (head_only ? "" : body);
 }
 

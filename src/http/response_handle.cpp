@@ -95,33 +95,9 @@ void response_handle::problem_with(int status, std::string_view detail, const ut
            .body = problem_body(status, detail, members)});
 }
 
-void response_handle::begin(const response& start) const {
-  if (open()) {
-    responder_->begin(start);
-  }
-}
-
-void response_handle::append(buffer_chain more) const {
-  if (open()) {
-    responder_->append(more, false);
-  }
-}
-
-void response_handle::finish(buffer_chain last) const {
-  if (open()) {
-    responder_->append(last, true);
-  }
-}
-
 void response_handle::abort() const {
   if (open()) {
     responder_->abort();
-  }
-}
-
-void response_handle::when_drained(std::function<void()> next) const {
-  if (open()) {
-    responder_->when_drained(std::move(next));
   }
 }
 

@@ -1,4 +1,4 @@
-// How a handler responds to a request, at once or later, whole or in parts.
+// How a handler responds to a request, at once or later.
 #pragma once
 
 #include <functional>
@@ -26,9 +26,6 @@ class responder {
   [[nodiscard]] virtual millis probe_client() = 0;
   virtual void prefetch() const {}
   virtual void respond(const response& whole) = 0;
-  virtual void begin(const response& start) = 0;
-  virtual void append(buffer_chain more, bool last) = 0;
-  virtual void when_drained(std::function<void()> next) = 0;
   virtual void abort() = 0;
 };
 
@@ -40,7 +37,7 @@ class response_handle {
   response_handle() = default;
   response_handle(responder& target, std::uint64_t serial) : responder_(&target), serial_(serial) {}
 
-  /// Whether a response, or more of a streamed one, would still be sent.
+  /// Whether a response would still be sent.
   [[nodiscard]] bool open() const;
   /// Brings the connection into the processor's cache, for a response that is about to be sent.
   void prefetch() const;
@@ -85,16 +82,8 @@ class response_handle {
   void problem_with(int status, std::string_view detail, const nlohmann::ordered_json& members,
                     std::string_view headers = {}) const;
 
-  /// A streamed response: the head and the start of the body, then any number of append(), then finish().
-  /// Each call is one chunk and one write.
-  void begin(const response& start) const;
-  void append(buffer_chain more) const;
-  void finish(buffer_chain last = {}) const;
-  /// Resets the connection, so that the client cannot take what it has for the whole body.
+  /// Resets the connection.
   void abort() const;
-  /// For a producer that can wait: runs `next` once the socket has taken all that was appended, and never
-  /// before this returns. If the response ends first, `next` is destroyed without running.
-  void when_drained(std::function<void()> next) const;
 
   bool operator==(const response_handle&) const = default;
 

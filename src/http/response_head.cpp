@@ -11,7 +11,8 @@ constexpr std::string_view cors_headers =
     "Access-Control-Allow-Origin: *\r\n"
     "Access-Control-Expose-Headers: Touchline-Arrived, Touchline-Acked, Touchline-Node, Touchline-Site, "
     "Touchline-Track, "
-    "Touchline-State, Touchline-Age, Touchline-Stay, Touchline-Silent, Retry-After, Location\r\n";
+    "Touchline-State, Touchline-Age, Touchline-Stay, Touchline-Silent, Touchline-Load, Touchline-Wait, "
+    "Retry-After, Location\r\n";
 
 constexpr std::string_view preflight_headers =
     "Access-Control-Allow-Methods: GET, HEAD, PUT, POST, DELETE, OPTIONS\r\n"
@@ -39,16 +40,14 @@ bool status_has_body(int status) {
   return status != 204 && status != 304;
 }
 
-void format_head(const response& content, response_style style, framing body_end, head_buffer& into) {
+void format_head(const response& content, response_style style, head_buffer& into) {
   append(into,
          {"HTTP/1.1 ", digits(fmt::format_int(content.status)), " ", reason_phrase(content.status), "\r\n"});
   if (!content.content_type.empty()) {
     append(into, {"Content-Type: ", content.content_type, "\r\n"});
   }
-  if (status_has_body(content.status) && body_end == framing::length) {
+  if (status_has_body(content.status)) {
     append(into, {"Content-Length: ", digits(fmt::format_int(content.body_bytes())), "\r\n"});
-  } else if (status_has_body(content.status) && body_end == framing::chunks) {
-    append(into, {"Transfer-Encoding: chunked\r\n"});
   }
   // A cache may keep a 404 or a 410 that does not forbid it, and serve it after the segment has appeared.
   if (content.status >= 400 && content.headers.find("Cache-Control:") == std::string_view::npos) {

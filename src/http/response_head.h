@@ -17,15 +17,11 @@ struct response_style {
   bool cors = true;
   bool head_only = false;
   bool keep_alive = false;
-  bool takes_chunks = true;  // HTTP/1.0 does not
 };
-
-/// What tells the client where the body ends.
-enum class framing : std::uint8_t { length, chunks, close };
 
 using head_buffer = fmt::basic_memory_buffer<char, 1024>;
 
-void format_head(const response& content, response_style style, framing body_end, head_buffer& into);
+void format_head(const response& content, response_style style, head_buffer& into);
 bool status_has_body(int status);
 
 constexpr std::string_view problem_type = "application/problem+json";

@@ -34,6 +34,7 @@ void server_connection::open(io::unique_fd socket, io::tls_session session, mill
   stream_.open(std::move(socket), std::move(session));
   ++server_.open_connections;
   phase_ = phase::idle;
+  serial_at_open_ = serial_;
   waiting_for_ = wait::first_request;
   waiting_since_ms_ = server_.owner.running_ms();
   arrival_ = {};
@@ -69,9 +70,6 @@ void server_connection::on_ready(std::uint32_t events) {
   if (level() == priority::writes) {
     const std::size_t taken = queued_before - std::min(queued_before, stream_.queued_bytes());
     waiting_since_ms_ = std::min(waiting_since_ms_ + time_earned_ms(taken), server_.owner.running_ms());
-    if (stream_.queued_bytes() == 0 && on_drained_) {
-      guarded(std::exchange(on_drained_, nullptr));
-    }
   } else if (phase_ == phase::closing) {
     stream_.read(server_.owner.read_buffer());
   } else if (stream_.awaits_client_hello() && stream_.hung_up()) {
@@ -113,12 +111,8 @@ void server_connection::refuse(refusal reason, const http_message* head) {
   if (const http_message* known = reader_.unfinished() != nullptr ? reader_.unfinished() : head) {
     report_refusal(reason, *known);
   }
-  if (phase_ == phase::streaming) {
-    stream_.abort();
-  } else {
-    const std::string whole = refusal_response(reason, server_.options, has_request() && style_.head_only);
-    stream_.write({std::string_view(whole)});
-  }
+  const std::string whole = refusal_response(reason, server_.options, has_request() && style_.head_only);
+  stream_.write({std::string_view(whole)});
   phase_ = phase::closing;
   discard_input();
 }
@@ -126,7 +120,6 @@ void server_connection::refuse(refusal reason, const http_message* head) {
 void server_connection::discard_input() {
   reader_ = {};
   std::string().swap(input_);
-  on_drained_ = nullptr;
   if (const auto sink = std::exchange(sink_, nullptr)) {
     guarded([&] { sink->on_abort(); });
   }
@@ -173,15 +166,11 @@ void server_connection::settle() {
     settle_reading();
   } else if (phase_ == phase::closing) {
     settle_closing();
-  } else if ((stream_.write_closed() && phase_ == phase::streaming) ||
-             (stream_.ended() && is_get_ && input_.empty())) {
+  } else if (stream_.ended() && is_get_ && input_.empty()) {
     close();
   } else {
     wait_for(wait::handler);
-    if (on_drained_) {
-      events.set_level(*this, priority::writes);
-    }
-    if (on_drained_ || can_read()) {
+    if (can_read()) {
       stream_.revisit();
     }
   }
@@ -218,7 +207,6 @@ void server_connection::settle_closing() {
 bool server_connection::account_for_buffers() {
   const std::size_t queued = stream_.queued_bytes();
   const std::size_t queued_before = std::exchange(accounted_queued_bytes_, queued);
-  server_.queued_bytes += queued - queued_before;
   server_.blocked_connections += (queued > 0 ? 1 : 0) - (queued_before > 0 ? 1 : 0);
 
   const std::size_t held = input_.size() + reader_.buffered_bytes() + stream_.copied_bytes();

@@ -2,8 +2,7 @@
 // server_input.cpp how it reads requests, and server_output.cpp how it writes responses.
 //
 // - Requests reach the handler one at a time and in order: the next waits until the last has been responded
-// to
-//   and its response has left, so a client that does not read can queue only one.
+//   to and its response has left, so a client that does not read can queue only one.
 // - The object is reused but never freed while its server lives, and each request has a new serial number,
 //   so a stale response_handle is harmless.
 // - A client that hangs up abandons a held GET. Every other whole request that it sent is still handled.
@@ -18,15 +17,12 @@
 #include <vector>
 
 #include "http/arrival_tracker.h"
-#include "http/body_scheduler.h"
 #include "http/content_coding.h"
 #include "http/delivery_watch.h"
-#include "http/drain_meter.h"
 #include "http/http_reader.h"
 #include "http/http_server.h"
 #include "http/response_head.h"
 #include "http/write_threads.h"
-#include "io/pacer.h"
 #include "io/stream.h"
 #include "util/prefetch.h"
 
@@ -39,19 +35,15 @@ struct server_context {
   http_server::handler on_request;
   http_server::head_handler on_head;
   http_server::refusal_handler on_refusal;
-  io::pacer link{options.burst_mbit_s};
-  body_scheduler bodies{owner};
-  drain_meter drain{owner};
+  send_window window{owner, options.burst_mbit_s};
   write_threads* writers = nullptr;
   std::vector<server_connection*> unused;
   std::size_t open_connections = 0;
   std::size_t blocked_connections = 0;
   std::size_t buffered_bytes = 0;
-  std::size_t queued_bytes = 0;
-  std::uint64_t total_bytes = 0;
 };
 
-class server_connection final : public io::watcher, public responder, body_scheduler::connection {
+class server_connection final : public io::watcher, public responder, send_window::connection {
  public:
   explicit server_connection(server_context& server);
 
@@ -75,19 +67,11 @@ class server_connection final : public io::watcher, public responder, body_sched
   [[nodiscard]] millis probe_client() override;
   void prefetch() const override { util::prefetch(*this); }
   void respond(const response& whole) override;
-  void begin(const response& start) override;
-  void append(buffer_chain more, bool last) override;
-  void when_drained(std::function<void()> next) override;
   void abort() override;
 
   /// For write_threads. The first runs on one of them, and the second on the loop.
   void write_submitted(std::string_view bytes, buffer_chain shared);
   void written(bool sent);
-
-  /// For drain_meter: what the kernel holds of that request's response. Nothing once all of it has arrived.
-  [[nodiscard]] std::optional<std::size_t> bytes_in_flight(std::uint64_t serial) const;
-  /// For how long the client has left its socket full.
-  [[nodiscard]] millis not_reading_ms() const;
 
  private:
   enum class phase : std::uint8_t {
@@ -95,23 +79,15 @@ class server_connection final : public io::watcher, public responder, body_sched
     idle,       // until a request's head is whole
     receiving,  // its body
     held,       // by the handler
-    streaming,  // the response has begun
-    waiting,    // the head has been sent, and the body waits for the link
     submitted,  // to a write thread
     closing,
   };
   /// Whom or what the connection is waiting for. Each has its own time limit.
   enum class wait : std::uint8_t { first_request, next_request, rest_of_request, handler, reader, hang_up };
 
-  struct waiting_body {
-    std::string own;
-    shared_bytes tail;
-    std::vector<shared_bytes> chain;
-  };
-
   /// The stream's events and time limits are put off until it comes back.
-  [[nodiscard]] bool lent() const { return phase_ == phase::waiting || phase_ == phase::submitted; }
-  [[nodiscard]] bool has_request() const { return phase_ >= phase::receiving && phase_ <= phase::streaming; }
+  [[nodiscard]] bool lent() const { return phase_ == phase::submitted; }
+  [[nodiscard]] bool has_request() const { return phase_ == phase::receiving || phase_ == phase::held; }
 
   // server_connection.cpp
   void on_ready(std::uint32_t events) override;
@@ -141,15 +117,8 @@ class server_connection final : public io::watcher, public responder, body_sched
   [[nodiscard]] bool can_read() const;
 
   // server_output.cpp
-  void prepare_response(const response& head);
-  void write_whole(std::string_view head, const response& content);
-  void withhold_body(std::string_view head, const response& whole);
-  [[nodiscard]] bool body_is_arriving(std::uint64_t serial, std::size_t bytes) const override;
-  [[nodiscard]] millis least_round_trip_ms() const override;
-  void send_one_byte() override;
-  bool send_body() override;
-  void write_chunk(std::string_view head, const response& content, bool last);
-  void count_sent(std::size_t bytes);
+  [[nodiscard]] std::optional<io::tcp_progress> progress(std::uint64_t serial) const override;
+  [[nodiscard]] bool unwritten(std::uint64_t serial) const override { return serial == serial_ && lent(); }
   void response_ended();
 
   server_context& server_;
@@ -158,10 +127,9 @@ class server_connection final : public io::watcher, public responder, body_sched
   std::string input_;  // received, and not yet parsed
   arrival_tracker arrival_;
   std::shared_ptr<body_sink> sink_;
-  std::function<void()> on_drained_;
-  std::unique_ptr<waiting_body> waiting_body_;
   delivery_watch deliveries_;
   std::uint64_t serial_ = 0;
+  std::uint64_t serial_at_open_ = 0;     // the last of an earlier client
   millis input_after_ms_ = 0;            // what is read now came no earlier than this
   std::optional<millis> input_seen_ms_;  // and at about this time, if the loop was watching
   millis waiting_since_ms_ = 0;          // on the running clock

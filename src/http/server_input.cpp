@@ -121,8 +121,7 @@ void server_connection::begin_request(const http_message& head, bool whole, bool
   coding_ = content_coding::identity;
   style_ = {.cors = head.target.starts_with("/v1"),
             .head_only = head.method == "HEAD",
-            .keep_alive = head.keep_alive,
-            .takes_chunks = head.is_http_1_1};
+            .keep_alive = head.keep_alive};
   // Elsewhere OPTIONS is for the handler, since load balancers check health with it.
   if (head.method == "OPTIONS" &&
       (style_.cors || !request_from(head, {}).header("Access-Control-Request-Method").empty())) {

@@ -156,10 +156,9 @@ void acknowledge_now(int fd) {
   set_option(fd, IPPROTO_TCP, TCP_QUICKACK, 1);
 }
 
-std::size_t unacknowledged_bytes(int fd) {
+std::optional<std::size_t> unacknowledged_bytes(int fd) {
   int bytes = 0;
-  ioctl(fd, SIOCOUTQ, &bytes);
-  return static_cast<std::size_t>(bytes);
+  return ioctl(fd, SIOCOUTQ, &bytes) == 0 ? std::optional<std::size_t>(bytes) : std::nullopt;
 }
 
 }  // namespace touchline::io

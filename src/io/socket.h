@@ -72,7 +72,7 @@ void reset_at_close(int fd);
 
 /// Sends the acknowledgement that the kernel is delaying, if there is one.
 void acknowledge_now(int fd);
-/// What the kernel has taken for sending, and the peer has not acknowledged.
-std::size_t unacknowledged_bytes(int fd);
+/// What the kernel has taken for sending, and the peer has not acknowledged. Nothing if it cannot say.
+std::optional<std::size_t> unacknowledged_bytes(int fd);
 
 }  // namespace touchline::io

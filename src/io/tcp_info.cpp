@@ -12,6 +12,7 @@ namespace {
 // Values of `tcpi_state`, which only the C library's header names.
 constexpr std::uint8_t established = 1;
 constexpr std::uint8_t syn_sent = 2;
+constexpr std::uint8_t close_wait = 8;
 
 tcp_info info_of(int fd) {
   tcp_info info{};
@@ -45,15 +46,18 @@ millis ms_since_input(int fd) {
   return std::max<millis>(info_of(fd).tcpi_last_data_recv - longest_kernel_tick_ms, 0);
 }
 
-millis window_closed_ms(int fd) {
+std::optional<tcp_progress> progress_of(int fd) {
   const tcp_info info = info_of(fd);
-  return info.tcpi_unacked == 0 && info.tcpi_snd_wnd < info.tcpi_snd_mss ? info.tcpi_last_data_sent : 0;
-}
-
-millis least_round_trip_ms(int fd) {
-  const tcp_info info = info_of(fd);
-  // Before its first sample the least is the largest number, and the smoothed one is 0.
-  return std::min(info.tcpi_min_rtt, info.tcpi_rtt) / 1000;
+  if (info.tcpi_state != established && info.tcpi_state != close_wait) {
+    return std::nullopt;
+  }
+  const bool window_closed = info.tcpi_unacked == 0 && info.tcpi_snd_wnd < info.tcpi_snd_mss;
+  return tcp_progress{.acknowledged_bytes = info.tcpi_bytes_acked,
+                      .retransmits = info.tcpi_total_retrans,
+                      .packet_bytes = info.tcpi_snd_mss,
+                      // Before its first sample the least is the largest number, and the smoothed one is 0.
+                      .least_round_trip_ms = std::min(info.tcpi_min_rtt, info.tcpi_rtt) / 1000,
+                      .not_reading_ms = window_closed ? info.tcpi_last_data_sent : 0};
 }
 
 }  // namespace touchline::io

@@ -2,6 +2,9 @@
 // which clashes with the C library's.
 #pragma once
 
+#include <cstdint>
+#include <optional>
+
 #include "util/types.h"
 
 namespace touchline::io {
@@ -17,10 +20,18 @@ millis round_trip_bound_ms(int fd);
 /// At least this long ago the kernel last got data from the peer, whether or not it has been read, or the
 /// connection accepted. The kernel counts it in ticks, so the wall clock plays no part.
 millis ms_since_input(int fd);
-/// The shortest round trip that the kernel has seen on the connection in the last five minutes.
-millis least_round_trip_ms(int fd);
-/// For how long the peer's receive window has let nothing be sent, because its program is not reading. A full
-/// link leaves the window open, so that gives 0.
-millis window_closed_ms(int fd);
+
+struct tcp_progress {
+  // These two are since the connection began.
+  std::uint64_t acknowledged_bytes = 0;
+  std::uint32_t retransmits = 0;
+  std::uint32_t packet_bytes = 0;  // the most that one carries
+  millis least_round_trip_ms = 0;  // of the last five minutes
+  /// For how long the peer's receive window has let nothing be sent, because its program is not reading. A
+  /// full link leaves the window open, so that gives 0.
+  millis not_reading_ms = 0;
+};
+/// Nothing if the connection has ended.
+std::optional<tcp_progress> progress_of(int fd);
 
 }  // namespace touchline::io

@@ -133,11 +133,9 @@ inline duration estimate_life_ms(
      "How long a measured cost, slowdown or lag is believed. An ejected machine is then tried again."});
 
 // Overload.
-inline duration overload_write_ms(
-    {"overload_write_ms", answer_within_ms, "ms", 50, 2000,
-     "A machine that needs longer than this to write to all its viewers is overloaded."});
-inline duration overload_lag_ms({"overload_lag_ms", 2 * answer_within_ms, "ms", 100, 5000,
-                                 "So is one that leaves requests unread for this long."});
+inline duration max_patience_ms(
+    {"max_patience_ms", 4 * segment_period_ms, "ms", 0, 10'000,
+     "The wait that is suggested to viewers who will be served from what is spare."});
 inline duration overload_deadline_ms({"overload_deadline_ms", 550, "ms", 100, 2000,
                                       "An overloaded machine aims to have answered everyone this long after "
                                       "the base came. The simplest player leaves at 800."});
@@ -169,11 +167,8 @@ inline duration late_above_ms(
 inline duration max_write_ms({"max_write_ms", segment_period_ms / 2.0, "ms", 100, 2000,
                               "The join limit is the viewers that can be written to in this time."});
 inline ratio max_link_fill(
-    {"max_link_fill", 0.85, "of the link", 0.1, 1,
+    {"max_link_fill", 0.92, "of the link", 0.1, 1,
      "Joins stop where the link would be this full once the sites that may be lost have been."});
-inline ratio min_link_mbit_s(
-    {"min_link_mbit_s", 100, "Mbit/s", 0.1, 1e6,
-     "Slower than this, sockets are taken to be draining at their viewers' speed, and not at the link's."});
 inline ratio lower_rendition_above({"lower_rendition_above", 0.85, "of the link", 0.1, 10,
                                     "A ladder's top rung is withdrawn when the link is this full."});
 inline ratio raise_rendition_below({"raise_rendition_below", 0.75, "of the link", 0.05, 10,

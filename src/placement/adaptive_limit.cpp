@@ -36,24 +36,6 @@ double viewers_on_time(const pressure& window, std::uint32_t viewers, double aim
   return viewers * (1 + (slack / growing_share));
 }
 
-// In these two, a burst that is on time is mostly fixed cost and round trips, and sets no limit.
-
-double viewers_written(const pressure& window, double viewers) {
-  return window.write_ms < on_time_ms
-             ? unlimited
-             : viewers * static_cast<double>(tune::max_write_ms()) / static_cast<double>(window.write_ms);
-}
-
-double viewers_carried(const link_use& link, double link_share) {
-  if (link.busy_ms < on_time_ms || link.viewers == 0) {
-    return unlimited;
-  }
-  const auto busy_ms = static_cast<double>(link.busy_ms);
-  const double at_min_speed_ms = static_cast<double>(link.bytes) * 8 / (tune::min_link_mbit_s() * 1000);
-  return link.viewers * segment_period_ms * link_share /
-         (link.queued ? busy_ms : std::min(busy_ms, at_min_speed_ms));
-}
-
 }  // namespace
 
 std::uint32_t safe_capacity(double cores, std::uint64_t file_limit) {
@@ -63,28 +45,13 @@ std::uint32_t safe_capacity(double cores, std::uint64_t file_limit) {
   return static_cast<std::uint32_t>(std::clamp<std::uint64_t>(for_viewers / 2, 1, by_cores));
 }
 
-void adaptive_limit::observe(const pressure& window, std::uint32_t viewers, double link_share) {
+void adaptive_limit::observe(const pressure& window, std::uint32_t viewers) {
   // Those who were moved during the window were still served in it.
   const std::uint32_t before = std::exchange(last_viewers_, viewers);
   const std::uint32_t served = std::max(viewers, before);
   const std::uint32_t throughout = std::min(viewers, before);
   recent_.push_back({window.late_ms, viewers_on_time(window, served, shedding_aim),
-                     throughout < min_bound ? unlimited : viewers_on_time(window, throughout, taking_aim),
-                     viewers_written(window, served), viewers_carried(window.link, link_share)});
-  // A link's speed is steady, so one window is enough to go by.
-  double carried = 0;
-  for (const estimate& each : recent_) {
-    carried = each.carried == unlimited ? carried : std::max({carried, each.carried, 1.0});
-  }
-  // A measured speed errs high at first, while the queue is being found, so the newest is the best.
-  if (window.link.queued && recent_.back().carried != unlimited) {
-    carried = std::max(recent_.back().carried, 1.0);
-  }
-  link_limit_ = carried < capacity_ ? static_cast<std::uint32_t>(carried) : 0;
-  windows_measured_ = link_limit_ == 0 ? 0 : windows_measured_ + 1;
-  // Downloads that are taken in turn keep a link busy for twice their median.
-  const double room = link_share * segment_period_ms / (2 * static_cast<double>(window.link.download_ms + 1));
-  viewers_shown_to_fit_ = static_cast<std::uint32_t>(throughout * std::min(room, 2.0));
+                     throughout < min_bound ? unlimited : viewers_on_time(window, throughout, taking_aim)});
   if (recent_.size() <= windows_remembered) {
     return;
   }
@@ -101,15 +68,6 @@ void adaptive_limit::observe(const pressure& window, std::uint32_t viewers, doub
         served < min_bound ? capacity_ : std::ranges::min(recent_, {}, &estimate::on_time).on_time;
     bound_ = std::max(bound_, within_range(std::min(predicted, bound_ * steepest_rise)));
   }
-  limit_ = within_range(std::ranges::max(recent_, {}, &estimate::written).written);
-  bound_ = std::min(bound_, limit_);
-}
-
-std::uint32_t adaptive_limit::limit() const {
-  const std::uint32_t own = link_limit_ == 0 ? limit_ : std::min(limit_, link_limit_);
-  return assumed_link_limit_ == 0 || windows_measured_ > windows_remembered
-             ? own
-             : std::min(own, std::max(assumed_link_limit_, viewers_shown_to_fit_));
 }
 
 double adaptive_limit::median(double estimate::* figure) const {

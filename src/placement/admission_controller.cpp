@@ -64,9 +64,10 @@ load admission_controller::own_load() const {
     return {.viewers = viewers};
   }
   const auto under = [viewers](std::uint32_t most) { return most - std::min(most, viewers); };
-  const std::uint32_t slots = under(bounds_.limit());
-  const std::uint32_t bound = bounds_.bound();
-  if (machine_.overloaded()) {
+  const std::uint32_t most = limit();
+  const std::uint32_t slots = under(most);
+  const std::uint32_t bound = std::min(bounds_.bound(), most);
+  if (machine_.joins_must_wait()) {
     return {.viewers = viewers, .bound = bound, .machines = 1};
   }
   if (!machine_.serving()) {
@@ -74,11 +75,7 @@ load admission_controller::own_load() const {
   }
   const std::uint32_t roomy = std::min<std::uint32_t>(
       under(std::min(roomy_below(bound), bounds_.takes_up_to())), optional_moves_.available(clock_.now_ms()));
-  return {.viewers = viewers,
-          .bound = bound,
-          .machines = 1,
-          .link_limit = bounds_.link_limit(),
-          .room = {roomy, under(bound), slots, slots}};
+  return {.viewers = viewers, .bound = bound, .machines = 1, .room = {roomy, under(bound), slots, slots}};
 }
 
 void admission_controller::find_home_shards() {
@@ -99,23 +96,15 @@ void admission_controller::release_no_shows() {
 void admission_controller::measure() {
   const std::uint32_t before = bounds_.bound();
   const pressure window = machine_.take_window();
-  bounds_.observe(window, machine_.viewer_count(), link_share());
-  bound_gauge().Set(bounds_.bound());
+  bounds_.observe(window, machine_.viewer_count());
+  bound_gauge().Set(bound());
+  limit_gauge_.Set(limit());
   if (bounds_.bound() < before) {
     log::warn("running late, so the load bound falls",
-              {{"bound", bounds_.bound()}, {"join_limit", bounds_.limit()}, {"late_ms", window.late_ms}});
+              {{"bound", bounds_.bound()}, {"join_limit", limit()}, {"late_ms", window.late_ms}});
   } else if (bounds_.bound() > before && bounds_.bound() == bounds_.capacity()) {
     log::info("the load bound is back at capacity", {{"bound", bounds_.bound()}});
   }
-}
-
-/// Plain segments save no bytes, so the viewers of the sites that may be lost must fit on the links that
-/// remain.
-double admission_controller::link_share() const {
-  const auto sites = static_cast<double>(map_.map().sites_size());
-  const auto machines = static_cast<double>(map_.machines_of(map_.own_site()).size()) * sites;
-  const double lost = sites >= 5 ? 2 / sites : 1 / (sites >= 3 ? sites : std::max(machines, 1.0));
-  return tune::max_link_fill() * (lost < 1 ? 1 - lost : 1);
 }
 
 session_id admission_controller::new_session() {

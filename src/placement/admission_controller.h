@@ -11,6 +11,7 @@
 #include "placement/adaptive_limit.h"
 #include "placement/load.h"
 #include "placement/placement_service.h"
+#include "util/metrics.h"
 #include "util/token_bucket.h"
 
 namespace touchline::placement {
@@ -36,7 +37,10 @@ class admission_controller {
 
   [[nodiscard]] load own_load() const;
   [[nodiscard]] const adaptive_limit& bounds() const { return bounds_; }
-  void assume_link_limit(std::uint32_t viewers) { bounds_.assume_link_limit(viewers); }
+  /// Where joins stop.
+  [[nodiscard]] std::uint32_t limit() const { return std::min(bounds_.capacity(), machine_.limit()); }
+  /// Beyond it, viewers go elsewhere if anywhere is better.
+  [[nodiscard]] std::uint32_t bound() const { return std::min(bounds_.bound(), limit()); }
 
  private:
   struct expected {
@@ -47,7 +51,6 @@ class admission_controller {
   void release_no_shows();
   void find_home_shards();
   void measure();
-  [[nodiscard]] double link_share() const;
   [[nodiscard]] session_id new_session();
 
   util::scheduler& clock_;
@@ -59,6 +62,7 @@ class admission_controller {
   std::deque<expected> movers_;
   std::size_t joins_ = 0;
   util::timer measurer_;
+  prometheus::Gauge& limit_gauge_ = util::gauge("touchline_load_limit", "Viewers at which joins stop here.");
 };
 
 /// Optional moves fill a machine only up to here, so that the next few joins do not undo them.

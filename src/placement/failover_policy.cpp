@@ -93,11 +93,11 @@ std::optional<node_id> failover_policy::successor(const session_id& session) con
   return best;
 }
 
-std::optional<node_id> failover_policy::overflow(const session_id& session,
-                                                 std::optional<site_id> avoids) const {
+std::optional<node_id> failover_policy::overflow(const session_id& session, std::optional<site_id> avoids,
+                                                 need wanted) const {
   std::vector<node_id> open;
-  std::ranges::copy_if(map_.machines_of(map_.own_site()), std::back_inserter(open), [this](node_id peer) {
-    return works(peer) && loads_.of_peer(peer).room_for(need::slot) > 0;
+  std::ranges::copy_if(map_.machines_of(map_.own_site()), std::back_inserter(open), [&](node_id peer) {
+    return works(peer) && loads_.of_peer(peer).room_for(wanted) > 0;
   });
   if (!open.empty()) {
     return std::ranges::min(open, {},
@@ -106,7 +106,7 @@ std::optional<node_id> failover_policy::overflow(const session_id& session,
   for (const node_id replica : route_of(map_, session, map_.self())) {
     const site_id site = map_.node(replica).site();
     if (site != map_.own_site() && site != avoids && works(replica) &&
-        loads_.site_may_have_room(site, need::slot)) {
+        loads_.site_may_have_room(site, wanted)) {
       return replica;
     }
   }

@@ -33,9 +33,9 @@ class failover_policy {
 
   /// For a viewer of a machine that is out of service: a working machine, the same one each time.
   [[nodiscard]] std::optional<node_id> successor(const session_id& session) const;
-  /// For a viewer who turns up at a machine whose reserve is used up: somewhere that has slots.
-  [[nodiscard]] std::optional<node_id> overflow(const session_id& session,
-                                                std::optional<site_id> avoids) const;
+  /// For a viewer whom this machine has no room for: somewhere that has room of that kind.
+  [[nodiscard]] std::optional<node_id> overflow(const session_id& session, std::optional<site_id> avoids,
+                                                need wanted) const;
   /// For a viewer whom this machine cannot serve rightly: the next replica.
   std::optional<node_id> next_replica(const session_id& session);
 

@@ -41,7 +41,7 @@ void join_queue::run_first() {
 
 void join_queue::run_some() {
   const millis until_ms = clock_.now_ms() + (util::priority_arbiter::slice_us / 1000);
-  const auto must_wait = [this] { return machine_.busy() && !first_is_overdue(); };
+  const auto must_wait = [this] { return machine_.joins_must_wait() && !first_is_overdue(); };
   while (!waiting_.empty() && !must_wait() && clock_.now_ms() < until_ms) {
     run_first();
   }

@@ -18,7 +18,6 @@ load& load::operator+=(const load& other) {
   viewers += other.viewers;
   bound += other.bound;
   machines += other.machines;
-  link_limit = lower_link_limit(link_limit, other.link_limit);
   std::ranges::transform(room, other.room, room.begin(), std::plus{});
   return *this;
 }
@@ -28,16 +27,12 @@ wire::load to_wire(const load& known) {
   message.set_viewers(known.viewers);
   message.set_bound(known.bound);
   message.set_machines(known.machines);
-  message.set_link_limit(known.link_limit);
   message.mutable_room()->Add(known.room.begin(), known.room.end());
   return message;
 }
 
 load from_wire(const wire::load& message) {
-  load known{.viewers = message.viewers(),
-             .bound = message.bound(),
-             .machines = message.machines(),
-             .link_limit = message.link_limit()};
+  load known{.viewers = message.viewers(), .bound = message.bound(), .machines = message.machines()};
   std::copy_n(message.room().begin(), std::min<std::size_t>(message.room_size(), need_count),
               known.room.begin());
   return known;

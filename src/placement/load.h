@@ -23,8 +23,7 @@ constexpr std::size_t need_count = 4;
 struct load {
   std::uint32_t viewers = 0;
   std::uint32_t bound = 0;
-  std::uint32_t machines = 0;    // that are active and have the feed
-  std::uint32_t link_limit = 0;  // the lowest that a machine has measured, or 0
+  std::uint32_t machines = 0;  // that are active and have the feed
   /// Free places by need. In a site's sum, a machine over its bound does not offset the others.
   std::array<std::uint32_t, need_count> room{};
 
@@ -40,11 +39,6 @@ struct load {
   load& operator+=(const load& other);
   bool operator==(const load&) const = default;
 };
-
-/// The lower of two link limits, either of which may be unknown.
-constexpr std::uint32_t lower_link_limit(std::uint32_t one, std::uint32_t other) {
-  return one == 0 || (other != 0 && other < one) ? other : one;
-}
 
 wire::load to_wire(const load& known);
 load from_wire(const wire::load& message);

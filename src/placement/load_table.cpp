@@ -108,13 +108,6 @@ void load_table::expect_one(node_id peer) {
 }
 
 void load_table::publish() {
-  std::uint32_t link_limit = of_own_site().link_limit;
-  for (const auto& [site, about] : sites_) {
-    link_limit =
-        lower_link_limit(link_limit, within(about.heard_ms, hint_life_ms) ? about.known.link_limit : 0);
-  }
-  admission_.assume_link_limit(link_limit);
-
   const load own = admission_.own_load();
   if (own != published_ || rounds_ % rounds_per_repeat == 0) {
     published_ = own;

@@ -71,8 +71,8 @@ class bounded_placement final : public placement_service {
     std::optional<node_id> to;
     if (state == cluster::draining || state == cluster::removed) {
       to = failover_.successor(session.session);
-    } else if (machine_.viewer_count() >= tune::reserve_factor() * admission_.bounds().limit()) {
-      to = failover_.overflow(session.session, avoids);
+    } else if (machine_.viewer_count() >= tune::reserve_factor() * limit()) {
+      to = failover_.overflow(session.session, avoids, need::slot);
     }
     if (to && failover_.may_redirect(session.session)) {
       log::info("redirecting a displaced viewer", {{"to", map_.node(*to).name()}});
@@ -85,6 +85,15 @@ class bounded_placement final : public placement_service {
 
   std::optional<node_id> alternative(const session_claims& session) override {
     return failover_.next_replica(session.session);
+  }
+
+  std::optional<node_id> relief(const session_claims& session) override {
+    const auto to = failover_.overflow(session.session, std::nullopt, need::on_time);
+    const site_id site = to ? map_.node(*to).site() : 0;
+    return to && (site == map_.own_site() || loads_.site_reports(site)) &&
+                   failover_.may_redirect(session.session)
+               ? to
+               : std::nullopt;
   }
 
   void leave(const session_id& session) override {
@@ -100,10 +109,12 @@ class bounded_placement final : public placement_service {
   }
 
   [[nodiscard]] bool has_time_in_hand() const override {
-    return admission_.own_load().room_for(need::on_time) > 0 && !admission_.bounds().running_late();
+    return admission_.own_load().room_for(need::on_time) > 0 && !admission_.bounds().running_late() &&
+           machine_.on_time();
   }
   [[nodiscard]] std::uint32_t capacity() const override { return admission_.bounds().capacity(); }
-  [[nodiscard]] std::uint32_t bound() const override { return admission_.bounds().bound(); }
+  [[nodiscard]] std::uint32_t limit() const override { return admission_.limit(); }
+  [[nodiscard]] std::uint32_t bound() const override { return admission_.bound(); }
 
  private:
   struct pending_join {
@@ -133,7 +144,7 @@ class bounded_placement final : public placement_service {
         .key = random_(),
         .owner = machine_.owner_of(join.match, join.choice)};
     search_.find(joiner, join_plan(loads_.own_site_is_late()), {}, [this, join](std::optional<placed> found) {
-      if (!found && machine_.busy()) {
+      if (!found && machine_.joins_must_wait()) {
         queue(join);  // others' joins came in during the search
         return;
       }

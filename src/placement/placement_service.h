@@ -25,24 +25,12 @@ struct viewer_slot {
   std::optional<site_id> avoids;  // a healthy site that it could not hear
 };
 
-/// What was sent to viewers in one window of time.
-struct link_use {
-  millis busy_ms = 0;  // that the link needs to carry it
-  std::uint64_t bytes = 0;
-  /// Whom it would serve for a segment period. Slots are no guide, since many may have been taken just now.
-  double viewers = 0;
-  millis download_ms = 0;       // the median, whichever link it was that held it up
-  millis slow_download_ms = 0;  // the 90th percentile
-  bool queued = false;          // some of it waited for the link, so `busy_ms` is no guess
-};
-
 /// How this machine coped in one window of time, for all matches together.
 struct pressure {
   std::uint32_t combinations = 0;  // distinct among its viewers
   millis write_ms = 0;             // spent writing
   millis compose_ms = 0;           // spent compositing, over the threads that did
   millis late_ms = 0;              // from a base arriving to the slowest 1% having their segment
-  link_use link;
 };
 
 /// The machine that viewers are placed on.
@@ -54,10 +42,11 @@ class viewer_host {
   [[nodiscard]] virtual std::uint32_t viewer_count() const = 0;
   /// Whether it has the feed and could serve a new viewer.
   [[nodiscard]] virtual bool serving() const = 0;
-  /// Its loop cannot keep up at this moment, so it takes nobody new.
-  [[nodiscard]] virtual bool overloaded() const { return false; }
-  /// It is overloaded only until those who have just joined are being served, so a join may wait for that.
-  [[nodiscard]] virtual bool busy() const { return false; }
+  /// The viewers that its loop and the network can serve within the promise, whatever its capacity says.
+  [[nodiscard]] virtual std::uint32_t limit() const = 0;
+  [[nodiscard]] virtual bool on_time() const { return true; }
+  /// It takes nobody new until those who have just joined are being served, and a join may wait for that.
+  [[nodiscard]] virtual bool joins_must_wait() const { return false; }
   /// Since the last call.
   virtual pressure take_window() = 0;
   /// The machine of this site that renders that combination, if it is known.
@@ -106,12 +95,17 @@ class placement_service {
   /// Where to send a viewer whom this machine cannot serve rightly just now, if anywhere.
   virtual std::optional<node_id> alternative(const session_claims& session) = 0;
 
+  /// For a viewer of a machine that has more than fit: one that would serve it on time, if any is known.
+  virtual std::optional<node_id> relief(const session_claims& session) = 0;
+
   /// Frees the viewer's place here and, unless that was its first place, at its session's replicas.
   virtual void leave(const session_id& session) = 0;
 
-  /// It is under its bound, and neither late nor overloaded.
+  /// It is under its bound, and on time.
   [[nodiscard]] virtual bool has_time_in_hand() const { return false; }
   [[nodiscard]] virtual std::uint32_t capacity() const = 0;
+  /// Where joins stop: the capacity, or fewer if the loop or the network is short.
+  [[nodiscard]] virtual std::uint32_t limit() const = 0;
   /// The viewers that it can serve on time: the capacity, or fewer while it is running late.
   [[nodiscard]] virtual std::uint32_t bound() const = 0;
 };

@@ -53,7 +53,7 @@ rebalancer::rebalancer(util::scheduler& clock, const cluster::map_view& map, vie
 
 void rebalancer::displaced_arrived(const session_id& session) {
   has_displaced_ = true;
-  if (machine_.viewer_count() >= admission_.bounds().bound() && !wave_.pending()) {
+  if (machine_.viewer_count() >= admission_.bound() && !wave_.pending()) {
     wave_.once(wave_ms, [this] {
       if (loads_.may_have_room(need::slot)) {  // or every slot would be looked through for nothing
         relocate_displaced();
@@ -73,8 +73,8 @@ void rebalancer::tick() {
     drain();
     return;
   }
-  // Looking through every slot is work too, so an overloaded machine does it only once a second.
-  if (has_displaced_ && (!machine_.overloaded() || ticks_ % ticks_per_second == 0)) {
+  // Looking through every slot is work too, so a slow machine does it only once a second.
+  if (has_displaced_ && (machine_.on_time() || ticks_ % ticks_per_second == 0)) {
     relocate_displaced();
   }
   if (ticks_ % ticks_per_second != 0) {
@@ -83,7 +83,7 @@ void rebalancer::tick() {
   if (searching_.empty() && admission_.bounds().running_late() && loads_.may_have_room(need::roomy)) {
     shed();
   }
-  if (loads_.network_calm() && searching_.empty() && !machine_.overloaded()) {
+  if (loads_.network_calm() && searching_.empty() && machine_.on_time()) {
     return_home();
   }
 }
@@ -123,8 +123,8 @@ void rebalancer::relocate_displaced() {
   std::vector<viewer_slot> displaced =
       slots_where([](const viewer_slot& viewer) { return viewer.displaced; });
   has_displaced_ = !displaced.empty() || !searching_.empty();
-  std::size_t over_limit = staying_over(admission_.bounds().limit());
-  std::size_t over_bound = staying_over(admission_.bounds().bound());
+  std::size_t over_limit = staying_over(admission_.limit());
+  std::size_t over_bound = staying_over(admission_.bound());
   std::ranges::sort(displaced, std::greater{}, &viewer_slot::since_ms);
   const plan relief = relief_plan(loads_.of_own_site());
   bool hopeful = true;
@@ -144,7 +144,7 @@ void rebalancer::relocate_displaced() {
 /// Those with the rarest combinations go first, since each takes a composite with it. They go only to a
 /// machine that will still be on time: when all are late, a move is one more cost and no relief.
 void rebalancer::shed() {
-  const std::size_t excess = staying_over(admission_.bounds().bound());
+  const std::size_t excess = staying_over(admission_.bound());
   if (excess == 0) {
     return;
   }
@@ -166,8 +166,7 @@ void rebalancer::shed() {
 
 void rebalancer::return_home() {
   const load site = loads_.of_own_site();
-  const std::size_t over_share =
-      staying_over(fair_share(site.viewers, admission_.bounds().bound(), site.bound));
+  const std::size_t over_share = staying_over(fair_share(site.viewers, admission_.bound(), site.bound));
   std::size_t budget = a_second(admission_.bounds().capacity() * 2 * tune::shed_share());
   std::size_t local_budget = over_share;
   for (const viewer_slot& viewer :
@@ -192,7 +191,7 @@ bool rebalancer::may_return(const viewer_slot& viewer, bool over_share) const {
     return false;
   }
   const load home = loads_.of_peer(shard->home());
-  return home.room_for(need::roomy) > 0 && std::uint64_t{home.viewers + 1} * admission_.bounds().bound() <
+  return home.room_for(need::roomy) > 0 && std::uint64_t{home.viewers + 1} * admission_.bound() <
                                                std::uint64_t{machine_.viewer_count()} * home.bound;
 }
 

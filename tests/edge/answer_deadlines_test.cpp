@@ -29,7 +29,7 @@ TEST(answer_deadlines, a_loop_that_would_leave_the_next_request_unread_sends_pla
 }
 
 TEST(answer_deadlines, an_overloaded_machine_turns_to_plain_in_time_to_write_to_everyone) {
-  const answer_deadlines starved{.now_ms = 1010, .overloaded = true, .time_to_answer_ms = 400};
+  const answer_deadlines starved{.now_ms = 1010, .short_of_processor = true, .time_to_answer_ms = 400};
   EXPECT_TRUE(starved.burst_too_slow());
   EXPECT_TRUE(starved.needs_plain(due(1010, 9000)));
   EXPECT_EQ(starved.answer_from_ms(due(1010, 9000)), 1000 + tune::overload_deadline_ms() - 400);

@@ -1,4 +1,4 @@
-#include "edge/delivery/rendition_cap.h"
+#include "edge/load/rendition_cap.h"
 
 #include <gmock/gmock.h>
 
@@ -43,8 +43,8 @@ struct lower_rendition : ::testing::Test {
   }
 
   /// That many segments, for viewers who all want one track, on a link of 400 Mbit/s.
-  placement::link_use play(int segments, int viewers, track_id wanted = 0, bool queued = true) {
-    placement::link_use for_joins;
+  link_use play(int segments, int viewers, track_id wanted = 0, bool queued = true) {
+    link_use for_joins;
     for (int segment = 0; segment < segments; ++segment) {
       publish();
       served = cap.track_for(match, match.next() - 1, wanted);

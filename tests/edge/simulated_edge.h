@@ -6,6 +6,7 @@
 
 #include "edge/delivery/delivery_core.h"
 #include "support/fake_rendering.h"
+#include "support/simulated_socket.h"
 
 namespace touchline::testing {
 
@@ -153,19 +154,13 @@ class simulated_edge final : public cluster::gossip, public edge::viewer_link {
   }
 
   /// Charges the loop and the link for a response. Returns when its last byte will have left.
-  millis send(std::size_t bytes) {
+  millis send(simulated_socket& socket, std::size_t bytes, bool media) {
     spend(costs.write_us);
-    const auto now_ms = static_cast<double>(host.now_ms());
-    link_free_ms_ =
-        std::max(link_free_ms_, now_ms) + (static_cast<double>(bytes) * 8 / (costs.link_mbit_s * 1000));
-    total_bytes_ += bytes;
-    // Sockets share the link, so those written together all finish near the end.
-    if (link_free_ms_ - now_ms >= static_cast<double>(drain_ms_) ||
-        host.now_ms() - drained_at_ms_ > segment_period_ms) {
-      drain_ms_ = std::lround(link_free_ms_ - now_ms);
-      drained_at_ms_ = host.now_ms();
-    }
-    return std::lround(link_free_ms_);
+    link_.mbit_s = costs.link_mbit_s;
+    window_.sending(socket, 0, bytes, media);
+    millis left_ms = 0;
+    socket.send(world_, link_, host.now_ms(), bytes, [&](double at_ms) { left_ms = std::lround(at_ms); });
+    return left_ms;
   }
 
   void defer_reading(millis for_ms, http::deferred which) override {
@@ -178,12 +173,8 @@ class simulated_edge final : public cluster::gossip, public edge::viewer_link {
     max_backlog_ = connections;
     backlog_limited_until_ms_ = host.now_ms() + for_ms;
   }
-  [[nodiscard]] bool saturated() const override { return false; }
-  [[nodiscard]] http::drain_stats drain() const override {
-    return {.median_ms = drain_ms_,
-            .total_bytes = total_bytes_,
-            .busy_ms = std::lround(static_cast<double>(total_bytes_) * 8 / (costs.link_mbit_s * 1000))};
-  }
+  [[nodiscard]] bool writers_busy() const override { return false; }
+  http::send_window& window() override { return window_; }
 
   void tell_site(cluster::topic about, std::string bytes) override {
     spoke_ms_ = world_.now_ms();
@@ -272,10 +263,8 @@ class simulated_edge final : public cluster::gossip, public edge::viewer_link {
   reader accepts_;
   int max_backlog_ = 0;
   millis backlog_limited_until_ms_ = 0;
-  double link_free_ms_ = 0;
-  std::uint64_t total_bytes_ = 0;
-  millis drain_ms_ = 0;
-  millis drained_at_ms_ = 0;
+  bottleneck link_;
+  http::send_window window_{host};
 
  public:
   edge::delivery_core core;  // last, as it uses all the rest

@@ -60,7 +60,7 @@ class simulated_connection final : public http::responder {
   [[nodiscard]] bool client_gone() const override { return false; }
   [[nodiscard]] millis probe_client() override { return now_ms(); }
   void respond(const http::response& whole) override {
-    const millis sent_ms = at_->send(whole.body_bytes() + 200);
+    const millis sent_ms = at_->send(socket_, whole.body_bytes() + 200, !whole.chain.empty());
     at_->spend_later(whole.on_delivered ? at_->costs.overlay_us : 0);
     last = {whole.status,
             std::string(whole.headers),
@@ -70,13 +70,11 @@ class simulated_connection final : public http::responder {
             sent_ms + one_way_ms};
     on_response();
   }
-  void begin(const http::response&) override { ADD_FAILURE(); }
-  void append(http::buffer_chain, bool) override { ADD_FAILURE(); }
-  void when_drained(std::function<void()>) override { ADD_FAILURE(); }
   void abort() override { ADD_FAILURE(); }
 
  private:
   simulated_edge* at_ = nullptr;
+  simulated_socket socket_;
   millis arrived_ms_ = 0;
 };
 

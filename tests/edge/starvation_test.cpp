@@ -126,7 +126,7 @@ TEST_P(starvation, slow_writes_cost_no_overlay_and_no_join_while_everyone_is_ans
   const auto seen = net.run_s(10);
   EXPECT_EQ(net.viewers.size(), 6000);
   EXPECT_EQ(seen.plain + seen.abandoned, 0);
-  EXPECT_GT(seen.longest_ms, tune::overload_write_ms());
+  EXPECT_GT(seen.longest_ms, answer_within_ms);
 }
 
 TEST_P(starvation, people_who_join_and_do_not_watch_keep_nobody_out) {
@@ -175,7 +175,8 @@ struct free_writer final : edge::delivery_queue::writer {
 /// In a surge each first segment is written alone, after a wait for the loop's turn.
 TEST_P(starvation, the_wait_of_a_lone_response_is_not_taken_for_the_cost_of_a_write) {
   simulated_edge& machine = net.edges[0];
-  edge::load_meter load(machine.host, machine, machine.core.context().viewers);
+  const edge::edge_context& parts = machine.core.context();
+  edge::load_controller load(machine.host, machine.view, machine, parts.viewers, parts.renditions);
   free_writer writer;
   edge::delivery_queue queue(machine.host, machine, load, writer);
   for (int response = 0; response < 1000; ++response) {

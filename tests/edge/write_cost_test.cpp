@@ -1,4 +1,4 @@
-#include "edge/delivery/write_cost.h"
+#include "edge/load/write_cost.h"
 
 #include <gtest/gtest.h>
 

@@ -3,7 +3,7 @@
 
 #include "http/server_fixture.h"
 #include "io/memory_files.h"
-#include "io/pacer.h"
+#include "support/simulated_socket.h"
 
 namespace touchline::http {
 namespace {
@@ -69,41 +69,30 @@ TEST_F(Burst, AnAnswerThatWaitedThroughAFreezeIsNeverSent) {
   EXPECT_EQ(right, 0);
 }
 
-TEST_F(Burst, TheServerIsSaturatedUntilTheLinkHasCarriedItsAnswers) {
+TEST_F(Burst, TheWindowIsShutUntilTheLinkHasCarriedItsAnswers) {
   start({.burst_mbit_s = 8});
   add_viewers(1);
   ASSERT_TRUE(holds(1));
-  EXPECT_FALSE(server->saturated());
+  EXPECT_TRUE(server->window().is_open());
   const millis began_ms = events.now_ms();
   tail = share(std::string(200'000, 'x'));
   answer_all();
-  ASSERT_TRUE(run_until(events, [&] { return !server->saturated(); }));
+  ASSERT_TRUE(run_until(events, [&] { return server->window().is_open(); }));
   EXPECT_GE(events.now_ms() - began_ms, 198);
 }
 
-TEST_F(Burst, ABodyThatWaitsForTheLinkArrivesWholeAndItsConnectionGoesOn) {
+TEST_F(Burst, AClientThatAcknowledgesNothingShutsTheWindowOnlyForAWhile) {
   start();
-  tail = share(util::random_bytes(300'000));
-  add_viewers(3);
-  // Nothing waits if this process stalls between the two responses, so it may take more than one round.
-  for (int round = 0; round < 5 && server->drain().large_bodies.bytes_that_waited == 0; ++round) {
-    ASSERT_TRUE(holds(3));
-    // A client that leaves one response unread acknowledges nothing of the next, which fills the window.
-    harness::raw_client stuck(events, address);
-    for (const shared_bytes& body : {tail, large}) {
-      stuck.send("GET /v1/hold HTTP/1.1\r\n\r\n");
-      ASSERT_TRUE(holds(4));
-      harness::run_for(events, 100);
-      held.back().respond({.body = "own", .tail = body});
-      held.pop_back();
-      bodies.pop_back();
-    }
-    answer_all();
-    ASSERT_TRUE(holds(3));
+  harness::raw_client stuck(events, address);
+  // It leaves one response unread, and so acknowledges nothing of the next.
+  for (const shared_bytes& body : {share(std::string(300'000, 'x')), large}) {
+    stuck.send("GET /v1/hold HTTP/1.1\r\n\r\n");
+    ASSERT_TRUE(holds(1));
+    harness::run_for(events, 100);
+    std::exchange(held, {}).back().respond({.body = "own", .tail = body});
   }
-  EXPECT_GT(server->drain().large_bodies.bytes_that_waited, 0);
-  EXPECT_GE(right, 3);
-  EXPECT_EQ(wrong, 0);
+  EXPECT_FALSE(server->window().is_open());
+  EXPECT_TRUE(run_until(events, [&] { return server->window().is_open(); }));
 }
 
 TEST_F(Burst, PopularBuffersComeRightFromMemoryFilesAlsoToAClientThatHasGone) {
@@ -129,13 +118,18 @@ TEST_F(Burst, PopularBuffersComeRightFromMemoryFilesAlsoToAClientThatHasGone) {
   EXPECT_EQ(wrong, 0);
 }
 
-TEST(Pacer, SavesUpNothingWhileIdle) {
-  io::pacer link(8);  // 1,000 bytes a millisecond
-  link.sent(10'000, 5000);
-  EXPECT_TRUE(link.ahead_of_link(5007));
-  EXPECT_FALSE(link.ahead_of_link(5008));
-  link.sent(10'000, 9000);
-  EXPECT_TRUE(link.ahead_of_link(9007));
+TEST(Pace, SavesUpNothingWhileIdle) {
+  testing::fake_world world(1);
+  const testing::simulated_socket client;
+  send_window window(world[0], 8);  // 1,000 bytes a millisecond
+  for (int round = 0; round < 2; ++round) {
+    window.sending(client, 0, 10'000, true);
+    world.run_for(7);
+    EXPECT_FALSE(window.is_open());
+    world.run_for(1);
+    EXPECT_TRUE(window.is_open());
+    world.run_for(4000);
+  }
 }
 
 }  // namespace

@@ -1,112 +1,110 @@
-// A body_scheduler in front of one first-in, first-out link with a queue of any length. Each client
-// has a link of its own beyond that, and sends a body as fast as the slower of the two allows, as TCP would.
+// Servers that each send a burst every 2 s as their send windows allow, all through one bottleneck.
 #pragma once
 
-#include <cmath>
-#include <deque>
-
-#include "http/body_scheduler.h"
-#include "support/fake_world.h"
+#include "support/simulated_socket.h"
 
 namespace touchline::testing {
 
 class simulated_link {
  public:
-  struct client final : http::body_scheduler::connection {
-    explicit client(simulated_link& owner) : link(owner) {}
-
-    [[nodiscard]] bool body_is_arriving(std::uint64_t, std::size_t) const override {
-      return !silent && !waiting && link.now() >= first_ack_ms;
-    }
-    [[nodiscard]] millis least_round_trip_ms() const override { return round_trip_ms; }
-    void send_one_byte() override { heard(link.carry(1)); }
-    bool send_body() override {
-      waiting = false;
-      const double first_ms = link.carry(packet_bytes);
-      heard(first_ms);
-      first_ack_ms = first_ms + static_cast<double>(round_trip_ms + hidden_delay_ms);
-      send_rest(link.body_bytes - packet_bytes);
-      return true;
-    }
-    void send_rest(std::size_t bytes) {
-      const auto burst = std::min(bytes, static_cast<std::size_t>(mbit_s * 125 * 10));
-      const double through_ms = link.carry(burst);
-      if (burst < bytes) {
-        link.world.at(link.world.now_ms() + 10, [this, left = bytes - burst] { send_rest(left); });
-      } else if (!silent) {
-        link.seen_.longest_ms = std::max(link.seen_.longest_ms, through_ms - link.burst_ms_);
-      }
-    }
-    void heard(double at_ms) {
-      link.seen_.silence_ms = std::max(link.seen_.silence_ms, at_ms - std::exchange(heard_ms, at_ms));
-    }
-
-    simulated_link& link;
-    double mbit_s = 1000;
-    millis round_trip_ms = 30;
-    millis hidden_delay_ms = 0;  // that the least round trip does not show
-    bool silent = false;
-    bool waiting = false;
-    double first_ack_ms = 0;
-    double heard_ms = 0;
-  };
+  using client = simulated_socket;
   struct figures {
     double longest_ms = 0;  // from a burst's start until a body had passed the link
-    double silence_ms = 0;
     double queue_ms = 0;
-    double link_mbit_s = 0;  // as the scheduler's totals give it
+    double link_mbit_s = 0;  // as the windows' totals give it
+    double dropped_share = 0;
     millis waiting_ms = 0;
+    std::size_t passed = 0;
+    std::size_t unsent = 0;  // when the next burst came
   };
 
-  simulated_link(std::uint64_t seed, double link_mbit_s) : world(seed), mbit_s(link_mbit_s) {}
+  simulated_link(std::uint64_t seed, double link_mbit_s, node_id server_count = 1)
+      : world(seed), link{.mbit_s = link_mbit_s} {
+    for (node_id id = 0; id < server_count; ++id) {
+      servers_.emplace_back(world[id]);
+    }
+  }
 
   client& add_client() {
-    client& added = clients.emplace_back(*this);
+    client& added = clients.emplace_back();
     added.round_trip_ms = world.between(20, 60);
     return added;
   }
 
-  /// The worst of that many bursts, 2 s apart.
+  /// The clients from that one on fetch a first segment each, spread over a period, as after their joins.
+  void welcome(std::size_t first) {
+    for (std::size_t index = first; index < clients.size(); ++index) {
+      world.at(world.now_ms() + world.between(0, 1999), [this, index] {
+        servers_[index % servers_.size()].window.sending(clients[index], 0, body_bytes, true);
+        clients[index].send(world, link, world.now_ms(), body_bytes, [](double /*at_ms*/) {});
+      });
+    }
+    world.run_for(2000);
+  }
+
+  /// The worst of that many bursts.
   figures run(int bursts) {
     seen_ = {};
-    const http::body_scheduler::totals before = scheduler.total();
+    link.longest_queue_ms = 0;
+    link.dropped_bytes = 0;
+    std::vector<http::link_stats> before;
+    before.reserve(servers_.size());
+    for (const server& each : servers_) {
+      before.push_back(each.window.stats());
+    }
     for (int burst = 0; burst < bursts; ++burst) {
-      burst_ms_ = now();
-      for (client& each : clients) {
-        each.heard_ms = now();
-        each.waiting = true;
-        if (scheduler.admit(each, 0, body_bytes)) {
-          each.send_body();
-        } else {
-          each.heard(carry(200));
-        }
+      for (std::size_t index = 0; index < servers_.size(); ++index) {
+        servers_[index].next = index;
+        servers_[index].window.expect(
+            static_cast<double>(clients.size() * body_bytes) / static_cast<double>(servers_.size()), 2000);
+        send_some(servers_[index], world.now_ms());
       }
       world.run_for(2000);
     }
-    seen_.waiting_ms = scheduler.total().waiting_ms - before.waiting_ms;
-    seen_.link_mbit_s = static_cast<double>(scheduler.total().bytes_that_waited - before.bytes_that_waited) /
-                        125 / static_cast<double>(std::max<millis>(seen_.waiting_ms, 1));
+    for (std::size_t index = 0; index < servers_.size(); ++index) {
+      const http::link_stats after = servers_[index].window.stats();
+      const millis waited_ms = after.waited_ms - before[index].waited_ms;
+      seen_.waiting_ms = std::max(seen_.waiting_ms, waited_ms);
+      seen_.link_mbit_s +=
+          static_cast<double>(after.bytes_while_waiting - before[index].bytes_while_waiting) / 125 /
+          static_cast<double>(std::max<millis>(waited_ms, 1));
+      seen_.unsent += servers_[index].next < clients.size() ? 1 : 0;
+    }
+    seen_.queue_ms = link.longest_queue_ms;
+    seen_.dropped_share =
+        static_cast<double>(link.dropped_bytes) / static_cast<double>((seen_.passed * body_bytes) + 1);
     return seen_;
   }
 
   fake_world world;
-  double mbit_s;
+  bottleneck link;
   std::size_t body_bytes = 500'000;
   std::deque<client> clients;
-  http::body_scheduler scheduler{world[0]};
 
  private:
-  static constexpr std::size_t packet_bytes = 1500;
+  struct server {
+    explicit server(util::scheduler& clock) : window(clock), timer(clock) {}
 
-  [[nodiscard]] double now() const { return static_cast<double>(world.now_ms()); }
-  /// Returns when the bytes will have passed.
-  double carry(std::size_t bytes) {
-    seen_.queue_ms = std::max(seen_.queue_ms, free_ms_ - now());
-    return free_ms_ = std::max(free_ms_, now()) + (static_cast<double>(bytes) / (mbit_s * 125));
+    http::send_window window;
+    util::timer timer;
+    std::size_t next = 0;  // among the clients, which the servers take in turn
+  };
+
+  void send_some(server& from, millis burst_ms) {
+    for (; from.next < clients.size() && from.window.is_open(); from.next += servers_.size()) {
+      client& to = clients[from.next];
+      from.window.sending(to, 0, body_bytes, true);
+      to.send(world, link, world.now_ms(), body_bytes, [this, &to, burst_ms](double at_ms) {
+        ++seen_.passed;
+        seen_.longest_ms = std::max(seen_.longest_ms, to.silent ? 0 : at_ms - static_cast<double>(burst_ms));
+      });
+    }
+    if (from.next < clients.size()) {
+      from.timer.once(1, [this, &from, burst_ms] { send_some(from, burst_ms); });
+    }
   }
 
-  double free_ms_ = 0;
-  double burst_ms_ = 0;
+  std::deque<server> servers_;
   figures seen_;
 };
 

@@ -73,7 +73,9 @@ class raw_client {
     return received_;
   }
 
-  [[nodiscard]] std::size_t unacknowledged_bytes() const { return io::unacknowledged_bytes(socket_.get()); }
+  [[nodiscard]] std::size_t unacknowledged_bytes() const {
+    return io::unacknowledged_bytes(socket_.get()).value();
+  }
 
   /// True once the server has closed.
   bool drain() {

@@ -21,6 +21,10 @@ class scripted_edge {
   explicit scripted_edge(io::loop& owner)
       : server_(owner, {.listen = "127.0.0.1:0"},
                 [this](const http::request& request, http::response_handle asker) {
+                  if (request.path.ends_with("/standby")) {
+                    standby(request, asker);
+                    return;
+                  }
                   requests.push_back(fmt::format("{}?{}{}", request.path, request.query, request.body));
                   if (answer) {
                     answer(request, asker);
@@ -29,7 +33,8 @@ class scripted_edge {
 
   [[nodiscard]] std::string url() const { return fmt::format("http://127.0.0.1:{}", server_.port()); }
 
-  script answer;                      // without one, it stays silent
+  script answer;  // without one, it stays silent
+  script standby = [](const http::request&, http::response_handle asker) { asker.respond({.status = 204}); };
   std::vector<std::string> requests;  // path?query, and then the body
 
  private:

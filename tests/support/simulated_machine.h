@@ -7,7 +7,7 @@
 #include <memory>
 #include <optional>
 
-#include "model/types.h"
+#include "model/tunables.h"
 #include "placement/placement_service.h"
 
 namespace touchline::testing {
@@ -26,6 +26,10 @@ class simulated_machine final : public placement::viewer_host {
 
   [[nodiscard]] std::uint32_t viewer_count() const override { return places.size(); }
   [[nodiscard]] bool serving() const override { return has_feed; }
+  [[nodiscard]] std::uint32_t limit() const override {
+    return static_cast<std::uint32_t>(static_cast<double>(tune::max_write_ms()) /
+                                      std::max(ms_per_write, 1e-3));
+  }
   placement::pressure take_window() override { return std::exchange(last_burst_, {}); }
   [[nodiscard]] std::optional<node_id> owner_of(match_id /*match*/, combination choice) const override {
     const std::vector<node_id>& site_peers = view.machines_of(view.own_site());

@@ -32,7 +32,7 @@ constexpr std::size_t cores_per_lane = 4;
 /// what this host sends, and not what comes back from the line.
 std::string routing_commands(const std::vector<std::string>& selectors) {
   std::string commands = fmt::format(
-      "link set {0} mtu 1500 txqueuelen 65536 up\n"
+      "link set {0} mtu 1500 txqueuelen 32767 up\n"
       "route add default dev {0} table 10\n"
       "rule add pref 20 lookup local\n"
       "rule del pref 0\n",

@@ -1,5 +1,6 @@
 #include "player/hedger.h"
 
+#include <absl/strings/numbers.h>
 #include <fmt/format.h>
 
 #include <algorithm>
@@ -23,6 +24,12 @@ constexpr double budget_per_segment = 0.1;
 
 }  // namespace
 
+millis patience_of(const http::client_response& response) {
+  const std::string_view text = response.header("Touchline-Wait");
+  millis wait_ms = 0;
+  return absl::SimpleAtoi({text.data(), text.size()}, &wait_ms) ? std::clamp<millis>(wait_ms, 0, dead_ms) : 0;
+}
+
 hedger::hedger(viewer_group& group, routes& urls, const timeouts& learnt, owner& viewer,
                viewer_observer& observer)
     : clock_(group.loop()),
@@ -40,6 +47,7 @@ void hedger::watch(const edge_connection& own, const request_plan& plan, bool ne
   const millis silent_ms = wait_ends_ms_ + timeouts_.grace_ms() + (new_connection ? connect_ms : 0);
   deadline_ms_ = std::max(silent_ms, plan.expected_ms - plan.overdue_ms + plain_deadline_ms);
   expected_ms_ = plan.expected_ms;
+  patient_until_ms_ = plan.patience_ms > 0 ? clock_.now_ms() + plan.patience_ms + stall_ms() : 0;
   // A hedge on a new connection waits until the standby has had time to raise the alarm.
   const millis alarm_ms = standby_.watching() ? expected_ms_ + stall_ms() : 0;
   wake_at(std::min(std::max(silent_ms, alarm_ms), expected_ms_ + plain_deadline_ms));
@@ -50,17 +58,19 @@ void hedger::watch(const edge_connection& own, const request_plan& plan, bool ne
 
 void hedger::alarm_raised() {
   if (own_ != nullptr) {
-    timer_.once(std::max<millis>(expected_ms_ - alarm_lead_ms - clock_.now_ms(), 0),
-                [this] { heed_alarm(); });
+    // A slow machine's viewer may be due late in the burst, and has no time to lose.
+    const millis from_ms = patient_until_ms_ > 0 ? 0 : expected_ms_ - alarm_lead_ms;
+    timer_.once(std::max<millis>(from_ms - clock_.now_ms(), 0), [this] { heed_alarm(); });
   }
 }
 
 void hedger::heed_alarm() {
-  if (last_progress_ms() != 0 || clock_.now_ms() >= deadline_ms_) {
+  if (last_progress_ms() != 0 || (clock_.now_ms() >= deadline_ms_ && patient_until_ms_ == 0)) {
     suspect();
     return;
   }
   send(standby_.origin(), claim::silent);
+  deadline_ms_ = std::max(deadline_ms_, clock_.now_ms() + (patient_until_ms_ > 0 ? stall_ms() : 0));
   wake_at(std::min(std::max(clock_.now_ms(), wait_ends_ms_) + stall_ms(), deadline_ms_));
 }
 
@@ -129,7 +139,11 @@ void hedger::suspect() {
       return;
     }
   }
-  if (now_ms >= std::max(wait_ends_ms_, progress_ms) + dead_ms) {
+  if (now_ms < patient_until_ms_ && (!standby_.alarmed() || !stay_at_.empty())) {
+    wake_at(patient_until_ms_);
+    return;
+  }
+  if (now_ms >= std::max({wait_ends_ms_, progress_ms, patient_until_ms_}) + dead_ms) {
     stop();
     viewer_.request_died();
     return;
@@ -190,7 +204,7 @@ void hedger::answered(hedge sent, claim reason, unsigned redirects, const http::
   const std::string origin = (*sent)->origin();
   if (!response.header("Touchline-Stay").empty()) {
     observer_.told_to_stay(origin);
-    stay(origin);
+    stay(origin, patience_of(response));
     return;
   }
   std::unique_ptr<edge_connection> connection = std::move(*sent);
@@ -209,8 +223,9 @@ void hedger::answered(hedge sent, claim reason, unsigned redirects, const http::
   }
 }
 
-void hedger::stay(const std::string& origin) {
+void hedger::stay(const std::string& origin, millis patience_ms) {
   const millis now_ms = clock_.now_ms();
+  patient_until_ms_ = std::max(patient_until_ms_, patience_ms > 0 ? now_ms + patience_ms : 0);
   const bool first = std::exchange(stay_at_, origin).empty();
   deadline_ms_ = std::max(deadline_ms_, now_ms + timeouts_.grace_ms());
   if (!first || standby_.watching() || now_ms + recheck_ms >= deadline_ms_) {

@@ -16,6 +16,9 @@
 
 namespace touchline::player {
 
+/// An answer's Touchline-Wait, or 0.
+millis patience_of(const http::client_response& response);
+
 class hedger {
  public:
   /// For the connection itself. The hedger ends a request long before, unless its bytes keep coming.
@@ -46,6 +49,7 @@ class hedger {
   /// The viewer has left.
   void close();
   void segment_delivered();
+  [[nodiscard]] bool has_standby() const { return standby_.watching(); }
   /// The viewer has joined, or has been redirected and has finished with that connection.
   void machine_assigned(std::unique_ptr<edge_connection> old = nullptr) { standby_.refresh(std::move(old)); }
 
@@ -67,7 +71,7 @@ class hedger {
   /// Says whether the connection was already open.
   bool send(const std::string& origin, claim reason, unsigned redirects = 0);
   void answered(hedge sent, claim reason, unsigned redirects, const http::client_response& response);
-  void stay(const std::string& origin);
+  void stay(const std::string& origin, millis patience_ms);
   void replace(const std::string& origin, claim reason);
   void wake_at(millis at_ms);
 
@@ -88,6 +92,8 @@ class hedger {
   millis expected_ms_ = 0;
   millis wait_ends_ms_ = 0;
   millis deadline_ms_ = 0;  // from then on hedges need no budget, and a "stay" is overruled
+  millis patient_until_ms_ =
+      0;  // the machine is known to be slow, so until then only an alarm brings a hedge
   unsigned late_hedges_ = 0;
 };
 

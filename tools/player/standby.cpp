@@ -12,7 +12,7 @@ constexpr millis silence_ms = 5000;
 }  // namespace
 
 void standby::refresh_soon() {
-  if (routes_.current().starts_with("https:") && !timer_.pending()) {
+  if (!timer_.pending()) {
     timer_.once(segment_period_ms / 4 + static_cast<millis>(group_.below(segment_period_ms / 2)),
                 [this] { refresh(); });
   }
@@ -21,7 +21,7 @@ void standby::refresh_soon() {
 void standby::refresh(std::unique_ptr<edge_connection> spare) {
   const millis now_ms = group_.loop().now_ms();
   const std::vector<std::string> fallbacks = routes_.fallbacks(now_ms);
-  if (!routes_.current().starts_with("https:") || fallbacks.empty() || alarmed()) {
+  if (fallbacks.empty() || alarmed()) {
     return;
   }
   if (fallbacks.front() == origin_ && routes_.current() == watched_ &&

@@ -1,7 +1,7 @@
 // A request held at a viewer's first fallback, which answers it when the viewer's own machine goes silent.
 // The hedge that follows uses the same connection, so it pays for no handshake, and a site that fails does
-// not bring all its viewers' handshakes to its neighbours at once. It is kept only over HTTPS, where a new
-// connection costs most. web/standby.js is the same for browsers.
+// not bring all its viewers' handshakes to its neighbours at once.
+// web/standby.js is the same for browsers.
 #pragma once
 
 #include <functional>

@@ -34,6 +34,7 @@ struct request_plan {
   millis wait_ms = 0;      // the request's `wait`
   millis expected_ms = 0;  // when its answer should come
   millis overdue_ms = 0;   // how much of the time until the deadline earlier requests have used
+  millis patience_ms = 0;  // the longer `wait` that a slow machine has asked for
 };
 
 /// What it took to get one segment.

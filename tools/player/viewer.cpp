@@ -125,9 +125,12 @@ void viewer::request_live_segment(millis unread_ms) {
     const millis now_ms = group_.loop().now_ms();
     request_plan plan = timeouts_.plan(now_ms, history_);
     plan.expected_ms = std::max(plan.expected_ms, now_ms + unread_ms);
-    wait_ends_ms_ = new_connection || unread_ms > 0 ? std::nullopt : std::optional(now_ms + plan.wait_ms);
+    // Only a standby can then tell a slow machine from a silent one.
+    plan.patience_ms = hedger_.has_standby() && !new_connection ? patient_until_ms_ - now_ms : 0;
+    const millis wait_ms = std::max(plan.wait_ms, plan.patience_ms);
+    wait_ends_ms_ = new_connection || unread_ms > 0 ? std::nullopt : std::optional(now_ms + wait_ms);
     send<&viewer::live_request_answered>(
-        {.target = segment_target(plan.wait_ms), .timeout_ms = hedger::request_timeout_ms});
+        {.target = segment_target(wait_ms), .timeout_ms = hedger::request_timeout_ms});
     hedger_.watch(*connection_, plan, new_connection);
   }
   if (unread_ms > 0) {
@@ -207,6 +210,7 @@ void viewer::segment_answered(const http::client_response& response) {
   failures_ = 0;
   session_.urls().served(response.header("Touchline-Site"));
   session_.confirm(response.header("Touchline-Acked"));
+  patient_until_ms_ = group_.loop().now_ms() + patience_of(response);
   if (response.status == 200) {
     take_segment(response);
   } else {

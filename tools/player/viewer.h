@@ -118,6 +118,7 @@ class viewer : private hedger::owner {
   request_history history_;             // of the next segment
   std::optional<millis> wait_ends_ms_;  // of the open request, if its answer says how prompt the machine is
   millis wanted_wall_ms_ = 0;           // when the player first wanted the next segment
+  millis patient_until_ms_ = 0;         // by Touchline-Wait
   millis next_poll_ms_ = 0;             // stock players only
   millis stall_ms_ = 0;
   segment_number next_ = 0;

@@ -15,9 +15,10 @@ struct answer_deadlines {
   };
 
   millis now_ms = 0;
-  bool overloaded = false;
+  bool short_of_processor = false;
   millis time_to_answer_ms = 0;  // for every held request whose segment exists
   bool saturated = false;        // the loop has not been idle lately, so a new request would lie unread
+  millis time_to_carry_ms = 0;   // as `time_to_answer_ms`, for the network
 
   /// A request for a segment that exists is held past its `wait` for as long as the protocol allows, less the
   /// time that it will take to answer everyone. On a starved machine that is before the `wait` ends.

@@ -12,7 +12,7 @@ delivery_core::delivery_core(const delivery_context& context)
       health_(context.clock, context.peers, context.view, context.gossip),
       urls_(context.view, context.signer),
       viewers_(context.clock, context.sessions),
-      load_(context.clock, context.link, viewers_),
+      load_(context.clock, context.view, context.link, viewers_, renditions_),
       stats_(context.clock, context.on_wait),
       feed_waiters_(context.clock, util::priority::reads),
       placement_(placement::make_placement_service(context.clock, context.peers, context.view, context.gossip,
@@ -25,7 +25,7 @@ delivery_core::delivery_core(const delivery_context& context)
                  context.compositor, context.run, context.threads, context.placement.cores},
                 context.link, load_, stats_),
       keepalive_targets_timer_(context.clock) {
-  health_.report_overload([this] { return load_.overloaded(); });
+  health_.report_overload([this] { return load_.short_of_processor(); });
   context.feed.watch([this](const feed::match& match) {
     segments_.match_changed(match);
     renditions_.match_changed(match);
@@ -51,8 +51,7 @@ void delivery_core::choose_keepalive_targets() {
 
 placement::pressure delivery_core::take_window() {
   const render::render_cache& cache = segments_.cache();
-  placement::pressure window = load_.take_window();
-  window.link = renditions_.observe(window.link);
+  placement::pressure window = load_.end_period();
   window.compose_ms = static_cast<millis>(cache.busy_ms() - std::exchange(busy_before_ms_, cache.busy_ms()));
   window.combinations = static_cast<std::uint32_t>(
       cache.burst_objects_total() - std::exchange(objects_before_, cache.burst_objects_total()));

@@ -35,13 +35,15 @@ class delivery_core final : placement::viewer_host {
   segment_handler& segments() { return segments_; }
   standby_handler& standbys() { return standbys_; }
   [[nodiscard]] const delivery_stats& stats() const { return stats_; }
+  [[nodiscard]] const load_controller& load() const { return load_; }
 
  private:
   // This machine as placement sees it.
   [[nodiscard]] std::uint32_t viewer_count() const override { return viewers_.count(); }
   [[nodiscard]] bool serving() const override { return !outage_.cut_off(); }
-  [[nodiscard]] bool overloaded() const override { return load_.full() || load_.busy(); }
-  [[nodiscard]] bool busy() const override { return load_.busy(); }
+  [[nodiscard]] std::uint32_t limit() const override { return load_.limit(); }
+  [[nodiscard]] bool on_time() const override { return load_.delay_ms() <= on_time_ms; }
+  [[nodiscard]] bool joins_must_wait() const override { return load_.joins_must_wait(); }
   placement::pressure take_window() override;
   [[nodiscard]] std::optional<node_id> owner_of(match_id match, combination choice) const override {
     return segments_.cache().owner_of(match, choice);
@@ -62,14 +64,14 @@ class delivery_core final : placement::viewer_host {
   cluster::peer_health health_;
   session_urls urls_;
   viewer_table viewers_;
-  load_meter load_;
   rendition_cap renditions_;
+  load_controller load_;
   delivery_stats stats_;
   util::condition_waiters feed_waiters_;
   std::unique_ptr<placement::placement_service> placement_;
   edge_context edge_;
   segment_handler segments_;
-  standby_handler standbys_{edge_, [this] { return load_.overloaded(); }};
+  standby_handler standbys_{edge_, load_};
   double busy_before_ms_ = 0;
   std::uint64_t objects_before_ = 0;
   util::timer keepalive_targets_timer_;

@@ -5,7 +5,7 @@
 
 namespace touchline::edge {
 
-delivery_queue::delivery_queue(util::scheduler& clock, viewer_link& link, load_meter& load, writer& to)
+delivery_queue::delivery_queue(util::scheduler& clock, viewer_link& link, load_controller& load, writer& to)
     : clock_(clock),
       link_(link),
       load_(load),
@@ -21,10 +21,10 @@ void delivery_queue::burst_began() {
   defer_reading();
 }
 
-/// An overloaded machine needs all of a player's time-out for writing, and a long poll that has just been
-/// answered can wait. The few other requests cannot wait that long, so they are still read.
+/// A slow loop needs all of a player's time-out for writing, and a long poll that has just been answered can
+/// wait. The few other requests cannot wait that long, so they are still read.
 millis delivery_queue::defer_left_ms() const {
-  const millis span_ms = load_.overloaded() ? tune::max_write_ms() : answer_within_ms;
+  const millis span_ms = load_.short_of_processor() ? tune::max_write_ms() : answer_within_ms;
   return deferring_since_ms_ ? std::max<millis>(*deferring_since_ms_ + span_ms - clock_.now_ms(), 0) : 0;
 }
 
@@ -32,7 +32,8 @@ void delivery_queue::defer_reading() {
   if (!has_work(lane::expired) && !writer_.in_burst()) {
     deferring_since_ms_.reset();
   }
-  link_.defer_reading(defer_left_ms(), load_.overloaded() ? http::deferred::patient : http::deferred::all);
+  link_.defer_reading(waiting_for_link_ ? 0 : defer_left_ms(),
+                      load_.short_of_processor() ? http::deferred::patient : http::deferred::all);
 }
 
 void delivery_queue::add(combination requested, render::delivery ready, bool prompt) {
@@ -54,40 +55,52 @@ bool delivery_queue::has_work(lane last) const {
                       [](const auto& each) { return each.empty(); });
 }
 
+bool delivery_queue::can_write() {
+  const bool window_open = link_.window().is_open();
+  waiting_for_link_ = waiting_for_link_ || !window_open;
+  held_back_ = !window_open || link_.writers_busy();
+  return !held_back_;
+}
+
 void delivery_queue::wake() {
   if (!urgent_timer_.pending()) {
-    held_back_ = false;
     // The wait for a first turn is the same for one response as for thousands, so it is no part of their
     // cost.
-    urgent_timer_.once(0, [this] {
-      counted_until_ms_ = clock_.running_ms();
-      write_urgent();
-    });
+    held_back_ = true;
+    urgent_timer_.once(0, [this] { write_urgent(); });
   }
 }
 
 void delivery_queue::write_urgent() {
-  if (held_back_) {
-    load_.held_back(clock_.running_ms() - std::exchange(counted_until_ms_, clock_.running_ms()));
-  }
-  const millis from_ms = counted_until_ms_;
-  const std::uint32_t written = write_slice(lane::resident, lane::expired);
+  const millis from_ms = std::exchange(held_back_, false) ? clock_.running_ms() : counted_until_ms_;
+  std::uint32_t written = waiting_for_link_ ? write_slice(lane::expired, lane::expired) : 0;
+  written += write_slice(lane::resident, lane::expired);
   counted_until_ms_ = clock_.running_ms();
   load_.wrote(written, counted_until_ms_ - from_ms);
-  held_back_ = link_.saturated();
-  defer_reading();
   if (has_work(lane::expired)) {
     urgent_timer_.once(held_back_ ? 1 : 0, [this] { write_urgent(); });
+  } else {
+    waiting_for_link_ = false;
   }
+  defer_reading();
   if (!queue(lane::behind).empty() && !behind_timer_.pending()) {
     behind_timer_.once(0, [this] { write_behind(); });
   }
 }
 
 void delivery_queue::write_behind() {
+  std::deque<item>& behind = queue(lane::behind);
+  while (!behind.empty() && !writer_.lane_of(behind.back().request)) {
+    behind.pop_back();
+  }
+  // The loop's classes share out the processor. Of the link, nothing is spare while others wait for it.
+  if (waiting_for_link_ && urgent_timer_.pending()) {
+    return;
+  }
+  const bool urgent_held_back = std::exchange(held_back_, false);
   write_slice(lane::behind, lane::behind);
-  if (!queue(lane::behind).empty()) {
-    behind_timer_.once(link_.saturated() ? 1 : 0, [this] { write_behind(); });
+  if (const bool held_back = std::exchange(held_back_, urgent_held_back); !behind.empty()) {
+    behind_timer_.once(held_back ? 1 : 0, [this] { write_behind(); });
   }
 }
 
@@ -96,7 +109,7 @@ std::uint32_t delivery_queue::write_slice(lane first, lane last) {
   std::uint32_t written = 0;
   for (lane from = first; from <= last; from = static_cast<lane>(static_cast<int>(from) + 1)) {
     for (std::size_t preloaded = 0; !queue(from).empty(); --preloaded) {
-      if (clock_.now_ms() >= until_ms || link_.saturated()) {
+      if (clock_.now_ms() >= until_ms || !can_write()) {
         return written;
       }
       if (preloaded == 0) {

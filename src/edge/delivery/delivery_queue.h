@@ -1,5 +1,7 @@
 // Responses that are ready, written in short slices so that heartbeats and composites keep moving in a burst.
-// Viewers ask again as soon as they are answered, and those requests are left unread until the burst is out.
+// Whatever runs short, the queue forms here, where it can be put in order: not in sockets, nor in the
+// network. Viewers ask again as soon as they are answered, and those requests are left unread while there is
+// writing to do.
 #pragma once
 
 #include <array>
@@ -8,7 +10,7 @@
 #include <memory>
 #include <span>
 
-#include "edge/delivery/load_meter.h"
+#include "edge/load/load_controller.h"
 #include "render/render_cache.h"
 #include "util/wait_list.h"
 
@@ -20,8 +22,8 @@ class delivery_queue {
   enum class lane : std::uint8_t {
     resident,
     displaced,  // after the residents, so that their arrival makes nobody else late
-    expired,    // `wait` has run out; a segment that is ready is a better use of a write
-    behind,     // already late at an overloaded machine, so it shares what time is left with new connections
+    expired,    // `wait` has run out. A 204 costs the loop as much as a segment, and the link far less.
+    behind,     // already late, so it gets what is spare, and shares that with new connections
   };
   struct item {
     util::wait_id request = 0;
@@ -44,7 +46,7 @@ class delivery_queue {
     [[nodiscard]] virtual bool in_burst() const = 0;
   };
 
-  delivery_queue(util::scheduler& clock, viewer_link& link, load_meter& load, writer& to);
+  delivery_queue(util::scheduler& clock, viewer_link& link, load_controller& load, writer& to);
 
   void burst_began();
   /// A `prompt` one goes to the front.
@@ -54,6 +56,8 @@ class delivery_queue {
  private:
   std::deque<item>& queue(lane which) { return lanes_.at(static_cast<std::size_t>(which)); }
   [[nodiscard]] bool has_work(lane last) const;
+  /// The write threads and the send window can take another response.
+  bool can_write();
   void wake();
   void write_urgent();
   void write_behind();
@@ -66,13 +70,14 @@ class delivery_queue {
 
   util::scheduler& clock_;
   viewer_link& link_;
-  load_meter& load_;
+  load_controller& load_;
   writer& writer_;
   std::array<std::deque<item>, 4> lanes_;
   util::timer urgent_timer_;
   util::timer behind_timer_;
   millis counted_until_ms_ = 0;  // on the clock that leaves out stalls
   bool held_back_ = false;
+  bool waiting_for_link_ = false;  // at some time since the urgent lanes were empty
   std::optional<millis> deferring_since_ms_;
 };
 

@@ -72,11 +72,12 @@ http::response response_builder::segment(const viewer_slot& viewer, const feed::
           .read_next_promptly = !viewer.place.movable || held.sealed.number() + 1 < match.next()};
 }
 
-void response_builder::add_header(http::response& segment, std::string_view name, std::uint64_t value) {
-  headers_.append(name).append(": ");
-  append_number(headers_, value);
-  headers_ += "\r\n";
-  segment.headers = headers_;
+void response_builder::add_header(http::response& answer, std::string_view name, std::string_view value) {
+  answer.headers = headers_.append(name).append(": ").append(value).append("\r\n");
+}
+
+void response_builder::add_header(http::response& answer, std::string_view name, std::uint64_t value) {
+  add_header(answer, name, fmt::format_int(value).c_str());
 }
 
 http::response response_builder::audio(const viewer_slot& viewer) {

@@ -23,8 +23,9 @@ class response_builder {
   http::response segment(const viewer_slot& viewer, const feed::match& match, const feed::held_seal& held,
                          const std::optional<sessions::preferences>& chosen,
                          std::optional<std::uint16_t> sponsor_shown, int part = 0);
-  /// For the last segment().
-  void add_header(http::response& segment, std::string_view name, std::uint64_t value);
+  /// For the last answer.
+  void add_header(http::response& answer, std::string_view name, std::string_view value);
+  void add_header(http::response& answer, std::string_view name, std::uint64_t value);
   /// The 204 for a wait that has run out.
   http::response nothing_yet(const viewer_slot& viewer);
   /// Audio carries no viewer box, and so no receipt.

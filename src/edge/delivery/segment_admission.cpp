@@ -21,8 +21,9 @@ prometheus::Counter& redirect_counter(const char* why) {
                        "Segment requests redirected or refused for another machine to take.", {{"why", why}});
 }
 
-segment_admission::segment_admission(const edge_context& edge)
+segment_admission::segment_admission(const edge_context& edge, const load_controller& load)
     : edge_(edge),
+      load_(load),
       hedges_(edge.clock, util::priority::reads),
       stayed_(hedge_counter("stay")),
       taken_over_(hedge_counter("served")),
@@ -38,13 +39,15 @@ node_id segment_admission::previous_machine(const session_request& request) cons
 
 bool segment_admission::hold_hedge(const session_request& request,
                                    std::function<void(const session_request&)> retry) {
-  if (request.http.parameter("hedge") != "1" || hedges_.size() >= max_held_hedges) {
+  const auto claim = request.http.parameter("hedge");
+  const bool no_better = claim && load_.delay_ms() >= segment_period_ms;
+  if ((claim != "1" && !no_better) || hedges_.size() >= max_held_hedges) {
     return false;
   }
   const node_id machine = previous_machine(request);
   const auto last_keepalive_ms = edge_.health.last_keepalive_ms(machine);
-  const millis left_ms =
-      tune::takeover_after_ms() - (edge_.clock.running_ms() - last_keepalive_ms.value_or(0));
+  const millis left_ms = tune::takeover_after_ms() + load_.extra_silence_ms() -
+                         (edge_.clock.running_ms() - last_keepalive_ms.value_or(0));
   const bool better_here = edge_.health.overloaded(machine) && edge_.placement.has_time_in_hand();
   if (!last_keepalive_ms || left_ms <= 0 || !edge_.health.in_service(machine) || better_here) {
     taken_over_.Increment();
@@ -56,11 +59,14 @@ bool segment_admission::hold_hedge(const session_request& request,
   };
   hedges_.wait(
       heard_again, left_ms,
-      [this, heard_again, retry = std::move(retry), query = std::string(request.http.query),
+      [this, heard_again, no_better, retry = std::move(retry), query = std::string(request.http.query),
        reply = request.reply, session = request.session, &match = request.match, track = request.track] {
         if (heard_again()) {
           stayed_.Increment();
-          reply.respond({.status = 204, .headers = "Cache-Control: no-store\r\nTouchline-Stay: 1\r\n"});
+          const std::string wait =
+              no_better ? fmt::format("Touchline-Wait: {}\r\n", tune::max_patience_ms()) : "";
+          reply.respond(
+              {.status = 204, .headers = fmt::format("{}Touchline-Stay: 1\r\n{}", http::no_store, wait)});
         } else if (reply.open()) {
           retry({{.query = query}, reply, session, match, track});
         }
@@ -79,6 +85,8 @@ viewer_slot* segment_admission::admit(const session_request& request, segment_nu
       avoids = site;
     }
     elsewhere = edge_.placement.redirect_unplaced(request.session, avoids);
+  } else if (viewer->place.movable && !viewer->moving_to && load_.overfull()) {
+    elsewhere = edge_.placement.relief(request.session);
   } else if (number >= request.match.next() || !viewer->place.movable) {  // a move waits for the live edge
     elsewhere = viewer->moving_to;
   }

@@ -3,18 +3,19 @@
 //
 // Slow must not look dead. A player that is tired of waiting asks a fallback with `hedge=1` and keeps its
 // first request open. While the fallback still gets keepalives from that machine it answers "stay", which
-// costs no slot, lease or composite. The exception is a machine that says it is overloaded,
-// when this one has time in hand. `hedge=2` means that the player cannot reach that machine, and is always
-// served.
+// costs no slot, lease or composite. The exception is a machine that says it is slow, when this one is on
+// time. `hedge=2` means that the player cannot reach that machine. It is served, unless this machine has more
+// viewers than fit already: nobody moves to a machine that is no better.
 #pragma once
 
 #include "edge/edge_context.h"
+#include "edge/load/load_controller.h"
 
 namespace touchline::edge {
 
 class segment_admission {
  public:
-  explicit segment_admission(const edge_context& edge);
+  segment_admission(const edge_context& edge, const load_controller& load);
 
   /// True if the request is a hedge that is not to be served yet. It is then answered "stay" at that
   /// machine's next keepalive, or handed to `retry` if none comes.
@@ -31,6 +32,7 @@ class segment_admission {
   [[nodiscard]] node_id previous_machine(const session_request& request) const;
 
   edge_context edge_;
+  const load_controller& load_;
   util::condition_waiters hedges_;
   prometheus::Counter& stayed_;
   prometheus::Counter& taken_over_;

@@ -18,10 +18,10 @@ constexpr millis starting_ms = 10'000;
 }  // namespace
 
 segment_handler::segment_handler(const edge_context& edge, const render::render_context& rendering,
-                                 viewer_link& link, load_meter& load, delivery_stats& stats)
+                                 viewer_link& link, load_controller& load, delivery_stats& stats)
     : edge_(edge),
       load_(load),
-      admission_(edge),
+      admission_(edge, load),
       held_(edge.clock, [this](id which) { on_deadline(which); }),
       cache_(rendering, *this),
       sender_(edge, load, stats),
@@ -37,9 +37,6 @@ void segment_handler::get(const session_request& request, std::uint64_t number) 
     return;
   }
   const viewer_slot* known = edge_.viewers.find(request.session.session);
-  if (known != nullptr && known->arriving) {
-    load_.first_request_read(request.reply.hello_unread_ms() + request.reply.unread_ms());
-  }
   availability state = availability_of(request.match, number, edge_.feed.current());
   if (state == availability::unknown && !edge_.outage.cut_off() &&
       availability_of(request.match, number, true) == availability::coming) {
@@ -60,7 +57,7 @@ void segment_handler::get(const session_request& request, std::uint64_t number) 
   }
   acknowledge(request, viewer);
   if (query->wait_ms == 0 && !request.match.has_come(static_cast<segment_number>(number), query->part)) {
-    sender_.send_nothing_yet(request.reply, *viewer);
+    sender_.send_nothing_yet(request.reply, *viewer, request.match, static_cast<segment_number>(number));
   } else if (viewer->requests >= max_requests_a_session) {
     request.reply.problem(429, "This session has 32 requests waiting. Ask for one segment at a time.",
                           "Retry-After: 1\r\n");
@@ -87,7 +84,6 @@ void segment_handler::hold(const session_request& request, viewer_slot& viewer, 
   const millis now_ms = edge_.clock.now_ms();
   // The viewer's clock has been running since it sent the request, not since this machine read it.
   const millis arrived_ms = request.reply.open() ? request.reply.arrived_ms() : now_ms;
-  load_.request_read(request.reply.unread_ms());
   const bool early = !request.match.has_come(number, query.part);
   const segment_request held{.reply = request.reply,
                              .viewer = &viewer,
@@ -205,7 +201,7 @@ std::optional<delivery_queue::lane> segment_handler::lane_of(id which) {
   if (request == nullptr) {
     return std::nullopt;
   }
-  if (load_.overloaded() && request->lost(edge_.clock.now_ms())) {
+  if (request->lost(edge_.clock.now_ms())) {
     request->now = request->now == step::await_object ? step::send : request->now;
     return delivery_queue::lane::behind;
   }
@@ -268,12 +264,20 @@ void segment_handler::watch_burst() {
   }
 }
 
+/// A starved loop cannot afford one every few hundred milliseconds for everyone who is behind.
+bool segment_handler::worth_a_204(const segment_request& request) const {
+  return request.now != step::send || !load_.short_of_processor() ||
+         request.wait_ends_ms - request.arrived_ms > 2 * segment_period_ms;
+}
+
 void segment_handler::on_deadline(id which) {
   const segment_request& request = *held_.find(which);
   const millis now_ms = edge_.clock.now_ms();
   millis until_ms = deadlines().answer_from_ms(request.waiting(now_ms));
   if (request.now == step::await_lease) {
-    const millis timeout_ms = request.viewer->lease_wanted_ms + tune::lease_timeout_ms();
+    // What makes this machine slow also delays its replicas' answers, and they would do no better.
+    const millis timeout_ms = request.viewer->lease_wanted_ms + tune::lease_timeout_ms() +
+                              (load_.state() == load_state::on_time ? 0 : load_.delay_ms());
     if (edge_.sessions.leased(request.viewer->lease, now_ms + request.lease_margin_ms()) ||
         edge_.sessions.ended(request.viewer->lease)) {
       advance(which);
@@ -283,7 +287,7 @@ void segment_handler::on_deadline(id which) {
       until_ms = std::min(until_ms, timeout_ms);
     }
   }
-  if (!held_.parked(which) || request.now == step::send) {
+  if (!held_.parked(which) || !worth_a_204(request)) {
     return;
   }
   if (now_ms < until_ms) {
@@ -323,7 +327,7 @@ void segment_handler::on_lease_timeout(id which) {
 
 void segment_handler::on_wait_over(id which) {
   segment_request& request = *held_.find(which);
-  if (request.now == step::send) {
+  if (!worth_a_204(request)) {
     return;
   }
   if (deadlines().needs_plain(request.waiting(edge_.clock.now_ms()))) {
@@ -337,7 +341,7 @@ void segment_handler::on_wait_over(id which) {
   }
   request.viewer->told_to_retry = request.segment_exists();
   if (request.has_wait) {
-    sender_.send_nothing_yet(request.reply, *request.viewer);
+    sender_.send_nothing_yet(request.reply, *request.viewer, *request.match, request.number);
   } else {
     request.reply.problem(503,
                           "That segment has not come yet. Ask again, or add 'wait' to be told 204 instead.",
@@ -415,7 +419,8 @@ millis segment_handler::time_to_answer_ms() const {
 }
 
 answer_deadlines segment_handler::deadlines() const {
-  return {edge_.clock.now_ms(), load_.overloaded(), time_to_answer_ms(), load_.saturated()};
+  return {edge_.clock.now_ms(), load_.short_of_processor(), time_to_answer_ms(), load_.saturated(),
+          load_.time_to_carry_ms(held_.size() - early_.count())};
 }
 
 }  // namespace touchline::edge

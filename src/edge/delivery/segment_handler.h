@@ -18,7 +18,7 @@ namespace touchline::edge {
 class segment_handler final : render::delivery_sink, delivery_queue::writer {
  public:
   segment_handler(const edge_context& edge, const render::render_context& rendering, viewer_link& link,
-                  load_meter& load, delivery_stats& stats);
+                  load_controller& load, delivery_stats& stats);
 
   void get(const session_request& request, std::uint64_t number);
   void match_changed(const feed::match& match);
@@ -44,6 +44,7 @@ class segment_handler final : render::delivery_sink, delivery_queue::writer {
 
   [[nodiscard]] answer_deadlines deadlines() const;
   void watch_burst();
+  [[nodiscard]] bool worth_a_204(const segment_request& request) const;
   void on_deadline(id which);
   void on_lease_timeout(id which);
   void on_wait_over(id which);
@@ -55,7 +56,7 @@ class segment_handler final : render::delivery_sink, delivery_queue::writer {
   [[nodiscard]] bool waiting(id which) const override { return held_.parked(which); }
   void deliver(const render::object_key& key, render::delivery ready) override;
   [[nodiscard]] millis time_to_answer_ms() const override;
-  [[nodiscard]] bool overloaded() const override { return load_.overloaded(); }
+  [[nodiscard]] bool overloaded() const override { return load_.short_of_processor(); }
   // For the delivery queue.
   void preload(std::span<const id> next) override;
   std::optional<delivery_queue::lane> lane_of(id which) override;
@@ -63,7 +64,7 @@ class segment_handler final : render::delivery_sink, delivery_queue::writer {
   [[nodiscard]] bool in_burst() const override { return cache_.in_burst(); }
 
   edge_context edge_;
-  load_meter& load_;
+  load_controller& load_;
   segment_admission admission_;
   util::wait_list<segment_request> held_;
   early_requests early_;

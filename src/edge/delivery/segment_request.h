@@ -14,7 +14,7 @@ struct segment_request {
   enum class step : std::uint8_t {
     await_lease,   // the segment exists, and the viewer's preferences are being confirmed
     await_object,  // the cache has it as a waiter
-    send,          // its response is ready, and waits for an overloaded machine to have time
+    send,          // its response is ready, and waits behind those who can still be on time
   };
 
   http::response_handle reply;

@@ -38,7 +38,7 @@ std::optional<std::uint16_t> sponsor_seen(const segment_request& request, const 
 
 }  // namespace
 
-segment_sender::segment_sender(const edge_context& edge, load_meter& load, delivery_stats& stats)
+segment_sender::segment_sender(const edge_context& edge, load_controller& load, delivery_stats& stats)
     : clock_(edge.clock),
       sessions_(edge.sessions),
       load_(load),
@@ -99,25 +99,35 @@ void segment_sender::send_video(const segment_request& request, const render::de
   if (!request.early) {  // it shows when the next is due
     responses_.add_header(response, "Touchline-Age", wait_ms);
   }
+  add_load(response, *request.match, request.number + (completes ? 1 : 0));
   if (!seal.sealed.tracks().empty()) {
     responses_.add_header(response, "Touchline-Track", request.track);
   }
   request.reply.respond(response);
-  if (plain && request.early) {
-    load_.plain_sent();
-  }
   if (completes) {
-    load_.link().segment_sent(seal.sealed.duration_ms());
+    const bool live = request.early || viewer.told_to_retry;
+    load_.segment_sent(seal.sealed.duration_ms(), live ? std::optional(wait_ms) : std::nullopt, plain);
     stats_.sent(plain, request.early ? std::optional(wait_ms) : std::nullopt);
-  }
-  if (wait_ms <= promised_ms && (request.early || viewer.told_to_retry)) {
-    load_.segment_sent(wait_ms);
   }
   viewer.told_to_retry = false;
 }
 
-void segment_sender::send_nothing_yet(const http::response_handle& reply, const viewer_slot& viewer) {
-  reply.respond(responses_.nothing_yet(viewer));
+void segment_sender::send_nothing_yet(const http::response_handle& reply, const viewer_slot& viewer,
+                                      const feed::match& match, segment_number wanted) {
+  http::response response = responses_.nothing_yet(viewer);
+  add_load(response, match, wanted);
+  reply.respond(response);
+}
+
+void segment_sender::add_load(http::response& response, const feed::match& match, segment_number wanted) {
+  if (load_.delay_ms() <= on_time_ms || match.seals.empty()) {
+    return;
+  }
+  const auto held = match.find(wanted);
+  const millis base_ms = held ? held->arrived_local_ms
+                              : match.seals.back()->arrived_local_ms + match.newest_seal().duration_ms();
+  responses_.add_header(response, "Touchline-Load", name_of(load_.state()));
+  responses_.add_header(response, "Touchline-Wait", load_.patience_ms(base_ms));
 }
 
 }  // namespace touchline::edge

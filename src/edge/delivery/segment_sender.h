@@ -7,29 +7,32 @@
 
 #include "edge/delivery/delivery_counter.h"
 #include "edge/delivery/delivery_stats.h"
-#include "edge/delivery/load_meter.h"
 #include "edge/delivery/response_builder.h"
 #include "edge/delivery/segment_request.h"
+#include "edge/load/load_controller.h"
 #include "render/render_cache.h"
 
 namespace touchline::edge {
 
 class segment_sender {
  public:
-  segment_sender(const edge_context& edge, load_meter& load, delivery_stats& stats);
+  segment_sender(const edge_context& edge, load_controller& load, delivery_stats& stats);
 
   /// False if it gave no answer, because the lease has lapsed or names another variant.
   bool send(const segment_request& request, const render::delivery& ready);
   /// The 204 for a `wait` that has run out.
-  void send_nothing_yet(const http::response_handle& reply, const viewer_slot& viewer);
+  void send_nothing_yet(const http::response_handle& reply, const viewer_slot& viewer,
+                        const feed::match& match, segment_number wanted);
 
  private:
+  /// A machine that is slow says so, and how long to wait for the segment that is `wanted` next.
+  void add_load(http::response& response, const feed::match& match, segment_number wanted);
   void send_video(const segment_request& request, const render::delivery& ready, const feed::held_seal& seal,
                   const std::optional<sessions::preferences>& chosen, millis now_ms);
 
   util::scheduler& clock_;
   sessions::session_store& sessions_;
-  load_meter& load_;
+  load_controller& load_;
   delivery_stats& stats_;
   response_builder responses_;
   delivery_counter deliveries_;

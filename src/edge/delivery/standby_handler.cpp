@@ -19,9 +19,9 @@ void answer(const http::response_handle& reply, bool silent) {
 
 }  // namespace
 
-standby_handler::standby_handler(const edge_context& edge, std::function<bool()> overloaded)
+standby_handler::standby_handler(const edge_context& edge, const load_controller& load)
     : edge_(edge),
-      overloaded_(std::move(overloaded)),
+      load_(load),
       held_(edge.clock, util::priority::writes),
       review_timer_(edge.clock),
       sweep_timer_(edge.clock) {
@@ -77,11 +77,11 @@ millis standby_handler::time_to_alarm_ms(node_id machine, const watch& watching)
   // A machine sends keepalives only to its viewers' fallbacks, so their absence means nothing unless they
   // came.
   const std::optional<millis> heard_ms = edge_.health.last_keepalive_ms(machine);
-  if (!heard_ms || *heard_ms < watching.since_ms - segment_period_ms || overloaded_() ||
-      edge_.health.overloaded(machine)) {
+  if (!heard_ms || *heard_ms < watching.since_ms - segment_period_ms) {
     return tune::keepalive_every_ms();
   }
-  return *heard_ms + edge_.health.alarm_after_ms(machine) - edge_.clock.running_ms();
+  return *heard_ms + edge_.health.alarm_after_ms(machine) + load_.extra_silence_ms() -
+         edge_.clock.running_ms();
 }
 
 }  // namespace touchline::edge

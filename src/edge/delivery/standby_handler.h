@@ -12,13 +12,13 @@
 #include <memory>
 
 #include "edge/edge_context.h"
+#include "edge/load/load_controller.h"
 
 namespace touchline::edge {
 
 class standby_handler {
  public:
-  /// An `overloaded` machine raises no alarm, as it could not serve the viewers who would come.
-  standby_handler(const edge_context& edge, std::function<bool()> overloaded);
+  standby_handler(const edge_context& edge, const load_controller& load);
 
   void get(const http::request& request, http::response_handle reply);
 
@@ -34,7 +34,7 @@ class standby_handler {
   [[nodiscard]] millis time_to_alarm_ms(node_id machine, const watch& watching) const;
 
   edge_context edge_;
-  std::function<bool()> overloaded_;
+  const load_controller& load_;
   absl::flat_hash_map<node_id, std::shared_ptr<watch>> watches_;
   util::condition_waiters held_;
   util::timer review_timer_;

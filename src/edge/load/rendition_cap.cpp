@@ -1,11 +1,10 @@
-#include "edge/delivery/rendition_cap.h"
+#include "edge/load/rendition_cap.h"
 
 #include <absl/container/inlined_vector.h>
 
 #include <algorithm>
 #include <cmath>
 
-#include "edge/delivery/link_meter.h"
 #include "model/tunables.h"
 #include "util/log.h"
 
@@ -15,6 +14,20 @@ namespace {
 /// The next segment may have been named already, and the one after must be fetched and measured.
 constexpr int windows_to_take_effect = 3;
 constexpr int max_backoff = 16;
+
+/// 1 when the link can only just carry a period's responses, which held `length_ms` of video each.
+double link_fill(const link_use& link, double length_ms) {
+  // A very short part's time is mostly its round trip, which no rendition shortens.
+  const double allowed_ms = std::max<double>(length_ms, on_time_ms);
+  // A link that is sent more than it can carry seems faster than it is, but its last viewers are late.
+  const bool late =
+      static_cast<double>(link.slow_download_ms) > std::max<double>(allowed_ms, segment_period_ms);
+  const millis busy_ms = late ? std::max(link.busy_ms, segment_period_ms) : link.busy_ms;
+  // A few viewers never make a queue, however thin the link. But if most can hardly keep up, it matters
+  // little whose link is the cause.
+  return std::max(link.queued ? static_cast<double>(busy_ms) / segment_period_ms : 0,
+                  static_cast<double>(link.download_ms) / allowed_ms);
+}
 
 bool is_rung(const model::track& each) {
   return each.video() && !each.absent();
@@ -90,7 +103,7 @@ void rendition_cap::match_changed(const feed::match& match) {
   }
 }
 
-placement::link_use rendition_cap::observe(placement::link_use link) {
+link_use rendition_cap::observe(link_use link) {
   const demand seen = std::exchange(demand_, {});
   const auto scaled = [&](double sum) { return seen.served > 0 ? sum / seen.served : 1; };
   const double fill = link_fill(link, scaled(seen.served_by_length));

@@ -12,8 +12,8 @@ class viewer_link {
 
   virtual void defer_reading(millis for_ms, http::deferred which) = 0;
   virtual void limit_backlog(int connections, millis for_ms) = 0;
-  [[nodiscard]] virtual bool saturated() const = 0;
-  [[nodiscard]] virtual http::drain_stats drain() const = 0;
+  [[nodiscard]] virtual bool writers_busy() const = 0;
+  virtual http::send_window& window() = 0;
 };
 
 }  // namespace touchline::edge

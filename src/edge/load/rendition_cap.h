@@ -10,8 +10,8 @@
 
 #include <map>
 
+#include "edge/load/network_cost.h"
 #include "feed/follower.h"
-#include "placement/placement_service.h"
 #include "util/metrics.h"
 
 namespace touchline::edge {
@@ -28,7 +28,7 @@ class rendition_cap {
 
   /// Once a segment period. Returns what the link would have carried with no rung withdrawn, which is what
   /// joins go by: or they would use up the room, and the top rung would never come back.
-  placement::link_use observe(placement::link_use link);
+  link_use observe(link_use link);
 
  private:
   struct history {

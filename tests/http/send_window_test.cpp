@@ -23,11 +23,10 @@ struct shared_link : ::testing::TestWithParam<std::uint64_t> {
 };
 INSTANTIATE_TEST_SUITE_P(seeds, shared_link, ::testing::Values(1, 2, 3));
 
-TEST_P(shared_link, a_link_that_is_80_percent_full_stays_busy_with_a_short_queue_and_no_silence) {
+TEST_P(shared_link, a_link_that_is_80_percent_full_stays_busy_with_a_short_queue) {
   const auto seen = settled(160);
   EXPECT_LT(seen.longest_ms, 1700);
   EXPECT_LT(seen.queue_ms, 80);
-  EXPECT_LT(seen.silence_ms, 300);
   EXPECT_NEAR(seen.link_mbit_s, 400, 30);
 }
 
@@ -47,16 +46,16 @@ TEST_P(shared_link, the_same_holds_for_other_sizes_and_speeds) {
 }
 
 TEST_P(shared_link, a_fast_link_is_not_slowed) {
-  link.mbit_s = 40'000;
+  link.link.mbit_s = 40'000;
   EXPECT_LT(settled(1000).longest_ms, 130);  // the link alone takes 100
 }
 
-TEST_P(shared_link, a_small_audience_never_waits) {
-  EXPECT_EQ(settled(4).waiting_ms, 0);
+TEST_P(shared_link, a_small_audience_waits_no_longer_than_the_link_makes_it) {
+  EXPECT_LE(settled(4).longest_ms, 41);
 }
 
 TEST_P(shared_link, slow_and_silent_clients_hold_up_nobody) {
-  link.mbit_s = 10'000;
+  link.link.mbit_s = 10'000;
   const auto seen = settled(400, [](simulated_link::client& each, int index) {
     each.silent = index % 2 == 0 || index < 20;
     each.mbit_s = index % 4 == 1 ? 4 : 100;
@@ -65,45 +64,87 @@ TEST_P(shared_link, slow_and_silent_clients_hold_up_nobody) {
 }
 
 TEST_P(shared_link, clients_that_are_all_slow_are_not_taken_for_a_slow_link) {
-  link.mbit_s = 10'000;
+  link.link.mbit_s = 10'000;
   const auto seen = settled(400, [](simulated_link::client& each, int) { each.mbit_s = 3; });
   EXPECT_LT(seen.waiting_ms / 10, 50);
 }
 
 TEST_P(shared_link, delay_that_others_cause_does_not_close_the_window) {
-  link.mbit_s = 2000;
+  link.link.mbit_s = 2000;
   const auto seen = settled(200, [](simulated_link::client& each, int) { each.hidden_delay_ms = 80; });
   EXPECT_LT(seen.longest_ms, 480);  // the link alone takes 400
 }
 
 TEST_P(shared_link, the_window_follows_a_link_that_slows_and_recovers) {
-  link.mbit_s = 4000;
+  link.link.mbit_s = 4000;
   settled(120);
-  link.mbit_s = 400;
+  link.link.mbit_s = 400;
   link.run(3);
   EXPECT_LT(link.run(3).queue_ms, 80);
-  link.mbit_s = 4000;
+  link.link.mbit_s = 4000;
   link.run(2);
   EXPECT_LT(link.run(3).longest_ms, 160);
 }
 
-TEST_P(shared_link, a_prompt_body_goes_ahead_of_a_burst) {
-  settled(160);
-  simulated_link::client stock(link);
-  link.world.at(link.world.now_ms() + 300, [&] {
-    stock.waiting = !link.scheduler.admit(stock, 0, link.body_bytes, true);
-    EXPECT_TRUE(stock.waiting);
-  });
-  link.world.at(link.world.now_ms() + 450, [&] { EXPECT_FALSE(stock.waiting); });
-  EXPECT_LT(link.run(1).longest_ms, 1700);
-}
-
-TEST_P(shared_link, no_body_waits_longer_than_the_limit_even_if_nothing_is_acknowledged) {
+TEST_P(shared_link, no_body_waits_for_the_next_burst_even_if_nothing_is_acknowledged) {
   for (int index = 0; index < 100; ++index) {
     link.add_client().silent = true;
   }
-  link.run(1);
-  EXPECT_EQ(link.scheduler.waiting_bytes(), 0);
+  EXPECT_EQ(link.run(1).unsent, 0);
+}
+
+/// Six servers with 1,000 clients each, whose segments fit in TCP's first flight. They need 140 Mbit/s.
+struct small_segments : ::testing::TestWithParam<std::uint64_t> {
+  small_segments() {
+    link.body_bytes = 5800;
+    link.link.depth_ms = 100;
+  }
+
+  /// The audience builds over 20 s.
+  void fill(std::size_t clients, int loss_percent = 0) {
+    for (std::size_t step = 1; step <= 10; ++step) {
+      const std::size_t before = link.clients.size();
+      while (link.clients.size() < clients * step / 10) {
+        link.add_client().loss_percent = loss_percent;
+      }
+      link.welcome(before);
+      link.run(1);
+    }
+  }
+
+  simulated_link link{GetParam(), 168, 6};
+};
+INSTANTIATE_TEST_SUITE_P(seeds, small_segments, ::testing::Values(1, 2, 3));
+
+TEST_P(small_segments, servers_that_share_a_queue_fill_the_link_and_drop_next_to_nothing) {
+  fill(6000);
+  const auto seen = link.run(10);
+  EXPECT_LT(seen.longest_ms, 1900);  // the link alone takes 1,660
+  EXPECT_LT(seen.dropped_share, 0.005);
+}
+
+TEST_P(small_segments, a_queue_too_short_to_show_as_delay_is_found_by_its_losses) {
+  link.link.depth_ms = 5;
+  fill(6000);
+  const auto seen = link.run(10);
+  EXPECT_GT(seen.passed, 0.99 * 10 * 6000);
+  EXPECT_LT(seen.dropped_share, 0.05);
+}
+
+TEST_P(small_segments, half_the_link_that_is_needed_is_still_kept_busy_with_segments_that_arrive) {
+  link.link.mbit_s = 1000;
+  fill(6000);
+  link.link.mbit_s = 70;
+  link.run(2);
+  const auto seen = link.run(5);
+  EXPECT_GT(seen.passed, 0.9 * 5 * 3017);
+  EXPECT_LT(seen.dropped_share, 0.02);
+}
+
+TEST_P(small_segments, loss_on_the_clients_own_links_keeps_a_burst_on_time) {
+  link.link.mbit_s = 100'000;
+  fill(6000, 5);
+  EXPECT_LT(link.run(10).waiting_ms / 10, 300);
 }
 
 }  // namespace

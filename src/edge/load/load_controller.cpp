@@ -1,0 +1,202 @@
+#include "edge/load/load_controller.h"
+
+#include <limits>
+#include <numeric>
+
+#include "util/log.h"
+
+namespace touchline::edge {
+namespace {
+
+/// What one burst has shown lasts into the next, whose first writes would otherwise have to show it again.
+constexpr millis lasts_ms = segment_period_ms + on_time_ms;
+
+/// Plain segments save no bytes, so the viewers of the sites that may be lost must fit on the links that
+/// remain.
+double share_after_worst_loss(const cluster::map_view& view) {
+  const auto sites = static_cast<double>(view.map().sites_size());
+  const auto machines = static_cast<double>(view.machines_of(view.own_site()).size()) * sites;
+  const double lost = sites >= 5 ? 2 / sites : 1 / (sites >= 3 ? sites : std::max(machines, 1.0));
+  return tune::max_link_fill() * (lost < 1 ? 1 - lost : 1);
+}
+
+}  // namespace
+
+load_controller::load_controller(util::scheduler& clock, const cluster::map_view& view, viewer_link& link,
+                                 const viewer_table& viewers, rendition_cap& renditions)
+    : clock_(clock),
+      view_(view),
+      link_(link),
+      viewers_(viewers),
+      renditions_(renditions),
+      busy_(clock, segment_period_ms),
+      network_(link.window()) {}
+
+void load_controller::wrote(std::uint32_t responses, millis elapsed_ms) {
+  write_ms_ += elapsed_ms;
+  writes_.record(responses, elapsed_ms, viewers_.watching());
+  if (time_to_write_ms(viewers_.watching()) > answer_within_ms) {
+    slow_writes_until_ms_ = clock_.now_ms() + lasts_ms;
+    limit_backlog();
+  }
+}
+
+/// In a long queue every caller has given up by the time it is accepted, and then nobody new is ever served.
+void load_controller::limit_backlog() {
+  if (const millis now_ms = clock_.now_ms(); now_ms - backlog_limited_ms_ >= tune::review_every_ms()) {
+    backlog_limited_ms_ = now_ms;
+    link_.limit_backlog(writes_.responses_in(tune::accept_backlog_ms()), lasts_ms);
+  }
+}
+
+void load_controller::segment_sent(millis duration_ms, std::optional<millis> wait_ms, bool plain) {
+  network_.segment_sent(duration_ms, viewers_.watching());
+  if (wait_ms) {
+    ++waits_.at(static_cast<std::size_t>(std::min(*wait_ms, promised_ms) / bucket_ms));
+    sending_plain_until_ms_ = plain ? clock_.now_ms() + lasts_ms : sending_plain_until_ms_;
+  }
+}
+
+millis load_controller::time_to_carry_ms(std::size_t responses) const {
+  return std::lround(static_cast<double>(responses) * network_.ms_per_viewer());
+}
+
+millis load_controller::delay_ms() const {
+  return std::max(
+      {measured_ms_, time_to_write_ms(viewers_.watching()), time_to_carry_ms(viewers_.watching())});
+}
+
+std::uint32_t load_controller::viewers_that_fit(double network_ms) const {
+  // A burst that is on time is mostly fixed cost, and sets no limit.
+  const double written = time_to_write_ms(viewers_.watching()) < on_time_ms
+                             ? std::numeric_limits<int>::max()
+                             : writes_.responses_in(tune::max_write_ms());
+  return static_cast<std::uint32_t>(
+      network_ms > 0 ? std::clamp(segment_period_ms / network_ms, 1.0, std::max(written, 1.0)) : written);
+}
+
+bool load_controller::more_than_fit() const {
+  return viewers_.watching() > viewers_that_fit(network_.ms_per_viewer());
+}
+
+std::uint32_t load_controller::limit() const {
+  // Joins go by the renditions that viewers want, or they would use up the room that a lower one makes.
+  const std::uint32_t fitting =
+      viewers_that_fit(network_.worst_ms_per_viewer() * wanted_over_served_ / share_after_loss_);
+  // Slow writes alone keep nobody out, until they cost an overlay.
+  const bool losing_overlays =
+      short_of_processor() && (clock_.now_ms() < sending_plain_until_ms_ || plain_only());
+  return losing_overlays ? std::min(fitting, viewers_.watching()) : fitting;
+}
+
+load_state load_controller::state() const {
+  if (viewers_.count() >= limit()) {
+    return load_state::full;
+  }
+  return delay_ms() > on_time_ms ? load_state::slow : load_state::on_time;
+}
+
+shortage load_controller::short_of() const {
+  if (state() == load_state::on_time) {
+    return shortage::none;
+  }
+  const millis write_ms = time_to_write_ms(viewers_.watching());
+  const millis carry_ms = time_to_carry_ms(viewers_.watching());
+  if (2 * std::max(write_ms, carry_ms) < measured_ms_) {
+    return shortage::compositing;
+  }
+  return carry_ms > write_ms ? shortage::network : shortage::processor;
+}
+
+millis load_controller::patience_ms(millis base_ms) const {
+  const millis usual_ms = delay_ms();
+  if (usual_ms <= on_time_ms) {
+    return 0;
+  }
+  const millis now_ms = clock_.now_ms();
+  // Those who are behind are served from what is spare, and nobody can say when that will be.
+  if (usual_ms >= segment_period_ms || now_ms - base_ms >= segment_period_ms) {
+    return tune::max_patience_ms();
+  }
+  return std::max(base_ms + usual_ms - now_ms, millis{0}) + (usual_ms / 2);
+}
+
+millis load_controller::extra_silence_ms() const {
+  const millis burst_ms =
+      std::max(time_to_write_ms(viewers_.watching()), time_to_carry_ms(viewers_.watching()));
+  return std::min(std::max((burst_ms - on_time_ms) / 2, 3 * link_.window().queue_ms()),
+                  tune::max_peer_timeout_ms());
+}
+
+bool load_controller::short_of_processor() const {
+  return time_to_write_ms(viewers_.watching()) > answer_within_ms || clock_.now_ms() < slow_writes_until_ms_;
+}
+
+bool load_controller::plain_only() const {
+  return short_of_processor() &&
+         (time_to_write_ms(viewers_.watching()) > tune::overload_deadline_ms() || saturated() ||
+          (was_plain_only_ && busy_.share(segment_period_ms) > tune::max_busy_to_render()));
+}
+
+bool load_controller::saturated() const {
+  return busy_.share(segment_period_ms) > tune::saturated_above();
+}
+
+bool load_controller::joins_must_wait() const {
+  // Some who join do not begin to watch at once. If the loop and the link have time, it is not they who wait.
+  constexpr double mostly = 0.75;
+  return (time_to_write_ms(viewers_.arriving()) > tune::arrivals_ms() &&
+          busy_.share(tune::join_wait_ms() / 2) > mostly) ||
+         time_to_carry_ms(viewers_.arriving()) > on_time_ms;
+}
+
+millis load_controller::slowest_percent_ms() const {
+  std::uint32_t forgiven = std::reduce(waits_.begin(), waits_.end()) / 100;
+  std::size_t bucket = waits_.size() - 1;
+  for (; bucket > 0 && waits_.at(bucket) <= forgiven; --bucket) {
+    forgiven -= waits_.at(bucket);
+  }
+  return static_cast<millis>(bucket) * bucket_ms;
+}
+
+placement::pressure load_controller::end_period() {
+  measured_ms_ = slowest_percent_ms() + link_.window().queue_ms();
+  waits_ = {};
+  if (const double speed = network_.bytes_per_ms(); speed > 0) {
+    speed_gauge_.Set(std::round(speed * 8000));
+  }
+  const link_use served = network_.end_period();
+  const millis wanted_ms = renditions_.observe(served).busy_ms;
+  wanted_over_served_ = static_cast<double>(wanted_ms + 1) / static_cast<double>(served.busy_ms + 1);
+  share_after_loss_ = share_after_worst_loss(view_);
+  if (network_.bytes_per_viewer() == 0) {
+    writes_.fade();
+  }
+  if (saturated()) {
+    limit_backlog();
+  }
+  was_plain_only_ = plain_only();
+  was_overfull_ = more_than_fit();
+  report();
+  return {.write_ms = std::exchange(write_ms_, 0), .late_ms = measured_ms_};
+}
+
+void load_controller::report() {
+  const load_state now = state();
+  state_gauge_.Set(static_cast<double>(now));
+  shortage_gauge_.Set(static_cast<double>(short_of()));
+  delay_gauge_.Set(static_cast<double>(delay_ms()) / 1000);
+  busy_gauge_.Set(busy_.share(segment_period_ms));
+  overloaded_gauge_.Set(short_of_processor() ? 1 : 0);
+  if (std::exchange(reported_, now) == now) {
+    return;
+  }
+  (now == load_state::on_time ? log::info : log::warn)("the load state has changed",
+                                                       {{"state", name_of(now)},
+                                                        {"short_of", name_of(short_of())},
+                                                        {"delay_ms", delay_ms()},
+                                                        {"viewers", viewers_.count()},
+                                                        {"limit", limit()}});
+}
+
+}  // namespace touchline::edge

@@ -1,0 +1,66 @@
+#include "edge/load/network_cost.h"
+
+#include <algorithm>
+#include <cmath>
+#include <utility>
+
+namespace touchline::edge {
+namespace {
+
+/// A shorter wait spans too few round trips to give a speed.
+constexpr double min_waited_ms = 100;
+constexpr double max_drain_factor = 1.5;
+
+}  // namespace
+
+void network_cost::segment_sent(millis duration_ms, std::uint32_t viewers) {
+  periods_sent_ += std::min(1.0, static_cast<double>(duration_ms) / period_ms);
+  window_.expect(viewers * bytes_per_viewer(), segment_period_ms);
+}
+
+double network_cost::bytes_per_viewer() const {
+  const double bytes = bytes_ + static_cast<double>(window_.stats().bytes - at_period_start_.bytes);
+  return periods_sent_ < 1 ? 0 : bytes / periods_sent_;
+}
+
+double network_cost::bytes_per_ms() const {
+  const http::link_stats& now = window_.stats();
+  const double waited_ms = waited_ms_ + static_cast<double>(now.waited_ms - at_period_start_.waited_ms);
+  const double bytes = bytes_while_waiting_ +
+                       static_cast<double>(now.bytes_while_waiting - at_period_start_.bytes_while_waiting);
+  return waited_ms < min_waited_ms ? 0 : bytes / waited_ms;
+}
+
+double network_cost::ms_per_viewer() const {
+  const double speed = bytes_per_ms();
+  return speed > 0 ? drain_factor_ * bytes_per_viewer() / speed : 0;
+}
+
+link_use network_cost::end_period() {
+  const double speed = bytes_per_ms();
+  // A share of a link varies from one burst to the next, and whoever has been admitted stays.
+  const double kept_of_worst = speed > 0 ? 0.9 : 0.5;
+  worst_ms_per_viewer_ =
+      std::max(ms_per_viewer(), worst_ms_per_viewer_ * (periods_sent_ < 1 ? 1 : kept_of_worst));
+  const http::link_stats& now = window_.stats();
+  const http::link_stats before = std::exchange(at_period_start_, now);
+  const auto bytes = static_cast<double>(now.bytes - before.bytes);
+  const auto waited_ms = static_cast<double>(now.waited_ms - before.waited_ms);
+  // A period in which nothing waited shows that what was measured before is no longer so.
+  const double kept = waited_ms > 0 ? 0.5 : 0;
+  waited_ms_ = kept * (waited_ms_ + waited_ms);
+  bytes_while_waiting_ = kept * (bytes_while_waiting_ +
+                                 static_cast<double>(now.bytes_while_waiting - before.bytes_while_waiting));
+  bytes_ = (bytes_ + bytes) / 2;
+  periods_sent_ /= 2;
+
+  const http::download_stats downloads = window_.downloads();
+  const double leaving_ms = speed > 0 ? bytes / speed : 0;
+  // Large bodies can leave faster than they arrive, while their sockets hold what TCP has yet to send. Their
+  // downloads show that, but also viewers' own links, so they count only so far.
+  const double draining_ms = waited_ms + static_cast<double>(downloads.median_ms);
+  drain_factor_ = leaving_ms > 0 ? std::clamp(draining_ms / leaving_ms, 1.0, max_drain_factor) : 1;
+  return {std::lround(leaving_ms * drain_factor_), downloads.median_ms, downloads.p90_ms, speed > 0};
+}
+
+}  // namespace touchline::edge

@@ -1,0 +1,49 @@
+// What one viewer costs the network, in time. While responses wait for the send window they leave at this
+// machine's share of the narrowest link, which measures it. A link for which nothing waits costs nothing.
+#pragma once
+
+#include "http/send_window.h"
+#include "model/types.h"
+
+namespace touchline::edge {
+
+/// What was sent to viewers in one segment period.
+struct link_use {
+  millis busy_ms = 0;           // that the link needs to carry it
+  millis download_ms = 0;       // the median, whichever link it was that held it up
+  millis slow_download_ms = 0;  // the 90th percentile
+  bool queued = false;          // some of it waited for the link, so `busy_ms` is no guess
+};
+
+class network_cost {
+ public:
+  explicit network_cost(http::send_window& window) : window_(window) {}
+
+  /// One of that many viewers has been sent the last of a segment's video.
+  void segment_sent(millis duration_ms, std::uint32_t viewers);
+  /// Once a segment period.
+  link_use end_period();
+
+  /// These three include the period under way, so that a surge cannot outrun them.
+  [[nodiscard]] double bytes_per_viewer() const;
+  /// 0 unless responses have lately waited for long enough to tell.
+  [[nodiscard]] double bytes_per_ms() const;
+  [[nodiscard]] double ms_per_viewer() const;
+  /// The highest of those lately. It halves with each period in which viewers are served without waiting.
+  [[nodiscard]] double worst_ms_per_viewer() const { return std::max(ms_per_viewer(), worst_ms_per_viewer_); }
+
+ private:
+  static constexpr double period_ms = segment_period_ms;
+
+  http::send_window& window_;
+  http::link_stats at_period_start_;
+  // Each period counts half as much as the next.
+  double periods_sent_ = 0;
+  double bytes_ = 0;
+  double waited_ms_ = 0;
+  double bytes_while_waiting_ = 0;
+  double drain_factor_ = 1;
+  double worst_ms_per_viewer_ = 0;
+};
+
+}  // namespace touchline::edge

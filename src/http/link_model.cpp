@@ -1,0 +1,169 @@
+#include "http/link_model.h"
+
+#include <algorithm>
+#include <cmath>
+
+#include "util/tunable.h"
+
+namespace touchline::http {
+namespace {
+
+using number = util::tunable<double>;
+
+number link_queue_ms({"link_queue_ms", 15, "ms", 1, 10'000,
+                      "The queue that a short burst may build in the network. The rest waits in the edge."});
+number pressed_queue_ms({"pressed_queue_ms", 22, "ms", 0, 10'000,
+                         "What a burst that takes a whole period may add to that."});
+number window_cut({"window_cut", 0.5, "of the excess", 0.01, 1,
+                   "What one round trip with too long a queue takes off the send window."});
+number window_rise({"window_rise", 0.15, "of the shortfall", 0.01, 1,
+                    "What one with too short a queue adds to it."});
+number window_rise_if_empty({"window_rise_if_empty", 0.4, "of the window", 0, 1,
+                             "What one with no queue at all adds as well."});
+number window_step(
+    {"window_step", 0.003, "of the window", 0.0001, 1,
+     "On a link that drops packets, each round trip since the last loss adds this much more."});
+number max_window_step({"max_window_step", 0.015, "of the window", 0.0001, 1,
+                        "The most that one adds there. A loss takes five round trips to hear of."});
+number loss_remembered_ms({"loss_remembered_ms", 60'000, "ms", 0, 3'600'000,
+                           "How long a link is taken to be one that drops packets."});
+
+constexpr double samples_averaged = 128;
+constexpr double clear_excess = 0.2;
+constexpr double min_window = 16 << 10;
+constexpr std::size_t idle_bytes = 32 << 10;
+/// By then the network has let go of a burst.
+constexpr millis idle_after_ms = 250;
+/// Timers are no finer than this.
+constexpr double min_trip_ms = 4;
+
+}  // namespace
+
+void link_model::average::add(double sample) {
+  samples = std::min(samples + 1, samples_averaged);
+  mean += (sample - mean) / samples;
+}
+
+bool link_model::average::settled() const {
+  return samples >= samples_averaged;
+}
+
+double link_model::empty_trip_ms() const {
+  return std::max(trip_ms_.mean + idle_delay_ms_.mean, min_trip_ms);
+}
+
+double link_model::target_ms() const {
+  // Where others keep a queue already, a server that added little to it would get little of the link.
+  return link_queue_ms() + idle_delay_ms_.mean +
+         (pressed_queue_ms() * std::min(pressure(), std::sqrt(pressure())));
+}
+
+millis link_model::allowed_ms(millis trip_ms) const {
+  return trip_ms + std::lround(idle_delay_ms_.mean + target_ms());
+}
+
+bool link_model::idle(std::size_t ahead, millis now_ms) const {
+  return ahead < idle_bytes && now_ms - busy_ms_ > idle_after_ms;
+}
+
+link_model::probe link_model::probe_sent(std::size_t ahead, std::size_t stands_for, millis now_ms) {
+  if (ahead == 0) {
+    delays_ms_ = {};
+    queue_ms_ = 0;
+  }
+  busy_ms_ = ahead < idle_bytes ? busy_ms_ : now_ms;
+  return {.sent_ms = now_ms,
+          .stands_for = static_cast<double>(stands_for),
+          .ahead = static_cast<double>(ahead),
+          .window = window_,
+          .arrivals = arrivals_,
+          .paced = congested_,
+          .idle = idle(ahead, now_ms)};
+}
+
+bool link_model::waited_for(const probe& sent) const {
+  return static_cast<double>(sent.sent_ms - waited_ms_) < min_trip_ms;
+}
+
+double link_model::in_use(const probe& sent) const {
+  if (waited_for(sent) && sent.ahead >= sent.window / 4) {
+    return sent.window;
+  }
+  // Trouble that meets a small part of what is known to fit is somebody else's.
+  const bool telling = waited_for(sent) || sent.ahead >= std::max<double>(proven_ / 4, idle_bytes);
+  return telling ? std::min(sent.window, std::max({proven_, sent.ahead, min_window})) : 0;
+}
+
+double link_model::note_missing(const probe& sent, double missing) {
+  const double weight =
+      std::min(2 * sent.stands_for / std::max({in_use(sent), sent.ahead, min_window}), 0.25);
+  missing_ += (missing - missing_) * weight;
+  // The usual share counts twice, as the mean of a rare event is rough. Then three standard deviations.
+  return missing_ - (2 * idle_loss_.mean) - (3 * std::sqrt(idle_loss_.mean * weight / 2));
+}
+
+void link_model::arrived(const probe& sent, millis trip_ms, millis delay_ms) {
+  ++arrivals_;
+  trip_ms_.add(static_cast<double>(trip_ms));
+  note_missing(sent, 0);
+  if (sent.idle) {
+    idle_delay_ms_.add(static_cast<double>(delay_ms));
+  }
+  // A queue delays everyone, and a client's own link only that client.
+  std::shift_right(delays_ms_.begin(), delays_ms_.end(), 1);
+  delays_ms_.front() = static_cast<double>(delay_ms);
+  auto sorted = delays_ms_;
+  std::ranges::sort(sorted);
+  queue_ms_ = std::max(sorted[sorted.size() / 2] - idle_delay_ms_.mean, 0.0);
+
+  const double error = (target_ms() - queue_ms_) / (empty_trip_ms() + queue_ms_);
+  if (error >= 0) {
+    grow(sent, error);
+  } else if (const double used = std::min(in_use(sent), window_); used > 0) {
+    const double fitting = sent.ahead * (1 + error);  // by Little's law
+    cut_to(std::max(used + (window_cut() * error * std::min(sent.stands_for, used / 2)), fitting));
+  }
+}
+
+void link_model::grow(const probe& sent, double error) {
+  proven_ = std::max(proven_, sent.ahead);
+  if (!waited_for(sent)) {
+    return;
+  }
+  const double bytes = std::min(sent.stands_for, window_ / 2);
+  step_ = std::min(step_ + (window_step() * std::sqrt(pressure()) * bytes / window_), max_window_step());
+  constexpr double steeply = 16;
+  const double emptiness = std::pow(1 - (queue_ms_ / target_ms()), steeply);
+  const double rise = (window_rise() * error) + (window_rise_if_empty() * emptiness);
+  window_ += bytes * (sent.sent_ms < drops_until_ms_ ? std::min(rise, step_) : rise);
+}
+
+void link_model::overdue(probe& sent) {
+  const double excess = note_missing(sent, 1);
+  // If nothing at all arrives, the server is cut off, which says nothing of the link's speed.
+  if (const double used = in_use(sent); used > 0 && excess > 0 && !sent.idle && arrivals_ != sent.arrivals) {
+    // A burst that was not paced says little of the speed at which the link drops packets, and nor do a few
+    // losses.
+    sent.shows_drops = sent.paced && (excess > clear_excess || sent.sent_ms < drops_until_ms_);
+    sent.fitting = used * (1 - (excess / (1 + (2 * pressure()))));
+    step_ = std::min(step_, window_step() * pressure());
+  }
+}
+
+void link_model::settled(const probe& sent, bool lost) {
+  // The first of a burst find the link idle, but those of other servers are just behind them.
+  if (sent.idle && busy_ms_ < sent.sent_ms) {
+    idle_loss_.add(lost ? 1 : 0);
+  } else if (lost && sent.fitting) {
+    drops_until_ms_ = sent.shows_drops ? sent.sent_ms + std::lround(loss_remembered_ms()) : drops_until_ms_;
+    cut_to(*sent.fitting);
+  }
+}
+
+void link_model::cut_to(double bytes) {
+  window_ = std::clamp(bytes, min_window, window_);
+  proven_ = std::min(proven_, window_);
+  congested_ = true;
+}
+
+}  // namespace touchline::http

@@ -1,0 +1,106 @@
+// What all of a server's connections together may have in flight through the narrowest link that they share.
+// TCP steers each connection alone, and a segment fits in its first flight, so thousands that start at once
+// overflow that link's queue. What is lost or waits there includes heartbeats, leases and handshakes.
+//
+// The model is one window. It starts wide open, and is paced over a round trip once it has had to be cut.
+// Each probed response moves it a little, in proportion to the bytes that it stands for:
+//
+//   delay   towards the size that keeps the network's queue at its target
+//   loss    to what was delivered, for a queue too short to show as delay. It then grows with caution.
+//
+// - It grows only while responses wait for it.
+// - The longer a burst takes, the more queue and loss it puts up with. So servers on one link finish
+// together.
+// - Delay and loss count only beyond what responses meet while this server is idle. So it neither gives way
+// to
+//   other people's downloads, nor blames itself for viewers' radio links.
+#pragma once
+
+#include <array>
+#include <cstddef>
+#include <cstdint>
+#include <optional>
+
+#include "util/types.h"
+
+namespace touchline::http {
+
+class link_model {
+ public:
+  struct probe {
+    millis sent_ms = 0;
+    double stands_for = 0;  // bytes
+    double ahead = 0;       // bytes in flight before it
+    double window = 0;
+    std::uint64_t arrivals = 0;  // before it was sent
+    bool paced = false;
+    bool idle = false;
+    bool shows_drops = false;
+    std::optional<double> fitting;  // the window that would have been delivered, if it turns out to be lost
+  };
+
+  /// A burst of this many bytes is due every `period_ms`.
+  void expect(double bytes, millis period_ms) { needed_pace_ = bytes / static_cast<double>(period_ms); }
+  void waited(millis now_ms) { waited_ms_ = busy_ms_ = now_ms; }
+  [[nodiscard]] probe probe_sent(std::size_t ahead, std::size_t stands_for, millis now_ms);
+  /// Its first bytes were acknowledged `delay_ms` later than an empty path would allow, which is `trip_ms`.
+  void arrived(const probe& sent, millis trip_ms, millis delay_ms);
+  /// A later one has arrived, and this should have by now. It may be lost, which TCP takes longer to say.
+  void overdue(probe& sent);
+  /// Its first flight has all arrived, or some of it has had to be sent again.
+  void settled(const probe& sent, bool lost);
+
+  [[nodiscard]] double window() const { return window_; }
+  /// In bytes a millisecond.
+  [[nodiscard]] double pace() const { return window_ / (empty_trip_ms() + queue_ms_); }
+  /// The window has had to be cut at some time. Until then nothing is paced.
+  [[nodiscard]] bool congested() const { return congested_; }
+  /// By then a response that was not lost has been acknowledged, if the window is right.
+  [[nodiscard]] millis allowed_ms(millis trip_ms) const;
+  /// That this server's responses met last, beyond what they meet while it is idle.
+  [[nodiscard]] double queue_ms() const { return queue_ms_; }
+  /// A response that is sent now, with that much ahead of it, meets no trouble of this server's making.
+  [[nodiscard]] bool idle(std::size_t ahead, millis now_ms) const;
+  [[nodiscard]] bool wants_idle_probes() const { return !idle_loss_.settled(); }
+
+ private:
+  /// A mean that forgets.
+  struct average {
+    double mean = 0;
+    double samples = 0;
+
+    void add(double sample);
+    [[nodiscard]] bool settled() const;
+  };
+
+  [[nodiscard]] double empty_trip_ms() const;
+  /// How many periods a burst takes at this pace.
+  [[nodiscard]] double pressure() const { return needed_pace_ / pace(); }
+  [[nodiscard]] double target_ms() const;
+  [[nodiscard]] bool waited_for(const probe& sent) const;
+  /// How much of the window was being used. 0 if too little to say anything.
+  [[nodiscard]] double in_use(const probe& sent) const;
+  /// Returns how much more is missing than is usual.
+  double note_missing(const probe& sent, double missing);
+  void grow(const probe& sent, double error);
+  void cut_to(double bytes);
+
+  double window_ = 4 << 20;
+  double step_ = 0;            // as a share of the window, for each window that arrives
+  millis drops_until_ms_ = 0;  // the link has lately dropped packets, so the window grows no faster than that
+  bool congested_ = false;
+  double proven_ = 0;  // bytes that have been in flight with no queue
+  double needed_pace_ = 0;
+  millis waited_ms_ = 0;
+  millis busy_ms_ = 0;  // when it last waited, or had more than a few responses in flight
+
+  std::uint64_t arrivals_ = 0;
+  average trip_ms_;
+  average idle_delay_ms_;
+  average idle_loss_;
+  std::array<double, 5> delays_ms_{};  // the newest first
+  double queue_ms_ = 0;
+  double missing_ = 0;  // the share of about the last window that is overdue
+};
+
+}  // namespace touchline::http
