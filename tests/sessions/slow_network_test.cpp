@@ -50,6 +50,26 @@ TEST_F(SlowNetwork, LeasesHoldAndTotalsStayFreshThroughAFullQueue) {
   }
 }
 
+TEST_F(SlowNetwork, AViewerWhoseLeaseHasLapsedAddsNoRoundToThoseOnTheirWay) {
+  world.network.delay_ms = 2000;
+  world.run_for(4000);
+  ASSERT_FALSE(leased(home, lease));
+  int rounds = 0;
+  world.filter = [&](node_id from, node_id to, rpc::channel, std::string_view bytes) {
+    sessions::wire::envelope sent;
+    sent.ParseFromString(std::string(bytes));
+    for (const sessions::wire::request& request : sent.requests()) {
+      rounds += from == home && to == replicas[1] && request.has_merge() ? 1 : 0;
+    }
+    return true;
+  };
+  for (int tick = 0; tick < 100; ++tick) {
+    at(home).refresh(lease, 0, [](bool /*renewed*/) {});
+    world.run_for(100);
+  }
+  EXPECT_LE(rounds, 5);  // the renewals of ten seconds
+}
+
 TEST_F(SlowNetwork, DisksThatTakeSecondsStillConfirmAndCount) {
   for (const node_id replica : replicas) {
     cluster[replica].media.latency_ms = 2500;

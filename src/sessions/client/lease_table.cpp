@@ -58,7 +58,7 @@ lease_id lease_table::attach(const session_claims& session, bool just_joined) {
   taken.valid_until_ms = just_joined ? now_ms + lease_ms : 0;
   taken.fetched_ms.reset();
   taken.ended = false;
-  taken.renewing = false;
+  taken.asked_until_ms = taken.valid_until_ms;
   taken.in = joined;
   taken.place = static_cast<std::uint32_t>(joined->members.size());
   joined->members.push_back(lease);
@@ -96,7 +96,7 @@ std::optional<millis> lease_table::idle_ms(match_id match, shard_id shard, const
 void lease_table::refresh(lease_id lease, millis margin_ms, std::function<void(bool)> done) {
   const millis now_ms = clock_.now_ms();
   const bool valid = leased(lease, now_ms + margin_ms).has_value();
-  if (!valid && !slots_[lease].renewing) {
+  if (now_ms + margin_ms >= slots_[lease].asked_until_ms) {
     renew_soon(lease);
   }
   waiters_.push_back(
@@ -229,7 +229,7 @@ void lease_table::send_due_round(const std::shared_ptr<group>& of, round_schedul
 
 void lease_table::renew_soon(lease_id lease) {
   slot& held = slots_[lease];
-  held.renewing = true;
+  held.asked_until_ms = clock_.now_ms() + lease_ms;
   if (held.in->urgent.empty()) {
     urgent_groups_.push_back(held.in);
   }
@@ -247,19 +247,15 @@ void lease_table::renew_urgent() {
         add_record(batch, ref, held->key);
       }
     }
-    const auto on_read = [this, asked = batch.leases](bool /*answered*/) {
-      for (const lease_ref ref : asked) {
-        if (slot* held = resolve(ref)) {
-          held->renewing = false;
-        }
-      }
-    };
-    send(*each, std::move(batch), on_read);
+    send(*each, std::move(batch));
   }
 }
 
 void lease_table::add_record(round& batch, lease_ref ref, const session_key& key, std::span<const run> runs) {
-  const slot* held = resolve(ref);
+  slot* held = resolve(ref);
+  if (held) {
+    held->asked_until_ms = batch.sent_ms + lease_ms;
+  }
   pack(batch.records, key, held ? held->known : preferences{}, runs);
   batch.idle += pack_idle(held ? time_since(held->fetched_ms, batch.sent_ms) : std::nullopt);
   batch.leases.push_back(ref);
@@ -295,11 +291,10 @@ void lease_table::renew_all(const std::shared_ptr<group>& due, millis now_ms) {
     metrics().lapsed_rounds.Increment();
     log::warn("leases have lapsed", {{"shard", due->shard}, {"viewers", due->members.size()}});
   }
-  send(*due, std::move(batch),
-       [due, now_ms](bool answered) { due->renewed_ms = std::max(due->renewed_ms, answered ? now_ms : 0); });
+  send(*due, std::move(batch), [due, now_ms] { due->renewed_ms = std::max(due->renewed_ms, now_ms); });
 }
 
-void lease_table::send(const group& from, round batch, std::function<void(bool)> on_read) {
+void lease_table::send(const group& from, round batch, std::function<void()> on_renewed) {
   wire::batch request;
   request.set_match(from.match);
   request.set_records(std::move(batch.records));
@@ -308,9 +303,9 @@ void lease_table::send(const group& from, round batch, std::function<void(bool)>
   const auto sent = std::make_shared<round>(std::move(batch));
   call_handlers handlers{.on_answer = [this, sent](const wire::answer& answer) { learn(*sent, answer); },
                          .timeout_ms = lease_ms};
-  handlers.on_read = [this, sent, on_read = std::move(on_read)](bool answered) {
-    if (on_read) {
-      on_read(answered);
+  handlers.on_read = [this, sent, on_renewed = std::move(on_renewed)](bool answered) {
+    if (answered && on_renewed) {
+      on_renewed();
     }
     if (answered) {
       extend(*sent);

@@ -89,12 +89,12 @@ class lease_table {
     absl::InlinedVector<segment_number, 4> confirmed;
     millis valid_until_ms = 0;
     std::optional<millis> fetched_ms;
+    millis asked_until_ms = 0;  // what `valid_until_ms` will be once the rounds on their way are answered
     std::shared_ptr<group> in;
     std::uint32_t place = 0;  // among the group's members
     std::uint32_t generation = 0;
     std::uint32_t ack_place = 0;  // among the group's acks, if the entry there is its own
     bool ended = false;
-    bool renewing = false;  // in an urgent round that has not ended
   };
   /// One batch on its way. The records that carry acknowledgements come first.
   struct round {
@@ -123,7 +123,7 @@ class lease_table {
   void add_record(round& batch, lease_ref ref, const session_key& key, std::span<const run> runs = {});
   round take_acks(group& from, millis now_ms);
   void renew_all(const std::shared_ptr<group>& due, millis now_ms);
-  void send(const group& from, round batch, std::function<void(bool)> on_read = nullptr);
+  void send(const group& from, round batch, std::function<void()> on_renewed = nullptr);
   void learn(round& batch, const wire::answer& answer);
   void extend(const round& batch);
   void confirm(const round& batch);

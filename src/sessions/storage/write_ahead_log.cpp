@@ -14,8 +14,8 @@ namespace {
 /// The rounds of all of a replica's peers arrive within about this long of each other.
 constexpr millis linger_ms = 60;
 /// Two flushes may start in this time. A preference change needs two in a row: for its version, and for
-/// itself.
-constexpr millis pair_spacing_ms = 40;
+/// itself. On a busy replica, changes wait a little and share them.
+constexpr millis pair_spacing_ms = 160;
 constexpr millis retry_ms = 500;
 constexpr std::size_t max_log_backlog_bytes = 32 << 20;
 constexpr std::size_t max_waiters = 100'000;
