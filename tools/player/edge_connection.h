@@ -1,47 +1,47 @@
-// A viewer's connection to one edge, which can behave as if the edge were far away. A request then leaves
-// half a round trip late, after a whole one for each handshake, and its answer is seen half a round trip
-// late.
+// How a viewer reaches edges: over sockets, or in the simulator.
 #pragma once
 
+#include <memory>
 #include <string>
 
 #include "http/http_client.h"
 
 namespace touchline::player {
 
+/// A viewer's connection to one edge. Destroying it closes it.
 class edge_connection {
  public:
-  edge_connection(io::loop& owner, std::string origin, const http::http_client_options& options,
-                  millis round_trip_ms);
+  virtual ~edge_connection() = default;
 
   /// As http_connection::send.
-  void send(const http::client_request& request, http::http_connection::callback done);
+  virtual void send(const http::client_request& request, http::http_connection::callback done) = 0;
   /// The pending callback never runs, but the connection stays open for the next request.
-  void ignore_answer() { done_ = nullptr; }
-  void pause_reading(bool paused) { connection_.pause_reading(paused); }
+  virtual void ignore_answer() = 0;
+  virtual void pause_reading(bool paused) = 0;
 
-  [[nodiscard]] const std::string& origin() const { return origin_; }
+  [[nodiscard]] virtual const std::string& origin() const = 0;
   /// Whether a request would need no handshake.
-  [[nodiscard]] bool is_open() const { return connection_.is_open(); }
-  [[nodiscard]] bool busy() const { return connection_.busy() || delay_.pending(); }
+  [[nodiscard]] virtual bool is_open() const = 0;
+  [[nodiscard]] virtual bool busy() const = 0;
   /// When the last request was sent, by the wall clock.
-  [[nodiscard]] millis sent_wall_ms() const { return sent_wall_ms_; }
+  [[nodiscard]] virtual millis sent_wall_ms() const = 0;
   /// When the first and the latest bytes of its answer reached the viewer. 0 if none has.
-  [[nodiscard]] millis first_input_ms() const;
-  [[nodiscard]] millis last_input_ms() const;
+  [[nodiscard]] virtual millis first_input_ms() const = 0;
+  [[nodiscard]] virtual millis last_input_ms() const = 0;
+};
 
- private:
-  void deliver_later(const http::client_response& response);
-  void deliver(const http::client_response& response);
+class edge_network {
+ public:
+  virtual ~edge_network() = default;
 
-  io::loop& loop_;
-  std::string origin_;
-  http::http_connection connection_;
-  util::timer delay_;
-  http::http_connection::callback done_;
-  millis round_trip_ms_;
-  millis sent_wall_ms_ = 0;
-  bool outbound_ = false;  // the request has not reached the socket yet
+  /// It dials with its first request, and behaves as if the edge were `round_trip_ms` further away.
+  virtual std::unique_ptr<edge_connection> connect(std::string origin,
+                                                   const http::http_client_options& options,
+                                                   millis round_trip_ms) = 0;
+  /// As http_client::send. For requests that cannot wait for a viewer's own connection, on which a segment
+  /// request is held.
+  virtual void send(std::string_view origin, const http::client_request& request,
+                    http::http_connection::callback done) = 0;
 };
 
 }  // namespace touchline::player

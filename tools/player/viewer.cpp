@@ -161,7 +161,7 @@ void viewer::request_playlist() {
 std::unique_ptr<edge_connection> viewer::open_connection(std::string origin) {
   observer_.connecting();
   const millis round_trip_ms = observer_.round_trip_ms(origin);
-  return std::make_unique<edge_connection>(group_.loop(), std::move(origin), http_, round_trip_ms);
+  return group_.network().connect(std::move(origin), http_, round_trip_ms);
 }
 
 bool viewer::connect(const std::string& origin) {

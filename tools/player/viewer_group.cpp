@@ -3,16 +3,21 @@
 #include <algorithm>
 
 #include "model/tunables.h"
+#include "player/socket_network.h"
 #include "util/bytes.h"
 
 namespace touchline::player {
 
 viewer_group::viewer_group(io::loop& owner, std::string match, const http::http_client_options& http)
-    : loop_(owner),
+    : viewer_group(owner, std::make_unique<socket_network>(owner, http), std::move(match), http) {}
+
+viewer_group::viewer_group(util::scheduler& clock, std::unique_ptr<edge_network> network, std::string match,
+                           http::http_client_options http)
+    : loop_(clock),
       match_(std::move(match)),
-      http_(http),
-      side_(owner, http),
-      turn_(owner),
+      http_(std::move(http)),
+      network_(std::move(network)),
+      turn_(clock),
       draws_(util::random_u64()) {}
 
 void viewer_group::when_idle(std::function<void()> task) {

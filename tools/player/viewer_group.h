@@ -7,14 +7,15 @@
 #include <functional>
 #include <string>
 
-#include "http/http_client.h"
-#include "io/loop.h"
+#include "player/edge_connection.h"
 
 namespace touchline::player {
 
 class viewer_group {
  public:
   viewer_group(io::loop& owner, std::string match, const http::http_client_options& http);
+  viewer_group(util::scheduler& clock, std::unique_ptr<edge_network> network, std::string match,
+               http::http_client_options http = {});
 
   /// Runs the task soon, a few at a time between reads. One that has outwaited a burst goes at once, or else
   /// newcomers' handshakes would keep those who are watching from asking.
@@ -26,9 +27,8 @@ class viewer_group {
   /// Uniform in [0, bound).
   std::uint64_t below(std::uint64_t bound);
 
-  io::loop& loop() { return loop_; }
-  /// For requests that cannot wait for a viewer's own connection, on which a segment request is held.
-  http::http_client& side() { return side_; }
+  util::scheduler& loop() { return loop_; }
+  edge_network& network() { return *network_; }
   [[nodiscard]] const std::string& match() const { return match_; }
   [[nodiscard]] const http::http_client_options& http() const { return http_; }
 
@@ -41,10 +41,10 @@ class viewer_group {
   void run_some();
   [[nodiscard]] millis longest_wait_ms() const;
 
-  io::loop& loop_;
+  util::scheduler& loop_;
   std::string match_;
   http::http_client_options http_;
-  http::http_client side_;
+  std::unique_ptr<edge_network> network_;
   std::deque<waiting_task> waiting_;  // at most two for each viewer
   util::timer turn_;
   std::uint64_t draws_;

@@ -133,9 +133,9 @@ void viewer::leave(bool goodbye) {
   }
   session_.post_acks();
   if (goodbye && had_joined) {
-    group_.side().send(session_.origin(),
-                       {.verb = "DELETE", .target = session_.path(), .timeout_ms = join_timeout_ms},
-                       [](const http::client_response&) {});
+    group_.network().send(session_.origin(),
+                          {.verb = "DELETE", .target = session_.path(), .timeout_ms = join_timeout_ms},
+                          [](const http::client_response&) {});
   }
 }
 

@@ -118,17 +118,17 @@ void viewer_session::repeat_ack(segment_number number) {
   }
   const std::string target = path_ + "/acks";
   const std::string body = util::dump({{"receipts", util::json::array({found->text})}});
-  group_.side().send(another_site(),
-                     {.verb = "POST",
-                      .target = target,
-                      .headers = json_header,
-                      .body = body,
-                      .timeout_ms = write_timeout_ms},
-                     [this](const http::client_response& response) {
-                       if (response.status == 200) {
-                         confirm_posted(response.body);
-                       }
-                     });
+  group_.network().send(another_site(),
+                        {.verb = "POST",
+                         .target = target,
+                         .headers = json_header,
+                         .body = body,
+                         .timeout_ms = write_timeout_ms},
+                        [this](const http::client_response& response) {
+                          if (response.status == 200) {
+                            confirm_posted(response.body);
+                          }
+                        });
 }
 
 void viewer_session::forget_unsent() {
@@ -180,13 +180,13 @@ void viewer_session::send(const write& request) {
     body["sender"] = std::to_string(sender_);
     body["attempt"] = ++attempts_;
   }
-  group_.side().send(request.origin,
-                     {.verb = request.verb,
-                      .target = path_ + std::string(request.route),
-                      .headers = json_header,
-                      .body = util::dump(body),
-                      .timeout_ms = write_timeout_ms},
-                     answered);
+  group_.network().send(request.origin,
+                        {.verb = request.verb,
+                         .target = path_ + std::string(request.route),
+                         .headers = json_header,
+                         .body = util::dump(body),
+                         .timeout_ms = write_timeout_ms},
+                        answered);
 }
 
 const std::string& viewer_session::another_site() {

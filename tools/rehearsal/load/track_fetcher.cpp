@@ -34,8 +34,7 @@ void track_fetcher::stop() {
 
 void track_fetcher::open(connection& line, const std::string& origin) {
   if (!line || line->origin() != origin || line->busy()) {
-    line = std::make_unique<player::edge_connection>(group_.loop(), origin, group_.http(),
-                                                     observer_.round_trip_ms(origin));
+    line = group_.network().connect(origin, group_.http(), observer_.round_trip_ms(origin));
   }
 }
 

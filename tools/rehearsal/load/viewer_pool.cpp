@@ -97,7 +97,7 @@ void viewer_pool::apply_to(slot& place, const wire::audience_action& order, cons
     return;
   }
   virtual_viewer& viewer = *place.occupant;
-  io::loop& loop = context_.group.loop();
+  util::scheduler& loop = context_.group.loop();
   if (what.what == action::reconnect) {
     viewer.lose_connection();
   } else if (what.what == action::goal) {

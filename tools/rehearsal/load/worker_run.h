@@ -30,6 +30,7 @@ class worker_run {
   match_facts facts_;
   counters results_;
   player::viewer_group group_;
+  http::http_client http_;
   clocks time_;
   response_checker checker_;
   proof_checker proofs_;

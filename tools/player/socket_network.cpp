@@ -1,4 +1,4 @@
-#include "player/edge_connection.h"
+#include "player/socket_network.h"
 
 #include <algorithm>
 #include <memory>
@@ -29,17 +29,45 @@ struct stored_response {
   std::vector<std::pair<std::string, std::string>> fields;
 };
 
-}  // namespace
+class socket_connection final : public edge_connection {
+ public:
+  socket_connection(io::loop& owner, std::string origin, const http::http_client_options& options,
+                    millis round_trip_ms);
 
-edge_connection::edge_connection(io::loop& owner, std::string origin,
-                                 const http::http_client_options& options, millis round_trip_ms)
+  void send(const http::client_request& request, http::http_connection::callback done) override;
+  void ignore_answer() override { done_ = nullptr; }
+  void pause_reading(bool paused) override { connection_.pause_reading(paused); }
+
+  [[nodiscard]] const std::string& origin() const override { return origin_; }
+  [[nodiscard]] bool is_open() const override { return connection_.is_open(); }
+  [[nodiscard]] bool busy() const override { return connection_.busy() || delay_.pending(); }
+  [[nodiscard]] millis sent_wall_ms() const override { return sent_wall_ms_; }
+  [[nodiscard]] millis first_input_ms() const override;
+  [[nodiscard]] millis last_input_ms() const override;
+
+ private:
+  void deliver_later(const http::client_response& response);
+  void deliver(const http::client_response& response);
+
+  io::loop& loop_;
+  std::string origin_;
+  http::http_connection connection_;
+  util::timer delay_;
+  http::http_connection::callback done_;
+  millis round_trip_ms_;
+  millis sent_wall_ms_ = 0;
+  bool outbound_ = false;  // the request has not reached the socket yet
+};
+
+socket_connection::socket_connection(io::loop& owner, std::string origin,
+                                     const http::http_client_options& options, millis round_trip_ms)
     : loop_(owner),
       origin_(std::move(origin)),
       connection_(owner, origin_, options),
       delay_(owner),
       round_trip_ms_(round_trip_ms) {}
 
-void edge_connection::send(const http::client_request& request, http::http_connection::callback done) {
+void socket_connection::send(const http::client_request& request, http::http_connection::callback done) {
   sent_wall_ms_ = loop_.wall_ms();
   done_ = std::move(done);
   if (round_trip_ms_ == 0) {
@@ -60,26 +88,34 @@ void edge_connection::send(const http::client_request& request, http::http_conne
               });
 }
 
-void edge_connection::deliver_later(const http::client_response& response) {
+void socket_connection::deliver_later(const http::client_response& response) {
   delay_.once(round_trip_ms_ / 2, [this, stored = std::make_shared<stored_response>(response)] {
     stored->pass_to([this](const http::client_response& copy) { deliver(copy); });
   });
 }
 
-void edge_connection::deliver(const http::client_response& response) {
+void socket_connection::deliver(const http::client_response& response) {
   if (const auto done = std::exchange(done_, nullptr)) {
     done(response);
   }
 }
 
-millis edge_connection::first_input_ms() const {
+millis socket_connection::first_input_ms() const {
   const millis at_ms = connection_.first_input_ms() + round_trip_ms_ / 2;
   return outbound_ || connection_.first_input_ms() == 0 || at_ms > loop_.now_ms() ? 0 : at_ms;
 }
 
-millis edge_connection::last_input_ms() const {
+millis socket_connection::last_input_ms() const {
   return first_input_ms() == 0 ? 0
                                : std::min(connection_.last_input_ms() + round_trip_ms_ / 2, loop_.now_ms());
+}
+
+}  // namespace
+
+std::unique_ptr<edge_connection> socket_network::connect(std::string origin,
+                                                         const http::http_client_options& options,
+                                                         millis round_trip_ms) {
+  return std::make_unique<socket_connection>(loop_, std::move(origin), options, round_trip_ms);
 }
 
 }  // namespace touchline::player
