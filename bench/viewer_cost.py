@@ -21,7 +21,7 @@ PERIOD_S = 2
 STARTING_S = 10
 IDLE_S = 4
 SETTLING_S = 6
-JOINS_AN_EDGE_SECOND = 400
+JOINS_AN_EDGE_SECOND = 250
 TWO_COMBINATIONS = "languages = 2\nstats = 1\nsponsors = 1"
 PRIVATE_NETWORK = ["unshare", "-rn", "sh", "-c", 'ip link set lo up mtu 1500 && exec "$@"', "--"]
 
@@ -82,7 +82,7 @@ def measure(options: argparse.Namespace, folder: Path) -> str:
     with (folder / "log").open("w") as log, subprocess.Popen(
         PRIVATE_NETWORK + command, stdout=log, stderr=log
     ):
-        time.sleep(STARTING_S)
+        time.sleep(start - time.time())
         nodes = json.loads((folder / "cluster/cluster.json").read_text())["nodes"]
         pids = [node["pid"] for node in nodes if node["role"] == "edge"]
 
