@@ -127,6 +127,7 @@ std::size_t record_reader::read(std::string_view input, std::span<char> into) {
   } else {
     surplus_.erase(0, total);
   }
+  messages_in_read_ = 0;
   std::optional<aes_gcm> cipher;
   while (!end_ && !input.empty()) {
     const std::string_view record = next_record(input);
@@ -236,13 +237,15 @@ void record_reader::take_handshake(std::string_view content) {
     const char type = rest[0];
     const std::size_t length = big_endian(rest.substr(1, 3));
     // A CertificateRequest is unexpected too, since we never offer post_handshake_auth.
-    if (type != key_update && (type != new_session_ticket || !is_client_)) {
+    const bool expected = type == key_update || (type == new_session_ticket && is_client_);
+    if (!expected || messages_in_read_ == max_handshake_messages_per_read) {
       refuse(tls_alert::unexpected_message);
     } else if (type == key_update ? length != 1 : length > max_ticket_bytes) {
       refuse(tls_alert::decode_error);
     } else if (rest.size() < message_header_bytes + length) {
       break;
     } else {
+      ++messages_in_read_;
       const std::string_view message = rest.substr(0, message_header_bytes + length);
       rest.remove_prefix(message.size());
       if (type == key_update) {

@@ -5,7 +5,8 @@
 // - Nothing of a record is handed on or acted on before its tag has been checked.
 // - Each sealed record takes the next nonce, and none is ever sealed again.
 // - A peer cannot make us write: a KeyUpdate that it asks for waits for our next data.
-// - The work is in proportion to the bytes given, so the caller bounds a turn by what it reads.
+// - The work is in proportion to the bytes given, so the caller bounds a turn by what it reads. Handshake
+//   messages are short and dear, so they have a limit of their own.
 #pragma once
 
 #include <sys/uio.h>
@@ -24,6 +25,9 @@ constexpr std::size_t record_header_bytes = 5;
 constexpr std::size_t max_record_content_bytes = std::size_t{1} << 14;
 /// The header, the content type and the tag.
 constexpr std::size_t record_overhead_bytes = record_header_bytes + 1 + aes_gcm::tag_bytes;
+
+/// A KeyUpdate of 27 bytes costs as much as 100 KB of data. A peer that sends more at once is refused.
+constexpr int max_handshake_messages_per_read = 32;
 
 enum class content_type : std::uint8_t { alert = 21, handshake = 22, application_data = 23 };
 
@@ -102,6 +106,7 @@ class record_reader {
 
   bool is_client_;
   bool update_requested_ = false;
+  std::uint8_t messages_in_read_ = 0;
   std::optional<ending> end_;
   traffic_keys keys_;
   std::string partial_record_;

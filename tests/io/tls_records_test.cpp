@@ -113,6 +113,25 @@ TEST_P(TlsRecords, KeysAreUpdatedBothWaysAndManyRequestsGetOneAnswer) {
   EXPECT_EQ(peer.read(records + seal(writer, "!")).data, "up!");
 }
 
+TEST_P(TlsRecords, KeyUpdatesAreLimitedInOneReadButNotInAConnection) {
+  record_reader reader(peer.server_secret, false);
+  const auto bytes_read_between_updates = [&](int updates) {
+    std::string input;
+    for (int count = 0; count < updates; ++count) {
+      input += sealer.record(handshake, update_only);
+      sealer.update_key();
+      input += sealer.record(data, "x");
+    }
+    return read_all(reader, input).size();
+  };
+  for (int reads = 0; reads < 10; ++reads) {
+    ASSERT_EQ(bytes_read_between_updates(max_handshake_messages_per_read), max_handshake_messages_per_read);
+    ASSERT_FALSE(reader.end());
+  }
+  EXPECT_EQ(bytes_read_between_updates(300), max_handshake_messages_per_read);
+  EXPECT_TRUE(reader.end() && reader.end()->alert == tls_alert::unexpected_message);
+}
+
 TEST_P(TlsRecords, NoKeySealsMoreRecordsThanItsLimit) {
   record_writer writer(peer.server_secret, 3);
   const std::string full(max_record_content_bytes, 'x');
