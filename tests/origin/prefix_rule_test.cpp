@@ -12,6 +12,16 @@ constexpr std::uint64_t events = 300;
 constexpr millis spacing_ms = 100;
 constexpr millis hedge_ms = 150;
 
+/// What is left must come from the events alone.
+std::string untimed(const std::string& figures) {
+  overlay::match_state state;
+  EXPECT_TRUE(state.ParseFromString(figures));
+  state.clear_tracking();
+  state.clear_banners();
+  state.clear_banner_since_ms();
+  return state.SerializeAsString();
+}
+
 class match_day {
  public:
   explicit match_day(std::uint64_t seed) : rig_(seed) {
@@ -55,6 +65,7 @@ class match_day {
       }
       figures = overlay::timed_figures(model.figures(before), sealed.time_ms(), figures, before);
       ASSERT_EQ(sealed.figures(), figures);
+      ASSERT_EQ(untimed(sealed.figures()), model.figures(before));
       for (node_id id = 0; id < 3; ++id) {
         ASSERT_EQ(rig_.seal(id, number).SerializeAsString(), sealed.SerializeAsString());
         ASSERT_EQ(rig_.read(id, sealed.base_hash()), std::to_string(number));

@@ -229,6 +229,37 @@ TEST_F(LadderCheck, CatchesPicturesThatDoNotDecodeAsTheBaseDoes) {
   EXPECT_NE(verdict(served_init, damaged), "");
 }
 
+// The fixture's match has no tracking, so its layers only say that they have no data.
+TEST_F(LadderCheck, PassesLiveFiguresAndABannerAndCatchesARadarThatIsAhead) {
+  const auto track_to = [&](int x) {
+    match.add(
+        own_time_ms - 1000 + (100 * x),
+        fmt::format(
+            R"("type":"tracking","ball":{{"x":{0},"y":1}},"players":[{{"id":"h9","team":"home","x":{0},"y":2}}])",
+            x));
+  };
+  const auto verdict = [&](const answer& described, const answer& drawn) {
+    return check_pictures({pixels::composite_init(init(0)), drawn.video, described.descriptor,
+                           facts.segment(0)->renditions(0).pictures()})
+        .value_or(violation{})
+        .detail;
+  };
+  match.add(own_time_ms - 2000, R"("type":"goal","team":"away")");
+  track_to(0);
+  track_to(1);
+  for (std::uint16_t stats = 0; stats < 7; ++stats) {
+    const answer live = rendered(match, combination{0, stats, 0});
+    const json descriptor = json::parse(live.descriptor);
+    ASSERT_TRUE(descriptor.contains("banner") && !descriptor.contains("tracking"));
+    EXPECT_EQ(verdict(live, live), "") << stats;
+  }
+  constexpr combination radar{0, 2, 0};
+  const answer before = rendered(match, radar);
+  ASSERT_EQ(json::parse(before.descriptor)["stats"], "radar");
+  track_to(9);
+  EXPECT_THAT(verdict(before, rendered(match, radar)), StartsWith("its stats band is not a drawing"));
+}
+
 TEST_F(LadderCheck, CatchesAnInitThatDiffersBetweenViewers) {
   checker->tracks().take_init(pixels::composite_init(init(1)), 1);
   EXPECT_EQ(broken(results), "none");

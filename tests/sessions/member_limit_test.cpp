@@ -106,8 +106,10 @@ TEST_F(MemberLimit, OtherMembersAndOtherMatchesDoNotCount) {
 TEST_F(MemberLimit, ASessionThatLeftOrFellSilentEndsBeforeAnOlderOneThatWatches) {
   fill_the_limit();
   at(cluster.edges()[3]).detach(leases[3]);
+  for (const std::size_t index : {0, 1, 2, 4}) {  // a player asks as soon as it has joined
+    at(cluster.edges()[index]).note_fetch(leases[index]);
+  }
   watch({0, 1, 2, 4}, 2);
-  world.run_for(500);  // for a round to tell the replicas, however long the joins took
   EXPECT_EQ(join(home, new_session()).ended, ids{held[3].session});
 
   at(cluster.edges()[2]).detach(leases[2]);
