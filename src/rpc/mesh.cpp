@@ -84,8 +84,9 @@ class mesh final : public transport, public mesh_connection::observer {
   }
 
   /// A little bulk traffic holds nothing up, so it shares the control lane's connection and its packets.
+  /// Repairs never do: they grow when a link is bad, and would then stand in front of the leases.
   [[nodiscard]] lane lane_for(node_id peer, channel on, std::size_t bytes) const {
-    if (lane_of(on) == lane::control || links_.contains({peer, lane::bulk})) {
+    if (lane_of(on) == lane::control || on == channel::sessions_bulk || links_.contains({peer, lane::bulk})) {
       return lane_of(on);
     }
     const auto control = links_.find({peer, lane::control});

@@ -3,7 +3,8 @@
 namespace touchline::sessions {
 namespace {
 
-constexpr std::size_t bulk_bytes = 32 << 10;
+/// One packet. On a lossy link, TCP carries only a few a second.
+constexpr std::size_t bulk_bytes = 1500;
 constexpr millis unhurried_wait_ms = 80;
 /// A write between hosts costs far more than what it carries, so a busy peer gets a hundred a second at most.
 constexpr millis spacing_ms = 10;
