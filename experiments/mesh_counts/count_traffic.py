@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Counts the links, messages and flushes of a running cluster's edges, from their metrics.
+"""Counts the links, messages and flushes of a running cluster's edges, from their metrics over plain HTTP.
 
 Usage: count_traffic.py DIR START_S SPAN_S [START_S SPAN_S ...]
 Times run from when DIR/cluster.json appears. Rates are for the mean edge, and a second.
