@@ -78,14 +78,19 @@ groups:
         annotations:
           summary: "The video has a discontinuity ({{ $labels.cause }}). Check the encoder and its link."
 
+      # The median, so that one slow burst does not fire it and one quick burst does not clear it.
       - alert: TouchlineSegmentsLate
-        expr: >
-          sum by (site) (rate(touchline_segments_late_total[1m]))
-          / sum by (site) (rate(touchline_segment_wait_seconds_count[1m])) > 0.01
-        for: 30s
+        expr: max by (site) (quantile_over_time(0.5, touchline_delay_seconds[1m])) > 0.3
+        for: 10s
         labels: { severity: critical }
         annotations:
-          summary: "{{ $value | humanizePercentage }} of segments at {{ $labels.site }} wait over 300 ms."
+          summary: "Viewers at {{ $labels.site }} wait {{ $value | humanizeDuration }}. 'touchline status' says what is short."
+
+      - alert: TouchlineVideoLate
+        expr: max by (site) (touchline_delay_seconds) > 2
+        labels: { severity: critical }
+        annotations:
+          summary: "Viewers at {{ $labels.site }} wait over 2 s, and fall behind. 'touchline status' says what is short."
 
       - alert: TouchlinePlainOverlays
         expr: sum by (site) (rate(touchline_segments_sent_total{overlay="plain"}[1m])) > 0

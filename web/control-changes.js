@@ -14,11 +14,11 @@ const LASTING_STATES = ["down", "stalled"];
  */
 function conditionsOf({ sites, origins, matches }) {
   return [
-    ...sites.map(({ name, state, machines, machines_up: up }) => ({
+    ...sites.map(({ name, state, machines, machines_up: up, short_of: shortOf }) => ({
       key: `site ${name}`,
       name,
       state,
-      text: `${state}, ${up} of ${machines} up`,
+      text: `${state}, ${shortOf ? `short of ${shortOf}, ` : ""}${up} of ${machines} up`,
     })),
     ...origins.map(({ name, state }) => ({ key: `origin ${name}`, name, state, text: state })),
     ...matches.map(({ name, state }) => ({ key: `match ${name}`, name, state, text: state })),

@@ -2,11 +2,14 @@
 
 /**
  * @typedef {object} Figures
- * @property {"ok" | "full" | "degraded" | "draining" | "down" | "unknown"} state
+ * @property {"ok" | "plain" | "slow" | "full" | "degraded" | "draining" | "down" | "unknown"} state
+ * @property {"compositing" | "processor" | "network" | null} short_of
  * @property {number} machines
  * @property {number} machines_up
  * @property {number} viewers
  * @property {number} capacity
+ * @property {number} limit Where joins stop: the capacity, or fewer while something is short.
+ * @property {number | null} delay_ms
  * @property {number | null} wait_p50_ms
  * @property {number | null} wait_p99_ms
  * @property {number} segments_per_s

@@ -33,5 +33,7 @@ export const millis = (value) => (value === null ? "–" : `${count(value)} ms`)
 export const seconds = (valueMs) => `${(valueMs / 1000).toFixed(1)} s`;
 /** @param {number} share */
 export const percent = (share) => share.toLocaleString("en", { style: "percent", maximumFractionDigits: 2 });
+/** @param {{viewers: number, limit: number}} figures */
+export const load = ({ viewers, limit }) => (limit > 0 ? `${Math.round((100 * viewers) / limit)}%` : "–");
 /** @param {number} timeMs */
 export const clock = (timeMs) => new Date(timeMs).toLocaleTimeString("en-GB");

@@ -1,5 +1,5 @@
 // The sites where the settings place them, each with its load, and the viewers who spill between them.
-import { count, svg } from "./control-dom.js";
+import { count, load, svg } from "./control-dom.js";
 
 /** @typedef {import("./control-client.js").Site} Site */
 /** @typedef {{x: number, y: number}} Point */
@@ -78,32 +78,24 @@ function fit(sites, { width, height, radius }) {
  * @param {number} radius
  */
 function drawSite(site, at, radius) {
-  const load = site.viewers / Math.max(site.capacity, 1);
   const ring = { r: radius, "stroke-width": radius / 4 };
   const size = Math.max(MIN_FONT_PX, 7 + radius / 4);
-  const measured = ["ok", "full", "degraded"].includes(site.state);
+  const measured = !["draining", "down", "unknown"].includes(site.state);
   return svg(
     "g",
     { class: site.state, transform: `translate(${at.x} ${at.y})`, "font-size": size },
-    svg(
-      "title",
-      {},
-      `${site.name}: ${count(site.viewers)} of ${count(site.capacity)} viewers, ${site.state}`,
-    ),
+    svg("title", {}, `${site.name}: ${count(site.viewers)} of ${count(site.limit)} viewers, ${site.state}`),
     svg("circle", { ...ring, class: "track" }),
     svg("circle", {
       ...ring,
       class: "load",
       pathLength: 1,
-      "stroke-dasharray": `${Math.min(load, 1)} 1`,
+      "stroke-dasharray": `${Math.min(site.viewers / Math.max(site.limit, 1), 1)} 1`,
       transform: "rotate(-90)",
     }),
-    svg(
-      "text",
-      {},
-      measured ? `${Math.round(100 * load)}%` : site.state === "unknown" ? "?" : site.state.slice(0, 5),
-    ),
+    svg("text", {}, measured ? load(site) : site.state === "unknown" ? "?" : site.state.slice(0, 5)),
     svg("text", { class: "name", y: radius * 1.15 + size * 0.8 }, site.name),
+    svg("text", { class: "trouble", y: -radius * 1.15 - size * 0.8 }, site.short_of ?? ""),
   );
 }
 

@@ -1,5 +1,5 @@
 // The control room's figures: tiles with their recent history, and the tables.
-import { count, html, millis, percent, seconds, svg } from "./control-dom.js";
+import { count, html, load, millis, percent, seconds, svg } from "./control-dom.js";
 
 /** @typedef {import("./control-client.js").Figures} Figures */
 /** @typedef {import("./control-client.js").Site} Site */
@@ -19,7 +19,19 @@ const perSecond = (rate) => `${count(rate)}/s`;
  */
 /** @type {Tile[]} */
 const TILES = [
-  { title: "Viewers", value: (n) => n.viewers, show: count, note: (n) => `of ${count(n.capacity)}` },
+  {
+    title: "Viewers",
+    value: (n) => n.viewers,
+    show: count,
+    note: (n) => `limit ${count(n.limit)}${n.limit < n.capacity ? `, capacity ${count(n.capacity)}` : ""}`,
+  },
+  {
+    title: "Delay, slowest machine",
+    value: (n) => n.delay_ms,
+    show: millis,
+    note: (n) => (n.short_of ? `short of ${n.short_of}` : "its slowest 1%"),
+    limit: 300,
+  },
   {
     title: "Wait, slowest 1%",
     value: (n) => n.wait_p99_ms,
@@ -85,12 +97,14 @@ export function drawSites(sites) {
       row({ class: site.state }, [
         site.name,
         site.state,
+        site.short_of ?? "",
         `${site.machines_up} of ${site.machines}`,
         count(site.viewers),
-        count(site.capacity),
+        count(site.limit),
+        load(site),
         count(Object.values(site.guests).reduce((sum, viewers) => sum + viewers, 0)),
+        millis(site.delay_ms),
         millis(site.wait_p50_ms),
-        millis(site.wait_p99_ms),
         percent(site.plain_share),
         perSecond(site.refused_per_s),
         millis(site.feed_lag_ms),

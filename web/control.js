@@ -14,7 +14,18 @@ const STALE_AFTER_MS = 3500;
 const HISTORY_LENGTH = 120;
 const TOKEN_KEY = "touchline.operator";
 /** The worst first. */
-const TROUBLES = ["down", "stalled", "lagging", "unhealthy", "degraded", "full", "draining", "unknown"];
+const TROUBLES = [
+  "down",
+  "stalled",
+  "lagging",
+  "unhealthy",
+  "degraded",
+  "full",
+  "slow",
+  "plain",
+  "draining",
+  "unknown",
+];
 const MAX_HEADLINE_NAMES = 2;
 
 const changes = new ChangeLog(byId("change-list"));
@@ -46,6 +57,7 @@ function summarise({ origins, matches, sites, network, lost }) {
     troubles.unshift({ state: "down", text: `at least ${count(impressions)} impressions lost` });
   }
   const texts = troubles.map((trouble) => trouble.text);
+  if (network.short_of) texts.push(`short of ${network.short_of}`);
   const machines = `${count(network.machines_up)} of ${count(network.machines)} machines up`;
   showHeadline(troubles[0]?.state ?? "ok", [...texts, machines].join(" · "));
 }

@@ -2,10 +2,15 @@
 
 #include <cmath>
 
+#include "model/tunables.h"
+
 namespace touchline::admin {
 namespace {
 
 using util::json;
+
+/// A site is well if this share of its segments are.
+constexpr double most = 0.99;
 
 double rounded(double value, double steps) {
   return std::round(value * steps) / steps;
@@ -26,7 +31,16 @@ void machine_summary::add(const machine_status& machine) {
   if (machine.report != nullptr) {
     ++serving_;
     cut_off_ += machine.report->cut_off() ? 1 : 0;
-    capacity_ += machine.report->capacity();
+    add_load(*machine.report);
+  }
+}
+
+void machine_summary::add_load(const status_report& report) {
+  capacity_ += report.capacity();
+  limit_ += report.has_limit() ? report.limit() : report.capacity();
+  delay_ms_ = std::max<millis>(delay_ms_, report.delay_ms());
+  if (report.short_of() != 0 && report.short_of() <= static_cast<std::uint32_t>(shortage::network)) {
+    viewers_short_of_[static_cast<shortage>(report.short_of())] += report.viewers();
   }
 }
 
@@ -60,7 +74,14 @@ std::string_view machine_summary::state() const {
   if (serving_ == 0) {
     return "unknown";
   }
-  return viewers_ >= capacity_ || plain_per_s_ > 0 || refused_per_s_ > 0 ? "full" : "ok";
+  if (viewers_ >= limit_ || refused_per_s_ > 0) {
+    return "full";
+  }
+  // A machine works out its delay when a period ends, so the waits can show a slow burst first.
+  if (std::max(delay_ms_, waits_.percentile_ms(most).value_or(0)) > on_time_ms) {
+    return "slow";
+  }
+  return plain_per_s_ > (1 - most) * segments_per_s_ ? "plain" : "ok";
 }
 
 json machine_summary::to_json() const {
@@ -68,11 +89,16 @@ json machine_summary::to_json() const {
     const auto found = waits_.percentile_ms(share);
     return found ? json(*found) : json();
   };
+  const auto commonest =
+      std::ranges::max_element(viewers_short_of_, {}, [](const auto& entry) { return entry.second; });
   return {{"state", state()},
+          {"short_of", commonest == viewers_short_of_.end() ? json() : json(name_of(commonest->first))},
           {"machines", machines_},
           {"machines_up", reporting_},
           {"viewers", viewers_},
           {"capacity", capacity_},
+          {"limit", limit_},
+          {"delay_ms", serving_ == 0 ? json() : json(delay_ms_)},
           {"wait_p50_ms", wait_ms(0.5)},
           {"wait_p99_ms", wait_ms(0.99)},
           {"segments_per_s", rounded(segments_per_s_, 10)},

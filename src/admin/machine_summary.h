@@ -6,6 +6,7 @@
 
 #include "admin/status.pb.h"
 #include "admin/wait_histogram.h"
+#include "model/load_state.h"
 #include "util/json.h"
 
 namespace touchline::admin {
@@ -20,7 +21,7 @@ class machine_summary {
  public:
   void add(const machine_status& machine);
 
-  /// "ok", "full", "degraded", "draining", "down" or "unknown".
+  /// "ok", "plain", "slow", "full", "degraded", "draining", "down" or "unknown".
   [[nodiscard]] std::string_view state() const;
   [[nodiscard]] util::json to_json() const;
   /// Viewers served here whose nearest site is another, by that site.
@@ -28,17 +29,22 @@ class machine_summary {
 
  private:
   void add_figures(const status_report& report);
+  void add_load(const status_report& report);
 
   std::uint32_t machines_ = 0;
   std::uint32_t reporting_ = 0;
-  // These four leave out drained machines.
+  // These leave out drained machines.
   std::uint32_t in_service_ = 0;
   std::uint32_t serving_ = 0;
   std::uint32_t silent_ = 0;
   std::uint32_t cut_off_ = 0;
+  std::uint64_t capacity_ = 0;
+  std::uint64_t limit_ = 0;
+  millis delay_ms_ = 0;  // the slowest machine's
+  /// For each shortage, the viewers of the machines that have it.
+  std::map<shortage, std::uint64_t> viewers_short_of_;
 
   std::uint64_t viewers_ = 0;
-  std::uint64_t capacity_ = 0;
   millis feed_lag_ms_ = 0;
   double segments_per_s_ = 0;
   double plain_per_s_ = 0;

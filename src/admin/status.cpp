@@ -27,10 +27,23 @@ struct held_request {
   millis since_ms = 0;
 };
 
-status_report difference(const reading& before, const reading& now) {
+/// The oldest reading comes first.
+status_report summarise(const std::deque<reading>& window) {
+  const reading& before = window.front();
+  const reading& now = window.back();
   status_report report;
   report.set_viewers(now.figures.viewers);
   report.set_capacity(now.figures.capacity);
+  if (now.figures.limit < now.figures.capacity) {
+    report.set_limit(now.figures.limit);
+  }
+  // The worst of the window, so that a machine near 300 ms does not change colour with every burst.
+  const edge_figures& worst =
+      std::ranges::max_element(window, {}, [](const reading& each) {
+        return std::pair(each.figures.short_of != shortage::none, each.figures.delay_ms);
+      })->figures;
+  report.set_delay_ms(static_cast<std::uint32_t>(worst.delay_ms));
+  report.set_short_of(static_cast<std::uint32_t>(worst.short_of));
   report.set_lingering(now.figures.lingering);
   report.set_epoch(now.figures.epoch);
   report.set_current(now.figures.current);
@@ -62,7 +75,7 @@ struct edge_status::state {
     if (readings.size() > window_reports + 1) {
       readings.pop_front();
     }
-    status_report message = difference(readings.front(), readings.back());
+    status_report message = summarise(readings);
     message.set_snapshot_wanted(clock.now_ms() < wanted_until_ms);
     gossip.tell_origins(cluster::topic::status, message.SerializeAsString());
 

@@ -10,6 +10,7 @@
 
 #include "cluster/gossip.h"
 #include "http/http_server.h"
+#include "model/load_state.h"
 #include "util/scheduler.h"
 
 namespace touchline::admin {
@@ -21,6 +22,9 @@ constexpr std::size_t max_held_status_requests = 64;
 struct edge_figures {
   std::uint32_t viewers = 0;
   std::uint32_t capacity = 0;
+  std::uint32_t limit = capacity;  // where joins stop
+  millis delay_ms = 0;             // see edge/load/load_controller.h
+  shortage short_of = shortage::none;
   /// Viewers served here whose nearest site is another one, by that site.
   std::map<site_id, std::uint32_t> guests;
   std::uint64_t segments_sent = 0;

@@ -49,6 +49,7 @@ std::vector<std::vector<json>> with_heading(const table& source) {
 }
 
 std::vector<json> status_row(const json& name, const json& figures) {
+  const double limit = figures.value("limit", 0.0);
   return {name,
           figures.at("state"),
           fmt::format("{}/{}", figures.value("machines_up", 0), figures.value("machines", 0)),
@@ -57,7 +58,11 @@ std::vector<json> status_row(const json& name, const json& figures) {
           figures.at("wait_p99_ms"),
           std::round(figures.value("plain_share", 0.0) * 1e4) / 100,
           figures.at("refused_per_s"),
-          figures.at("feed_lag_ms")};
+          figures.at("feed_lag_ms"),
+          figures.value("limit", json()),
+          limit > 0 ? json(std::lround(100 * figures.value("viewers", 0.0) / limit)) : json(),
+          figures.value("delay_ms", json()),
+          figures.value("short_of", json())};
 }
 
 }  // namespace
@@ -97,7 +102,7 @@ std::string table::to_csv() const {
 
 table status_table(const json& status) {
   table made{{"site", "state", "machines", "viewers", "capacity", "wait_p99_ms", "plain_percent",
-              "refused_per_s", "feed_lag_ms"}};
+              "refused_per_s", "feed_lag_ms", "limit", "load_percent", "delay_ms", "short_of"}};
   for (const json& site : status.at("sites")) {
     made.rows.push_back(status_row(site.at("name"), site));
   }

@@ -121,6 +121,9 @@ class node final : viewer_link {
         guests, [this](const auto& each) { return each.first == edge_.view.own_site() || each.second == 0; });
     return {.viewers = edge_.viewers.count(),
             .capacity = edge_.placement.capacity(),
+            .limit = edge_.placement.limit(),
+            .delay_ms = core_.load().delay_ms(),
+            .short_of = core_.load().short_of(),
             .guests = std::move(guests),
             .segments_sent = core_.stats().segments_sent(),
             .plain_sent = core_.stats().plain_sent(),

@@ -113,7 +113,7 @@ Examples:
   return [options] { return run(*options); };
 }
 
-const command status("status", "Show each site's health, load and wait", declare);
+const command status("status", "Show each site's state, load and delay, and what it is short of", declare);
 
 }  // namespace
 }  // namespace touchline::cli

@@ -16,6 +16,7 @@ struct wire : cluster::gossip, cluster::broadcaster {
   void tell_site(cluster::topic, std::string) override {}
   void on_site_message(cluster::topic, cluster::gossip_handler) override {}
   void tell_origins(cluster::topic, std::string bytes) override {
+    last_report = bytes;
     if (connected) {
       to_origin(0, bytes);
     }
@@ -26,6 +27,7 @@ struct wire : cluster::gossip, cluster::broadcaster {
   void announce(cluster::topic, std::string) override { ++announcements; }
 
   cluster::gossip_handler to_origin;
+  std::string last_report;
   bool connected = true;
   int announcements = 0;
 };
@@ -97,7 +99,7 @@ TEST_F(Status, ShowsLoadSpillAndWaitsOfTheLastFourSeconds) {
   }
   world.run_for(1000);
   const json site = snapshot()["sites"][0];
-  EXPECT_EQ(site["state"], "full");
+  EXPECT_EQ(site["state"], "plain");
   EXPECT_EQ(site["viewers"], 70);
   EXPECT_EQ(site["guests"], json({{"b", 20}}));
   EXPECT_EQ(site["wait_p50_ms"], 10);
@@ -110,6 +112,65 @@ TEST_F(Status, ShowsLoadSpillAndWaitsOfTheLastFourSeconds) {
   EXPECT_EQ(snapshot()["sites"][0]["state"], "ok");
   EXPECT_EQ(snapshot()["sites"][0]["wait_p99_ms"], nullptr);
   EXPECT_EQ(link.announcements, 0) << "nobody asked an edge";
+}
+
+TEST_F(Status, LongWaitsAreNotOkHoweverFewTheViewers) {
+  figures.viewers = 3;
+  run_with_all(5);
+  for (int viewer = 0; viewer < 3; ++viewer) {
+    edge.record_wait(600);
+  }
+  run_with_all(1);
+  EXPECT_EQ(snapshot()["sites"][0]["state"], "slow");
+  EXPECT_EQ(snapshot()["network"]["state"], "slow");
+}
+
+TEST_F(Status, OnePlainSegmentIsNoTrouble) {
+  run_with_all(5);
+  figures.segments_sent = 200;
+  figures.plain_sent = 1;
+  run_with_all(1);
+  EXPECT_EQ(snapshot()["sites"][0]["state"], "ok");
+}
+
+TEST_F(Status, ASiteHasItsRealLimitAndSaysWhatIsShort) {
+  const auto shown = [&] {
+    const json site = snapshot()["sites"][0];
+    return json{site["state"], site["limit"], site["delay_ms"], site["short_of"]};
+  };
+  figures.delay_ms = 40;
+  run_with_all(5);
+  EXPECT_EQ(shown(), json({"ok", 100, 40, nullptr}));
+  const std::size_t bytes_when_well = link.last_report.size();
+
+  figures.limit = 80;
+  figures.delay_ms = 700;
+  figures.short_of = shortage::network;
+  run_with_all(1);
+  EXPECT_EQ(shown(), json({"slow", 80, 700, "network"}));
+  EXPECT_EQ(snapshot()["network"]["limit"], 180);
+  EXPECT_LE(link.last_report.size(), bytes_when_well + 8);
+  figures.limit = 0;
+  run_with_all(1);
+  EXPECT_EQ(shown(), json({"full", 0, 700, "network"}));
+
+  figures = {.viewers = 70, .capacity = 100, .delay_ms = 40};
+  run_with_all(2);
+  EXPECT_EQ(shown(), json({"slow", 100, 700, "network"})) << "one quick burst is not a recovery";
+  run_with_all(3);
+  EXPECT_EQ(shown(), json({"ok", 100, 40, nullptr}));
+}
+
+TEST_F(Status, TheNetworkIsShortOfWhatMostViewersLack) {
+  figures.delay_ms = 400;
+  figures.short_of = shortage::compositing;
+  others[1].set_viewers(5);
+  others[1].set_delay_ms(900);
+  others[1].set_short_of(static_cast<std::uint32_t>(shortage::processor));
+  run_with_all(5);
+  EXPECT_EQ(snapshot()["sites"][1]["short_of"], "processor");
+  EXPECT_EQ(snapshot()["network"]["short_of"], "compositing");
+  EXPECT_EQ(snapshot()["network"]["delay_ms"], 900);
 }
 
 TEST_F(Status, ASilentMachinesFiguresAreDroppedNotRepeated) {

@@ -168,8 +168,7 @@ tests:
       - { series: 'touchline_origin_current{node="origin0", role="origin"}', values: 1x60 }
       - { series: 'touchline_origin_current{node="origin1", role="origin"}', values: 1x60 }
       - { series: 'touchline_origin_current{node="origin2", role="origin"}', values: 1x60 }
-      - { series: 'touchline_segments_late_total{node="s0-m0", site="s0"}', values: 0+20x20 }
-      - { series: 'touchline_segment_wait_seconds_count{node="s0-m0", site="s0"}', values: 0+1000x20 }
+      - { series: 'touchline_delay_seconds{node="s0-m0", site="s0"}', values: 0.31x20 }
       - { series: 'touchline_segments_sent_total{node="s0-m0", site="s0", overlay="plain"}', values: 0+50x20 }
       - { series: 'touchline_joins_total{node="s0-m0", site="s0", outcome="refused"}', values: 0+5x20 }
       - { series: 'touchline_viewers{node="s0-m0", site="s0"}', values: 90x20 }
@@ -184,6 +183,33 @@ tests:
           - { labels: '{alertname="TouchlinePlainOverlays"}', value: 1 }
           - { labels: '{alertname="TouchlineJoinsRefused"}', value: 1 }
           - { labels: '{alertname="TouchlineNoRoomToLoseASite"}', value: 1 }
+
+  - name: the delay is in the network, where the edge's own waits do not show it
+    interval: 10s
+    input_series:
+      - { series: 'touchline_origin_current{node="origin0", role="origin"}', values: 1x60 }
+      - { series: 'touchline_origin_current{node="origin1", role="origin"}', values: 1x60 }
+      - { series: 'touchline_origin_current{node="origin2", role="origin"}', values: 1x60 }
+      - { series: 'touchline_segments_late_total{node="s0-m0", site="s0"}', values: 0x30 }
+      - { series: 'touchline_delay_seconds{node="s0-m0", site="s0"}', values: 0.05x5 0.6 0.6 0.2 0.6 0.6 0.6 0.2 0.6 2.4 0.05x12 }
+      - { series: 'touchline_delay_seconds{node="s0-m1", site="s0"}', values: 0.05x30 }
+      - { series: 'touchline_delay_seconds{node="s1-m0", site="s1"}', values: 0.05x5 1.5 0.05x24 }
+    promql_expr_test:
+      - expr: count by (alertname, site) (ALERTS{alertstate="firing"})
+        eval_time: 1m20s
+        exp_samples: []
+      - expr: count by (alertname, site) (ALERTS{alertstate="firing"})
+        eval_time: 2m
+        exp_samples:
+          - { labels: '{alertname="TouchlineSegmentsLate", site="s0"}', value: 1 }
+      - expr: count by (alertname, site) (ALERTS{alertstate="firing"})
+        eval_time: 2m20s
+        exp_samples:
+          - { labels: '{alertname="TouchlineSegmentsLate", site="s0"}', value: 1 }
+          - { labels: '{alertname="TouchlineVideoLate", site="s0"}', value: 1 }
+      - expr: count by (alertname, site) (ALERTS{alertstate="firing"})
+        eval_time: 4m
+        exp_samples: []
 
   - name: disks fail, and a shard is lost
     interval: 10s

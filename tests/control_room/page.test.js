@@ -12,6 +12,9 @@ const FIGURES = {
   machines_up: 25,
   viewers: 30000,
   capacity: 37500,
+  limit: 37500,
+  delay_ms: 90,
+  short_of: null,
   wait_p50_ms: 20,
   wait_p99_ms: 80,
   segments_per_s: 15000,
@@ -127,6 +130,19 @@ test("the control room", async (t) => {
   await t.test("names every trouble in its headline", async (t) => {
     const page = await open(t, DESKTOP, troubledNetwork());
     assert.match(await page.textContent("#headline"), /origin1 unhealthy · s3 degraded · s4 full/);
+  });
+
+  await t.test("shows a slow site against its real limit, with what is short", async (t) => {
+    const status = troubledNetwork();
+    const slow = { state: "slow", viewers: 1200, limit: 1500, delay_ms: 640, short_of: "network" };
+    Object.assign(status.sites[7], slow);
+    status.network.short_of = "network";
+    const page = await open(t, DESKTOP, status);
+    assert.match(await page.textContent("#headline"), /s7 slow.*short of network/);
+    assert.match(await page.textContent("#map g.slow"), /80%.*network/);
+    assert.match(await page.innerText("#sites .slow"), /^s7\sslow\snetwork.*1,500\s80%.*640 ms/);
+    const colour = (state) => page.$eval(`#map g.${state} .load`, (ring) => getComputedStyle(ring).stroke);
+    assert.notEqual(await colour("slow"), await colour("ok"));
   });
 
   await t.test("says what a machine has left until it is drained", async (t) => {

@@ -18,6 +18,16 @@ TEST(Table, TextIsAlignedAndCannotSteerATerminal) {
   EXPECT_EQ(rows.to_text(), "name    n\na?[2J  12\nb       -\n");
 }
 
+TEST(Table, LoadIsAgainstTheRealLimit) {
+  const auto figures = util::json::parse(R"({"name": "s0", "state": "slow", "machines": 2, "machines_up": 2,
+      "viewers": 120, "capacity": 4000, "limit": 150, "wait_p99_ms": 600, "delay_ms": 710, "short_of": "network",
+      "plain_share": 0, "refused_per_s": 0, "feed_lag_ms": 9})");
+  EXPECT_EQ(
+      status_table({{"sites", util::json::array()}, {"network", figures}}).to_csv(),
+      "site,state,machines,viewers,capacity,wait_p99_ms,plain_percent,refused_per_s,feed_lag_ms,"
+      "limit,load_percent,delay_ms,short_of\r\n(all),slow,2/2,120,4000,600,0.0,0,9,150,80,710,network\r\n");
+}
+
 TEST(Table, StretchesHaveARowASponsor) {
   const auto totals = util::json::parse(
       R"({"stretches": [{"first": 150, "last": 299, "from_ms": 900000, "sponsors": {"a": 7, "b": 0}}]})");
