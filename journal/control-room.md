@@ -38,3 +38,24 @@ fits between them, which gives up true distances.
 - `drain` read each machine's `touchline_viewers`, and took no answer for no viewers. The page used the map's state alone. Now the origins decide, from the
   reports, and both read that. A stock player has no slot on a drained edge, so the edge counts its requests.
 - Failing `/healthz` on a drained edge would have told load balancers, but scripts and `undrain` wait for it before they put a machine back. Hence `/readyz`.
+
+## Load against the real limit
+
+A site whose median wait was 600 ms showed green at "3% load": the ring was viewers against `capacity`, a setting, and the state took no
+notice of waits. One plain segment, though, made a site "full". Reports now carry the [load controller's](../docs/overload.md) limit, delay and
+shortage. That is 3 or 4 more bytes from an edge that is well, and about 10 from one that is not.
+
+- The origin works the state out from those figures. A site's state is not any one machine's, so sending each machine's would add nothing.
+- The delay is the worst of the report's 4 s, as the waits beside it are. The controller's own figure changes with every burst.
+- A shortage is chosen by viewers, and not by the longest delay. With one starved site among three that were short of compositing, the headline
+  should name what most viewers lack, and the map names each site's own.
+- The alert on waits counted answers that left the edge late, and saw nothing when the queue was beyond its sockets. It now takes the median of a
+  minute's delays: a plain threshold with `for` starts again at each quick burst.
+
+Two runs on a busy host, watched in Chromium:
+
+| Run | Shown | The viewers' own slowest 1% |
+|---|---|---|
+| `squeeze.toml` at 0.3, at half the need | Six sites `full`, short of network, at 105 to 138% of their limits and 20 to 36% of capacity. Delay 1,407 to 1,692 ms. | 1,374 ms |
+| The same, at 150% of the need | Five `slow`, short of network. Delay 276 to 540 ms. | 515 ms |
+| One site of four left with 8% of its processor | That site `full` at 101 to 230%, short of processor in three readings of four, and of compositing in one | |

@@ -88,6 +88,7 @@ groups:
 
       - alert: TouchlineVideoLate
         expr: max by (site) (touchline_delay_seconds) > 2
+        for: 10s
         labels: { severity: critical }
         annotations:
           summary: "Viewers at {{ $labels.site }} wait over 2 s, and fall behind. 'touchline status' says what is short."

@@ -191,9 +191,9 @@ tests:
       - { series: 'touchline_origin_current{node="origin1", role="origin"}', values: 1x60 }
       - { series: 'touchline_origin_current{node="origin2", role="origin"}', values: 1x60 }
       - { series: 'touchline_segments_late_total{node="s0-m0", site="s0"}', values: 0x30 }
-      - { series: 'touchline_delay_seconds{node="s0-m0", site="s0"}', values: 0.05x5 0.6 0.6 0.2 0.6 0.6 0.6 0.2 0.6 2.4 0.05x12 }
+      - { series: 'touchline_delay_seconds{node="s0-m0", site="s0"}', values: 0.05x5 0.6 0.6 0.2 0.6 0.6 0.6 0.2 2.4 2.4 0.05x12 }
       - { series: 'touchline_delay_seconds{node="s0-m1", site="s0"}', values: 0.05x30 }
-      - { series: 'touchline_delay_seconds{node="s1-m0", site="s1"}', values: 0.05x5 1.5 0.05x24 }
+      - { series: 'touchline_delay_seconds{node="s1-m0", site="s1"}', values: 0.05x5 2.3 0.05x24 }
     promql_expr_test:
       - expr: count by (alertname, site) (ALERTS{alertstate="firing"})
         eval_time: 1m20s
