@@ -38,7 +38,8 @@ and the IPsec library the cipher. Framing, nonces, alerts and key updates are ou
 | Expanded keys | Made on the stack for each write, in about 0.2 µs, and wiped. A connection holds about 100 bytes for each direction. | Keeping them is 2 KB a connection, all of it cold in the burst. A cache for each thread keeps a closed connection's key. |
 | AES-256 | Taken over too. curl, Python and Node.js ask for it first. | The trial had AES-128 only. |
 | A request to update our key | Answered once, in front of our next data. | Answering at once lets a peer that does not read fill our queue. |
-| Floods of empty records or key updates | No limit of their own. A turn reads a bounded number of bytes, and the connection's deadlines still run. | BoringSSL's limit of 32 in a row is reset by one byte of data. |
+| Floods of empty records | No limit of their own. A turn reads a bounded number of bytes, and the connection's deadlines still run. | |
+| Floods of key updates | More than 32 handshake messages in one read end the connection, [on OpenSSL's records too](#the-review-against-rfc-8446). | BoringSSL's limit of 32 in a row is reset by one byte of data. |
 | The limit on records | A new key after 2^24 records of any size. RFC 8446 allows 2^24.5. | |
 | What stays with OpenSSL | TLS 1.2, ChaCha20, peers that ask for short records, and processors other than x86-64 with AES-NI | |
 
@@ -52,6 +53,34 @@ and the IPsec library the cipher. Framing, nonces, alerts and key updates are ou
 
 The fuzzer found two differences, and in both we kept the RFC's reading. OpenSSL 3.0 accepts a record whose padding takes it over 2^14 + 1 bytes.
 And it heeds an alert's level, which TLS 1.3 says can be ignored. With those two left out, 51,000 inputs under ASan and UBSan found nothing more.
+
+## The review against RFC 8446
+
+Someone who had not written the code read it against sections 4.6, 5, 6 and 7.1 to 7.3 and appendix D.4. Nonces at the handover and
+around the ticket, key updates, the limits on length and on records, padding, split and interleaved messages, change_cipher_spec,
+alerts, the tag's comparison, wiping and write threads showed no fault.
+
+**Floods of handshake messages held the loop.** A KeyUpdate has 27 bytes and costs 8 to 11 µs, so bounding a turn by bytes was not enough.
+OpenSSL's records were worse, on cd23e78 too as far as the code shows, since `SSL_read` goes on for as long as the socket has such messages. Any client
+could choose them, by asking for ChaCha20. These are single runs on loopback on a busy host, in CPU time of the loop's thread:
+
+| One client sends | Records | Before |
+|---|---|---|
+| 30,000 key updates, 810 KB | Ours | 240 to 340 ms, in turns of 15 to 21 ms |
+| The same | OpenSSL's | 490 ms, with 175 ms in one turn |
+| 20,000 requests to renegotiate TLS 1.2, 660 KB | OpenSSL's | 39 ms at once. It is now 0.6 ms. |
+
+Each now ends the connection at the 33rd message. A client that spreads its updates out is served, and costs about what handshakes would.
+
+**Other processors.** The library's SSE, AVX, AVX2 and both AVX-512 codes each agreed with OpenSSL on 40,000 messages, cut at random and placed against
+unmapped pages. Under QEMU, HTTPS works as a Core 2 and a Nehalem, which have no AES-NI and stay with OpenSSL, and as a Westmere and a Haswell.
+
+**Left as it is.**
+
+- The end of TCP without close_notify counts as a clean end, as it did before. HTTP's lengths and the mesh's frames show a truncation, but
+  a response that is ended only by closing does not.
+- OpenSSL 3.0 does not negotiate `record_size_limit` (RFC 8449), so no such limit is in force. With a version that does, those connections must stay with OpenSSL.
+- A connection's first traffic secrets stay in memory for as long as its `SSL` object does, even after a key update.
 
 ## Wrong guesses
 

@@ -22,6 +22,34 @@ std::string_view describe(record_reader::ending why) {
   return received != nullptr ? received : SSL_alert_desc_string_long(number);
 }
 
+/// While it lasts, the session stops reading at one handshake message too many. Without it, SSL_read would
+/// not return for as long as a peer kept on sending key updates, or requests to renegotiate.
+class handshake_message_limit {
+ public:
+  explicit handshake_message_limit(SSL* session) : session_(session) {
+    SSL_set_msg_callback_arg(session_, this);
+    SSL_set_msg_callback(session_, note_message);
+  }
+  handshake_message_limit(const handshake_message_limit&) = delete;
+  handshake_message_limit& operator=(const handshake_message_limit&) = delete;
+  ~handshake_message_limit() { SSL_set_msg_callback(session_, nullptr); }
+
+  [[nodiscard]] bool exceeded() const { return messages_ > max_handshake_messages_per_read; }
+
+ private:
+  static void note_message(int sent, int /*version*/, int type, const void* /*bytes*/, std::size_t /*size*/,
+                           SSL* session, void* limit) {
+    auto& self = *static_cast<handshake_message_limit*>(limit);
+    self.messages_ += sent == 0 && type == SSL3_RT_HANDSHAKE ? 1 : 0;
+    if (self.exceeded()) {
+      SSL_set_shutdown(session, SSL_RECEIVED_SHUTDOWN);
+    }
+  }
+
+  SSL* session_;
+  int messages_ = 0;
+};
+
 }  // namespace
 
 const BIO_METHOD* stream::tls_layer::socket_method() {
@@ -149,6 +177,7 @@ std::size_t stream::tls_layer::read_by_openssl(std::span<char> buffer) {
   std::size_t total = 0;
   std::size_t got = 0;
   ERR_clear_error();
+  const handshake_message_limit limit(session_.get());
   bool succeeded = true;
   // One more call, only to be told that nothing is left, would allocate a buffer again.
   do {
@@ -160,7 +189,10 @@ std::size_t stream::tls_layer::read_by_openssl(std::span<char> buffer) {
   if (owner_.status_.tls_unread) {
     return total;
   }
-  if (!succeeded && SSL_get_error(session_.get(), 0) != SSL_ERROR_WANT_READ) {
+  if (limit.exceeded()) {
+    failure_ = describe({.alert = tls_alert::unexpected_message, .from_peer = false});
+    owner_.status_.ended = true;
+  } else if (!succeeded && SSL_get_error(session_.get(), 0) != SSL_ERROR_WANT_READ) {
     fail();
   }
   release_buffers();

@@ -1,7 +1,8 @@
 // Takes a connection over from OpenSSL at the end of its handshake, as kernel TLS does.
 //
-// - OpenSSL must not read ahead, and must neither read nor write data. Then it has used neither application
-//   key, both sequence numbers are 0, and every byte after the peer's Finished is still the caller's.
+// - OpenSSL must not read ahead, send a ticket by itself, or read or write data. Then it has used neither
+//   application key, both sequence numbers are 0, and every byte after the peer's Finished is still the
+//   caller's. Otherwise a nonce would be used twice.
 // - From the handover on, OpenSSL cannot reach the connection. It is needed only to make or to read a ticket.
 #pragma once
 

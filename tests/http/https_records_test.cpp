@@ -139,6 +139,32 @@ TEST_P(HttpsRecords, LargeBodiesPassBothWaysThroughKeyUpdates) {
   EXPECT_EQ(client.key_updates_received > 0, GetParam().version == TLS1_3_VERSION);
 }
 
+TEST_P(HttpsRecords, AFloodOfKeyUpdatesEndsTheConnection) {
+  if (GetParam().version != TLS1_3_VERSION) {
+    GTEST_SKIP() << "it has no key updates";
+  }
+  relayed_client client(events, address, GetParam());
+  for (int count = 0; count < 300; ++count) {
+    SSL_key_update(client.session(), SSL_KEY_UPDATE_NOT_REQUESTED);
+    SSL_do_handshake(client.session());
+  }
+  client.write("GET /a HTTP/1.1\r\nConnection: close\r\n\r\n");
+  client.carry(client.records(), SIZE_MAX);
+  EXPECT_EQ(client.read_all(), "");
+  EXPECT_NE(client.error, SSL_ERROR_WANT_READ);
+  EXPECT_TRUE(bodies.empty());
+}
+
+TEST_P(HttpsRecords, KeyUpdatesThatAreSpreadOutAreNoFlood) {
+  relayed_client client(events, address, GetParam());
+  for (std::size_t requests = 1; requests <= 40; ++requests) {
+    SSL_key_update(client.session(), SSL_KEY_UPDATE_REQUESTED);
+    client.write("GET /a HTTP/1.1\r\n\r\n");
+    client.carry(client.records(), SIZE_MAX);
+    ASSERT_TRUE(run_until(events, [&] { return bodies.size() == requests; }));
+  }
+}
+
 TEST_P(HttpsRecords, AForgedRecordIsAnsweredByItsAlertAndReachesNoHandler) {
   relayed_client client(events, address, GetParam());
   client.write("GET /a HTTP/1.1\r\n\r\n");
