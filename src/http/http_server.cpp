@@ -57,8 +57,12 @@ struct http_server::state {
 
   void admit(io::unique_fd socket, bool out_of_files) {
     if (out_of_files || context.open_connections >= context.options.max_connections) {
-      reject(socket);
-      return;
+      if (context.standbys.empty()) {
+        reject(socket);
+        return;
+      }
+      // The newest, whose player will be the longest in asking again.
+      context.standbys.back().give_up_place();
     }
     if (context.unused.empty()) {
       context.unused.push_back(&connections.emplace_back(context));

@@ -49,7 +49,7 @@ struct response {
   std::string_view body;     // copied if the socket cannot take it at once
   shared_bytes tail;
   buffer_chain chain;
-  /// The client only keeps this connection in reserve, so it is closed if half of `max_connections` are open.
+  /// The client only keeps this connection in reserve, so it is closed if another caller needs its place.
   bool standby = false;
   /// For respond(): runs some time after the client's host has acknowledged the last byte of the body. It
   /// never runs for HEAD, or if the connection ends before that is known. It must not use the connection.

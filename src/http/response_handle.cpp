@@ -50,8 +50,10 @@ bool response_handle::client_seen_to_go() const {
   return !open() || responder_->client_seen_to_go();
 }
 
-bool response_handle::has_room_for_standby() const {
-  return open() && responder_->has_room_for_standby();
+void response_handle::hold_as_standby() const {
+  if (open()) {
+    responder_->hold_as_standby();
+  }
 }
 
 millis response_handle::probe_client() const {

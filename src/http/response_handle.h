@@ -22,8 +22,8 @@ class responder {
   [[nodiscard]] virtual bool pipelined() const { return false; }
   [[nodiscard]] virtual bool client_gone() const = 0;
   [[nodiscard]] virtual bool client_seen_to_go() const { return client_gone(); }
-  [[nodiscard]] virtual bool has_room_for_standby() const { return true; }
   [[nodiscard]] virtual millis probe_client() = 0;
+  virtual void hold_as_standby() {}
   virtual void prefetch() const {}
   virtual void respond(const response& whole) = 0;
   virtual void abort() = 0;
@@ -69,8 +69,8 @@ class response_handle {
   /// Closes the connection if its client closed it too while the request lay unread, and says whether it did.
   /// Working on such requests is what keeps an overloaded server from catching up.
   [[nodiscard]] bool drop_if_abandoned() const;
-  /// Whether the server would keep a connection that is only in reserve: see response::standby.
-  [[nodiscard]] bool has_room_for_standby() const;
+  /// While this request is held, the server may answer it 204 and give its place to another caller.
+  void hold_as_standby() const;
 
   /// A whole response. A status of 400 or more gets `no-store`, unless the headers have a Cache-Control.
   void respond(const response& whole) const;

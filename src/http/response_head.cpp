@@ -7,12 +7,9 @@
 namespace touchline::http {
 namespace {
 
-constexpr std::string_view cors_headers =
+constexpr std::string_view cors_start =
     "Access-Control-Allow-Origin: *\r\n"
-    "Access-Control-Expose-Headers: Touchline-Arrived, Touchline-Acked, Touchline-Node, Touchline-Site, "
-    "Touchline-Track, "
-    "Touchline-State, Touchline-Age, Touchline-Stay, Touchline-Silent, Touchline-Load, Touchline-Wait, "
-    "Retry-After, Location\r\n";
+    "Access-Control-Expose-Headers: Touchline-Arrived, Touchline-Acked";
 
 constexpr std::string_view preflight_headers =
     "Access-Control-Allow-Methods: GET, HEAD, PUT, POST, DELETE, OPTIONS\r\n"
@@ -28,6 +25,21 @@ void append(head_buffer& into, std::initializer_list<std::string_view> parts) {
   for (const std::string_view part : parts) {
     into.append(part);
   }
+}
+
+/// Exposes only the headers that this response has, since every byte of a segment's head is sent to every
+/// viewer.
+void append_cors(head_buffer& into, std::string_view lines) {
+  into.append(cors_start);
+  for (std::size_t end = 0; (end = lines.find('\n')) != std::string_view::npos;
+       lines.remove_prefix(end + 1)) {
+    const std::string_view name = lines.substr(0, lines.find(':'));
+    if (name.starts_with("Touchline-") ? name != "Touchline-Arrived" && name != "Touchline-Acked"
+                                       : name == "Retry-After" || name == "Location") {
+      append(into, {", ", name});
+    }
+  }
+  append(into, {"\r\n"});
 }
 
 std::string_view digits(const fmt::format_int& number) {
@@ -53,8 +65,10 @@ void format_head(const response& content, response_style style, head_buffer& int
   if (content.status >= 400 && content.headers.find("Cache-Control:") == std::string_view::npos) {
     append(into, {no_store});
   }
-  append(into, {style.cors ? cors_headers : "", style.keep_alive ? "" : "Connection: close\r\n",
-                content.headers, "\r\n"});
+  if (style.cors) {
+    append_cors(into, content.headers);
+  }
+  append(into, {style.keep_alive ? "" : "Connection: close\r\n", content.headers, "\r\n"});
 }
 
 std::string problem_body(int status, std::string_view detail, const util::json& members) {

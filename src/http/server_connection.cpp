@@ -125,7 +125,25 @@ void server_connection::discard_input() {
   }
 }
 
+void server_connection::set_standby(bool is_standby) {
+  standby_hook::unlink();
+  if (is_standby) {
+    server_.standbys.push_back(*this);
+  }
+}
+
+void server_connection::give_up_place() {
+  if (has_request()) {  // with no answer, its client would take this server for a failed one
+    style_.keep_alive = false;
+    respond({.status = 204, .headers = no_store});
+  }
+  if (phase_ != phase::unused) {
+    close();
+  }
+}
+
 void server_connection::close() {
+  set_standby(false);
   deliveries_.report(stream_, phase_ == phase::closing);
   deliveries_ = {};
   stream_.close();

@@ -13,6 +13,7 @@
 
 #include <absl/functional/function_ref.h>
 
+#include <boost/intrusive/list.hpp>
 #include <string>
 #include <vector>
 
@@ -28,6 +29,11 @@
 
 namespace touchline::http {
 
+/// Puts a server_connection in the list of those that clients only keep in reserve.
+using standby_hook =
+    boost::intrusive::list_base_hook<boost::intrusive::tag<struct standby_tag>,
+                                     boost::intrusive::link_mode<boost::intrusive::auto_unlink>>;
+
 /// What the connections of one server share.
 struct server_context {
   io::loop& owner;
@@ -38,18 +44,26 @@ struct server_context {
   send_window window{owner, options.burst_mbit_s};
   write_threads* writers = nullptr;
   std::vector<server_connection*> unused;
+  boost::intrusive::list<server_connection, boost::intrusive::base_hook<standby_hook>,
+                         boost::intrusive::constant_time_size<false>>
+      standbys;  // newest last
   std::size_t open_connections = 0;
   std::size_t blocked_connections = 0;
   std::size_t buffered_bytes = 0;
 };
 
-class server_connection final : public io::watcher, public responder, send_window::connection {
+class server_connection final : public io::watcher,
+                                public responder,
+                                public standby_hook,
+                                send_window::connection {
  public:
   explicit server_connection(server_context& server);
 
   /// The client connected no earlier than `connected_after_ms`.
   void open(io::unique_fd socket, io::tls_session session, millis connected_after_ms);
   void enforce_deadline(millis running_ms);
+  /// Closes a standby at once.
+  void give_up_place();
 
   [[nodiscard]] bool serves(std::uint64_t serial) const override {
     return serial == serial_ && has_request();
@@ -61,10 +75,8 @@ class server_connection final : public io::watcher, public responder, send_windo
   [[nodiscard]] bool pipelined() const override { return arrival_.pipelined(); }
   [[nodiscard]] bool client_gone() const override;
   [[nodiscard]] bool client_seen_to_go() const override;
-  [[nodiscard]] bool has_room_for_standby() const override {
-    return server_.open_connections <= server_.options.max_connections / 2;
-  }
   [[nodiscard]] millis probe_client() override;
+  void hold_as_standby() override { set_standby(true); }
   void prefetch() const override { util::prefetch(*this); }
   void respond(const response& whole) override;
   void abort() override;
@@ -96,6 +108,7 @@ class server_connection final : public io::watcher, public responder, send_windo
   /// `head` is that of the request at fault, in case the reader does not have it.
   void refuse(refusal reason, const http_message* head = nullptr);
   void discard_input();
+  void set_standby(bool is_standby);
   void close();
   /// Decides what happens next, after anything has changed. It waits for the end of on_ready().
   void settle();

@@ -112,6 +112,7 @@ bool server_connection::read_next(std::string_view& input) {
 
 void server_connection::begin_request(const http_message& head, bool whole, bool more_follows) {
   ++serial_;
+  set_standby(false);
   phase_ = whole ? phase::held : phase::receiving;
   arrival_.request_began(more_follows ? std::optional(input_after_ms_) : std::nullopt, now_ms());
   is_get_ = method_named(head.method) == method::get;

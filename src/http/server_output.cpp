@@ -14,7 +14,7 @@ void server_connection::respond(const response& whole) {
   deliveries_.report(stream_, false);
   read_promptly_ = whole.read_next_promptly || (!is_get_ && whole.status == 200);
   last_was_503_ = whole.status == 503 && !stream_.hung_up();
-  style_.keep_alive &= !whole.standby || has_room_for_standby();
+  set_standby(whole.standby);
   style_.keep_alive &= phase_ != phase::receiving;  // the rest of the body stands before the next request
   sink_ = nullptr;
   stream_.queue_session_ticket();

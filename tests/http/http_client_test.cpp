@@ -64,15 +64,42 @@ TEST_F(HttpClient, SendsAndReceivesLargeBodiesOnOneConnection) {
   EXPECT_EQ(ask(connection, {.target = "/b"}).body, "</b|>");
 }
 
-TEST_F(HttpClient, StandbyConnectionsNeverTakeMoreThanHalfOfTheServers) {
+TEST_F(HttpClient, StandbysAreKeptWhileThereIsRoomAndNeverKeepAnotherCallerOut) {
   start({.max_connections = 4});
-  std::deque<http_connection> connections;
-  for (const bool kept : {true, true, false, false, false}) {
-    http_connection& connection = connections.emplace_back(events, "http://" + address);
-    EXPECT_EQ(ask(connection, {.target = "/v1/standby"}).status, 204);
-    EXPECT_EQ(connection.is_open(), kept);
-    run_until(events, [] { return false; }, 20);
-  }
+  std::deque<http_connection> viewers;
+  const auto watch = [&] {
+    return ask(viewers.emplace_back(events, "http://" + address), {.target = "/a"}).status;
+  };
+  const std::string_view standby = "GET /v1/standby HTTP/1.1\r\n\r\n";
+  auto in_use = client_that_sent(standby);
+  in_use.send("GET /hedge HTTP/1.1\r\n\r\n");
+  in_use.receive_until("</hedge|>");
+  auto idle = client_that_sent(standby);
+  idle.receive_until("204");
+  auto older = client_that_sent("GET /v1/held-standby HTTP/1.1\r\n\r\n");
+  ASSERT_TRUE(holds(1));
+  auto newer = client_that_sent("GET /v1/held-standby HTTP/1.1\r\n\r\n");
+  ASSERT_TRUE(holds(2));
+
+  EXPECT_EQ(watch(), 200);
+  EXPECT_THAT(newer.receive_all(), ::testing::ContainsRegex("^HTTP/1.1 204 .*Connection: close"));
+  EXPECT_TRUE(held[0].open() && !held[1].open() && !idle.drain());
+  EXPECT_EQ(watch(), 200);
+  EXPECT_EQ(watch(), 200);
+  EXPECT_TRUE(run_until(events, [&] { return older.drain() && idle.drain(); }));
+  EXPECT_EQ(watch(), 503);
+  EXPECT_FALSE(in_use.drain());
+}
+
+TEST_F(HttpClient, AResponseExposesItsOwnHeadersToBrowsers) {
+  start();
+  auto client = client_that_sent("GET /v1/hold HTTP/1.1\r\n\r\n");
+  ASSERT_TRUE(holds(1));
+  held[0].respond(
+      {.status = 307, .headers = "Touchline-Acked: 1\r\nLocation: /b\r\nAge: 1\r\nTouchline-Stay: 0\r\n"});
+  EXPECT_THAT(client.receive_until("\r\n\r\n"),
+              ::testing::HasSubstr(
+                  "Expose-Headers: Touchline-Arrived, Touchline-Acked, Location, Touchline-Stay\r\n"));
 }
 
 TEST_F(HttpClient, LooksUpNames) {

@@ -35,7 +35,7 @@ void standby_handler::get(const http::request& request, http::response_handle re
     return;
   }
   const std::optional<node_id> machine = edge_.urls.machine_at(request.parameter("from").value_or(""));
-  if (!machine || held_.size() >= max_held || !reply.has_room_for_standby()) {
+  if (!machine || held_.size() >= max_held) {
     answer(reply, false);
     return;
   }
@@ -44,6 +44,7 @@ void standby_handler::get(const http::request& request, http::response_handle re
     watching = std::make_shared<watch>(watch{.since_ms = edge_.clock.running_ms()});
     review_timer_.once(0, [this] { review(); });
   }
+  reply.hold_as_standby();
   standbys_.Increment();
   held_.wait([watching, reply] { return watching->silent || !reply.open(); }, *wait_ms,
              [this, watching, reply] {
