@@ -67,3 +67,19 @@ two decodes, about 500 ms at 1080p25, in parallel. The check of vectors was not 
 Pango and libavcodec bring over a hundred shared libraries, which every node would load at its start. They are in two
 modules that are opened on first use. OpenH264 has no dependencies and is linked directly. It adds 0.3 MB to an idle edge,
 which holds 23.6 MiB.
+
+## A running edge's memory
+
+A running edge's heap, after a minute of [a rehearsal](../docs/rehearsal.md#real-video) with `choice_skew = 0` and one machine of one
+thread, with rungs of 720, 480 and 360 lines at 1 Mbit/s together (`RssAnon`, one run each):
+
+| Viewers | Combinations offered | Rungs | MiB |
+|---|---|---|---|
+| 500 | 1 | 3 | 52 |
+| 4,000 | 1 | 3 | 60 |
+| 500 | 4,800 | 3 | 73 |
+| 4,000 | 4,800 | 3 | 96 |
+| 4,000 | 48,000, with 200 sponsors | 3 | 106 |
+| 4,000 | 4,800 | 1 | 55 |
+
+A viewer adds 2.4 kB, and about 7 kB if hardly anyone shares its combination. Neither holds a copy of the video.
