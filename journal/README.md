@@ -1,1 +1,127 @@
 # The journal
+
+Each entry records one decision: the problem, what was tried, and the numbers. It describes the code of its own day, and [docs/](../docs/) describes
+today's. A superseded entry stays for its measurements and its failed ideas.
+
+## Load and overload
+
+| Entry | Subject | Superseded |
+|---|---|---|
+| [load-controller](load-controller.md) | One signal, one limit and three states, in place of a rule for each failed run | |
+| [send-window](send-window.md) | Keeping the queue for a full network in the edge | |
+| [bounded-loads](bounded-loads.md) | Placement designs, and whether a lost site cascades | |
+| [late-or-plain](late-or-plain.md) | How long a viewer waits for an overlay before going without | |
+| [backlogs](backlogs.md) | The order of work after a stalled encoder | |
+| [catch-up-limit](catch-up-limit.md) | Limiting the compositing for viewers who are behind | Its order, by [backlogs](backlogs.md) |
+| [starved-hosts](starved-hosts.md) | Cores that cannot even carry the requests | By [overload-without-collapse](overload-without-collapse.md) |
+| [overload-without-collapse](overload-without-collapse.md) | Plain before players leave, and a first limit for links | Mostly, by [load-controller](load-controller.md) |
+| [starved-edges](starved-edges.md) | What a starved edge does first, beside a bare server | Mostly, by [load-controller](load-controller.md) |
+| [first-slow-burst](first-slow-burst.md) | Where a starved edge's time goes, and admitting by arrivals | Mostly, by [load-controller](load-controller.md) |
+| [thin-links](thin-links.md) | A window for large segments, and the lower rendition | The window and the limit, by [send-window](send-window.md) and [load-controller](load-controller.md) |
+
+## Delivery and speed
+
+| Entry | Subject | Superseded |
+|---|---|---|
+| [delivery-core](delivery-core.md) | One cache, one scheduler and one request handler | Its overload rules, by [load-controller](load-controller.md) |
+| [sharing](sharing.md) | How widely to share composites | |
+| [makers](makers.md) | Who renders each composite, and who covers for whom | Its caches, by [delivery-core](delivery-core.md) |
+| [placement-by-combination](placement-by-combination.md) | Placing a viewer on the owner of its combination | |
+| [viewer-loop](viewer-loop.md) | Our own loop, Asio or io_uring | Its pacing, by [send-window](send-window.md) |
+| [burst-order](burst-order.md) | Compositing, writing and reading within a burst | |
+| [loop-priorities](loop-priorities.md) | Whose turn it is on the loop | |
+| [https-joins](https-joins.md) | What a join costs over HTTPS | |
+| [tls-records](tls-records.md) | Sealing TLS records directly | |
+| [speed-after-the-rewrite](speed-after-the-rewrite.md) | Finding why the delivery core was slower | |
+| [burst-goals](burst-goals.md) | The profile behind each of seven speed goals | |
+| [other-calls](other-calls.md) | The cost of everything but live segments | |
+
+## Scale and the mesh
+
+| Entry | Subject | Superseded |
+|---|---|---|
+| [the-final-over-a-network](the-final-over-a-network.md) | The whole final, with viewers on other hosts | |
+| [full-size](full-size.md) | The first runs with 1.2 million viewers | Its last part, by [the-final-over-a-network](the-final-over-a-network.md) |
+| [thousand-edges](thousand-edges.md) | A thousand edges on one host | |
+| [mesh-links](mesh-links.md) | Connections between nodes | |
+| [link-keys](link-keys.md) | A key for each pair of nodes | |
+| [feed-heartbeats](feed-heartbeats.md) | Telling a fresh heartbeat from a stale one | |
+| [shared-outages](shared-outages.md) | Telling "cut off" from "down for everyone" | |
+| [long-matches](long-matches.md) | Whether anything grows with a match's length | |
+| [seasons](seasons.md) | Whether anything grows with the number of matches | |
+
+## Players
+
+| Entry | Subject | Superseded |
+|---|---|---|
+| [failover](failover.md) | How a player leaves a silent site | When it hedges, by [standby-alarm](standby-alarm.md) |
+| [standby-alarm](standby-alarm.md) | A fallback tells the player that its machine is silent | |
+| [browser-player](browser-player.md) | A loader that hides failures from hls.js | |
+| [target-duration](target-duration.md) | A target duration that cannot change | |
+
+## Sessions and impressions
+
+| Entry | Subject | Superseded |
+|---|---|---|
+| [ledger-storage](ledger-storage.md) | A log of whole batches in SQLite | |
+| [ledger-audits](ledger-audits.md) | Repair and totals when every session changes every 2 s | |
+| [ledger-handover](ledger-handover.md) | Changing a shard's replicas without a leader | |
+| [preference-order](preference-order.md) | Ordering changes without a clock | |
+| [request-arrival](request-arrival.md) | Requests that come late, or from a client that has gone | |
+| [member-limit](member-limit.md) | Five sessions a member, without a leader | |
+| [final-and-lost-totals](final-and-lost-totals.md) | Totals that are final, and totals that are lost | |
+| [deliveries-and-erasure](deliveries-and-erasure.md) | Counting stock players, and erasing a member | |
+
+## Publishing
+
+| Entry | Subject | Superseded |
+|---|---|---|
+| [sealing](sealing.md) | Sealing with no lock and one round trip | |
+| [etcd-members](etcd-members.md) | Elections, idle cost and members that return | Its repeated calls, by [etcd-retries](etcd-retries.md) |
+| [etcd-retries](etcd-retries.md) | Calls to a slow etcd | |
+| [cluster-time](cluster-time.md) | The median of the origins' clocks | |
+| [encoder-uploads](encoder-uploads.md) | Sorting an encoder's uploads by their content | |
+| [own-times](own-times.md) | Dating an encoder that sends no times | |
+| [late-inits](late-inits.md) | An init that is handled late | |
+| [tracks](tracks.md) | Several tracks under one seal | |
+| [parts](parts.md) | Segments in parts | |
+| [ladders-in-parts](ladders-in-parts.md) | A ladder in parts, with bands, and what players made of it | |
+| [ingest-command](ingest-command.md) | What reads a contribution feed, and how it is dated | |
+
+## Overlays
+
+| Entry | Subject | Superseded |
+|---|---|---|
+| [overlay-descriptors](overlay-descriptors.md) | Prepared once a segment, from integer state | |
+| [bands](bands.md) | Putting the overlay into the picture | |
+| [event-spelling](event-spelling.md) | Near misses in events | |
+| [sponsors-in-seals](sponsors-in-seals.md) | Changing sponsors in mid-match | |
+| [banners-and-sponsor-checks](banners-and-sponsor-checks.md) | Banners in seals, and sponsors tried at upload | |
+| [built-in-match-video](built-in-match-video.md) | Endless video for the built-in match | |
+
+## Operating
+
+| Entry | Subject | Superseded |
+|---|---|---|
+| [control-room](control-room.md) | How the status is gathered, and what it may claim | |
+| [settings-and-ids](settings-and-ids.md) | One settings file, and ids that cannot drift | |
+| [rolling-restart](rolling-restart.md) | Restarting everything during a match | |
+| [backups](backups.md) | Backing up a running cluster | |
+| [fresh-machine](fresh-machine.md) | Building and testing on a machine that has nothing | |
+
+## Testing and measuring
+
+| Entry | Subject | Superseded |
+|---|---|---|
+| [fault-runs](fault-runs.md) | Every rehearsal with faults, failures included | |
+| [independent-check](independent-check.md) | Every run of the check that shares no code with the product | |
+| [ledger-simulation](ledger-simulation.md) | Simulating the session store | |
+| [rehearsal-judge](rehearsal-judge.md) | Judging every answer without becoming the bottleneck | |
+| [rehearsed-networks](rehearsed-networks.md) | Distance, thin links and a shared queue on one host | |
+| [partitions-on-one-host](partitions-on-one-host.md) | Real partitions between processes | |
+| [rehearsing-real-video](rehearsing-real-video.md) | Ladders and bands under load | |
+| [stock-players-test](stock-players-test.md) | Why one browser test failed now and then | |
+| [reading-the-code](reading-the-code.md) | What a newcomer found | |
+| [peer-benchmark](peer-benchmark.md) | Measuring against nginx and Varnish | |
+| [baseline](baseline.md) | The version that later ones are measured against | |
+| [earlier-figures](earlier-figures.md) | The first release's figures | By [docs/performance.md](../docs/performance.md) |
