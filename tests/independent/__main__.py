@@ -19,7 +19,7 @@ from .faults.machines import Machines, until_healthy
 from .faults.network import Network
 from .judge import verdict
 from .judge.history import History
-from .recorder import activities, lineups, recording
+from .recorder import activities, crowd, lineups, recording
 
 
 def judge(options: argparse.Namespace) -> bool:
@@ -42,6 +42,16 @@ def record_only(options: argparse.Namespace) -> bool:
     return True
 
 
+def record_crowd(options: argparse.Namespace) -> bool:
+    async def watch(day: recording.MatchDay) -> None:
+        await crowd.watch(day.stage, day.audience, day.matches[0], options.viewers, options.seconds)
+
+    asyncio.run(
+        recording.record(Cluster(options.cluster), options.out, options.seed, 0, watch, lineups.CROWD)
+    )
+    return True
+
+
 def note_fault(options: argparse.Namespace) -> bool:
     began = record.now_ms()
     time.sleep(options.seconds)
@@ -57,7 +67,7 @@ def note_fault(options: argparse.Namespace) -> bool:
 def run(options: argparse.Namespace) -> bool:
     folder = Path(tempfile.mkdtemp(prefix=f"touchline-check-{options.seed}-"))
     print(f"The record and the logs are in {folder}, which is kept if the check fails.", flush=True)
-    special = {"parts": lineups.PARTS, "ladders": lineups.ladders(options.program)}
+    special = {"parts": lineups.PARTS, "ladders": lineups.ladders(options.program), "overload": lineups.CROWD}
     options.lineup = special.get(options.suite, lineups.WHOLE)
     options.viewers = options.viewers or options.lineup.viewers
     if options.partitions:
@@ -68,7 +78,7 @@ def run(options: argparse.Namespace) -> bool:
         "--no-feed",
         f"--sites={options.sites}",
         f"--machines={options.machines}",
-        f"--capacity={options.viewers}",
+        f"--capacity={options.lineup.capacity or options.viewers}",
         f"--port={options.port or launch.reserve_ports()}",
     ):
         cluster = Cluster(folder)
@@ -143,6 +153,14 @@ def _parser() -> argparse.ArgumentParser:
     command.set_defaults(command=record_only)
     command.add_argument("cluster", type=Path, help="cluster.json, or its folder")
     command.add_argument("out", type=Path)
+    command.add_argument("--seconds", type=int, default=120)
+
+    command = commands.add_parser("crowd", help="record a crowd, on a cluster that others overload")
+    command.set_defaults(command=record_crowd)
+    command.add_argument("cluster", type=Path, help="cluster.json, or its folder")
+    command.add_argument("out", type=Path)
+    command.add_argument("--seed", type=int, default=1)
+    command.add_argument("--viewers", type=int, default=crowd.SIZE)
     command.add_argument("--seconds", type=int, default=120)
 
     command = commands.add_parser("note", help="print the line for a fault that others are about to apply")

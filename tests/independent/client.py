@@ -13,6 +13,7 @@ from .record import Entry, Exchange, Json, now_ms
 
 Sink = Callable[[Entry], None]
 _serials = itertools.count(1)
+_READ_BYTES = 1 << 20
 
 
 @dataclass
@@ -30,6 +31,14 @@ class Upload:
     ending: str = "end"  # Or reset, or silence.
 
 
+@dataclass
+class Silence:
+    """A request is given up once no byte has come for `limit_ms`, after the hold that it asked for."""
+
+    hold_ms: int
+    limit_ms: int
+
+
 class Client:
     def __init__(self, actor: str, role: str, sink: Sink, trust: ssl.SSLContext, member: str = "") -> None:
         self._member = member
@@ -44,8 +53,12 @@ class Client:
         token: str = "",
         patience_ms: int = 5000,
         headers: dict[str, str] | None = None,
+        silence: Silence | None = None,
     ) -> Exchange:
-        """`body` is bytes, an `Upload`, or a value to send as JSON."""
+        """`body` is bytes, an `Upload`, or a value to send as JSON.
+
+        `patience_ms` is for the whole exchange, or with `silence` only for opening the connection.
+        """
         upload = body if isinstance(body, Upload) else None
         payload = b"" if upload else body if isinstance(body, bytes) else json.dumps(body).encode()
         exchange = Exchange(
@@ -59,9 +72,20 @@ class Client:
             error="abandoned",
             member=self._member,
         )
+
+        def on_progress() -> None:
+            """Called as the request leaves, and then whenever bytes come."""
+            if silence and not timeout.expired():
+                now = now_ms()
+                if exchange.asked:
+                    exchange.heard = exchange.heard or now
+                exchange.asked = exchange.asked or now
+                left_ms = max(0, exchange.asked + silence.hold_ms - now) + silence.limit_ms
+                timeout.reschedule(asyncio.get_running_loop().time() + left_ms / 1000)
+
         try:
-            async with asyncio.timeout(patience_ms / 1000):
-                await self._converse(exchange, token, upload)
+            async with asyncio.timeout(patience_ms / 1000) as timeout:
+                await self._converse(exchange, token, upload, on_progress)
             exchange.error = ""
         except (OSError, EOFError) as error:
             exchange.error = type(error).__name__
@@ -85,7 +109,9 @@ class Client:
         )
         return _Connection(*streams, next(_serials))
 
-    async def _converse(self, exchange: Exchange, token: str, upload: Upload | None) -> None:
+    async def _converse(
+        self, exchange: Exchange, token: str, upload: Upload | None, on_progress: Callable[[], None]
+    ) -> None:
         target = urlsplit(exchange.url)
         connection = await self._connect(target)
         exchange.connection = connection.serial
@@ -93,7 +119,8 @@ class Client:
         writing = upload and asyncio.create_task(_write(upload, connection.writer, exchange))
         try:
             connection.writer.write(_request(exchange, target, token, chunked=upload is not None))
-            await _read_answer(connection.reader, exchange)
+            on_progress()
+            await _read_answer(connection.reader, exchange, on_progress)
             reusable = exchange.headers.get("connection", "").lower() != "close" and not upload
         finally:
             if writing:
@@ -132,11 +159,26 @@ def _request(exchange: Exchange, target: SplitResult, token: str, chunked: bool)
     return "\r\n".join(lines).encode("latin-1")
 
 
-async def _read_answer(reader: asyncio.StreamReader, exchange: Exchange) -> None:
-    head = io.BytesIO(await reader.readuntil(b"\r\n\r\n"))
+async def _read_answer(
+    reader: asyncio.StreamReader, exchange: Exchange, on_progress: Callable[[], None]
+) -> None:
+    received = bytearray()
+
+    async def read_more() -> None:
+        if not (more := await reader.read(_READ_BYTES)):
+            raise EOFError
+        received.extend(more)
+        on_progress()
+
+    while b"\r\n\r\n" not in received:
+        await read_more()
+    body_at = received.index(b"\r\n\r\n") + 4
+    head = io.BytesIO(received[:body_at])
     status = int(head.readline().split()[1])
     fields = http.client.parse_headers(head)
-    if exchange.method != "HEAD":
-        exchange.body = (await reader.readexactly(int(fields.get("content-length", 0)))).decode("latin-1")
+    end = body_at + (0 if exchange.method == "HEAD" else int(fields.get("content-length", 0)))
+    while len(received) < end:
+        await read_more()
+    exchange.body = received[body_at:].decode("latin-1")
     exchange.headers = {name.lower(): ",".join(fields.get_all(name, [])) for name in fields}
     exchange.status = status

@@ -37,6 +37,9 @@ class Exchange:
     connection: int = 0  # Answers on one connection come from one process.
     member: str = ""  # Whose token a viewer joins with.
     sent_at: list[int] = field(default_factory=list)  # When each piece of a chunked body was written.
+    # Only for a client that takes progress for life: when its request left, and when the first byte came.
+    asked: int = 0
+    heard: int = 0
 
     @property
     def ok(self) -> bool:
@@ -74,10 +77,12 @@ class Spell:
 
     # fault (within the model), outage (beyond it), encoder_stall, busy_host or relief (from starvation).
     # A wrong_clock, cut_off, silent or killed is named by the addresses of its nodes.
+    # The kinds of overload are in judge/overload.py.
     kind: str
     name: str
     began: int
     ended: int
+    mbit_s: float = 0  # What the network to the viewers carried, if that was limited.
 
     def touches(self, began: int, ended: int) -> bool:
         return self.began <= ended and began <= self.ended

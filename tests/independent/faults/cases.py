@@ -4,7 +4,7 @@ from typing import Awaitable, Callable
 
 from ..record import Spell, now_ms
 from ..recorder.session import Session
-from . import member_cases, origin_cases, video_cases, viewer_cases
+from . import member_cases, origin_cases, overload_cases, video_cases, viewer_cases
 from .driver import NETWORK_FAULTS, PROCESS_FAULTS, Driver, names
 
 _REPAIR_S = 52  # Dead after 20 s, and repaired within 30 s more.
@@ -188,5 +188,6 @@ SUITES: dict[str, tuple[Callable[[Driver], Awaitable[None]], ...]] = {
     "members": member_cases.CASES,
     "parts": (*video_cases.CASES, whole_cluster_restarts, site_loses_the_origins),
     "ladders": (*video_cases.CASES, video_cases.encoders_are_killed, video_cases.a_link_is_full),
+    "overload": overload_cases.CASES,
 }
 CASES = {case.__name__: case for suite in SUITES.values() for case in suite}

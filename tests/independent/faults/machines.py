@@ -5,12 +5,14 @@ import random
 import shutil
 import signal
 import subprocess
+import sys
 from contextlib import suppress
 from pathlib import Path
 from urllib.parse import urlsplit
 
 from ..client import Client
 from ..cluster import Cluster, Node
+from . import hog
 from .network import Network
 
 _SLICE_S = 0.1
@@ -90,6 +92,20 @@ class Machines:
             await asyncio.sleep(_SLICE_S * (1 - share))
             self.wake(nodes)
             await asyncio.sleep(_SLICE_S * share)
+
+    async def crowd_out(self, nodes: list[Node], share: float, seconds: float) -> None:
+        """The nodes move to one core, and a real-time process takes all but that share of it."""
+        cores = os.sched_getaffinity(0)
+
+        def pin(to: set[int]) -> None:
+            for thread in (path for node in nodes for path in Path(f"/proc/{node.pid}/task").iterdir()):
+                with suppress(ProcessLookupError):
+                    os.sched_setaffinity(int(thread.name), to)
+
+        pin({max(cores)})
+        command = ["taskset", "-c", max(cores), sys.executable, hog.__file__, 1 - share, seconds]
+        await asyncio.to_thread(subprocess.check_call, list(map(str, command)))
+        pin(cores)
 
     async def replace_hosts(self, members: list[Node]) -> None:
         """A new host for an etcd member also lacks the file beside its data folder."""

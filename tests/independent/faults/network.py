@@ -12,6 +12,7 @@ from ..cluster import Cluster, Node
 
 _FIRST_GROUP = 40_000
 _CLIENTS = 0
+_QUEUE_MS = 50
 
 
 def _nft(script: str) -> None:
@@ -20,6 +21,10 @@ def _nft(script: str) -> None:
 
 def _tc(command: str) -> None:
     subprocess.run(["tc", *command.split()], check=True)
+
+
+def _ip(command: str) -> None:
+    subprocess.run(["ip", *command.split()], check=True)
 
 
 def _set(members: Iterable[int]) -> str:
@@ -33,7 +38,7 @@ class Network:
         loopback = subprocess.run(["ip", "-o", "link", "show", "up"], capture_output=True, check=True)
         if loopback.stdout or "lo" not in dict(socket.if_nameindex()).values():
             raise SystemExit("--partitions needs a fresh network namespace: run it under `unshare --net`")
-        subprocess.run(["ip", "link", "set", "lo", "up"], check=True)
+        _ip("link set lo up")
 
     def __init__(self, cluster: Cluster) -> None:
         self._nodes = cluster.nodes
@@ -71,6 +76,29 @@ class Network:
             _tc(f"filter add dev lo parent 1: protocol ip u32 match ip sport {edge.port} 0xffff flowid 1:1")
         yield
         _tc("qdisc del dev lo root")
+
+    @contextmanager
+    def shared_queue(self, edges: list[Node], mbit_s: float) -> Iterator[None]:
+        """All that the edges send to their clients shares one short queue, which drops what overflows.
+
+        It is on the receiving side, since a queue on the sending side tells TCP at once what it drops.
+        """
+        _ip("link set lo mtu 1500 gso_max_segs 1")
+        _ip("link add name shared up type ifb")
+        self.set_shared_rate(mbit_s)
+        _tc("qdisc add dev lo ingress")
+        for edge in edges:
+            _tc(
+                f"filter add dev lo ingress protocol ip u32 match ip sport {edge.port} 0xffff "
+                "action mirred egress redirect dev shared"
+            )
+        yield
+        _tc("qdisc del dev lo ingress")
+        _ip("link del shared")
+        _ip("link set lo mtu 65536 gso_max_segs 65535")
+
+    def set_shared_rate(self, mbit_s: float) -> None:
+        _tc(f"qdisc replace dev shared root tbf rate {mbit_s}mbit burst 15k latency {_QUEUE_MS}ms")
 
     def _drop(self, callers: Iterable[int], called: list[Node]) -> None:
         ports = _set(port for node in called for port in (node.port, node.port + 1))

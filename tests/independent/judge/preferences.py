@@ -107,13 +107,14 @@ class _Choices:
             yield Finding("preferences.not_applied", f"{where} has the overlay of other choices than {shown}")
         base = self._viewer.match.segments.get(delivery.number)
         earliest = max(where.began, base.sent if base else 0)
+        arrived = where.heard or where.ended  # The promise is about when a node starts to send.
         if shown["version"] < (floor := self._floor(earliest - _GRACE_MS)):
             yield Finding("preferences.stale_segment", f"{where} has {shown}, 4 s after version {floor}")
-        elif shown["version"] < (floor := self._floor(where.ended - _TRANSIT_MS - _GRACE_MS)):
+        elif shown["version"] < (floor := self._floor(arrived - _TRANSIT_MS - _GRACE_MS)):
             yield Finding(
                 "preferences.sent_stale",
                 f"{where} has {shown}, 4 s after version {floor}",
-                (where.ended - _TRANSIT_MS, where.ended),
+                (arrived - _TRANSIT_MS, arrived),
             )
         else:
             yield from self._judge_last_chosen(where, shown, earliest - _GRACE_MS)

@@ -6,7 +6,7 @@ from ..record import Exchange, Spell
 from .history import NEVER, Finding, History, Match, Viewer, number_in
 from .impressions import FRESH_MS, Book
 
-_LATE_MS = 2300  # The 300 ms in which a segment is on time, and 2 s more.
+LATE_MS = 2300  # The 300 ms in which a segment is on time, and 2 s more.
 _PUBLISH_MS = 2000
 _STORM_PER_VIEWER_S = 5
 _WRITE_MS = 15_000
@@ -44,7 +44,7 @@ def judge(history: History) -> Iterator[Finding]:
 
 def _judge_viewer(viewer: Viewer) -> Iterator[Finding]:
     for wait in waits(viewer):
-        if (waited := wait.ended - wait.began) > _LATE_MS:
+        if (waited := wait.ended - wait.began) > LATE_MS:
             yield Finding("delay.video", f"{wait.last} after {waited} ms", (wait.began, wait.ended))
     for number, one in Book(viewer).impressions.items():
         if one.confirmed == NEVER and viewer.exchanges[-1].ended > one.acknowledged + FRESH_MS + _WRITE_MS:

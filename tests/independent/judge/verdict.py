@@ -4,8 +4,8 @@ from dataclasses import dataclass, field
 from typing import Iterator
 
 from ..record import Spell
-from . import clocks, deliveries, erasing, impressions, joins, late_writes, members, overlays, parts
-from . import pictures, preferences, publishing, renditions, sequence, sponsors, standby, timeliness
+from . import clocks, deliveries, erasing, impressions, joins, late_writes, members, overlays, overload
+from . import parts, pictures, preferences, publishing, renditions, sequence, sponsors, standby, timeliness
 from .history import NEVER, Finding, History
 
 _RULES = (
@@ -26,6 +26,7 @@ _RULES = (
     renditions,
     erasing,
     standby,
+    overload,
 )
 _AFTER_OUTAGE_MS = 5000  # The longest that a player backs off, and a little more.
 _AFTER_BUSY_HOST_MS = 4000  # A lease that ran out meanwhile is renewed by then.
@@ -46,6 +47,8 @@ def decide(history: History, excuse_busy_host: bool = False) -> Verdict:
             "outage", began - _AFTER_OUTAGE_MS, ended
         ):
             verdict.excused["beyond the fault model"] += 1
+        elif overload.must_wait(history, finding):
+            verdict.excused["while the network could not carry everyone"] += 1
         elif excuse_busy_host and history.during("busy_host", began - _AFTER_BUSY_HOST_MS, ended):
             verdict.excused["on a busy host"] += 1
         else:
@@ -66,6 +69,7 @@ def report(history: History, verdict: Verdict) -> str:
         f"{len(counted)} impressions acknowledged, "
         f"{sum(one.confirmed != NEVER for one in counted)} confirmed",
         *_video_lines(history),
+        *overload.lines(history),
         *(f"slow {why}, and not judged: {count}" for why, count in verdict.excused.items()),
     ]
     by_rule = defaultdict(list)

@@ -28,6 +28,11 @@ class Audience:
             )
         )
 
+    async def admit(self, session: Session, seat: int, leaves_at: int) -> None:
+        """Plays a session that has joined already."""
+        self.sessions.append(session)
+        await self._play(self._player(session, seat), leaves_at)
+
     async def _fill(self, seat: int, name: str, match: str, hedges: bool) -> None:
         for turn in itertools.count():
             session = Session(self._stage, f"{name} {seat}.{turn}", match, numbered=hedges)

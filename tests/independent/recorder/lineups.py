@@ -4,6 +4,7 @@ from pathlib import Path
 from typing import Callable
 
 from ..record import now_ms
+from . import crowd
 from .ladder import LadderPublisher
 from .parts import PartsPublisher
 from .players import LivePlayer, PartsPlayer, Player, RenditionPlayer, StockPlayer
@@ -20,6 +21,7 @@ class Lineup:
     publishers: Callable[[Stage], list[Publisher]]
     player: Callable[[Session, int], Player]  # For a seat.
     viewers: int = 300
+    capacity: int = 0  # Of an edge, if not the number of viewers.
     rest_s: int = 0  # Between the last viewer's leaving and the last readings.
 
 
@@ -37,6 +39,8 @@ PARTS = Lineup(
     lambda session, seat: PartsPlayer(session) if seat % 5 == 2 else usual_player(session, seat),
     viewers=150,
 )
+# Nobody watches until a case brings a crowd, and `capacity` keeps none of that out.
+CROWD = Lineup(lambda stage: [crowd.CrowdPublisher(stage)], crowd.player, viewers=0, capacity=4000)
 
 
 def ladders(program: Path) -> Lineup:

@@ -5,6 +5,7 @@ from contextlib import suppress
 from urllib.parse import urljoin
 
 from .. import segment
+from ..client import Silence
 from ..record import Exchange, now_ms
 from .publisher import SEGMENT_MS
 from .session import Session, receipt_in, session_url_of
@@ -12,6 +13,7 @@ from .session import Session, receipt_in, session_url_of
 _SILENCE_MS = 500
 _LEAST_WAIT_MS = 200
 _PART_WAIT_MS = 600
+_CONNECT_MS = 3000
 _STOCK_PATIENCE_MS = 2600
 
 
@@ -88,6 +90,16 @@ class LivePlayer(Player):
             own_time = segment.parse(answer.content, pixels=None).overlay["time"]
             self._least_lag_ms = min(self._least_lag_ms, int(answer.headers["touchline-arrived"]) - own_time)
             self._due = own_time + self._least_lag_ms + SEGMENT_MS
+
+
+class SimplestPlayer(LivePlayer):
+    """Takes any byte for life, as a full network needs. `LivePlayer` gives the whole answer that long."""
+
+    async def _fetch(self, wait_ms: int, query: str) -> Exchange:
+        url = f"{self.session.urls[0]}/{self.session.next_segment}.m4s?wait={wait_ms}{query}"
+        return await self.client.ask(
+            "GET", url, patience_ms=_CONNECT_MS, silence=Silence(wait_ms, _SILENCE_MS)
+        )
 
 
 class RenditionPlayer(LivePlayer):

@@ -56,15 +56,15 @@ class Publisher:
             number = len(stored)
             await sleep_until(start + (number + 1) * SEGMENT_MS)
             await sleep_until(self.stalled_until)
-            rivals = [
-                self._dice.randbytes(self._dice.randrange(200, 900))
-                for _ in range(2 if self._dice.random() < 0.15 else 1)
-            ]
+            rivals = [self._base() for _ in range(2 if self._dice.random() < 0.15 else 1)]
             winner = await self._race("PUT", f"/segments/{number}", rivals, start + number * SEGMENT_MS)
             stored.append(rivals[winner])
             if self._dice.random() < 0.3:
                 old = self._dice.randrange(len(stored))
                 await self._race("PUT", f"/segments/{old}", [stored[old]], start + old * SEGMENT_MS)
+
+    def _base(self) -> bytes:
+        return self._dice.randbytes(self._dice.randrange(200, 900))
 
     async def _events(self) -> None:
         maker = EventMaker(self._dice)

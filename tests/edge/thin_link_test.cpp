@@ -1,0 +1,128 @@
+// How a link's speed is measured, and the limit on joins that follows from it.
+#include <gmock/gmock.h>
+
+#include "edge/simulated_network.h"
+
+namespace touchline::testing {
+namespace {
+
+constexpr std::size_t segment_bytes = 500'000;
+
+/// At 400 Mbit/s a link carries 200 viewers, and joins stop at 57% of that.
+struct thin_link : ::testing::TestWithParam<std::uint64_t> {
+  void start(double mbit_s, std::uint32_t viewers_each) {
+    net.set_costs({.render_ms = 0.5, .link_mbit_s = mbit_s});
+    net.set_segment_bytes(segment_bytes);
+    net.start_match(1);
+    net.join(1, 6 * viewers_each, 10'000);
+    net.run_s(15);
+  }
+  void expect_filled_with_nobody_late() {
+    const auto seen = net.run_s(30);
+    EXPECT_EQ(seen.late + seen.plain + seen.abandoned, 0);
+    EXPECT_LE(net.viewers.size(), 6 * 135);
+    EXPECT_GE(net.viewers.size(), 6 * 100);
+  }
+
+  simulated_network net{{.sites = 6, .machines = 1, .seed = GetParam()}};
+};
+INSTANTIATE_TEST_SUITE_P(seeds, thin_link, ::testing::Values(1, 2, 3));
+
+TEST_P(thin_link, viewers_who_arrive_after_the_burst_do_not_raise_the_limit) {
+  start(400, 100);
+  net.join(1, 1200, 900);
+  expect_filled_with_nobody_late();
+}
+
+TEST_P(thin_link, a_measure_that_was_too_high_is_dropped_within_two_bursts) {
+  start(800, 100);
+  net.set_costs({.render_ms = 0.5, .link_mbit_s = 400});
+  net.run_s(4);
+  net.join(1, 1200, 20'000);
+  expect_filled_with_nobody_late();
+}
+
+TEST_P(thin_link, machines_that_have_measured_nothing_yet_do_not_overfill_their_links) {
+  start(400, 0);
+  net.join(1, 1800, 10'000);
+  expect_filled_with_nobody_late();
+}
+
+struct measured_link : ::testing::Test {
+  /// Each period, every client is sent a segment and that much sound as the window allows.
+  edge::link_use play(int periods, std::size_t sound_bytes = 0) {
+    edge::link_use use;
+    for (int period = 0; period < periods; ++period) {
+      const millis end_ms = world.now_ms() + segment_period_ms;
+      for (simulated_socket& client : clients) {
+        while (!window.is_open()) {
+          world.run_for(1);
+        }
+        window.sending(client, 0, segment_bytes + sound_bytes, true);
+        client.send(world, link, world.now_ms(), segment_bytes + sound_bytes, [](double /*at_ms*/) {});
+        cost.segment_sent(segment_period_ms, clients.size());
+      }
+      world.run_for(end_ms - world.now_ms());
+      use = cost.end_period();
+    }
+    return use;
+  }
+  void add_clients(int count, double mbit_s = 1000) {
+    for (int added = 0; added < count; ++added) {
+      clients.emplace_back().mbit_s = mbit_s;
+    }
+  }
+
+  fake_world world{1};
+  bottleneck link{.mbit_s = 400};
+  http::send_window window{world[0]};
+  edge::network_cost cost{window};
+  std::deque<simulated_socket> clients;
+};
+
+TEST_F(measured_link, waiting_bodies_give_the_speed_and_all_bytes_count_against_it) {
+  add_clients(100);
+  const edge::link_use use = play(6, 100'000);
+  EXPECT_TRUE(use.queued);
+  EXPECT_NEAR(use.busy_ms, 1200, 100);
+}
+
+TEST_F(measured_link, slow_viewers_add_at_most_half) {
+  add_clients(100, 4);
+  EXPECT_LE(play(6).busy_ms, 1500);
+}
+
+TEST_F(measured_link, a_few_slow_viewers_are_not_taken_for_a_slow_link) {
+  add_clients(2, 2.1);
+  play(6);
+  EXPECT_LT(30 * cost.worst_ms_per_viewer(), 0.6 * segment_period_ms);
+}
+
+struct listing_writer final : edge::delivery_queue::writer {
+  void preload(std::span<const util::wait_id> /*requests*/) override {}
+  std::optional<edge::delivery_queue::lane> lane_of(util::wait_id /*request*/) override {
+    return edge::delivery_queue::lane::resident;
+  }
+  bool write(const edge::delivery_queue::item& next) override {
+    written.push_back(next.request);
+    return true;
+  }
+  [[nodiscard]] bool in_burst() const override { return false; }
+
+  std::vector<util::wait_id> written;
+};
+
+TEST_P(thin_link, a_prompt_response_goes_ahead_of_a_burst) {
+  simulated_edge& machine = net.edges[0];
+  const edge::edge_context& parts = machine.core.context();
+  edge::load_controller load(machine.host, machine.view, machine, parts.viewers, parts.renditions);
+  listing_writer writer;
+  edge::delivery_queue queue(machine.host, machine, load, writer);
+  queue.add({}, {.waiters = {1, 2}}, false);
+  queue.add({}, {.waiters = {3}}, true);
+  net.world.run_for(10);
+  EXPECT_THAT(writer.written, ::testing::ElementsAre(3, 1, 2));
+}
+
+}  // namespace
+}  // namespace touchline::testing
