@@ -56,6 +56,6 @@ Two runs on a busy host, watched in Chromium:
 
 | Run | Shown | The viewers' own slowest 1% |
 |---|---|---|
-| `squeeze.toml` at 0.3, at half the need | Six sites `full`, short of network, at 105 to 138% of their limits and 20 to 36% of capacity. Delay 1,407 to 1,692 ms. | 1,374 ms |
-| The same, at 150% of the need | Five `slow`, short of network. Delay 276 to 540 ms. | 515 ms |
+| `squeeze.toml` with viewers and rates at 0.3, at 120% of the need | Five sites `full` and one `slow`, short of network, at a quarter of their capacity. Delay 1,134 to 1,876 ms. | 1,711 ms |
+| The same, at half the need | Six `full`, short of network, at 246 to 490% of their limits. Delay 3.2 to 6.0 s. | Video was late |
 | One site of four left with 8% of its processor | That site `full` at 101 to 230%, short of processor in three readings of four, and of compositing in one | |
