@@ -32,12 +32,26 @@ const RECHECK_MS = 200;
 const DEAD_MS = 10000;
 const MAX_BUDGET = 3;
 const BUDGET_PER_SEGMENT = 0.1;
+/** For the request itself. It is ended long before, unless fallbacks keep saying "stay". */
+const OWN_SILENCE_MS = 60000;
+
+/**
+ * An answer's Touchline-Wait, or 0.
+ * @param {Answer} answer
+ */
+const patienceOf = ({ headers }) =>
+  Math.min(Math.max(parseInt(headers.get("Touchline-Wait") ?? "") || 0, 0), DEAD_MS);
 
 export class HedgedReader {
   /** Hedges that may be sent before the deadline. Only false alarms use it up. */
   budget = MAX_BUDGET;
   /** The URL that answered last, so a connection to it is probably open. */
   connectedTo = "";
+  /**
+   * The `wait` that a slow machine asked for with its last segment or 204. Each request has the whole of it,
+   * since a playlist is read between two segments, and that is slow too.
+   */
+  patienceMs = 0;
   #reachable = true;
   #onReachable;
 
@@ -103,8 +117,10 @@ class HedgedRequest {
   /** From then on hedges need no budget, and a "stay" is overruled. */
   #deadline;
   #waitEndsAt;
-  /** Some of a 200 has come. */
-  #begun = false;
+  /** The machine is known to be slow, so until then only an alarm brings a hedge. */
+  #patientUntil = 0;
+  /** When some of a 200 last came. */
+  #progressAt = 0;
   /** The fallback that last said "stay". */
   #stayAt = "";
   #lateHedges = 0;
@@ -127,15 +143,22 @@ class HedgedRequest {
     const silentAt = now + waitMs + reader.timeouts.graceMs + (connected ? 0 : CONNECT_MS);
     this.#deadline = Math.max(silentAt, expectedAt - overdueMs + PLAIN_DEADLINE_MS);
     this.#waitEndsAt = now + waitMs;
+    // Only a standby can tell a slow machine from a silent one.
+    const patienceMs = connected && reader.standby.watching ? reader.patienceMs : 0;
+    if (patienceMs > 0) this.#patientUntil = now + patienceMs + this.#stallMs;
     // A hedge on a new connection waits until the standby has had time to raise the alarm.
     const alarmAt = reader.standby.watching ? expectedAt + this.#stallMs : 0;
     this.#wakeAt(Math.min(Math.max(silentAt, alarmAt), expectedAt + PLAIN_DEADLINE_MS));
-    // A playlist may be read while a segment is awaited, and it is the segment that moves the viewer.
-    const onAlarm = () => this.#begun || this.#wakeAt(expectedAt - ALARM_LEAD_MS, () => this.#heedAlarm());
-    if (read.isSegment) reader.standby.onAlarm = onAlarm;
+    // A slow machine's viewer may be due late in the burst, and has no time to lose.
+    const onAlarm = () =>
+      this.#wakeAt(this.#patientUntil ? 0 : expectedAt - ALARM_LEAD_MS, () => this.#heedAlarm());
+    reader.standby.addEventListener("alarm", onAlarm);
+    this.result.then(() => reader.standby.removeEventListener("alarm", onAlarm));
     if (reader.standby.alarmed) onAlarm();
-    this.#send(this.#own, read.path(waitMs), waitMs).then((answer) => {
-      if (answer && connected) reader.timeouts.answered(answer.beganAt - now - waitMs, answer.status === 204);
+    const askedMs = Math.max(waitMs, patienceMs);
+    this.#send(this.#own, read.path(askedMs), askedMs).then((answer) => {
+      if (answer && connected)
+        reader.timeouts.answered(answer.beganAt - now - askedMs, answer.status === 204);
       this.#finish(this.#own, answer);
     });
   }
@@ -150,7 +173,8 @@ class HedgedRequest {
     const onProgress = () => this.#noteProgress();
     // Cancelling a request closes its connection, so one on the standby connection is left to end by itself.
     const signal = url !== this.#own && this.#reader.standby.isReadyAt(url) ? undefined : this.#signal;
-    const answer = await attempt(url + path, { signal }, waitMs, DEAD_MS, onProgress).catch(() => null);
+    const silenceMs = url === this.#own ? OWN_SILENCE_MS : DEAD_MS;
+    const answer = await attempt(url + path, { signal }, waitMs, silenceMs, onProgress).catch(() => null);
     return answer && !isFailure(answer) && (this.#read.usable?.(answer) ?? true) ? answer : null;
   }
 
@@ -161,7 +185,7 @@ class HedgedRequest {
   /** A body that is arriving needs no hedge, however slowly it comes. */
   #noteProgress() {
     const now = performance.now();
-    this.#begun = true;
+    this.#progressAt = now;
     this.#deadline = Math.max(this.#deadline, now + PLAIN_DEADLINE_MS);
     this.#wakeAt(now + this.#stallMs);
   }
@@ -177,22 +201,28 @@ class HedgedRequest {
 
   #heedAlarm() {
     const now = performance.now();
-    if (now >= this.#deadline) return this.#suspect();
+    if (this.#progressAt) return this.#wakeAt(this.#progressAt + this.#stallMs);
+    if (now >= this.#deadline && !this.#patientUntil) return this.#suspect();
     this.#hedge(this.#reader.standby.url, 1);
+    if (this.#patientUntil) this.#deadline = Math.max(this.#deadline, now + this.#stallMs);
     this.#wakeAt(Math.min(Math.max(now, this.#waitEndsAt) + this.#stallMs, this.#deadline));
   }
 
   /** Nothing has come in time, from the viewer's own machine or from the last fallback asked. */
   #suspect() {
     const now = performance.now();
+    const { standby, timeouts } = this.#reader;
+    if (now < this.#patientUntil && (!standby.alarmed || this.#stayAt))
+      return this.#wakeAt(this.#patientUntil);
+    const deadAt = Math.max(this.#waitEndsAt, this.#progressAt, this.#patientUntil) + DEAD_MS;
+    if (now >= deadAt) return this.#finish(this.#own, null);
     const late = now >= this.#deadline;
     const url = this.#nextFallback();
-    const { standby, timeouts } = this.#reader;
     const open = this.#pending.size + Number(standby.watching);
     if (late) {
       if (!url || this.#failed.has(url)) this.#reader.setReachable(false);
       if (url) this.#hedge(url, this.#stayAt ? 2 : 1);
-      this.#wakeAt(now + this.#stallMs * 2 ** Math.min(this.#lateHedges++, 3));
+      this.#wakeAt(Math.min(now + this.#stallMs * 2 ** Math.min(this.#lateHedges++, 3), deadAt));
     } else if (url && !this.#stayAt && this.#reader.budget >= 1 && open < MAX_EARLY_HEDGES) {
       this.#reader.budget--;
       this.#hedge(url, 1);
@@ -224,14 +254,18 @@ class HedgedRequest {
     const answer = await this.#send(url, path + query, waitMs);
     this.#pending.delete(url);
     if (this.#signal.aborted) return;
-    if (answer?.headers.has("Touchline-Stay")) this.#stay(url);
+    if (answer?.headers.has("Touchline-Stay")) this.#stay(url, patienceOf(answer));
     else if (answer) this.#finish(url, answer);
     else this.#replace(url, level);
   }
 
-  /** @param {string} url */
-  #stay(url) {
+  /**
+   * @param {string} url
+   * @param {number} patienceMs Above 0 if that fallback is no better off.
+   */
+  #stay(url, patienceMs) {
     const now = performance.now();
+    if (patienceMs > 0) this.#patientUntil = Math.max(this.#patientUntil, now + patienceMs);
     const first = !this.#stayAt;
     this.#stayAt = url;
     this.#deadline = Math.max(this.#deadline, now + this.#reader.timeouts.graceMs);
@@ -275,6 +309,7 @@ class HedgedRequest {
       }
       reader.routes.servedBy(url, answer);
       reader.connectedTo = reader.routes.current;
+      if (this.#read.isSegment) reader.patienceMs = patienceOf(answer);
       if (!failedOver) reader.standby.clearAlarm();
       if (reader.routes.current !== url) reader.standby.refresh(); // it has been redirected
     }

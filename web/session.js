@@ -21,6 +21,8 @@ const JOIN_SILENCE_MS = 10000;
 const NAMED_EDGE_SILENCE_MS = 1000;
 const RECEIPTS_A_REQUEST = 8;
 const RECEIPTS_A_POST = 256;
+/** As many as a playlist lists. A player that is further behind jumps ahead. */
+const SEGMENTS_HELD = 30;
 /** Longer than a receipt takes to ride on one segment request and be confirmed in its answer. */
 const POST_RECEIPTS_AFTER_MS = 5000;
 
@@ -59,7 +61,7 @@ function insist(answer) {
  * @param {string} options.token The member's JWT.
  * @param {Choices} options.choices
  * @param {AbortSignal} [options.signal]
- * @param {(seconds: number) => void} [options.onWait]
+ * @param {(seconds: number, full: boolean) => void} [options.onWait] `full`: no site has room.
  */
 export async function join({ edge, match, token, choices, signal, onWait }) {
   const headers = { Authorization: `Bearer ${token}`, "Content-Type": "application/json" };
@@ -76,7 +78,7 @@ export async function join({ edge, match, token, choices, signal, onWait }) {
     }
     signal?.throwIfAborted();
     const seconds = Number(answer?.headers.get("Retry-After")) || 1 + 4 * Math.random();
-    onWait?.(seconds);
+    onWait?.(seconds, answer?.headers.get("Touchline-Load") === "full");
     await sleep(seconds * 1000, signal);
   }
 }
@@ -88,6 +90,8 @@ export class Session {
   onConfirmed = () => {};
   /** @type {(connected: boolean) => void} Told when none of the session's URLs answers, and when one does again. */
   onConnection = () => {};
+  /** @type {(load: string | null) => void} Told when the serving machine becomes "slow" or "full", or on time (null). */
+  onLoad = () => {};
 
   #routes;
   #timeouts = new Timeouts();
@@ -95,8 +99,10 @@ export class Session {
   #left = new AbortController();
   #newest;
   #servedBy = "";
-  /** @type {{number: number, body: Uint8Array<ArrayBuffer>} | null} What the last wait brought. */
-  #held = null;
+  /** @type {string | null} */
+  #load = null;
+  /** @type {Map<number, Uint8Array<ArrayBuffer>>} What the waits brought, until the player gets that far. */
+  #held = new Map();
   /** @type {Map<number, string>} Unconfirmed receipts, by segment. */
   #receipts;
   /** With the attempt's number, it keeps a change that was held up from replacing a later one. */
@@ -149,8 +155,9 @@ export class Session {
     const number = this.#newest + 1;
     const segment = await this.#awaitSegment(number, signal);
     const least = segment.status === 200 ? number : this.#newest;
-    if (segment.status === 200) this.#held = { number, body: segment.body };
+    if (segment.status === 200) this.#held.set(number, segment.body);
     else if (segment.status !== 410) insist(segment);
+    this.#dropHeldBefore(number - SEGMENTS_HELD);
     const answer = await this.#read(
       `/live.m3u8?movable=1&_HLS_msn=${Math.max(least, 0)}`,
       signal,
@@ -167,9 +174,9 @@ export class Session {
    * @param {AbortSignal} signal
    */
   async segment(number, signal) {
+    this.#dropHeldBefore(number);
     // A copy, since a player may hand the buffer over to a worker.
-    if (this.#held?.number === number) return this.#held.body.slice();
-    return insist(await this.#awaitSegment(number, signal)).body;
+    return this.#held.get(number)?.slice() ?? insist(await this.#awaitSegment(number, signal)).body;
   }
 
   /**
@@ -227,6 +234,11 @@ export class Session {
     return AbortSignal.any([signal, this.#left.signal]);
   }
 
+  /** @param {number} first */
+  #dropHeldBefore(first) {
+    for (const number of this.#held.keys()) if (number < first) this.#held.delete(number);
+  }
+
   /** @param {number} count */
   #oldestReceipts(count) {
     return [...this.#receipts.values()].slice(0, count);
@@ -252,6 +264,8 @@ export class Session {
     for (; ; polled = true) {
       const answer = await this.#reader.read(read, this.#until(signal));
       this.#confirm(answer.headers.get("Touchline-Acked")?.split(",").map(Number) ?? []);
+      const load = answer.headers.get("Touchline-Load");
+      if (load !== this.#load) this.onLoad((this.#load = load));
       if (answer.status === 204) continue;
       if (atLiveEdge && answer.status === 200) {
         const ageMs = Number(answer.headers.get("Touchline-Age") ?? Infinity);

@@ -1,7 +1,7 @@
 // Holds a request at a viewer's first fallback, which answers it when the viewer's own machine goes silent.
 // The hedge that follows finds that connection in the browser's pool, so it pays for no handshake, and a site
-// that fails does not bring all its viewers' handshakes to its neighbours at once. It is kept only over HTTPS,
-// where a new connection costs most. tools/player/standby.h is the same in C++.
+// that fails does not bring all its viewers' handshakes to its neighbours at once.
+// tools/player/standby.h is the same in C++.
 
 import { attempt } from "./routes.js";
 
@@ -9,11 +9,10 @@ import { attempt } from "./routes.js";
 const WAIT_MS = 45000;
 const SILENCE_MS = 5000;
 
-export class Standby {
+/** Dispatches "alarm" when the fallback says that the current machine is silent. */
+export class Standby extends EventTarget {
   /** The first fallback's URL. */
   url = "";
-  /** @type {() => void} */
-  onAlarm = () => {};
 
   #routes;
   #left;
@@ -29,6 +28,7 @@ export class Standby {
    * @param {AbortSignal} left Aborted when the viewer leaves.
    */
   constructor(routes, left) {
+    super();
     this.#routes = routes;
     this.#left = left;
     left.addEventListener("abort", () => this.#request.abort());
@@ -55,15 +55,14 @@ export class Standby {
 
   /** The same as refresh(), between two bursts. */
   refreshSoon() {
-    if (this.#routes.current.startsWith("https:"))
-      setTimeout(() => this.refresh(), 500 + 1000 * Math.random());
+    setTimeout(() => this.refresh(), 500 + 1000 * Math.random());
   }
 
   /** Has the first fallback watch the current machine, unless it is doing so. */
   refresh() {
     const { current } = this.#routes;
     const [url] = this.#routes.fallbacks(current);
-    if (!current.startsWith("https:") || !url || this.alarmed || this.#left.aborted) return;
+    if (!url || this.alarmed || this.#left.aborted) return;
     const unchanged = url === this.url && current === this.#watched;
     if (unchanged && (this.watching || performance.now() < this.#askAgainAt)) return;
     this.url = url;
@@ -85,7 +84,7 @@ export class Standby {
     } else if (answer.headers.has("Touchline-Silent")) {
       this.#state = "alarmed";
       this.#askAgainAt = 0;
-      if (this.alarmed) this.onAlarm();
+      if (this.alarmed) this.dispatchEvent(new Event("alarm"));
     } else {
       this.#state = "idle";
       this.refresh();

@@ -28,6 +28,8 @@ function connectButtons(video) {
 export class Controls {
   /** Whether any of the session's machines answers. */
   connected = true;
+  /** @type {string | null} "slow" or "full", while the serving machine is not on time. */
+  load = null;
 
   #video;
   #hls;
@@ -76,6 +78,7 @@ export class Controls {
     const started = buffered.length > 0 || readyState >= HAVE_CURRENT_DATA;
     if (started && performance.now() - this.#advancedAt < STALLED_AFTER_MS) return "";
     if (!this.connected || !navigator.onLine) return OFFLINE;
+    if (this.load) return `The network is ${this.load}. The picture will carry on from here.`;
     if (!started) return "Waiting for the picture…";
     const atNewest = playlist?.live && playlist.edge - this.#position < (playlist.averagetargetduration ?? 0);
     return atNewest

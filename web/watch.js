@@ -96,6 +96,7 @@ class Viewing {
     });
     const controls = new Controls(video, player.hls);
     session.onConnection = (connected) => (controls.connected = connected);
+    session.onLoad = (load) => (controls.load = load);
 
     byId("choices").removeAttribute("disabled");
     byId("choices").addEventListener("change", ({ target }) => {
@@ -228,8 +229,10 @@ async function watch() {
   if (saved?.closed) return offerToJoin(saved.closed, joinAfresh);
 
   fillPickers(match, saved?.choices ?? parameters);
-  const onWait = (/** @type {number} */ seconds) =>
-    notify(`Cannot join just now. Trying again in ${Math.ceil(seconds)} s.`);
+  const onWait = (/** @type {number} */ seconds, /** @type {boolean} */ full) =>
+    notify(
+      `${full ? "The network is full" : "Cannot join just now"}. Trying again in ${Math.ceil(seconds)} s.`,
+    );
   const session = saved
     ? new Session(saved.session)
     : await join({ edge: location.origin, ...link, choices: chosen(), onWait });

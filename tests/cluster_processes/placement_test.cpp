@@ -59,6 +59,7 @@ TEST_F(placed_viewers, fill_every_slot_then_are_refused_until_one_leaves) {
   const answer refused = join();
   EXPECT_EQ(refused.status, 503);
   EXPECT_GE(std::stoi(refused.headers.at("Retry-After")), 2);
+  EXPECT_EQ(refused.headers.at("Touchline-Load"), "full");
 
   ASSERT_EQ(http("DELETE", urls.back()).status, 204);
   const answer admitted = join();

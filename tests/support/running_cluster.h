@@ -44,7 +44,8 @@ struct answer {
 };
 
 constexpr std::array kept_headers{"Location",          "Retry-After",     "Content-Type",
-                                  "Touchline-Arrived", "Touchline-Acked", "Access-Control-Allow-Origin"};
+                                  "Touchline-Arrived", "Touchline-Acked", "Access-Control-Allow-Origin",
+                                  "Touchline-Load"};
 
 /// One request. It follows no redirect. `headers` is whole lines, each ending in CRLF.
 inline answer http(std::string_view verb, const std::string& url, std::string_view token = {},

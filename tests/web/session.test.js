@@ -13,12 +13,13 @@ globalThis.crypto ??= webcrypto; // Debian 12 has Node.js 18, where it is not ye
 const PATH = "/v1/s/TOKEN";
 const { signal } = new AbortController();
 
-/** One node for each handler. `requests` lists every request as "NODE PATH". */
+/** One node for each handler. `requests` lists every request as "NODE PATH". None holds a standby. */
 async function sessionOn(t, ...handlers) {
   const requests = [];
   const urls = [];
   for (const [node, handler] of handlers.entries()) {
     const server = createServer((request, response) => {
+      if (request.url.includes("/standby")) return response.writeHead(204).end();
       requests.push(`${node} ${request.url.replace(PATH, "").replace(/\?wait=\d+|&from=[^&]+/g, "")}`);
       handler(response, request, urls);
     }).listen(0, "127.0.0.1");
@@ -29,7 +30,9 @@ async function sessionOn(t, ...handlers) {
     });
     urls.push(`http://127.0.0.1:${server.address().port}${PATH}`);
   }
-  return { requests, urls, session: new Session({ session: "s", next_segment: 7, urls }) };
+  const session = new Session({ session: "s", next_segment: 7, urls });
+  t.after(() => session.leave());
+  return { requests, urls, session };
 }
 
 const status = (code, headers, body) => (response) => response.writeHead(code, headers).end(body);

@@ -124,6 +124,28 @@ test("the watch page through a match", async (t) => {
     await page.waitForSelector('#live:has-text("● Live")');
   });
 
+  await t.test("calls a full network full, at the join and when the picture stops", async (t) => {
+    const match = await createMatch(cluster, "full", video);
+    const page = await openPage(t, "about:blank");
+    const headers = {
+      "Access-Control-Allow-Origin": "*",
+      "Access-Control-Expose-Headers": "*",
+      "Touchline-Load": "full",
+      "Retry-After": "1",
+    };
+    await page.route("**/sessions", (route) => route.fulfill({ status: 503, headers }));
+    await page.goto(match.link);
+    await notice(page, "The network is full. Trying again");
+    await page.unrouteAll();
+    await match.publish(2);
+    await notice(page, "The broadcast is interrupted");
+    await page.route(/\/2\.m4s/, (route) => route.fulfill({ status: 204, headers }));
+    await notice(page, "The network is full. The picture");
+    await page.unrouteAll({ behavior: "ignoreErrors" });
+    await match.publish(2);
+    await reaches(page, 3);
+  });
+
   await t.test("shows the match and its sponsor on any screen, in either direction", async (t) => {
     const match = await createMatch(cluster, "shown", video, MATCH_DAY);
     const details = { text: "Aurora Airways", colour: "#14b8a6", click: "https://aurora.example/" };

@@ -118,7 +118,7 @@ void join_handler::place(const pending_join& join) {
                          join.reply.problem(
                              503,
                              "No site has room for another viewer. Try again after the time in Retry-After.",
-                             fmt::format("Retry-After: {}\r\n", edge_.placement.retry_after_s()));
+                             fmt::format("Retry-After: {}\r\nTouchline-Load: full\r\n", edge_.placement.retry_after_s()));
                        });
 }
 

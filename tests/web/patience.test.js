@@ -1,0 +1,205 @@
+// How the session treats a machine that says it is slow, against scripted nodes and a clock that the test moves.
+
+import assert from "node:assert/strict";
+import { webcrypto } from "node:crypto";
+import { test } from "node:test";
+import { setImmediate as turn } from "node:timers/promises";
+import { Session, join } from "../../web/session.js";
+
+globalThis.crypto ??= webcrypto; // Debian 12 has Node.js 18, where it is not yet global.
+// A real one takes real time to read. Each body here is one chunk.
+globalThis.Blob = function ([bytes]) {
+  return { arrayBuffer: async () => bytes?.buffer };
+};
+
+const { signal } = new AbortController();
+const SLOW = { "Touchline-Load": "full", "Touchline-Wait": "8000" };
+const STAY = { "Touchline-Stay": "1" };
+const ALARM = { "Touchline-Silent": "1" };
+
+/** Replaces the timers and the clock. The result lets that many milliseconds pass. */
+function stopClock(t) {
+  let now = 1;
+  const timers = new Set();
+  t.mock.method(performance, "now", () => now);
+  t.mock.method(globalThis, "clearTimeout", (timer) => timers.delete(timer));
+  t.mock.method(globalThis, "setTimeout", (task, ms) => {
+    const timer = { task, at: now + ms };
+    timers.add(timer);
+    return timer;
+  });
+  return async (ms) => {
+    for (const end = now + ms; now < end; now += 10) {
+      for (const timer of timers) if (timer.at <= now && timers.delete(timer)) timer.task();
+      await turn();
+    }
+  };
+}
+
+/** A session on the plain HTTP nodes a, b and c, which answer only when the test does. The next segment is 7. */
+function scripted(t) {
+  const pass = stopClock(t);
+  const requests = [];
+  t.mock.method(globalThis, "fetch", (url, init) => {
+    const { host, pathname, searchParams } = new URL(url);
+    const hedge = searchParams.has("hedge") ? ` hedge=${searchParams.get("hedge")}` : "";
+    const name = `${host} ${pathname.split("/").at(-1)}${hedge}`;
+    const request = { host, name, wait: Number(searchParams.get("wait")), open: true };
+    requests.push(request);
+    return new Promise((resolve, reject) => {
+      request.resolve = resolve;
+      init.signal?.addEventListener("abort", reject);
+    }).finally(() => (request.open = false));
+  });
+  const urls = ["a", "b", "c"].map((host) => `http://${host}/v1/s/TOKEN`);
+  const session = new Session({ session: "s", next_segment: 7, urls });
+  const last = (name) => requests.findLast((request) => request.name === name);
+  /** With no body it is a 204. */
+  const answer = async (name, headers, body = null, status = body ? 200 : 204) => {
+    await pass(10);
+    assert.ok(last(name)?.open, `${name} is not open`);
+    const chunks = body ? [new TextEncoder().encode(body)] : [];
+    const reader = { read: async () => ({ value: chunks.shift() }) };
+    last(name).resolve({ status, headers: new Headers(headers), url: "", body: { getReader: () => reader } });
+    await pass(30);
+  };
+  const hedges = () => requests.map(({ name }) => name).filter((name) => name.includes("hedge"));
+  return { session, requests, last, answer, pass, hedges };
+}
+
+/** The viewer has been told that its machine is slow, and has asked for segment 5 again. */
+async function toldToWait(t, headers = SLOW) {
+  const world = scripted(t);
+  const segment = world.session.segment(5, signal);
+  await world.answer("a 5.m4s", headers);
+  return { ...world, segment };
+}
+
+test("it asks with the wait that it was given, and does not hedge before that ends", async (t) => {
+  const { last, answer, pass, hedges, segment } = await toldToWait(t);
+  assert.equal(last("a 5.m4s").wait, 8000);
+  await pass(8000);
+  assert.deepEqual(hedges(), []);
+  await answer("a 5.m4s", {}, "video");
+  assert.equal((await segment).length, 5);
+});
+
+test("it hedges once that wait has ended", async (t) => {
+  const { pass, hedges } = await toldToWait(t);
+  await pass(7900);
+  assert.deepEqual(hedges(), []);
+  await pass(2000);
+  assert.equal(hedges()[0], "c 5.m4s hedge=1");
+});
+
+test("an answer without the header ends its patience", async (t) => {
+  const { last, answer, pass, hedges } = await toldToWait(t);
+  assert.equal(last("a 5.m4s").wait, 8000);
+  await answer("a 5.m4s", {});
+  assert.ok(last("a 5.m4s").wait <= 1000);
+  await pass(2000);
+  assert.notDeepEqual(hedges(), []);
+});
+
+test("without a standby it keeps to its own timer", async (t) => {
+  const { session, last, answer, pass, hedges } = scripted(t);
+  session.segment(5, signal);
+  await answer("b standby", {});
+  await answer("a 5.m4s", SLOW);
+  assert.ok(last("a 5.m4s").wait <= 1000);
+  await pass(2000);
+  assert.notDeepEqual(hedges(), []);
+});
+
+for (const [given, asked] of [
+  ["99999999", 10000],
+  ["-5", 300],
+  ["soon", 300],
+]) {
+  test(`Touchline-Wait: ${given} gives a wait of ${asked}`, async (t) => {
+    const { last } = await toldToWait(t, { "Touchline-Wait": given });
+    assert.equal(last("a 5.m4s").wait, asked);
+  });
+}
+
+test("the alarm brings a hedge at once, from each request that is waiting", async (t) => {
+  const { session, answer, pass, hedges } = await toldToWait(t);
+  session.nextPlaylist(signal);
+  await pass(3000);
+  await answer("b standby", ALARM);
+  assert.deepEqual(hedges(), ["b 5.m4s hedge=1", "b 7.m4s hedge=1"]);
+});
+
+test("a playlist is waited for as patiently, until the alarm", async (t) => {
+  const { session, answer, pass, hedges } = scripted(t);
+  const playlist = session.nextPlaylist(signal);
+  await answer("a 7.m4s", SLOW, "video");
+  await pass(6000);
+  assert.deepEqual(hedges(), []);
+  await answer("b standby", ALARM);
+  await answer("b live.m3u8 hedge=1", {}, "7.m4s\n");
+  assert.equal(await playlist, "7.m4s\n");
+});
+
+test("a stay with a wait is not overruled until that ends, and the request stays open", async (t) => {
+  const { session, answer, pass, hedges } = scripted(t);
+  const segment = session.segment(5, signal);
+  await pass(1200);
+  await answer("c 5.m4s hedge=1", { ...STAY, ...SLOW });
+  await pass(7800);
+  assert.deepEqual(hedges(), ["c 5.m4s hedge=1"]);
+  await pass(300);
+  await answer("c 5.m4s hedge=2", { ...STAY, ...SLOW });
+  await pass(7800);
+  await answer("a 5.m4s", {}, "video");
+  assert.equal((await segment).length, 5);
+});
+
+test("when nothing answers at all, the request fails and goes to the next URL", async (t) => {
+  const { last, pass, requests } = await toldToWait(t);
+  await pass(18000);
+  assert.ok(last("a 5.m4s").open);
+  const mostAtAHost = Math.max(
+    ...["a", "b", "c"].map((at) => requests.filter(({ host, open }) => open && host === at).length),
+  );
+  assert.equal(mostAtAHost, 2, "a standby and a hedge");
+  await pass(1500);
+  assert.ok(!last("a 5.m4s").open);
+  assert.ok((last("b 5.m4s") ?? last("c 5.m4s")).open);
+});
+
+test("a player that is behind does not fetch a segment twice", async (t) => {
+  const { session, answer, requests } = scripted(t);
+  for (const number of [7, 8, 9]) {
+    const playlist = session.nextPlaylist(signal);
+    await answer(`a ${number}.m4s`, {}, `video ${number}`);
+    await answer("a live.m3u8", {}, `${number}.m4s\n`);
+    await playlist;
+  }
+  const before = requests.length;
+  const segments = [7, 8, 9].map((number) => session.segment(number, signal));
+  await turn();
+  await turn();
+  assert.equal(requests.length, before);
+  const texts = (await Promise.all(segments)).map((bytes) => new TextDecoder().decode(bytes));
+  assert.deepEqual(texts, ["video 7", "video 8", "video 9"]);
+});
+
+test("it tells the app when its machine is full, and when that is over", async (t) => {
+  const { session, answer } = scripted(t);
+  const told = [];
+  session.onLoad = (load) => told.push(load);
+  session.segment(5, signal);
+  for (const headers of [{}, SLOW, SLOW, {}]) await answer("a 5.m4s", headers);
+  assert.deepEqual(told, ["full", null]);
+});
+
+test("a join tells a full network from any other refusal", async (t) => {
+  const { answer, pass } = scripted(t);
+  const told = [];
+  join({ edge: "http://a", match: "final", onWait: (_, full) => told.push(full) });
+  await answer("a sessions", { "Retry-After": "1" }, null, 503);
+  await pass(1000);
+  await answer("a sessions", { "Retry-After": "1", "Touchline-Load": "full" }, null, 503);
+  assert.deepEqual(told, [false, true]);
+});
