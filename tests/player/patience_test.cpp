@@ -1,0 +1,227 @@
+// How a viewer treats a machine that says it is slow, on a simulated clock.
+#include <absl/strings/match.h>
+#include <fmt/format.h>
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include <list>
+
+#include "player/viewer.h"
+#include "support/fake_world.h"
+
+namespace touchline::player {
+namespace {
+
+using ::testing::ElementsAre;
+using ::testing::IsEmpty;
+using ::testing::Not;
+
+constexpr http::http_field slow{"Touchline-Wait", "8000"};
+constexpr http::http_field stay{"Touchline-Stay", "1"};
+constexpr http::http_field alarm{"Touchline-Silent", "1"};
+
+struct asked {
+  std::string name;  // such as "b 5.m4s hedge=1"
+  millis wait_ms = 0;
+  http::http_connection::callback done;  // empty once it has been answered or closed
+};
+
+/// Its requests go into a list, from which the test answers them.
+class listed_connection final : public edge_connection {
+ public:
+  listed_connection(std::string origin, std::list<asked>& requests)
+      : origin_(std::move(origin)), requests_(requests) {}
+  listed_connection(const listed_connection&) = delete;
+  listed_connection& operator=(const listed_connection&) = delete;
+  ~listed_connection() override { ignore_answer(); }
+
+  void send(const http::client_request& request, http::http_connection::callback done) override {
+    const std::string target(request.target.substr(request.target.rfind('/') + 1));
+    const std::size_t hedge = target.find("hedge=");
+    last_ = &requests_.emplace_back(
+        asked{.name = fmt::format("{} {}{}", origin_.back(), target.substr(0, target.find('?')),
+                                  hedge == std::string::npos ? "" : " " + target.substr(hedge, 7)),
+              .wait_ms = std::stol(target.substr(target.find("wait=") + 5)),
+              .done = std::move(done)});
+  }
+  void ignore_answer() override {
+    if (last_ != nullptr) {
+      last_->done = nullptr;
+    }
+  }
+  void pause_reading(bool /*paused*/) override {}
+  [[nodiscard]] const std::string& origin() const override { return origin_; }
+  [[nodiscard]] bool is_open() const override { return last_ != nullptr; }
+  [[nodiscard]] bool busy() const override { return last_ != nullptr && last_->done; }
+  [[nodiscard]] millis sent_wall_ms() const override { return 0; }
+  [[nodiscard]] millis first_input_ms() const override { return 0; }
+  [[nodiscard]] millis last_input_ms() const override { return 0; }
+
+ private:
+  std::string origin_;
+  std::list<asked>& requests_;
+  asked* last_ = nullptr;
+};
+
+class listed_network final : public edge_network {
+ public:
+  explicit listed_network(std::list<asked>& requests) : requests_(requests) {}
+
+  std::unique_ptr<edge_connection> connect(std::string origin, const http::http_client_options& /*options*/,
+                                           millis /*round_trip_ms*/) override {
+    return std::make_unique<listed_connection>(std::move(origin), requests_);
+  }
+  void send(std::string_view /*origin*/, const http::client_request& /*request*/,
+            http::http_connection::callback /*done*/) override {}
+
+ private:
+  std::list<asked>& requests_;
+};
+
+/// A viewer of the plain HTTP nodes a, b and c. It has had segment 4, has a standby at b, and wants 5 from a.
+struct Patience : ::testing::Test, viewer_observer {
+  void SetUp() override {
+    live.attach({"http://a/v1/s/T", "http://b/v1/s/T", "http://c/v1/s/T"}, 4);
+    answer("a 4.m4s", {}, 200);
+    while (world[0].now_ms() < began_ms + segment_period_ms) {
+      answer("a 5.m4s", {});
+    }
+    ASSERT_TRUE(last("b standby").done);
+  }
+
+  std::string join_origin(unsigned /*attempt*/) override { return {}; }
+  void joined(std::string_view /*session*/, std::string_view /*origin*/, segment_number /*next*/) override {}
+  void join_failed(int /*status*/, std::string_view /*detail*/) override {}
+  void delivered(const delivery& got) override { numbers.push_back(got.number); }
+  void undelivered(segment_number /*number*/, int /*status*/, std::string_view /*origin*/) override {}
+
+  asked& last(const std::string& name) {
+    const auto found = std::find_if(requests.rbegin(), requests.rend(),
+                                    [&](const asked& each) { return each.name == name; });
+    if (found == requests.rend()) {
+      throw std::runtime_error(name + " was never asked for");
+    }
+    return *found;
+  }
+
+  void answer(const std::string& name, const std::vector<http::http_field>& fields, int status = 204) {
+    world.run_for(10);
+    std::exchange(last(name).done, nullptr)({.status = status, .fields = fields});
+    world.run_for(10);
+  }
+
+  [[nodiscard]] std::vector<std::string> hedges() const {
+    std::vector<std::string> names;
+    for (const asked& each : requests) {
+      if (absl::StrContains(each.name, "hedge")) {
+        names.push_back(each.name);
+      }
+    }
+    return names;
+  }
+
+  void run_until_hedged() {
+    world.run_until([this, before = hedges().size()] { return hedges().size() > before; }, 20'000);
+  }
+
+  touchline::testing::fake_world world{1};
+  millis began_ms = world[0].now_ms();
+  std::list<asked> requests;
+  viewer_group group{world[0], std::make_unique<listed_network>(requests), "final"};
+  viewer live{group, *this, player_kind::live};
+  std::vector<segment_number> numbers;
+};
+
+TEST_F(Patience, AsksWithTheWaitThatItWasGivenAndDoesNotHedgeBeforeThatEnds) {
+  answer("a 5.m4s", {slow});
+  EXPECT_NEAR(last("a 5.m4s").wait_ms, 8000, 10);
+  world.run_for(7900);
+  answer("a 5.m4s", {slow}, 200);
+  EXPECT_NEAR(last("a 6.m4s").wait_ms, 8000, 10);
+  EXPECT_THAT(hedges(), IsEmpty());
+  EXPECT_THAT(numbers, ElementsAre(4, 5));
+}
+
+TEST_F(Patience, HedgesOnceThatWaitHasEnded) {
+  answer("a 5.m4s", {slow});
+  world.run_for(7900);
+  EXPECT_THAT(hedges(), IsEmpty());
+  world.run_for(600);
+  EXPECT_THAT(hedges(), ElementsAre("c 5.m4s hedge=1"));
+}
+
+TEST_F(Patience, EndsWithAnAnswerThatLacksTheHeader) {
+  answer("a 5.m4s", {slow});
+  answer("a 5.m4s", {});
+  EXPECT_LE(last("a 5.m4s").wait_ms, 1000);
+  world.run_for(2000);
+  EXPECT_THAT(hedges(), Not(IsEmpty()));
+}
+
+TEST_F(Patience, NeedsAStandby) {
+  answer("b standby", {});
+  answer("a 5.m4s", {slow});
+  EXPECT_LE(last("a 5.m4s").wait_ms, 1000);
+  world.run_for(2000);
+  EXPECT_THAT(hedges(), Not(IsEmpty()));
+}
+
+TEST_F(Patience, IsAtMostTenSecondsAndIgnoresNonsense) {
+  answer("a 5.m4s", {{"Touchline-Wait", "99999999"}});
+  EXPECT_NEAR(last("a 5.m4s").wait_ms, 10'000, 10);
+  for (const char* text : {"-5", "soon"}) {
+    answer("a 5.m4s", {{"Touchline-Wait", text}});
+    EXPECT_THAT(last("a 5.m4s").wait_ms, ::testing::AllOf(::testing::Ge(200), ::testing::Le(1000)));
+  }
+}
+
+TEST_F(Patience, GivesWayToTheAlarmAtOnce) {
+  answer("a 5.m4s", {slow});
+  world.run_for(3000);
+  answer("b standby", {alarm});
+  EXPECT_THAT(hedges(), ElementsAre("b 5.m4s hedge=1"));
+  answer("b 5.m4s hedge=1", {}, 200);
+  EXPECT_THAT(numbers, ElementsAre(4, 5));
+  EXPECT_TRUE(last("b 6.m4s").done);
+}
+
+TEST_F(Patience, HedgesFurtherIfTheStandbyIsSilentAfterItsAlarm) {
+  answer("a 5.m4s", {slow});
+  world.run_for(3000);
+  answer("b standby", {alarm});
+  world.run_for(500);
+  EXPECT_THAT(hedges(), ElementsAre("b 5.m4s hedge=1", "c 5.m4s hedge=1"));
+}
+
+TEST_F(Patience, ResumesIfTheAlarmIsTakenBack) {
+  answer("a 5.m4s", {slow});
+  answer("b standby", {alarm});
+  answer("b 5.m4s hedge=1", {stay});
+  const std::size_t sent = hedges().size();
+  world.run_for(7000);
+  EXPECT_LE(hedges().size(), sent + 1) << "it may ask the same fallback once more";
+}
+
+TEST_F(Patience, AStayWithAWaitIsNotOverruledUntilThatEndsAndTheRequestStaysOpen) {
+  run_until_hedged();
+  answer("c 5.m4s hedge=1", {stay, slow});
+  world.run_for(7900);
+  EXPECT_THAT(hedges(), ElementsAre("c 5.m4s hedge=1"));
+  run_until_hedged();
+  answer("c 5.m4s hedge=2", {stay, slow});
+  world.run_for(7900);
+  answer("a 5.m4s", {}, 200);
+  EXPECT_THAT(numbers, ElementsAre(4, 5));
+}
+
+TEST_F(Patience, WhenNothingAnswersTheRequestFailsAndGoesToTheNextUrl) {
+  answer("a 5.m4s", {slow});
+  world.run_for(18'000);
+  EXPECT_TRUE(last("a 5.m4s").done);
+  world.run_for(4000);
+  EXPECT_FALSE(last("a 5.m4s").done);
+  EXPECT_TRUE(last("b 5.m4s").done);
+}
+
+}  // namespace
+}  // namespace touchline::player
