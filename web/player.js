@@ -24,6 +24,8 @@ const BASE = "https://touchline.invalid/";
 const SEGMENTS_REMEMBERED = 200;
 /** Leaves at least one segment in the buffer, which outlasts a failover. */
 const SEGMENTS_BEHIND = 2;
+/** Hardly noticed, and it makes up ten seconds in a hundred. */
+const CATCH_UP_RATE = 1.1;
 
 /** @satisfies {Partial<import('hls.js').HlsConfig>} */
 const SETTINGS = {
@@ -115,6 +117,30 @@ function loaderFor(session, onRefusal) {
 }
 
 /**
+ * Plays faster after a stall, while more video is in hand than usual. hls.js does so only within one target
+ * duration of its place, and cannot tell a stall from a pause.
+ * @param {HTMLMediaElement} video
+ * @param {import('hls.js').default} hls
+ * @param {AbortSignal} signal
+ */
+function catchUpAfterStalls(video, hls, signal) {
+  let stalled = false;
+  video.addEventListener("waiting", () => (stalled ||= !video.seeking), { signal });
+  video.addEventListener("pause", () => (stalled = false), { signal });
+  video.addEventListener("seeking", () => (stalled = false), { signal });
+  const setRate = () => {
+    const playlist = hls.latestLevelDetails;
+    const usualS = (SEGMENTS_BEHIND + 1) * (playlist?.averagetargetduration ?? Infinity);
+    const behind =
+      stalled && !signal.aborted && playlist?.live && (hls.mainForwardBufferInfo?.len ?? 0) > usualS;
+    // Any other rate is the app's own.
+    if ([1, CATCH_UP_RATE].includes(video.playbackRate)) video.playbackRate = behind ? CATCH_UP_RATE : 1;
+  };
+  video.addEventListener("timeupdate", setRate, { signal });
+  signal.addEventListener("abort", setRate);
+}
+
+/**
  * Each segment is acknowledged when its picture is first on the screen: not while it is only buffered, or
  * plays in a hidden tab.
  * @param {object} options
@@ -144,7 +170,9 @@ export function play({ Hls, video, session, onSegment, onError, config }) {
     parsed.set(playing, { ...metadata, viewer: { ...metadata.viewer, receipt: undefined } });
     if (hls.latestLevelDetails?.live === false) session.flush(); // no segment request is left to carry it
   };
-  document.addEventListener("visibilitychange", acknowledgeIfVisible);
+  const stopped = new AbortController();
+  document.addEventListener("visibilitychange", acknowledgeIfVisible, { signal: stopped.signal });
+  catchUpAfterStalls(video, hls, stopped.signal);
 
   // hls.js counts in target durations, which leave room for a long segment.
   hls.on(Hls.Events.MANIFEST_LOADED, (_, { levels }) => {
@@ -174,7 +202,7 @@ export function play({ Hls, video, session, onSegment, onError, config }) {
     hls,
     /** Stops playing and leaves the match. */
     stop() {
-      document.removeEventListener("visibilitychange", acknowledgeIfVisible);
+      stopped.abort();
       hls.destroy();
       session.leave();
     },

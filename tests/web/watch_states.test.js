@@ -146,6 +146,20 @@ test("the watch page through a match", async (t) => {
     await reaches(page, 3);
   });
 
+  await t.test("makes up the time that a stall has cost, but not that of a pause", async (t) => {
+    const match = await createMatch(cluster, "stalled", video);
+    await match.publish(2);
+    const page = await openPage(t, match.link);
+    await notice(page, "The broadcast is interrupted");
+    await match.publish(22);
+    await page.waitForFunction(() => document.querySelector("video").playbackRate > 1);
+    await page.$eval("video", (video) => (video.pause(), video.play()));
+    await page.waitForFunction(() => {
+      const { playbackRate, buffered, currentTime } = document.querySelector("video");
+      return playbackRate === 1 && buffered.end(0) - currentTime > 10;
+    });
+  });
+
   await t.test("shows the match and its sponsor on any screen, in either direction", async (t) => {
     const match = await createMatch(cluster, "shown", video, MATCH_DAY);
     const details = { text: "Aurora Airways", colour: "#14b8a6", click: "https://aurora.example/" };
