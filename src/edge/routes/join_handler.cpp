@@ -104,22 +104,22 @@ void join_handler::place(const pending_join& join) {
     refuse_too_many(join.reply);
     return;
   }
-  edge_.placement.join(join.claims.match, join.claims.first_choice,
-                       [this, join = join](std::optional<placement::placed> place) mutable {
-                         if (place && edge_.view.knows(place->machine)) {
-                           join.claims.session = place->session.session;
-                           join.claims.nearest_site = place->session.nearest_site;
-                           join.machine = place->machine;
-                           admit(join);
-                           return;
-                         }
-                         count_out(join.claims.member);
-                         refused_.Increment();
-                         join.reply.problem(
-                             503,
-                             "No site has room for another viewer. Try again after the time in Retry-After.",
-                             fmt::format("Retry-After: {}\r\nTouchline-Load: full\r\n", edge_.placement.retry_after_s()));
-                       });
+  edge_.placement.join(
+      join.claims.match, join.claims.first_choice,
+      [this, join = join](std::optional<placement::placed> place) mutable {
+        if (place && edge_.view.knows(place->machine)) {
+          join.claims.session = place->session.session;
+          join.claims.nearest_site = place->session.nearest_site;
+          join.machine = place->machine;
+          admit(join);
+          return;
+        }
+        count_out(join.claims.member);
+        refused_.Increment();
+        join.reply.problem(
+            503, "No site has room for another viewer. Try again after the time in Retry-After.",
+            fmt::format("Retry-After: {}\r\nTouchline-Load: full\r\n", edge_.placement.retry_after_s()));
+      });
 }
 
 void join_handler::admit(const pending_join& join) {
