@@ -1,6 +1,6 @@
 # Seven goals for the burst
 
-The current figures are in [performance.md](../docs/performance.md#against-the-goals). This page has the profile behind each,
+The figures are in [second-release-figures.md](second-release-figures.md#against-the-goals). This page has the profile behind each,
 and what was tried. Three kinds of machine appear. *The large VM* has 32 vCPUs (Zen 3) and ran nothing else. *A small VM* has
 8 vCPUs (Zen 5) on a busy host, where a composite took 450 µs and one run can differ from the next by a fifth. *Shared cores* are 8
 pinned cores of a host that was doing other work. Every answer was checked. The patches in `experiments/burst` apply to 7114700, and

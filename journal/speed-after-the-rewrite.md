@@ -179,7 +179,7 @@ We did not lower the viewers' priority or delay their requests. Either would imp
 
 ### The result
 
-On 17423a8, five pairs on the Zen 3 VM with 32 vCPUs, with no violation, plain segment or refused join. [The manual](../docs/performance.md#one-full-site) has every run.
+On 17423a8, five pairs on the Zen 3 VM with 32 vCPUs, with no violation, plain segment or refused join. [Another page](second-release-figures.md#one-full-site) has every run.
 
 | Headline, ms: median, and range | a79dc75 | 17423a8 |
 |---|---|---|
