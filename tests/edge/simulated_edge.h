@@ -5,6 +5,8 @@
 #include <deque>
 
 #include "edge/delivery/delivery_core.h"
+#include "sessions/edge_sessions.h"
+#include "sessions/fake_disk.h"
 #include "support/fake_rendering.h"
 #include "support/simulated_socket.h"
 
@@ -93,26 +95,46 @@ class fake_session_store final : public sessions::session_store {
   std::function<void(sessions::lease_id)> on_change_;
 };
 
+/// What an edge has in place of its own link, lossless messages and fake_session_store.
+struct edge_surroundings {
+  bottleneck* queue = nullptr;
+  rpc::transport* peers = nullptr;
+  disk_media* disk = nullptr;  // with one, it runs the real session client and replicas
+  std::function<void(cluster::topic, const std::string&)> tell_origins = [](auto, const auto&) {};
+};
+
+/// What the server knows of a connection before it reads from it.
+enum class input : std::uint8_t { request, prompt_request, new_connection };
+
 class simulated_edge final : public cluster::gossip, public edge::viewer_link {
  public:
   simulated_edge(fake_world& world, node_id id, const cluster::cluster_map& map,
-                 std::deque<simulated_edge>& all, const auth::credentials& signer, std::uint32_t capacity)
+                 std::deque<simulated_edge>& all, const auth::credentials& signer, std::uint32_t capacity,
+                 edge_surroundings around = {})
       : host(world[id]),
         view(id, map),
         feed(host),
         sessions(host),
         world_(world),
         all_(all),
+        around_(std::move(around)),
+        peers_(around_.peers != nullptr ? *around_.peers : host),
         time_(host),
+        prompt_reads_{.timer = util::timer(host, util::priority::prompt_reads)},
         reads_{.timer = util::timer(host, util::priority::reads)},
         accepts_{.timer = util::timer(host, util::priority::handshakes)},
+        link_(around_.queue != nullptr ? *around_.queue : own_link_),
+        real_sessions_(around_.disk == nullptr ? nullptr
+                                               : sessions::make_edge_sessions(
+                                                     {host, peers_, view, time_, world.random()}, *this,
+                                                     std::make_unique<fake_disk>(world, id, *around_.disk))),
         core({host,
-              host,
+              peers_,
               view,
               *this,
               feed,
               feed,
-              sessions,
+              real_sessions_ ? static_cast<sessions::session_store&>(*real_sessions_) : sessions,
               time_,
               signer,
               *this,
@@ -126,7 +148,7 @@ class simulated_edge final : public cluster::gossip, public edge::viewer_link {
   void receive(std::string token, segment_number number, std::string query, http::response_handle reply,
                bool new_connection) {
     enqueue(
-        new_connection,
+        new_connection ? input::new_connection : input::request,
         [this, token = std::move(token), number, query = std::move(query), reply] {
           if (reply.open()) {
             const session_claims session = core.context().signer.read_token(token).value();
@@ -137,7 +159,7 @@ class simulated_edge final : public cluster::gossip, public edge::viewer_link {
   }
   void receive_join(match_id match, combination choice,
                     const std::function<void(std::optional<placement::placed>)>& done) {
-    enqueue(true, [=, this] {
+    enqueue(input::new_connection, [=, this] {
       core.context().placement.join(match, choice,
                                     [this, done](const std::optional<placement::placed>& place) {
                                       spend(place ? costs.join_us / 3 : 0);
@@ -146,6 +168,29 @@ class simulated_edge final : public cluster::gossip, public edge::viewer_link {
                                     });
     });
   }
+  /// Any other input. `wanted` says whether its sender still waits.
+  void enqueue(
+      input kind, std::function<void()> handle, const std::function<bool()>& wanted = [] { return true; }) {
+    const bool new_connection = kind == input::new_connection;
+    if (new_connection && host.now_ms() < backlog_limited_until_ms_ &&
+        std::ssize(accepts_.unread) >= max_backlog_) {
+      // The caller's kernel tries again, if the caller is still waiting.
+      world_.at(world_.now_ms() + 1000, [=, this] {
+        if (wanted()) {
+          enqueue(kind, handle, wanted);
+        }
+      });
+      return;
+    }
+    reader& reading = kind == input::prompt_request ? prompt_reads_ : reads_;
+    (new_connection ? accepts_ : reading)
+        .unread.emplace_back([this, new_connection, handle = std::move(handle)] {
+          spend(costs.read_us + (new_connection ? costs.connection_us : 0));
+          handle();
+        });
+    read_soon();
+  }
+  void spend(double microseconds) { host.spend_cpu(std::lround(microseconds * costs.slowdown)); }
   /// Work that other nodes' messages bring.
   void spend_later(double microseconds) {
     if (microseconds > 0) {
@@ -155,17 +200,28 @@ class simulated_edge final : public cluster::gossip, public edge::viewer_link {
 
   /// Charges the loop and the link for a response. Returns when its last byte will have left.
   millis send(simulated_socket& socket, std::size_t bytes, bool media) {
-    spend(costs.write_us);
-    link_.mbit_s = costs.link_mbit_s;
-    window_.sending(socket, 0, bytes, media);
     millis left_ms = 0;
-    socket.send(world_, link_, host.now_ms(), bytes, [&](double at_ms) { left_ms = std::lround(at_ms); });
+    send(socket, bytes, media, [&](double at_ms) { left_ms = std::lround(at_ms); });
     return left_ms;
+  }
+  /// The same through a queue that may drop it.
+  void send(simulated_socket& socket, std::size_t bytes, bool media, const simulated_socket::passed& done) {
+    spend(costs.write_us);
+    own_link_.mbit_s = costs.link_mbit_s;
+    window_.sending(socket, 0, bytes, media);
+    socket.send(world_, link_, host.now_ms(), bytes, done);
+  }
+
+  /// A heartbeat has come from an origin.
+  void hear_time(millis unix_ms) { time_.set(unix_ms); }
+  void hear_broadcast(cluster::topic about, node_id from, std::string_view bytes) {
+    on_broadcast_.at(about)(from, bytes);
   }
 
   void defer_reading(millis for_ms, http::deferred which) override {
     host.put_off_work(for_ms);
     defer(reads_, for_ms);
+    defer(prompt_reads_, which == http::deferred::all ? for_ms : 0);
     defer(accepts_, which == http::deferred::all ? for_ms : 0);
     read_soon();
   }
@@ -188,8 +244,10 @@ class simulated_edge final : public cluster::gossip, public edge::viewer_link {
   void on_site_message(cluster::topic about, cluster::gossip_handler handler) override {
     on_note_[about] = handler;
   }
-  void tell_origins(cluster::topic, std::string) override {}
-  void on_broadcast(cluster::topic, cluster::gossip_handler) override {}
+  void tell_origins(cluster::topic about, std::string bytes) override { around_.tell_origins(about, bytes); }
+  void on_broadcast(cluster::topic about, cluster::gossip_handler handler) override {
+    on_broadcast_[about] = handler;
+  }
   [[nodiscard]] bool alive(node_id peer) const override {
     return world_.now_ms() - all_[peer].spoke_ms_ < 1500;
   }
@@ -208,29 +266,6 @@ class simulated_edge final : public cluster::gossip, public edge::viewer_link {
     millis deferred_until_ms = 0;
   };
 
-  void spend(double microseconds) { host.spend_cpu(std::lround(microseconds * costs.slowdown)); }
-
-  void enqueue(
-      bool new_connection, std::function<void()> handle,
-      const std::function<bool()>& wanted = [] { return true; }) {
-    if (new_connection && host.now_ms() < backlog_limited_until_ms_ &&
-        std::ssize(accepts_.unread) >= max_backlog_) {
-      // The caller's kernel tries again, if the caller is still waiting.
-      world_.at(world_.now_ms() + 1000, [=, this] {
-        if (wanted()) {
-          enqueue(true, handle, wanted);
-        }
-      });
-      return;
-    }
-    (new_connection ? accepts_ : reads_)
-        .unread.emplace_back([this, new_connection, handle = std::move(handle)] {
-          spend(costs.read_us + (new_connection ? costs.connection_us : 0));
-          handle();
-        });
-    read_soon();
-  }
-
   void defer(reader& which, millis for_ms) const {
     if (std::exchange(which.deferred_until_ms, host.now_ms() + for_ms) > host.now_ms() || for_ms > 0) {
       which.timer.stop();
@@ -238,7 +273,7 @@ class simulated_edge final : public cluster::gossip, public edge::viewer_link {
   }
 
   void read_soon() {
-    for (reader* each : {&reads_, &accepts_}) {
+    for (reader* each : {&prompt_reads_, &reads_, &accepts_}) {
       if (!each->unread.empty() && !each->timer.pending()) {
         each->timer.once(each->deferred_until_ms - host.now_ms(), [this, each] { read_some(*each); });
       }
@@ -256,15 +291,21 @@ class simulated_edge final : public cluster::gossip, public edge::viewer_link {
 
   fake_world& world_;
   std::deque<simulated_edge>& all_;
+  edge_surroundings around_;
+  rpc::transport& peers_;
   cluster::cluster_clock time_;
   std::map<cluster::topic, cluster::gossip_handler> on_note_;
+  std::map<cluster::topic, cluster::gossip_handler> on_broadcast_;
   millis spoke_ms_ = 0;
+  reader prompt_reads_;
   reader reads_;
   reader accepts_;
   int max_backlog_ = 0;
   millis backlog_limited_until_ms_ = 0;
-  bottleneck link_;
+  bottleneck own_link_;
+  bottleneck& link_;
   http::send_window window_{host};
+  std::unique_ptr<sessions::edge_sessions> real_sessions_;
 
  public:
   edge::delivery_core core;  // last, as it uses all the rest

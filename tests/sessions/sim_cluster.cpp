@@ -1,6 +1,5 @@
 #include "sessions/sim_cluster.h"
 
-#include "sessions/model/shard_layout.h"
 #include "sessions/test_map.h"
 
 namespace touchline::testing {
@@ -8,17 +7,6 @@ namespace {
 
 constexpr int origin_count = 2;
 constexpr millis govern_period_ms = 500;
-
-void plan_one_shard_each(cluster::cluster_map& map, std::uint32_t edges, std::uint32_t machines) {
-  const sessions::shard_layout plan(map);
-  for (node_id home = 0; home < edges; ++home) {
-    const sessions::node_set replicas = plan.replicas_for(home, home % machines);
-    cluster::shard_entry& entry = *map.add_shards();
-    entry.set_home(home);
-    entry.set_term(1);
-    entry.mutable_replicas()->Add(replicas.begin(), replicas.end());
-  }
-}
 
 }  // namespace
 

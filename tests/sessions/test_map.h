@@ -1,9 +1,10 @@
-// Maps of a given shape, before any shard is planned.
+// Maps of a given shape.
 #pragma once
 
 #include <random>
 
 #include "cluster/map.pb.h"
+#include "sessions/model/shard_layout.h"
 
 namespace touchline::testing {
 
@@ -24,6 +25,17 @@ inline cluster::cluster_map test_map(std::uint32_t sites, std::uint32_t machines
     }
   }
   return map;
+}
+
+inline void plan_one_shard_each(cluster::cluster_map& map, std::uint32_t edges, std::uint32_t machines) {
+  const sessions::shard_layout plan(map);
+  for (node_id home = 0; home < edges; ++home) {
+    const sessions::node_set replicas = plan.replicas_for(home, home % machines);
+    cluster::shard_entry& entry = *map.add_shards();
+    entry.set_home(home);
+    entry.set_term(1);
+    entry.mutable_replicas()->Add(replicas.begin(), replicas.end());
+  }
 }
 
 }  // namespace touchline::testing

@@ -10,6 +10,9 @@
 
 namespace touchline::testing {
 
+/// Of IP, TCP and a TLS record.
+constexpr std::size_t packet_header_bytes = 80;
+
 /// First in, first out. It drops what finds its queue full.
 struct bottleneck {
   /// When the bytes will have passed, unless they are dropped.

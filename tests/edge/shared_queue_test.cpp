@@ -1,0 +1,65 @@
+// The real player, session client and delivery core behind one queue, where slowness can feed on itself.
+#include "edge/simulated_crowd.h"
+
+namespace touchline::testing {
+namespace {
+
+/// With segments this large, each edge sends as much as in scenarios/full-network.toml, to fewer viewers.
+constexpr std::size_t segment_bytes = 13'000;
+constexpr std::uint32_t fit = 900;
+
+/// The seed, and whether the nodes' own messages share the queue.
+struct shared_queue : ::testing::TestWithParam<std::tuple<std::uint64_t, bool>> {
+  static bool nodes_in_queue() { return std::get<bool>(GetParam()); }
+  void carry(double viewers) { crowd.servers.queue.mbit_s = crowd.mbit_s_for(viewers); }
+
+  simulated_crowd crowd{{.sites = 3,
+                         .segment_bytes = segment_bytes,
+                         .nodes_in_queue = nodes_in_queue(),
+                         .seed = std::get<std::uint64_t>(GetParam())}};
+};
+INSTANTIATE_TEST_SUITE_P(seeds, shared_queue,
+                         ::testing::Combine(::testing::Range<std::uint64_t>(1, 3), ::testing::Bool()));
+
+TEST_P(shared_queue, a_clear_network_refuses_nobody_and_every_receipt_is_counted) {
+  crowd.join(fit, 2000);
+  const auto seen = crowd.run_s(10);
+  EXPECT_EQ(crowd.admitted, fit);
+  EXPECT_EQ(seen.joins_failed + seen.plain + seen.hedges + seen.moves, 0) << seen;
+  EXPECT_LE(seen.longest_ms, on_time_ms);
+  const std::uint64_t confirmed = crowd.receipts_confirmed;
+  EXPECT_GE(confirmed, seen.segments - (2 * fit));
+  const auto later = crowd.run_s(4);
+  const std::vector<std::uint64_t> counted = crowd.servers.totals().value().by_sponsor;
+  EXPECT_GE(std::reduce(counted.begin(), counted.end()), confirmed);
+  EXPECT_LE(std::reduce(counted.begin(), counted.end()), seen.segments + later.segments);
+}
+
+TEST_P(shared_queue, of_a_crowd_twice_too_large_half_of_what_fits_is_admitted_and_none_is_late) {
+  carry(fit);
+  crowd.join(2 * fit, 60'000);
+  const auto seen = crowd.run_s(64);
+  EXPECT_EQ(seen.late + seen.behind, 0) << seen;
+  EXPECT_GE(crowd.admitted, fit / 2);
+  EXPECT_LT(seen.totals_age_ms, 5000);
+}
+
+TEST_P(shared_queue, a_squeeze_to_half_the_need_keeps_the_link_busy_with_video_and_everyone_catches_up) {
+  carry(2.5 * fit);
+  crowd.join(fit, 8000);
+  const auto before = crowd.run_s(14);
+  ASSERT_EQ(crowd.admitted, fit);
+  carry(0.5 * fit);
+  const auto squeezed = crowd.run_s(20);
+  carry(1.5 * fit);
+  const auto relieved = crowd.run_s(35);
+  SCOPED_TRACE(::testing::Message() << before << '\n' << squeezed << '\n' << relieved);
+  EXPECT_GE(squeezed.goodput, nodes_in_queue() ? 0.8 : 0.85);
+  EXPECT_LE(squeezed.late + relieved.late, fit * 40 / 3);
+  EXPECT_LE(before.connections + squeezed.connections + relieved.connections, 4 * fit);
+  EXPECT_EQ(relieved.behind, 0);
+  EXPECT_LT(std::max(squeezed.totals_age_ms, relieved.totals_age_ms), 5000);
+}
+
+}  // namespace
+}  // namespace touchline::testing

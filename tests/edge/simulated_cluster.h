@@ -1,0 +1,173 @@
+// Sites of simulated edges with the real session client and replicas, an origin that adds up their load and
+// their totals, and one match. All that the edges send to viewers passes one queue.
+#pragma once
+
+#include "edge/queued_transport.h"
+#include "edge/routes/join_handler.h"
+#include "edge/simulated_edge.h"
+#include "placement/load_aggregator.h"
+#include "sessions/origin_sessions.h"
+#include "sessions/test_map.h"
+#include "support/seeded_randomness.h"
+
+namespace touchline::testing {
+
+constexpr edge_costs https_costs{.read_us = 20, .write_us = 24, .connection_us = 300, .join_us = 150};
+
+struct cluster_layout {
+  std::uint32_t sites = 6;
+  std::uint32_t machines = 1;
+  std::size_t segment_bytes = 5000;
+  double queue_ms = 100;
+  bool nodes_in_queue = false;  // the edges' messages to other nodes pass it too
+  std::uint64_t seed = 1;
+};
+
+class simulated_cluster final : cluster::broadcaster {
+ public:
+  static constexpr match_id match = 1;
+
+  explicit simulated_cluster(cluster_layout layout)
+      : randomness(layout.seed),
+        world(layout.seed),
+        queue{.depth_ms = layout.queue_ms},
+        origin_(layout.sites * layout.machines),
+        view_(origin_, draw_map(layout)),
+        time_(world[origin_]),
+        loads_(world[origin_], view_, *this),
+        totals_(sessions::make_origin_sessions({world[origin_], world[origin_], view_, time_, world.random()},
+                                               *this)) {
+    world.network.distance_ms = [this](node_id from, node_id to) {
+      return std::lround(cluster::round_trip_ms(view_.map(), view_.node(from).site(), view_.node(to).site()) /
+                         2);
+    };
+    for (node_id id = 0; id < origin_; ++id) {
+      add_edge(id, layout);
+    }
+    set_costs(https_costs);
+    heartbeat();
+    world.run_for(4000);
+    publish();
+  }
+
+  /// The first node id that the cluster does not use.
+  [[nodiscard]] node_id outsider() const { return origin_ + 1; }
+  [[nodiscard]] millis published_ms(segment_number number) const { return published_ms_.at(number); }
+  [[nodiscard]] segment_number published() const { return published_ms_.size(); }
+  [[nodiscard]] std::optional<sessions::totals> totals() const {
+    return totals_->impressions().totals_of(match);
+  }
+
+  void set_costs(edge_costs costs) {
+    for (simulated_edge& each : edges) {
+      each.costs = costs;
+      each.compositor.cost_ms = costs.render_ms;
+    }
+  }
+  /// Its machines stop without closing a connection.
+  void silence(site_id site) {
+    for (const node_id id : view_.machines_of(site)) {
+      world[id].pause();
+    }
+  }
+
+  /// What edge::router does for a live player's requests. A member's token is its number.
+  void route(node_id at, const http::request& request, const http::response_handle& reply) {
+    simulated_edge& machine = edges[at];
+    if (request.verb == http::method::post) {
+      machine.spend(machine.costs.join_us);
+      joins_[at].join(machine.feed.match(match), {.id = std::stoul(std::string(request.bearer()))},
+                      request.body, reply);
+      return;
+    }
+    const std::string_view rest = request.path.substr(std::string_view("/v1/s/").size());
+    const std::string resource(rest.substr(rest.find('/') + 1));
+    const session_claims session = signer_.read_token(rest.substr(0, rest.find('/'))).value();
+    if (resource == "standby") {
+      machine.core.standbys().get(request, reply);
+    } else {
+      machine.core.segments().get({request, reply, session, machine.feed.match(match)}, std::stoul(resource));
+    }
+  }
+
+  seeded_randomness randomness;
+  fake_world world;
+  bottleneck queue;
+
+ private:
+  static cluster::cluster_map draw_map(const cluster_layout& layout) {
+    cluster::cluster_map map = test_map(layout.sites, layout.machines, layout.seed);
+    for (int site = 0; site < map.sites_size(); ++site) {
+      map.mutable_sites(site)->set_name("s" + std::to_string(site));
+    }
+    for (int id = 0; id < map.nodes_size(); ++id) {
+      map.mutable_nodes(id)->set_public_url("https://" + std::to_string(id));
+    }
+    map.add_nodes()->set_role(cluster::origin);
+    plan_one_shard_each(map, layout.sites * layout.machines, layout.machines);
+    map.set_epoch(1);
+    return map;
+  }
+
+  void add_edge(node_id id, const cluster_layout& layout) {
+    const auto tell_origin = [this, id](cluster::topic about, const std::string& bytes) {
+      world[origin_].after(world.between(50, 500), [=, this] { on_report_.at(about)(id, bytes); });
+    };
+    simulated_edge& added = edges.emplace_back(
+        world, id, view_.map(), edges, signer_, 4000,
+        edge_surroundings{
+            .queue = &queue,
+            .peers = layout.nodes_in_queue ? &transports_.emplace_back(world, id, queue) : nullptr,
+            .disk = &disks_.emplace_back(disk_media{.backups_kept = 0}),
+            .tell_origins = tell_origin});
+    added.feed.base = share(std::string(layout.segment_bytes, 'x'));
+    added.feed.match(match);
+    joins_.emplace_back(added.core.context(), 3);
+  }
+
+  void heartbeat() {
+    time_.set(world[origin_].wall_ms());
+    for (simulated_edge& each : edges) {
+      each.hear_time(each.host.wall_ms());
+    }
+    world.at(world.now_ms() + 500, [this] { heartbeat(); });
+  }
+  void publish() {
+    published_ms_.push_back(world.now_ms());
+    for (simulated_edge& each : edges) {
+      const millis trip_ms = world.network.distance_ms(origin_, each.view.self()) + world.between(0, 10);
+      each.host.after(trip_ms, [&each] { each.feed.publish(match); });
+    }
+    world.at(world.now_ms() + segment_period_ms, [this] { publish(); });
+  }
+
+  void on_report(cluster::topic about, cluster::gossip_handler handler) override {
+    on_report_[about] = std::move(handler);
+  }
+  void announce(cluster::topic about, std::string bytes) override {
+    for (simulated_edge& each : edges) {
+      each.host.after(world.between(10, 250),
+                      [=, this, &each] { each.hear_broadcast(about, origin_, bytes); });
+    }
+  }
+
+  std::vector<std::string> keys_{std::string(32, 'k')};
+  auth::credentials signer_{keys_};
+  node_id origin_;
+  cluster::map_view view_;
+  cluster::cluster_clock time_;
+  std::map<cluster::topic, cluster::gossip_handler> on_report_;
+  placement::load_aggregator loads_;
+  std::unique_ptr<sessions::origin_sessions> totals_;
+  std::deque<queued_transport> transports_;
+  std::deque<disk_media> disks_;
+  std::vector<millis> published_ms_;
+
+ public:
+  std::deque<simulated_edge> edges;  // after all that they use
+
+ private:
+  std::deque<edge::join_handler> joins_;
+};
+
+}  // namespace touchline::testing
