@@ -44,6 +44,7 @@ today's. A superseded entry stays for its measurements and its failed ideas.
 | [full-size](full-size.md) | The first runs with 1.2 million viewers | Its last part, by [the-final-over-a-network](the-final-over-a-network.md) |
 | [thousand-edges](thousand-edges.md) | A thousand edges on one host | |
 | [mesh-links](mesh-links.md) | Connections between nodes | |
+| [level-mesh](level-mesh.md) | Links and messages that stay level as the network grows or slows | |
 | [link-keys](link-keys.md) | A key for each pair of nodes | |
 | [feed-heartbeats](feed-heartbeats.md) | Telling a fresh heartbeat from a stale one | |
 | [shared-outages](shared-outages.md) | Telling "cut off" from "down for everyone" | |

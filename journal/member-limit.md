@@ -69,4 +69,5 @@ has not been measured. By count it is five requests and five replies a join, and
   just joined, so the replica that serves the viewer answers from its own table. The time since the last request is not enough either:
   a television between two segments has been idle for longer than four sessions that a phone opened in the last second. So a session that has kept on fetching comes last.
 - **Links.** With members spread over all 4,000 shards, every edge would need a link to every other. They use 64 shards,
-  chosen from the count that the match was created with, so adding machines moves nobody's record.
+  chosen from the count that the match was created with, so adding machines moves nobody's record. That was still
+  [too many links](level-mesh.md).
