@@ -152,6 +152,15 @@ class Inputs(Case):
         _, init, segments = self.download(self.session + "/live.m3u8")
         self.assertEqual(streams_of(init + b"".join(segments))[0]["nb_read_frames"], "200")
 
+    def test_a_tag_that_names_no_language_is_left_out(self) -> None:
+        source = self.make(
+            "tags.mp4",
+            "-f lavfi -i testsrc=size=160x90 -f lavfi -i sine -t 7 -map 0 -map 1 -map 1 -pix_fmt yuv420p "
+            "-metadata:s:a:0 language=spa -metadata:s:a:1 language=und",
+        )
+        self.expect_exit(self.ingest(source, "--end"), 0, "has no language")
+        self.assertEqual(list(self.tracks()[1]), ["es"])
+
     def test_rtmp(self) -> None:
         port = reserve_ports()
         url = f"rtmp://127.0.0.1:{port}/live/secret-key"

@@ -78,7 +78,7 @@ def run(options: argparse.Namespace) -> bool:
         "--no-feed",
         f"--sites={options.sites}",
         f"--machines={options.machines}",
-        f"--capacity={options.lineup.capacity or options.viewers}",
+        *(options.lineup.settings or [f"--capacity={options.viewers}"]),
         f"--port={options.port or launch.reserve_ports()}",
     ):
         cluster = Cluster(folder)

@@ -21,7 +21,7 @@ class Lineup:
     publishers: Callable[[Stage], list[Publisher]]
     player: Callable[[Session, int], Player]  # For a seat.
     viewers: int = 300
-    capacity: int = 0  # Of an edge, if not the number of viewers.
+    settings: tuple[str, ...] = ()  # For `touchline up`, in place of a capacity of that many viewers.
     rest_s: int = 0  # Between the last viewer's leaving and the last readings.
 
 
@@ -39,8 +39,14 @@ PARTS = Lineup(
     lambda session, seat: PartsPlayer(session) if seat % 5 == 2 else usual_player(session, seat),
     viewers=150,
 )
-# Nobody watches until a case brings a crowd, and `capacity` keeps none of that out.
-CROWD = Lineup(lambda stage: [crowd.CrowdPublisher(stage)], crowd.player, viewers=0, capacity=4000)
+# Nobody watches until a case brings a crowd, and `capacity` keeps none of that out. An edge that is to be
+# starved on one core has one core's threads.
+CROWD = Lineup(
+    lambda stage: [crowd.CrowdPublisher(stage)],
+    crowd.player,
+    viewers=0,
+    settings=("--capacity=4000", "--threads=1"),
+)
 
 
 def ladders(program: Path) -> Lineup:
