@@ -32,6 +32,7 @@ today's. A superseded entry stays for its measurements and its failed ideas.
 | [loop-priorities](loop-priorities.md) | Whose turn it is on the loop | |
 | [https-joins](https-joins.md) | What a join costs over HTTPS | |
 | [tls-records](tls-records.md) | Sealing TLS records directly | |
+| [roofline](roofline.md) | How near the least possible cost a viewer is | |
 | [speed-after-the-rewrite](speed-after-the-rewrite.md) | Finding why the delivery core was slower | |
 | [burst-goals](burst-goals.md) | The profile behind each of seven speed goals | |
 | [other-calls](other-calls.md) | The cost of everything but live segments | |
@@ -42,9 +43,9 @@ today's. A superseded entry stays for its measurements and its failed ideas.
 |---|---|---|
 | [the-final-over-a-network](the-final-over-a-network.md) | The whole final, with viewers on other hosts | |
 | [full-size](full-size.md) | The first runs with 1.2 million viewers | Its last part, by [the-final-over-a-network](the-final-over-a-network.md) |
+| [level-mesh](level-mesh.md) | Keeping an edge's links and messages level as sites are added | |
 | [thousand-edges](thousand-edges.md) | A thousand edges on one host | |
 | [mesh-links](mesh-links.md) | Connections between nodes | |
-| [level-mesh](level-mesh.md) | Links and messages that stay level as the network grows or slows | |
 | [link-keys](link-keys.md) | A key for each pair of nodes | |
 | [feed-heartbeats](feed-heartbeats.md) | Telling a fresh heartbeat from a stale one | |
 | [shared-outages](shared-outages.md) | Telling "cut off" from "down for everyone" | |
@@ -126,3 +127,4 @@ today's. A superseded entry stays for its measurements and its failed ideas.
 | [peer-benchmark](peer-benchmark.md) | Measuring against nginx and Varnish | |
 | [baseline](baseline.md) | The version that later ones are measured against | |
 | [earlier-figures](earlier-figures.md) | The first release's figures | By [docs/performance.md](../docs/performance.md) |
+| [second-release-figures](second-release-figures.md) | The second release's figures | By [docs/performance.md](../docs/performance.md) |
