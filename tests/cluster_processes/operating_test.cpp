@@ -1,6 +1,7 @@
 // What an operator sees of a running cluster: its status, its totals and the control room's files.
 #include <gmock/gmock.h>
 
+#include "ctl/operator_client.h"
 #include "support/program.h"
 #include "support/running_cluster.h"
 
@@ -102,9 +103,15 @@ TEST(Operating, EveryMetricInTheAlertRulesExists) {
     }
   }
   ASSERT_GT(missing.size(), 5U);
+  // Only a node that has a certificate reports on it.
+  const running_cluster secure({.sites = 1, .machines = 1, .https = true});
+  const std::string authorization = fmt::format("Authorization: Bearer {}\r\n", secure.file().operator_token);
   eventually([&] {
     const std::string text =
-        cluster.operate("s0-m0", "/metrics").body + cluster.operate("origin0", "/metrics").body;
+        cluster.operate("s0-m0", "/metrics").body + cluster.operate("origin0", "/metrics").body +
+        http::fetch(secure.url("s0-m0"), {.target = "/metrics", .headers = authorization},
+                    ctl::client_options_for(secure.file()))
+            .body;
     std::erase_if(missing,
                   [&](const std::string& name) { return text.find("\n" + name) != std::string::npos; });
     return missing.empty();
