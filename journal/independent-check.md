@@ -515,3 +515,57 @@ One edge lost power at second 30, two edges and an origin at 65, and every host 
 **After every host lost power, publishers waited 73 to 76 s,** against 13.9 s on 73dc723, and 389 slow answers in that outage were not judged. Two etcd members had a quorum within 2 s, but then lost
 their leader eight times, logging late heartbeats and slow applies. The third could not rejoin until they recovered. We suspect that one vCPU cannot carry etcd, an origin and
 twelve publishers' backlog. We did not confirm that, or repeat it on larger hosts.
+
+## Overload
+
+The check had never overloaded anything. Python can play only a few hundred viewers, so the `overload` suite makes each one dear: 22 KB segments, and a `cost` of 10,000.
+Its limits were set before its first run. Its players take any byte for life, which the other suites' do not, and lateness runs from the publisher's confirmation, so that
+a viewer who falls a little further behind with each segment is seen.
+
+All runs were on a shared host of 32 cores whose load was 25 to 90, one run each. None broke a rule about bytes, events, numbers or totals.
+
+| Commit | Where the queue was | Admitted, where 303 fit | Late in the crowd | On time in the squeeze, of those that fit |
+|---|---|---|---|---|
+| cd23e78 | On the senders' side | Nobody was refused | 7,778 of 9,312 | 0 of 381 |
+| 8fb5473 | The same | 561 | 6,207 of 7,856 | 0 of 379 |
+| 8fb5473 | Beyond them | 237 | 0 of 4,407 | **70 of 379** |
+| e4f3013 | The same | 266 | **260 of 4,880** | **34 of 379** |
+| e4f3013 | On a bridge, over HTTPS | 262 | **391 of 4,819** | **12 of 455** |
+
+The first rig was wrong for a queue beyond the edges. A queue on the sending device tells TCP at once what it drops, so TCP counts no loss. The suite now queues on arrival. But a shaper on
+an edge's own host works as that first rig did, and no suite covers it.
+
+26. **A squeeze keeps few on time.** In each 2 s there were about 42 segments where 76 fit, 430 answers of 204, 230 requests that met silence and 310 new connections. It did not settle in 16 s.
+    On 8fb5473, 2,097 of 5,519 answers had not begun 450 ms after `wait`. Everyone had caught up 14 to 24 s after relief.
+27. **A crowd fills 78 to 88% of the network, where 57% is meant,** within its first 8 s. At the higher figure video was late until the end.
+28. **An overlay that was given up stays plain at that edge.** A viewer asked for a segment from the starvation 10 s after relief, and got plain in 1 ms. cd23e78 does the same.
+
+The starved case was wrong twice. Each time, a control showed it.
+
+| Six edges on one core, with 200 viewers | Commit | Late, of 1,900 | Plain | What it showed |
+|---|---|---|---|---|
+| A tenth of the core | 8fb5473 | 1,832 | 69 | Plain does not fit: with nothing to composite they need 23% |
+| 40%, with threads for 32 cores | e4f3013 | 1,229 | 571 | About 30 compositing threads compete with six loops. cd23e78 had 84 late |
+| The same at a `cost` of 1 | e4f3013 | 0 | 0 | Plain fits |
+| 40%, with one thread each, as the suite has it | cca4a4f | 0 | 796 | Only (28). cd23e78 had no late segment either |
+
+So an edge that is left with far fewer cores than it has threads sends late video, and not plain.
+
+The older suites ran on 8fb5473 with seeds 1801 to 1806, three random faults each and nothing excused. Five passed, and so did the conformance tests.
+`parts` had 27 early receipts: after two segments that closed with one part of four, the next earned from its first part. 991b3e8 allows and documents that, so the rule now allows exactly as much.
+
+On 031a7d3 (seeds 1901 to 1909) the host's load was over 100. Every suite broke rules about time, from the first segment on, and no other rule. That run says nothing about delay.
+
+### Tests that others changed since cd23e78
+
+| Change | Verdict |
+|---|---|
+| The link meter's three cases and six on the link's limit were deleted | Weaker: one simulation remained, of a slow crowd on measured links. `thin_link_test.cpp` brings back a surge, a measure that was too high, machines with no measure, other tracks' bytes and slow viewers. |
+| That a stock player's response goes ahead of a burst | Lost, though the behaviour remains. It is back, for the queue alone. |
+| The limit that slow writes set | Its exact figure is no longer tested. A simulation of a crowd ten times too large still requires refusals and no late video. |
+| No silence while a body waits | Bodies no longer wait. The simulations require that no player gives up. |
+| Streamed responses, and bodies that wait after their heads | Gone with the behaviour. |
+| The tests of ffprobe's output and ffmpeg's command line | Real sources cover shape, pace and a missing picture. The tag `und` was lost, and is back. |
+| Own times are 350 ms earlier, `PART-TARGET` is a tenth more, and the session that fetched longest ago ends | They follow deliberate changes, with the same tolerances. |
+| An end no longer says whether every replica answered | The field is gone. A new case requires the right first receipt with replicas down. |
+| The largest broadcast is taken from fresh ones only | The limit is the same, and one must now be heard. |
