@@ -3,6 +3,7 @@
 // because a held playlist request cannot tell a frozen site from a late encoder.
 
 import { HedgedReader } from "./hedging.js";
+import { keepingListed, newestListed, oldestListed, reaches, withoutParts } from "./playlist.js";
 import { Refusal, Routes, attempt, jsonOf, problemOf, sleep, textOf } from "./routes.js";
 import { Timeouts } from "./timeouts.js";
 
@@ -21,30 +22,10 @@ const JOIN_SILENCE_MS = 10000;
 const NAMED_EDGE_SILENCE_MS = 1000;
 const RECEIPTS_A_REQUEST = 8;
 const RECEIPTS_A_POST = 256;
-/** As many as a playlist lists. A player that is further behind jumps ahead. */
-const SEGMENTS_HELD = 30;
+/** A playlist lists a minute of 2 s segments, and each must overlap the last. */
+const MAX_PLAYLIST_AGE_MS = 20000;
 /** Longer than a receipt takes to ride on one segment request and be confirmed in its answer. */
 const POST_RECEIPTS_AFTER_MS = 5000;
-
-/** @param {string} playlist */
-const newestListed = (playlist) => Number(playlist.match(/^\d+(?=\.m4s$)/gm)?.at(-1) ?? -1);
-
-/**
- * @param {string} playlist
- * @param {number} segment
- */
-const reaches = (playlist, segment) =>
-  newestListed(playlist) >= segment || playlist.includes("#EXT-X-ENDLIST");
-
-/**
- * A session fetches whole segments, so its player must not be offered parts, or the segment that is still open.
- * @param {string} playlist
- */
-function withoutParts(playlist) {
-  const open = playlist.includes("#EXT-X-PRELOAD-HINT");
-  const closed = open ? playlist.slice(0, playlist.lastIndexOf(".m4s\n") + ".m4s\n".length) : playlist;
-  return closed.replace(/^#EXT-X-PART.*\n|,PART-HOLD-BACK=[\d.]+/gm, "");
-}
 
 /** @param {Answer} answer */
 function insist(answer) {
@@ -98,6 +79,9 @@ export class Session {
   #reader;
   #left = new AbortController();
   #newest;
+  #playlist = "";
+  /** The segment that the player last asked for. */
+  #wanted = -1;
   #servedBy = "";
   /** @type {string | null} */
   #load = null;
@@ -148,16 +132,16 @@ export class Session {
   }
 
   /**
-   * The playlist, once it lists a segment that the last one did not, or has ended.
+   * The playlist, once it lists a segment that the last one did not, or has ended, or a slow machine has
+   * long held that segment back.
    * @param {AbortSignal} signal
    */
   async nextPlaylist(signal) {
     const number = this.#newest + 1;
-    const segment = await this.#awaitSegment(number, signal);
+    const segment = await this.#awaitSegment(number, signal, MAX_PLAYLIST_AGE_MS);
     const least = segment.status === 200 ? number : this.#newest;
     if (segment.status === 200) this.#held.set(number, segment.body);
     else if (segment.status !== 410) insist(segment);
-    this.#dropHeldBefore(number - SEGMENTS_HELD);
     const answer = await this.#read(
       `/live.m3u8?movable=1&_HLS_msn=${Math.max(least, 0)}`,
       signal,
@@ -166,7 +150,9 @@ export class Session {
     const playlist = textOf(insist(answer));
     this.#newest = newestListed(playlist);
     if (answer.url.startsWith(this.#routes.current)) this.#noteServer(answer.headers);
-    return withoutParts(playlist);
+    this.#playlist = keepingListed(this.#playlist, withoutParts(playlist), this.#wanted);
+    this.#dropHeldBefore(oldestListed(this.#playlist));
+    return this.#playlist;
   }
 
   /**
@@ -174,6 +160,7 @@ export class Session {
    * @param {AbortSignal} signal
    */
   async segment(number, signal) {
+    this.#wanted = number;
     this.#dropHeldBefore(number);
     // A copy, since a player may hand the buffer over to a worker.
     return this.#held.get(number)?.slice() ?? insist(await this.#awaitSegment(number, signal)).body;
@@ -247,8 +234,9 @@ export class Session {
   /**
    * @param {number} number
    * @param {AbortSignal} signal
+   * @param {number} limitMs After this long, a slow machine's 204 is the result.
    */
-  async #awaitSegment(number, signal) {
+  async #awaitSegment(number, signal, limitMs = Infinity) {
     const atLiveEdge = number > this.#newest;
     const firstSentAt = performance.now();
     let polled = false;
@@ -266,7 +254,7 @@ export class Session {
       this.#confirm(answer.headers.get("Touchline-Acked")?.split(",").map(Number) ?? []);
       const load = answer.headers.get("Touchline-Load");
       if (load !== this.#load) this.onLoad((this.#load = load));
-      if (answer.status === 204) continue;
+      if (answer.status === 204 && !(load && performance.now() - firstSentAt > limitMs)) continue;
       if (atLiveEdge && answer.status === 200) {
         const ageMs = Number(answer.headers.get("Touchline-Age") ?? Infinity);
         this.#timeouts.delivered(answer.beganAt, {

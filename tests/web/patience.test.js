@@ -173,7 +173,7 @@ test("a player that is behind does not fetch a segment twice", async (t) => {
   for (const number of [7, 8, 9]) {
     const playlist = session.nextPlaylist(signal);
     await answer(`a ${number}.m4s`, {}, `video ${number}`);
-    await answer("a live.m3u8", {}, `${number}.m4s\n`);
+    await answer("a live.m3u8", {}, "7.m4s\n8.m4s\n9.m4s\n".slice(0, 6 * (number - 6)));
     await playlist;
   }
   const before = requests.length;
@@ -183,6 +183,42 @@ test("a player that is behind does not fetch a segment twice", async (t) => {
   assert.equal(requests.length, before);
   const texts = (await Promise.all(segments)).map((bytes) => new TextDecoder().decode(bytes));
   assert.deepEqual(texts, ["video 7", "video 8", "video 9"]);
+});
+
+/** Lists 30 segments of 2 s. */
+const playlistFrom = (first) =>
+  `#EXT-X-MEDIA-SEQUENCE:${first}\n${Array.from({ length: 30 }, (_, index) => `#EXTINF:2,\n${first + index}.m4s\n`).join("")}`;
+
+test("a segment that is held back stays listed, until edges would no longer have it", async (t) => {
+  const { session, answer } = scripted(t);
+  let newest = 6;
+  const advance = async (first) => {
+    const playlist = session.nextPlaylist(signal);
+    await answer(`a ${newest + 1}.m4s`, {}, "video");
+    await answer("a live.m3u8", {}, playlistFrom(first));
+    newest = first + 29;
+    return (await playlist).match(/^\d+/gm).map(Number);
+  };
+  await advance(0);
+  session.segment(20, signal);
+  assert.equal((await advance(10))[0], 10);
+  for (const first of [30, 50, 70, 90, 110]) {
+    assert.deepEqual(await advance(first), [...Array(first + 30).keys()].slice(10));
+  }
+  assert.equal((await advance(130))[0], 130);
+  assert.equal((await advance(131))[0], 131);
+});
+
+test("it reads the playlist even if a slow machine holds the next segment back", async (t) => {
+  const { session, answer, pass } = scripted(t);
+  const playlist = session.nextPlaylist(signal);
+  await answer("a 7.m4s", SLOW);
+  for (let waits = 0; waits < 3; waits++) {
+    await pass(8000);
+    await answer("a 7.m4s", SLOW);
+  }
+  await answer("a live.m3u8", {}, playlistFrom(0));
+  assert.equal(await playlist, playlistFrom(0));
 });
 
 test("it tells the app when its machine is full, and when that is over", async (t) => {

@@ -1,7 +1,9 @@
 // The watch page through a match's ups and downs, on HTTPS, with each segment published by the test.
 
 import assert from "node:assert/strict";
+import { EventEmitter, once } from "node:events";
 import { test } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
 import { LOGO, createMatch, encode } from "./publisher.js";
 import { eventually, openPage, startPatientCluster } from "./support.js";
 
@@ -27,7 +29,7 @@ test("the watch page through a match", async (t) => {
   process.env.NODE_TLS_REJECT_UNAUTHORIZED = "0"; // the cluster's authority is made after this process starts
   const cluster = await startPatientCluster(t, 3, "--no-feed", "--https");
   assert.match(cluster.edges[0].url, /^https:/);
-  const video = await encode(cluster, "video", Array(24).fill(2));
+  const video = await encode(cluster, "video", Array(44).fill(2));
   const total = async (name) => (await cluster.impressions(cluster.edges[1], `${name}/impressions`))?.total;
 
   await t.test("counts each segment seen once, through a pause, a reload, the end and closing", async (t) => {
@@ -158,6 +160,46 @@ test("the watch page through a match", async (t) => {
       const { playbackRate, buffered, currentTime } = document.querySelector("video");
       return playbackRate === 1 && buffered.end(0) - currentTime > 10;
     });
+  });
+
+  await t.test("skips nothing when a segment is held back for longer than the playlist lasts", async (t) => {
+    const match = await createMatch(cluster, "held", video);
+    await match.publish(2);
+    const page = await openPage(t, match.link);
+    await notice(page, "The broadcast is interrupted");
+    await page.$eval("video", (video) => video.addEventListener("seeking", () => (window.sought = true)));
+    // Once 2 has come, the playlist lists 3 and 4 as well, and the player asks for 3.
+    const held = new Set([2, 3]);
+    const intercepted = new EventEmitter();
+    await page.route(/\/[23]\.m4s/, async (route) => {
+      if (
+        !held.has(
+          Number(
+            route
+              .request()
+              .url()
+              .match(/(\d)\.m4s/)[1],
+          ),
+        )
+      )
+        return route.continue();
+      intercepted.emit("request", route.request().url());
+      await sleep(100);
+      await route.fulfill({ status: 204, headers: { "Access-Control-Allow-Origin": "*" } });
+    });
+    const [url] = await once(intercepted, "request");
+    await match.publish(3);
+    await eventually(
+      "the edge",
+      async () => (await fetch(new URL("live.m3u8?movable=1&_HLS_msn=4", url))).ok,
+    );
+    await Promise.all([page.waitForRequest(/\/5\.m4s/), held.delete(2)]);
+    while (match.next < 44) {
+      await Promise.all([page.waitForRequest(new RegExp(`/${match.next + 13}\\.m4s`)), match.publish(13)]);
+    }
+    held.delete(3);
+    await reaches(page, 4);
+    assert.equal(await page.evaluate(() => window.sought), undefined);
   });
 
   await t.test("shows the match and its sponsor on any screen, in either direction", async (t) => {
