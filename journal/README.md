@@ -9,6 +9,7 @@ today's. A superseded entry stays for its measurements and its failed ideas.
 |---|---|---|
 | [load-controller](load-controller.md) | One signal, one limit and three states, in place of a rule for each failed run | |
 | [send-window](send-window.md) | Keeping the queue for a full network in the edge | |
+| [load-rules](load-rules.md) | The real player in the simulator, and what each rule gains by itself | |
 | [bounded-loads](bounded-loads.md) | Placement designs, and whether a lost site cascades | |
 | [late-or-plain](late-or-plain.md) | How long a viewer waits for an overlay before going without | |
 | [backlogs](backlogs.md) | The order of work after a stalled encoder | |

@@ -48,7 +48,7 @@ TEST_P(shared_queue, a_squeeze_to_half_the_need_keeps_the_link_busy_with_video_a
   carry(2.5 * fit);
   crowd.join(fit, 8000);
   const auto before = crowd.run_s(14);
-  ASSERT_EQ(crowd.admitted, fit);
+  EXPECT_EQ(crowd.admitted, fit);
   carry(0.5 * fit);
   const auto squeezed = crowd.run_s(20);
   carry(1.5 * fit);
