@@ -60,6 +60,7 @@ today's. A superseded entry stays for its measurements and its failed ideas.
 | [failover](failover.md) | How a player leaves a silent site | When it hedges, by [standby-alarm](standby-alarm.md) |
 | [standby-alarm](standby-alarm.md) | A fallback tells the player that its machine is silent | |
 | [browser-player](browser-player.md) | A loader that hides failures from hls.js | |
+| [browser-in-a-squeeze](browser-in-a-squeeze.md) | The browser module waits for a slow machine, and skips nothing | |
 | [target-duration](target-duration.md) | A target duration that cannot change | |
 
 ## Sessions and impressions

@@ -149,12 +149,10 @@ class HedgedRequest {
     // A hedge on a new connection waits until the standby has had time to raise the alarm.
     const alarmAt = reader.standby.watching ? expectedAt + this.#stallMs : 0;
     this.#wakeAt(Math.min(Math.max(silentAt, alarmAt), expectedAt + PLAIN_DEADLINE_MS));
-    // A slow machine's viewer may be due late in the burst, and has no time to lose.
-    const onAlarm = () =>
-      this.#wakeAt(this.#patientUntil ? 0 : expectedAt - ALARM_LEAD_MS, () => this.#heedAlarm());
-    reader.standby.addEventListener("alarm", onAlarm);
-    this.result.then(() => reader.standby.removeEventListener("alarm", onAlarm));
-    if (reader.standby.alarmed) onAlarm();
+    const onEnd = () => this.#standbyEnded(expectedAt);
+    reader.standby.addEventListener("end", onEnd);
+    this.result.then(() => reader.standby.removeEventListener("end", onEnd));
+    if (reader.standby.alarmed) onEnd();
     const askedMs = Math.max(waitMs, patienceMs);
     this.#send(this.#own, read.path(askedMs), askedMs).then((answer) => {
       if (answer && connected)
@@ -197,6 +195,17 @@ class HedgedRequest {
   #wakeAt(at, task = () => this.#suspect()) {
     clearTimeout(this.#timer);
     if (!this.#signal.aborted) this.#timer = setTimeout(task, Math.ceil(at - performance.now()));
+  }
+
+  /** @param {number} expectedAt */
+  #standbyEnded(expectedAt) {
+    if (this.#reader.standby.alarmed) {
+      // A slow machine's viewer may be due late in the burst, and has no time to lose.
+      this.#wakeAt(this.#patientUntil ? 0 : expectedAt - ALARM_LEAD_MS, () => this.#heedAlarm());
+    } else if (this.#patientUntil && !this.#stayAt) {
+      this.#patientUntil = 0;
+      this.#wakeAt(this.#deadline); // silence is all that there is to go by again
+    }
   }
 
   #heedAlarm() {
@@ -265,11 +274,16 @@ class HedgedRequest {
    */
   #stay(url, patienceMs) {
     const now = performance.now();
+    const { standby } = this.#reader;
+    if (standby.alarmed && url === standby.url) {
+      standby.clearAlarm();
+      standby.refresh(); // the next alarm may be true
+    }
     if (patienceMs > 0) this.#patientUntil = Math.max(this.#patientUntil, now + patienceMs);
     const first = !this.#stayAt;
     this.#stayAt = url;
     this.#deadline = Math.max(this.#deadline, now + this.#reader.timeouts.graceMs);
-    if (!first || this.#reader.standby.watching || now + RECHECK_MS >= this.#deadline)
+    if (!first || patienceMs > 0 || standby.watching || now + RECHECK_MS >= this.#deadline)
       return this.#wakeAt(this.#deadline);
     // A machine may have gone silent so lately that the fallback did not know yet.
     this.#wakeAt(now + RECHECK_MS, () => {
@@ -311,6 +325,7 @@ class HedgedRequest {
       reader.connectedTo = reader.routes.current;
       if (this.#read.isSegment) reader.patienceMs = patienceOf(answer);
       if (!failedOver) reader.standby.clearAlarm();
+      if (!failedOver && answer.status === 204) reader.standby.refreshSoon();
       if (reader.routes.current !== url) reader.standby.refresh(); // it has been redirected
     }
     this.#resolve(answer && { ...answer, failedOver });

@@ -9,7 +9,7 @@ import { attempt } from "./routes.js";
 const WAIT_MS = 45000;
 const SILENCE_MS = 5000;
 
-/** Dispatches "alarm" when the fallback says that the current machine is silent. */
+/** Dispatches "end" when it stops watching, with an alarm or without. */
 export class Standby extends EventTarget {
   /** The first fallback's URL. */
   url = "";
@@ -84,10 +84,10 @@ export class Standby extends EventTarget {
     } else if (answer.headers.has("Touchline-Silent")) {
       this.#state = "alarmed";
       this.#askAgainAt = 0;
-      if (this.alarmed) this.dispatchEvent(new Event("alarm"));
     } else {
       this.#state = "idle";
       this.refresh();
     }
+    if (!this.watching) this.dispatchEvent(new Event("end"));
   }
 }

@@ -130,6 +130,41 @@ test("the alarm brings a hedge at once, from each request that is waiting", asyn
   assert.deepEqual(hedges(), ["b 5.m4s hedge=1", "b 7.m4s hedge=1"]);
 });
 
+test("its patience ends with its standby", async (t) => {
+  const { answer, pass, hedges } = await toldToWait(t);
+  await answer("b standby", {});
+  await pass(1500);
+  assert.equal(hedges()[0], "b 5.m4s hedge=1");
+});
+
+test("after a false alarm it holds the standby again, and heeds the next", async (t) => {
+  const { answer, pass, hedges } = await toldToWait(t);
+  await answer("b standby", ALARM);
+  await answer("b 5.m4s hedge=1", STAY);
+  await pass(3000);
+  assert.equal(hedges().length, 1);
+  await answer("b standby", ALARM);
+  assert.equal(hedges().length, 2);
+});
+
+test("a viewer who gets only 204s opens its standby again", async (t) => {
+  const { last, answer, pass } = await toldToWait(t);
+  await answer("b standby", ALARM);
+  await answer("a 5.m4s", SLOW);
+  await pass(1500);
+  assert.ok(last("b standby").open);
+});
+
+test("a fallback that is no better off is not asked twice", async (t) => {
+  const { session, answer, pass, hedges } = scripted(t);
+  session.segment(5, signal);
+  await answer("b standby", {});
+  await pass(1100);
+  await answer("b 5.m4s hedge=1", { ...STAY, ...SLOW });
+  await pass(7000);
+  assert.equal(hedges().length, 1);
+});
+
 test("a playlist is waited for as patiently, until the alarm", async (t) => {
   const { session, answer, pass, hedges } = scripted(t);
   const playlist = session.nextPlaylist(signal);
