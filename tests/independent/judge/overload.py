@@ -79,6 +79,7 @@ def _holds(history: History, spell: Spell) -> list[Exchange]:
         one
         for one in history.exchanges
         if one.asked
+        and one.parameter("wait")
         and one.error in ("", "TimeoutError")
         and spell.began <= one.asked + int(one.parameter("wait")) < spell.ended
     ]

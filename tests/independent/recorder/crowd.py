@@ -1,6 +1,7 @@
 """A crowd that wants more than the cluster has: large segments, and dear overlays."""
 import asyncio
 
+from ..client import Silence
 from ..record import now_ms
 from .audience import Audience
 from .players import PatientStockPlayer, Player, SimplestPlayer
@@ -12,6 +13,7 @@ SIZE = 600  # They need about 56 Mbit/s.
 ARRIVING_S = 20
 TRYING_S = 36  # After that, those who have not been admitted give up.
 _BASE_BYTES = 20_000
+_STOCK_SILENCE_MS = 10_000
 
 
 class CrowdPublisher(Publisher):
@@ -26,7 +28,11 @@ class CrowdPublisher(Publisher):
 
 
 def player(session: Session, seat: int) -> Player:
-    return PatientStockPlayer(session) if seat % 20 == 1 else SimplestPlayer(session)
+    if seat % 20 != 1:
+        return SimplestPlayer(session)
+    stock = PatientStockPlayer(session)
+    stock.silence = Silence(0, _STOCK_SILENCE_MS)  # So that its first bytes are recorded too.
+    return stock
 
 
 async def watch(stage: Stage, audience: Audience, match: str, size: int, seconds: int) -> None:

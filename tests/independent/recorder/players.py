@@ -146,6 +146,7 @@ class StockPlayer(Player):
     _newest = -1
     _ended = False
     _patience_ms = _STOCK_PATIENCE_MS
+    silence: Silence | None = None
 
     def __init__(self, session: Session) -> None:
         super().__init__(session)
@@ -179,7 +180,7 @@ class StockPlayer(Player):
     async def _get(self, name: str) -> Exchange:
         url = f"{self.session.urls[0]}/{name}"
         for _ in range(5):
-            answer = await self.client.ask("GET", url, patience_ms=self._patience_ms)
+            answer = await self.client.ask("GET", url, patience_ms=self._patience_ms, silence=self.silence)
             if answer.status != 307:
                 break
             url = urljoin(url, answer.headers["location"])
