@@ -12,7 +12,7 @@ using number = util::tunable<double>;
 
 number link_queue_ms({"link_queue_ms", 15, "ms", 1, 10'000,
                       "The queue that a short burst may build in the network. The rest waits in the edge."});
-number pressed_queue_ms({"pressed_queue_ms", 22, "ms", 0, 10'000,
+number pressed_queue_ms({"pressed_queue_ms", 26, "ms", 0, 10'000,
                          "What a burst that takes a whole period may add to that."});
 number window_cut({"window_cut", 0.5, "of the excess", 0.01, 1,
                    "What one round trip with too long a queue takes off the send window."});
@@ -20,17 +20,17 @@ number window_rise({"window_rise", 0.15, "of the shortfall", 0.01, 1,
                     "What one with too short a queue adds to it."});
 number window_rise_if_empty({"window_rise_if_empty", 0.4, "of the window", 0, 1,
                              "What one with no queue at all adds as well."});
-number window_step(
-    {"window_step", 0.003, "of the window", 0.0001, 1,
-     "On a link that drops packets, each round trip since the last loss adds this much more."});
-number max_window_step({"max_window_step", 0.015, "of the window", 0.0001, 1,
-                        "The most that one adds there. A loss takes five round trips to hear of."});
-number loss_remembered_ms({"loss_remembered_ms", 60'000, "ms", 0, 3'600'000,
-                           "How long a link is taken to be one that drops packets."});
+number window_rise_at_loss(
+    {"window_rise_at_loss", 0.015, "of the window", 0.0001, 1,
+     "The most that one adds on a link that drops packets, if a burst takes a period."});
+number tolerated_loss(
+    {"tolerated_loss", 0.01, "of responses", 0.0001, 1,
+     "With less, such a burst's window grows faster again. A short burst tolerates a quarter."});
 
 constexpr double samples_averaged = 128;
-constexpr double clear_excess = 0.2;
-constexpr double min_window = 16 << 10;
+constexpr double losses_averaged = 1024;
+/// Less than a response, which is then paced as if it took several round trips.
+constexpr double min_window = 2 << 10;
 constexpr std::size_t idle_bytes = 32 << 10;
 /// By then the network has let go of a burst.
 constexpr millis idle_after_ms = 250;
@@ -55,7 +55,7 @@ double link_model::empty_trip_ms() const {
 double link_model::target_ms() const {
   // Where others keep a queue already, a server that added little to it would get little of the link.
   return link_queue_ms() + idle_delay_ms_.mean +
-         (pressed_queue_ms() * std::min(pressure(), std::sqrt(pressure())));
+         (pressed_queue_ms() * std::min(pressure() * pressure(), std::cbrt(pressure())));
 }
 
 millis link_model::allowed_ms(millis trip_ms) const {
@@ -67,7 +67,7 @@ bool link_model::idle(std::size_t ahead, millis now_ms) const {
 }
 
 link_model::probe link_model::probe_sent(std::size_t ahead, std::size_t stands_for, millis now_ms) {
-  if (ahead == 0) {
+  if (idle(ahead, now_ms)) {
     delays_ms_ = {};
     queue_ms_ = 0;
   }
@@ -91,7 +91,7 @@ double link_model::in_use(const probe& sent) const {
   }
   // Trouble that meets a small part of what is known to fit is somebody else's.
   const bool telling = waited_for(sent) || sent.ahead >= std::max<double>(proven_ / 4, idle_bytes);
-  return telling ? std::min(sent.window, std::max({proven_, sent.ahead, min_window})) : 0;
+  return telling ? std::min(sent.window, std::max(proven_, sent.ahead + sent.stands_for)) : 0;
 }
 
 double link_model::note_missing(const probe& sent, double missing) {
@@ -130,23 +130,20 @@ void link_model::grow(const probe& sent, double error) {
   if (!waited_for(sent)) {
     return;
   }
-  const double bytes = std::min(sent.stands_for, window_ / 2);
-  step_ = std::min(step_ + (window_step() * std::sqrt(pressure()) * bytes / window_), max_window_step());
   constexpr double steeply = 16;
   const double emptiness = std::pow(1 - (queue_ms_ / target_ms()), steeply);
   const double rise = (window_rise() * error) + (window_rise_if_empty() * emptiness);
-  window_ += bytes * (sent.sent_ms < drops_until_ms_ ? std::min(rise, step_) : rise);
+  // A loss takes five round trips to hear of, so a link that drops packets is approached slowly.
+  const double pressed = (1 + (3 * pressure())) / 4;
+  const double loss = std::min(loss_ / ((tolerated_loss() * pressed) + idle_loss_.mean), 1.0);
+  const double cautious = window_rise_at_loss() * std::sqrt(pressed);
+  window_ += std::min(sent.stands_for, window_ / 2) * rise / std::max(rise * loss * loss / cautious, 1.0);
 }
 
 void link_model::overdue(probe& sent) {
   const double excess = note_missing(sent, 1);
-  // If nothing at all arrives, the server is cut off, which says nothing of the link's speed.
-  if (const double used = in_use(sent); used > 0 && excess > 0 && !sent.idle && arrivals_ != sent.arrivals) {
-    // A burst that was not paced says little of the speed at which the link drops packets, and nor do a few
-    // losses.
-    sent.shows_drops = sent.paced && (excess > clear_excess || sent.sent_ms < drops_until_ms_);
-    sent.fitting = used * (1 - (excess / (1 + (2 * pressure()))));
-    step_ = std::min(step_, window_step() * pressure());
+  if (const double used = in_use(sent); used > 0 && excess > 0 && !sent.idle) {
+    sent.fitting = used * (1 - (excess / (1 + (2 * pressure() * (1 - excess)))));
   }
 }
 
@@ -154,8 +151,13 @@ void link_model::settled(const probe& sent, bool lost) {
   // The first of a burst find the link idle, but those of other servers are just behind them.
   if (sent.idle && busy_ms_ < sent.sent_ms) {
     idle_loss_.add(lost ? 1 : 0);
-  } else if (lost && sent.fitting) {
-    drops_until_ms_ = sent.shows_drops ? sent.sent_ms + std::lround(loss_remembered_ms()) : drops_until_ms_;
+    return;
+  }
+  // The speed at which a link drops packets shows neither in a burst that was not paced, nor while cut off.
+  if (sent.paced && arrivals_ != sent.arrivals) {
+    loss_ += ((lost && sent.fitting ? 1 : 0) - loss_) / losses_averaged;
+  }
+  if (lost && sent.fitting) {
     cut_to(*sent.fitting);
   }
 }

@@ -35,7 +35,6 @@ class link_model {
     std::uint64_t arrivals = 0;  // before it was sent
     bool paced = false;
     bool idle = false;
-    bool shows_drops = false;
     std::optional<double> fitting;  // the window that would have been delivered, if it turns out to be lost
   };
 
@@ -43,7 +42,8 @@ class link_model {
   void expect(double bytes, millis period_ms) { needed_pace_ = bytes / static_cast<double>(period_ms); }
   void waited(millis now_ms) { waited_ms_ = busy_ms_ = now_ms; }
   [[nodiscard]] probe probe_sent(std::size_t ahead, std::size_t stands_for, millis now_ms);
-  /// Its first bytes were acknowledged `delay_ms` later than an empty path would allow, which is `trip_ms`.
+  /// Its first bytes were acknowledged `delay_ms` later than an empty path could explain, which was
+  /// `trip_ms`.
   void arrived(const probe& sent, millis trip_ms, millis delay_ms);
   /// A later one has arrived, and this should have by now. It may be lost, which TCP takes longer to say.
   void overdue(probe& sent);
@@ -59,6 +59,8 @@ class link_model {
   [[nodiscard]] millis allowed_ms(millis trip_ms) const;
   /// That this server's responses met last, beyond what they meet while it is idle.
   [[nodiscard]] double queue_ms() const { return queue_ms_; }
+  /// The share of about the last window that is overdue.
+  [[nodiscard]] double missing() const { return missing_; }
   /// A response that is sent now, with that much ahead of it, meets no trouble of this server's making.
   [[nodiscard]] bool idle(std::size_t ahead, millis now_ms) const;
   [[nodiscard]] bool wants_idle_probes() const { return !idle_loss_.settled(); }
@@ -86,8 +88,7 @@ class link_model {
   void cut_to(double bytes);
 
   double window_ = 4 << 20;
-  double step_ = 0;            // as a share of the window, for each window that arrives
-  millis drops_until_ms_ = 0;  // the link has lately dropped packets, so the window grows no faster than that
+  double loss_ = 0;  // of the last few hundred probes
   bool congested_ = false;
   double proven_ = 0;  // bytes that have been in flight with no queue
   double needed_pace_ = 0;
@@ -100,7 +101,7 @@ class link_model {
   average idle_loss_;
   std::array<double, 5> delays_ms_{};  // the newest first
   double queue_ms_ = 0;
-  double missing_ = 0;  // the share of about the last window that is overdue
+  double missing_ = 0;
 };
 
 }  // namespace touchline::http

@@ -5,6 +5,7 @@
 #include <numbers>
 
 #include "util/running_clock.h"
+#include "util/tunable.h"
 
 namespace touchline::http {
 namespace {
@@ -12,10 +13,13 @@ namespace {
 constexpr double probes_per_window = 64;
 /// Of responses that meet an idle link. Each such probe wakes the loop a few times.
 constexpr millis idle_probe_gap_ms = 200;
-/// Linux holds back the acknowledgement of a lone packet for 40 ms, and a tick.
-constexpr millis delayed_ack_ms = 45;
+util::tunable<millis> delayed_ack_ms({"delayed_ack_ms", 80, "ms", 0, 1000,
+                                      "Allowed for the acknowledgement of a response that is one packet. "
+                                      "Linux holds it for 40 ms and some ticks."});
 /// TCP's initial window.
 constexpr std::size_t first_flight_bytes = 14'600;
+/// Its shortest time-out, doubled thrice.
+constexpr double retransmit_ms = 3000;
 /// Enough to keep the link busy through a timer of 1 ms, which can take 2.
 constexpr double pace_lead_ms = 2;
 constexpr millis downloads_span_ms = 2000;
@@ -66,13 +70,17 @@ void send_window::sending(const connection& to, std::uint64_t serial, std::size_
   paced_until_ms_ =
       std::max(paced_until_ms_, static_cast<double>(now_ms)) +
       (static_cast<double>(bytes) * std::max(model_.congested() ? 1 / model_.pace() : 0, least_ms_per_byte_));
+  if (!media) {
+    heads_until_ms_ = std::max(heads_until_ms_, static_cast<double>(now_ms)) +
+                      (2 * static_cast<double>(bytes) / model_.pace());
+  }
   const std::size_t ahead_bytes = in_flight();
   stats_.bytes += bytes;
   const auto before = wants_probe(ahead_bytes, media, now_ms) ? to.progress(serial) : std::nullopt;
   if (!before) {
     return;
   }
-  trip_ms_ = before->least_round_trip_ms + (bytes <= before->packet_bytes ? delayed_ack_ms : 0);
+  trip_ms_ = before->least_round_trip_ms + (bytes <= before->packet_bytes ? delayed_ack_ms() : 0);
   const millis poll_ms = now_ms + before->least_round_trip_ms + 1;
   const std::size_t stands_for = stats_.bytes - std::max(probed_, passed_);
   probes_.push_back(
@@ -105,6 +113,10 @@ bool send_window::is_open() {
   }
   note_wait(now_ms);
   return false;
+}
+
+bool send_window::has_room_for_head() const {
+  return heads_until_ms_ <= static_cast<double>(clock_.now_ms()) + pace_lead_ms;
 }
 
 void send_window::note_wait(millis now_ms) {
@@ -143,7 +155,7 @@ bool send_window::follow(probe& each, millis now_ms) {
     return false;
   }
   const bool heard_before = each.acknowledged > 0;
-  const bool repeated = seen->retransmits != each.before.retransmits;
+  const bool repeated = seen->retransmits != each.before.retransmits || seen->stuck;
   each.acknowledged = seen->acknowledged_bytes - each.before.acknowledged_bytes;
   if (each.acknowledged > 0 || age_ms > 2 * model_.allowed_ms(each.trip_ms)) {
     passed_ = std::max(passed_, each.offset);
@@ -156,8 +168,9 @@ bool send_window::follow(probe& each, millis now_ms) {
     return passed_ < each.offset;
   }
   if (each.acknowledged > 0 && !heard_before && !each.settled) {
-    const millis delay_ms = each.unheard_at_ms - each.sent_ms - each.trip_ms;
-    model_.arrived(*each.sample, each.trip_ms, std::max<millis>(delay_ms, 0));
+    const millis took_ms = std::max(each.unheard_at_ms - each.sent_ms, each.before.least_round_trip_ms);
+    model_.arrived(*each.sample, std::min(each.trip_ms, took_ms),
+                   std::max<millis>(took_ms - each.trip_ms, 0));
   }
   const bool flown = each.acknowledged >= std::min(each.bytes, first_flight_bytes);
   const bool late = !flown && age_ms > model_.allowed_ms(each.trip_ms) + std::lround(model_.queue_ms());
@@ -178,7 +191,11 @@ bool send_window::follow(probe& each, millis now_ms) {
 }
 
 millis send_window::queue_ms() const {
-  return clock_.now_ms() - probed_ms_ < downloads_span_ms ? std::lround(model_.queue_ms()) : 0;
+  if (clock_.now_ms() - probed_ms_ >= downloads_span_ms) {
+    return 0;
+  }
+  // What is lost waits for TCP's time-out, and the more is lost, the more often that doubles.
+  return std::lround(model_.queue_ms() + (model_.missing() * model_.missing() * retransmit_ms));
 }
 
 download_stats send_window::downloads() const {

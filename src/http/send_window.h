@@ -61,10 +61,12 @@ class send_window {
   void expect(double bytes, millis period_ms) { model_.expect(bytes, period_ms); }
   /// Ask only with a response to send, since a "no" counts as waiting for the link. Ask again in 1 ms.
   [[nodiscard]] bool is_open();
+  /// An answer with no body need not wait for a large one's share of the window. Such answers may take half.
+  [[nodiscard]] bool has_room_for_head() const;
 
   [[nodiscard]] const link_stats& stats() const { return stats_; }
   [[nodiscard]] double window_bytes() const { return model_.window(); }
-  /// That this server's responses have lately built in the network.
+  /// That this server's responses have lately met in the network, by waiting or by being lost.
   [[nodiscard]] millis queue_ms() const;
   [[nodiscard]] download_stats downloads() const;
 
@@ -113,6 +115,7 @@ class send_window {
   millis idle_from_ms_ = 0;  // with nothing more sent, nothing is in flight from then on
   millis trip_ms_ = 0;       // of the newest probe
   double paced_until_ms_ = 0;
+  double heads_until_ms_ = 0;
   millis shut_ms_ = 0;  // when it was last found shut
   std::uint64_t bytes_when_shut_ = 0;
 };

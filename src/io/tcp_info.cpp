@@ -57,7 +57,8 @@ std::optional<tcp_progress> progress_of(int fd) {
                       .packet_bytes = info.tcpi_snd_mss,
                       // Before its first sample the least is the largest number, and the smoothed one is 0.
                       .least_round_trip_ms = std::min(info.tcpi_min_rtt, info.tcpi_rtt) / 1000,
-                      .not_reading_ms = window_closed ? info.tcpi_last_data_sent : 0};
+                      .not_reading_ms = window_closed ? info.tcpi_last_data_sent : 0,
+                      .stuck = info.tcpi_unacked == 0 && info.tcpi_notsent_bytes > 0 && !window_closed};
 }
 
 }  // namespace touchline::io

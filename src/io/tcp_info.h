@@ -30,6 +30,8 @@ struct tcp_progress {
   /// For how long the peer's receive window has let nothing be sent, because its program is not reading. A
   /// full link leaves the window open, so that gives 0.
   millis not_reading_ms = 0;
+  /// It has bytes to send and none on their way, as when this host's own queue has refused them.
+  bool stuck = false;
 };
 /// Nothing if the connection has ended.
 std::optional<tcp_progress> progress_of(int fd);

@@ -68,6 +68,7 @@ std::optional<site_id> candidate_picker::next_site(const admission_request& view
                                                    const scope& left) {
   const auto open = [&](site_id site) {
     return !absl::c_linear_search(left.tried_sites, site) && site != viewer.avoids &&
+           (!current.late_sites_only || loads_.site_is_late(site)) &&
            (site == map_.own_site() || current.doubts_hints ||
             loads_.site_may_have_room(site, current.wanted));
   };

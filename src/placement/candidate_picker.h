@@ -21,6 +21,7 @@ struct pass {
   /// Asks those whom hints call full, in case a place has just come free. Only a few a second may.
   bool doubts_hints = false;
   bool own_site_only = false;
+  bool late_sites_only = false;
 };
 
 /// Where a search may still look.

@@ -77,6 +77,11 @@ bool load_table::site_may_have_room(site_id site, need wanted) const {
   return !site_missing(site);
 }
 
+bool load_table::site_is_late(site_id site) const {
+  const hint* about = fresh_hint(site);
+  return about != nullptr && about->known.full_by_lateness();
+}
+
 bool load_table::may_have_room(need wanted) const {
   for (site_id site = 0; site < static_cast<site_id>(map_.map().sites_size()); ++site) {
     if (site == map_.own_site() ? of_own_site().room_for(wanted) > 0 : site_may_have_room(site, wanted)) {

@@ -26,6 +26,8 @@ class load_table {
   [[nodiscard]] bool own_site_is_late() const;
   /// With no word of a site, as when the origins are down, it is worth asking.
   [[nodiscard]] bool site_may_have_room(site_id site, need wanted) const;
+  /// Another site, which has slots.
+  [[nodiscard]] bool site_is_late(site_id site) const;
   /// In any site, this one included.
   [[nodiscard]] bool may_have_room(need wanted) const;
   [[nodiscard]] bool site_reports(site_id site) const { return fresh_hint(site) != nullptr; }

@@ -34,6 +34,14 @@ plan join_plan(bool site_is_late) {
           {.wanted = need::any_slot, .doubts_hints = true}};
 }
 
+/// Other sites may be behind the same bottleneck, and the last to notice it would get the whole crowd. So one
+/// that is on time takes these joins only at the pace of optional moves. A late one has measured its limit.
+plan join_plan_for_full_network() {
+  return {{.wanted = need::slot, .own_site_only = true},
+          {.wanted = need::roomy},
+          {.wanted = need::slot, .late_sites_only = true}};
+}
+
 class bounded_placement final : public placement_service {
  public:
   bounded_placement(util::scheduler& clock, rpc::transport& peers, cluster::map_view& map,
@@ -58,7 +66,11 @@ class bounded_placement final : public placement_service {
   int retry_after_s() override {
     const int spread_s = std::clamp(std::max(refusals_, refusals_before_) / refusals_per_spread_s,
                                     min_retry_spread_s, max_retry_spread_s);
-    return min_retry_s + std::uniform_int_distribution(0, spread_s)(random_);
+    // Each try costs a handshake, which a full network takes from those who are watching.
+    auto seconds = machine_.network_is_full()
+                       ? std::uniform_int_distribution(min_retry_spread_s, max_retry_spread_s)
+                       : std::uniform_int_distribution(0, spread_s);
+    return min_retry_s + seconds(random_);
   }
 
   [[nodiscard]] std::vector<node_id> route(const session_claims& session, node_id machine) const override {
@@ -143,7 +155,9 @@ class bounded_placement final : public placement_service {
         .joining = true,
         .key = random_(),
         .owner = machine_.owner_of(join.match, join.choice)};
-    search_.find(joiner, join_plan(loads_.own_site_is_late()), {}, [this, join](std::optional<placed> found) {
+    const plan passes =
+        machine_.network_is_full() ? join_plan_for_full_network() : join_plan(loads_.own_site_is_late());
+    search_.find(joiner, passes, {}, [this, join](std::optional<placed> found) {
       if (!found && machine_.joins_must_wait()) {
         queue(join);  // others' joins came in during the search
         return;

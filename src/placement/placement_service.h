@@ -45,6 +45,8 @@ class viewer_host {
   /// The viewers that its loop and the network can serve within the promise, whatever its capacity says.
   [[nodiscard]] virtual std::uint32_t limit() const = 0;
   [[nodiscard]] virtual bool on_time() const { return true; }
+  /// It is at its limit, and the network sets that.
+  [[nodiscard]] virtual bool network_is_full() const { return false; }
   /// It takes nobody new until those who have just joined are being served, and a join may wait for that.
   [[nodiscard]] virtual bool joins_must_wait() const { return false; }
   /// Since the last call.

@@ -37,9 +37,10 @@ bool render_cache::get(const object_key& key, waiter who, bool over_quota, milli
     viewers_.deliver(key, {{who}, key.variant, wanted.body});
     return false;
   }
-  if (from.arrived() && !wanted.awaited() && !wanted.given_up) {
+  if (from.arrived() && !wanted.awaited()) {
     wanted.due = deadline_of(*feed_.find(key.source.match), key.source.sequence, clock_.now_ms(),
                              clock_.now_ms() - requested_ms);
+    wanted.given_up = wanted.given_up && wanted.due.kind == urgency::live;
   }
   if (wanted.given_up || from.now == source::state::unavailable ||
       (wanted.due.kind == urgency::old && viewers_.overloaded())) {

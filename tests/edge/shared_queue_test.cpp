@@ -61,5 +61,15 @@ TEST_P(shared_queue, a_squeeze_to_half_the_need_keeps_the_link_busy_with_video_a
   EXPECT_LT(std::max(squeezed.totals_age_ms, relieved.totals_age_ms), 5000);
 }
 
+TEST_P(shared_queue, a_site_that_goes_silent_while_the_network_is_at_its_limit_makes_nobody_late) {
+  carry(fit);
+  crowd.join(fit, 30'000);
+  ASSERT_GT(crowd.run_s(35).joins_failed, 0);
+  crowd.servers.silence(0);
+  const auto seen = crowd.run_s(15);
+  EXPECT_EQ(seen.late + seen.behind, 0) << seen;
+  EXPECT_GT(seen.moves, 0);
+}
+
 }  // namespace
 }  // namespace touchline::testing

@@ -39,7 +39,7 @@ hedger::hedger(viewer_group& group, routes& urls, const timeouts& learnt, owner&
       observer_(observer),
       timer_(clock_),
       standby_(group, urls, std::bind_front(&owner::open_connection, &viewer),
-               std::bind_front(&owner::session_path, &viewer), [this] { alarm_raised(); }) {}
+               std::bind_front(&owner::session_path, &viewer), [this] { standby_ended(); }) {}
 
 void hedger::watch(const edge_connection& own, const request_plan& plan, bool new_connection) {
   own_ = &own;
@@ -53,6 +53,14 @@ void hedger::watch(const edge_connection& own, const request_plan& plan, bool ne
   wake_at(std::min(std::max(silent_ms, alarm_ms), expected_ms_ + plain_deadline_ms));
   if (standby_.alarmed()) {
     alarm_raised();
+  }
+}
+
+void hedger::standby_ended() {
+  if (standby_.alarmed()) {
+    alarm_raised();
+  } else if (own_ != nullptr && stay_at_.empty() && std::exchange(patient_until_ms_, 0) > 0) {
+    wake_at(deadline_ms_);  // silence is all that there is to go by again
   }
 }
 
@@ -79,6 +87,7 @@ void hedger::own_answered() {
     observer_.false_alarm();
   }
   standby_.clear_alarm();
+  standby_.refresh_soon();
   stop();
 }
 
@@ -143,7 +152,8 @@ void hedger::suspect() {
     wake_at(patient_until_ms_);
     return;
   }
-  if (now_ms >= std::max({wait_ends_ms_, progress_ms, patient_until_ms_}) + dead_ms) {
+  const millis dead_at_ms = std::max({wait_ends_ms_, progress_ms, patient_until_ms_}) + dead_ms;
+  if (now_ms >= dead_at_ms) {
     stop();
     viewer_.request_died();
     return;
@@ -153,7 +163,7 @@ void hedger::suspect() {
     if (!origin.empty()) {
       send(origin, stay_at_.empty() ? claim::silent : claim::unreachable);
     }
-    wake_at(now_ms + (stall_ms() << std::min(late_hedges_++, 3U)));
+    wake_at(std::min(now_ms + (stall_ms() << std::min(late_hedges_++, 3U)), dead_at_ms));
   } else if (!origin.empty() && stay_at_.empty() && budget_ >= 1 &&
              pending() + (standby_.watching() ? 1 : 0) < max_early_hedges) {
     --budget_;
@@ -204,6 +214,11 @@ void hedger::answered(hedge sent, claim reason, unsigned redirects, const http::
   const std::string origin = (*sent)->origin();
   if (!response.header("Touchline-Stay").empty()) {
     observer_.told_to_stay(origin);
+    if (standby_.alarmed() && origin == standby_.origin()) {  // the next alarm may be true
+      standby_.clear_alarm();
+      standby_.refresh(std::move(*sent));
+      hedges_.erase(sent);
+    }
     stay(origin, patience_of(response));
     return;
   }
@@ -228,7 +243,7 @@ void hedger::stay(const std::string& origin, millis patience_ms) {
   patient_until_ms_ = std::max(patient_until_ms_, patience_ms > 0 ? now_ms + patience_ms : 0);
   const bool first = std::exchange(stay_at_, origin).empty();
   deadline_ms_ = std::max(deadline_ms_, now_ms + timeouts_.grace_ms());
-  if (!first || standby_.watching() || now_ms + recheck_ms >= deadline_ms_) {
+  if (!first || patience_ms > 0 || standby_.watching() || now_ms + recheck_ms >= deadline_ms_) {
     wake_at(deadline_ms_);
     return;
   }

@@ -59,6 +59,7 @@ class hedger {
   using hedge = std::list<std::unique_ptr<edge_connection>>::iterator;
   static constexpr double max_budget = 3;
 
+  void standby_ended();
   void alarm_raised();
   void heed_alarm();
   void suspect();

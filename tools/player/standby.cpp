@@ -54,7 +54,9 @@ void standby::answered(const http::client_response& response) {
     refresh();
   } else if (alarmed()) {
     ask_again_ms_ = 0;
-    on_alarm_();
+  }
+  if (!watching()) {
+    on_end_();
   }
 }
 

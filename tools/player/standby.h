@@ -18,13 +18,14 @@ class standby {
  public:
   using opener = std::function<std::unique_ptr<edge_connection>(std::string origin)>;
 
+  /// `on_end` hears when it stops watching, with an alarm or without.
   standby(viewer_group& group, routes& urls, opener open, std::function<std::string_view()> session_path,
-          std::function<void()> on_alarm)
+          std::function<void()> on_end)
       : group_(group),
         routes_(urls),
         open_(std::move(open)),
         session_path_(std::move(session_path)),
-        on_alarm_(std::move(on_alarm)),
+        on_end_(std::move(on_end)),
         timer_(group.loop()) {}
 
   /// Has the first fallback watch the current machine, unless it is doing so. `spare` is a connection that
@@ -55,7 +56,7 @@ class standby {
   routes& routes_;
   opener open_;
   std::function<std::string_view()> session_path_;
-  std::function<void()> on_alarm_;
+  std::function<void()> on_end_;
   util::timer timer_;
   std::unique_ptr<edge_connection> connection_;
   std::string origin_;

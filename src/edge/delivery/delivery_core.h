@@ -43,6 +43,9 @@ class delivery_core final : placement::viewer_host {
   [[nodiscard]] bool serving() const override { return !outage_.cut_off(); }
   [[nodiscard]] std::uint32_t limit() const override { return load_.limit(); }
   [[nodiscard]] bool on_time() const override { return load_.delay_ms() <= on_time_ms; }
+  [[nodiscard]] bool network_is_full() const override {
+    return load_.state() == load_state::full && load_.short_of() == shortage::network;
+  }
   [[nodiscard]] bool joins_must_wait() const override { return load_.joins_must_wait(); }
   placement::pressure take_window() override;
   [[nodiscard]] std::optional<node_id> owner_of(match_id match, combination choice) const override {

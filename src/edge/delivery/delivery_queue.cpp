@@ -55,8 +55,9 @@ bool delivery_queue::has_work(lane last) const {
                       [](const auto& each) { return each.empty(); });
 }
 
-bool delivery_queue::can_write() {
-  const bool window_open = link_.window().is_open();
+bool delivery_queue::can_write(lane from) {
+  const bool window_open =
+      (from == lane::expired && link_.window().has_room_for_head()) || link_.window().is_open();
   waiting_for_link_ = waiting_for_link_ || !window_open;
   held_back_ = !window_open || link_.writers_busy();
   return !held_back_;
@@ -109,7 +110,7 @@ std::uint32_t delivery_queue::write_slice(lane first, lane last) {
   std::uint32_t written = 0;
   for (lane from = first; from <= last; from = static_cast<lane>(static_cast<int>(from) + 1)) {
     for (std::size_t preloaded = 0; !queue(from).empty(); --preloaded) {
-      if (clock_.now_ms() >= until_ms || !can_write()) {
+      if (clock_.now_ms() >= until_ms || !can_write(from)) {
         return written;
       }
       if (preloaded == 0) {

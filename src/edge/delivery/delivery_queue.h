@@ -56,8 +56,8 @@ class delivery_queue {
  private:
   std::deque<item>& queue(lane which) { return lanes_.at(static_cast<std::size_t>(which)); }
   [[nodiscard]] bool has_work(lane last) const;
-  /// The write threads and the send window can take another response.
-  bool can_write();
+  /// The write threads and the send window can take another response from that lane.
+  bool can_write(lane from);
   void wake();
   void write_urgent();
   void write_behind();

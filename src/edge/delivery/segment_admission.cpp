@@ -40,7 +40,7 @@ node_id segment_admission::previous_machine(const session_request& request) cons
 bool segment_admission::hold_hedge(const session_request& request,
                                    std::function<void(const session_request&)> retry) {
   const auto claim = request.http.parameter("hedge");
-  const bool no_better = claim && load_.delay_ms() >= segment_period_ms;
+  const bool no_better = claim && load_.burst_ms() >= segment_period_ms;
   if ((claim != "1" && !no_better) || hedges_.size() >= max_held_hedges) {
     return false;
   }
@@ -63,8 +63,7 @@ bool segment_admission::hold_hedge(const session_request& request,
        reply = request.reply, session = request.session, &match = request.match, track = request.track] {
         if (heard_again()) {
           stayed_.Increment();
-          const std::string wait =
-              no_better ? fmt::format("Touchline-Wait: {}\r\n", tune::max_patience_ms()) : "";
+          const std::string wait = no_better ? fmt::format("Touchline-Wait: {}\r\n", segment_period_ms) : "";
           reply.respond(
               {.status = 204, .headers = fmt::format("{}Touchline-Stay: 1\r\n{}", http::no_store, wait)});
         } else if (reply.open()) {

@@ -171,9 +171,11 @@ void segment_handler::await_object(id which) {
 }
 
 void segment_handler::deliver(const render::object_key& key, render::delivery ready) {
-  // A player that does not long-poll allows a response little time, and usually waits for an object alone.
-  const segment_request* only = ready.waiters.size() == 1 ? held_.find(ready.waiters[0]) : nullptr;
-  queue_.add(key.variant, std::move(ready), only != nullptr && !only->has_wait && !only->early);
+  // A player that does not long-poll allows a response little time, and one that asked late has little left.
+  const segment_request* first = ready.waiters.empty() ? nullptr : held_.find(ready.waiters[0]);
+  const bool prompt = first != nullptr && !first->early &&
+                      (first->has_wait ? first->pressed(edge_.clock.now_ms()) : ready.waiters.size() == 1);
+  queue_.add(key.variant, std::move(ready), prompt);
 }
 
 /// A response needs its request, viewer, connection and lease, which have left the processor's caches since
@@ -205,8 +207,9 @@ std::optional<delivery_queue::lane> segment_handler::lane_of(id which) {
     request->now = request->now == step::await_object ? step::send : request->now;
     return delivery_queue::lane::behind;
   }
-  return request->viewer->place.displaced && request->has_wait ? delivery_queue::lane::displaced
-                                                               : delivery_queue::lane::resident;
+  return request->viewer->place.displaced && request->has_wait && !request->pressed(edge_.clock.now_ms())
+             ? delivery_queue::lane::displaced
+             : delivery_queue::lane::resident;
 }
 
 bool segment_handler::write(const delivery_queue::item& next) {
@@ -340,6 +343,9 @@ void segment_handler::on_wait_over(id which) {
     return;
   }
   request.viewer->told_to_retry = request.segment_exists();
+  if (request.now == step::send) {
+    load_.left_behind();
+  }
   if (request.has_wait) {
     sender_.send_nothing_yet(request.reply, *request.viewer, *request.match, request.number);
   } else {

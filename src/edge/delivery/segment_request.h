@@ -44,6 +44,8 @@ struct segment_request {
   [[nodiscard]] millis lease_margin_ms() const;
   /// Since its segment reached the site.
   [[nodiscard]] millis age_ms(millis now_ms) const;
+  /// Half of the time that it may take has gone.
+  [[nodiscard]] bool pressed(millis now_ms) const { return age_ms(now_ms) > promised_ms / 2; }
   /// No answer can be in time any more, or its viewer has given up.
   [[nodiscard]] bool lost(millis now_ms) const;
   /// What that segment shows a viewer with those choices. Until it is sealed, the newest seal is the best

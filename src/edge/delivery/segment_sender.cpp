@@ -105,7 +105,9 @@ void segment_sender::send_video(const segment_request& request, const render::de
   }
   request.reply.respond(response);
   if (completes) {
-    const bool live = request.early || viewer.told_to_retry;
+    const bool live =
+        request.early || viewer.told_to_retry ||
+        (request.now == segment_request::step::send && now_ms - request.arrived_ms > on_time_ms);
     load_.segment_sent(seal.sealed.duration_ms(), live ? std::optional(wait_ms) : std::nullopt, plain);
     stats_.sent(plain, request.early ? std::optional(wait_ms) : std::nullopt);
   }

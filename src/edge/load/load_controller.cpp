@@ -61,9 +61,13 @@ millis load_controller::time_to_carry_ms(std::size_t responses) const {
   return std::lround(static_cast<double>(responses) * network_.ms_per_viewer());
 }
 
+millis load_controller::burst_ms() const {
+  const std::uint32_t viewers = viewers_.watching();
+  return std::max(time_to_write_ms(viewers), time_to_carry_ms(viewers)) + link_.window().queue_ms();
+}
+
 millis load_controller::delay_ms() const {
-  return std::max(
-      {measured_ms_, time_to_write_ms(viewers_.watching()), time_to_carry_ms(viewers_.watching())});
+  return std::max(measured_ms_ + link_.window().queue_ms(), burst_ms());
 }
 
 std::uint32_t load_controller::viewers_that_fit(double network_ms) const {
@@ -83,10 +87,12 @@ std::uint32_t load_controller::limit() const {
   // Joins go by the renditions that viewers want, or they would use up the room that a lower one makes.
   const std::uint32_t fitting =
       viewers_that_fit(network_.worst_ms_per_viewer() * wanted_over_served_ / share_after_loss_);
+  // What fits is known only once those admitted have had a burst, so a period fills a third of it at most.
+  const std::uint32_t shown = std::min(fitting, served_ + (fitting / 3) + 1);
   // Slow writes alone keep nobody out, until they cost an overlay.
   const bool losing_overlays =
       short_of_processor() && (clock_.now_ms() < sending_plain_until_ms_ || plain_only());
-  return losing_overlays ? std::min(fitting, viewers_.watching()) : fitting;
+  return losing_overlays ? std::min(shown, viewers_.watching()) : shown;
 }
 
 load_state load_controller::state() const {
@@ -101,8 +107,8 @@ shortage load_controller::short_of() const {
     return shortage::none;
   }
   const millis write_ms = time_to_write_ms(viewers_.watching());
-  const millis carry_ms = time_to_carry_ms(viewers_.watching());
-  if (2 * std::max(write_ms, carry_ms) < measured_ms_) {
+  const millis carry_ms = time_to_carry_ms(viewers_.watching()) + link_.window().queue_ms();
+  if (!short_of_processor() && 4 * std::max(write_ms, carry_ms) < measured_ms_) {
     return shortage::compositing;
   }
   return carry_ms > write_ms ? shortage::network : shortage::processor;
@@ -122,10 +128,8 @@ millis load_controller::patience_ms(millis base_ms) const {
 }
 
 millis load_controller::extra_silence_ms() const {
-  const millis burst_ms =
-      std::max(time_to_write_ms(viewers_.watching()), time_to_carry_ms(viewers_.watching()));
-  return std::min(std::max((burst_ms - on_time_ms) / 2, 3 * link_.window().queue_ms()),
-                  tune::max_peer_timeout_ms());
+  const millis loop_ms = (time_to_write_ms(viewers_.watching()) - on_time_ms) / 2;
+  return std::min(std::max(loop_ms, 3 * link_.window().queue_ms()), tune::max_peer_timeout_ms());
 }
 
 bool load_controller::short_of_processor() const {
@@ -160,7 +164,7 @@ millis load_controller::slowest_percent_ms() const {
 }
 
 placement::pressure load_controller::end_period() {
-  measured_ms_ = slowest_percent_ms() + link_.window().queue_ms();
+  measured_ms_ = slowest_percent_ms();
   waits_ = {};
   if (const double speed = network_.bytes_per_ms(); speed > 0) {
     speed_gauge_.Set(std::round(speed * 8000));
@@ -175,10 +179,11 @@ placement::pressure load_controller::end_period() {
   if (saturated()) {
     limit_backlog();
   }
+  served_ = viewers_.watching();
   was_plain_only_ = plain_only();
   was_overfull_ = more_than_fit();
   report();
-  return {.write_ms = std::exchange(write_ms_, 0), .late_ms = measured_ms_};
+  return {.write_ms = std::exchange(write_ms_, 0), .late_ms = measured_ms_ + link_.window().queue_ms()};
 }
 
 void load_controller::report() {

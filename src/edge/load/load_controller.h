@@ -35,12 +35,16 @@ class load_controller {
   /// A viewer has been sent the last of a segment. One who was waiting for it at the live edge has a
   /// `wait_ms`.
   void segment_sent(millis duration_ms, std::optional<millis> wait_ms, bool plain);
+  /// A viewer who is behind has had no video by the end of its `wait`.
+  void left_behind() { ++waits_.back(); }
   /// Once a segment period. The caller knows about compositing.
   placement::pressure end_period();
 
   [[nodiscard]] load_state state() const;
   [[nodiscard]] shortage short_of() const;
   [[nodiscard]] millis delay_ms() const;
+  /// The delay that the loop and the network alone would give.
+  [[nodiscard]] millis burst_ms() const;
   [[nodiscard]] std::uint32_t limit() const;
   /// For a whole period it has had more viewers than it can keep within the promise.
   [[nodiscard]] bool overfull() const { return was_overfull_ && more_than_fit(); }
@@ -86,6 +90,7 @@ class load_controller {
   std::array<std::uint32_t, (promised_ms / bucket_ms) + 1> waits_{};
   // As of the last.
   millis measured_ms_ = 0;
+  std::uint32_t served_ = 0;
   double share_after_loss_ = 1;
   double wanted_over_served_ = 1;  // bytes, while lower renditions stand in
   bool was_plain_only_ = false;

@@ -38,10 +38,6 @@ double network_cost::ms_per_viewer() const {
 
 link_use network_cost::end_period() {
   const double speed = bytes_per_ms();
-  // A share of a link varies from one burst to the next, and whoever has been admitted stays.
-  const double kept_of_worst = speed > 0 ? 0.9 : 0.5;
-  worst_ms_per_viewer_ =
-      std::max(ms_per_viewer(), worst_ms_per_viewer_ * (periods_sent_ < 1 ? 1 : kept_of_worst));
   const http::link_stats& now = window_.stats();
   const http::link_stats before = std::exchange(at_period_start_, now);
   const auto bytes = static_cast<double>(now.bytes - before.bytes);
@@ -52,7 +48,8 @@ link_use network_cost::end_period() {
   bytes_while_waiting_ = kept * (bytes_while_waiting_ +
                                  static_cast<double>(now.bytes_while_waiting - before.bytes_while_waiting));
   bytes_ = (bytes_ + bytes) / 2;
-  periods_sent_ /= 2;
+  const double served = periods_sent_ - periods_before_;
+  periods_before_ = periods_sent_ /= 2;
 
   const http::download_stats downloads = window_.downloads();
   const double leaving_ms = speed > 0 ? bytes / speed : 0;
@@ -60,6 +57,11 @@ link_use network_cost::end_period() {
   // downloads show that, but also viewers' own links, so they count only so far.
   const double draining_ms = waited_ms + static_cast<double>(downloads.median_ms);
   drain_factor_ = leaving_ms > 0 ? std::clamp(draining_ms / leaving_ms, 1.0, max_drain_factor) : 1;
+  // A share of a link varies from one burst to the next, and whoever has been admitted stays.
+  if (served >= 1) {
+    const double took_ms = std::min(draining_ms, leaving_ms * drain_factor_);
+    worst_ms_per_viewer_ = std::max(took_ms / served, worst_ms_per_viewer_ * (speed > 0 ? 0.9 : 0.5));
+  }
   return {std::lround(leaving_ms * drain_factor_), downloads.median_ms, downloads.p90_ms, speed > 0};
 }
 

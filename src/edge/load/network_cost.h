@@ -39,6 +39,7 @@ class network_cost {
   http::link_stats at_period_start_;
   // Each period counts half as much as the next.
   double periods_sent_ = 0;
+  double periods_before_ = 0;  // of those, before the period under way
   double bytes_ = 0;
   double waited_ms_ = 0;
   double bytes_while_waiting_ = 0;
