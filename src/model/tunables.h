@@ -136,9 +136,10 @@ inline duration estimate_life_ms(
 inline duration max_patience_ms(
     {"max_patience_ms", 4 * segment_period_ms, "ms", 0, 10'000,
      "The wait that is suggested to viewers who will be served from what is spare."});
-inline duration overload_deadline_ms({"overload_deadline_ms", 550, "ms", 100, 2000,
-                                      "An overloaded machine aims to have answered everyone this long after "
-                                      "the base came. The simplest player leaves at 800."});
+inline duration plain_only_above_ms(
+    {"plain_only_above_ms", 550, "ms", answer_within_ms, 2000,
+     "A machine that takes longer than this to write to all its viewers sends "
+     "only plain. The simplest player leaves at 800."});
 inline ratio saturated_above(
     {"saturated_above", 0.9, "of the time", 0.1, 2,
      "A loop that has been busier than this for a segment period is not catching up."});
@@ -151,13 +152,6 @@ inline duration accept_backlog_ms({"accept_backlog_ms", 100, "ms", 1, 10'000,
 inline duration join_wait_ms(
     {"join_wait_ms", 500, "ms", 50, 10'000,
      "A join is refused once it has waited this long for the loop to have nothing else to do."});
-inline ratio max_busy_to_render(
-    {"max_busy_to_render", 0.5, "of the time", 0, 2,
-     "An overloaded machine that sends only plain goes on doing so while its loop "
-     "is busier than this. Overlays and their receipts would fill the rest."});
-inline duration retry_round_ms({"retry_round_ms", 100, "ms", 0, 2000,
-                                "When a `wait` ends, the viewer gets plain and not 204 if answering all who "
-                                "still wait would take longer."});
 inline ratio viewers_per_core({"viewers_per_core", 4000, "viewers", 100, 1e6,
                                "The capacity of a machine that has no such setting."});
 inline duration late_above_ms(

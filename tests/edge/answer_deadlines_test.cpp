@@ -11,28 +11,25 @@ constexpr answer_deadlines::waiting due(millis now_ms, millis wait_ends_ms) {
 }
 
 TEST(answer_deadlines, a_wait_is_extended_only_for_a_segment_that_exists) {
-  const answer_deadlines idle{.now_ms = 1100, .time_to_answer_ms = 20};
+  const answer_deadlines idle{.time_to_answer_ms = 20};
   EXPECT_EQ(idle.answer_from_ms({.wait_ends_ms = 1300}), 1300);
   EXPECT_EQ(idle.answer_from_ms(due(1100, 1300)), 1300 + tune::wait_grace_ms() - 20);
-  EXPECT_FALSE(idle.burst_too_slow());
 }
 
-TEST(answer_deadlines, a_short_wait_costs_no_overlay_while_the_burst_is_on_time) {
-  EXPECT_FALSE(answer_deadlines({.now_ms = 1100, .time_to_answer_ms = 200}).needs_plain(due(1100, 1050)));
-  EXPECT_TRUE(answer_deadlines({.now_ms = 1400, .time_to_answer_ms = 200}).needs_plain(due(1400, 1050)));
-  EXPECT_FALSE(answer_deadlines({.now_ms = 1400, .time_to_answer_ms = 20}).needs_plain(due(1400, 1050)));
+TEST(answer_deadlines, a_short_wait_costs_no_overlay_while_the_loop_has_time) {
+  EXPECT_FALSE(answer_deadlines({.time_to_answer_ms = 200}).needs_plain(due(1100, 1050)));
+  EXPECT_FALSE(answer_deadlines({.time_to_answer_ms = 20}).needs_plain(due(1400, 1050)));
 }
 
 TEST(answer_deadlines, a_loop_that_would_leave_the_next_request_unread_sends_plain_and_not_204) {
-  EXPECT_TRUE(answer_deadlines({.now_ms = 1400, .saturated = true}).needs_plain(due(1400, 1050)));
-  EXPECT_FALSE(answer_deadlines({.now_ms = 1100, .saturated = true}).needs_plain(due(1100, 1050)));
+  EXPECT_TRUE(answer_deadlines({.saturated = true}).needs_plain(due(1400, 1050)));
+  EXPECT_FALSE(answer_deadlines({.saturated = true}).needs_plain(due(1100, 1050)));
 }
 
-TEST(answer_deadlines, an_overloaded_machine_turns_to_plain_in_time_to_write_to_everyone) {
-  const answer_deadlines starved{.now_ms = 1010, .short_of_processor = true, .time_to_answer_ms = 400};
-  EXPECT_TRUE(starved.burst_too_slow());
+TEST(answer_deadlines, an_overloaded_machine_sends_plain_as_soon_as_a_wait_ends) {
+  const answer_deadlines starved{.short_of_processor = true, .time_to_answer_ms = 400};
   EXPECT_TRUE(starved.needs_plain(due(1010, 9000)));
-  EXPECT_EQ(starved.answer_from_ms(due(1010, 9000)), 1000 + tune::overload_deadline_ms() - 400);
+  EXPECT_EQ(starved.answer_from_ms(due(1010, 9000)), 9000);
   EXPECT_EQ(starved.answer_from_ms({.wait_ends_ms = 1300}), 1300);
 }
 

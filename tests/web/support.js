@@ -27,7 +27,6 @@ const PATIENT_TUNABLES = [
   "min_render_ms=2000",
   "old_work_ms=2000",
   "lease_timeout_ms=2000",
-  "retry_round_ms=2000",
   "abandoned_after_ms=10000",
   "late_track_ms=20000",
 ].join();

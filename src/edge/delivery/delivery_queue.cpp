@@ -21,13 +21,13 @@ void delivery_queue::burst_began() {
   defer_reading();
 }
 
-/// A slow loop needs all of a player's time-out for writing, and a long poll that has just been answered can
-/// wait. The few other requests cannot wait that long, so they are still read.
 millis delivery_queue::defer_left_ms() const {
-  const millis span_ms = load_.short_of_processor() ? tune::max_write_ms() : answer_within_ms;
-  return deferring_since_ms_ ? std::max<millis>(*deferring_since_ms_ + span_ms - clock_.now_ms(), 0) : 0;
+  return deferring_since_ms_ ? std::max<millis>(*deferring_since_ms_ + answer_within_ms - clock_.now_ms(), 0)
+                             : 0;
 }
 
+/// A long poll that has just been answered can wait for a slow loop. The few other requests cannot, so they
+/// are still read.
 void delivery_queue::defer_reading() {
   if (!has_work(lane::expired) && !writer_.in_burst()) {
     deferring_since_ms_.reset();
@@ -120,10 +120,9 @@ std::uint32_t delivery_queue::write_slice(lane first, lane last) {
       queue(from).pop_front();
       // A request is sorted into its lane only now, when its memory is about to be touched anyway.
       const std::optional<lane> proper = writer_.lane_of(next.request);
-      if (proper && from == lane::resident && *proper != from) {
+      if (proper == lane::behind && from == lane::resident) {
         // Newest first among those behind, so that some catch up. In turn, all of them would stay late.
-        std::deque<item>& to = queue(*proper);
-        to.insert(*proper == lane::behind ? to.begin() : to.end(), std::move(next));
+        queue(lane::behind).push_front(std::move(next));
       } else if (proper) {
         written += writer_.write(next) ? 1 : 0;
       }

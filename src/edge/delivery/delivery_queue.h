@@ -21,9 +21,8 @@ class delivery_queue {
   /// In the order in which they are written.
   enum class lane : std::uint8_t {
     resident,
-    displaced,  // after the residents, so that their arrival makes nobody else late
-    expired,    // `wait` has run out. A 204 costs the loop as much as a segment, and the link far less.
-    behind,     // already late, so it gets what is spare, and shares that with new connections
+    expired,  // `wait` has run out. A 204 costs the loop as much as a segment, and the link far less.
+    behind,   // already late, so it gets what is spare, and shares that with new connections
   };
   struct item {
     util::wait_id request = 0;
@@ -72,7 +71,7 @@ class delivery_queue {
   viewer_link& link_;
   load_controller& load_;
   writer& writer_;
-  std::array<std::deque<item>, 4> lanes_;
+  std::array<std::deque<item>, 3> lanes_;
   util::timer urgent_timer_;
   util::timer behind_timer_;
   millis counted_until_ms_ = 0;  // on the clock that leaves out stalls

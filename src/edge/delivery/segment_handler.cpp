@@ -26,7 +26,6 @@ segment_handler::segment_handler(const edge_context& edge, const render::render_
       cache_(rendering, *this),
       sender_(edge, load, stats),
       queue_(edge.clock, link, load, *this),
-      burst_timer_(edge.clock),
       started_ms_(edge.clock.now_ms()) {
   edge_.sessions.on_change([this](sessions::lease_id lease) { on_session_changed(lease); });
 }
@@ -152,12 +151,11 @@ void segment_handler::await_object(id which) {
   segment_request& request = *held_.find(which);
   viewer_slot& viewer = *request.viewer;
   request.now = step::await_object;
-  request.wants_plain = load_.plain_only() && !request.is_audio();
-  const auto variant = request.wants_plain
-                           ? std::nullopt
-                           : request.variant_for(edge_.sessions.last_known(viewer.lease).choice);
+  const bool wants_plain = load_.plain_only() && !request.is_audio();
+  const auto variant =
+      wants_plain ? std::nullopt : request.variant_for(edge_.sessions.last_known(viewer.lease).choice);
   request.variant = variant.value_or(combination{});
-  if (request.wants_plain || (!variant && request.segment_exists())) {
+  if (wants_plain || (!variant && request.segment_exists())) {
     cache_.get_plain(request.key(), which);
     return;
   }
@@ -207,9 +205,7 @@ std::optional<delivery_queue::lane> segment_handler::lane_of(id which) {
     request->now = request->now == step::await_object ? step::send : request->now;
     return delivery_queue::lane::behind;
   }
-  return request->viewer->place.displaced && request->has_wait && !request->pressed(edge_.clock.now_ms())
-             ? delivery_queue::lane::displaced
-             : delivery_queue::lane::resident;
+  return delivery_queue::lane::resident;
 }
 
 bool segment_handler::write(const delivery_queue::item& next) {
@@ -248,23 +244,6 @@ void segment_handler::finish(id which) {
     early_.remove({request.match->info.id(), request.number, request.part});
   }
   edge_.viewers.request_ended(*request.viewer);
-}
-
-/// Watches a burst, in case it turns out too slow to be left until the requests' waits end.
-void segment_handler::watch_burst() {
-  if (const answer_deadlines rules = deadlines(); rules.burst_too_slow()) {
-    for (const id which : held_.all()) {
-      const segment_request& request = *held_.find(which);
-      if (request.wants_plain) {
-        continue;
-      }
-      if (const auto waiting = request.waiting(rules.now_ms); rules.needs_plain(waiting)) {
-        held_.set_deadline(which, rules.answer_from_ms(waiting));
-      }
-    }
-  } else if (cache_.in_burst()) {
-    burst_timer_.once(tune::review_every_ms(), [this] { watch_burst(); });
-  }
 }
 
 /// A starved loop cannot afford one every few hundred milliseconds for everyone who is behind.
@@ -338,10 +317,6 @@ void segment_handler::on_wait_over(id which) {
     cache_.get_plain(request.key(), which);
     return;
   }
-  if (edge_.clock.now_ms() < request.wait_ends_ms) {
-    held_.set_deadline(which, request.wait_ends_ms);
-    return;
-  }
   request.viewer->told_to_retry = request.segment_exists();
   if (request.now == step::send) {
     load_.left_behind();
@@ -379,7 +354,6 @@ void segment_handler::match_changed(const feed::match& match) {
   cache_.match_changed(match);
   if (now_due > 0) {
     queue_.burst_began();
-    watch_burst();
   }
   if (match.info.ended_ms() != 0) {
     for_each_early([&](id which, const segment_request& request) {
@@ -425,7 +399,7 @@ millis segment_handler::time_to_answer_ms() const {
 }
 
 answer_deadlines segment_handler::deadlines() const {
-  return {edge_.clock.now_ms(), load_.short_of_processor(), time_to_answer_ms(), load_.saturated(),
+  return {load_.short_of_processor(), time_to_answer_ms(), load_.saturated(),
           load_.time_to_carry_ms(held_.size() - early_.count())};
 }
 

@@ -43,7 +43,6 @@ class segment_handler final : render::delivery_sink, delivery_queue::writer {
   void finish(id which);
 
   [[nodiscard]] answer_deadlines deadlines() const;
-  void watch_burst();
   [[nodiscard]] bool worth_a_204(const segment_request& request) const;
   void on_deadline(id which);
   void on_lease_timeout(id which);
@@ -71,7 +70,6 @@ class segment_handler final : render::delivery_sink, delivery_queue::writer {
   render::render_cache cache_;
   segment_sender sender_;
   delivery_queue queue_;
-  util::timer burst_timer_;
   millis started_ms_;
   prometheus::Counter& placed_elsewhere_ = redirect_counter("placement");
   prometheus::Counter& without_lease_ = redirect_counter("no_lease");

@@ -27,7 +27,6 @@ struct segment_request {
   std::uint16_t part = 0;  // counted from 1; 0 is the whole segment
   combination variant;     // what it waits for
   step now = step::await_object;
-  bool wants_plain = false;  // the machine was sending nothing else when it came
   bool has_wait = false;
   bool early = false;     // it came before the segment did
   std::uint8_t hops = 0;  // times that machines have redirected it for want of a lease

@@ -35,8 +35,7 @@ load_controller::load_controller(util::scheduler& clock, const cluster::map_view
 void load_controller::wrote(std::uint32_t responses, millis elapsed_ms) {
   write_ms_ += elapsed_ms;
   writes_.record(responses, elapsed_ms, viewers_.watching());
-  if (time_to_write_ms(viewers_.watching()) > answer_within_ms) {
-    slow_writes_until_ms_ = clock_.now_ms() + lasts_ms;
+  if (short_of_processor()) {
     limit_backlog();
   }
 }
@@ -133,13 +132,12 @@ millis load_controller::extra_silence_ms() const {
 }
 
 bool load_controller::short_of_processor() const {
-  return time_to_write_ms(viewers_.watching()) > answer_within_ms || clock_.now_ms() < slow_writes_until_ms_;
+  return time_to_write_ms(viewers_.watching()) > answer_within_ms;
 }
 
 bool load_controller::plain_only() const {
   return short_of_processor() &&
-         (time_to_write_ms(viewers_.watching()) > tune::overload_deadline_ms() || saturated() ||
-          (was_plain_only_ && busy_.share(segment_period_ms) > tune::max_busy_to_render()));
+         (time_to_write_ms(viewers_.watching()) > tune::plain_only_above_ms() || saturated());
 }
 
 bool load_controller::saturated() const {
@@ -180,7 +178,6 @@ placement::pressure load_controller::end_period() {
     limit_backlog();
   }
   served_ = viewers_.watching();
-  was_plain_only_ = plain_only();
   was_overfull_ = more_than_fit();
   report();
   return {.write_ms = std::exchange(write_ms_, 0), .late_ms = measured_ms_ + link_.window().queue_ms()};

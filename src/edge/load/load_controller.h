@@ -93,11 +93,9 @@ class load_controller {
   std::uint32_t served_ = 0;
   double share_after_loss_ = 1;
   double wanted_over_served_ = 1;  // bytes, while lower renditions stand in
-  bool was_plain_only_ = false;
   bool was_overfull_ = false;
   load_state reported_ = load_state::on_time;
 
-  millis slow_writes_until_ms_ = 0;
   millis sending_plain_until_ms_ = 0;
   millis backlog_limited_ms_ = 0;
 
