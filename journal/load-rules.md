@@ -87,4 +87,24 @@ together, with the link's wait for joins and the longer lease time-out. No case 
 
 A rule that changes nothing here may only lack its case. None has a machine that loses all its viewers, or slow composites on a full link, which is what
 the first two are for. The last three came from real starved hosts ([starved-edges](starved-edges.md)), where receipts and the kernel take processor
-that the simulator hardly counts. Run `starved.toml` before deleting those.
+that the simulator hardly counts.
+
+## What we deleted
+
+We deleted seven of that table's rules, from the grace for a segment that has not come to the memory of slow writes. The first two stay because no
+case tests them. `saturated` and `plain_only` stay because real hosts needed them, and the simulator leaves out the costs that they save.
+
+The tunables `retry_round_ms` and `max_busy_to_render` went too. `overload_deadline_ms` had a second use, as the threshold of `plain_only`, and is now
+`plain_only_above_ms`. A request is no longer answered with plain before its `wait` ends, unless the render deadline comes first.
+
+Every simulated case passed unchanged. We also starved three simulated edges with 1,800 viewers for 20 s, and then gave them 10 s to recover. These are
+the late segments, summed over two seeds, with 7480295's rules and then without the seven:
+
+| Times slower | Today's player | The first release's player |
+|---|---|---|
+| 30 | 0, 0. Plain falls from 7,199 to 4,871. | 23,489, 13,518 |
+| 60 | 0, 0 | 28,383, 27,669 |
+| 120 | 18,839, 18,811 | 34,365, 32,142 |
+| 200 | 26,397, 26,585 | 37,087, 35,969 |
+
+These runs say nothing of real hosts, where `starved.toml` is the check. Nor do they cover stock players, whose long waits the early deadline used to cut.
