@@ -532,15 +532,16 @@ All runs were on a shared host of 32 cores whose load was 25 to 90, one run each
 | e4f3013 | The same | 266 | **260 of 4,880** | **34 of 379** |
 | e4f3013 | On a bridge, over HTTPS | 262 | **391 of 4,819** | **12 of 455** |
 | ac558fb | Beyond them, two runs | 275, 285 | **448 of 5,120; 723 of 5,314** | **35 and 44 of 379** |
+| 85a349a | The same | 295 | **2,351 of 5,209** | **1 of 379,** and it had not caught up 33 s after relief |
 
 The first rig was wrong for a queue beyond the edges. A queue on the sending device tells TCP at once what it drops, so TCP counts no loss. The suite now queues on arrival. But a shaper on
 an edge's own host works as that first rig did, and no suite covers it.
 
 26. **A squeeze keeps few on time.** In each 2 s there were about 42 segments where 76 fit, 430 answers of 204, 230 requests that met silence and 310 new connections. It did not settle in 16 s.
-    On 8fb5473, 2,097 of 5,519 answers had not begun 450 ms after `wait`. Everyone had caught up 14 to 31 s after relief.
-27. **A crowd fills 78 to 94% of the network, where 57% is meant,** within its first 8 s. From 86% upward, video was late until the end.
+    On 8fb5473, 2,097 of 5,519 answers had not begun 450 ms after `wait`. Up to ac558fb, everyone had caught up 14 to 31 s after relief.
+27. **A crowd fills 78% or more of the network, where 57% is meant,** within its first 8 s. From 86% upward, video was late until the end.
 28. **An overlay that was given up stays plain at that edge.** A viewer asked for a segment from the starvation 10 s after relief, and got plain in 1 ms. cd23e78 does the same.
-29. **Plain can come a second late.** On a starved host, viewers got a 204 every 250 ms for 3 s, and then plain. It was one run in three.
+29. **Plain can come a second late.** On a starved host, viewers got a 204 every 250 ms for 3 s, and then plain. It was one run in four.
 
 The starved case was wrong twice. Each time, a control showed it.
 
@@ -551,6 +552,7 @@ The starved case was wrong twice. Each time, a control showed it.
 | The same at a `cost` of 1 | e4f3013 | 0 | 0 | Plain fits |
 | 40%, with one thread each, as the suite has it | cca4a4f | 0 | 796 | Only (28). cd23e78 had no late segment either |
 | The same, in two runs | ac558fb | **339**, and 0 | 1,040, and 894 | (29), and (28) |
+| The same | 85a349a | 0 | 957 | No violation |
 
 So an edge that is left with far fewer cores than it has threads sends late video, and not plain.
 
