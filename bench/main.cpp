@@ -26,14 +26,14 @@ struct row {
   double guess_a_core;
 };
 
-constexpr std::array<row, 8> rows{{{"touchline_https", 7000},
-                                   {"floor_https", 9500},
-                                   {"nginx_https", 1800},
-                                   {"touchline", 7500},
-                                   {"floor", 10'000},
-                                   {"nginx", 2100},
-                                   {"varnish", 1100},
-                                   {"nginx_static", 7000}}};
+constexpr std::array<row, 8> rows{{{"touchline_https", 5000},
+                                   {"floor_https", 6000},
+                                   {"nginx_https", 1600},
+                                   {"touchline", 5500},
+                                   {"floor", 7000},
+                                   {"nginx", 1700},
+                                   {"varnish", 900},
+                                   {"nginx_static", 6000}}};
 
 std::vector<std::string> row_names() {
   std::vector<std::string> names;

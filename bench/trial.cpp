@@ -11,29 +11,24 @@ namespace touchline::bench {
 namespace {
 
 constexpr std::size_t joins_a_core_second = 2000;
-/// The last quarter join slowly enough that their handshakes do not decide the figure for those who watch.
-constexpr std::size_t first_https_joins_a_core_second = 600;
-constexpr std::size_t last_https_joins_a_core_second = 150;
+/// Slow enough that the handshakes of those who join do not decide the figure for those who watch.
+constexpr std::size_t https_joins_a_core_second = 150;
+constexpr std::size_t min_ramp_s = 4;
 
 std::string scenario_text(const workload& load, const contender& server, std::size_t viewers,
                           std::size_t machines) {
-  const auto seconds_for = [&](std::size_t joins, std::size_t https_rate, std::size_t least_s) {
-    return std::max(least_s,
-                    joins / load.server_cores.size() / (server.https ? https_rate : joins_a_core_second));
-  };
-  const std::size_t most = viewers * 3 / 4;
-  const std::size_t most_s = seconds_for(most, first_https_joins_a_core_second, 3);
-  const std::size_t ramp_s = most_s + seconds_for(viewers - most, last_https_joins_a_core_second, 1);
+  const std::size_t join_rate = server.https ? https_joins_a_core_second : joins_a_core_second;
+  const std::size_t ramp_s = std::max(min_ramp_s, viewers / load.server_cores.size() / join_rate);
   const auto choices = [&](std::size_t count) { return server.one_combination ? 1 : count; };
   const publishing::match_settings& match = load.match;
   return fmt::format(
       "name = \"bench\"\nseed = {}\nduration_s = {}\n"
       "[network]\nsites = 1\nmachines_per_site = {}\ncapacity = {}\nhttps = {}\n"
       "[match]\nsegment_bytes = {}\ncost = {}\nparts = {}\nlanguages = {}\nstats = {}\nsponsors = {}\n"
-      "[audience]\nviewers = [[0, 0], [{}, {}], [{}, {}]]\nchoice_skew = {:.2f}\n",
+      "[audience]\nviewers = [[0, 0], [{}, {}]]\nchoice_skew = {:.2f}\n",
       match.seed, ramp_s + load.peak_s, machines, viewers * 21 / 20 / machines + 10, server.https,
       match.max_segment_bytes, match.cost, match.parts, choices(match.languages), choices(match.stats),
-      choices(match.sponsors), most_s, most, ramp_s, viewers, load.choice_skew);
+      choices(match.sponsors), ramp_s, viewers, load.choice_skew);
 }
 
 std::string why_unusable(const util::json& report, std::size_t viewers) {
