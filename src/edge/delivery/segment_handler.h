@@ -38,29 +38,31 @@ class segment_handler final : render::delivery_sink, delivery_queue::writer {
   void advance(id which);
   void await_lease(id which);
   void await_object(id which);
-  void send(id which, const render::delivery& ready);
   void refuse_cut_off(id which);
   void finish(id which);
 
+  // segment_handler_writes.cpp: from the cache, through the delivery queue, to the viewer.
+  [[nodiscard]] bool waiting(id which) const override { return held_.parked(which); }
+  [[nodiscard]] bool overloaded() const override { return load_.short_of_processor(); }
+  void deliver(const render::object_key& key, render::delivery ready) override;
+  [[nodiscard]] bool in_burst() const override { return cache_.in_burst(); }
+  void preload(std::span<const id> next) override;
+  std::optional<delivery_queue::lane> lane_of(id which) override;
+  bool write(const delivery_queue::item& next) override;
+  void send(id which, const render::delivery& ready);
+
+  // segment_handler_deadlines.cpp: requests whose `wait`, or whose time for a lease, has run out.
+  [[nodiscard]] millis time_to_answer_ms() const override;
   [[nodiscard]] answer_deadlines deadlines() const;
   [[nodiscard]] bool worth_a_204(const segment_request& request) const;
   void on_deadline(id which);
   void on_lease_timeout(id which);
   void on_wait_over(id which);
+
+  // segment_handler_changes.cpp: held requests whose session, match, feed or place has changed.
   void on_session_changed(sessions::lease_id lease);
   /// Every request for a segment that does not exist yet. `visit` may finish it.
   void for_each_early(absl::FunctionRef<void(id, const segment_request&)> visit);
-
-  // For the cache.
-  [[nodiscard]] bool waiting(id which) const override { return held_.parked(which); }
-  void deliver(const render::object_key& key, render::delivery ready) override;
-  [[nodiscard]] millis time_to_answer_ms() const override;
-  [[nodiscard]] bool overloaded() const override { return load_.short_of_processor(); }
-  // For the delivery queue.
-  void preload(std::span<const id> next) override;
-  std::optional<delivery_queue::lane> lane_of(id which) override;
-  bool write(const delivery_queue::item& next) override;
-  [[nodiscard]] bool in_burst() const override { return cache_.in_burst(); }
 
   edge_context edge_;
   load_controller& load_;

@@ -1,0 +1,71 @@
+#include <fmt/format.h>
+
+#include "edge/delivery/availability.h"
+#include "edge/delivery/segment_handler.h"
+
+namespace touchline::edge {
+
+void segment_handler::on_session_changed(sessions::lease_id lease) {
+  viewer_slot* viewer = edge_.viewers.find_by_lease(lease);
+  if (viewer == nullptr) {
+    return;
+  }
+  viewer->place.choice = edge_.sessions.last_known(lease).choice;
+  const segment_request* request = held_.find(viewer->newest_request);
+  const bool ended = edge_.sessions.ended(lease);
+  if (request != nullptr && (ended || (!request->segment_exists() &&
+                                       request->variant_for(viewer->place.choice) != request->variant))) {
+    advance(viewer->newest_request);
+  } else if (ended) {
+    edge_.viewers.release(*viewer);
+  }
+}
+
+void segment_handler::match_changed(const feed::match& match) {
+  const std::size_t now_due = early_.release([&match](early_requests::wanted key) {
+    return key.match == match.info.id() && match.has_come(key.number, key.part);
+  });
+  cache_.match_changed(match);
+  if (now_due > 0) {
+    queue_.burst_began();
+  }
+  if (match.info.ended_ms() != 0) {
+    for_each_early([&](id which, const segment_request& request) {
+      if (request.match == &match && request.number >= match.info.segment_count()) {
+        refuse(request.reply, availability::after_the_end, match);
+        finish(which);
+      }
+    });
+  }
+}
+
+void segment_handler::feed_changed() {
+  if (edge_.outage.cut_off()) {
+    for_each_early([this](id which, const segment_request& /*request*/) { refuse_cut_off(which); });
+  }
+}
+
+void segment_handler::for_each_early(absl::FunctionRef<void(id, const segment_request&)> visit) {
+  for (const id which : held_.all()) {
+    if (const segment_request& request = *held_.find(which); !request.segment_exists()) {
+      visit(which, request);
+    }
+  }
+}
+
+void segment_handler::redirect_now(viewer_slot& viewer) {
+  const id which = viewer.newest_request;
+  const segment_request* request = held_.find(which);
+  if (request == nullptr || request->segment_exists() || !viewer.moving_to ||
+      !edge_.view.knows(*viewer.moving_to)) {
+    return;
+  }
+  const millis left_ms = std::max<millis>(request->wait_ends_ms - edge_.clock.now_ms(), 0);
+  placed_elsewhere_.Increment();
+  admission_.redirect(request->reply, viewer.place.session, *viewer.moving_to, request->track,
+                      request->number,
+                      with_part(request->part, request->has_wait ? fmt::format("wait={}", left_ms) : ""));
+  finish(which);
+}
+
+}  // namespace touchline::edge

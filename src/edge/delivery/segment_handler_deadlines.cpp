@@ -1,0 +1,108 @@
+#include <fmt/format.h>
+
+#include "edge/delivery/segment_handler.h"
+#include "util/log.h"
+
+namespace touchline::edge {
+namespace {
+
+// After a start, replicas are still finding each other, and it is too soon to give up on preferences.
+constexpr millis starting_ms = 10'000;
+
+}  // namespace
+
+millis segment_handler::time_to_answer_ms() const {
+  return load_.time_to_write_ms(held_.size() - early_.count());
+}
+
+answer_deadlines segment_handler::deadlines() const {
+  return {load_.short_of_processor(), time_to_answer_ms(), load_.saturated(),
+          load_.time_to_carry_ms(held_.size() - early_.count())};
+}
+
+/// A starved loop cannot afford one every few hundred milliseconds for everyone who is behind.
+bool segment_handler::worth_a_204(const segment_request& request) const {
+  return request.now != step::send || !load_.short_of_processor() ||
+         request.wait_ends_ms - request.arrived_ms > 2 * segment_period_ms;
+}
+
+void segment_handler::on_deadline(id which) {
+  const segment_request& request = *held_.find(which);
+  const millis now_ms = edge_.clock.now_ms();
+  millis until_ms = deadlines().answer_from_ms(request.waiting(now_ms));
+  if (request.now == step::await_lease) {
+    // What makes this machine slow also delays its replicas' answers, and they would do no better.
+    const millis timeout_ms = request.viewer->lease_wanted_ms + tune::lease_timeout_ms() +
+                              (load_.state() == load_state::on_time ? 0 : load_.delay_ms());
+    if (edge_.sessions.leased(request.viewer->lease, now_ms + request.lease_margin_ms()) ||
+        edge_.sessions.ended(request.viewer->lease)) {
+      advance(which);
+    } else if (now_ms >= timeout_ms || edge_.outage.cut_off()) {
+      on_lease_timeout(which);
+    } else {
+      until_ms = std::min(until_ms, timeout_ms);
+    }
+  }
+  if (!held_.parked(which) || !worth_a_204(request)) {
+    return;
+  }
+  if (now_ms < until_ms) {
+    held_.set_deadline(which, until_ms);
+  } else {
+    queue_.add_expired(which);
+  }
+}
+
+void segment_handler::on_lease_timeout(id which) {
+  const segment_request& request = *held_.find(which);
+  const session_claims session = request.viewer->place.session;
+  if (edge_.outage.cut_off()) {
+    refuse_cut_off(which);
+    return;
+  }
+  // A viewer at the live edge now needs video more than another try. Much later it is behind anyway.
+  const millis age_ms = request.age_ms(edge_.clock.now_ms());
+  const bool no_time =
+      age_ms > tune::render_deadline_ms() - tune::lease_timeout_ms() && age_ms < 2 * segment_period_ms;
+  const auto other =
+      request.hops < max_hops && !no_time ? edge_.placement.alternative(session) : std::nullopt;
+  if (other && edge_.view.knows(*other)) {
+    without_lease_.Increment();
+    admission_.redirect(request.reply, session, *other, request.track, request.number,
+                        with_part(request.part, fmt::format("hops={}", request.hops + 1)));
+    finish(which);
+  } else if (edge_.clock.now_ms() - started_ms_ < starting_ms) {
+    refuse_cut_off(which);
+  } else {
+    log::warn("serving without preferences, as no majority of replicas answers",
+              {{"shard", session.session.shard}});
+    request.viewer->quorum_lost = true;
+    await_lease(which);
+  }
+}
+
+void segment_handler::on_wait_over(id which) {
+  segment_request& request = *held_.find(which);
+  if (!worth_a_204(request)) {
+    return;
+  }
+  if (deadlines().needs_plain(request.waiting(edge_.clock.now_ms()))) {
+    cache_.give_up(request.key());
+    cache_.get_plain(request.key(), which);
+    return;
+  }
+  request.viewer->told_to_retry = request.segment_exists();
+  if (request.now == step::send) {
+    load_.left_behind();
+  }
+  if (request.has_wait) {
+    sender_.send_nothing_yet(request.reply, *request.viewer, *request.match, request.number);
+  } else {
+    request.reply.problem(503,
+                          "That segment has not come yet. Ask again, or add 'wait' to be told 204 instead.",
+                          "Retry-After: 1\r\n");
+  }
+  finish(which);
+}
+
+}  // namespace touchline::edge

@@ -1,0 +1,70 @@
+#include "edge/delivery/segment_handler.h"
+#include "util/prefetch.h"
+
+namespace touchline::edge {
+
+void segment_handler::deliver(const render::object_key& key, render::delivery ready) {
+  // A player that does not long-poll allows a response little time, and one that asked late has little left.
+  const segment_request* first = ready.waiters.empty() ? nullptr : held_.find(ready.waiters[0]);
+  const bool prompt = first != nullptr && !first->early &&
+                      (first->has_wait ? first->pressed(edge_.clock.now_ms()) : ready.waiters.size() == 1);
+  queue_.add(key.variant, std::move(ready), prompt);
+}
+
+/// A response needs its request, viewer, connection and lease, which have left the processor's caches since
+/// the request came. Reading one kind at a time, for many requests, lets those misses overlap.
+void segment_handler::preload(std::span<const id> next) {
+  absl::InlinedVector<const segment_request*, delivery_queue::preload_count> requests;
+  for (const id which : next) {
+    if (const segment_request* request = held_.find(which)) {
+      util::prefetch(*requests.emplace_back(request));
+    }
+  }
+  for (const segment_request* request : requests) {
+    util::prefetch(*request->viewer);
+  }
+  for (const segment_request* request : requests) {
+    request->reply.prefetch();
+  }
+  for (const segment_request* request : requests) {
+    static_cast<void>(edge_.sessions.leased(request->viewer->lease, 0));
+  }
+}
+
+std::optional<delivery_queue::lane> segment_handler::lane_of(id which) {
+  segment_request* request = held_.find(which);
+  if (request == nullptr) {
+    return std::nullopt;
+  }
+  if (request->lost(edge_.clock.now_ms())) {
+    request->now = request->now == step::await_object ? step::send : request->now;
+    return delivery_queue::lane::behind;
+  }
+  return delivery_queue::lane::resident;
+}
+
+bool segment_handler::write(const delivery_queue::item& next) {
+  const segment_request& request = *held_.find(next.request);
+  if (!next.ready) {
+    on_wait_over(next.request);
+  } else if (request.now == step::await_lease || request.variant != next.requested) {
+    return false;
+  } else if (next.ready->variant && request.part == 0 && !request.is_audio() && load_.plain_only()) {
+    cache_.get_plain(request.key(), next.request);  // the overlay is made, but its receipt would cost more
+  } else {
+    send(next.request, *next.ready);
+  }
+  return !held_.parked(next.request);
+}
+
+void segment_handler::send(id which, const render::delivery& ready) {
+  const segment_request& request = *held_.find(which);
+  if (sender_.send(request, ready)) {
+    finish(which);
+  } else {
+    held_.set_deadline(which, request.wait_ends_ms);
+    advance(which);
+  }
+}
+
+}  // namespace touchline::edge
