@@ -94,7 +94,7 @@ int main(int count, char** values) {
   util::write_file(folder / "ca", authority.certificate);
   util::write_file(folder / "certificate", issued.certificate);
   util::write_file(folder / "key", issued.key);
-  const io::tls_server serving(folder / "certificate", folder / "key", "");
+  const io::tls_server serving(folder / "certificate", folder / "key", nullptr);
   const io::tls_client calling(folder / "ca", "", "");
   std::filesystem::remove_all(folder);
 

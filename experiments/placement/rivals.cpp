@@ -82,7 +82,9 @@ class rival final : public placement::placement_service {
   std::optional<node_id> alternative(const session_claims& session) override {
     return failover_.next_replica(session.session);
   }
+  std::optional<node_id> relief(const session_claims& /*session*/) override { return std::nullopt; }
   [[nodiscard]] std::uint32_t capacity() const override { return admission_.bounds().capacity(); }
+  [[nodiscard]] std::uint32_t limit() const override { return capacity(); }
   [[nodiscard]] std::uint32_t bound() const override { return capacity(); }
 
  private:
