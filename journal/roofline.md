@@ -60,6 +60,41 @@ Earlier trials, on Zen 5, that were not worth keeping:
 | io_uring; a loop for each core | 0 | 0 | |
 | One streamed response, and no receipts, in the lean server | 0 | −3 µs | It is another protocol. |
 
+## All together, against the earlier releases
+
+f7ee301, which also has the new load controller and standbys over plain HTTP, on Zen 3 VMs with 32 vCPUs.
+
+| `bench/viewer_cost.py`, both at once, three runs | cd23e78 | f7ee301 |
+|---|---|---|
+| 9,000 an edge: burst, µs | 61, 51, and once over 1% never came | 44, 36, 36 |
+| Period, µs | 137, 114, 93 | 67, 56, 55 |
+| Connections a viewer | 3.7, 3.5, 3.4 | 2.1, 2.1, 2.0 |
+| Memory, MiB | 303, 303, 315 | 148, 145, 149 |
+| A join, µs | 1,379, 1,481, 1,622 | 1,906, 1,910, 1,781 |
+| 1 MB segments, 300 an edge, Gbit/s a core | 5.1, 5.5, 5.7; over 1% never came | 6.5, 7.0, 7.2 |
+
+At 9,000 cd23e78 is in the standby trap, and its period has those handshakes in it. The script takes the period's cost out of the join's, so that makes its join look cheaper too.
+The runs at 1,200 gave the load generator only two cores. Five of the six refused joins and had violations, on both builds, so they are left out.
+
+| Headline on 12 cores, in turn, ms | 71f4d75 | cd23e78 | f7ee301 |
+|---|---|---|---|
+| Plain HTTP, 60,000 viewers | 417, 442, 394 | 273, 237, 265 | 299, 263, 282 |
+| HTTPS, 45,000 and 51,000 viewers, one run each | Its rehearsal has no HTTPS | 269 and 286 | 244 and 271 |
+
+**Over plain HTTP the new build is 6 to 11% slower than cd23e78.** Each ran its own benchmark, so only the new one had an MTU of 1,500. It also has standbys there now, and the send window. Which of the three it is was not found.
+
+| Search on f7ee301 | Viewers: headline in ms |
+|---|---|
+| Touchline Edge, plain | 90,000: 373; 68,766: 342; 57,305: 318; **54,211: 286**; 51,358: 270 |
+| Lean server, plain | 76,617: 320; **72,281: 294** |
+| Lean server, HTTPS | 61,942: 316; **58,436: 298**; 55,129: 278. A viewer took 21 µs in the burst and 28 in all. |
+| nginx, 100 ms lock, plain | **16,141: 275**, where the search was stopped |
+| nginx, 100 ms lock, HTTPS | 16,558: 304; **15,621: 295** |
+
+**A wrong guess.** To bring `make bench` under 15 minutes, we let three quarters of the HTTPS viewers join at 600 a second for each core. On Zen 3 those handshakes alone fill a core, and the search
+ended at 21,000 viewers. At 84,000 there were 4,927 late segments, so that storm of joins broke promise 4, with the load generator 216 ms behind too. The rate is 150 again. The HTTPS figures of nginx and the lean
+server are from the quick joins; they make one handshake a viewer and not three. The whole benchmark has not been timed since, and its trials add up to about 20 minutes.
+
 ## What is left
 
 `perf` on the edges, with direct records and before the other changes. It was a Zen 3 VM whose cores waited a tenth of the time for their host, so read the shares and not the sums.
