@@ -48,3 +48,16 @@ and a "stay" with a wait is not checked again.
 
 cd23e78's module also passes the seven cases of `tests/web/player.test.js` against these edges, with video encoded beforehand. With the live encoder
 on a busy host three failed. Traces of two of those cases showed the encoder at as little as half speed, and each live segment delivered within about 120 ms of its arrival.
+
+## Why the live encoder fell behind
+
+When two of those cases failed again, we suspected the new patience. Traces showed no `Touchline-Wait`, and a fallback asked within 130 ms of the fault.
+Segments came 2.3 to 2.8 s apart, before the fault too. The feed's ffmpeg used 2.4 cores, nearly all in the scaler, which by default has a thread for each core.
+Scaling 4 s of 720p, with a change of colour matrix, took 9.2 s of processor time with 32 cores' threads and 0.7 s with one (one run each).
+
+The feed now has one filter thread. The tests are unchanged. Three runs each of the two cases, at once:
+
+| | Load average on 32 cores | Latest segment |
+|---|---|---|
+| A thread for each core | About 80 | 3.2 to 8.1 s |
+| One thread | About 60 | 137 to 191 ms |

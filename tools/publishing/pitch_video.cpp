@@ -25,13 +25,14 @@ constexpr int frames_ahead = 5;
 constexpr const char* encoder_died =
     "ffmpeg stopped making the pitch's video; it needs to be built with libx264";
 
+/// The scaler has one thread: when it converts the colour matrix, each further thread only adds work.
 std::vector<std::string> encoder_command(const pitch_picture& picture, bool takes_bands, int frames_a_part) {
   const std::string encoding =
       takes_bands ? absl::StrJoin(pixels::base_encoding_for(picture.height()).arguments(), " ") + " -crf 28"
                   : "-c:v libx264 -threads 1 -preset veryfast -crf 36";
   return absl::StrSplit(
-      fmt::format("ffmpeg -loglevel error -probesize 32 -f rawvideo -pixel_format yuv420p -video_size {}x{} "
-                  "-framerate {} -i pipe:0 {} -tune zerolatency -g {} -sc_threshold 0 "
+      fmt::format("ffmpeg -loglevel error -filter_threads 1 -probesize 32 -f rawvideo -pixel_format yuv420p "
+                  "-video_size {}x{} -framerate {} -i pipe:0 {} -tune zerolatency -g {} -sc_threshold 0 "
                   "-movflags frag_keyframe+empty_moov+default_base_moof+skip_trailer "
                   "-frag_duration {} -flush_packets 1 -f mp4 pipe:1",
                   picture.width(), picture.height(), 1000 / frame_ms, encoding, frames_a_segment,
