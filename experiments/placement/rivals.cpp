@@ -64,8 +64,8 @@ class rival final : public placement::placement_service {
     return urls;
   }
 
-  std::optional<node_id> redirect_unplaced(const session_claims& session,
-                                           std::optional<site_id> /*avoids*/) override {
+  std::optional<node_id> redirect_unplaced(const session_claims& session, std::optional<site_id> /*avoids*/,
+                                           bool /*redirected*/) override {
     if (which_ != design::ring_bounded || machine_.viewer_count() < capacity()) {
       return std::nullopt;
     }

@@ -27,6 +27,10 @@ number tolerated_loss(
     {"tolerated_loss", 0.01, "of responses", 0.0001, 1,
      "With less, such a burst's window grows faster again. A short burst tolerates a quarter."});
 
+number max_idle_loss(
+    {"max_idle_loss", 0.04, "of responses", 0, 1,
+     "The most loss that is blamed on viewers' own links. More means a network that others fill."});
+
 constexpr double samples_averaged = 128;
 constexpr double losses_averaged = 1024;
 /// Less than a response, which is then paced as if it took several round trips.
@@ -50,6 +54,10 @@ bool link_model::average::settled() const {
 
 double link_model::empty_trip_ms() const {
   return std::max(trip_ms_.mean + idle_delay_ms_.mean, min_trip_ms);
+}
+
+double link_model::usual_loss() const {
+  return std::min(idle_loss_.mean, max_idle_loss());
 }
 
 double link_model::target_ms() const {
@@ -99,7 +107,7 @@ double link_model::note_missing(const probe& sent, double missing) {
       std::min(2 * sent.stands_for / std::max({in_use(sent), sent.ahead, min_window}), 0.25);
   missing_ += (missing - missing_) * weight;
   // The usual share counts twice, as the mean of a rare event is rough. Then three standard deviations.
-  return missing_ - (2 * idle_loss_.mean) - (3 * std::sqrt(idle_loss_.mean * weight / 2));
+  return missing_ - (2 * usual_loss()) - (3 * std::sqrt(usual_loss() * weight / 2));
 }
 
 void link_model::arrived(const probe& sent, millis trip_ms, millis delay_ms) {
@@ -135,7 +143,7 @@ void link_model::grow(const probe& sent, double error) {
   const double rise = (window_rise() * error) + (window_rise_if_empty() * emptiness);
   // A loss takes five round trips to hear of, so a link that drops packets is approached slowly.
   const double pressed = (1 + (3 * pressure())) / 4;
-  const double loss = std::min(loss_ / ((tolerated_loss() * pressed) + idle_loss_.mean), 1.0);
+  const double loss = std::min(loss_ / ((tolerated_loss() * pressed) + usual_loss()), 1.0);
   const double cautious = window_rise_at_loss() * std::sqrt(pressed);
   window_ += std::min(sent.stands_for, window_ / 2) * rise / std::max(rise * loss * loss / cautious, 1.0);
 }

@@ -10,10 +10,9 @@
 //
 // - It grows only while responses wait for it.
 // - The longer a burst takes, the more queue and loss it puts up with. So servers on one link finish
-// together.
-// - Delay and loss count only beyond what responses meet while this server is idle. So it neither gives way
-// to
-//   other people's downloads, nor blames itself for viewers' radio links.
+//   together.
+// - Delay, and a little loss, count only beyond what responses meet while this server is idle. So it neither
+//   gives way to other people's downloads, nor blames itself for viewers' radio links.
 #pragma once
 
 #include <array>
@@ -76,6 +75,7 @@ class link_model {
   };
 
   [[nodiscard]] double empty_trip_ms() const;
+  [[nodiscard]] double usual_loss() const;
   /// How many periods a burst takes at this pace.
   [[nodiscard]] double pressure() const { return needed_pace_ / pace(); }
   [[nodiscard]] double target_ms() const;

@@ -5,9 +5,8 @@
 // would cost a tenth as much as the writes. So some dozens of responses in each window are probed, and
 // link_model learns from those.
 //
-// - Bytes are in flight until a response that was sent after them is heard of, or is long overdue. So a slow
-// or
-//   silent client holds up nobody.
+// - Bytes are in flight until a response that was sent after them is heard of, or is long overdue. So a
+//   slow or silent client holds up nobody.
 // - Delays err short, so a stall of this process is not blamed on the network.
 #pragma once
 

@@ -130,7 +130,7 @@ void declare_new_cluster_options(CLI::App& app, init_options& options, CLI::Opti
            app.add_option("--capacity", file.capacity, "Viewers that one edge admits (what its cores allow)"),
            app.add_option("--threads", file.threads, "Threads of one edge (its share of the host's cores)"),
            app.add_option("--burst-mbit-s", file.burst_mbit_s,
-                          "Paces an edge's burst of segments (no pacing)"),
+                          "Caps the pace of an edge's responses (it finds its own)"),
            app.add_option("--data-dir", file.data_dir,
                           "Where every host stores data (data, beside the settings)"),
            app.add_option("--listen", file.listen,

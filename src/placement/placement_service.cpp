@@ -77,13 +77,13 @@ class bounded_placement final : public placement_service {
     return route_for_player(map_, session.session, machine);
   }
 
-  std::optional<node_id> redirect_unplaced(const session_claims& session,
-                                           std::optional<site_id> avoids) override {
+  std::optional<node_id> redirect_unplaced(const session_claims& session, std::optional<site_id> avoids,
+                                           bool redirected) override {
     const cluster::node_state state = map_.node(map_.self()).state();
     std::optional<node_id> to;
     if (state == cluster::draining || state == cluster::removed) {
       to = failover_.successor(session.session);
-    } else if (machine_.viewer_count() >= tune::reserve_factor() * limit()) {
+    } else if (!redirected && machine_.viewer_count() >= tune::reserve_factor() * limit()) {
       to = failover_.overflow(session.session, avoids, need::slot);
     }
     if (to && failover_.may_redirect(session.session)) {

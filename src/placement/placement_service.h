@@ -92,8 +92,10 @@ class placement_service {
   [[nodiscard]] virtual std::vector<node_id> route(const session_claims& session, node_id machine) const = 0;
 
   /// A viewer has turned up with no place. Nothing means serve it here; else redirect it to that machine.
+  /// Hints of room can be wrong everywhere at once, so one who was `redirected` here is sent on only by a
+  /// drain.
   virtual std::optional<node_id> redirect_unplaced(const session_claims& session,
-                                                   std::optional<site_id> avoids) = 0;
+                                                   std::optional<site_id> avoids, bool redirected) = 0;
   /// Where to send a viewer whom this machine cannot serve rightly just now, if anywhere.
   virtual std::optional<node_id> alternative(const session_claims& session) = 0;
 

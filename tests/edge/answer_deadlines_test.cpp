@@ -26,6 +26,11 @@ TEST(answer_deadlines, a_loop_that_would_leave_the_next_request_unread_sends_pla
   EXPECT_FALSE(answer_deadlines({.saturated = true}).needs_plain(due(1100, 1050)));
 }
 
+TEST(answer_deadlines, a_204_never_takes_a_viewer_past_the_promise) {
+  EXPECT_TRUE(answer_deadlines({}).needs_plain(due(2900, 2850)));
+  EXPECT_FALSE(answer_deadlines({}).needs_plain(due(9000, 8950)));  // one who is far behind may as well wait
+}
+
 TEST(answer_deadlines, an_overloaded_machine_sends_plain_as_soon_as_a_wait_ends) {
   const answer_deadlines starved{.short_of_processor = true, .time_to_answer_ms = 400};
   EXPECT_TRUE(starved.needs_plain(due(1010, 9000)));

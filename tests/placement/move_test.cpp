@@ -244,10 +244,24 @@ TEST(redirects, end_when_two_machines_each_think_only_itself_drained) {
   }
   int hops = 0;
   for (std::optional<node_id> at = 0; at && hops < 100; ++hops) {
-    at = day.sites[*at].service->redirect_unplaced(day.audience.viewers.front().session, std::nullopt);
+    at = day.sites[*at].service->redirect_unplaced(day.audience.viewers.front().session, std::nullopt,
+                                                   hops > 0);
   }
   EXPECT_GT(hops, 1);
   EXPECT_LE(hops, 7);
+}
+
+TEST(redirects, for_want_of_room_end_after_one) {
+  match_day day({.sites = 1, .machines = 2});
+  day.fill(1);
+  session_claims session = day.audience.viewers.front().session;
+  while (day.sites[0].viewer_count() < 2 * day.sites[0].service->limit()) {
+    ++session.session.random_low;
+    day.sites[0].reserve({.session = session, .choice = session.first_choice}, false);
+  }
+  ++session.session.random_low;
+  EXPECT_EQ(day.sites[0].service->redirect_unplaced(session, std::nullopt, false), 1);
+  EXPECT_EQ(day.sites[0].service->redirect_unplaced(session, std::nullopt, true), std::nullopt);
 }
 
 TEST(redirects, try_every_replica_and_then_end_when_none_can_serve) {

@@ -71,7 +71,7 @@ struct node_settings {
   std::uint32_t threads = 1;       // never 0
   double cores = 1;                // this edge's share of its host, which may be a fraction of one
   std::vector<int> pinned_to;      // cores; empty for wherever the kernel puts it
-  std::uint32_t burst_mbit_s = 0;  // 0: bursts are not paced
+  std::uint32_t burst_mbit_s = 0;  // 0: only the send window paces
   bool emulate_distance = false;   // delay messages between sites by half their round trip
 };
 

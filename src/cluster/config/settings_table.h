@@ -33,7 +33,7 @@ constexpr auto top_settings = std::to_array<setting<settings_file>>({
     {"pin_edges", &settings_file::pin_edges, "",
      "Keeps each edge to its own share of the host's cores. Quicker if each has a whole core to itself."},
     {"burst_mbit_s", &settings_file::burst_mbit_s, "Mbit/s",
-     "Paces an edge's burst of segments: about 80% of its share of the link. 0 does not pace."},
+     "Caps the pace of an edge's responses. With 0 the edge finds the pace by itself."},
     {"https", &settings_file::https, "",
      "Nodes with no certificate_file serve HTTPS under the cluster's own authority, keys/ca.pem."},
     {"certificate_file", &settings_file::certificate_file, "path",

@@ -73,7 +73,8 @@ bool segment_admission::hold_hedge(const session_request& request,
   return true;
 }
 
-viewer_slot* segment_admission::admit(const session_request& request, segment_number number) {
+viewer_slot* segment_admission::admit(const session_request& request, segment_number number,
+                                      bool redirected) {
   viewer_slot* viewer = edge_.viewers.find(request.session.session);
   std::optional<node_id> elsewhere;
   node_id previous = 0;
@@ -83,15 +84,19 @@ viewer_slot* segment_admission::admit(const session_request& request, segment_nu
     if (const site_id site = edge_.view.node(previous).site(); site != edge_.view.own_site()) {
       avoids = site;
     }
-    elsewhere = edge_.placement.redirect_unplaced(request.session, avoids);
-  } else if (viewer->place.movable && !viewer->moving_to && load_.overfull()) {
+    elsewhere = edge_.placement.redirect_unplaced(request.session, avoids, redirected);
+  } else if (viewer->place.movable && !viewer->moving_to && !redirected && load_.overfull()) {
     elsewhere = edge_.placement.relief(request.session);
   } else if (number >= request.match.next() || !viewer->place.movable) {  // a move waits for the live edge
     elsewhere = viewer->moving_to;
   }
   if (elsewhere && edge_.view.knows(*elsewhere)) {
     placed_elsewhere_.Increment();
-    redirect(request.reply, request.session, *elsewhere, request.track, number, request.http.query);
+    // A move has a place reserved, and a stock player asks with no query. The rest go by hints.
+    const std::string_view query = request.http.query;
+    const bool counts = !redirected && !query.empty() && (viewer == nullptr || !viewer->moving_to);
+    redirect(request.reply, request.session, *elsewhere, request.track, number,
+             counts ? fmt::format("{}&hops=1", query) : std::string(query));
     return nullptr;
   }
   if (viewer == nullptr) {

@@ -29,7 +29,7 @@ struct segment_request {
   step now = step::await_object;
   bool has_wait = false;
   bool early = false;     // it came before the segment did
-  std::uint8_t hops = 0;  // times that machines have redirected it for want of a lease
+  std::uint8_t hops = 0;  // times that machines have redirected it, for want of a lease or of room
 
   [[nodiscard]] bool segment_exists() const { return match->has_come(number, part); }
   [[nodiscard]] std::shared_ptr<const feed::held_seal> seal() const {

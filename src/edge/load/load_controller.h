@@ -1,9 +1,8 @@
 // How this machine is coping, for all matches together, and what follows from that. docs/overload.md is the
 // same for operators.
 //
-//   signal  the delay from a base's arrival until the slowest 1% of viewers have it: as measured, or as the
-//   cost
-//           of a viewer to the loop and to the network predicts, whichever is longer
+//   signal  the delay from a base's arrival until the slowest 1% of viewers have it: as measured, or as a
+//           viewer's cost to the loop and to the network predicts, whichever is longer
 //   limit   the viewers that the loop can write to and the network can carry, with room for lost sites
 //   state   on time, slow, or full at the limit
 //
