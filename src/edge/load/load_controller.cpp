@@ -149,7 +149,8 @@ bool load_controller::joins_must_wait() const {
   constexpr double mostly = 0.75;
   return (time_to_write_ms(viewers_.arriving()) > tune::arrivals_ms() &&
           busy_.share(tune::join_wait_ms() / 2) > mostly) ||
-         time_to_carry_ms(viewers_.arriving()) + link_.window().queue_ms() > on_time_ms;
+         time_to_carry_ms(viewers_.arriving()) > on_time_ms ||
+         link_.window().queue_ms() > segment_period_ms / 2;
 }
 
 millis load_controller::slowest_percent_ms() const {

@@ -62,7 +62,7 @@ class load_controller {
   [[nodiscard]] bool plain_only() const;
   /// The loop has hardly been idle for a whole period. A burst alone can fill any shorter span.
   [[nodiscard]] bool saturated() const;
-  /// Those who have just joined are so many that more would give up before they were served.
+  /// More who joined would give up before they were served: too many have just joined, or most is being lost.
   [[nodiscard]] bool joins_must_wait() const;
 
  private:

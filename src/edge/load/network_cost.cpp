@@ -4,11 +4,14 @@
 #include <cmath>
 #include <utility>
 
+#include "model/tunables.h"
+
 namespace touchline::edge {
 namespace {
 
-/// A shorter wait spans too few round trips to give a speed.
-constexpr double min_waited_ms = 100;
+/// A shorter wait gives no speed. It is mostly for what left before the window shut, and is far from any
+/// limit.
+constexpr double min_waited_ms = on_time_ms;
 constexpr double max_drain_factor = 1.5;
 
 }  // namespace
