@@ -64,6 +64,40 @@ its end. That run left no trace. The redirect ring is the suspect.
 | `tolerated_loss` 0.03 in place of 0.01 | No clear difference in 20 runs of each. The simulated short queue then loses 2 to 5% of its segments. |
 | `pressed_queue_ms` 36 and 50 in place of 26 | Fewer late in `surge` (at most 48, at 50), and more admitted in `downloads`, but 14,036 late in one of those runs. The simulated link's tests fail. |
 
+## After the last change
+
+A test then showed that one short wait gave a link's speed five times too low, and refused joins on a link a quarter full. A speed now takes 300 ms of waiting.
+On that code (d9d7861), on VMs of 8 vCPUs, seeds 800 and up:
+
+| Scenario | Late, by seed | With the nodes' traffic |
+|---|---|---|
+| `full-network` | 1, 2, 0, 0 | 2, 0, 0 |
+| `surge` | 0, 0, 694 | |
+| `squeeze` | 51,426, 54,556, 50,180 | 61,365, 51,436, 53,654 |
+| `short-queue`; `downloads` | 0 in all three of each | |
+
+The older scenarios ran just before that change, on the same VMs, with seeds 700 and 701, at the sizes in [fault-runs](fault-runs.md#on-aea3a25) or at 30 to 50% density.
+`cascade`, `overload`, `silent`, `two-at-once`, `mid-seal`, `parts` and `final` had no violation. `clocks` could not run there, for want of libfaketime. Three others had late video in one run of two:
+
+| Scenario | Late | CPU that the VM lost to its host, over its life |
+|---|---|---|
+| `starved`, 5 × 1 | 0; **206,216** | 1%; 28% |
+| `faults` | 0; **2,024** | 7%; 30% |
+| `load/stall-on-slow-hosts` | **38,817**; 0 | 56%; 8% |
+
+Those three runs were on the three most starved VMs, whose viewers were starved too. That is a likely cause and not a shown one: they were not repeated, and cd23e78 did not run beside them.
+
+[The independent check](independent-check.md) ran on d9d7861, on 20 VMs, over HTTPS:
+
+| Cluster | Result |
+|---|---|
+| Power loss of an edge, of two edges and an origin, and of every host | No violation in four records of 39,000 segments in all. Publishers waited 4.0 to 6.1 s after the last, with origins of one core. |
+| A link that carries half of a crowd | **Failed:** 304 of 3,851 segments late. 194 were admitted, of 303 that fit. |
+| That link cut to a quarter | **Failed:** 112 segments on time, of 379 that could be. Some viewers were still behind 37 s after relief. |
+| A real-time hog takes 90% of each edge's one core, which also carries the VM's tunnel | **Failed:** 2,023 of 2,134 late, and 49 acknowledgements were confirmed late. |
+
+It found no wrong bytes, events, preferences, numbers or totals.
+
 ## What is still wrong
 
 - **Edges share a link unevenly.** One whose window was cut last keeps less, and its burst can pass 2 s while the link is 60% used. Each edge sees only its own responses.

@@ -1,0 +1,66 @@
+# The whole final, with viewers on other hosts
+
+## The problem
+
+On cd23e78, 1.2 million viewers over HTTPS collapsed a virtual network: 105 million segments were late, and totals were 242 s old ([full-size](full-size.md)).
+Three things were changed for it: [the send window](send-window.md) and [the load controller](load-controller.md), which pace bursts and end false hedges;
+[the mesh](level-mesh.md); and [TLS records](tls-records.md).
+
+Every run here is `bench/many_hosts/final_silent.toml`, with default settings apart from `capacity = 1500`. The VMs have 4 vCPUs. Each serves its edges and plays as many
+viewers, who watch on six other VMs, so every segment crosses the tunnel between VMs. The control is [the lean server](../docs/benchmark.md#the-lean-server), paced at 300 Mbit/s an edge.
+
+## A quarter: 250 edges and 300,000 viewers
+
+| VMs for edges | Run | Median at the peak, ms | Slowest 1% at the peak, ms | Headline, ms | Late |
+|---|---|---|---|---|---|
+| 60 | The control | 260 | 560 to 650 | 622 | 164 |
+| 60 | The first window, 150 s | | | 1,763 | 3,459, all after the silence began |
+| 60 | A later one | | | 1,459 | 6,641 |
+| 60 | With half the CPU taken from a quarter of the VMs for 50 s, and the silent site too | 400 to 570 | Over 1% late | | **1,482,438** |
+| 90 | 180 s | 125 to 155 | 380 to 690 | 693 | 2,035. The two edges that the sampled findings name share a VM. None came after the silence began. |
+
+On 60 VMs the CPU was 76% busy from outside, and the control itself took twice the goal. So taking half of it left too little for the viewers and the tunnel, which the hog
+starves too. That run is no better than cd23e78's 486,281, which had no silent site. Its totals stayed exact and under 5 s old. The full size went to nine VMs a site for the same reason.
+
+On a steep ramp to the peak, on 60 VMs:
+
+| Tried | Median, ms | Slowest 1%, ms |
+|---|---|---|
+| The window held open | 155 | 650, and 44,000 late |
+| The window | 250 | 780 |
+| With 80 ms allowed for delayed acknowledgements, outside the pace (kept) | 212 to 240 | 785 to 970, and 17,000 late |
+| With 200 ms | No better | |
+
+## The whole: 1,000 edges on 360 VMs
+
+One run of each, on the same VMs, the control second. The product was that of "Stop two ways in which a full network stayed collapsed", with one more log line a period.
+The quarter had not met its goals, so this run could not be expected to.
+
+| | Touchline Edge, 540 s | The control, 100 s | Goal |
+|---|---|---|---|
+| The opening 300,000 joins in 5 s | All in by 8 s. None refused, none late. | | Met |
+| Wrong bytes, events, preferences, impressions or numbers | 0 | | Met |
+| Impressions | 230,252,813, exact, at most 4.5 s old | | Met |
+| Late, of 216 million | **250,715, or 0.12%.** The first came at 620,000 viewers. | 610,973 of 42 million | None: **missed** |
+| Median at 1.2 million, ms | 180 to 230 | 196 to 228 | |
+| Slowest 1% at 1.2 million, ms | 640 to 1,140 | 470 to 570 | |
+| Headline, ms | **1,853** | None | 300, or within 15% of the control: **missed** |
+| Displaced viewers' longest wait | Some were late | | 800 ms: **missed** |
+| Joins refused | 4,322 of 1.3 million | | |
+| Plain | 0.04% | | |
+| CPU from outside, at the peak | Median 72%, at most 87% | | |
+
+The control's late count is not a fair figure. Some of its viewers never got a connection from the first seconds on, and it has no failover. Its waits are of those that did.
+
+## What stops it
+
+- **The network alone.** The control's slowest 1% waits about 500 ms, so 300 ms is out of reach on these VMs. The product's median equals the control's, and its tail is 1.4 to 2 times as long.
+- **Hosts that stall, and the window's answer to them.** 133 of the 363 VMs had a period in which an edge's delay reached 2 s. Ten of them had 46% of those periods. Three of the worst six lost 24 to 30% of their CPU
+  to their host, against a median of 4%. A stall loses a flight of responses, and the window takes that for a full link. One edge was cut to 23 Mbit/s with 1,302 viewers, which is 3.7 s a burst, and took
+  several bursts to grow back. It moved half its viewers away meanwhile. So the product makes a short stall into late video. Telling a stall from a full link is the next thing to try: a full link loses
+  responses round after round, and a stall loses one run of them.
+- **Packets.** A segment still costs four. A streamed response, which would cost two, was not built.
+
+## Not run
+
+A quarter offered twice what its VMs carry; a site of 12,000 viewers an edge; and the whole final on 240 VMs.
