@@ -61,6 +61,17 @@ The control's late count is not a fair figure. Some of its viewers never got a c
   responses round after round, and a stall loses one run of them.
 - **Packets.** A segment still costs four. A streamed response, which would cost two, was not built.
 
-## Not run
+## Beyond the final
 
-A quarter offered twice what its VMs carry; a site of 12,000 viewers an edge; and the whole final on 240 VMs.
+One run of each, on d9d7861, with no control. None had a wrong answer, and all totals were exact and at most 5.3 s old.
+
+| Run | Result | Goal |
+|---|---|---|
+| A real-time hog takes 90% of an edge's 2 cores for 40 s, from 1,200 viewers on another VM | None late, and 23% plain. cd23e78 had 46% late. | Met |
+| A quarter offered 600,000 viewers on 60 VMs, with `capacity = 6000` | **10.0 of 35.1 million late.** 584,277 got in. The opening had 35,000 late, and the rest began at about 440,000 viewers. | None late: **missed** |
+| One site of 25 edges on 25 VMs, with 12,000 viewers an edge on 25 others | **120,797 of 14.9 million late,** all before everyone had joined, at about 55 s. 178,675 joins were refused first. Then the median was 240 ms, and the slowest 1% waited 600 to 820. | None late: **missed** |
+
+At 12,000 viewers an edge, joining is what breaks next. When twice too many came, the limit came too late. It goes by what writing and carrying cost, and
+nobody is thrown out when that cost then rises, as it does on a VM whose viewers and tunnel fill its cores. The viewers' own loops were up to 318 ms behind, so part of that lateness is theirs.
+
+The whole final was not run on 240 VMs.
