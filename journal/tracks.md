@@ -33,6 +33,12 @@ Pairing segments by count looked obvious. But ffmpeg cuts sound every `hls_time`
 frames a second with `-g 60`, that is one extra audio segment every 33 minutes. So tracks are paired by media time, and a
 track's share of a seal may be two uploads, which the edge joins.
 
+## An encoder of one segment
+
+A file of one segment lost its sound and its lower rungs. ffmpeg finishes one track at a time, so the first track's playlist ended before the
+origins had heard of any other, and an ended run was sealed at once. Waiting for the tracks that the master playlist names would not do: that comes last, or never.
+An encoder's only segment now waits for the 1.5 s within which its tracks may start. A multiplex holds all its tracks, and does not wait.
+
 ## A missing track
 
 | Option | Outcome, by reasoning and not by trial |

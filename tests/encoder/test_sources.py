@@ -139,6 +139,13 @@ class Timestamps(SourceCase):
         self.assertEqual(frame_counts(self.media()), 3 * counts(25))
         self.assertEqual(self.commentaries(), ["###"])
 
+    def test_a_file_of_one_segment_keeps_every_track(self) -> None:
+        picture = "-f lavfi -i color=size=426x240"
+        source = self.make("short.mp4", f"{picture} {TONE} {TONE} -t 1 -map 0 -map 1 -map 2 {H264}")
+        self.expect_exit(self.ingest(source, "--end"), 0)
+        self.assertEqual(self.commentaries(), ["#"] * 2)
+        self.assertEqual([rung["height"] for rung in self.tracks()[0]], [240, 180])
+
 
 class Dropouts(SourceCase):
     def without(self, index: int, lost: range, seconds: int) -> bytes:

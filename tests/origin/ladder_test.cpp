@@ -43,6 +43,10 @@ struct ladder_encoder {
   std::string folder;
   bool has_master = true;
   bool random_names = false;
+  /// Each track's files come this long after the last track's.
+  millis stagger_ms = 10;
+  /// Its playlists say that it has ended.
+  bool ends = false;
   /// How late each segment is uploaded. Nothing if it is lost.
   std::function<std::optional<millis>(char, int)> lateness_ms = [](char, int) { return 0; };
   /// The same for playlists and inits.
@@ -68,13 +72,14 @@ class Ladder : public ::testing::Test {
   void encode_track(const ladder_encoder& from, std::size_t track, millis seconds) {
     const char name = from.streams[track];
     const millis period_ms = name == 'D' ? 2200 : 2000;
-    const millis first_ms = from.started_ms + period_ms + 10 * static_cast<millis>(track);
+    const millis first_ms = from.started_ms + period_ms + from.stagger_ms * static_cast<millis>(track);
     media::hls_playlist playlist{.init_uri = fmt::format("init_{}.mp4", track)};
     upload_at(first_ms - 1 + from.other_lateness_ms(), [=](const publish_queue& at) {
       return upload_init(at, "final", {from.folder + playlist.init_uri}, stream(name).init);
     });
     for (int number = 0; (number + 1) * period_ms <= seconds * 1000; ++number) {
       playlist.segment_uris.push_back(from.file(track, number));
+      playlist.ended = from.ends && (number + 2) * period_ms > seconds * 1000;
       const millis due_ms = first_ms + number * period_ms;
       if (const auto late_ms = from.lateness_ms(name, number)) {
         upload_at(due_ms + *late_ms, [=](const publish_queue& at) {
@@ -158,6 +163,21 @@ TEST_F(Ladder, AllTracksShareEachSealAsSoonAsTheLastHasCome) {
   EXPECT_EQ(sealed.tracks(1).width(), 128U);
   EXPECT_EQ(sealed.tracks(3).language(), "en");
   EXPECT_EQ(sealed.tracks(4).language(), "de");
+}
+
+TEST_F(Ladder, OfOneSegmentKeepsEveryTrackThoughTheFirstEndsBeforeTheOthersStart) {
+  encode({.stagger_ms = 300, .ends = true}, 2);
+  EXPECT_EQ(play(), whole("HMLES", 0));
+}
+
+TEST_F(Ladder, SoDoesARestartOfOneSegment) {
+  encode({.ends = true}, 6);
+  encode({.streams = "LMHSE", .started_ms = 7000, .stagger_ms = 300, .ends = true}, 2);
+  auto expected = whole("HMLES", 2);
+  for (std::string& track : expected) {
+    track += " | " + names(track[0], 0, 0);
+  }
+  EXPECT_EQ(play(), expected);
 }
 
 TEST_F(Ladder, NeedsNoMasterPlaylistAndPutsVideoFirst) {

@@ -35,7 +35,10 @@ bool may_start(const encoder_run& run, const run_queue& queue, millis now_ms) {
   if ((overtook || run.init_guessed()) && now_ms - run.created_ms() < reorder_window_ms) {
     return false;
   }
-  const bool no_more_coming = run.ended() || now_ms - run.heard_ms() > duration_ms(queue.span) + jitter_ms;
+  // An encoder's first track can end before its others have started.
+  const bool all_started = is_multiplex(run) || now_ms - run.created_ms() > track_wait_ms;
+  const bool no_more_coming =
+      all_started && (run.ended() || now_ms - run.heard_ms() > duration_ms(queue.span) + jitter_ms);
   return anchor_is_settled(run) || no_more_coming || waited_ms > max_start_hold_ms ||
          queue.count >= max_start_hold_segments;
 }
