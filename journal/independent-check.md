@@ -558,6 +558,7 @@ So an edge that is left with far fewer cores than it has threads sends late vide
 
 The older suites ran on 8fb5473 with seeds 1801 to 1806, three random faults each and nothing excused. Five passed, and so did the conformance tests.
 `parts` had 27 early receipts: after two segments that closed with one part of four, the next earned from its first part. 991b3e8 allows and documents that, so the rule now allows exactly as much.
+It was a wrong bill all the same, and the edge [no longer does it](parts.md#which-part-earns).
 
 On 031a7d3 (seeds 1901 to 1909) the host's load was over 100. Every suite broke rules about time, from the first segment on, and no other rule. That run says nothing about delay.
 On ac558fb, which has the same product, `sites`, `members` and `parts` passed with their first seeds at a load of 35 to 65.

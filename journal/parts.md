@@ -68,3 +68,16 @@ Only the stalled encoder's segment closed short.
 
 Stock hls.js played the parts at its first try, 1.98 s behind with parts of 0.5 s, and went on at the same distance when
 its site was killed. [ladders-in-parts.md](ladders-in-parts.md) goes on to real feeds. The project's player is shown no parts: its failover and receipts work a segment at a time.
+
+## Which part earns
+
+A receipt belongs in the last part. If an encoder ends a segment with fewer parts than it declared, that part has gone out before anyone knows it was the last.
+
+| Rule for an open segment | Outcome |
+|---|---|
+| Only the declared last part | Such an encoder's sponsors never earn from players that fetch parts. |
+| The part that makes it as long as the longer of the two before it | Tried. After two short segments a quarter earned, and so did a third of a match's first 6 s segment. One long segment, or a frame's difference, cost the next two their receipts. |
+| The receipt in the next segment's first part | Exact, but a box would then hold another segment's receipt, which players do not expect. Not built. |
+| **The part with which most of the last 30 segments' parts had ended** | Chosen. Short segments weigh little, and the open one counts as declared, so an encoder that keeps its word gives no early receipt. |
+
+Only segments with the same declaration count, and not those that a discontinuity follows, which were broken off.

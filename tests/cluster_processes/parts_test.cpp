@@ -86,6 +86,12 @@ class Parts : public ::testing::Test {
     eventually([&] { return (got = http("GET", fmt::format("{}/{}.m4s", session, number))).status == 200; });
     return got.body;
   }
+  [[nodiscard]] std::string receipt_of_part(segment_number number, int index) const {
+    const std::string url = fmt::format("{}/{}.m4s?part={}", session, number, index);
+    answer got;
+    EXPECT_TRUE(eventually([&] { return (got = http("GET", url)).status == 200; }));
+    return receipt_in(got.body);
+  }
   /// The catalogue's cost is 10, so four parts get 2, 3, 2 and 3 rounds.
   void expect_parts(segment_number number, std::size_t count, std::string_view in_descriptor = "") const {
     const std::string body = segment(number);
@@ -136,14 +142,19 @@ TEST_F(Parts, EarnThoughTheEncoderSendsFewerThanItDeclares) {
   }
   upload put(cluster, "origin0", 2, time_ms + 2);
   put.send(first_parts(3));
-  const auto receipt_of_part = [&](int index) {
-    answer got;
-    EXPECT_TRUE(eventually(
-        [&] { return (got = http("GET", fmt::format("{}/2.m4s?part={}", session, index))).status == 200; }));
-    return receipt_in(got.body);
-  };
-  EXPECT_EQ(receipt_of_part(1), "");
-  EXPECT_NE(receipt_of_part(2), "");
+  EXPECT_EQ(receipt_of_part(2, 1), "");
+  EXPECT_NE(receipt_of_part(2, 2), "");
+}
+
+TEST_F(Parts, AQuarterEarnsNothingAfterTwoShortSegments) {
+  for (segment_number number = 0; number < 2; ++number) {
+    ASSERT_EQ(upload(cluster, "origin0", number, time_ms + number).finish(nth_part(0)).status, 201);
+  }
+  upload put(cluster, "origin0", 2, time_ms + 2);
+  put.send(first_parts(2));
+  EXPECT_EQ(receipt_of_part(2, 0), "");
+  ASSERT_EQ(put.finish(nth_part(2) + nth_part(3)).status, 201);
+  EXPECT_NE(receipt_of_part(2, 3), "");
 }
 
 TEST_F(Parts, AChunkedBodyWithoutTheHeaderIsOneWholeSegment) {

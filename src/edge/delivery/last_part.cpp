@@ -1,18 +1,12 @@
 #include "edge/delivery/last_part.h"
 
-#include <algorithm>
 #include <ranges>
+#include <utility>
 
 namespace touchline::edge {
 namespace {
 
-millis length_ms(const model::seal& sealed, int parts) {
-  millis sum_ms = 0;
-  for (const model::part& part : sealed.parts() | std::views::take(parts)) {
-    sum_ms += part.duration_ms();
-  }
-  return sum_ms;
-}
+constexpr int recent_segments = 30;
 
 }  // namespace
 
@@ -20,15 +14,23 @@ bool reaches_usual_length(const feed::match& match, const model::seal& sealed, i
   if (sealed.number() < match.next() || parts < 1 || parts > sealed.parts_size()) {
     return false;
   }
-  // Of two, since one may have closed short.
-  millis usual_ms = match.seals.size() < 2 ? segment_period_ms : 0;
-  for (const auto& held : match.seals | std::views::reverse | std::views::take(2)) {
+  // Segments weigh as many parts as they have, so a few short ones change nothing. The open one is taken to
+  // be as long as was declared.
+  std::int64_t in_no_longer = 0;
+  std::int64_t in_longer = sealed.planned_parts();
+  const model::seal* later = &sealed;
+  for (const auto& held : match.seals | std::views::reverse | std::views::take(recent_segments)) {
     const model::seal& earlier = held->sealed;
-    usual_ms = std::max<millis>(
-        usual_ms, earlier.parts().empty() ? earlier.duration_ms() : length_ms(earlier, earlier.parts_size()));
+    if (earlier.planned_parts() != sealed.planned_parts()) {
+      break;
+    }
+    // One that a discontinuity follows was broken off, and says nothing of where the encoder ends them.
+    if (earlier.discontinuities() == later->discontinuities()) {
+      (earlier.parts_size() <= parts ? in_no_longer : in_longer) += earlier.parts_size();
+    }
+    later = &earlier;
   }
-  const millis rounding_ms = parts;
-  return length_ms(sealed, parts) + rounding_ms >= usual_ms;
+  return std::cmp_greater_equal(parts, sealed.planned_parts()) || in_no_longer > in_longer;
 }
 
 }  // namespace touchline::edge

@@ -6,7 +6,7 @@
 
 namespace touchline::edge {
 
-/// Whether, with that many parts, an open segment is as long as the ones before it were.
+/// Whether an open segment has all the parts that were declared, or as many as its encoder usually sends.
 bool reaches_usual_length(const feed::match& match, const model::seal& sealed, int parts);
 
 }  // namespace touchline::edge
