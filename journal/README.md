@@ -11,6 +11,7 @@ today's. A superseded entry stays for its measurements and its failed ideas.
 | [send-window](send-window.md) | Keeping the queue for a full network in the edge | |
 | [load-rules](load-rules.md) | The real player in the simulator, and what each rule gains by itself | |
 | [bounded-loads](bounded-loads.md) | Placement designs, and whether a lost site cascades | |
+| [placement-rules](placement-rules.md) | Every rule for joins, moves and deadlines in 0.4.0 | |
 | [late-or-plain](late-or-plain.md) | How long a viewer waits for an overlay before going without | |
 | [backlogs](backlogs.md) | The order of work after a stalled encoder | |
 | [catch-up-limit](catch-up-limit.md) | Limiting the compositing for viewers who are behind | Its order, by [backlogs](backlogs.md) |
@@ -67,6 +68,7 @@ today's. A superseded entry stays for its measurements and its failed ideas.
 
 | Entry | Subject | Superseded |
 |---|---|---|
+| [why-the-promises-hold](why-the-promises-hold.md) | Each rule of the design, and the failure that it prevents | |
 | [ledger-storage](ledger-storage.md) | A log of whole batches in SQLite | |
 | [ledger-audits](ledger-audits.md) | Repair and totals when every session changes every 2 s | |
 | [ledger-handover](ledger-handover.md) | Changing a shard's replicas without a leader | |
@@ -129,4 +131,5 @@ today's. A superseded entry stays for its measurements and its failed ideas.
 | [peer-benchmark](peer-benchmark.md) | Measuring against nginx and Varnish | |
 | [baseline](baseline.md) | The version that later ones are measured against | |
 | [earlier-figures](earlier-figures.md) | The first release's figures | By [docs/performance.md](../docs/performance.md) |
+| [performance-of-the-parts](performance-of-the-parts.md) | Compositing, slow machines and the other calls in 0.2.0 | Its joins and acknowledgements, by [level-mesh](level-mesh.md) |
 | [second-release-figures](second-release-figures.md) | The second release's figures | By [docs/performance.md](../docs/performance.md) |

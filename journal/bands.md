@@ -70,7 +70,7 @@ which holds 23.6 MiB.
 
 ## A running edge's memory
 
-A running edge's heap, after a minute of [a rehearsal](../docs/rehearsal.md#real-video) with `choice_skew = 0` and one machine of one
+A running edge's heap, after a minute of [a rehearsal](../docs/rehearsal.md) with `choice_skew = 0` and one machine of one
 thread, with rungs of 720, 480 and 360 lines at 1 Mbit/s together (`RssAnon`, one run each):
 
 | Viewers | Combinations offered | Rungs | MiB |
@@ -83,3 +83,15 @@ thread, with rungs of 720, 480 and 360 lines at 1 Mbit/s together (`RssAnon`, on
 | 4,000 | 4,800 | 1 | 55 |
 
 A viewer adds 2.4 kB, and about 7 kB if hardly anyone shares its combination. Neither holds a copy of the video.
+
+## The layout
+
+| Rendition | Play, from a 16:9 feed | Black | Bands | Base | Bands add to a 2 s segment |
+|---|---|---|---|---|---|
+| 640x360 | 484x272 | 48 lines | 40 lines | 640x288 | 7 kB |
+| 1280x720 | 1052x592 | 48 lines | 80 lines | 1280x608 | 13 kB |
+| 1920x1080 | 1622x912 | 48 lines | 120 lines | 1920x928 | 21 kB |
+
+The play is scaled to fit, and never cropped. The black lines keep it exact, since x264's motion vectors reach up to 27 lines below the base:
+the base ends with 16, the *guard*, and the edge adds 32. A key frame gains a slice for each row of macroblocks in each column, and every other
+picture one slice that repeats them.

@@ -155,7 +155,7 @@ The `starved` run with 1,280 late segments, of 1.6 million, also took up to 29 s
 
 ## On aea3a25
 
-Each ran once on a VM of 8 vCPUs, with its viewers, at the sizes in [the manual](../docs/placement.md#trying-it). None had a violation, and every total was exact.
+Each ran once on a VM of 8 vCPUs, with its viewers, at the sizes in [placement-rules.md](placement-rules.md#trying-it). None had a violation, and every total was exact.
 
 | Scenario | Seed | Headline, ms | Longest wait for video, ms | Plain | Joins refused |
 |---|---|---|---|---|---|

@@ -312,3 +312,11 @@ The refused joins all came while the site was silent or just after. Run 11 began
 
 So a loss of half the CPU makes no video late where hosts have room, and makes much of it late where the tunnel already needs half a core. Neither 300 ms nor 150 with parts was met beyond one site.
 Nothing past 1.2 million was tried: the network had already broken.
+
+## Arithmetic for larger audiences
+
+| Audience | Cores in all, 40 sites | What limits it |
+|---|---|---|
+| 1.2 million | 440 | Compositing |
+| 12 million | 1,640 | Writes. 1,000 machines need two cores each, and 2.4 Gbit/s in the burst. |
+| 60 million | 6,400 | Writes, files and links: 60,000 connections and 12 Gbit/s in the burst on each of 1,000 machines |

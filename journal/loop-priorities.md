@@ -52,3 +52,20 @@ A viewer still costs one read and one write. The `ioctl`s are the drain meter's 
 A turn counts for at most 50 ms, and a wait for at most what was planned. A freeze that falls inside a planned wait cannot be seen,
 so an idle loop wakes every 100 ms. The server's own time limits use this clock too: before, a process that woke from 10 s of
 freeze answered 408 to uploads that had long been complete in its sockets, since timers run before clients are read.
+
+## The classes in 0.4.0
+
+One thread runs each node's logic. The first class that has work goes next, 2 ms at a time. A class that has had work
+waiting for 200 ms also gets its minimum share of the thread until it has caught up.
+
+| Class | Minimum share |
+|---|---|
+| Messages from other nodes, and most timers | Served between any two slices of the others |
+| Reading requests that cannot wait: stock players', and a connection's first | 10% |
+| Writing answers | 20% |
+| Starting and finishing composites | 10% |
+| Reading other requests | 20% |
+| Opening and closing connections, and TLS handshakes | 5% |
+| Upkeep | 5% |
+
+So a crowd of new HTTPS viewers waits for those who are watching. A handshake whose client has hung up is skipped.

@@ -54,3 +54,37 @@ messages. The limit counts only what would go before a message, so a full queue 
 The base fetcher and the blob store each had a retry loop of their own, with time-outs that ignored size: an 8 MiB base on a
 slow link was requested three times over, and then given up. `rpc::call` is the one loop that is left for both. Neither knows the
 size of what it asks for, so each guesses that of the last blob it saw.
+
+## The limits in 0.4.0
+
+A pair of nodes has at most two [TLS connections](../docs/security.md#what-each-host-holds), one for small messages and one for bulk, opened when first needed.
+Up to 96 KiB of composites or video shares the first. When one is backlogged, heartbeats, seals and leases overtake other small messages, and base segments overtake composites
+and repairs.
+
+| Limit | Value | Beyond it |
+|---|---|---|
+| One message | 16 MiB | Refused |
+| Queued ahead of a message to one peer | 16 MiB of small messages, 64 MiB of bulk | Refused, and the sender is told. From a quarter of that the link is congested, and senders wait or choose another peer. |
+| A message's wait for a connection | 2 s | Dropped |
+| Connecting | 700 ms | Dialled again at once |
+| The handshake | 30 s, while the peer's kernel answers | Dialled again; the peer counts as unreachable after 2.7 s |
+| A refused or broken connection | | Dialled again after 25 ms to 1 s, for up to 60 s after its last use |
+| Bytes that the peer's kernel does not take | 1.5 s | The connection is dropped and dialled again |
+| An idle connection | 60 s | Closed |
+| Callers that have not shown the key | 1,024 at once, 30 s each | The oldest is dropped |
+
+Lost and refused messages are counted in `touchline_mesh_dropped_total`, and callers without the key in `touchline_mesh_refused_total`.
+
+| An edge is linked to | For |
+|---|---|
+| Its site peers | Composites, the feed, gossip and joins. Small composites share the connection with the rest. |
+| The other replicas of the shards that it keeps or serves | Rounds, repairs and keepalives |
+| A few *coordinators* | Members' records. An edge hands the whole call to one replica of that shard, through a *gateway* in its own site. |
+| The origins and a neighbouring site, if it is a relay | The feed |
+
+A connection delivers what it is given, or breaks. So a request is sent again only after a loss on its link, or to a peer that says
+nothing while it cannot help, and never while the link is backlogged (`rpc/peer_call.h`). Repeats are at most a fifth of the calls that
+are open to that peer, or three (`rpc/retry.h`).
+
+Session store messages to one peer leave at least 10 ms apart, and share packets. A receipt that is posted to `/acks` rides in a round of
+the machine that serves its viewer, and waits for that 1 ms for each viewer there, up to 400 ms.

@@ -1,7 +1,7 @@
 # Everything else that users call
 
 The live edge had all the attention, so we timed the rest, alone and 64 at once, to find the worst. The figures are
-in [performance-parts.md](../docs/performance-parts.md). This page is what they showed.
+in [performance-of-the-parts.md](performance-of-the-parts.md). This page is what they showed.
 
 ## A call that had never worked
 

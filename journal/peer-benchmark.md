@@ -122,3 +122,18 @@ to get about 5 µs cheaper. A bare write cost 11.1 to 12.7 µs before and 11.2 t
 
 The first run's peers had as little as a twelfth of their audience, because the generator scales viewers by the number of
 addresses in the cluster. A trial now fails unless 99% of its viewers got in, and that check is what caught it.
+
+## What each row runs
+
+| Row | What runs on the serving cores |
+|---|---|
+| `touchline` | One site, with one edge a core, or two where the limit on open files needs it, and three origins with their etcd. Joins, acknowledgements and replication are on. |
+| `nginx` | A cache keyed by segment and combination, in front of one compositing backend a core. A Lua module holds the requests. The cache lock is off, times out in 20 or 100 ms, or is one in Lua that wakes its waiters. |
+| `varnish` | The same backends behind Varnish's waiting list, with `rush_exponent` 3 or 100. |
+| `nginx_static` | nginx holds each request and then sends everyone the same file. |
+| `floor` | [The lean server](../docs/benchmark.md#the-lean-server) |
+| `touchline_https`, `floor_https`, `nginx_https` | The same over TLS 1.3. Viewers join at 150 a second for each core, not 2,000, so that the figure is for watching and not for handshakes. |
+
+Edges, nginx's workers and the backends are each pinned to a core when there is exactly one for each. One nginx tuning is not pinned.
+The backends make the product's own compositing call, once for each composite however often they are asked. The peers
+check no token and store no impression.

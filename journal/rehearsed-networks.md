@@ -61,3 +61,18 @@ In `stall-on-slow-hosts`, edges that ran for 50, 35 and 25% of the time made 0, 
 Each further match is a whole rehearsal of its own, with its own publisher, checker and totals, in the same worker processes. We
 chose that over unchecked background load because the faults that it is for, such as one match's bytes or impressions showing in
 another, are seen only by checking every answer.
+
+## What each emulation leaves out
+
+| Condition | How | Limits |
+|---|---|---|
+| Distance between nodes | Each node delays its messages to the others. | The publisher has no delay. |
+| `viewer_rtt_ms`, with no shared queue | The load generator delays each request and answer by half a round trip, and a new connection by one more (two with HTTPS). | TCP sees no delay, so there is no slow start. Preference changes and posted receipts pay for no handshake. |
+| `shared_mbit_s`, and `viewer_rtt_ms` with it | Packets of 1,500 bytes pass a delay line on a TUN device, which holds the queue. TCP sees the round trips and the drops. | Needs `iproute2` and `/dev/net/tun`. The way from the viewers has no queue. An isolated edge's packets still pass it. |
+| `link_mbit_s` | A `tc` HTB class for each edge, with a 1,500-byte MTU. | Needs `iproute2`. |
+| `isolate`, `cut` | `nft` rules drop the packets. | Needs `nftables`. |
+
+The last three need the right to make a network namespace, and the scenario is refused without it. The cluster then lives in
+that namespace, out of reach of your shell.
+
+With `--cluster`, viewers get an emulated delay only if `viewer_rtt_ms` is above 0.

@@ -158,7 +158,7 @@ and no site took a base twice. [The journal](thousand-edges.md) compares 4, 10, 
 
 ### Over HTTPS, with viewers on other hosts
 
-[rehearsal.md](../docs/rehearsal.md#with-every-segment-on-the-network) has the commands. These ran on up to 219 VMs of 4 vCPUs (Zen 5) on shared hosts. Each ran edges of one site and the viewers of another, so
+[benchmark.md](../docs/benchmark.md#on-many-hosts) has the commands. These ran on up to 219 VMs of 4 vCPUs (Zen 5) on shared hosts. Each ran edges of one site and the viewers of another, so
 every segment crossed a user-space tunnel. Edges were paced, and sites were 10 to 80 ms apart. Each run had a goal, and then its busiest site went silent.
 
 | One run each, measured on bc6424e | The whole final | Fewer viewers | Fewer sites |
@@ -177,7 +177,7 @@ every segment crossed a user-space tunnel. Edges were paced, and sites were 10 t
 | The virtual network's processes, as that VM saw them | 31% | 13% | 13% |
 
 **The whole final overloaded these VMs, and broke the promises about late video and the age of totals.** Some video was late in the first 10 s, as 300,000 joined, and again from 630,000 viewers. At 1.13 million service
-collapsed until they left, because edges [do not notice a full network](../docs/sizing.md#network). No run met 300 ms, or 150 with parts. The tunnel has one thread a VM, and compositing was a tenth of the work, so parts gain nothing here.
+collapsed until they left, because edges did not notice a full network. No run met 300 ms, or 150 with parts. The tunnel has one thread a VM, and compositing was a tenth of the work, so parts gain nothing here.
 [The journal](full-size.md#finding-a-layout) has every run and the profiles.
 
 ### Over plain HTTP, with viewers beside their edges

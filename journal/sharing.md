@@ -101,7 +101,7 @@ would favour sharing again.
 ## When a maker is in trouble
 
 Sharing makes every machine depend on the others. `bench/parts/run slowest` hits one of six, and watches probes with
-rare choices at the other five. Today's table is in [performance-parts.md](../docs/performance-parts.md).
+rare choices at the other five. A later table is in [performance-of-the-parts.md](performance-of-the-parts.md).
 
 - **The first probes saw nothing,** while the rehearsal counted 7 to 22 bystanders. Each had been placed on its own
   maker, and so never needed the slow one. They now change their choices after joining.

@@ -118,7 +118,7 @@ acknowledgement, so bodies leave faster than they arrive, and the first window i
 ## Gbit/s a core
 
 At 720p over HTTP we were at 65% of nginx (28 against 44 Gbit/s a core, one run), which copies nothing. Nine tenths of a personal segment is one or two buffers that every viewer
-shares, so those now go by `sendfile` from a file in memory, once eight viewers have had them. [pixels.md](../docs/pixels.md#sending) has the result: a median of 87 to 90%, with a wide
+shares, so those now go by `sendfile` from a file in memory, once eight viewers have had them. [The table below](#sending-real-video-in-030) has the result: a median of 87 to 90%, with a wide
 spread on a shared host. Over HTTPS we were already ahead.
 
 Our first benchmark had each viewer ask at a random moment for an old segment. That gave 11 against 18 with or without `sendfile`: at 150 requests a second, waking the
@@ -128,3 +128,18 @@ loop and a compositing thread for each cost as much as the bytes. Stock players 
 
 With few viewers, one who left a response unread for 3 s was the median download, and had the top rung withdrawn for the whole machine. Leaving out all time that the receiver's window
 limits would also hide a proxy that throttles. So a sample is dropped only when the kernel has sent it nothing for 1 s because its window is closed.
+
+## Sending real video, in 0.3.0
+
+`python3 bench/scale/video_throughput.py` has wrk fetch every live segment from one edge on one core, for 600 viewers at 720p and 3 Mbit/s, or
+`--viewers 400` at 1080p and 6 Mbit/s. nginx then sends one of those segments as a static file. Three runs each, on loopback on a shared AMD EPYC host:
+
+| Gbit/s a core | Personal | nginx, one static file | Share, by run |
+|---|---|---|---|
+| 720p, HTTP | 35 to 42 | 43 to 46 | 78%, 87%, 98% |
+| 1080p, HTTP | 27 to 31 | 30 to 47 | 58%, 90%, 101% |
+| 720p, HTTPS | 11.8 to 14.3 | 8.8 to 9.9 | 119%, 124%, 163% |
+| 1080p, HTTPS | 8.9 to 10.7 | 7.1 to 7.7 | 116%, 139%, 146% |
+
+On a link of 400 Mbit/s, 17 such 720p viewers have a whole segment within 300 ms of its last byte reaching the site. With five [parts](../docs/low-latency.md)
+92 do, and 64 have every part within 300 ms (`unshare --map-root-user --net python3 bench/scale/video_parts.py`).

@@ -33,7 +33,7 @@ and the IPsec library the cipher. Framing, nonces, alerts and key updates are ou
 |---|---|---|
 | When to take over | The moment the handshake ends. Both sequence numbers are then 0. | The trial waited until the ticket had passed, and counted OpenSSL's records through a callback. It then has to know that OpenSSL holds no part of a record, and `SSL_has_pending` does not count a header that it has already read. A key update before that point would also be missed. |
 | Bytes after the peer's Finished | We read ahead, and give OpenSSL only what it asks for. | Reading the socket record by record costs two system calls each. |
-| The server's ticket, which [follows the first request](../docs/limits.md) | OpenSSL makes the message, and we seal it. OpenSSL's own record goes to a null BIO, so no nonce reaches the wire twice. | Sending it at once breaks ffmpeg's uploads. |
+| The server's ticket, which follows the first request | OpenSSL makes the message, and we seal it. OpenSSL's own record goes to a null BIO, so no nonce reaches the wire twice. | Sending it at once breaks ffmpeg's uploads. |
 | The client's ticket | We open it, and seal it again as the first record, which OpenSSL still expects. Later ones are ignored. | Parsing it would mean building an `SSL_SESSION` ourselves. |
 | Expanded keys | Made on the stack for each write, in about 0.2 µs, and wiped. A connection holds about 100 bytes for each direction. | Keeping them is 2 KB a connection, all of it cold in the burst. A cache for each thread keeps a closed connection's key. |
 | AES-256 | Taken over too. curl, Python and Node.js ask for it first. | The trial had AES-128 only. |

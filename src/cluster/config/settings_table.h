@@ -93,7 +93,7 @@ constexpr auto node_settings_table = std::to_array<setting<node_section>>({
      true},
     {"peer_port", &node_section::peer_port, "port", "For other nodes.", true},
     {"public_url", &node_section::public_url, "URL",
-     "Where clients reach it, behind DNS or a load balancer. If empty, its host and port."},
+     "Where clients reach this node, and no other. If empty, its host and port."},
     {"listen", &node_section::listen, "IP address", "Replaces the value at the top of the file."},
     {"capacity", &node_section::capacity, "viewers", "Likewise."},
     {"threads", &node_section::threads, "threads", "Likewise."},

@@ -1,6 +1,6 @@
 # Performance of the parts
 
-[performance.md](performance.md) has the main job. This page has what compositing costs, what trouble does to the
+[performance.md](../docs/performance.md) has the main job. This page has what compositing costs, what trouble does to the
 slowest viewers, and the time of every other call.
 
 **These figures are of release 0.2.0 or earlier** (commit 4e4d2ac, unless stated), before joins and acknowledgements took their present round trips.

@@ -1,0 +1,18 @@
+# Why the promises hold
+
+Each rule below closes one way of breaking [a promise](../docs/guarantees.md). They are gathered here so that a change can be checked
+against all of them. [sealing](sealing.md), [preference-order](preference-order.md), [ledger-handover](ledger-handover.md) and
+[ledger-audits](ledger-audits.md) tell how they were chosen.
+
+| Rule | What it prevents |
+|---|---|
+| A seal is written once, by compare-and-set, and overlays are pure functions of it | Two nodes disagreeing about a number or its events |
+| A write needs a majority's flush, and a read asks enough replicas to overlap every majority | Losing or missing a confirmed write |
+| A replica grants each version once, and only above those that it has granted | Two choices with one version, or a late one winning |
+| An edge may use preferences for 3 s from *sending* the request that read them (a *lease*), and checks that for each segment | A woken or cut-off machine sending old preferences |
+| A restarted replica flushes what it finds on its disk, and votes only after merging from the others | An empty, old or unflushed disk deciding an answer |
+| A restarted replica waits over 1 s to merge. Flushes that take longer count only once each replica has shown that it has not restarted since (a *roll call*). | A write being confirmed by a flush that has since been lost |
+| Old and new replicas vote jointly while a shard moves, and refuse requests made under an older map | A node with an old map reading or writing in the wrong place |
+| Impressions are a grow-only set (a CRDT) | Counting a retry, a failover or a repair twice |
+| Each shard reports only what a majority has flushed, and origins add one report for each shard | Totals that fall, or count a shard twice |
+| Replicas take no new receipt once a match's hour is over | A receipt being confirmed after the totals are final |
