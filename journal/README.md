@@ -35,9 +35,9 @@ today's. A superseded entry stays for its measurements and its failed ideas.
 | [https-joins](https-joins.md) | What a join costs over HTTPS | |
 | [tls-records](tls-records.md) | Sealing TLS records directly | |
 | [roofline](roofline.md) | How near the least possible cost a viewer is | |
-| [speed-after-the-rewrite](speed-after-the-rewrite.md) | Finding why the delivery core was slower | |
-| [burst-goals](burst-goals.md) | The profile behind each of seven speed goals | |
-| [other-calls](other-calls.md) | The cost of everything but live segments | |
+| [speed-after-the-rewrite](speed-after-the-rewrite.md) | Finding why the delivery core was slower | Its figures, by [roofline](roofline.md) |
+| [burst-goals](burst-goals.md) | The profile behind each of seven speed goals | Its figures and its floor, by [roofline](roofline.md) |
+| [other-calls](other-calls.md) | The cost of everything but live segments | Its joins and acknowledgements, by [level-mesh](level-mesh.md) |
 
 ## Scale and the mesh
 
@@ -46,8 +46,8 @@ today's. A superseded entry stays for its measurements and its failed ideas.
 | [the-final-over-a-network](the-final-over-a-network.md) | The whole final, with viewers on other hosts | |
 | [full-size](full-size.md) | The first runs with 1.2 million viewers | Its last part, by [the-final-over-a-network](the-final-over-a-network.md) |
 | [level-mesh](level-mesh.md) | Keeping an edge's links and messages level as sites are added | |
-| [thousand-edges](thousand-edges.md) | A thousand edges on one host | |
-| [mesh-links](mesh-links.md) | Connections between nodes | |
+| [thousand-edges](thousand-edges.md) | A thousand edges on one host | Its counts of links and messages, by [level-mesh](level-mesh.md) |
+| [mesh-links](mesh-links.md) | Connections between nodes | Its one shared key, by [link-keys](link-keys.md) |
 | [link-keys](link-keys.md) | A key for each pair of nodes | |
 | [feed-heartbeats](feed-heartbeats.md) | Telling a fresh heartbeat from a stale one | |
 | [shared-outages](shared-outages.md) | Telling "cut off" from "down for everyone" | |
@@ -60,7 +60,7 @@ today's. A superseded entry stays for its measurements and its failed ideas.
 |---|---|---|
 | [failover](failover.md) | How a player leaves a silent site | When it hedges, by [standby-alarm](standby-alarm.md) |
 | [standby-alarm](standby-alarm.md) | A fallback tells the player that its machine is silent | |
-| [browser-player](browser-player.md) | A loader that hides failures from hls.js | |
+| [browser-player](browser-player.md) | A loader that hides failures from hls.js | What it does under load, by [browser-in-a-squeeze](browser-in-a-squeeze.md) |
 | [browser-in-a-squeeze](browser-in-a-squeeze.md) | The browser module waits for a slow machine, and skips nothing | |
 | [target-duration](target-duration.md) | A target duration that cannot change | |
 
@@ -70,11 +70,11 @@ today's. A superseded entry stays for its measurements and its failed ideas.
 |---|---|---|
 | [why-the-promises-hold](why-the-promises-hold.md) | Each rule of the design, and the failure that it prevents | |
 | [ledger-storage](ledger-storage.md) | A log of whole batches in SQLite | |
-| [ledger-audits](ledger-audits.md) | Repair and totals when every session changes every 2 s | |
+| [ledger-audits](ledger-audits.md) | Repair and totals when every session changes every 2 s | Its counts of messages and flushes, by [level-mesh](level-mesh.md) |
 | [ledger-handover](ledger-handover.md) | Changing a shard's replicas without a leader | |
 | [preference-order](preference-order.md) | Ordering changes without a clock | |
 | [request-arrival](request-arrival.md) | Requests that come late, or from a client that has gone | |
-| [member-limit](member-limit.md) | Five sessions a member, without a leader | |
+| [member-limit](member-limit.md) | Five sessions a member, without a leader | How a join reaches the member's record, by [level-mesh](level-mesh.md) |
 | [final-and-lost-totals](final-and-lost-totals.md) | Totals that are final, and totals that are lost | |
 | [deliveries-and-erasure](deliveries-and-erasure.md) | Counting stock players, and erasing a member | |
 
@@ -128,7 +128,7 @@ today's. A superseded entry stays for its measurements and its failed ideas.
 | [rehearsing-real-video](rehearsing-real-video.md) | Ladders and bands under load | |
 | [stock-players-test](stock-players-test.md) | Why one browser test failed now and then | |
 | [reading-the-code](reading-the-code.md) | What a newcomer found | |
-| [peer-benchmark](peer-benchmark.md) | Measuring against nginx and Varnish | |
+| [peer-benchmark](peer-benchmark.md) | Measuring against nginx and Varnish | Its figures and its floor, by [roofline](roofline.md) |
 | [baseline](baseline.md) | The version that later ones are measured against | |
 | [earlier-figures](earlier-figures.md) | The first release's figures | By [docs/performance.md](../docs/performance.md) |
 | [performance-of-the-parts](performance-of-the-parts.md) | Compositing, slow machines and the other calls in 0.2.0 | Its joins and acknowledgements, by [level-mesh](level-mesh.md) |
