@@ -58,4 +58,12 @@ slower drain is ahead by whatever of it the 350 ms do not cover.
 The rule for gaps is a judgement. A delay line of over 3.5 s that is switched into the path with unbroken timestamps looks just the same, and
 would put own times ahead by its length. An operator who does that must state the delay.
 
+## A stall taken for a backlog
+
+`encoder.faults` once had an own time 2,260 ms behind its picture, on a busy host. A backlog was told by three segments that each gained
+200 ms on the one before, the last of them at the anchor. The segments after a stall do just that, if the last happens to be the quickest yet
+by a millisecond. It was then dated 10 s early, which the timeline raises to 1 ms after the segment before. Transit times of 100, 2,100, 1,100
+and 90 ms reproduce it, with an error of 1,999 ms. A segment now has to gain on all that the run remembers. That run's transit times were not kept,
+so the size of the error is the evidence that this was its cause.
+
 `touchline ingest` dates frames itself: see [ingest-command.md](ingest-command.md#own-times).

@@ -355,6 +355,17 @@ TEST_F(Encoder, AQueueThatBuildsUpOrDrainsIsNoPause) {
   expect_none_ahead(39);
 }
 
+TEST_F(Encoder, OwnTimesStayWithThePictureAsAStallClears) {
+  init_at(1999, main);
+  const std::array<millis, 10> transits_ms{100, 100, 100, 100, 2100, 1100, 90, 100, 100, 100};
+  for (int number = 0; const millis transit_ms : transits_ms) {
+    segment_at(main.due_ms(number) + transit_ms, main, number);
+    ++number;
+  }
+  EXPECT_EQ(play(), names('A', 0, 9));
+  expect_own_times(0, 9, 100);
+}
+
 TEST_F(Encoder, OwnTimesFollowCaptureTimesOverAGap) {
   init_at(1999, main);
   for (int number = 0; number < 8; ++number) {

@@ -46,11 +46,18 @@ millis gap_ms(const encoder_run& run) {
   return most_ms - least_ms <= steady_ms && rise_ms > min_gap_ms ? rise_ms : 0;
 }
 
+bool is_quickest_yet(const encoder_run& run, int index) {
+  return std::ranges::none_of(run.spans() | std::views::take(index), [&](const media_span& earlier) {
+    return keeps_pace(earlier, run.spans(index));
+  });
+}
+
 /// Whether each of the latest segments has come sooner than any before, and by more than drift explains.
+/// Those that follow a stall only return to a transit time that is known.
 bool is_draining(const encoder_run& run) {
-  const auto recent = recent_spans(run);
-  return !run.ended() && recent.size() > 2 && transit_ms(newest_span(run)) == run.anchor_ms() &&
-         std::ranges::adjacent_find(recent, keeps_pace) == recent.end();
+  const int count = run.spans_size();
+  return !run.ended() && count > 2 && transit_ms(newest_span(run)) == run.anchor_ms() &&
+         is_quickest_yet(run, count - 2) && is_quickest_yet(run, count - 1);
 }
 
 }  // namespace
