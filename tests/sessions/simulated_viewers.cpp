@@ -243,7 +243,7 @@ bool simulated_viewers::totals_exact() {
 std::shared_ptr<std::size_t> simulated_viewers::read_everything() {
   auto outstanding = std::make_shared<std::size_t>(2 * viewers_.size());
   for (const viewer& each : viewers_) {
-    read(each, *any_running_edge(), [outstanding] { --*outstanding; });
+    read(each, any_running_edge().value(), [outstanding] { --*outstanding; });
   }
   return outstanding;
 }

@@ -20,7 +20,7 @@ namespace {
 constexpr std::array<std::string_view, 3> role_names{"edge", "origin", "etcd"};
 
 template <class Value>
-const Value& or_else(const Value& own, const Value& inherited) {
+Value or_else(const Value& own, const Value& inherited) {
   return own == Value{} ? inherited : own;
 }
 
@@ -73,7 +73,7 @@ std::vector<int> cores_of(const settings_file& file, const node_section& edge) {
 
 /// 0.0.0.0 stands for every interface, which for a host with an IPv6 address takes an IPv6 socket.
 std::string listen_address(const settings_file& file, const node_section& node) {
-  const std::string& named = or_else(or_else(node.listen, file.listen), node.host);
+  std::string named = or_else(or_else(node.listen, file.listen), node.host);
   return named == "0.0.0.0" && node.host.find(':') != std::string::npos ? "::" : named;
 }
 
