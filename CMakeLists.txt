@@ -2,10 +2,12 @@ cmake_minimum_required(VERSION 3.25)
 set(CMAKE_BUILD_TYPE Release CACHE STRING "Release, Debug, Sanitize, Races or Fuzz")
 set(CMAKE_CXX_FLAGS_RELEASE "-O2 -g1" CACHE STRING "")
 set(CMAKE_CXX_FLAGS_SANITIZE
-    "-O1 -g1 -fno-omit-frame-pointer -fsanitize=address,undefined -fno-sanitize-recover=all -D_GLIBCXX_ASSERTIONS"
+    "-O1 -g1 -gz -fno-omit-frame-pointer -fsanitize=address,undefined -fno-sanitize-recover=all -D_GLIBCXX_ASSERTIONS"
     CACHE STRING "")
-set(CMAKE_CXX_FLAGS_RACES "-O1 -g1 -fsanitize=thread" CACHE STRING "")
+set(CMAKE_CXX_FLAGS_RACES "-O1 -g1 -gz -fsanitize=thread" CACHE STRING "")
 set(CMAKE_CXX_FLAGS_FUZZ "${CMAKE_CXX_FLAGS_SANITIZE} -fsanitize=fuzzer-no-link" CACHE STRING "")
+# The sanitizers describe every check with pointers, each of which a position-independent program must relocate.
+set(CMAKE_EXE_LINKER_FLAGS_SANITIZE "-no-pie" CACHE STRING "")
 project(touchline VERSION 0.4.0 LANGUAGES C CXX)
 
 set(CMAKE_CXX_STANDARD 20)
@@ -26,6 +28,7 @@ touchline_library(src/util fmt::fmt spdlog::spdlog nlohmann_json::nlohmann_json 
                   absl::flat_hash_map absl::flat_hash_set absl::node_hash_map absl::btree absl::inlined_vector
                   OpenSSL::Crypto PkgConfig::sodium PkgConfig::xxhash ${prometheus_core} ${CMAKE_DL_LIBS})
 touchline_library(src/io util Threads::Threads Boost::headers OpenSSL::SSL)
+set(test_shards_of_http 4)
 touchline_library(src/http io ZLIB::ZLIB)
 touchline_library(src/rpc io)
 touchline_library(src/store io PkgConfig::sqlite)
@@ -77,7 +80,7 @@ endforeach()
 file(GLOB extras CONFIGURE_DEPENDS bench/CMakeLists.txt experiments/*/CMakeLists.txt tests/*/CMakeLists.txt)
 if(CMAKE_BUILD_TYPE STREQUAL Sanitize)
   # These test browsers, rules or other tests. The suites that remain reach the same code in the server.
-  list(FILTER extras EXCLUDE REGEX "/(bench|experiments/[a-z_]+|alerts|control_room|fresh_machine|fuzz|planted_bugs|web)/CMakeLists.txt$")
+  list(FILTER extras EXCLUDE REGEX "/(bench|experiments/[a-z_]+|alerts|control_room|fresh_machine|fuzz|planted_bugs|sparse_logs|web)/CMakeLists.txt$")
 endif()
 foreach(extra ${extras})
   cmake_path(GET extra PARENT_PATH folder)

@@ -19,7 +19,7 @@ PREFIX ?= /usr/local
 RELEASE := build/release
 SANITIZE := build/sanitize
 RACES := build/races
-CTEST := ctest --output-on-failure --no-tests=error --timeout 900 --parallel $(TEST_JOBS) --test-dir
+CTEST := $(RELEASE)/with_sparse_logs ctest --output-on-failure --no-tests=error --timeout 900 --parallel $(TEST_JOBS) --test-dir
 
 .PHONY: build everything demo test sanitize races fuzz lint format bench bench-pixels package install clean
 .PHONY: configure test-tools sanitize-build races-build
@@ -55,7 +55,7 @@ fuzz:
 	scripts/install-packages build fuzz
 	tests/fuzz/run
 
-lint: test-tools configure
+lint: test-tools
 	scripts/install-packages lint
 	cmake -S . -B $(RELEASE) --log-level=WARNING
 	cmake --build $(RELEASE) --target touchline_generated
@@ -88,6 +88,7 @@ configure:
 	@scripts/install-packages build
 	@test -f $(RELEASE)/build.ninja || cmake -S . -B $(RELEASE) -G Ninja -DCMAKE_BUILD_TYPE=Release
 
-test-tools:
-	@scripts/install-packages build test
+test-tools: configure
+	@scripts/install-packages test
+	@cmake --build $(RELEASE) --target with_sparse_logs
 	@test node_modules/.package-lock.json -nt package-lock.json || npm ci --ignore-scripts --no-audit --no-fund

@@ -3,6 +3,9 @@ file(MAKE_DIRECTORY ${CMAKE_BINARY_DIR}/generated)
 
 include_directories(SYSTEM ${CMAKE_BINARY_DIR}/generated)
 
+# Thin archives name their objects, where ordinary ones copy them. No library is installed.
+set(CMAKE_CXX_ARCHIVE_CREATE "<CMAKE_AR> qc --thin <TARGET> <LINK_FLAGS> <OBJECTS>")
+
 # For tests, benchmarks and experiments, which may use anything.
 add_library(touchline_all INTERFACE)
 

@@ -15,10 +15,10 @@ namespace {
 using ::testing::HasSubstr;
 using util::json;
 
-/// etcd's data fixes the cluster's addresses, so two copies of this test must take turns.
+/// etcd's data fixes the cluster's addresses, so two copies of this test must take turns. They lock a folder
+/// that is the same for both whatever their TMPDIR, and leave no file.
 io::unique_fd take_turn() {
-  const auto path = std::filesystem::temp_directory_path() / "touchline-released-data.lock";
-  io::unique_fd lock(::open(path.c_str(), O_RDONLY | O_CREAT | O_CLOEXEC, 0644));
+  io::unique_fd lock(::open("/dev/shm", O_RDONLY | O_CLOEXEC));
   ::flock(lock.get(), LOCK_EX);
   return lock;
 }

@@ -1,7 +1,7 @@
 // The least that leaves data on every kind of node: one match, one viewer and one impression.
 #pragma once
 
-#include <regex>
+#include <absl/strings/str_split.h>
 
 #include "support/running_cluster.h"
 
@@ -13,9 +13,9 @@ inline std::string earn_an_impression(const running_cluster& cluster) {
   cluster.publish_segment("final", 0, "old video");
   const std::string url = cluster.join("s0-m0", "final").at("urls").at(0);
   const std::string segment = http("GET", url + "/0.m4s").body;
-  std::smatch receipt;
-  std::regex_search(segment, receipt, std::regex(R"re("receipt":"([^"]+)")re"));
-  EXPECT_EQ(http("POST", url + "/acks", {}, util::dump({{"receipts", {receipt.str(1)}}})).status, 200);
+  const std::pair<std::string, std::string> around = absl::StrSplit(segment, R"("receipt":")");
+  const std::string receipt = around.second.substr(0, around.second.find('"'));
+  EXPECT_EQ(http("POST", url + "/acks", {}, util::dump({{"receipts", {receipt}}})).status, 200);
   return http::split_url(url).target;
 }
 

@@ -1,0 +1,1 @@
+add_executable(with_sparse_logs main.cpp)
