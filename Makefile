@@ -13,8 +13,8 @@
 #   make install   into PREFIX
 
 JOBS ?= $(shell scripts/jobs)
-# A test of real processes is a whole cluster, and wants several cores.
-TEST_JOBS ?= $(shell echo $$(( ($$(nproc) + 2) / 3 )))
+# A test of real processes is a whole cluster, and mostly waits.
+TEST_JOBS ?= $(shell echo $$(( ($$(nproc) + 1) / 2 )))
 PREFIX ?= /usr/local
 RELEASE := build/release
 SANITIZE := build/sanitize
