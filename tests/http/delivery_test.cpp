@@ -1,4 +1,6 @@
+#include "http/delivery_watch.h"
 #include "http/server_fixture.h"
+#include "io/poller.h"
 
 namespace touchline::http {
 namespace {
@@ -30,6 +32,21 @@ TEST_F(delivery, only_a_body_that_arrives_whole_is_reported) {
   stalled.receive_all();
   ASSERT_TRUE(run_until(events, [&] { return delivered.size() > 1; }));
   EXPECT_THAT(delivered, ::testing::ElementsAre("whole", "stalled"));
+}
+
+TEST(delivery_watch, a_queue_that_cannot_be_read_is_not_an_empty_one) {
+  struct : io::watcher {
+    void on_ready(std::uint32_t) override {}
+  } nobody;
+  io::loop events;
+  const io::stream unopened(events.client_poller(), nobody);
+  bool delivered = false;
+  delivery_watch watch;
+  watch.add([&] { delivered = true; });
+  watch.note_written(unopened);
+  watch.report(unopened, false);
+  EXPECT_FALSE(delivered);
+  EXPECT_FALSE(io::unacknowledged_bytes(unopened.fd()));
 }
 
 }  // namespace
