@@ -207,6 +207,7 @@ class Ladder(unittest.TestCase):
             output="-filter_complex split[a][b];[b]scale=32:18[c];sine[s] -map [a] -map [c] -map [s] -f dash "
             "-seg_duration 2"
         )
+        counted = self.rig.count("touchline_tracks_filled_in_total")
         lost = ("chunk-stream0-00003.m4s", "chunk-stream2-00004.m4s")
         for name in sorted(files, key=lambda name: (name.startswith("chunk"), name.rsplit("-")[-1])):
             if name not in lost:
@@ -227,3 +228,10 @@ class Ladder(unittest.TestCase):
         self.assertEqual(self.rig.request("GET", f"{sound}/3.m4s").status, 404)
         self.assertEqual(self.get(f"{sound}/4.m4s"), files["chunk-stream2-00005.m4s"])
         self.assertEqual(self.rig.request("GET", f"{self.session}/tracks/3/live.m3u8").status, 404)
+        until(lambda: self.rig.count("touchline_tracks_filled_in_total") - counted == 2)
+        name = self.match.rsplit("/", 1)[1]
+        for said in (
+            '"segment":"2","track":"0","with":"another track"',
+            '"segment":"3","track":"2","with":"a gap"',
+        ):
+            until(lambda: f'"match":"{name}",{said}' in self.rig.origin_logs())

@@ -18,6 +18,29 @@ void report_discontinuity(const std::string& match, segment_number number, std::
   log::warn("discontinuity", {{"match", match}, {"segment", number}, {"cause", cause}});
 }
 
+prometheus::Counter& tracks_filled_in() {
+  return util::counter("touchline_tracks_filled_in_total",
+                       "Segments of a track that did not come in time, and are another track's or a gap");
+}
+
+void report_filled_in(const std::string& match, segment_number number,
+                      const std::vector<model::track>& tracks) {
+  for (std::size_t id = 0; id < tracks.size(); ++id) {
+    const model::track& track = tracks[id];
+    if (!track.substituted() && !track.media().hashes().empty()) {
+      continue;
+    }
+    tracks_filled_in().Increment();
+    if (!track.absent()) {  // it may be gone for good
+      log::warn("a track did not come in time, and was filled in",
+                {{"match", match},
+                 {"segment", number},
+                 {"track", id},
+                 {"with", track.substituted() ? "another track" : "a gap"}});
+    }
+  }
+}
+
 }  // namespace
 
 publish_result sealed(int status, std::uint64_t number) {
@@ -30,6 +53,7 @@ publish_result match_has_ended(const match_metadata& match) {
 
 void sealing::register_metrics() {
   closing::register_metrics();
+  tracks_filled_in();
   for (const char* cause : {"encoder_restarted", "encoder_switched", "new_init", "numbers_skipped",
                             "long_segment", "timestamps_jumped"}) {
     discontinuities(cause);
@@ -51,11 +75,12 @@ void sealing::seal(const match_metadata& match, video_head head, const segment_f
   if (!closed && !events_at_conflict()) {
     no_new_events = {key_of(record::event_head, match.id()), match.events_at()};
   }
-  auto on_held = [this, number = head.next(), cause = segment.place.break_cause,
+  auto on_held = [this, number = head.next(), cause = segment.place.break_cause, tracks = segment.tracks,
                   on_sealed = std::move(on_sealed)] {
     if (!cause.empty()) {
       report_discontinuity(match_name(), number, cause);
     }
+    report_filled_in(match_name(), number, tracks);
     if (on_sealed) {
       on_sealed();
     }
