@@ -56,6 +56,7 @@ struct LadderCheck : ::testing::Test {
     std::string video;
     combination choice = chosen;
     track_id requested = 0;
+    std::optional<track_id> chosen_by_edge;
   };
 
   LadderCheck() {
@@ -117,6 +118,7 @@ struct LadderCheck : ::testing::Test {
     player::delivery got{
         0, "http://s0-m0", kick_off_ms, kick_off_ms, kick_off_ms, {}, player::split_segment(bytes)};
     got.box = player::read_viewer_box(got.parts->viewer_json);
+    got.track = given.chosen_by_edge;
     viewer_record& who = viewers.emplace_back(viewer_record{.session = "S", .node = 0});
     who.preferences.confirmed.push_back({.choice = given.choice});
     who.rendition = given.requested;
@@ -211,6 +213,27 @@ TEST_F(LadderCheck, CatchesAHigherRenditionThanWasAskedFor) {
   answer higher = rendered(match, chosen);
   higher.requested = 1;
   EXPECT_THAT(hand_in(higher), HasSubstr("it is rendition 0 in place of 1"));
+}
+
+TEST_F(LadderCheck, SaysWhoSentAnotherRendition) {
+  const auto causes = [&] {
+    return std::pair<int, int>(results.total(count::lowered_by_edges),
+                               results.total(count::filled_in_by_origins));
+  };
+  answer lower = rendered(match, chosen, 1);
+  lower.chosen_by_edge = 1;
+  EXPECT_EQ(hand_in(lower), "none");
+  EXPECT_EQ(causes(), std::pair(1, 0));
+  EXPECT_THAT(results.notes().back().text, HasSubstr("its edge chose rendition 1 in place of 0"));
+  lower.chosen_by_edge = 0;
+  EXPECT_EQ(hand_in(lower), "none");
+  EXPECT_EQ(causes(), std::pair(1, 1));
+  EXPECT_THAT(results.notes().back().text, HasSubstr("the origins filled it in"));
+
+  answer higher = rendered(match, chosen, 0);
+  higher.requested = 1;
+  higher.chosen_by_edge = 0;
+  EXPECT_THAT(hand_in(higher), StartsWith("bytes 1"));
 }
 
 TEST_F(LadderCheck, CatchesPicturesThatDoNotDecodeAsTheBaseDoes) {

@@ -14,8 +14,8 @@ namespace {
 constexpr millis stock_timeout_ms = 800;
 constexpr std::size_t stock_receipts_per_post = 5;
 
-std::optional<millis> to_millis(std::string_view text) {
-  millis value = 0;
+std::optional<std::int64_t> to_number(std::string_view text) {
+  std::int64_t value = 0;
   return absl::SimpleAtoi({text.data(), text.size()}, &value) ? std::optional(value) : std::nullopt;
 }
 
@@ -227,14 +227,15 @@ void viewer::take_segment(const http::client_response& response) {
                .wanted_ms = std::exchange(wanted_wall_ms_, 0),
                .sent_ms = connection_->sent_wall_ms(),
                .received_ms = group_.loop().wall_ms(),
-               .arrived_ms = to_millis(response.header("Touchline-Arrived")),
+               .arrived_ms = to_number(response.header("Touchline-Arrived")),
                .parts = split_segment(response.body)};
+  got.track = takes_any_rendition_ ? to_number(response.header("Touchline-Track")) : std::nullopt;
   got.box = got.parts ? read_viewer_box(got.parts->viewer_json) : std::nullopt;
   if (got.box && got.box->preferences && !got.box->receipt.empty()) {
     session_.keep_receipt(got.number, got.box->receipt, got.box->preferences->names.sponsor);
   }
   if (kind_ == player_kind::live) {
-    history_.age_ms = to_millis(response.header("Touchline-Age"));
+    history_.age_ms = to_number(response.header("Touchline-Age"));
     timeouts_.delivered(connection_->first_input_ms(), history_);
     hedger_.segment_delivered();
   } else if (kind_ == player_kind::released) {

@@ -21,6 +21,7 @@ struct delivery {
   std::optional<millis> arrived_ms;  // Touchline-Arrived, by the node's clock
   std::optional<segment_parts> parts;
   std::optional<viewer_box> box;
+  std::optional<std::int64_t> track;  // Touchline-Track: the one that the edge chose to send
 };
 
 /// The segments that a media playlist lists.

@@ -33,6 +33,7 @@ void response_checker::take(viewer_record& who, const player::delivery& got) {
                                                                     .received_ms = got.received_ms,
                                                                     .misses = std::move(who.misses),
                                                                     .rendition = who.rendition});
+  response.chosen_by_edge = static_cast<track_id>(got.track.value_or(who.rendition));
   if (got.arrived_ms) {
     latency_.note_arrival(got.number, response.node, *got.arrived_ms);
   }
@@ -179,17 +180,26 @@ std::optional<violation> response_checker::check_personal(const response_record&
                                names_.describe(response.preferences->choice), violation_reason)};
 }
 
-/// An edge that is short of bandwidth may send a lower rendition than was asked for. A higher one comes only
-/// from origins that gave up waiting for a track.
+/// An edge that is short of bandwidth may choose a lower rendition than was asked for, and says so. Origins
+/// that gave up waiting for a track put another's video in it.
 void response_checker::check_rendition(const response_record& response, const wire::segment& published) {
   const std::uint32_t sent = response.overlay->rendition;
+  const track_id chosen = response.chosen_by_edge;
   results_.add(count::renditions, sent);
   results_.add(count::other_rendition, 0, sent != response.rendition ? 1 : 0);
-  if (sent < response.rendition && !published.disturbed()) {
-    report_violation(
-        response,
-        {topic::bytes, fmt::format("it is rendition {} in place of {}, though no fault held an origin", sent,
-                                   response.rendition)});
+  if (chosen != response.rendition) {
+    results_.add(count::lowered_by_edges, 0);
+    report_violation(response,
+                     {chosen < response.rendition ? topic::bytes : topic::rendition,
+                      fmt::format("its edge chose rendition {} in place of {}", chosen, response.rendition)});
+  }
+  if (sent != chosen) {
+    results_.add(count::filled_in_by_origins, 0);
+    const bool wrong = sent < chosen && !published.disturbed();
+    report_violation(response,
+                     {wrong ? topic::bytes : topic::rendition,
+                      fmt::format("it is rendition {} in place of {}, {}", sent, chosen,
+                                  wrong ? "though no fault held an origin" : "as the origins filled it in")});
   }
 }
 

@@ -71,6 +71,7 @@ struct response_record {
   std::optional<preference_state> preferences;
   std::vector<miss> misses;
   track_id rendition = 0;  // that was asked for
+  track_id chosen_by_edge = 0;
   bool has_receipt = false;
   bool departure = false;  // not an answer: the viewer left at `received_ms`
 };

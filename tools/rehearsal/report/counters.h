@@ -29,11 +29,12 @@ enum class topic : std::uint8_t {
   bystander,
   displaced,
   plain,
-  error
+  error,
+  rendition
 };
-constexpr std::array<std::string_view, 10> topic_names = {"bytes", "events",   "preferences", "impressions",
+constexpr std::array<std::string_view, 11> topic_names = {"bytes", "events",   "preferences", "impressions",
                                                           "delay", "sequence", "bystander",   "displaced",
-                                                          "plain", "error"};
+                                                          "plain", "error",    "rendition"};
 constexpr std::size_t violation_kinds = 6;
 
 /// The step in which acknowledgements and confirmations are dated.
@@ -65,10 +66,12 @@ enum class count : std::uint8_t {
   renditions,       // answers, by the rendition that they held
   other_rendition,  // answers that held another than was asked for
   commentary_answers,
-  decoded,          // answers
-  answer_bytes,     // by second: as on the wire
-  on_time_answers,  // by second: due segments that came within 300 ms
-  late,             // by second: segments that came after their promised time, or were given up for
+  decoded,               // answers
+  answer_bytes,          // by second: as on the wire
+  on_time_answers,       // by second: due segments that came within 300 ms
+  late,                  // by second: segments that came after their promised time, or were given up for
+  lowered_by_edges,      // answers
+  filled_in_by_origins,  // answers
   kinds,
 };
 

@@ -222,6 +222,8 @@ json ladder(const report_inputs& from) {
   return rungs.empty() ? json::object()
                        : json{{"answers_by_height", std::move(answers)},
                               {"other_rendition", results.total(count::other_rendition)},
+                              {"lowered_by_edges", results.total(count::lowered_by_edges)},
+                              {"filled_in_by_origins", results.total(count::filled_in_by_origins)},
                               {"commentary_answers", results.total(count::commentary_answers)},
                               {"decoded", results.total(count::decoded)}};
 }
