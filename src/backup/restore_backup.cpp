@@ -7,7 +7,7 @@
 #include "backup/store_contents.h"
 #include "cluster/data_folder.h"
 #include "cluster/map_check.h"
-#include "io/socket.h"
+#include "io/port_probe.h"
 #include "origin/etcd/member_disk.h"
 #include "origin/etcd/store_locator.h"
 #include "store/sqlite_file.h"
@@ -20,6 +20,7 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr const char* unstarted_mark = "restored";
+constexpr std::chrono::seconds probe_timeout{1};
 
 /// What the origins are given.
 struct store_contents {
@@ -31,6 +32,11 @@ void require_stopped(const cluster::node_settings& node) {
   try {
     io::listen_on(node.listen);
   } catch (const std::system_error& error) {
+    // The service may use a port under 1024, which its user alone may not.
+    if (error.code() == std::errc::permission_denied &&
+        io::refuses_connections(io::split_endpoint(node.listen), probe_timeout)) {
+      return;
+    }
     throw std::runtime_error(
         fmt::format("{}. Run this on the host of {}, with it stopped", error.what(), node.name));
   }
@@ -95,7 +101,7 @@ void write_data(const backup_folder& from, const store_contents& store, const cl
 void switch_over(const cluster::node_settings& node, const cluster::data_owner& owner) {
   if (node.role == cluster::process_role::etcd) {
     const origin::member_disk disk(node.data_dir);
-    disk.set_log_aside({});
+    disk.set_log_aside(std::nullopt);
     disk.mark_unused();
   } else if (cluster::place_of(node.data_dir, owner) != node.data_dir) {
     cluster::reassign_data_folder(node.data_dir, owner);

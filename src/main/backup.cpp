@@ -94,8 +94,7 @@ action declare_restore(CLI::App& app) {
   app.footer(R"(Stop the whole cluster, and run this on every host. What the nodes held is set aside.
 
 Examples:
-  sudo touchline restore --data-dir /var/lib/touchline /srv/monday
-  sudo chown -R touchline: /var/lib/touchline
+  sudo -u touchline touchline restore --data-dir /var/lib/touchline /srv/after-the-final
   touchline restore --settings /tmp/touchline/touchline.toml backups/monday)");
   return [options] { return restore(*options); };
 }

@@ -1,4 +1,6 @@
-"""A running `touchline ingest` carries on in a store that was backed up before it began."""
+"""Restores: by the service's user, and under a running `touchline ingest`, which carries on."""
+import ctypes
+import re
 import signal
 import subprocess
 import tempfile
@@ -10,6 +12,14 @@ from independent.faults import launch
 from . import test_ingest
 from .rig import Rig, until
 from .test_ingest import PROGRAM
+
+PR_CAPBSET_DROP = 24
+CAP_NET_BIND_SERVICE = 10
+
+
+def give_up_low_ports() -> None:
+    """The call fails for any user but root, since they have nothing to give up."""
+    ctypes.CDLL(None).prctl(PR_CAPBSET_DROP, CAP_NET_BIND_SERVICE, 0, 0, 0)
 
 
 class Restore(test_ingest.Case):
@@ -40,6 +50,18 @@ class Restore(test_ingest.Case):
         ingest.send_signal(signal.SIGINT)
         self.expect_exit(ingest, 0)
         self.rig.request_anywhere("POST", self.match + "/end", b"", self.rig.cluster.publisher_token)
+
+    def test_by_a_user_who_may_not_listen_on_a_nodes_port(self) -> None:
+        settings, backup = self.rig.folder / "cluster/touchline.toml", self.folder / "backup"
+        self.operate("backup", "--cluster", settings.parent, backup)
+        self.rig.close()
+        text, changed = re.subn(r"(?m)^port = \d+", "port = 4", settings.read_text(), count=1)
+        self.assertEqual(changed, 1)
+        settings.write_text(text)
+        restore: list[str | Path] = [PROGRAM, "restore", "--settings", settings, backup]
+        done = subprocess.run(restore, preexec_fn=give_up_low_ports, capture_output=True, text=True)
+        self.assertEqual(done.returncode, 0, done.stderr)
+        self.assertNotIn('"level":"error"', done.stderr)
 
     def test_a_picture_with_separate_sound(self) -> None:
         self.restore_under()

@@ -2,13 +2,12 @@
 
 #include <absl/strings/numbers.h>
 #include <fmt/format.h>
-#include <poll.h>
 
 #include <algorithm>
 #include <chrono>
 #include <thread>
 
-#include "io/socket.h"
+#include "io/port_probe.h"
 #include "origin/etcd/etcd_wire.h"
 #include "origin/etcd/report_server.h"
 #include "util/log.h"
@@ -28,20 +27,9 @@ std::string peer_url_of(const json& member) {
   return member.value("/peerURLs/0"_json_pointer, "");
 }
 
-/// Only a refusal shows that nothing runs there. Any other failure may be the network's.
 bool refuses_connections(std::string_view url) {
-  const auto addresses = io::look_up(io::split_endpoint(url.substr(url.rfind('/') + 1)));
-  if (addresses.empty()) {
-    return false;
-  }
-  const io::unique_fd socket = io::start_connect(addresses.front(), {});
-  int error = socket ? 0 : errno;
-  socklen_t size = sizeof error;
-  if (pollfd connected{.fd = socket.get(), .events = POLLOUT};
-      socket && ::poll(&connected, 1, probe_timeout_ms) == 1) {
-    ::getsockopt(socket.get(), SOL_SOCKET, SO_ERROR, &error, &size);
-  }
-  return error == ECONNREFUSED;
+  return io::refuses_connections(io::split_endpoint(url.substr(url.rfind('/') + 1)),
+                                 std::chrono::milliseconds(probe_timeout_ms));
 }
 
 }  // namespace

@@ -123,18 +123,20 @@ void member_disk::mark_started() const {
   util::write_file(enrolled_, fingerprint());
 }
 
-void member_disk::set_log_aside(const log_summary& working) const {
+void member_disk::set_log_aside(const std::optional<log_summary>& working) const {
   util::write_file(enrolled_, "");
   fs::remove(founding_);
   if (log_files(member_ / "wal").empty()) {
     fs::remove_all(member_);
     return;
   }
-  fs::path destination = folder_ / "previous";
-  if (log_.etcd_cluster_id != working.etcd_cluster_id || log_.last.term > working.last.term ||
-      log_.last.index > working.last.index) {
-    destination =
-        folder_ / fmt::format("set-aside.{:x}.{}.{}", log_.etcd_cluster_id, log_.last.term, log_.last.index);
+  const bool continued = working && log_.etcd_cluster_id == working->etcd_cluster_id &&
+                         log_.last.term <= working->last.term && log_.last.index <= working->last.index;
+  const fs::path destination =
+      folder_ / (continued ? "previous"
+                           : fmt::format("set-aside.{:x}.{}.{}", log_.etcd_cluster_id, log_.last.term,
+                                         log_.last.index));
+  if (working && !continued) {
     log::error("this member's log has entries that the working etcd lacks, and is kept",
                {{"folder", destination.string()}});
   }

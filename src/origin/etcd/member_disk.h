@@ -37,8 +37,8 @@ class member_disk {
   /// Just before etcd starts.
   void mark_started() const;
   /// Moves the log out of etcd's way. It is kept for good unless `working`, the others' log, continues it,
-  /// and otherwise until the next one takes its place.
-  void set_log_aside(const log_summary& working) const;
+  /// and otherwise until the next one takes its place. A restore has no `working`.
+  void set_log_aside(const std::optional<log_summary>& working) const;
 
  private:
   [[nodiscard]] bool is_as_left() const;

@@ -50,8 +50,8 @@ class deletion final : public operation {
       answer_if_fresh({409, "The match has not ended. End it first."});
     } else if (!force_ && !match.video().has_final_totals()) {
       answer_if_fresh({409,
-                       "The match's totals are not final, which they are an hour after its end. Wait, or add "
-                       "?force=true to lose them."});
+                       "The match's totals are not final, which they are 61 minutes after its end. Wait, or "
+                       "lose them with --force (?force=true in the API)."});
     } else if (!refuse_if_late(match)) {
       tried_ = match.id();
       commit(match.id(), erase(match), {204});
