@@ -1,7 +1,7 @@
 # The rules of placement in 0.4.0
 
 Which machine serves a viewer, when a viewer is moved, and which machine composites. [overload.md](../docs/overload.md) says what gives way when there is too
-much to do. Names in `code` without a prefix are [tunables](../docs/tunables.md).
+much to do. Names in `code` without a prefix are [tunables](../docs/overload.md#tunables).
 
 ## Capacity
 
