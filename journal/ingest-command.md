@@ -35,6 +35,18 @@ What the tests with faulty sources then showed of my own code:
 - It also gives every frame two frames after it came, so with `--delay-ms 0` own times were 80 ms ahead. The clock allows for that.
 - After a restart, sound comes before the picture that reveals the jump. Writing it discarded all later samples, which the encoder had yet to take.
 
+### Another codec on the same PID
+
+A live source that restarted with AC-3 for AAC was silent for good, and one with another video codec froze. FFmpeg 5.1 keeps a PID's first codec.
+
+| Option | Outcome, by reasoning |
+|---|---|
+| Start a new demuxer when a track stops decoding | The wrong parser may give no packets at all, which looks like a dropout. Each dropout would then damage the picture. |
+| Start one when the programme map's version changes | A restarted encoder sends version 0 again. |
+| **Read the maps on their way to the demuxer, and end its input at one that changes a stream type** | Chosen. The old demuxer gives all that it holds, and the test loses no frame. |
+
+A map that spans several packets is not read, and nor are those of a file.
+
 ## Own times
 
 The origin dates a segment from its arrival, and cannot see how long decoding and encoding took. Goals would show that much early.

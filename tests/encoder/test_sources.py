@@ -133,6 +133,21 @@ class Timestamps(SourceCase):
         self.assertEqual((frames[:190], frames[-90:]), (counts(190), counts(100)[10:]))
         self.assertRegex(self.commentaries()[0], "^#{11,12}$")
 
+    def test_a_source_that_restarts_with_other_codecs_on_the_same_pids(self) -> None:
+        self.publish(
+            b"".join(
+                ffmpeg(f"{PICTURE} {TONE} -t {seconds} {codecs} {TS}")
+                for seconds, codecs in (
+                    (8, f"{H264} -c:a aac"),
+                    (4, f"{H264} -c:a ac3"),
+                    (4, "-c:v mpeg2video -q:v 1 -flags +low_delay -c:a mp2"),
+                    (4, f"{H264} -c:a aac"),
+                )
+            )
+        )
+        self.assertEqual(self.commentaries(), ["#" * 20])
+        self.assertEqual(frame_counts(self.media()), counts(500))
+
     def test_a_file_in_a_loop(self) -> None:
         source = self.make("loop.mp4", f"{PICTURE} {TONE} -t 1 -c:v libx264 -crf 1")
         self.expect_exit(self.ingest(source, "--end", "--input-option=stream_loop=2"), 0)

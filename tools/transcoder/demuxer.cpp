@@ -121,6 +121,10 @@ demuxer::demuxer(const input_options& input, std::size_t commentaries, omissions
     : left_out_(left_out) {
   avdevice_register_all();
   open(input);
+  if (std::string_view(context_->iformat->name) == "mpegts" && context_->pb->seekable == 0) {
+    context_->pb = codec_watch_.emplace(context_->pb).stream();
+    context_->flags |= AVFMT_FLAG_CUSTOM_IO;
+  }
   av::check(avformat_find_stream_info(context_.get(), nullptr), "find the streams of " + input.shown());
   choose_streams(input, commentaries);
   const bool has_end =
@@ -227,12 +231,37 @@ bool demuxer::rewind() {
          avformat_seek_file(context_.get(), -1, INT64_MIN, start_us, start_us, 0) >= 0;
 }
 
+/// Each track keeps its PID.
+void demuxer::start_afresh() {
+  log::info("a stream's codec has changed");
+  AVFormatContext* opened = avformat_alloc_context();
+  opened->pb = codec_watch_.value().stream();
+  av::check(avformat_open_input(&opened, nullptr, context_->iformat, nullptr), "follow a change of codec");
+  const av::input before = std::exchange(context_, av::input(opened));
+  const std::span streams(opened->streams, opened->nb_streams);
+  for (track& each : tracks_) {
+    const auto same = each.stream < 0
+                          ? streams.end()
+                          : std::ranges::find(streams, before->streams[each.stream]->id, &AVStream::id);
+    const bool suits =
+        same != streams.end() && (&each == &tracks_[picture_track] ? is_picture(**same) : is_sound(**same));
+    each.stream = suits ? (*same)->index : -1;
+    each.format.reset();
+  }
+  first_streams_ = 0;
+  replaced_.clear();
+}
+
 std::optional<source_packet> demuxer::read() {
   for (bool rewound = false; remaining_us_.value_or(1) > 0;) {
     av::packet data(av_packet_alloc());
     const int result = av_read_frame(context_.get(), data.get());
     if (result == AVERROR(EAGAIN)) {
       av_usleep(10'000);
+      continue;
+    }
+    if (result == AVERROR_EOF && codec_watch_ && codec_watch_->resume()) {
+      start_afresh();
       continue;
     }
     if (result == AVERROR_EOF && loops_ != 0 && !std::exchange(rewound, true) && rewind()) {

@@ -10,6 +10,7 @@
 #include "ingest/input.h"
 #include "ingest/source.h"
 #include "transcoder/av.h"
+#include "transcoder/codec_watch.h"
 #include "transcoder/omissions.h"
 
 namespace touchline::ingest {
@@ -60,8 +61,10 @@ class demuxer {
   void choose_streams(const input_options& input, std::size_t commentaries);
   track* track_of(const AVStream& stream);
   bool rewind();
+  void start_afresh();
 
   omissions& left_out_;
+  std::optional<codec_watch> codec_watch_;  // of live MPEG-TS
   av::input context_;
   std::vector<track> tracks_;
   std::vector<std::string> languages_;
