@@ -32,6 +32,7 @@ def sample() -> dict[str, object]:
         "cores": os.cpu_count(),
         "ticks": dict(zip(CPU_STATES, map(int, Path("/proc/stat").read_text().split()[1:]))),
         "programs": dict(cpu_ticks_by_program().most_common(20)),
+        "sent": int(counts[names.index("OutSegs")]),
         "retransmitted": int(counts[names.index("RetransSegs")]),
         "dropped": sum(int(count.read_text()) for count in dropped),
     }

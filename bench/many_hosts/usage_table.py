@@ -18,6 +18,7 @@ def spent(file: Path, from_s: int, to_s: int) -> dict[str, float]:
     figures = {
         "busy, %": 100 - (ticks["idle"] + ticks["iowait"] + ticks["steal"]) / percent,
         "stolen, %": ticks["steal"] / percent,
+        "packets sent": last["sent"] - first["sent"],
         "retransmissions": last["retransmitted"] - first["retransmitted"],
         "dropped packets": last["dropped"] - first["dropped"],
     }
