@@ -192,9 +192,7 @@ void render_cache::prepare(const source_key& key, const feed::match& match, shar
   std::ranges::sort(disappointed);
   std::ranges::for_each(disappointed.begin(), std::ranges::unique(disappointed).begin(),
                         [this](node_id peer) { channel_.send_unavailable(peer); });
-  if (!route_now_timer_.pending()) {
-    route_now_timer_.once(0, [this] { route(); });
-  }
+  route_soon();
 }
 
 void render_cache::tighten_deadlines(const source_key& key, source& from, const feed::match& match) {
@@ -213,15 +211,25 @@ void render_cache::route_later(source& from, combination variant, object& wanted
   if (!std::exchange(wanted.needs_routing, true)) {
     from.unrouted.push_back(variant);
   }
-  util::timer& timer = from.arrived() ? route_now_timer_ : route_ahead_timer_;
-  if (!timer.pending()) {
-    timer.once(from.arrived() ? 0 : tune::request_ahead_every_ms(), [this] { route(); });
+  if (from.arrived()) {
+    route_soon();
+  } else if (!route_ahead_timer_.pending()) {
+    route_ahead_timer_.once(tune::request_ahead_every_ms(), [this] { route(routing::all); });
   }
 }
 
-void render_cache::route() {
+void render_cache::route_soon() {
+  if (!route_now_timer_.pending()) {
+    route_now_timer_.once(0, [this] { route(routing::urgent); });
+  }
+}
+
+void render_cache::route(routing which) {
   route_now_timer_.stop();
   for (auto& [key, from] : store_.sources()) {
+    if (which == routing::urgent && !from.arrived() && key.part == 0) {
+      continue;
+    }
     for (const combination variant : std::exchange(from.unrouted, {})) {
       const auto entry = from.objects.find(variant);
       if (entry != from.objects.end() && std::exchange(entry->second.needs_routing, false) &&

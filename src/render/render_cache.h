@@ -72,6 +72,9 @@ class render_cache final : peer_channel::receiver {
   [[nodiscard]] std::optional<node_id> owner_of(match_id match, combination variant) const;
 
  private:
+  /// Requests for a whole segment that is still to come are not urgent, and are gathered into few messages.
+  enum class routing : std::uint8_t { urgent, all };
+
   // render_cache.cpp: sources, and this machine's viewers.
   source& open_source(const source_key& key);
   void source_arrived(const source_key& key, source& from, const feed::match& match);
@@ -79,7 +82,8 @@ class render_cache final : peer_channel::receiver {
   void prepare(const source_key& key, const feed::match& match, shared_bytes base);
   void tighten_deadlines(const source_key& key, source& from, const feed::match& match);
   void route_later(source& from, combination variant, object& wanted);
-  void route();
+  void route_soon();
+  void route(routing which);
   void route(const object_key& key, source& from, object& wanted);
   void render_here(const object_key& key, const source& from, object& wanted);
   void on_rendered(const object_key& key, buffer_chain body);

@@ -29,9 +29,7 @@ void render_cache::part_arrived(const source_key& whole, source& from) {
       render_parts({whole, variant}, wanted);
     }
   }
-  if (!route_now_timer_.pending()) {
-    route_now_timer_.once(0, [this] { route(); });
-  }
+  route_soon();
 }
 
 void render_cache::cancel_parts(const object_key& whole, object& wanted) {

@@ -30,9 +30,7 @@ void render_cache::on_batch(node_id from, const source_key& key, const wire::bat
   if (!batch.requested().empty()) {
     on_request(from, key, batch);
   }
-  if (!route_now_timer_.pending()) {
-    route_now_timer_.once(0, [this] { route(); });
-  }
+  route_soon();
 }
 
 void render_cache::on_request(node_id from, const source_key& key, const wire::batch& batch) {
@@ -113,7 +111,7 @@ void render_cache::on_unavailable(node_id from) {
       }
     }
   }
-  route();  // now, before anything else from that peer makes it seem usable again
+  route(routing::all);  // now, before anything else from that peer makes it seem usable again
 }
 
 void render_cache::send_to_peers(std::span<const node_id> to, const object_key& key,
@@ -183,7 +181,7 @@ void render_cache::review() {
   report_progress(owed);
   review_timer_.stop();
   if (route_now_timer_.pending()) {
-    route();
+    route(routing::urgent);
   } else if (open) {
     review_soon();
   }

@@ -32,6 +32,7 @@ class fake_machine final : public cluster::gossip, public delivery_sink {
     feed.watch([this](const feed::match& match) { cache_.match_changed(match); });
   }
 
+  [[nodiscard]] const render_cache& cache() const { return cache_; }
   void publish() { feed.publish(1); }
   waiter ask(segment_number number, combination choice, bool over_quota = false, match_id match = 1) {
     cache_.get({{match, number}, choice}, ++requests_, over_quota, host_.now_ms());

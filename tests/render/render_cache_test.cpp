@@ -1,5 +1,6 @@
 #include <gtest/gtest.h>
 
+#include "model/tunables.h"
 #include "render/fake_site.h"
 
 namespace touchline::render {
@@ -50,6 +51,24 @@ TEST(render_cache, a_stock_player_three_behind_is_served_from_the_owners_copy) {
   site.world.run_for(10);
   EXPECT_EQ(composites_made(), before);
   expect_all_own(site.machines[1], 1, site.world.now_ms());
+}
+
+TEST(render_cache, requests_ahead_stay_gathered_while_old_segments_are_asked_for) {
+  fake_site site(2);
+  ask_for_many(site.machines[0], 0, 40);
+  site.publish();
+  site.world.run_for(segment_period_ms + 100);
+  const std::uint64_t before = site.world[0].messages_sent;
+  for (int index = 0; index < 40; ++index) {
+    site.machines[0].ask(1, nth(index));
+    if (site.machines[0].cache().owner_of(1, nth(100 + index)) == 0) {
+      site.machines[0].ask(0, nth(100 + index));
+    }
+    site.world.run_for(10);
+  }
+  ASSERT_GT(site.machines[0].answers.size(), 50);
+  site.world.run_for(tune::request_ahead_every_ms());
+  EXPECT_EQ(site.world[0].messages_sent - before, 1);
 }
 
 TEST(render_cache, a_frozen_owner_is_failed_over_before_anyone_is_late) {
