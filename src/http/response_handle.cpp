@@ -56,6 +56,12 @@ void response_handle::hold_as_standby() const {
   }
 }
 
+void response_handle::hold_as_long_poll() const {
+  if (open()) {
+    responder_->hold_as_long_poll();
+  }
+}
+
 millis response_handle::probe_client() const {
   return open() ? responder_->probe_client() : 0;
 }

@@ -24,6 +24,7 @@ class responder {
   [[nodiscard]] virtual bool client_seen_to_go() const { return client_gone(); }
   [[nodiscard]] virtual millis probe_client() = 0;
   virtual void hold_as_standby() {}
+  virtual void hold_as_long_poll() {}
   virtual void prefetch() const {}
   virtual void respond(const response& whole) = 0;
   virtual void abort() = 0;
@@ -71,6 +72,8 @@ class response_handle {
   [[nodiscard]] bool drop_if_abandoned() const;
   /// While this request is held, the server may answer it 204 and give its place to another caller.
   void hold_as_standby() const;
+  /// Others like it will follow, and none is in a hurry to be read: see read_gatherer.h.
+  void hold_as_long_poll() const;
 
   /// A whole response. A status of 400 or more gets `no-store`, unless the headers have a Cache-Control.
   void respond(const response& whole) const;

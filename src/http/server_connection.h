@@ -22,6 +22,7 @@
 #include "http/delivery_watch.h"
 #include "http/http_reader.h"
 #include "http/http_server.h"
+#include "http/read_gatherer.h"
 #include "http/response_head.h"
 #include "http/write_threads.h"
 #include "io/stream.h"
@@ -42,6 +43,7 @@ struct server_context {
   http_server::head_handler on_head;
   http_server::refusal_handler on_refusal;
   send_window window{owner, options.burst_mbit_s};
+  read_gatherer gatherer{owner};
   write_threads* writers = nullptr;
   std::vector<server_connection*> unused;
   boost::intrusive::list<server_connection, boost::intrusive::base_hook<standby_hook>,
@@ -77,6 +79,7 @@ class server_connection final : public io::watcher,
   [[nodiscard]] bool client_seen_to_go() const override;
   [[nodiscard]] millis probe_client() override;
   void hold_as_standby() override { set_standby(true); }
+  void hold_as_long_poll() override;
   void prefetch() const override { util::prefetch(*this); }
   void respond(const response& whole) override;
   void abort() override;

@@ -12,6 +12,7 @@ using piece_list = absl::InlinedVector<io::write_piece, 8>;
 
 void server_connection::respond(const response& whole) {
   deliveries_.report(stream_, false);
+  server_.gatherer.responded();
   read_promptly_ = whole.read_next_promptly || (!is_get_ && whole.status == 200);
   last_was_503_ = whole.status == 503 && !stream_.hung_up();
   set_standby(whole.standby);

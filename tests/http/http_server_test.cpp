@@ -1,3 +1,4 @@
+#include "http/read_gatherer.h"
 #include "http/server_fixture.h"
 
 namespace touchline::http {
@@ -58,6 +59,20 @@ TEST_F(HttpServer, AsksForABodyThatIsExpected) {
   EXPECT_EQ(client.receive_until("\r\n\r\n"), "HTTP/1.1 100 Continue\r\n\r\n");
   client.send("ok");
   EXPECT_THAT(client.receive_until("|ok>"), EndsWith("</a|ok>"));
+}
+
+TEST_F(HttpServer, RequestsThatFollowALongPollAreReadAfterAPause) {
+  start();
+  raw_client first(events, address);
+  raw_client second(events, address);
+  run_for(events, 20);
+  const millis began_ms = events.now_ms();
+  first.send(get("/v1/long-poll"));
+  ASSERT_TRUE(holds(1));
+  second.send(get("/v1/long-poll"));
+  ASSERT_TRUE(holds(2));
+  EXPECT_GE(events.now_ms() - began_ms, read_gatherer::pause_ms);
+  EXPECT_THAT(client_that_sent(get("/a")).receive_until("|>"), EndsWith("</a|>"));
 }
 
 TEST_F(HttpServer, PipelinedRequestsWaitTheirTurn) {

@@ -35,6 +35,8 @@ struct server_fixture : ::testing::Test {
       std::this_thread::sleep_for(std::chrono::milliseconds(5));
     } else if (incoming.path == "/v1/held-standby") {
       held.emplace_back(reply).hold_as_standby();
+    } else if (incoming.path == "/v1/long-poll") {
+      held.emplace_back(reply).hold_as_long_poll();
     } else if (incoming.path == "/v1/standby") {
       reply.respond({.status = 204, .standby = true});
     } else if (incoming.path == "/v1/throw") {

@@ -93,6 +93,9 @@ void segment_handler::hold(const session_request& request, viewer_slot& viewer, 
   if (early) {
     early_.add({request.match.info.id(), number, query.part});
   }
+  if (early && query.part == 0) {  // the next part may be only milliseconds away
+    request.reply.hold_as_long_poll();
+  }
   ++viewer.requests;
   viewer.newest_request = held_.park(held, held.wait_ends_ms);
   advance(viewer.newest_request);
