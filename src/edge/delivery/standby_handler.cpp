@@ -44,9 +44,11 @@ void standby_handler::get(const http::request& request, http::response_handle re
     watching = std::make_shared<watch>(watch{.since_ms = edge_.clock.running_ms()});
     review_timer_.once(0, [this] { review(); });
   }
+  // Waits end up to 1% early, at round times, so that many share one wake-up.
+  const millis early_ms = (edge_.clock.now_ms() + *wait_ms) % (*wait_ms / 100 + 1);
   reply.hold_as_standby();
   standbys_.Increment();
-  held_.wait([watching, reply] { return watching->silent || !reply.open(); }, *wait_ms,
+  held_.wait([watching, reply] { return watching->silent || !reply.open(); }, *wait_ms - early_ms,
              [this, watching, reply] {
                standbys_.Decrement();
                alarms_.Increment(watching->silent && reply.open() ? 1 : 0);
