@@ -22,6 +22,11 @@ std::string_view describe(record_reader::ending why) {
   return received != nullptr ? received : SSL_alert_desc_string_long(number);
 }
 
+/// A client that has resumed has a ticket already, and another would cost a fifth as much as the handshake.
+bool ticket_follows(const SSL* session) {
+  return (SSL_get_options(session) & SSL_OP_NO_TICKET) == 0 && SSL_session_reused(session) == 0;
+}
+
 /// While it lasts, the session stops reading at one handshake message too many. Without it, SSL_read would
 /// not return for as long as a peer kept on sending key updates, or requests to renegotiate.
 class handshake_message_limit {
@@ -120,7 +125,7 @@ bool stream::tls_layer::shake_hands() {
   records_ = take_over_records(session_.get());
   if (!records_) {
     SSL_set_read_ahead(session_.get(), 1);
-  } else if ((SSL_get_options(session_.get()) & SSL_OP_NO_TICKET) != 0) {
+  } else if (!ticket_follows(session_.get())) {
     session_.reset();
   } else {
     release_buffers();
@@ -295,7 +300,7 @@ bool stream::tls_layer::encrypt_batch(bool more_follows) {
 }
 
 void stream::tls_layer::queue_session_ticket() {
-  if (std::exchange(ticket_sent_, true) || !can_encrypt() || !session_) {
+  if (std::exchange(ticket_sent_, true) || !can_encrypt() || !session_ || !ticket_follows(session_.get())) {
     return;
   }
   if (records_) {

@@ -74,6 +74,12 @@ class tls_client {
     return run_until(loop_, [&] { return SSL_read(session_.get(), buffer.data(), buffer.size()) > 0; });
   }
   [[nodiscard]] bool resumed() const { return SSL_session_reused(session_.get()) == 1; }
+  [[nodiscard]] std::string ticket() const {
+    const unsigned char* bytes = nullptr;
+    std::size_t size = 0;
+    SSL_SESSION_get0_ticket(SSL_get_session(session_.get()), &bytes, &size);
+    return {bytes, bytes + size};
+  }
   [[nodiscard]] int fd() const { return socket_.get(); }
   void close() { socket_.reset(); }
 

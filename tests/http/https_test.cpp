@@ -94,12 +94,14 @@ TEST_F(Https, ASessionResumesAtAnyServerThatHasTheSameSecret) {
   start_with("ours");
   tls_client first(events, address);
   ASSERT_TRUE(first.get());
+  const std::string ticket = first.ticket();
   for (const std::string secret : {"theirs", "ours"}) {
     start_with(secret);
     tls_client next(events, address);
     next.resume(first);
     ASSERT_TRUE(next.get());
     EXPECT_EQ(next.resumed(), secret == "ours");
+    EXPECT_EQ(next.ticket() == ticket, next.resumed());  // only a full handshake earns a new one
   }
 }
 
