@@ -136,10 +136,23 @@ crowded host. No run had a violation, and each counted its impressions exactly. 
 | `mid-seal`, seed 56 | 2,816 | 0; 0 | 1,549; 863 | 538; 150 |
 | The seven `cases`, seed 57 | 531 | 274; 0 | 973; 598 | 78 to 511; 30 to 262 |
 
-In `mid-seal`, 71 of 560,977 answers held another rung than was asked for. Two things send another rung, both by design, and the answer says so. An origin fills in
-for a track that is 1.5 s late, but that reaches every viewer of the rung: about 890 here. An edge whose link seems full sends a lower rung to its own viewers, who ask with
-`rendition=any`. Only that fits 71, and it changes no bill, since a segment earns the same in any rung. What made the link seem full is not known. Three shorter runs on cd23e78, with
-`mid-seal`'s faults and with edges cut off during their bursts, had no such answer in 88,017.
+### Answers of another rung
+
+In `mid-seal`, 71 of 560,977 answers held another rung than was asked for. That run's logs were not kept, its report gave no cause, and three shorter runs had no such answer.
+Two things send another rung. An origin fills in for a track that is 1.5 s late, and an edge whose link seems full lowers its own viewers. The report now counts
+each, by `Touchline-Track`, and an origin logs what it fills in. We then played the same seed and ladder four times, on a host that other work overloaded.
+
+| Commit | Host | Another rung | Cause | Violations |
+|---|---|---|---|---|
+| cd23e78 | 8 shared cores | 1,783 | By the logs, origins: two rungs of one segment were too late, and no edge lowered | 34,918 late |
+| cd23e78 | 22 shared cores | 11,477 | By the logs, both: 11 segments of a rung were too late, and both edges of the isolated site lowered | 54,429 late; 40,901 tracks filled in with no fault to excuse it |
+| 16110d2 | Load of 130; a worker stalled for 22 s, and the run broke off | 3,768 | Origins 3,194, edges 574 | 43,321 late; 10,000 filled in; totals up to 49 s old |
+| 4d87eee | 22 shared cores, load of 12 to 44 | 387 | Edges 387, origins 0 | 17 late |
+
+A track that is filled in reaches every viewer of its rung, about 890 here, so the 71 were an edge's. The last run shows what makes a link seem full.
+One edge lowered 0.2 s after it woke from a pause of 9 s, with its link "459% full", and another 0.9 s after 9 s of isolation, at 495%. Those are downloads of 9.2 and 9.9 s:
+**an edge took its own outage for the time that a download had lasted.** It then sent a lower rung for 20 s to whichever viewers came back. On cd23e78 the isolated site's edges
+did the same as it returned, at 374%. No bill changes, since a segment earns the same in any rung.
 
 ## Segments that close short
 
