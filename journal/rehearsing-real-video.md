@@ -145,8 +145,8 @@ each, by `Touchline-Track`, and an origin logs what it fills in. We then played 
 | Commit | Host | Another rung | Cause | Violations |
 |---|---|---|---|---|
 | cd23e78 | 8 shared cores | 1,783 | By the logs, origins: two rungs of one segment were too late, and no edge lowered | 34,918 late |
-| cd23e78 | 22 shared cores | 11,477 | By the logs, both: 11 segments of a rung were too late, and both edges of the isolated site lowered | 54,429 late; 40,901 tracks filled in with no fault to excuse it |
-| 16110d2 | Load of 130; a worker stalled for 22 s, and the run broke off | 3,768 | Origins 3,194, edges 574 | 43,321 late; 10,000 filled in; totals up to 49 s old |
+| cd23e78 | 22 shared cores | 11,477 | By the logs, both: 11 segments of a rung were too late, and both edges of the isolated site lowered | 54,429 late; 40,901 answers filled in with no fault to excuse it |
+| 16110d2 | Load of 130; a worker stalled for 22 s, and the run broke off | 3,768 | Origins 3,194, edges 574 | 43,321 late; 10,000 answers filled in; totals up to 49 s old |
 | 4d87eee | 22 shared cores, load of 12 to 44 | 387 | Edges 387, origins 0 | 17 late |
 
 A track that is filled in reaches every viewer of its rung, about 890 here, so the 71 were an edge's. The last run shows what makes a link seem full.
