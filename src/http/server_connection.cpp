@@ -95,6 +95,11 @@ millis server_connection::probe_client() {
   return now_ms() + 1 + std::min(io::round_trip_bound_ms(stream_.fd()), max_probe_ms);
 }
 
+void server_connection::hold_as_standby() {
+  set_standby(true);
+  stream_.forgo_session_ticket();  // its client has one from the machine that it watches
+}
+
 void server_connection::hold_as_long_poll() {
   if (server_.blocked_connections == 0) {  // those wait for their sockets to wake the loop
     server_.gatherer.long_poll_held();

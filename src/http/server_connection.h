@@ -78,7 +78,7 @@ class server_connection final : public io::watcher,
   [[nodiscard]] bool client_gone() const override;
   [[nodiscard]] bool client_seen_to_go() const override;
   [[nodiscard]] millis probe_client() override;
-  void hold_as_standby() override { set_standby(true); }
+  void hold_as_standby() override;
   void hold_as_long_poll() override;
   void prefetch() const override { util::prefetch(*this); }
   void respond(const response& whole) override;

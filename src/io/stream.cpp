@@ -218,6 +218,12 @@ void stream::queue_session_ticket() {
   }
 }
 
+void stream::forgo_session_ticket() {
+  if (tls_) {
+    tls_->forgo_session_ticket();
+  }
+}
+
 bool stream::awaits_client_hello() const {
   return tls_ && tls_->awaits_client_hello();
 }

@@ -60,6 +60,8 @@ class stream {
 
   /// For a TLS server: queues the connection's one session ticket, if it has not been sent.
   void queue_session_ticket();
+  /// For a TLS server: none will be sent from now on.
+  void forgo_session_ticket();
   /// For a TLS server: the client's first message has not been read yet.
   [[nodiscard]] bool awaits_client_hello() const;
   /// For a TLS server: if the input ended because the client does not speak TLS, carries on in plain text.

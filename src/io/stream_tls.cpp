@@ -300,7 +300,7 @@ bool stream::tls_layer::encrypt_batch(bool more_follows) {
 }
 
 void stream::tls_layer::queue_session_ticket() {
-  if (std::exchange(ticket_sent_, true) || !can_encrypt() || !session_ || !ticket_follows(session_.get())) {
+  if (!std::exchange(ticket_due_, false) || !can_encrypt() || !session_ || !ticket_follows(session_.get())) {
     return;
   }
   if (records_) {
@@ -313,6 +313,13 @@ void stream::tls_layer::queue_session_ticket() {
     fail();
   }
   release_buffers();
+}
+
+void stream::tls_layer::forgo_session_ticket() {
+  ticket_due_ = false;
+  if (records_) {
+    session_.reset();
+  }
 }
 
 bool stream::tls_layer::awaits_client_hello() const {

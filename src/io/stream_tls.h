@@ -31,6 +31,7 @@ class stream::tls_layer {
   /// Moves the next batch of the queue to the socket or the wire. False if there was nothing to move.
   bool encrypt_batch(bool more_follows = false);
   void queue_session_ticket();
+  void forgo_session_ticket();
   void send_close_notify();
 
   [[nodiscard]] bool awaits_client_hello() const;
@@ -56,7 +57,7 @@ class stream::tls_layer {
   std::string_view failure_;  // static text
   write_queue unencrypted_;
   bool established_ = false;
-  bool ticket_sent_ = false;
+  bool ticket_due_ = true;
   bool peer_is_plain_text_ = false;
   tls_session session_;  // beside `records_`, only until the connection's one ticket has passed
   std::string unread_;   // received during the handshake

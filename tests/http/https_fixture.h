@@ -70,6 +70,9 @@ class tls_client {
   bool get() {
     finish_handshake();
     send("GET /a HTTP/1.1\r\n\r\n");
+    return read_some();
+  }
+  bool read_some() {
     std::array<char, 1024> buffer{};
     return run_until(loop_, [&] { return SSL_read(session_.get(), buffer.data(), buffer.size()) > 0; });
   }

@@ -105,6 +105,17 @@ TEST_F(Https, ASessionResumesAtAnyServerThatHasTheSameSecret) {
   }
 }
 
+TEST_F(Https, AStandbyIsServedAndGetsNoTicket) {
+  tls_client standby(events, address);
+  standby.finish_handshake();
+  standby.send("GET /v1/held-standby HTTP/1.1\r\n\r\n");
+  ASSERT_TRUE(holds(1));
+  held[0].respond({.status = 204});
+  ASSERT_TRUE(standby.read_some());
+  ASSERT_TRUE(standby.get());
+  EXPECT_EQ(standby.ticket(), "");
+}
+
 TEST_F(Https, TheClientResumesAfterABrokenConnectionButOnlyWhereItsCertificateIsValid) {
   const http_client_options viewer{.tls = make_tls_client(certificate_file),
                                    .tls_sessions = make_tls_session_cache()};
