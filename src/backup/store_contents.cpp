@@ -1,9 +1,11 @@
 #include "backup/store_contents.h"
 
+#include <algorithm>
 #include <map>
 
 #include "origin/etcd/store_locator.h"
 #include "origin/metadata/match_metadata.h"
+#include "sessions/model/quorum.h"
 #include "util/bytes.h"
 
 namespace touchline::backup {
@@ -50,6 +52,29 @@ std::vector<std::string> replicas_lacking(const cluster::cluster_map& map,
     }
   }
   return {};
+}
+
+std::vector<std::vector<node_id>> copy_groups(const cluster::cluster_map& map, std::size_t max_group_size) {
+  std::vector<std::set<node_id>> sharers(map.nodes_size());
+  for (const cluster::shard_entry& shard : map.shards()) {
+    const sessions::node_set members = sessions::members_of(shard);
+    for (const node_id member : members) {
+      sharers.at(member).insert(members.begin(), members.end());
+    }
+  }
+  std::vector<std::vector<node_id>> groups;
+  for (node_id edge = 0; edge < sharers.size(); ++edge) {
+    const cluster::node_entry& node = map.nodes(static_cast<int>(edge));
+    if (node.role() != cluster::edge || node.state() == cluster::removed) {
+      continue;
+    }
+    const auto fitting = std::ranges::find_if(groups, [&](const std::vector<node_id>& group) {
+      return group.size() < max_group_size &&
+             std::ranges::none_of(group, [&](node_id other) { return sharers[edge].contains(other); });
+    });
+    (fitting == groups.end() ? groups.emplace_back() : *fitting).push_back(edge);
+  }
+  return groups;
 }
 
 }  // namespace touchline::backup

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "cluster/map.pb.h"
+#include "model/types.h"
 #include "origin/etcd/store_loader.h"
 
 namespace touchline::backup {
@@ -19,5 +20,9 @@ std::set<std::string> blobs_named_in(const origin::stored_keys& keys);
 /// The replicas without a copy, of a shard that lacks a majority of copies. Empty if no shard does.
 std::vector<std::string> replicas_lacking(const cluster::cluster_map& map,
                                           const std::function<bool(const std::string& edge)>& is_copied);
+
+/// Every edge that has not been removed, in groups to copy at the same time. An edge confirms no writes while
+/// it makes its copy, so no two of a group hold the same shard.
+std::vector<std::vector<node_id>> copy_groups(const cluster::cluster_map& map, std::size_t max_group_size);
 
 }  // namespace touchline::backup

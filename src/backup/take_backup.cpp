@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <chrono>
+#include <future>
 #include <map>
 #include <thread>
 
@@ -20,6 +21,8 @@ namespace fs = std::filesystem;
 using util::json;
 
 constexpr int max_attempts = 10;
+/// Each takes several round trips, and a silent one a whole time-out.
+constexpr std::size_t max_edges_at_once = 32;
 constexpr std::chrono::seconds attempt_gap{2};
 constexpr millis page_timeout_ms = 6000;
 constexpr millis transfer_timeout_ms = 20'000;
@@ -52,16 +55,10 @@ class copier {
     }
     store_dump kept = dump({"map", "totals"});
     const cluster::cluster_map map = map_in(kept.keys);
-    std::map<std::string, std::string> failures;
+    std::map<std::string, std::string> failures = copy_edges(map, kept.store);
     gaps = {};
-    for (const cluster::node_entry& node : map.nodes()) {
-      if (node.role() != cluster::edge || node.state() == cluster::removed) {
-        continue;
-      }
-      if (const std::string failure = copy_edge(node, kept.store); !failure.empty()) {
-        gaps.edges.push_back(node.name());
-        failures[node.name()] = failure;
-      }
+    for (const auto& [name, failure] : failures) {
+      gaps.edges.push_back(name);
     }
     std::string lacking;
     for (const std::string& name :
@@ -128,6 +125,26 @@ class copier {
       }
     }
     return found;
+  }
+
+  /// Why each edge that could not be copied failed, by name.
+  [[nodiscard]] std::map<std::string, std::string> copy_edges(const cluster::cluster_map& map,
+                                                              const std::string& store) const {
+    std::map<std::string, std::string> failures;
+    for (const std::vector<node_id>& group : copy_groups(map, max_edges_at_once)) {
+      std::map<std::string, std::future<std::string>> copies;
+      for (const node_id edge : group) {
+        const cluster::node_entry& node = map.nodes(static_cast<int>(edge));
+        copies[node.name()] =
+            std::async(std::launch::async, [this, &node, &store] { return copy_edge(node, store); });
+      }
+      for (auto& [name, copy] : copies) {
+        if (std::string failure = copy.get(); !failure.empty()) {
+          failures[name] = std::move(failure);
+        }
+      }
+    }
+    return failures;
   }
 
   /// Why it failed. Empty if it did not.
