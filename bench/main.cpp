@@ -27,11 +27,11 @@ struct row {
 };
 
 constexpr std::array<row, 8> rows{{{"touchline_https", 5000},
-                                   {"floor_https", 6000},
-                                   {"nginx_https", 1600},
+                                   {"floor_https", 5500},
+                                   {"nginx_https", 1400},
                                    {"touchline", 5500},
-                                   {"floor", 7000},
-                                   {"nginx", 1700},
+                                   {"floor", 6500},
+                                   {"nginx", 1550},
                                    {"varnish", 900},
                                    {"nginx_static", 6000}}};
 

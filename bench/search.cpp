@@ -9,7 +9,8 @@ namespace touchline::bench {
 namespace {
 
 constexpr double never = std::numeric_limits<double>::infinity();
-constexpr double aim_ms = limit_ms * 0.95;
+/// Part of the wait is fixed, so the audience that fits changes by this power of the room that is left.
+constexpr double growth_power = 1.5;
 constexpr double max_growth = 3;
 /// A tuning that is this many times as slow as the quickest is not tried again.
 constexpr double hopeless_ratio = 1.5;
@@ -24,9 +25,9 @@ struct bracket {
 
   void narrow(const trial& run) { (run.passed() ? passed : failed) = static_cast<double>(run.viewers); }
 
-  /// The wait grows about in step with the audience. The guess must still shrink the bracket by a fair part.
+  /// The guess must shrink the bracket by a fair part.
   [[nodiscard]] double next_after(const trial& run, double precision) const {
-    const double factor = std::clamp(aim_ms / wait_of(run), 1 / 2.0, max_growth);
+    const double factor = std::clamp(std::pow(limit_ms / wait_of(run), growth_power), 1 / 2.0, max_growth);
     const double guess = static_cast<double>(run.viewers) * factor;
     if (passed == 0 || std::isinf(failed)) {
       return std::clamp(guess, passed * (1 + precision), failed / (1 + precision));

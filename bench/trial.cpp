@@ -18,17 +18,18 @@ constexpr std::size_t min_ramp_s = 4;
 std::string scenario_text(const workload& load, const contender& server, std::size_t viewers,
                           std::size_t machines) {
   const std::size_t join_rate = server.https ? https_joins_a_core_second : joins_a_core_second;
-  const std::size_t ramp_s = std::max(min_ramp_s, viewers / load.server_cores.size() / join_rate);
+  // Two thirds come at twice that rate, while the server still has time for them.
+  const std::size_t ramp_s = std::max(min_ramp_s, viewers * 2 / 3 / load.server_cores.size() / join_rate);
   const auto choices = [&](std::size_t count) { return server.one_combination ? 1 : count; };
   const publishing::match_settings& match = load.match;
   return fmt::format(
       "name = \"bench\"\nseed = {}\nduration_s = {}\n"
       "[network]\nsites = 1\nmachines_per_site = {}\ncapacity = {}\nhttps = {}\n"
       "[match]\nsegment_bytes = {}\ncost = {}\nparts = {}\nlanguages = {}\nstats = {}\nsponsors = {}\n"
-      "[audience]\nviewers = [[0, 0], [{}, {}]]\nchoice_skew = {:.2f}\n",
+      "[audience]\nviewers = [[0, 0], [{}, {}], [{}, {}]]\nchoice_skew = {:.2f}\n",
       match.seed, ramp_s + load.peak_s, machines, viewers * 21 / 20 / machines + 10, server.https,
       match.max_segment_bytes, match.cost, match.parts, choices(match.languages), choices(match.stats),
-      choices(match.sponsors), ramp_s, viewers, load.choice_skew);
+      choices(match.sponsors), ramp_s / 2, viewers * 2 / 3, ramp_s, viewers, load.choice_skew);
 }
 
 std::string why_unusable(const util::json& report, std::size_t viewers) {

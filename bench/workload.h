@@ -15,7 +15,7 @@ constexpr double limit_ms = 300;
 struct workload {
   publishing::match_settings match;
   double choice_skew = 1.1;
-  std::uint32_t peak_s = 12;  // after everyone has joined
+  std::uint32_t peak_s = 10;  // after everyone has joined
   std::vector<int> server_cores;
   std::vector<int> viewer_cores;
   bool ordinary_mtu = false;       // of 1,500 bytes, where loopback's own is 65,536
