@@ -1,7 +1,10 @@
 #include "http/link_model.h"
 
+#include <absl/container/inlined_vector.h>
+
 #include <algorithm>
 #include <cmath>
+#include <utility>
 
 #include "util/tunable.h"
 
@@ -32,7 +35,6 @@ number max_idle_loss(
      "The most loss that is blamed on viewers' own links. More means a network that others fill."});
 
 constexpr double samples_averaged = 128;
-constexpr double losses_averaged = 1024;
 /// Less than a response, which is then paced as if it took several round trips.
 constexpr double min_window = 2 << 10;
 constexpr std::size_t idle_bytes = 32 << 10;
@@ -40,6 +42,18 @@ constexpr std::size_t idle_bytes = 32 << 10;
 constexpr millis idle_after_ms = 250;
 /// Timers are no finer than this.
 constexpr double min_trip_ms = 4;
+/// News of a loss takes TCP's time-out, however short the round trip. Caution counts none as shorter than
+/// this.
+constexpr double min_cautious_round_ms = 40;
+/// Of a period. Over less, one lost response of a few would count as a large share.
+constexpr double missing_span = 0.05;
+
+double median_of(const boost::circular_buffer<double>& samples) {
+  absl::InlinedVector<double, 64> sorted(samples.begin(), samples.end());
+  const std::size_t middle = sorted.size() / 2;
+  std::ranges::nth_element(sorted, sorted.begin() + middle);
+  return sorted[middle];
+}
 
 }  // namespace
 
@@ -53,21 +67,25 @@ bool link_model::average::settled() const {
 }
 
 double link_model::empty_trip_ms() const {
-  return std::max(trip_ms_.mean + idle_delay_ms_.mean, min_trip_ms);
+  return std::max(trip_ms_.mean + idle_delay_ms_, min_trip_ms);
 }
 
 double link_model::usual_loss() const {
   return std::min(idle_loss_.mean, max_idle_loss());
 }
 
+double link_model::bytes_in(double periods) const {
+  return periods * std::min(pace() * period_ms_, 4 * burst_bytes_);
+}
+
 double link_model::target_ms() const {
   // Where others keep a queue already, a server that added little to it would get little of the link.
-  return link_queue_ms() + idle_delay_ms_.mean +
+  return link_queue_ms() + idle_delay_ms_ +
          (pressed_queue_ms() * std::min(pressure() * pressure(), std::cbrt(pressure())));
 }
 
 millis link_model::allowed_ms(millis trip_ms) const {
-  return trip_ms + std::lround(idle_delay_ms_.mean + target_ms());
+  return trip_ms + std::lround(idle_delay_ms_ + target_ms());
 }
 
 bool link_model::idle(std::size_t ahead, millis now_ms) const {
@@ -76,21 +94,28 @@ bool link_model::idle(std::size_t ahead, millis now_ms) const {
 
 link_model::probe link_model::probe_sent(std::size_t ahead, std::size_t stands_for, millis now_ms) {
   if (idle(ahead, now_ms)) {
-    delays_ms_ = {};
+    std::ranges::fill(delays_ms_, 0);
     queue_ms_ = 0;
+    idle_ms_ = now_ms;
   }
   busy_ms_ = ahead < idle_bytes ? busy_ms_ : now_ms;
+  sent_ += static_cast<double>(stands_for);
   return {.sent_ms = now_ms,
           .stands_for = static_cast<double>(stands_for),
+          .offset = sent_,
           .ahead = static_cast<double>(ahead),
           .window = window_,
-          .arrivals = arrivals_,
           .paced = congested_,
           .idle = idle(ahead, now_ms)};
 }
 
 bool link_model::waited_for(const probe& sent) const {
   return static_cast<double>(sent.sent_ms - waited_ms_) < min_trip_ms;
+}
+
+/// A burst that was not paced makes such runs by itself.
+bool link_model::in_last_silence(const probe& sent) const {
+  return sent.paced && sent.offset > silence_from_ && sent.offset < silence_to_;
 }
 
 double link_model::in_use(const probe& sent) const {
@@ -103,28 +128,33 @@ double link_model::in_use(const probe& sent) const {
 }
 
 double link_model::note_missing(const probe& sent, double missing) {
-  const double weight =
-      std::min(2 * sent.stands_for / std::max({in_use(sent), sent.ahead, min_window}), 0.25);
+  const double span = std::max(std::max({in_use(sent), sent.ahead, min_window}) / 2, bytes_in(missing_span));
+  const double weight = std::min(sent.stands_for / span, 0.25);
   missing_ += (missing - missing_) * weight;
   // The usual share counts twice, as the mean of a rare event is rough. Then three standard deviations.
   return missing_ - (2 * usual_loss()) - (3 * std::sqrt(usual_loss() * weight / 2));
 }
 
 void link_model::arrived(const probe& sent, millis trip_ms, millis delay_ms) {
-  ++arrivals_;
+  // A window may be smaller than one response.
+  if (sent.offset - arrived_ > (sent.window / 2) + (3 * sent.stands_for)) {
+    // A window that is far too large loses such a run in every round.
+    const bool lone = arrived_ - silence_to_ > sent.window;
+    silence_from_ = lone ? arrived_ : sent.offset;
+    silence_to_ = sent.offset;
+    missing_ = lone ? 0 : missing_;
+  }
+  arrived_ = std::max(arrived_, sent.offset);
   trip_ms_.add(static_cast<double>(trip_ms));
   note_missing(sent, 0);
   if (sent.idle) {
-    idle_delay_ms_.add(static_cast<double>(delay_ms));
+    idle_delays_ms_.push_back(static_cast<double>(delay_ms));
+    idle_delay_ms_ = median_of(idle_delays_ms_);
   }
-  // A queue delays everyone, and a client's own link only that client.
-  std::shift_right(delays_ms_.begin(), delays_ms_.end(), 1);
-  delays_ms_.front() = static_cast<double>(delay_ms);
-  auto sorted = delays_ms_;
-  std::ranges::sort(sorted);
-  queue_ms_ = std::max(sorted[sorted.size() / 2] - idle_delay_ms_.mean, 0.0);
+  delays_ms_.push_back(static_cast<double>(delay_ms));
+  queue_ms_ = std::max(median_of(delays_ms_) - idle_delay_ms_, 0.0);
 
-  const double error = (target_ms() - queue_ms_) / (empty_trip_ms() + queue_ms_);
+  const double error = (target_ms() - queue_ms_) / round_ms();
   if (error >= 0) {
     grow(sent, error);
   } else if (const double used = std::min(in_use(sent), window_); used > 0) {
@@ -135,7 +165,8 @@ void link_model::arrived(const probe& sent, millis trip_ms, millis delay_ms) {
 
 void link_model::grow(const probe& sent, double error) {
   proven_ = std::max(proven_, sent.ahead);
-  if (!waited_for(sent)) {
+  // A burst's first round trip finds the queue empty, however large the window is.
+  if (!waited_for(sent) || static_cast<double>(sent.sent_ms - idle_ms_) < empty_trip_ms()) {
     return;
   }
   constexpr double steeply = 16;
@@ -143,15 +174,22 @@ void link_model::grow(const probe& sent, double error) {
   const double rise = (window_rise() * error) + (window_rise_if_empty() * emptiness);
   // A loss takes five round trips to hear of, so a link that drops packets is approached slowly.
   const double pressed = (1 + (3 * pressure())) / 4;
-  const double loss = std::min(loss_ / ((tolerated_loss() * pressed) + usual_loss()), 1.0);
-  const double cautious = window_rise_at_loss() * std::sqrt(pressed);
-  window_ += std::min(sent.stands_for, window_ / 2) * rise / std::max(rise * loss * loss / cautious, 1.0);
+  const double tolerated = (tolerated_loss() * pressed) + usual_loss();
+  loss_ = std::min(loss_, tolerated);
+  const double caution = std::pow(loss_ / tolerated, 2);
+  const double cautious_rise =
+      window_rise_at_loss() * std::sqrt(pressed) * std::min(round_ms() / min_cautious_round_ms, 1.0);
+  window_ += std::min(sent.stands_for, window_ / 2) * rise / std::max(rise * caution / cautious_rise, 1.0);
 }
 
 void link_model::overdue(probe& sent) {
+  if (in_last_silence(sent)) {
+    return;
+  }
   const double excess = note_missing(sent, 1);
   if (const double used = in_use(sent); used > 0 && excess > 0 && !sent.idle) {
-    sent.fitting = used * (1 - (excess / (1 + (2 * pressure() * (1 - excess)))));
+    const double cut = excess / (1 + (pressure() * (1 - excess)));
+    sent.fitting = used * (1 - (sent.paced ? std::min(cut, 0.5) : cut));
   }
 }
 
@@ -161,11 +199,15 @@ void link_model::settled(const probe& sent, bool lost) {
     idle_loss_.add(lost ? 1 : 0);
     return;
   }
-  // The speed at which a link drops packets shows neither in a burst that was not paced, nor while cut off.
-  if (sent.paced && arrivals_ != sent.arrivals) {
-    loss_ += ((lost && sent.fitting ? 1 : 0) - loss_) / losses_averaged;
+  if (in_last_silence(sent) || (sent.paced && sent.offset > arrived_)) {
+    return;
   }
-  if (lost && sent.fitting) {
+  const bool overflowed = lost && sent.fitting;
+  // A burst that was not paced does not show the speed at which a link drops packets.
+  if (sent.paced) {
+    loss_ += ((overflowed ? 1 : 0) - loss_) * sent.stands_for / std::max(bytes_in(1), 4 * sent.stands_for);
+  }
+  if (overflowed) {
     cut_to(*sent.fitting);
   }
 }

@@ -13,11 +13,12 @@
 //   together.
 // - Delay, and a little loss, count only beyond what responses meet while this server is idle. So it neither
 //   gives way to other people's downloads, nor blames itself for viewers' radio links.
+// - A full link keeps delivering, and loses responses round after round. A host that stalls delivers nothing
+//   and loses one run of them, which says nothing of the link's speed.
 #pragma once
 
-#include <array>
+#include <boost/circular_buffer.hpp>
 #include <cstddef>
-#include <cstdint>
 #include <optional>
 
 #include "util/types.h"
@@ -29,16 +30,19 @@ class link_model {
   struct probe {
     millis sent_ms = 0;
     double stands_for = 0;  // bytes
+    double offset = 0;      // of its end, among all that probes have stood for
     double ahead = 0;       // bytes in flight before it
     double window = 0;
-    std::uint64_t arrivals = 0;  // before it was sent
     bool paced = false;
     bool idle = false;
     std::optional<double> fitting;  // the window that would have been delivered, if it turns out to be lost
   };
 
   /// A burst of this many bytes is due every `period_ms`.
-  void expect(double bytes, millis period_ms) { needed_pace_ = bytes / static_cast<double>(period_ms); }
+  void expect(double bytes, millis period_ms) {
+    burst_bytes_ = bytes;
+    period_ms_ = static_cast<double>(period_ms);
+  }
   void waited(millis now_ms) { waited_ms_ = busy_ms_ = now_ms; }
   [[nodiscard]] probe probe_sent(std::size_t ahead, std::size_t stands_for, millis now_ms);
   /// Its first bytes were acknowledged `delay_ms` later than an empty path could explain, which was
@@ -51,14 +55,14 @@ class link_model {
 
   [[nodiscard]] double window() const { return window_; }
   /// In bytes a millisecond.
-  [[nodiscard]] double pace() const { return window_ / (empty_trip_ms() + queue_ms_); }
+  [[nodiscard]] double pace() const { return window_ / round_ms(); }
   /// The window has had to be cut at some time. Until then nothing is paced.
   [[nodiscard]] bool congested() const { return congested_; }
   /// By then a response that was not lost has been acknowledged, if the window is right.
   [[nodiscard]] millis allowed_ms(millis trip_ms) const;
   /// That this server's responses met last, beyond what they meet while it is idle.
   [[nodiscard]] double queue_ms() const { return queue_ms_; }
-  /// The share of about the last window that is overdue.
+  /// The share of the last few windows that is overdue.
   [[nodiscard]] double missing() const { return missing_; }
   /// A response that is sent now, with that much ahead of it, meets no trouble of this server's making.
   [[nodiscard]] bool idle(std::size_t ahead, millis now_ms) const;
@@ -75,11 +79,15 @@ class link_model {
   };
 
   [[nodiscard]] double empty_trip_ms() const;
+  [[nodiscard]] double round_ms() const { return empty_trip_ms() + queue_ms_; }
   [[nodiscard]] double usual_loss() const;
   /// How many periods a burst takes at this pace.
-  [[nodiscard]] double pressure() const { return needed_pace_ / pace(); }
+  [[nodiscard]] double pressure() const { return burst_bytes_ / period_ms_ / pace(); }
+  /// What leaves in that share of a period, if bursts take a quarter of it or more.
+  [[nodiscard]] double bytes_in(double periods) const;
   [[nodiscard]] double target_ms() const;
   [[nodiscard]] bool waited_for(const probe& sent) const;
+  [[nodiscard]] bool in_last_silence(const probe& sent) const;
   /// How much of the window was being used. 0 if too little to say anything.
   [[nodiscard]] double in_use(const probe& sent) const;
   /// Returns how much more is missing than is usual.
@@ -88,20 +96,28 @@ class link_model {
   void cut_to(double bytes);
 
   double window_ = 4 << 20;
-  double loss_ = 0;  // of the last few hundred probes
   bool congested_ = false;
   double proven_ = 0;  // bytes that have been in flight with no queue
-  double needed_pace_ = 0;
+  // These are offsets.
+  double sent_ = 0;
+  double arrived_ = 0;       // the highest
+  double silence_from_ = 0;  // the last long run of which nothing arrived, if it was a lone one
+  double silence_to_ = 0;
+  double burst_bytes_ = 0;
+  double period_ms_ = 1;
   millis waited_ms_ = 0;
+  millis idle_ms_ = 0;  // when it last sent while idle
   millis busy_ms_ = 0;  // when it last waited, or had more than a few responses in flight
 
-  std::uint64_t arrivals_ = 0;
   average trip_ms_;
-  average idle_delay_ms_;
   average idle_loss_;
-  std::array<double, 5> delays_ms_{};  // the newest first
+  boost::circular_buffer<double> idle_delays_ms_{63};
+  double idle_delay_ms_ = 0;  // their median, since some meet other servers' bursts
+  // A queue delays everyone, and a client's own link only that client.
+  boost::circular_buffer<double> delays_ms_{5, 0.0};
   double queue_ms_ = 0;
   double missing_ = 0;
+  double loss_ = 0;  // over about a period, and no more than it takes to be cautious
 };
 
 }  // namespace touchline::http

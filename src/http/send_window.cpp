@@ -61,16 +61,19 @@ bool send_window::wants_probe(std::size_t ahead_bytes, bool media, millis now_ms
   return static_cast<double>(stats_.bytes - std::max(probed_, passed_)) >= gap_bytes;
 }
 
-void send_window::sending(const connection& to, std::uint64_t serial, std::size_t bytes, bool media) {
+void send_window::sending(connection& to, std::uint64_t serial, std::size_t bytes, bool media) {
   const millis now_ms = clock_.now_ms();
   if (now_ms >= idle_from_ms_ && passed_ >= probed_) {
     passed_ = stats_.bytes;
   }
   idle_from_ms_ = now_ms + model_.allowed_ms(trip_ms_);
-  paced_until_ms_ =
-      std::max(paced_until_ms_, static_cast<double>(now_ms)) +
-      (static_cast<double>(bytes) * std::max(model_.congested() ? 1 / model_.pace() : 0, least_ms_per_byte_));
-  if (!media) {
+  const double ms_per_byte = std::max(model_.congested() ? 1 / model_.pace() : 0, least_ms_per_byte_);
+  const double slot_ms = static_cast<double>(bytes) * ms_per_byte;
+  paced_until_ms_ = std::max(paced_until_ms_, static_cast<double>(now_ms)) + slot_ms;
+  if (media) {
+    // A queue that holds only a few responses overflows whenever several servers send one at once.
+    to.cap_pace(slot_ms > pace_lead_ms ? std::optional(1 / ms_per_byte) : std::nullopt);
+  } else {
     heads_until_ms_ = std::max(heads_until_ms_, static_cast<double>(now_ms)) +
                       (2 * static_cast<double>(bytes) / model_.pace());
   }
@@ -92,6 +95,7 @@ void send_window::sending(const connection& to, std::uint64_t serial, std::size_
        .before = *before,
        .sample = media ? std::optional(model_.probe_sent(ahead_bytes, stands_for, now_ms)) : std::nullopt,
        .trip_ms = trip_ms_,
+       .flight_ms = std::lround(static_cast<double>(std::min(bytes, first_flight_bytes)) * ms_per_byte),
        .sent_ms = now_ms,
        .unheard_at_ms = now_ms,
        .next_poll_ms = poll_ms});
@@ -151,12 +155,14 @@ bool send_window::follow(probe& each, millis now_ms) {
   }
   const std::optional<io::tcp_progress> seen = each.to->progress(each.serial);
   const millis age_ms = now_ms - each.sent_ms;
-  if (!seen || age_ms > max_follow_ms) {
+  // With no word of anything for that long, this process was stopped or cut off. No link is that slow.
+  if (!seen || age_ms > max_follow_ms || std::min(age_ms, now_ms - heard_ms_) >= paused_ms) {
     return false;
   }
   const bool heard_before = each.acknowledged > 0;
   const bool repeated = seen->retransmits != each.before.retransmits || seen->stuck;
-  each.acknowledged = seen->acknowledged_bytes - each.before.acknowledged_bytes;
+  const std::size_t acknowledged = seen->acknowledged_bytes - each.before.acknowledged_bytes;
+  heard_ms_ = acknowledged > std::exchange(each.acknowledged, acknowledged) ? now_ms : heard_ms_;
   if (each.acknowledged > 0 || age_ms > 2 * model_.allowed_ms(each.trip_ms)) {
     passed_ = std::max(passed_, each.offset);
   }
@@ -173,13 +179,16 @@ bool send_window::follow(probe& each, millis now_ms) {
                    std::max<millis>(took_ms - each.trip_ms, 0));
   }
   const bool flown = each.acknowledged >= std::min(each.bytes, first_flight_bytes);
-  const bool late = !flown && age_ms > model_.allowed_ms(each.trip_ms) + std::lround(model_.queue_ms());
+  const millis due_ms = model_.allowed_ms(each.trip_ms) + std::lround(model_.queue_ms()) + each.flight_ms;
+  const bool late = !flown && age_ms > due_ms;
   if (late && !each.settled && (repeated || passed_ >= each.offset) && !std::exchange(each.overdue, true)) {
     model_.overdue(*each.sample);
   }
-  // TCP also repeats a packet that is only a little late, which costs nobody anything.
-  if ((flown || (late && repeated)) && !std::exchange(each.settled, true)) {
-    model_.settled(*each.sample, !flown);
+  // TCP also repeats a packet that is only a little late, which costs nobody anything. On a short path the
+  // repeat has arrived by the next look.
+  const bool lost = each.overdue && repeated;
+  if ((flown || lost) && !std::exchange(each.settled, true)) {
+    model_.settled(*each.sample, lost);
   }
   if (each.acknowledged >= each.bytes) {
     downloads_.push_back({now_ms, age_ms, each.stands_for});

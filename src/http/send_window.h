@@ -46,6 +46,8 @@ class send_window {
 
     /// Nothing if the client that made that request has gone.
     [[nodiscard]] virtual std::optional<io::tcp_progress> progress(std::uint64_t serial) const = 0;
+    /// Its packets leave no faster than that from now on, or as fast as TCP likes if there is no value.
+    virtual void cap_pace(std::optional<double> bytes_per_ms) = 0;
     /// That request's response has yet to be handed to the socket.
     [[nodiscard]] virtual bool unwritten(std::uint64_t /*serial*/) const { return false; }
   };
@@ -55,7 +57,7 @@ class send_window {
 
   /// Call it before the response is written. Only `media` teaches the model: small answers are acknowledged
   /// whenever their clients please.
-  void sending(const connection& to, std::uint64_t serial, std::size_t bytes, bool media);
+  void sending(connection& to, std::uint64_t serial, std::size_t bytes, bool media);
   /// See link_model.
   void expect(double bytes, millis period_ms) { model_.expect(bytes, period_ms); }
   /// Ask only with a response to send, since a "no" counts as waiting for the link. Ask again in 1 ms.
@@ -79,6 +81,7 @@ class send_window {
     io::tcp_progress before;
     std::optional<link_model::probe> sample;
     millis trip_ms = 0;
+    millis flight_ms = 0;  // that its first flight takes to leave
     millis sent_ms = 0;
     millis unheard_at_ms = 0;  // the last time that none of it had been acknowledged
     millis next_poll_ms = 0;
@@ -109,6 +112,7 @@ class send_window {
   std::uint64_t passed_ = 0;        // bytes that are no longer in flight
   std::uint64_t probed_ = 0;        // the newest probe's offset
   millis probed_ms_ = 0;
+  millis heard_ms_ = 0;   // when more of any probe was last found acknowledged
   double gap_phase_ = 0;  // varies the gaps between probes, or they could fall in step with the clients
   millis next_poll_ms_ = 0;
   millis idle_from_ms_ = 0;  // with nothing more sent, nothing is in flight from then on

@@ -135,6 +135,7 @@ class server_connection final : public io::watcher,
   // server_output.cpp
   [[nodiscard]] std::optional<io::tcp_progress> progress(std::uint64_t serial) const override;
   [[nodiscard]] bool unwritten(std::uint64_t serial) const override { return serial == serial_ && lent(); }
+  void cap_pace(std::optional<double> bytes_per_ms) override;
   void response_ended();
 
   server_context& server_;
@@ -163,6 +164,7 @@ class server_connection final : public io::watcher,
   bool read_promptly_ = false;
   bool input_is_partial_ = false;  // input_ holds no whole request
   bool in_on_ready_ = false;
+  bool pace_capped_ = false;
 };
 
 }  // namespace touchline::http

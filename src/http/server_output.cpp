@@ -76,6 +76,12 @@ void server_connection::response_ended() {
   settle();
 }
 
+void server_connection::cap_pace(std::optional<double> bytes_per_ms) {
+  if (std::exchange(pace_capped_, bytes_per_ms.has_value()) || bytes_per_ms) {
+    io::cap_pace(stream_.fd(), bytes_per_ms);
+  }
+}
+
 std::optional<io::tcp_progress> server_connection::progress(std::uint64_t serial) const {
   return phase_ == phase::unused || serial <= serial_at_open_ ? std::nullopt : io::progress_of(stream_.fd());
 }

@@ -5,6 +5,7 @@
 #include <sys/socket.h>
 
 #include <algorithm>
+#include <cmath>
 
 namespace touchline::io {
 namespace {
@@ -44,6 +45,11 @@ millis round_trip_bound_ms(int fd) {
 millis ms_since_input(int fd) {
   constexpr millis longest_kernel_tick_ms = 10;
   return std::max<millis>(info_of(fd).tcpi_last_data_recv - longest_kernel_tick_ms, 0);
+}
+
+void cap_pace(int fd, std::optional<double> bytes_per_ms) {
+  const std::uint64_t per_second = bytes_per_ms ? std::llround(*bytes_per_ms * 1000) : ~std::uint64_t{0};
+  setsockopt(fd, SOL_SOCKET, SO_MAX_PACING_RATE, &per_second, sizeof per_second);
 }
 
 std::optional<tcp_progress> progress_of(int fd) {

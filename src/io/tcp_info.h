@@ -36,4 +36,7 @@ struct tcp_progress {
 /// Nothing if the connection has ended.
 std::optional<tcp_progress> progress_of(int fd);
 
+/// The kernel spaces its packets so as not to pass that speed. With no value, TCP alone decides.
+void cap_pace(int fd, std::optional<double> bytes_per_ms);
+
 }  // namespace touchline::io

@@ -68,14 +68,18 @@ load admission_controller::own_load() const {
   const std::uint32_t slots = under(most);
   const std::uint32_t bound = std::min(bounds_.bound(), most);
   if (machine_.joins_must_wait()) {
-    return {.viewers = viewers, .bound = bound, .machines = 1};
+    return {.viewers = viewers, .bound = bound, .machines = 1, .link_room = machine_.link_room()};
   }
   if (!machine_.serving()) {
     return {.viewers = viewers, .bound = bound, .room = {0, 0, 0, slots}};
   }
   const std::uint32_t roomy = std::min<std::uint32_t>(
       under(std::min(roomy_below(bound), bounds_.takes_up_to())), optional_moves_.available(clock_.now_ms()));
-  return {.viewers = viewers, .bound = bound, .machines = 1, .room = {roomy, under(bound), slots, slots}};
+  return {.viewers = viewers,
+          .bound = bound,
+          .machines = 1,
+          .room = {roomy, under(bound), slots, slots},
+          .link_room = machine_.link_room()};
 }
 
 void admission_controller::find_home_shards() {

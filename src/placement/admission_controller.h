@@ -35,6 +35,8 @@ class admission_controller {
   /// shards.
   std::optional<session_id> admit(const admission_request& viewer, need wanted);
 
+  void set_others_link_room(std::int64_t viewers) { machine_.set_others_link_room(viewers); }
+
   [[nodiscard]] load own_load() const;
   [[nodiscard]] const adaptive_limit& bounds() const { return bounds_; }
   /// Where joins stop.

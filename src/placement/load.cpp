@@ -18,6 +18,7 @@ load& load::operator+=(const load& other) {
   viewers += other.viewers;
   bound += other.bound;
   machines += other.machines;
+  link_room += other.link_room;
   std::ranges::transform(room, other.room, room.begin(), std::plus{});
   return *this;
 }
@@ -27,12 +28,16 @@ wire::load to_wire(const load& known) {
   message.set_viewers(known.viewers);
   message.set_bound(known.bound);
   message.set_machines(known.machines);
+  message.set_link_room(known.link_room);
   message.mutable_room()->Add(known.room.begin(), known.room.end());
   return message;
 }
 
 load from_wire(const wire::load& message) {
-  load known{.viewers = message.viewers(), .bound = message.bound(), .machines = message.machines()};
+  load known{.viewers = message.viewers(),
+             .bound = message.bound(),
+             .machines = message.machines(),
+             .link_room = message.link_room()};
   std::copy_n(message.room().begin(), std::min<std::size_t>(message.room_size(), need_count),
               known.room.begin());
   return known;

@@ -26,6 +26,7 @@ struct load {
   std::uint32_t machines = 0;  // that are active and have the feed
   /// Free places by need. In a site's sum, a machine over its bound does not offset the others.
   std::array<std::uint32_t, need_count> room{};
+  std::int64_t link_room = 0;  // see viewer_host. Here a machine with too many does offset the others.
 
   [[nodiscard]] std::uint32_t room_for(need wanted) const {
     return room.at(static_cast<std::size_t>(wanted));

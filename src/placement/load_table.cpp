@@ -121,7 +121,16 @@ void load_table::publish() {
   if (rounds_ % rounds_per_report == 0 && reports_for_site()) {
     notes_.tell_origins(cluster::topic::placement, to_wire(of_own_site()).SerializeAsString());
   }
+  admission_.set_others_link_room(link_room() - own.link_room);
   ++rounds_;
+}
+
+std::int64_t load_table::link_room() const {
+  std::int64_t sum = of_own_site().link_room;
+  for (const auto& [site, about] : sites_) {
+    sum += site != map_.own_site() && within(about.heard_ms, hint_life_ms) ? about.known.link_room : 0;
+  }
+  return sum;
 }
 
 bool load_table::reports_for_site() const {

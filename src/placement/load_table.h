@@ -1,6 +1,6 @@
 // What this machine believes about the load of its site peer and of other sites. It comes from gossip, from
-// the origins' broadcasts and from answers to its own requests. All of it is stale, and only shortens
-// searches.
+// the origins' broadcasts and from answers to its own requests. All of it is stale, so it shortens
+// searches and can hold joins back, but never lets one in.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
@@ -50,6 +50,8 @@ class load_table {
   };
 
   void publish();
+  /// Of all machines.
+  [[nodiscard]] std::int64_t link_room() const;
   [[nodiscard]] bool reports_for_site() const;
   void read_broadcast(std::string_view bytes);
   void watch_for_faults();

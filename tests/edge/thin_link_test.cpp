@@ -62,8 +62,8 @@ struct measured_link : ::testing::Test {
         client.send(world, link, world.now_ms(), segment_bytes + sound_bytes, [](double /*at_ms*/) {});
         cost.segment_sent(segment_period_ms, clients.size());
       }
-      world.run_for(end_ms - world.now_ms());
-      use = cost.end_period();
+      world.run_for(std::max<millis>(end_ms - world.now_ms(), 0));
+      use = cost.end_period(clients.size());
     }
     return use;
   }
@@ -96,6 +96,27 @@ TEST_F(measured_link, a_few_slow_viewers_are_not_taken_for_a_slow_link) {
   add_clients(2, 2.1);
   play(6);
   EXPECT_LT(30 * cost.worst_ms_per_viewer(), 0.6 * segment_period_ms);
+}
+
+TEST_F(measured_link, a_squeeze_keeps_joins_out_for_only_a_few_periods_after_it) {
+  add_clients(20);
+  play(3);
+  link.mbit_s = 1;
+  play(1);
+  link = {.mbit_s = 4000};
+  play(8);
+  EXPECT_LT(40 * cost.worst_ms_per_viewer(), 0.6 * segment_period_ms);
+}
+
+TEST_F(measured_link, time_for_which_the_machine_is_cut_off_is_no_download) {
+  add_clients(20);
+  play(3);
+  link.stall(world.now_ms(), 9000);
+  play(1);
+  for (int period = 0; period < 5; ++period) {
+    world.run_for(segment_period_ms);
+    EXPECT_LT(cost.end_period(clients.size()).download_ms, segment_period_ms / 2);
+  }
 }
 
 struct listing_writer final : edge::delivery_queue::writer {

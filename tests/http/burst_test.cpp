@@ -120,7 +120,7 @@ TEST_F(Burst, PopularBuffersComeRightFromMemoryFilesAlsoToAClientThatHasGone) {
 
 TEST(Pace, SavesUpNothingWhileIdle) {
   testing::fake_world world(1);
-  const testing::simulated_socket client;
+  testing::simulated_socket client;
   send_window window(world[0], 8);  // 1,000 bytes a millisecond
   for (int round = 0; round < 2; ++round) {
     window.sending(client, 0, 10'000, true);

@@ -101,11 +101,11 @@ struct small_segments : ::testing::TestWithParam<std::uint64_t> {
   }
 
   /// The audience builds over 20 s.
-  void fill(std::size_t clients, int loss_percent = 0) {
+  void fill(std::size_t clients, const std::function<void(simulated_link::client&)>& vary = [](auto&) {}) {
     for (std::size_t step = 1; step <= 10; ++step) {
       const std::size_t before = link.clients.size();
       while (link.clients.size() < clients * step / 10) {
-        link.add_client().loss_percent = loss_percent;
+        vary(link.add_client());
       }
       link.welcome(before);
       link.run(1);
@@ -143,8 +143,40 @@ TEST_P(small_segments, half_the_link_that_is_needed_is_still_kept_busy_with_segm
 
 TEST_P(small_segments, loss_on_the_clients_own_links_keeps_a_burst_on_time) {
   link.link.mbit_s = 100'000;
-  fill(6000, 5);
+  fill(6000, [](simulated_link::client& each) { each.loss_percent = 5; });
   EXPECT_LT(link.run(10).waiting_ms / 10, 300);
+}
+
+TEST_P(small_segments, a_host_that_stalls_is_not_taken_for_a_full_link) {
+  link.link = {.mbit_s = 750, .depth_ms = 40};
+  link.keep_stalling(300, 1500);
+  fill(6000);
+  const auto seen = link.run(10);
+  EXPECT_EQ(seen.unsent, 0);
+  EXPECT_LT(seen.waiting_ms / 10, 700);  // the link alone takes 370, and is stalled for a tenth of the time
+}
+
+TEST_P(small_segments, downloads_that_fill_the_queue_keep_nobody_waiting_for_the_next_burst) {
+  link.link.mbit_s = 200;
+  link.start_downloads(8);
+  link.world.run_for(8000);
+  fill(2000);
+  EXPECT_EQ(link.run(10).unsent, 0);
+}
+
+TEST_P(small_segments, losses_are_seen_on_a_path_so_short_that_a_repeat_arrives_at_once) {
+  link.link = {.mbit_s = 5000, .depth_ms = 4};
+  fill(6000, [](simulated_link::client& each) { each.round_trip_ms = 0; });
+  EXPECT_LT(link.run(10).dropped_share, 0.03);
+}
+
+TEST_P(small_segments, a_queue_that_holds_only_a_few_responses_drops_next_to_nothing) {
+  link.body_bytes = 22'000;
+  link.link = {.mbit_s = 28, .depth_ms = 50};
+  fill(180, [](simulated_link::client& each) { each.round_trip_ms = 0; });
+  const auto seen = link.run(10);
+  EXPECT_EQ(seen.unsent, 0);
+  EXPECT_LT(seen.dropped_share, 0.02);
 }
 
 }  // namespace

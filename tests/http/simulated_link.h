@@ -42,6 +42,21 @@ class simulated_link {
     world.run_for(2000);
   }
 
+  /// From now on the link stalls at random, for up to that long, about once in that time.
+  void keep_stalling(millis longest_ms, millis every_ms) {
+    world.at(world.now_ms() + world.between(longest_ms, (2 * every_ms) - longest_ms), [=, this] {
+      link.stall(world.now_ms(), world.between(1, longest_ms));
+      keep_stalling(longest_ms, every_ms);
+    });
+  }
+
+  /// From now on other people's downloads fill the link. Like TCP, they send more until they lose a packet.
+  void start_downloads(int count) {
+    for (int index = 0; index < count; ++index) {
+      download_some(downloads_.emplace_back());
+    }
+  }
+
   /// The worst of that many bursts.
   figures run(int bursts) {
     seen_ = {};
@@ -90,6 +105,31 @@ class simulated_link {
     std::size_t next = 0;  // among the clients, which the servers take in turn
   };
 
+  struct download {
+    double window = 10;  // packets
+    int in_flight = 0;
+    millis cut_ms = 0;
+  };
+
+  void download_some(download& flow) {
+    constexpr millis round_trip_ms = 30;
+    for (; flow.in_flight < flow.window; ++flow.in_flight) {
+      const millis sent_ms = world.now_ms();
+      const auto at_ms = link.carry(sent_ms, 3000);
+      world.at(std::lround(at_ms.value_or(link.free_ms)) + round_trip_ms + world.between(0, 10),
+               [=, this, &flow] {
+                 --flow.in_flight;
+                 if (at_ms) {
+                   flow.window += 1 / flow.window;
+                 } else if (sent_ms > flow.cut_ms) {
+                   flow.window *= 0.7;
+                   flow.cut_ms = world.now_ms();
+                 }
+                 download_some(flow);
+               });
+    }
+  }
+
   void send_some(server& from, millis burst_ms) {
     for (; from.next < clients.size() && from.window.is_open(); from.next += servers_.size()) {
       client& to = clients[from.next];
@@ -100,11 +140,12 @@ class simulated_link {
       });
     }
     if (from.next < clients.size()) {
-      from.timer.once(1, [this, &from, burst_ms] { send_some(from, burst_ms); });
+      from.timer.once(world.between(1, 2), [this, &from, burst_ms] { send_some(from, burst_ms); });
     }
   }
 
   std::deque<server> servers_;
+  std::deque<download> downloads_;
   figures seen_;
 };
 

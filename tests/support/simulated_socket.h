@@ -26,6 +26,11 @@ struct bottleneck {
     return free_ms = static_cast<double>(now_ms) + queued_ms + (static_cast<double>(bytes) / (mbit_s * 125));
   }
 
+  /// Nothing passes for that long, as when a host on the way is not running.
+  void stall(millis now_ms, millis for_ms) {
+    free_ms = std::max(free_ms, static_cast<double>(now_ms)) + static_cast<double>(for_ms);
+  }
+
   double mbit_s = 1e5;
   double depth_ms = 1e9;
   double free_ms = 0;
@@ -44,6 +49,10 @@ class simulated_socket final : public http::send_window::connection {
       acknowledged_ += each.first <= static_cast<double>(now_ms) ? each.second : 0;
       return each.first <= static_cast<double>(now_ms);
     });
+    if (cap_ && *cap_ < mbit_s * 125 && bytes <= max_flight_bytes) {
+      send_spaced(through, now_ms, bytes, done);
+      return;
+    }
     send_from(through, now_ms, bytes, bytes > max_flight_bytes ? packet_bytes : bytes, 0, done);
   }
 
@@ -55,6 +64,8 @@ class simulated_socket final : public http::send_window::connection {
     return io::tcp_progress{acknowledged, retransmits_, packet_bytes, round_trip_ms};
   }
 
+  void cap_pace(std::optional<double> bytes_per_ms) override { cap_ = bytes_per_ms; }
+
   double mbit_s = 1e5;  // of the client's own link
   millis round_trip_ms = 30;
   millis hidden_delay_ms = 0;  // that the least round trip does not show
@@ -65,6 +76,20 @@ class simulated_socket final : public http::send_window::connection {
   static constexpr std::uint32_t packet_bytes = 1500;
   static constexpr std::size_t max_flight_bytes = 64 << 10;
   static constexpr millis tick_ms = 10;
+
+  /// Two packets at a time, as the kernel paces.
+  void send_spaced(bottleneck& through, millis now_ms, std::size_t left, const passed& done) {
+    const std::size_t flight = std::min<std::size_t>(left, 2 * packet_bytes);
+    if (flight == left) {
+      send_from(through, now_ms, left, flight, 0, done);
+      return;
+    }
+    const millis next_ms = now_ms + std::lround(static_cast<double>(flight) / cap_.value_or(1e9));
+    send_from(through, now_ms, flight, flight, 0, [=, this, &through](double /*at_ms*/) {
+      world_->at(std::max(next_ms, world_->now_ms()),
+                 [=, this, &through] { send_spaced(through, world_->now_ms(), left - flight, done); });
+    });
+  }
 
   void send_from(bottleneck& through, millis now_ms, std::size_t left, std::size_t flight, int failures,
                  const passed& done) {
@@ -97,6 +122,7 @@ class simulated_socket final : public http::send_window::connection {
 
   fake_world* world_ = nullptr;
   std::vector<std::pair<double, std::size_t>> acknowledgements_;  // still to come
+  std::optional<double> cap_;
   std::uint64_t acknowledged_ = 0;
   std::uint32_t retransmits_ = 0;
 };

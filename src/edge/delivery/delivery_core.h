@@ -46,6 +46,8 @@ class delivery_core final : placement::viewer_host {
   [[nodiscard]] bool network_is_full() const override {
     return load_.state() == load_state::full && load_.short_of() == shortage::network;
   }
+  [[nodiscard]] std::int64_t link_room() const override { return load_.link_room(); }
+  void set_others_link_room(std::int64_t viewers) override { load_.set_others_link_room(viewers); }
   [[nodiscard]] bool joins_must_wait() const override { return load_.joins_must_wait(); }
   placement::pressure take_window() override;
   [[nodiscard]] std::optional<node_id> owner_of(match_id match, combination choice) const override {

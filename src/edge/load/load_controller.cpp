@@ -82,10 +82,20 @@ bool load_controller::more_than_fit() const {
   return viewers_.watching() > viewers_that_fit(network_.ms_per_viewer());
 }
 
-std::uint32_t load_controller::limit() const {
+std::uint32_t load_controller::viewers_to_admit() const {
   // Joins go by the renditions that viewers want, or they would use up the room that a lower one makes.
-  const std::uint32_t fitting =
-      viewers_that_fit(network_.worst_ms_per_viewer() * wanted_over_served_ / share_after_loss_);
+  return viewers_that_fit(network_.worst_ms_per_viewer() * wanted_over_served_ / share_after_loss_);
+}
+
+std::int64_t load_controller::link_room() const {
+  return network_.bytes_per_ms() > 0 ? std::int64_t{viewers_to_admit()} - viewers_.count() : 0;
+}
+
+std::uint32_t load_controller::limit() const {
+  // Machines that are short of network may share one bottleneck, where room gained by one is taken from
+  // others.
+  const auto owed = std::clamp<std::int64_t>(-others_link_room_, 0, std::max<std::int64_t>(link_room(), 0));
+  const auto fitting = static_cast<std::uint32_t>(viewers_to_admit() - owed);
   // What fits is known only once those admitted have had a burst, so a period fills a third of it at most.
   const std::uint32_t shown = std::min(fitting, served_ + (fitting / 3) + 1);
   // Slow writes alone keep nobody out, until they cost an overlay.
@@ -168,7 +178,7 @@ placement::pressure load_controller::end_period() {
   if (const double speed = network_.bytes_per_ms(); speed > 0) {
     speed_gauge_.Set(std::round(speed * 8000));
   }
-  const link_use served = network_.end_period();
+  const link_use served = network_.end_period(viewers_.watching());
   const millis wanted_ms = renditions_.observe(served).busy_ms;
   wanted_over_served_ = static_cast<double>(wanted_ms + 1) / static_cast<double>(served.busy_ms + 1);
   share_after_loss_ = share_after_worst_loss(view_);

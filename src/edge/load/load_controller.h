@@ -45,6 +45,11 @@ class load_controller {
   /// The delay that the loop and the network alone would give.
   [[nodiscard]] millis burst_ms() const;
   [[nodiscard]] std::uint32_t limit() const;
+  /// How many more viewers its share of the network has room for, or how many too many it has. 0 unless
+  /// responses wait for the network.
+  [[nodiscard]] std::int64_t link_room() const;
+  /// The sum of that over all other machines.
+  void set_others_link_room(std::int64_t viewers) { others_link_room_ = viewers; }
   /// For a whole period it has had more viewers than it can keep within the promise.
   [[nodiscard]] bool overfull() const { return was_overfull_ && more_than_fit(); }
   /// How long a player should wait for a segment whose base comes, or came, at that time. 0 while on time.
@@ -70,6 +75,8 @@ class load_controller {
 
   /// If each costs the network that much of a period.
   [[nodiscard]] std::uint32_t viewers_that_fit(double network_ms) const;
+  /// By its own measures, with room for lost sites.
+  [[nodiscard]] std::uint32_t viewers_to_admit() const;
   [[nodiscard]] bool more_than_fit() const;
   [[nodiscard]] millis slowest_percent_ms() const;
   void limit_backlog();
@@ -95,6 +102,7 @@ class load_controller {
   bool was_overfull_ = false;
   load_state reported_ = load_state::on_time;
 
+  std::int64_t others_link_room_ = 0;
   millis sending_plain_until_ms_ = 0;
   millis backlog_limited_ms_ = 0;
 

@@ -39,7 +39,7 @@ double network_cost::ms_per_viewer() const {
   return speed > 0 ? drain_factor_ * bytes_per_viewer() / speed : 0;
 }
 
-link_use network_cost::end_period() {
+link_use network_cost::end_period(std::uint32_t viewers) {
   const double speed = bytes_per_ms();
   const http::link_stats& now = window_.stats();
   const http::link_stats before = std::exchange(at_period_start_, now);
@@ -63,7 +63,9 @@ link_use network_cost::end_period() {
   // A share of a link varies from one burst to the next, and whoever has been admitted stays.
   if (served >= 1) {
     const double took_ms = std::min(draining_ms, leaving_ms * drain_factor_);
-    worst_ms_per_viewer_ = std::max(took_ms / served, worst_ms_per_viewer_ * (speed > 0 ? 0.9 : 0.5));
+    // That nobody more fits is all there is to remember of a squeeze or a stall, however bad it was.
+    const double each_ms = std::min(took_ms / served, period_ms / std::max(viewers, 1U));
+    worst_ms_per_viewer_ = std::max(each_ms, worst_ms_per_viewer_ * (speed > 0 ? 0.9 : 0.5));
   }
   return {std::lround(leaving_ms * drain_factor_), downloads.median_ms, downloads.p90_ms, speed > 0};
 }

@@ -22,7 +22,7 @@ class network_cost {
   /// One of that many viewers has been sent the last of a segment's video.
   void segment_sent(millis duration_ms, std::uint32_t viewers);
   /// Once a segment period.
-  link_use end_period();
+  link_use end_period(std::uint32_t viewers);
 
   /// These three include the period under way, so that a surge cannot outrun them.
   [[nodiscard]] double bytes_per_viewer() const;
