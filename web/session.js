@@ -17,6 +17,7 @@ import { Timeouts } from "./timeouts.js";
  */
 
 const POLL_MS = 500;
+const MAX_PAUSE_MS = 1000;
 const WRITE_WAIT_MS = 1500;
 const JOIN_SILENCE_MS = 10000;
 const NAMED_EDGE_SILENCE_MS = 1000;
@@ -82,6 +83,8 @@ export class Session {
   #playlist = "";
   /** The segment that the player last asked for. */
   #wanted = -1;
+  /** When the last Touchline-Pause ends. */
+  #askAt = 0;
   #servedBy = "";
   /** @type {string | null} */
   #load = null;
@@ -238,6 +241,8 @@ export class Session {
    */
   async #awaitSegment(number, signal, limitMs = Infinity) {
     const atLiveEdge = number > this.#newest;
+    const pauseMs = atLiveEdge ? this.#askAt - performance.now() : 0;
+    if (pauseMs > 0) await sleep(pauseMs, this.#until(signal));
     const firstSentAt = performance.now();
     let polled = false;
     /** @type {import('./hedging.js').Read} */
@@ -264,6 +269,7 @@ export class Session {
           ageMs,
         });
         this.#reader.segmentDelivered();
+        this.#askAt = answer.beganAt + Math.min(Number(answer.headers.get("Touchline-Pause")), MAX_PAUSE_MS);
       }
       return answer;
     }

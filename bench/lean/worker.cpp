@@ -9,6 +9,7 @@
 
 #include "../burst_log.h"
 #include "burst_figures.h"
+#include "edge/delivery/request_pause.h"
 #include "overlay/input/catalogue.h"
 
 namespace touchline::bench {
@@ -202,6 +203,10 @@ void worker::answer(viewer& who, const shared_segment& segment, const shared_byt
   if (!who.acked.empty() && who.acked_at_flush < receipts_.flushes()) {
     fmt::format_to(std::back_inserter(head_), "Touchline-Acked: {}\r\n", fmt::join(who.acked, ","));
     who.acked.clear();
+  }
+  const millis age_ms = std::chrono::system_clock::now().time_since_epoch() / 1ms - segment.arrived_ms;
+  if (const millis pause_ms = edge::request_pause_ms(segment_period_ms, age_ms, who.id); pause_ms > 0) {
+    fmt::format_to(std::back_inserter(head_), FMT_COMPILE("Touchline-Pause: {}\r\n"), pause_ms);
   }
   head_.append("\r\n").append(box_);
   keep_pace(head_.size() + composite->size());

@@ -158,6 +158,24 @@ TEST_F(Patience, EndsWithAnAnswerThatLacksTheHeader) {
   EXPECT_THAT(hedges(), Not(IsEmpty()));
 }
 
+TEST_F(Patience, PausesAsToldForAtMostASecondAndIgnoresNonsense) {
+  segment_number next = 5;
+  for (const auto& [text, pause_ms] : {std::pair{"600", 600}, {"99999", 1000}, {"-5", 0}, {"soon", 0}}) {
+    answer(fmt::format("a {}.m4s", next), {{"Touchline-Pause", text}}, 200);
+    const millis answered_ms = world.now_ms();
+    world.run_until([&, name = fmt::format("a {}.m4s", ++next)] { return requests.back().name == name; },
+                    5000);
+    EXPECT_NEAR(world.now_ms() - answered_ms, pause_ms, 15) << text;
+  }
+}
+
+TEST_F(Patience, HeedsAnAlarmThatCameDuringThePause) {
+  answer("a 5.m4s", {{"Touchline-Pause", "1000"}}, 200);
+  answer("b standby", {alarm});
+  world.run_for(segment_period_ms - 100);
+  EXPECT_THAT(hedges(), ::testing::Contains("b 6.m4s hedge=1"));
+}
+
 TEST_F(Patience, NeedsAStandby) {
   answer("b standby", {});
   answer("a 5.m4s", {slow});

@@ -274,3 +274,24 @@ test("a join tells a full network from any other refusal", async (t) => {
   await answer("a sessions", { "Retry-After": "1", "Touchline-Load": "full" }, null, 503);
   assert.deepEqual(told, [false, true]);
 });
+
+for (const [header, pauseMs] of [
+  ["600", 600],
+  ["99999", 1000],
+  ["soon", 0],
+]) {
+  test(`after Touchline-Pause: ${header} it reads the playlist at once, and asks again in ${pauseMs} ms`, async (t) => {
+    const { session, last, answer, pass } = scripted(t);
+    const playlist = session.nextPlaylist(signal);
+    await answer("a 7.m4s", { "Touchline-Pause": header }, "video");
+    await answer("a live.m3u8", {}, playlistFrom(5));
+    await playlist;
+    session.nextPlaylist(signal);
+    session.segment(5, signal);
+    await pass(Math.max(pauseMs - 100, 10));
+    assert.ok(last("a 5.m4s"), "an older segment does not wait");
+    assert.equal(Boolean(last("a 35.m4s")), pauseMs === 0);
+    await pass(100);
+    assert.ok(last("a 35.m4s"));
+  });
+}

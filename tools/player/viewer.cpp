@@ -19,6 +19,11 @@ std::optional<std::int64_t> to_number(std::string_view text) {
   return absl::SimpleAtoi({text.data(), text.size()}, &value) ? std::optional(value) : std::nullopt;
 }
 
+/// An answer's Touchline-Pause, or 0.
+millis pause_of(const http::client_response& response) {
+  return std::min(to_number(response.header("Touchline-Pause")).value_or(0), segment_period_ms / 2);
+}
+
 }  // namespace
 
 std::optional<playlist_span> read_playlist(std::string_view text) {
@@ -211,13 +216,21 @@ void viewer::segment_answered(const http::client_response& response) {
   session_.urls().served(response.header("Touchline-Site"));
   session_.confirm(response.header("Touchline-Acked"));
   patient_until_ms_ = group_.loop().now_ms() + patience_of(response);
+  const millis pause_ms = kind_ == player_kind::live ? pause_of(response) : 0;
   if (response.status == 200) {
     take_segment(response);
   } else {
     history_.polled = true;
     observer_.undelivered(next_, response.status, connection_->origin());
   }
-  request_soon();
+  if (pause_ms > 0) {
+    // The pause is the edge's doing, so it counts in any wait.
+    wanted_wall_ms_ = group_.loop().wall_ms();
+    history_ = {.first_sent_ms = group_.loop().now_ms() + pause_ms};
+    request_after(pause_ms);
+  } else {
+    request_soon();
+  }
 }
 
 void viewer::take_segment(const http::client_response& response) {

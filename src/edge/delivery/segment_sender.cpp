@@ -1,6 +1,7 @@
 #include "edge/delivery/segment_sender.h"
 
 #include "edge/delivery/last_part.h"
+#include "edge/delivery/request_pause.h"
 #include "overlay/input/catalogue.h"
 
 namespace touchline::edge {
@@ -98,6 +99,11 @@ void segment_sender::send_video(const segment_request& request, const render::de
   const millis wait_ms = std::max<millis>(now_ms - seal.arrived_local_ms, 0);
   if (!request.early) {  // it shows when the next is due
     responses_.add_header(response, "Touchline-Age", wait_ms);
+  }
+  if (const millis pause_ms =
+          request_pause_ms(steady_period_ms(*request.match, request.number), wait_ms, viewer.lease);
+      request.has_wait && pause_ms > 0) {
+    responses_.add_header(response, "Touchline-Pause", pause_ms);
   }
   add_load(response, *request.match, request.number + (completes ? 1 : 0));
   if (!seal.sealed.tracks().empty()) {
