@@ -33,7 +33,8 @@ class program_run : scratch_folder {
     if (words.front() == "rehearse") {
       words.insert(words.end(), {"--report", path() / "report.json"});
     }
-    words.insert(words.begin(), TOUCHLINE_PROGRAM);
+    // A rehearsal that has findings keeps its nodes' logs in the temporary folder.
+    words.insert(words.begin(), {"env", "TMPDIR=" + path().string(), TOUCHLINE_PROGRAM});
     return words;
   }
 
