@@ -1,4 +1,5 @@
 // Real ffmpeg, publishing straight to an origin.
+#include <absl/strings/str_split.h>
 #include <gmock/gmock.h>
 
 #include "support/ffmpeg.h"
@@ -45,6 +46,22 @@ class EncoderIngest : public ::testing::Test {
         << line << " is not in\n"
         << metrics;
   }
+  /// Each is counted where it is sealed, and an origin that is slow to seal leaves that to another.
+  void expect_discontinuities(std::string_view cause, int expected) const {
+    const std::string series = fmt::format(R"(touchline_discontinuities_total{{cause="{}"}} )", cause);
+    int total = 0;
+    const auto reached = [&] {
+      total = 0;
+      for (const char* origin : {"origin0", "origin1", "origin2"}) {
+        const std::pair<std::string, std::string> around =
+            absl::StrSplit(cluster.operate(origin, "/metrics").body, series);
+        total += around.second.empty() ? 0 : std::stoi(around.second);
+      }
+      return total >= expected;
+    };
+    eventually(reached, 10'000);
+    EXPECT_EQ(total, expected) << cause;
+  }
   [[nodiscard]] std::string playlist_up_to(segment_number last) const {
     const std::string session = cluster.join("s0-m0", "final")["urls"][0];
     std::string playlist;
@@ -72,7 +89,7 @@ TEST_F(EncoderIngest, RestartsGiveUnbrokenNumbersAndADiscontinuityEach) {
   const std::string playlist = playlist_up_to(5);
   EXPECT_EQ(occurrences(playlist, "#EXT-X-DISCONTINUITY\n"), 2U);
   EXPECT_EQ(occurrences(playlist, "#EXT-X-MAP"), 2U) << playlist;
-  expect_metric(R"(touchline_discontinuities_total{cause="encoder_restarted"} 2)");
+  expect_discontinuities("encoder_restarted", 2);
 }
 
 TEST_F(EncoderIngest, ALongSegmentIsADiscontinuity) {
@@ -80,7 +97,7 @@ TEST_F(EncoderIngest, ALongSegmentIsADiscontinuity) {
   const std::string playlist = playlist_up_to(2);
   EXPECT_THAT(playlist, HasSubstr("#EXTINF:6"));
   EXPECT_EQ(occurrences(playlist, "#EXT-X-DISCONTINUITY\n"), 1U);
-  expect_metric(R"(touchline_discontinuities_total{cause="long_segment"} 1)");
+  expect_discontinuities("long_segment", 1);
 }
 
 TEST_F(EncoderIngest, ASkippedNumberIsClosedUpAndARepeatIsIgnored) {
@@ -97,7 +114,7 @@ TEST_F(EncoderIngest, ASkippedNumberIsClosedUpAndARepeatIsIgnored) {
   EXPECT_EQ(put("live2.m4s"), 201);
   EXPECT_EQ(put("live3.m4s"), 201);
   EXPECT_EQ(occurrences(playlist_up_to(2), "#EXT-X-DISCONTINUITY\n"), 1U);
-  expect_metric(R"(touchline_discontinuities_total{cause="numbers_skipped"} 1)");
+  expect_discontinuities("numbers_skipped", 1);
 }
 
 TEST_F(EncoderIngest, RefusalsShowInTheLogAndTheMetrics) {

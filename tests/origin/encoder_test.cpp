@@ -7,6 +7,7 @@
 #include "origin/ingest/uploads/encoder_requests.h"
 #include "support/ffmpeg.h"
 #include "three_origins.h"
+#include "util/metrics.h"
 
 namespace touchline::origin {
 namespace {
@@ -181,6 +182,19 @@ TEST_F(Encoder, ALostSegmentIsSkippedAndStaysOut) {
   EXPECT_EQ(play(), "A0 A1 | A3 A4 A5 A6");
   EXPECT_EQ(answer_to("A2").status, 409);
   expect_own_times(2, 5, 6000);
+}
+
+TEST_F(Encoder, ADiscontinuityIsCountedWhenEtcdAnswersOnlyTheRepeatOfItsWrite) {
+  const prometheus::Counter& counted =
+      util::counter("touchline_discontinuities_total", "", {{"cause", "numbers_skipped"}});
+  const double before = counted.Value();
+  for (node_id id = 0; id < 3; ++id) {
+    rig.etcd(id).runs_twice = true;
+  }
+  on_time(main, 0, 1);
+  on_time(main, 3, 6);
+  EXPECT_EQ(play(), "A0 A1 | A3 A4 A5 A6");
+  EXPECT_EQ(counted.Value() - before, 1);
 }
 
 TEST_F(Encoder, ALostInitIsMadeUpByItsResending) {

@@ -74,19 +74,23 @@ void operation::refresh() {
 
 void operation::commit(match_id id, transaction work, publish_result if_held, std::function<void()> on_held) {
   timeout_cause_ = "etcd has not answered";
-  context_.feed.commit(
-      id, std::move(work),
-      then([this, id, if_held = std::move(if_held), on_held = std::move(on_held)](const outcome& result) {
-        note(result);
-        if (result.held) {
-          if (on_held) {
-            on_held();
-          }
-          answer(if_held);
-        } else if (result.answered() && !events_at_conflict_) {
-          events_at_conflict_ = context_.feed.matches().at(id).stored_through();
-        }
-      }));
+  on_held_ = std::move(on_held);
+  context_.feed.commit(id, std::move(work),
+                       then([this, id, if_held = std::move(if_held)](const outcome& result) {
+                         note(result);
+                         if (result.held) {
+                           answer_as_held(if_held);
+                         } else if (result.answered() && !events_at_conflict_) {
+                           events_at_conflict_ = context_.feed.matches().at(id).stored_through();
+                         }
+                       }));
+}
+
+void operation::answer_as_held(const publish_result& result) {
+  if (on_held_) {
+    on_held_();
+  }
+  answer(result);
 }
 
 void operation::commit_and_go_on(match_id id, transaction work, std::function<void()> on_held) {

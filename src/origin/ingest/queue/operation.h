@@ -78,6 +78,8 @@ class operation : public std::enable_shared_from_this<operation> {
   /// Answers if the metadata cache is known to be fresh, and otherwise makes it so.
   void answer_if_fresh(const publish_result& result);
   void commit(match_id id, transaction work, publish_result if_held, std::function<void()> on_held = {});
+  /// For a step that finds its own signature: the last commit() held, though etcd's answer did not say so.
+  void answer_as_held(const publish_result& result);
   /// For a write that only clears the way: step() runs again whether or not it held.
   void commit_and_go_on(match_id id, transaction work, std::function<void()> on_held);
   /// For a write that does not say what it follows. Its sender gives up on this origin after a while, and may
@@ -124,6 +126,7 @@ class operation : public std::enable_shared_from_this<operation> {
   std::optional<revision> head_seen_in_time_;
   std::function<void()> wake_;
   callback done_;
+  std::function<void()> on_held_;  // of the last commit()
   bool busy_ = false;
   bool fresh_ = false;
   std::optional<std::uint64_t> events_at_conflict_;

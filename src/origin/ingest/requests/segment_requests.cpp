@@ -116,7 +116,11 @@ class published_segment final : public numbered_upload {
       return;
     }
     const auto stored = match.seal(static_cast<segment_number>(number()));
-    answer(sealed(stored && stored->sealed_by() == signature() ? 201 : 200, number()));
+    if (stored && stored->sealed_by() == signature()) {
+      answer_as_held(sealed(201, number()));
+    } else {
+      answer(sealed(200, number()));
+    }
   }
 
   blob base_;

@@ -109,7 +109,7 @@ bool encoder_request::all_take_bands(const match_metadata& match, const encoder_
 
 void encoder_request::step(const match_metadata& match) {
   if (std::ranges::count(match.video().encoders().requests(), signature()) > 0) {
-    answer(outcome_);
+    answer_as_held(outcome_);
   } else {
     update(match);
   }
