@@ -1,0 +1,48 @@
+# What a CI run costs in disk space and time
+
+## The problem
+
+A run filled a disk that had 9 to 13 GB free, in the sanitizers' tests, and had taken 40 minutes. The clone alone had grown to 6.1 GB.
+
+## Disk
+
+| Cause | Mend | Effect |
+|---|---|---|
+| Each etcd member reserves two log files of 64 MB. Eleven suites ran at once, and one test starts seven clusters. | `with_sparse_logs` fails that one `fallocate`, and etcd then makes sparse files. | A new cluster takes 0.3 MB, not 367. |
+| Each library held a copy of its objects | Thin archives | 173 MB less in the release build, and more in the others |
+| The sanitizers' debug information and relocations | `-gz`, and programs at a fixed address | Not measured apart. That build is now 2.1 GB. |
+| Builds that no later step needs | `.ci/run` deletes the release build's objects and tests, and the fuzzers. | The release build falls from 1.1 GB to 0.25. |
+| Failed tests keep their folders, and rehearsals with findings keep their logs | The run has a temporary folder of its own, and a tested rehearsal uses its test's. | Nothing is left. |
+
+The peak is now 3.3 GB: 3.0 for the clone and 0.3 of temporary files, by `du` every 4 s. Debian's packages are not counted.
+
+etcd 3.4 has no setting for the size of its logs, and as a Go program it ignores `LD_PRELOAD`. A memory file system would have hidden the cost of
+flushing, and depends on the host. Half of a sanitized program is `.data`, so dropping the line numbers would gain little.
+
+## Time
+
+Processor seconds for one file, one run each on a busy host:
+
+| File | clang-tidy 19 | 22 | g++ | With a precompiled header |
+|---|---|---|---|---|
+| `src/edge/node.cpp` | 48 | 8 | 11.7 | 8.8 |
+| `src/main/keys.cpp` | 48 | 10 | 15.0 | 13.5 |
+| `tools/rehearsal/run.cpp` | 39 | 8 | 12.3 | 8.7 |
+| `tests/cluster_processes/backup_test.cpp` | 37 | 13 | 22.3 | 20.9 |
+
+- **clang-tidy 22** no longer matches its checks against system headers, and that is the main gain. Every check of 19 still runs. Nine new ones are off.
+- **A precompiled header** of the standard library, Abseil, protobuf, spdlog and JSON was expected to halve the builds, since parsing is half of
+  a file's time. It gained 6 to 30% and took 182 MB for each set of flags, so it is not used. A trace of 60 files showed no one header to blame.
+- **Unity builds** were not tried: names in unnamed namespaces would have to be unique in a whole library.
+- **Tests** mostly wait, and used 6 to 10 cores when 16 ran at once. So there is one for every two cores, where there was one for three.
+- **Shards.** Under the sanitizers `feed`, `placement` and `sessions` take 140 to 250 s, and started last. They kept the run waiting for two minutes.
+
+## What failed on a busy host
+
+With a load average of 80 to 250 and the tests at a low priority, six real-time suites failed within two minutes. A rehearsal's own
+loops were up to 8 s behind. Nothing was changed for those.
+
+One failure, at a load of 60, showed two faults. An origin counted and logged a discontinuity only if etcd's answer said that its seal held. When
+a write was repeated or its answer lost, the request later found its own signature and answered, but reported nothing. Now it reports then too.
+One that gives up with a 503 before it learns the outcome still does not. The test also read the count at one origin, though another takes
+over a seal after 200 ms. It now adds up all three. Which of the two had happened in that run is not known.
