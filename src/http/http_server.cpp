@@ -51,6 +51,9 @@ struct http_server::state {
     io::set_option(listener.fd(), IPPROTO_TCP, TCP_USER_TIMEOUT,
                    static_cast<int>(context.options.write_timeout_ms) * 2);
     io::set_option(listener.fd(), IPPROTO_TCP, TCP_NOTSENT_LOWAT, max_unsent_kernel_bytes);
+    if (tls) {  // the ServerHello carries the acknowledgement of the ClientHello, which saves a packet
+      io::set_option(listener.fd(), IPPROTO_TCP, TCP_QUICKACK, 0);
+    }
     register_refusal_metrics();
     sweeper.every(sweep_period_ms(context.options), [this] { sweep(); });
   }

@@ -26,6 +26,18 @@ TEST_F(Https, CarriesSmallAndLargeBodiesBothWays) {
   EXPECT_TRUE(ask(connection, {.target = "/v1/copied", .headers = "Connection: close\r\n"}).body == *large);
 }
 
+TEST_F(Https, SendsNoPacketJustToAcknowledgeAClientHello) {
+  // The kernel holds an acknowledgement for 40 ms, and a busy host may keep this thread waiting for longer.
+  bool held = false;
+  for (int attempt = 0; attempt < 50 && !held; ++attempt) {
+    tls_client client(events, address);
+    client.send_hello();
+    held = io::unacknowledged_bytes(client.fd()) > 0;
+    EXPECT_TRUE(client.get());
+  }
+  EXPECT_TRUE(held);
+}
+
 TEST_F(Https, TheClientChecksTheAuthorityAndTheName) {
   http_connection untrusting(events, origin);
   EXPECT_THAT(ask(untrusting, {.target = "/a"}).body, HasSubstr("self-signed"));
