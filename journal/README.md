@@ -43,6 +43,7 @@ today's. A superseded entry stays for its measurements and its failed ideas.
 
 | Entry | Subject | Superseded |
 |---|---|---|
+| [fewer-packets](fewer-packets.md) | Taking requests out of the burst, and its rivals | |
 | [the-final-over-a-network](the-final-over-a-network.md) | The whole final, with viewers on other hosts | |
 | [full-size](full-size.md) | The first runs with 1.2 million viewers | Its last part, by [the-final-over-a-network](the-final-over-a-network.md) |
 | [level-mesh](level-mesh.md) | Keeping an edge's links and messages level as sites are added | |

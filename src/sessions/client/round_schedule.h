@@ -1,6 +1,6 @@
 // When one match's rounds leave this machine.
 //
-// Most of a match's acknowledgements arrive together, just after each segment. The round that renews the
+// Most of a match's acknowledgements arrive together, with the next requests. The round that renews the
 // leases follows them, so it falls between that match's bursts and names each session only once. Stragglers'
 // acknowledgements go in smaller rounds in between. Each match has its own schedule and delays no other work.
 #pragma once
