@@ -61,11 +61,11 @@ the edge's delay. Stock players get no header, and the released ones ignore it.
 | A network that is not the limit | 60,000 viewers on loopback: 262 to 282 ms without, and 267 to 278 with. |
 | Failover | In the simulator, with a site going silent at nine times in the period, the longest wait was the same within 5 ms. |
 | Receipts | The round follows the requests, to about 1,100 ms, and each receipt is still confirmed in the next answer. |
-| A link that suddenly shrinks to 104 to 116% of the need | **Worse.** In the simulator 11 and 16 of 96 runs had late segments, against 4 and 3. They had up to 206, against 41. |
+| A link that suddenly shrinks to 104 to 116% of the need | **Worse at first.** In the simulator 11 and 16 of 96 runs had late segments, against 4 and 3. They had up to 206, against 41. |
 
 In those runs one edge loses its first flight, and its send window is cut to a third of the others'. With the pause the edges send 5% more in the first 200 ms of the squeeze, and I did not find why.
 I guessed that rounds used to fill the queue at the end of a burst, and so kept windows from growing there. But the second figure of each pair is with the rounds outside the queue. Giving no pause while bursts take over
-half a period did not help either. That was with the window of 7ec8582.
+half a period did not help either. That was with the window of 7ec8582. With that of 3331462, and the rounds outside the queue, none of 96 runs had a late segment, with the pause or without.
 
 In the browser only the next segment's request waits. The playlist is still read at once, since the picture depends on it.
 
