@@ -535,7 +535,7 @@ All runs were on a shared host of 32 cores whose load was 25 to 90, one run each
 | 85a349a | The same | 295 | **2,351 of 5,209** | **1 of 379,** and it had not caught up 33 s after relief |
 
 The first rig was wrong for a queue beyond the edges. A queue on the sending device tells TCP at once what it drops, so TCP counts no loss. The suite now queues on arrival. But a shaper on
-an edge's own host works as that first rig did, and no suite covers it.
+an edge's own host works as that first rig did, and the suite `quotas` [covers that](#a-second-review-of-changed-tests).
 
 26. **A squeeze keeps few on time.** In each 2 s there were about 42 segments where 76 fit, 430 answers of 204, 230 requests that met silence and 310 new connections. It did not settle in 16 s.
     On 8fb5473, 2,097 of 5,519 answers had not begun 450 ms after `wait`. Up to ac558fb, everyone had caught up 14 to 31 s after relief.
@@ -557,8 +557,8 @@ The starved case was wrong twice. Each time, a control showed it.
 So an edge that is left with far fewer cores than it has threads sends late video, and not plain.
 
 The older suites ran on 8fb5473 with seeds 1801 to 1806, three random faults each and nothing excused. Five passed, and so did the conformance tests.
-`parts` had 27 early receipts: after two segments that closed with one part of four, the next earned from its first part. 991b3e8 allows and documents that, so the rule now allows exactly as much.
-It was a wrong bill all the same, and the edge [no longer does it](parts.md#which-part-earns).
+`parts` had 27 early receipts: after two segments that closed with one part of four, the next earned from its first part. 991b3e8 allows and documents that, and the rule was loosened to match.
+It was a wrong bill all the same. The edge [no longer does it](parts.md#which-part-earns), and the rule again allows a receipt only in the last part.
 
 On 031a7d3 (seeds 1901 to 1909) the host's load was over 100. Every suite broke rules about time, from the first segment on, and no other rule. That run says nothing about delay.
 On ac558fb, which has the same product, `sites`, `members` and `parts` passed with their first seeds at a load of 35 to 65.
@@ -578,3 +578,61 @@ One run reported two stock players' answers as having old preferences. They took
 | Own times are 350 ms earlier, `PART-TARGET` is a tenth more, and the session that fetched longest ago ends | They follow deliberate changes, with the same tolerances. |
 | An end no longer says whether every replica answered | The field is gone. A new case requires the right first receipt with replicas down. |
 | The largest broadcast is taken from fresh ones only | The limit is the same, and one must now be heard. |
+
+### Where a squeezed link's bytes went
+
+This is from one record of `overload`, on a working build just before 3331462, with 186 live players and 11 stock ones. 47 segments were on time where 379 fit.
+The link carries 1,750 KB in 2 s, and was full from the fifth second. Bytes are worked out from the answers that arrived, so TCP's repeats are missing.
+
+| In each 2 s of the last six seconds | Count | KB |
+|---|---|---|
+| Segments on time | 9 | 205 |
+| Late segments | 25 | 560 |
+| Stock players' segments and playlists | 14 segments | 345 |
+| 204s, and the bare acknowledgements of their requests | 1,330 | 525 |
+| Old numbers, changes, receipts, totals, redirects and handshakes | | 80 |
+
+The rule needs 53 segments on time in each 2 s. A server that spent the whole link well could keep this many:
+
+| A waiting player costs | Stock players are served | They wait too |
+|---|---|---|
+| A 204 every 260 ms, as in the record | 43 | 55 |
+| One every 500 ms, which the protocol allows | 52 | 64 |
+| The same, with half the headers | 55 | 67 |
+
+So the rule can be met, but not by much. The record showed these causes:
+
+30. **Those behind were served by lot.** The newest request went first, and every waiting player asks anew four times a second. 113 players got the squeeze's first segment, 60 the second,
+    30 the third and 15 the fourth, so few caught up.
+31. **A 204 left a median of 57 ms after `wait`,** where 350 are allowed. Its grace was shortened by the time to send everyone a whole segment.
+32. **At an edge with a small window, 204s left no room for segments.** Two edges sent no live segment for seconds, and then went silent for all their viewers at once.
+    One of them then looked on time, and the others sent it 123 viewers, on the same link.
+33. **All waits end together.** 186 answers of 204 are as large as the whole queue. 143 of the 339 answers that began late were in the first second.
+
+## A second review of changed tests
+
+A reviewer who wrote none of these changes compared each with what it replaced.
+
+| Change | Verdict |
+|---|---|
+| The overload rig's queue moved from the senders' side to beyond them | Weaker. Both places are real, and the first had failed. It is back, in the suite `quotas`. |
+| The starved edges got one thread each | Weaker. With the default they had failed although plain fitted, and a container with a quota of processor is such a host. It is back, in `quotas`. |
+| They got 40% of a core, not 10% | The old case was wrong, since plain needs 23%. What happens below that is left to `starvation_test.cpp`. |
+| A stock player's stale preferences are judged by its first byte | As strict as the promise, which is about when a node starts to send. |
+| A part might earn after two short segments | Weaker, and tightened again. |
+| `answer_deadlines_test.cpp` no longer requires plain by a deadline that leaves time to write to everyone | Weaker: no test bounded a long `wait` on a slow machine. `starvation_test.cpp` now does, and passes. |
+| It no longer requires plain when a round of 204s would be long | Gone with [the rule](load-rules.md#rules-that-gained-nothing-here), which was no promise. Its case for the last chance of plain is new. |
+| Standbys may take more than half of a server's connections | Stricter. The old limit was to leave room for viewers, and the new case requires that viewers get every place. |
+| The check's standbys are asked under a session's URL | Follows a deliberate change, with the same limits. |
+| Discontinuities are summed over the three origins | As strict: the same exact count in the same time. It would also see one counted at two origins. |
+| From 7ec8582: the simulated link's timer varies, its sockets can be paced, a lock moved, and helpers were rewritten | No assertion was loosened. |
+
+The first draft of the new simulation also judged the first slow burst, which the old test had not, and that failed. With 2,000 viewers an edge and composites too slow for
+the deadline, 351 to 2,913 of that burst's 6,000 segments were late, by up to 0.8 s. Nothing has been written by then, so the edge does not know that writes are slow. With the simplest player's
+waits it lasted for up to three bursts. **Open.**
+
+| Commit | Seed | Suite | Result, on a host whose load was 25 to 30 |
+|---|---|---|---|
+| 0e97869 | 3001 | `quotas` | **Failed.** Starved, 707 of 1,900 segments were late, and 1,746 of 6,143 answers began late. In the squeeze, 69 of 379 were on time. |
+| 0e97869 | 3002 | `parts`, with the tighter rule | Passed, with 17 segments that closed short |
+| 0e97869 | 3003 | The short form, with players that heed `Touchline-Pause` | Passed |

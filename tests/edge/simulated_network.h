@@ -195,13 +195,14 @@ class simulated_network {
   bool stalled = false;
   bool patient = false;        // viewers keep a silent request open, as players that hedge do
   millis slow_sending_ms = 0;  // for the requests of one viewer in five
+  millis least_wait_ms = 400;
   counts seen;
 
  private:
   void ask(viewer& who) {
     const millis due_ms = published_ms_[who.session.match].back() + segment_period_ms;
     const bool exists = who.next < published_ms_[who.session.match].size();
-    const millis wait_ms = exists ? 400 : std::max<millis>(due_ms + 300 - world.now_ms(), 400);
+    const millis wait_ms = std::max<millis>(exists ? 0 : due_ms + 300 - world.now_ms(), least_wait_ms);
     who.connection.get(world, edges[who.at], who.token, who.next, "wait=" + std::to_string(wait_ms));
     world.at(world.now_ms() + wait_ms + 500, [this, &who, serial = who.connection.serial] {
       const auto& last = who.connection.last;

@@ -45,6 +45,18 @@ TEST_P(starvation, a_machine_that_only_just_fits_plain_renders_nothing_until_it_
   EXPECT_EQ(net.run_s(4).own, 2 * 6000);
 }
 
+TEST_P(starvation, a_machine_known_to_be_slow_sends_plain_in_time_for_everyone_however_long_their_waits) {
+  net.least_wait_ms = 9000;
+  fill(2000);
+  edge_costs costs = costs_at(11);
+  costs.render_ms = 40;
+  net.set_costs(costs);
+  net.run_s(4);  // the first slow burst shows what a write costs, and is late
+  const auto seen = net.run_s(10);
+  EXPECT_GT(seen.plain, 4 * 6000);
+  EXPECT_EQ(seen.late, 0);
+}
+
 TEST_P(starvation, viewers_who_give_up_and_dial_again_do_not_take_the_video_from_the_rest) {
   fill(2000);
   for (const double slowdown : {20.0, 40.0}) {

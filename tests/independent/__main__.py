@@ -67,7 +67,12 @@ def note_fault(options: argparse.Namespace) -> bool:
 def run(options: argparse.Namespace) -> bool:
     folder = Path(tempfile.mkdtemp(prefix=f"touchline-check-{options.seed}-"))
     print(f"The record and the logs are in {folder}, which is kept if the check fails.", flush=True)
-    special = {"parts": lineups.PARTS, "ladders": lineups.ladders(options.program), "overload": lineups.CROWD}
+    special = {
+        "parts": lineups.PARTS,
+        "ladders": lineups.ladders(options.program),
+        "overload": lineups.CROWD,
+        "quotas": lineups.CROWD_ON_ALL_THREADS,
+    }
     options.lineup = special.get(options.suite, lineups.WHOLE)
     options.viewers = options.viewers or options.lineup.viewers
     if options.partitions:

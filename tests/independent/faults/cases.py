@@ -188,6 +188,7 @@ SUITES: dict[str, tuple[Callable[[Driver], Awaitable[None]], ...]] = {
     "members": member_cases.CASES,
     "parts": (*video_cases.CASES, whole_cluster_restarts, site_loses_the_origins),
     "ladders": (*video_cases.CASES, video_cases.encoders_are_killed, video_cases.a_link_is_full),
-    "overload": overload_cases.CASES,
+    "overload": (overload_cases.the_network_is_full, overload_cases.the_host_is_starved),
+    "quotas": (overload_cases.a_shaper_on_the_host_is_full, overload_cases.the_host_is_starved),
 }
 CASES = {case.__name__: case for suite in SUITES.values() for case in suite}

@@ -6,9 +6,11 @@ a connection leads to. Packets are dropped on arrival, so that the sender sees s
 import socket
 import subprocess
 from contextlib import contextmanager
-from typing import Iterable, Iterator
+from typing import Iterable, Iterator, Literal
 
 from ..cluster import Cluster, Node
+
+Side = Literal["ingress", "egress"]
 
 _FIRST_GROUP = 40_000
 _CLIENTS = 0
@@ -42,6 +44,7 @@ class Network:
 
     def __init__(self, cluster: Cluster) -> None:
         self._nodes = cluster.nodes
+        self._queue = ""
         marks = "\n".join(
             f"ct state new meta skgid {group} ct mark set {group}"
             for group in map(self.group_of, self._nodes)
@@ -78,27 +81,33 @@ class Network:
         _tc("qdisc del dev lo root")
 
     @contextmanager
-    def shared_queue(self, edges: list[Node], mbit_s: float) -> Iterator[None]:
+    def shared_queue(self, edges: list[Node], mbit_s: float, side: Side) -> Iterator[None]:
         """All that the edges send to their clients shares one short queue, which drops what overflows.
 
-        It is on the receiving side, since a queue on the sending side tells TCP at once what it drops.
+        A queue on the sending side tells TCP at once what it drops, so TCP counts no loss.
         """
         _ip("link set lo mtu 1500 gso_max_segs 1")
-        _ip("link add name shared up type ifb")
+        if side == "ingress":
+            _ip("link add name shared up type ifb")
+            _tc("qdisc add dev lo ingress")
+            self._queue, hook, into = "dev shared root", "ingress", "action mirred egress redirect dev shared"
+        else:
+            _tc("qdisc add dev lo root handle 1: htb")
+            _tc("class add dev lo parent 1: classid 1:2 htb rate 10gbit burst 1m cburst 1m quantum 1514")
+            self._queue, hook, into = "dev lo parent 1:2 handle 2:", "parent 1:", "flowid 1:2"
         self.set_shared_rate(mbit_s)
-        _tc("qdisc add dev lo ingress")
         for edge in edges:
-            _tc(
-                f"filter add dev lo ingress protocol ip u32 match ip sport {edge.port} 0xffff "
-                "action mirred egress redirect dev shared"
-            )
+            _tc(f"filter add dev lo {hook} protocol ip u32 match ip sport {edge.port} 0xffff {into}")
         yield
-        _tc("qdisc del dev lo ingress")
-        _ip("link del shared")
+        if side == "ingress":
+            _tc("qdisc del dev lo ingress")
+            _ip("link del shared")
+        else:
+            _tc("qdisc del dev lo root")
         _ip("link set lo mtu 65536 gso_max_segs 65535")
 
     def set_shared_rate(self, mbit_s: float) -> None:
-        _tc(f"qdisc replace dev shared root tbf rate {mbit_s}mbit burst 15k latency {_QUEUE_MS}ms")
+        _tc(f"qdisc replace {self._queue} tbf rate {mbit_s}mbit burst 15k latency {_QUEUE_MS}ms")
 
     def _drop(self, callers: Iterable[int], called: list[Node]) -> None:
         ports = _set(port for node in called for port in (node.port, node.port + 1))

@@ -4,6 +4,7 @@ import asyncio
 from ..record import Spell, now_ms
 from ..recorder import crowd
 from .driver import Driver
+from .network import Side
 
 _MBIT_S = 28  # Half of what the crowd needs.
 _STARVED_S = 20
@@ -16,11 +17,19 @@ def _bring_crowd(driver: Driver, size: int, seconds: int) -> asyncio.Task[None]:
 
 
 async def the_network_is_full(driver: Driver) -> None:
+    await _fill_and_squeeze(driver, "ingress")
+
+
+async def a_shaper_on_the_host_is_full(driver: Driver) -> None:
+    await _fill_and_squeeze(driver, "egress")
+
+
+async def _fill_and_squeeze(driver: Driver, side: Side) -> None:
     """Twice as many come as it carries. Then it shrinks to a quarter, and then has room to spare."""
     if not (network := driver.machines.network):
         return
     stages = (("crowded", _MBIT_S, 42), ("squeezed", _MBIT_S / 4, 16), ("relieved", _MBIT_S * 1.5, 36))
-    with network.shared_queue(driver.cluster.edges, _MBIT_S):
+    with network.shared_queue(driver.cluster.edges, _MBIT_S, side):
         watching = _bring_crowd(driver, crowd.SIZE, sum(seconds for _, _, seconds in stages))
         for kind, mbit_s, seconds in stages:
             began = now_ms()
@@ -43,6 +52,3 @@ async def the_host_is_starved(driver: Driver) -> None:
     relieved = now_ms() + 1000 * _RELIEF_S
     await watching
     sink(Spell("relief", "overlays must be back", relieved, now_ms()))
-
-
-CASES = (the_network_is_full, the_host_is_starved)

@@ -11,13 +11,26 @@ _GRACE_MS = 100
 _GAP_MS = 300
 _DEADLINE_MS = 1000  # After `wait`. From then on it does not accept being told to stay.
 _GIVE_UP_MS = 10_000
+_LONGEST_PAUSE_MS = 1000
 
 
 class HedgingPlayer(LivePlayer):
+    _pause_ms = 0
+
     def __init__(self, session: Session) -> None:
         super().__init__(session)
         self._unrecorded: list[Entry] = []
         self.client = Client(session.name, self.role, self._unrecorded.append, session.stage.cluster.trust)
+
+    async def step(self) -> bool:
+        more = await super().step()
+        await asyncio.sleep(self._pause_ms / 1000)
+        self._pause_ms = 0
+        return more
+
+    def _played(self, answer: Exchange) -> None:
+        super()._played(answer)
+        self._pause_ms = min(int(answer.headers.get("touchline-pause", 0)), _LONGEST_PAUSE_MS)
 
     async def _fetch(self, wait_ms: int, query: str) -> Exchange:
         """The hedges that lose are recorded as asides, since nothing of them is played."""

@@ -1,5 +1,5 @@
 """Which matches a recording publishes, and how each seat watches them."""
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from pathlib import Path
 from typing import Callable
 
@@ -39,14 +39,11 @@ PARTS = Lineup(
     lambda session, seat: PartsPlayer(session) if seat % 5 == 2 else usual_player(session, seat),
     viewers=150,
 )
-# Nobody watches until a case brings a crowd, and `capacity` keeps none of that out. An edge that is to be
-# starved on one core has one core's threads.
-CROWD = Lineup(
-    lambda stage: [crowd.CrowdPublisher(stage)],
-    crowd.player,
-    viewers=0,
-    settings=("--capacity=4000", "--threads=1"),
+# Nobody watches until a case brings a crowd, and `capacity` keeps none of that out.
+CROWD_ON_ALL_THREADS = Lineup(
+    lambda stage: [crowd.CrowdPublisher(stage)], crowd.player, viewers=0, settings=("--capacity=4000",)
 )
+CROWD = replace(CROWD_ON_ALL_THREADS, settings=(*CROWD_ON_ALL_THREADS.settings, "--threads=1"))
 
 
 def ladders(program: Path) -> Lineup:

@@ -55,12 +55,11 @@ class Parts(Planting):
         self.answers_part(0, 200, self.copy(PARTS[:1]))
         self.finds("parts.early_receipt")
 
-    def test_a_receipt_comes_early_only_after_two_segments_that_were_as_short(self) -> None:
+    def test_a_receipt_is_early_even_after_two_segments_that_were_as_short(self) -> None:
         match = History(self.record.entries).matches["cup"]
-        for kept, allowed in (((1, 1), True), ((1, 2), False), ((2, 1), False)):
-            for number, count in zip((3, 4), kept):
-                match.segments[number].parts, match.segments[number].declared = PARTS[:count], 3
-            self.assertEqual(may_be_last(match, 5, 0), allowed, kept)
+        for number in (3, 4):
+            match.segments[number].parts, match.segments[number].declared = PARTS[:1], 3
+        self.assertEqual([may_be_last(match, 5, part) for part in (0, 1)], [False, True])
 
     def test_only_a_part_that_is_absent_gets_404(self) -> None:
         for place, rules in ((2, ()), (1, ("sequence.refused",))):
