@@ -115,6 +115,7 @@ today's. A superseded entry stays for its measurements and its failed ideas.
 | [rolling-restart](rolling-restart.md) | Restarting everything during a match | |
 | [backups](backups.md) | Backing up a running cluster | |
 | [fresh-machine](fresh-machine.md) | Building and testing on a machine that has nothing | |
+| [ci-cost](ci-cost.md) | What a CI run costs in disk space and time | |
 
 ## Testing and measuring
 
