@@ -56,7 +56,7 @@ std::optional<bootstrap> rejoin(const etcd_membership& members, const std::strin
     return std::nullopt;
   }
   log::info("etcd works without this member, which joins again empty");
-  disk.set_log_aside(*working);
+  disk.set_log_aside(working);
   const std::optional<std::string> listed = members.enrol_again(working_url);
   return listed ? std::optional(bootstrap{*listed, "existing"}) : std::nullopt;
 }
