@@ -25,7 +25,7 @@ RECEIPT = re.compile(rb'"receipt":"([^"]+)"')
 MOST_RECEIPTS = 1000
 SESSIONS = 2000
 JOINING_MEMBERS = 30_000
-PAUSE_S = 0.05
+PAUSE_S = 0.2
 
 
 def time_each(calls: list[Call]) -> Figures:
