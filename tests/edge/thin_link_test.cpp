@@ -121,28 +121,39 @@ TEST_F(measured_link, time_for_which_the_machine_is_cut_off_is_no_download) {
 
 struct listing_writer final : edge::delivery_queue::writer {
   void preload(std::span<const util::wait_id> /*requests*/) override {}
-  std::optional<edge::delivery_queue::lane> lane_of(util::wait_id /*request*/) override {
-    return edge::delivery_queue::lane::resident;
-  }
+  std::optional<edge::delivery_queue::lane> lane_of(util::wait_id /*request*/) override { return lane; }
+  millis base_ms(util::wait_id request) override { return static_cast<millis>(request / 10); }
   bool write(const edge::delivery_queue::item& next) override {
     written.push_back(next.request);
     return true;
   }
   [[nodiscard]] bool in_burst() const override { return false; }
 
+  edge::delivery_queue::lane lane = edge::delivery_queue::lane::resident;
   std::vector<util::wait_id> written;
 };
 
-TEST_P(thin_link, a_prompt_response_goes_ahead_of_a_burst) {
+struct write_order : ::testing::Test {
+  simulated_network net{{}};
   simulated_edge& machine = net.edges[0];
-  const edge::edge_context& parts = machine.core.context();
-  edge::load_controller load(machine.host, machine.view, machine, parts.viewers, parts.renditions);
+  edge::load_controller load{machine.host, machine.view, machine, machine.core.context().viewers,
+                             machine.core.context().renditions};
   listing_writer writer;
-  edge::delivery_queue queue(machine.host, machine, load, writer);
+  edge::delivery_queue queue{machine.host, machine, load, writer};
+};
+
+TEST_F(write_order, a_prompt_response_goes_ahead_of_a_burst) {
   queue.add({}, {.waiters = {1, 2}}, false);
   queue.add({}, {.waiters = {3}}, true);
   net.world.run_for(10);
   EXPECT_THAT(writer.written, ::testing::ElementsAre(3, 1, 2));
+}
+
+TEST_F(write_order, of_those_behind_the_nearest_to_the_live_edge_goes_first_and_then_the_last_to_ask) {
+  writer.lane = edge::delivery_queue::lane::behind;
+  queue.add({}, {.waiters = {20, 30, 21, 10}}, false);  // the tens are their segments
+  net.world.run_for(10);
+  EXPECT_THAT(writer.written, ::testing::ElementsAre(30, 21, 20, 10));
 }
 
 }  // namespace

@@ -29,7 +29,7 @@ millis delivery_queue::defer_left_ms() const {
 /// A long poll that has just been answered can wait for a slow loop. The few other requests cannot, so they
 /// are still read.
 void delivery_queue::defer_reading() {
-  if (!has_work(lane::expired) && !writer_.in_burst()) {
+  if (!has_urgent() && !writer_.in_burst()) {
     deferring_since_ms_.reset();
   }
   link_.defer_reading(waiting_for_link_ ? 0 : defer_left_ms(),
@@ -50,9 +50,8 @@ void delivery_queue::add_expired(util::wait_id request) {
   wake();
 }
 
-bool delivery_queue::has_work(lane last) const {
-  return !std::all_of(lanes_.begin(), lanes_.begin() + static_cast<int>(last) + 1,
-                      [](const auto& each) { return each.empty(); });
+bool delivery_queue::has_urgent() const {
+  return !std::ranges::all_of(lanes_, &std::deque<item>::empty);
 }
 
 bool delivery_queue::can_write(lane from) {
@@ -78,35 +77,51 @@ void delivery_queue::write_urgent() {
   written += write_slice(lane::resident, lane::expired);
   counted_until_ms_ = clock_.running_ms();
   load_.wrote(written, counted_until_ms_ - from_ms);
-  if (has_work(lane::expired)) {
+  if (has_urgent()) {
     urgent_timer_.once(held_back_ ? 1 : 0, [this] { write_urgent(); });
   } else {
     waiting_for_link_ = false;
   }
   defer_reading();
-  if (!queue(lane::behind).empty() && !behind_timer_.pending()) {
+  if (!behind_.empty() && !behind_timer_.pending()) {
     behind_timer_.once(0, [this] { write_behind(); });
   }
 }
 
-void delivery_queue::write_behind() {
-  std::deque<item>& behind = queue(lane::behind);
-  while (!behind.empty() && !writer_.lane_of(behind.back().request)) {
-    behind.pop_back();
+void delivery_queue::add_behind(item late) {
+  // Those at the back are answered with 204 and ask again, however long their turn takes to come.
+  if (behind_.size() > 2 * behind_when_swept_) {
+    std::erase_if(behind_, [this](const auto& each) { return !writer_.lane_of(each.second.request); });
+    behind_when_swept_ = behind_.size() + 1;
   }
+  const millis base_ms = writer_.base_ms(late.request);
+  behind_.emplace_hint(behind_.lower_bound(base_ms), base_ms, std::move(late));
+}
+
+void delivery_queue::write_behind() {
   // The loop's classes share out the processor. Of the link, nothing is spare while others wait for it.
   if (waiting_for_link_ && urgent_timer_.pending()) {
     return;
   }
   const bool urgent_held_back = std::exchange(held_back_, false);
-  write_slice(lane::behind, lane::behind);
-  if (const bool held_back = std::exchange(held_back_, urgent_held_back); !behind.empty()) {
+  for (const millis until_ms = slice_ends_ms();
+       !behind_.empty() && clock_.now_ms() < until_ms && can_write(lane::behind);) {
+    if (const item next = std::move(behind_.extract(behind_.begin()).mapped());
+        writer_.lane_of(next.request)) {
+      writer_.write(next);
+    }
+  }
+  if (const bool held_back = std::exchange(held_back_, urgent_held_back); !behind_.empty()) {
     behind_timer_.once(held_back ? 1 : 0, [this] { write_behind(); });
   }
 }
 
+millis delivery_queue::slice_ends_ms() const {
+  return clock_.now_ms() + (util::priority_arbiter::slice_us / 1000);
+}
+
 std::uint32_t delivery_queue::write_slice(lane first, lane last) {
-  const millis until_ms = clock_.now_ms() + (util::priority_arbiter::slice_us / 1000);
+  const millis until_ms = slice_ends_ms();
   std::uint32_t written = 0;
   for (lane from = first; from <= last; from = static_cast<lane>(static_cast<int>(from) + 1)) {
     for (std::size_t preloaded = 0; !queue(from).empty(); --preloaded) {
@@ -121,8 +136,7 @@ std::uint32_t delivery_queue::write_slice(lane first, lane last) {
       // A request is sorted into its lane only now, when its memory is about to be touched anyway.
       const std::optional<lane> proper = writer_.lane_of(next.request);
       if (proper == lane::behind && from == lane::resident) {
-        // Newest first among those behind, so that some catch up. In turn, all of them would stay late.
-        queue(lane::behind).push_front(std::move(next));
+        add_behind(std::move(next));
       } else if (proper) {
         written += writer_.write(next) ? 1 : 0;
       }

@@ -7,6 +7,7 @@
 #include <array>
 #include <deque>
 #include <functional>
+#include <map>
 #include <memory>
 #include <span>
 
@@ -39,6 +40,8 @@ class delivery_queue {
     virtual void preload(std::span<const util::wait_id> requests) = 0;
     /// Nothing if the request has been answered.
     virtual std::optional<lane> lane_of(util::wait_id request) = 0;
+    /// When the segment that it asks for reached the site.
+    [[nodiscard]] virtual millis base_ms(util::wait_id request) = 0;
     /// False if it sent nothing, since the request must wait for something else first.
     virtual bool write(const item& next) = 0;
     /// More responses will be ready soon.
@@ -54,12 +57,14 @@ class delivery_queue {
 
  private:
   std::deque<item>& queue(lane which) { return lanes_.at(static_cast<std::size_t>(which)); }
-  [[nodiscard]] bool has_work(lane last) const;
+  [[nodiscard]] bool has_urgent() const;
   /// The write threads and the send window can take another response from that lane.
   bool can_write(lane from);
   void wake();
   void write_urgent();
+  void add_behind(item late);
   void write_behind();
+  [[nodiscard]] millis slice_ends_ms() const;
   /// Returns how many it wrote.
   std::uint32_t write_slice(lane first, lane last);
   /// Returns how many of the lane's first requests it named to the writer.
@@ -71,7 +76,11 @@ class delivery_queue {
   viewer_link& link_;
   load_controller& load_;
   writer& writer_;
-  std::array<std::deque<item>, 3> lanes_;
+  std::array<std::deque<item>, 2> lanes_;  // the urgent ones
+  /// By their segments' times. Those nearest the live edge go first, so that as many as fit are soon on time
+  /// again. In turn, all of them would stay late.
+  std::multimap<millis, item, std::greater<>> behind_;
+  std::size_t behind_when_swept_ = 0;
   util::timer urgent_timer_;
   util::timer behind_timer_;
   millis counted_until_ms_ = 0;  // on the clock that leaves out stalls

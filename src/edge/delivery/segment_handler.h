@@ -48,6 +48,7 @@ class segment_handler final : render::delivery_sink, delivery_queue::writer {
   [[nodiscard]] bool in_burst() const override { return cache_.in_burst(); }
   void preload(std::span<const id> next) override;
   std::optional<delivery_queue::lane> lane_of(id which) override;
+  [[nodiscard]] millis base_ms(id which) override;
   bool write(const delivery_queue::item& next) override;
   void send(id which, const render::delivery& ready);
 

@@ -43,6 +43,11 @@ std::optional<delivery_queue::lane> segment_handler::lane_of(id which) {
   return delivery_queue::lane::resident;
 }
 
+millis segment_handler::base_ms(id which) {
+  const millis now_ms = edge_.clock.now_ms();
+  return now_ms - held_.find(which)->age_ms(now_ms);
+}
+
 bool segment_handler::write(const delivery_queue::item& next) {
   const segment_request& request = *held_.find(next.request);
   if (!next.ready) {
