@@ -52,6 +52,11 @@ send_window::send_window(util::scheduler& clock, std::uint32_t max_mbit_s)
       timer_(clock, util::priority::writes),
       least_ms_per_byte_(max_mbit_s == 0 ? 0 : 1 / (max_mbit_s * 125.0)) {}
 
+void send_window::expect(std::size_t clients, double bytes_each, millis period_ms, millis answer_ms) {
+  model_.expect(static_cast<double>(clients) * bytes_each, period_ms);
+  longest_head_ms_ = static_cast<double>(answer_ms) / static_cast<double>(2 * (clients + 1));
+}
+
 bool send_window::wants_probe(std::size_t ahead_bytes, bool media, millis now_ms) const {
   if (media && model_.idle(ahead_bytes, now_ms) &&
       (model_.wants_idle_probes() || now_ms - probed_ms_ >= idle_probe_gap_ms)) {
@@ -68,15 +73,16 @@ void send_window::sending(connection& to, std::uint64_t serial, std::size_t byte
   }
   idle_from_ms_ = now_ms + model_.allowed_ms(trip_ms_);
   const double ms_per_byte = std::max(model_.congested() ? 1 / model_.pace() : 0, least_ms_per_byte_);
-  const double slot_ms = static_cast<double>(bytes) * ms_per_byte;
-  paced_until_ms_ = std::max(paced_until_ms_, static_cast<double>(now_ms)) + slot_ms;
+  double slot_ms = static_cast<double>(bytes) * ms_per_byte;
   if (media) {
     // A queue that holds only a few responses overflows whenever several servers send one at once.
     to.cap_pace(slot_ms > pace_lead_ms ? std::optional(1 / ms_per_byte) : std::nullopt);
   } else {
-    heads_until_ms_ = std::max(heads_until_ms_, static_cast<double>(now_ms)) +
-                      (2 * static_cast<double>(bytes) / model_.pace());
+    const double head_ms = std::min(static_cast<double>(bytes) / model_.pace(), longest_head_ms_);
+    heads_until_ms_ = std::max(heads_until_ms_, static_cast<double>(now_ms)) + (2 * head_ms);
+    slot_ms = std::min(slot_ms, longest_head_ms_);
   }
+  paced_until_ms_ = std::max(paced_until_ms_, static_cast<double>(now_ms)) + slot_ms;
   const std::size_t ahead_bytes = in_flight();
   stats_.bytes += bytes;
   const auto before = wants_probe(ahead_bytes, media, now_ms) ? to.progress(serial) : std::nullopt;

@@ -12,6 +12,7 @@
 
 #include <cstdint>
 #include <deque>
+#include <limits>
 #include <optional>
 #include <vector>
 
@@ -58,11 +59,13 @@ class send_window {
   /// Call it before the response is written. Only `media` teaches the model: small answers are acknowledged
   /// whenever their clients please.
   void sending(connection& to, std::uint64_t serial, std::size_t bytes, bool media);
-  /// See link_model.
-  void expect(double bytes, millis period_ms) { model_.expect(bytes, period_ms); }
+  /// That many clients are each due that many bytes every `period_ms`, and some answer every `answer_ms`.
+  void expect(std::size_t clients, double bytes_each, millis period_ms, millis answer_ms);
   /// Ask only with a response to send, since a "no" counts as waiting for the link. Ask again in 1 ms.
   [[nodiscard]] bool is_open();
-  /// An answer with no body need not wait for a large one's share of the window. Such answers may take half.
+  /// An answer with no body need not wait for a large one's share of the window. Such answers take half of
+  /// the time at most, and go faster than the pace if they must, since a client that hears nothing
+  /// reconnects.
   [[nodiscard]] bool has_room_for_head() const;
 
   [[nodiscard]] const link_stats& stats() const { return stats_; }
@@ -119,7 +122,8 @@ class send_window {
   millis trip_ms_ = 0;       // of the newest probe
   double paced_until_ms_ = 0;
   double heads_until_ms_ = 0;
-  millis shut_ms_ = 0;  // when it was last found shut
+  double longest_head_ms_ = std::numeric_limits<double>::infinity();  // of the pace, for each
+  millis shut_ms_ = 0;                                                // when it was last found shut
   std::uint64_t bytes_when_shut_ = 0;
 };
 

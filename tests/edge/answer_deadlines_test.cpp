@@ -16,6 +16,13 @@ TEST(answer_deadlines, a_wait_is_extended_only_for_a_segment_that_exists) {
   EXPECT_EQ(idle.answer_from_ms(due(1100, 1300)), 1300 + tune::wait_grace_ms() - 20);
 }
 
+TEST(answer_deadlines, a_full_network_is_not_spent_on_204s_for_those_who_are_behind) {
+  const answer_deadlines squeezed{.time_to_carry_ms = 5000, .queue_ms = 50};
+  EXPECT_EQ(squeezed.answer_from_ms(due(1100, 1300)), 1300);
+  EXPECT_EQ(squeezed.answer_from_ms({.wait_ends_ms = 1300, .segment_exists = true, .behind = true}),
+            1300 + tune::wait_grace_ms() - 100);
+}
+
 TEST(answer_deadlines, a_short_wait_costs_no_overlay_while_the_loop_has_time) {
   EXPECT_FALSE(answer_deadlines({.time_to_answer_ms = 200}).needs_plain(due(1100, 1050)));
   EXPECT_FALSE(answer_deadlines({.time_to_answer_ms = 20}).needs_plain(due(1400, 1050)));

@@ -178,6 +178,7 @@ struct free_writer final : edge::delivery_queue::writer {
   std::optional<edge::delivery_queue::lane> lane_of(util::wait_id /*request*/) override {
     return edge::delivery_queue::lane::resident;
   }
+  millis base_ms(util::wait_id /*request*/) override { return 0; }
   bool write(const edge::delivery_queue::item& /*next*/) override { return ++written > 0; }
   [[nodiscard]] bool in_burst() const override { return false; }
 

@@ -70,8 +70,8 @@ class simulated_link {
     for (int burst = 0; burst < bursts; ++burst) {
       for (std::size_t index = 0; index < servers_.size(); ++index) {
         servers_[index].next = index;
-        servers_[index].window.expect(
-            static_cast<double>(clients.size() * body_bytes) / static_cast<double>(servers_.size()), 2000);
+        servers_[index].window.expect(clients.size() / servers_.size(), static_cast<double>(body_bytes), 2000,
+                                      350);
         send_some(servers_[index], world.now_ms());
       }
       world.run_for(2000);

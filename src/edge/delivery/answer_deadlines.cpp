@@ -5,7 +5,9 @@
 namespace touchline::edge {
 
 millis answer_deadlines::answer_from_ms(const waiting& request) const {
-  const millis grace_ms = tune::wait_grace_ms() - std::max(time_to_answer_ms, time_to_carry_ms);
+  // A 204 may have to be sent twice.
+  const millis network_ms = request.behind ? 2 * queue_ms : time_to_carry_ms;
+  const millis grace_ms = tune::wait_grace_ms() - std::max(time_to_answer_ms, network_ms);
   return request.wait_ends_ms + (request.segment_exists ? std::max<millis>(grace_ms, 0) : 0);
 }
 

@@ -11,16 +11,18 @@ struct answer_deadlines {
     millis wait_ends_ms = 0;
     bool segment_exists = false;
     bool awaits_composite = false;
-    millis age_ms = 0;  // since its segment reached the site
+    millis age_ms = 0;    // since its segment reached the site
+    bool behind = false;  // its response waits for what is spare
   };
 
   bool short_of_processor = false;
   millis time_to_answer_ms = 0;  // for every held request whose segment exists
   bool saturated = false;        // the loop has not been idle lately, so a new request would lie unread
   millis time_to_carry_ms = 0;   // as `time_to_answer_ms`, for the network
+  millis queue_ms = 0;           // in the network
 
   /// A request for a segment that exists is held past its `wait` for as long as the protocol allows, less the
-  /// time that it will take to answer everyone.
+  /// time that it will take to answer everyone. The waits of those who are behind do not end together.
   [[nodiscard]] millis answer_from_ms(const waiting& request) const;
   /// A 204 and the request that follows it cost as much as a plain segment, and serve nobody. But a short
   /// `wait`, such as a new viewer's, can end early in a burst that is on time, and must not cost anyone an

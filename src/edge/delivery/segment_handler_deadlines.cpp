@@ -17,7 +17,7 @@ millis segment_handler::time_to_answer_ms() const {
 
 answer_deadlines segment_handler::deadlines() const {
   return {load_.short_of_processor(), time_to_answer_ms(), load_.saturated(),
-          load_.time_to_carry_ms(held_.size() - early_.count())};
+          load_.time_to_carry_ms(held_.size() - early_.count()), load_.queue_ms()};
 }
 
 /// A starved loop cannot afford one every few hundred milliseconds for everyone who is behind.

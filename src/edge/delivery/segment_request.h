@@ -51,7 +51,7 @@ struct segment_request {
   /// guess.
   [[nodiscard]] std::optional<combination> variant_for(combination chosen) const;
   [[nodiscard]] answer_deadlines::waiting waiting(millis now_ms) const {
-    return {wait_ends_ms, segment_exists(), now == step::await_object, age_ms(now_ms)};
+    return {wait_ends_ms, segment_exists(), now == step::await_object, age_ms(now_ms), now == step::send};
   }
 };
 

@@ -62,11 +62,11 @@ millis load_controller::time_to_carry_ms(std::size_t responses) const {
 
 millis load_controller::burst_ms() const {
   const std::uint32_t viewers = viewers_.watching();
-  return std::max(time_to_write_ms(viewers), time_to_carry_ms(viewers)) + link_.window().queue_ms();
+  return std::max(time_to_write_ms(viewers), time_to_carry_ms(viewers)) + queue_ms();
 }
 
 millis load_controller::delay_ms() const {
-  return std::max(measured_ms_ + link_.window().queue_ms(), burst_ms());
+  return std::max(measured_ms_ + queue_ms(), burst_ms());
 }
 
 std::uint32_t load_controller::viewers_that_fit(double network_ms) const {
@@ -116,7 +116,7 @@ shortage load_controller::short_of() const {
     return shortage::none;
   }
   const millis write_ms = time_to_write_ms(viewers_.watching());
-  const millis carry_ms = time_to_carry_ms(viewers_.watching()) + link_.window().queue_ms();
+  const millis carry_ms = time_to_carry_ms(viewers_.watching()) + queue_ms();
   if (!short_of_processor() && 4 * std::max(write_ms, carry_ms) < measured_ms_) {
     return shortage::compositing;
   }
@@ -138,7 +138,7 @@ millis load_controller::patience_ms(millis base_ms) const {
 
 millis load_controller::extra_silence_ms() const {
   const millis loop_ms = (time_to_write_ms(viewers_.watching()) - on_time_ms) / 2;
-  return std::min(std::max(loop_ms, 3 * link_.window().queue_ms()), tune::max_peer_timeout_ms());
+  return std::min(std::max(loop_ms, 3 * queue_ms()), tune::max_peer_timeout_ms());
 }
 
 bool load_controller::short_of_processor() const {
@@ -159,8 +159,7 @@ bool load_controller::joins_must_wait() const {
   constexpr double mostly = 0.75;
   return (time_to_write_ms(viewers_.arriving()) > tune::arrivals_ms() &&
           busy_.share(tune::join_wait_ms() / 2) > mostly) ||
-         time_to_carry_ms(viewers_.arriving()) > on_time_ms ||
-         link_.window().queue_ms() > segment_period_ms / 2;
+         time_to_carry_ms(viewers_.arriving()) > on_time_ms || queue_ms() > segment_period_ms / 2;
 }
 
 millis load_controller::slowest_percent_ms() const {
@@ -191,7 +190,7 @@ placement::pressure load_controller::end_period() {
   served_ = viewers_.watching();
   was_overfull_ = more_than_fit();
   report();
-  return {.write_ms = std::exchange(write_ms_, 0), .late_ms = measured_ms_ + link_.window().queue_ms()};
+  return {.write_ms = std::exchange(write_ms_, 0), .late_ms = measured_ms_ + queue_ms()};
 }
 
 void load_controller::report() {

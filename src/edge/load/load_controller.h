@@ -61,6 +61,7 @@ class load_controller {
     return writes_.time_for_ms(responses);
   }
   [[nodiscard]] millis time_to_carry_ms(std::size_t responses) const;
+  [[nodiscard]] millis queue_ms() const { return link_.window().queue_ms(); }
   /// Writing alone takes so long that the loop can afford nothing optional.
   [[nodiscard]] bool short_of_processor() const;
   /// It has no time even for the overlays that most viewers share.

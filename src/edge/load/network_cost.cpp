@@ -18,7 +18,7 @@ constexpr double max_drain_factor = 1.5;
 
 void network_cost::segment_sent(millis duration_ms, std::uint32_t viewers) {
   periods_sent_ += std::min(1.0, static_cast<double>(duration_ms) / period_ms);
-  window_.expect(viewers * bytes_per_viewer(), segment_period_ms);
+  window_.expect(viewers, bytes_per_viewer(), segment_period_ms, answer_within_ms);
 }
 
 double network_cost::bytes_per_viewer() const {
