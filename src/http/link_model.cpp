@@ -1,10 +1,7 @@
 #include "http/link_model.h"
 
-#include <absl/container/inlined_vector.h>
-
 #include <algorithm>
 #include <cmath>
-#include <utility>
 
 #include "util/tunable.h"
 
@@ -34,7 +31,6 @@ number max_idle_loss(
     {"max_idle_loss", 0.04, "of responses", 0, 1,
      "The most loss that is blamed on viewers' own links. More means a network that others fill."});
 
-constexpr double samples_averaged = 128;
 /// Less than a response, which is then paced as if it took several round trips.
 constexpr double min_window = 2 << 10;
 constexpr std::size_t idle_bytes = 32 << 10;
@@ -46,28 +42,17 @@ constexpr double min_trip_ms = 4;
 /// this.
 constexpr double min_cautious_round_ms = 40;
 /// Of a period. Over less, one lost response of a few would count as a large share.
-constexpr double missing_span = 0.05;
-
-double median_of(const boost::circular_buffer<double>& samples) {
-  absl::InlinedVector<double, 64> sorted(samples.begin(), samples.end());
-  const std::size_t middle = sorted.size() / 2;
-  std::ranges::nth_element(sorted, sorted.begin() + middle);
-  return sorted[middle];
-}
+constexpr double missing_span = 0.04;
 
 }  // namespace
 
 void link_model::average::add(double sample) {
-  samples = std::min(samples + 1, samples_averaged);
+  samples = std::min(samples + 1, span);
   mean += (sample - mean) / samples;
 }
 
-bool link_model::average::settled() const {
-  return samples >= samples_averaged;
-}
-
 double link_model::empty_trip_ms() const {
-  return std::max(trip_ms_.mean + idle_delay_ms_, min_trip_ms);
+  return std::max(trip_ms_.mean + idle_delay_ms_.mean, min_trip_ms);
 }
 
 double link_model::usual_loss() const {
@@ -80,21 +65,33 @@ double link_model::bytes_in(double periods) const {
 
 double link_model::target_ms() const {
   // Where others keep a queue already, a server that added little to it would get little of the link.
-  return link_queue_ms() + idle_delay_ms_ +
+  return link_queue_ms() + idle_delay_ms_.mean +
          (pressed_queue_ms() * std::min(pressure() * pressure(), std::cbrt(pressure())));
 }
 
 millis link_model::allowed_ms(millis trip_ms) const {
-  return trip_ms + std::lround(idle_delay_ms_ + target_ms());
+  return trip_ms + std::lround(idle_delay_ms_.mean + target_ms());
 }
 
 bool link_model::idle(std::size_t ahead, millis now_ms) const {
   return ahead < idle_bytes && now_ms - busy_ms_ > idle_after_ms;
 }
 
+bool link_model::pauses(millis now_ms, millis wall_ms) {
+  const auto period_ms = static_cast<millis>(period_ms_);
+  const millis left_ms = period_ms - (wall_ms % period_ms);
+  const bool held_by_delay = pressure() > 1 && queue_ms_ > link_queue_ms();
+  if (!held_by_delay || left_ms > std::min<millis>(std::lround(round_ms()), idle_after_ms)) {
+    return false;
+  }
+  busy_ms_ = now_ms - idle_after_ms;
+  idle_delay_ms_.samples = 1;  // the next is the only recent one, so it counts for half
+  return true;
+}
+
 link_model::probe link_model::probe_sent(std::size_t ahead, std::size_t stands_for, millis now_ms) {
   if (idle(ahead, now_ms)) {
-    std::ranges::fill(delays_ms_, 0);
+    delays_ms_ = {};
     queue_ms_ = 0;
     idle_ms_ = now_ms;
   }
@@ -148,11 +145,13 @@ void link_model::arrived(const probe& sent, millis trip_ms, millis delay_ms) {
   trip_ms_.add(static_cast<double>(trip_ms));
   note_missing(sent, 0);
   if (sent.idle) {
-    idle_delays_ms_.push_back(static_cast<double>(delay_ms));
-    idle_delay_ms_ = median_of(idle_delays_ms_);
+    idle_delay_ms_.add(static_cast<double>(delay_ms));
   }
-  delays_ms_.push_back(static_cast<double>(delay_ms));
-  queue_ms_ = std::max(median_of(delays_ms_) - idle_delay_ms_, 0.0);
+  std::shift_right(delays_ms_.begin(), delays_ms_.end(), 1);
+  delays_ms_.front() = static_cast<double>(delay_ms);
+  auto sorted = delays_ms_;
+  std::ranges::sort(sorted);
+  queue_ms_ = std::max(sorted[sorted.size() / 2] - idle_delay_ms_.mean, 0.0);
 
   const double error = (target_ms() - queue_ms_) / round_ms();
   if (error >= 0) {

@@ -17,7 +17,7 @@
 //   and loses one run of them, which says nothing of the link's speed.
 #pragma once
 
-#include <boost/circular_buffer.hpp>
+#include <array>
 #include <cstddef>
 #include <optional>
 
@@ -66,16 +66,20 @@ class link_model {
   [[nodiscard]] double missing() const { return missing_; }
   /// A response that is sent now, with that much ahead of it, meets no trouble of this server's making.
   [[nodiscard]] bool idle(std::size_t ahead, millis now_ms) const;
+  /// A server that delay keeps from ever being idle cannot tell its own queue from other people's. So once a
+  /// period it sends nothing for a round trip, at a time by the wall clock that all servers share.
+  [[nodiscard]] bool pauses(millis now_ms, millis wall_ms);
   [[nodiscard]] bool wants_idle_probes() const { return !idle_loss_.settled(); }
 
  private:
   /// A mean that forgets.
   struct average {
+    double span = 128;  // samples
     double mean = 0;
     double samples = 0;
 
     void add(double sample);
-    [[nodiscard]] bool settled() const;
+    [[nodiscard]] bool settled() const { return samples >= span; }
   };
 
   [[nodiscard]] double empty_trip_ms() const;
@@ -111,10 +115,9 @@ class link_model {
 
   average trip_ms_;
   average idle_loss_;
-  boost::circular_buffer<double> idle_delays_ms_{63};
-  double idle_delay_ms_ = 0;  // their median, since some meet other servers' bursts
+  average idle_delay_ms_{16};
   // A queue delays everyone, and a client's own link only that client.
-  boost::circular_buffer<double> delays_ms_{5, 0.0};
+  std::array<double, 5> delays_ms_{};  // the newest first
   double queue_ms_ = 0;
   double missing_ = 0;
   double loss_ = 0;  // over about a period, and no more than it takes to be cautious

@@ -72,7 +72,10 @@ void send_window::sending(connection& to, std::uint64_t serial, std::size_t byte
     passed_ = stats_.bytes;
   }
   idle_from_ms_ = now_ms + model_.allowed_ms(trip_ms_);
-  const double ms_per_byte = std::max(model_.congested() ? 1 / model_.pace() : 0, least_ms_per_byte_);
+  // The pace of a bad moment must not hold a large response, and all behind it, for long after.
+  const double slowest = static_cast<double>(downloads_span_ms) / static_cast<double>(bytes);
+  const double ms_per_byte =
+      std::max(model_.congested() ? std::min(1 / model_.pace(), slowest) : 0, least_ms_per_byte_);
   double slot_ms = static_cast<double>(bytes) * ms_per_byte;
   if (media) {
     // A queue that holds only a few responses overflows whenever several servers send one at once.
@@ -118,6 +121,9 @@ bool send_window::is_open() {
   // Without a probe to wait for, nothing would open it again.
   const bool window_full = static_cast<double>(in_flight()) >= model_.window() && passed_ < probed_;
   const millis now_ms = clock_.now_ms();
+  if (model_.pauses(now_ms, clock_.wall_ms())) {
+    return false;
+  }
   if (!window_full && paced_until_ms_ <= static_cast<double>(now_ms) + pace_lead_ms) {
     return true;
   }

@@ -164,6 +164,14 @@ TEST_P(small_segments, downloads_that_fill_the_queue_keep_nobody_waiting_for_the
   EXPECT_EQ(link.run(10).unsent, 0);
 }
 
+TEST_P(small_segments, downloads_that_begin_later_are_soon_told_from_the_servers_own_queue) {
+  link.link.mbit_s = 200;
+  fill(2000);
+  link.start_downloads(8);
+  link.run(6);
+  EXPECT_GT(link.run(5).passed, 0.95 * 5 * 2000);
+}
+
 TEST_P(small_segments, losses_are_seen_on_a_path_so_short_that_a_repeat_arrives_at_once) {
   link.link = {.mbit_s = 5000, .depth_ms = 4};
   fill(6000, [](simulated_link::client& each) { each.round_trip_ms = 0; });
