@@ -124,6 +124,9 @@ void render_scheduler::refuse(const rank& place, const object_key& key) {
 }
 
 bool render_scheduler::has_room_for_batch() const {
+  if (too_many_threads()) {
+    return running_.empty();
+  }
   if (running_.size() < threads_ * batches_a_thread) {
     return true;
   }
@@ -141,6 +144,7 @@ void render_scheduler::start_batches() {
     }
     if (running_.empty()) {
       if (clock_.running_ms() - counted_until_ms_ > on_time_ms) {
+        one_at_a_time_ = slowdown() > 2 * (too_many_threads() ? 1 : threads_);
         elapsed_ms_ = cpu_ms_ = 0;  // a new burst
       }
       counted_until_ms_ = clock_.running_ms();

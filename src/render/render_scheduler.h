@@ -75,7 +75,13 @@ class render_scheduler {
   void refuse_what_cannot_finish();
   void refuse(const rank& place, const object_key& key);
   /// A write serves a viewer far sooner than a composite does, so it goes first where they take turns.
-  [[nodiscard]] bool yields_to_writes() const { return threads_ == 1 && !has_spare_core_; }
+  [[nodiscard]] bool yields_to_writes() const {
+    return (threads_ == 1 && !has_spare_core_) || too_many_threads();
+  }
+  /// Together they get under half a core, as under a quota. Each would only take a share from the loop.
+  [[nodiscard]] bool too_many_threads() const {
+    return threads_ > 1 && (one_at_a_time_ || slowdown() > 2 * threads_);
+  }
   [[nodiscard]] bool has_room_for_batch() const;
   void start_batches();
   std::shared_ptr<batch> next_batch();
@@ -86,6 +92,7 @@ class render_scheduler {
   executor run_;
   std::uint32_t threads_;
   bool has_spare_core_;
+  bool one_at_a_time_ = false;  // for this burst, going by the last
   result_handler on_result_;
   absl::btree_map<rank, job> queue_;
   std::uint64_t serial_ = 0;

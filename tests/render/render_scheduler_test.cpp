@@ -11,14 +11,14 @@ namespace {
 
 /// One thread that finishes a batch only when told. No cost has been measured, so a batch is one job.
 struct held_thread {
-  held_thread(double cores, int jobs, urgency kind = urgency::live)
+  held_thread(double cores, int jobs, urgency kind = urgency::live, std::uint32_t threads = 1)
       : scheduler(
             world[0],
             [this](const std::function<void()>& work, std::function<void(double)> done) {
               work();
               held.push_back(std::move(done));
             },
-            1, cores, [](const object_key&, const buffer_chain&) {}) {
+            threads, cores, [](const object_key&, const buffer_chain&) {}) {
     const auto source = compositor.prepare({}, {}, {}, share("base"));
     for (int index = 0; index < jobs; ++index) {
       scheduler.submit({{{}, testing::nth(index)}, source}, {world.now_ms() + 1000, kind}, 1);
@@ -52,6 +52,17 @@ TEST(render_scheduler, with_a_spare_core_a_thread_is_kept_ahead_of_the_loop) {
   EXPECT_EQ(thread.held.size(), tune::batches_ahead());
   thread.finish_one();
   EXPECT_EQ(thread.held.size(), tune::batches_ahead());
+}
+
+TEST(render_scheduler, threads_that_get_under_half_a_core_between_them_work_one_at_a_time) {
+  held_thread threads(4, 100, urgency::live, 4);
+  EXPECT_EQ(threads.held.size(), 8);
+  for (int finished = 0; finished < 12; ++finished) {
+    threads.world.run_for(30);
+    threads.finish_one();
+  }
+  threads.world.run_for(1);
+  EXPECT_EQ(threads.held.size(), 1);
 }
 
 TEST(render_scheduler, the_end_of_a_queue_stays_where_peers_can_take_it) {
