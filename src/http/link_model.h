@@ -115,7 +115,7 @@ class link_model {
 
   average trip_ms_;
   average idle_loss_;
-  average idle_delay_ms_{16};
+  average idle_delay_ms_{32};
   // A queue delays everyone, and a client's own link only that client.
   std::array<double, 5> delays_ms_{};  // the newest first
   double queue_ms_ = 0;

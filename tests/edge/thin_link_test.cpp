@@ -48,6 +48,25 @@ TEST_P(thin_link, machines_that_have_measured_nothing_yet_do_not_overfill_their_
   expect_filled_with_nobody_late();
 }
 
+TEST(thin_links, room_on_one_is_not_filled_while_the_others_have_more_than_that_too_many) {
+  const auto admitted = [](double first_mbit_s) {
+    simulated_network net({.sites = 1, .machines = 3});
+    net.set_costs({.render_ms = 0.5, .link_mbit_s = 400});
+    net.set_segment_bytes(segment_bytes);
+    net.start_match(1);
+    net.join(1, 300, 20'000);
+    net.run_s(25);
+    net.edges[0].costs.link_mbit_s = first_mbit_s;
+    net.run_s(6);
+    const std::size_t before = net.viewers.size();
+    net.join(1, 300, 10'000);
+    net.run_s(12);
+    return net.viewers.size() - before;
+  };
+  EXPECT_GT(admitted(400), 30);
+  EXPECT_LT(admitted(210), 10);
+}
+
 struct measured_link : ::testing::Test {
   /// Each period, every client is sent a segment and that much sound as the window allows.
   edge::link_use play(int periods, std::size_t sound_bytes = 0) {
