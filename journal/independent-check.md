@@ -636,3 +636,38 @@ waits it lasted for up to three bursts. **Open.**
 | 0e97869 | 3001 | `quotas` | **Failed.** Starved, 707 of 1,900 segments were late, and 1,746 of 6,143 answers began late. In the squeeze, 69 of 379 were on time. |
 | 0e97869 | 3002 | `parts`, with the tighter rule | Passed, with 17 segments that closed short |
 | 0e97869 | 3003 | The short form, with players that heed `Touchline-Pause` | Passed |
+
+## After the order of those behind was changed
+
+On 674f916, those nearest the live edge go first (30), a 204 to one who is behind may wait longer (31), and 204s have a pace of their own (32). A starved edge composites on one thread at a time.
+No test that changed between 0e97869 and this commit was loosened.
+
+All suites ran side by side on 32 cores, once each, with partitions and with nothing excused for a busy host. All but the last two had wrong clocks and one to three random faults.
+The longest wait includes faults beyond the model. The 39 conformance tests passed.
+
+| Seed | Suite | Segments and parts | Impressions confirmed | Longest wait | Result |
+|---|---|---|---|---|---|
+| 3101, 3104 | `sites`, in two halves | 56,196 | 51,681 | 1,917 ms | Passed |
+| 3102, 3105 | `viewers`, likewise | 43,555 | 39,967 | 1,363 ms | Passed |
+| 3103, 3106 | `ladders`, likewise | 4,989 | 2,495 | 1,187 ms | Passed |
+| 3107 | `origins` | 36,274 | 33,328 | 366 ms | Passed |
+| 3108 | `members` | 25,235 | 22,591 | 2,990 ms | Passed |
+| 3109 | `parts` | 17,452 | 10,861 | 1,311 ms | Passed |
+| 3110 | `overload` | 15,252 | 13,182 | 33 s | **Failed,** on promise 4 alone |
+| 3111 | `quotas` | 15,104 | 13,351 | 33 s | **Failed,** on promise 4 alone |
+
+| Stage | `overload` | `quotas` |
+|---|---|---|
+| Starved | **1 of 1,900 late,** at 2,431 ms, and 26 answers began late | None late, where 707 had been |
+| The crowd | **54 late** (34) | None late before the squeeze |
+| On time in the squeeze, where 379 fit and 266 are required | **72** | **101** |
+| Answers that began late in the squeeze, where 1% may | **199 of 9,254** | **111 of 9,326** |
+
+34. **A small edge stays slow beside an idle link.** All 54 were viewers of one edge, who waited up to 9.8 s for a segment. It had 17 live players, and sent as few as 10 segments in a period.
+    Yet in each period's last 500 ms the link carried 7 to 20 segments, where 75 fit. **Open.**
+35. **A squeeze still keeps only a quarter of those who fit on time.** There are still about 1,200 answers of 204 in each 2 s, a median of 65 ms after `wait`, so (31) is not cured. **Open.**
+
+Those who made the changes also ran these cases on working builds, with seed 1, and the figures below are theirs. In five runs of the full network, the crowd had 0, 0, 0, 0 and 1 late segments, and the squeeze had 49, 98, 47, 118 and 98 on time.
+The last run had 4 late after catching up. Another broke `preferences.sent_stale` once: an answer's first byte came 7.9 s after its request, as the squeeze began. A client cannot tell whether
+the edge started that answer late, which promise 2 forbids, or the network kept losing it. **That is not settled.** The starved case of `quotas` had 59 late without the change to threads, and none with it.
+An earlier pair of runs, whose core was shared with other work, had 1,809 and 1,418.
