@@ -176,8 +176,10 @@ void link_model::grow(const probe& sent, double error) {
   const double tolerated = (tolerated_loss() * pressed) + usual_loss();
   loss_ = std::min(loss_, tolerated);
   const double caution = std::pow(loss_ / tolerated, 2);
-  const double cautious_rise =
-      window_rise_at_loss() * std::sqrt(pressed) * std::min(round_ms() / min_cautious_round_ms, 1.0);
+  // Where a response is larger than the window, it takes many rounds and is the only news of them.
+  const double rounds =
+      std::max(std::min(round_ms(), min_cautious_round_ms), sent.stands_for / pace()) / min_cautious_round_ms;
+  const double cautious_rise = window_rise_at_loss() * std::sqrt(pressed) * rounds;
   window_ += std::min(sent.stands_for, window_ / 2) * rise / std::max(rise * caution / cautious_rise, 1.0);
 }
 
