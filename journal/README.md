@@ -8,7 +8,8 @@ today's. A superseded entry stays for its measurements and its failed ideas.
 | Entry | Subject | Superseded |
 |---|---|---|
 | [load-controller](load-controller.md) | One signal, one limit and three states, in place of a rule for each failed run | |
-| [send-window](send-window.md) | Keeping the queue for a full network in the edge | |
+| [send-window](send-window.md) | Keeping the queue for a full network in the edge | Its rule for loss, by [stalls-and-thin-links](stalls-and-thin-links.md) |
+| [stalls-and-thin-links](stalls-and-thin-links.md) | When the send window makes video late by itself | |
 | [load-rules](load-rules.md) | The real player in the simulator, and what each rule gains by itself | |
 | [bounded-loads](bounded-loads.md) | Placement designs, and whether a lost site cascades | |
 | [placement-rules](placement-rules.md) | Every rule for joins, moves and deadlines in 0.4.0 | |

@@ -671,3 +671,16 @@ Those who made the changes also ran these cases on working builds, with seed 1, 
 The last run had 4 late after catching up. Another broke `preferences.sent_stale` once: an answer's first byte came 7.9 s after its request, as the squeeze began. A client cannot tell whether
 the edge started that answer late, which promise 2 forbids, or the network kept losing it. **That is not settled.** The starved case of `quotas` had 59 late without the change to threads, and none with it.
 An earlier pair of runs, whose core was shared with other work, had 1,809 and 1,418.
+
+### The crowd's failure, mended
+
+A window smaller than one response grew 30 times too slowly after a loss, so the smallest edge stayed slow beside an idle link. The full network then ran on seeds 3110 to 3117,
+each on a VM of 3 vCPUs, on 674f916 and with the fix. These count only what the judge holds against the crowd, and not the last segment, which the squeeze overtakes.
+
+| | Runs with late video in the crowd | On time in the squeeze, of about 379 | Answers that began late in it |
+|---|---|---|---|
+| 674f916 | 1 of 8 | 78 to 127 | 171 to 731 |
+| With the fix | 0 of 8 | 80 to 144 | 190 to 455 |
+
+**All sixteen still fail the squeeze's two rules.** Three also broke `preferences.sent_stale` once, each for a stock player. `Touchline-Age` settles those: the edge wrote them 74, 443 and 278 ms after
+the request, when their preferences were still allowed, and their first bytes then took 4 to 9 s to cross the queue. The promise held, but such a viewer does see old choices.
