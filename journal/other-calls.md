@@ -42,3 +42,16 @@ two calls that had become slow. These figures are from a busy host, one run each
 |---|---|---|---|
 | A join | 250 ms, for most joins on a quiet cluster, and 1 to 2 ms for the rest | A member's record lies in a partition that closes after 10 s without use. A replica dropped a request for a closed partition, and left the sender to ask again. We first blamed a restart just before, and then `wrk`. | The replica handles the request once it has read the partition back: 1 to 3 ms. |
 | A preference change, after a pause | 24 ms, against 4 to 6 before | It now flushes twice, for its version and for itself, and the second always met the spacing of 20 ms. | Two flushes may start in any 40 ms: 6.5 ms. The disk sees no more of them in the long run, so a client that asks again at once still waits 40 ms. |
+
+## Timed a third time, at 1,000 edges too
+
+On Zen 3 VMs. [performance.md](../docs/performance.md#other-calls) has the figures.
+
+| Call | Seen | Cause | Done |
+|---|---|---|---|
+| A backup of 1,000 edges | 11.7 and 12.3 s on loopback | Edges were copied one at a time. Across a real network each costs six round trips or more, and a silent one 20 s, so by arithmetic it would take minutes. | Up to 32 at once: 1.6 and 1.8 s. An edge confirms no writes while it copies, so no two that hold the same shard are copied together. |
+| A change, straight after another | 150 to 160 ms, against 40. From 1,000 clients, 5,500 a second, against 11,000. | [Two flushes in 160 ms](level-mesh.md#fewer-messages-at-1200-viewers-an-edge), which halves a busy edge's flushes | Nothing. After a pause it takes 13 ms. The script's pause had become shorter than the spacing, and read 110 ms, so it is now longer. |
+| A join, or reading preferences, in a loop | 9 to 10 ms, against under 1 | 10 ms between messages to a peer | Nothing. No person notices it, but 64 looping clients get a third to a sixth of their old rate. |
+| A posted receipt | 100 ms, against 4 to 7 | It waits for the next round, and then for that round's flush. | Nothing. No player waits for it. |
+| `master.m3u8`, in the second run | 10 ms, against 0.1 | Probably the longer pause: the sessions had then been silent for 30 s, so each request first asked the replicas. We did not confirm it. | Nothing |
+| An export by session | 2 s for 10,000 sessions on 1,000 edges | A page covers 16 shards, however few sessions they have. | Nothing. It was not timed with a full audience. |
