@@ -46,3 +46,7 @@ One failure, at a load of 60, showed two faults. An origin counted and logged a 
 a write was repeated or its answer lost, the request later found its own signature and answered, but reported nothing. Now it reports then too.
 One that gives up with a 503 before it learns the outcome still does not. The test also read the count at one origin, though another takes
 over a seal after 200 ms. It now adds up all three. Which of the two had happened in that run is not known.
+
+## A whole run
+
+On 4585047, in a fresh clone on 32 cores with the Debian packages already installed, `.ci/run` passed in 21.5 minutes. The release tests and the sanitizer's took 4.4 minutes each.

@@ -664,12 +664,12 @@ The longest wait includes faults beyond the model. The 39 conformance tests pass
 | Answers that began late in the squeeze, where 1% may | **199 of 9,254** | **111 of 9,326** |
 
 34. **A small edge stays slow beside an idle link.** All 54 were viewers of one edge, who waited up to 9.8 s for a segment. It had 17 live players, and sent as few as 10 segments in a period.
-    Yet in each period's last 500 ms the link carried 7 to 20 segments, where 75 fit. **Open.**
+    Yet in each period's last 500 ms the link carried 7 to 20 segments, where 75 fit. [Mended](#the-crowds-failure-mended).
 35. **A squeeze still keeps only a quarter of those who fit on time.** There are still about 1,200 answers of 204 in each 2 s, a median of 65 ms after `wait`, so (31) is not cured. **Open.**
 
 Those who made the changes also ran these cases on working builds, with seed 1, and the figures below are theirs. In five runs of the full network, the crowd had 0, 0, 0, 0 and 1 late segments, and the squeeze had 49, 98, 47, 118 and 98 on time.
 The last run had 4 late after catching up. Another broke `preferences.sent_stale` once: an answer's first byte came 7.9 s after its request, as the squeeze began. A client cannot tell whether
-the edge started that answer late, which promise 2 forbids, or the network kept losing it. **That is not settled.** The starved case of `quotas` had 59 late without the change to threads, and none with it.
+the edge started that answer late, which promise 2 forbids, or the network kept losing it. [Later runs](#the-crowds-failure-mended) point to the network. The starved case of `quotas` had 59 late without the change to threads, and none with it.
 An earlier pair of runs, whose core was shared with other work, had 1,809 and 1,418.
 
 ### The crowd's failure, mended
@@ -684,3 +684,16 @@ each on a VM of 3 vCPUs, on 674f916 and with the fix. These count only what the 
 
 **All sixteen still fail the squeeze's two rules.** Three also broke `preferences.sent_stale` once, each for a stock player. `Touchline-Age` settles those: the edge wrote them 74, 443 and 278 ms after
 the request, when their preferences were still allowed, and their first bytes then took 4 to 9 s to cross the queue. The promise held, but such a viewer does see old choices.
+
+### On real hosts, on 2d6fb3f
+
+Two clusters of three origins and six edges, over HTTPS, with edges of one vCPU. The recorders were on other VMs, 30 ms away. The check's code and limits were unchanged, and those who changed the product ran it.
+
+| Cluster | Result |
+|---|---|
+| Power loss of an edge, of two edges and an origin, and of every host | No violation in four records of 39,076 segments in all. Publishers waited 6.2 to 6.3 s after the last. |
+| A link that carries half of a crowd | None late before the squeeze. 176 were admitted, of 303 that fit. |
+| That link cut to a quarter | **Failed:** 128 on time of 455 that could be, and 312 of 7,578 answers began late. Everyone had caught up 10 s after relief. |
+| A real-time hog takes 90% of each edge's one core, which also carries the VM's tunnel | **Failed:** 1,606 of 1,760 late. 66 confirmations were late, and four answers broke `delay.overlays`. |
+
+It found no wrong bytes, events, preferences, numbers or totals.

@@ -105,3 +105,33 @@ It found no wrong bytes, events, preferences, numbers or totals.
 - **A crowd within 5 s** is admitted before any burst has had to wait.
 - **The independent check's full network still fails,** with 22 KB segments and the simplest player. In four runs, 0 to 228 of about 4,200 segments were late under the crowd.
   In the squeeze 66 to 130 were on time, of about 380 that could be. It no longer stays collapsed.
+
+## With the newer window
+
+[stalls-and-thin-links](stalls-and-thin-links.md) took up that list. These ran on 674f916, on VMs of 4 vCPUs, with seeds 1100 to 1102. Every run is here, and none had a violation other than late video.
+
+| Scenario | Late, by seed | | Goal |
+|---|---|---|---|
+| `full-network` | 0, 0, 0 | 61 to 63% of what fits was admitted | Met |
+| With the nodes' traffic | 0, 0, 0 | Totals at most 2.4 s old | Met |
+| `surge` | 374, 980, 35 | All in the first 15 s, with next to nothing dropped | **Missed** |
+| With the nodes' traffic | 1,509, 24, 0 | | **Missed** |
+| `surge` on 8 vCPUs, seeds 1200 to 1202, on 1905a89 | 0, 0, 0 | So the handshakes of edges and viewers together probably fill 4 vCPUs. | Met |
+| `squeeze` | 48,086, 50,988, 56,402 | 91 to 92% goodput, at most 17,736 connections, the last late segment at 120 to 126 s | Met |
+| With the nodes' traffic | 53,936, 60,516, 61,068 | 83 to 86% goodput, totals at most 2.9 s old, the last late segment at 124, **144** and 128 s | **Missed once** |
+| With a short queue | 54,864, 59,620, 60,696 | 91 to 92% goodput, the last late segment at 132 to 150 s, where it had been 130 to 132 | |
+| `short-queue`; with the simplest player | 0 in all six | 4,120 to 4,333 admitted; 3,482 to 3,962 | Met, by refusing joins |
+| `downloads` | 0, 0, 0 | 1,848, 1,698 and 1,648 of 2,000 admitted | None refused: **missed** |
+| `gigabit` | 0, 0, 0 | Headline 234, 57 and 57 ms | 77 ms: **missed once** |
+| `thin-links`, 6 × 1 | 0, 0, 0 | | |
+
+On VMs of 8 vCPUs:
+
+| Scenario | Late | |
+|---|---|---|
+| `silent`, at 30% density | 0 | With one site silent or two, the longest displaced wait was 587 ms. |
+| `starved`, 5 × 1 | **455**; 0 | The late ones came as the last and hardest spell began. |
+| `load/stall-on-slow-hosts` | **406; 5,281** | The second VM lost a quarter of its CPU to its host. A quiet host of 32 cores had none late in three runs, on a trial build that differed by 30 ms in one deadline. |
+| `faults`, `cascade`, `overload`, `two-at-once`, `mid-seal`, `parts` and `final`, on 1905a89, seeds 1216 to 1222 | 0 | No violation. An earlier run of `faults` was given up unfinished. |
+
+The first release's player, in one `squeeze` on a working build, had 91,842 late and 57% goodput: its 204s kept it late even at 120% of the need.

@@ -75,3 +75,34 @@ At 12,000 viewers an edge, joining is what breaks next. When twice too many came
 nobody is thrown out when that cost then rises, as it does on a VM whose viewers and tunnel fill its cores. The viewers' own loops were up to 318 ms behind, so part of that lateness is theirs.
 
 The whole final was not run on 240 VMs.
+
+## With the pause and the newer window
+
+[Fewer packets](fewer-packets.md) and [stalls-and-thin-links](stalls-and-thin-links.md) took up the last two causes. The whole final was not run again, for want of VM time. These are all the runs, one of each.
+
+On `peak.toml`, with 3 sites on 18 VMs, a working build of the window alone had 174 late and a headline of 1,082 ms. The old window had 4,485 and 3,333 ms in one run, and 0 and 909 ms in another. The lateness came as the joins ended.
+With half the CPU taken from a quarter of those VMs it had 5,480 late.
+
+A quarter, on 674f916 and 90 VMs, in this order:
+
+| | The control, 70 s | Touchline Edge, 180 s | Before | Goal |
+|---|---|---|---|---|
+| Violations | 1,424 late: some of its viewers never got a connection | **None,** in 18 million segments | 2,035 late | Met |
+| Impressions | | 19,326,481, exact, at most 3.3 s old | | Met |
+| The opening 75,000 joins | All in by 6 s | All in by 6 s. None refused or late. | | Met |
+| Median at the peak, ms | 192 to 201 | 100 to 129 | 125 to 155 | |
+| Slowest 1% at the peak, ms | 422 to 461 | 267 to 312; 279 to 401 once the site was silent | 380 to 690 | |
+| Headline, ms | 461 | 369 | 693 | Within 15% of the control: met |
+| Displaced viewers' longest wait, ms | | 829 | | 800: **missed** |
+| Joins refused | | 175, all after the silence began | | |
+| CPU from outside, at the peak | | Median 59%, at most 73% | | |
+
+The control is paced by hand at 300 Mbit/s an edge, so it is not the least that these VMs allow. The product's own pacing beat it.
+
+| Run | Result | Before | What stops it |
+|---|---|---|---|
+| That quarter for 120 s, with half the CPU taken from a quarter of the VMs, and the silent site too | **2,963 late** of 12 million, all within 19 s of the hog's start | 1,482,438, on 60 VMs | The hog also starves those VMs' tunnels and viewers, whose loops fell up to 1,061 ms behind. We did not run the control under it. |
+| 3 sites on 18 VMs, offered 180,000 viewers with `capacity = 6000`, on 2d6fb3f | **903,108 late** of 9 million. 1,456 came in the opening, and the rest after one of the three sites went silent. | 10.0 of 35.1 million, on ten sites | Nearly everyone got in, and was carried until then. The limit leaves room for a lost site on the link, but not on the processor. It also takes an edge's costs to be fixed, and they rise as a VM's cores fill. |
+| One site at 12,000 viewers an edge, on 2d6fb3f | **36,182 late** of 15 million. 25,865 came while joining, which took 60 s and 187,000 refusals. Then the median was 220 ms. | 120,797 | Joining breaks first, and the slowest 1% of first segments took 17 s. The other late ones were counted only as the run ended, and we did not find when they were due. |
+
+None had a wrong answer, and all totals were exact and at most 3.9 s old.
