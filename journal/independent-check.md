@@ -697,3 +697,12 @@ Two clusters of three origins and six edges, over HTTPS, with edges of one vCPU.
 | A real-time hog takes 90% of each edge's one core, which also carries the VM's tunnel | **Failed:** 1,606 of 1,760 late. 66 confirmations were late, and four answers broke `delay.overlays`. |
 
 It found no wrong bytes, events, preferences, numbers or totals.
+
+### Every suite again, on d25e4e6
+
+Seeds 3201 to 3210, with partitions and wrong clocks, side by side on one host with a rehearsal of a ladder. `sites`, `viewers`, `origins`, `members`, `parts`, half of `ladders` and the conformance tests passed.
+
+- **`overload` failed.** The squeeze had 116 on time of 379. Four segments were late in the crowd, and 60 of 1,900 on the starved core, which the other suites shared.
+- **The other half of `ladders` failed by the check's own mistake,** with 25 `pictures.frames_lost`. The judge took a track's frame length from the first two consecutive segments that anyone had fetched, and here an
+  encoder was killed between those. Every later pair, with 50 frames of 512 ticks, then differed. A pair whose timeline goes backwards is now a finding itself, and sets no length.
+  Going by the commonest length was tried first, and a reviewer showed that it missed a loss in most segments.

@@ -153,7 +153,8 @@ A track that is filled in reaches every viewer of its rung, about 890 here, so t
 One edge lowered 0.2 s after it woke from a pause of 9 s, with its link "459% full", and another 0.9 s after 9 s of isolation, at 495%. Those are downloads of 9.2 and 9.9 s:
 **an edge took its own outage for the time that a download had lasted.** It then sent a lower rung for 20 s to whichever viewers came back. On cd23e78 the isolated site's edges
 did the same as it returned, at 374%. No bill changes, since a segment earns the same in any rung.
-The send window now [drops its probes after a second of silence](stalls-and-thin-links.md#on-real-links).
+The send window now [drops its probes after a second of silence](stalls-and-thin-links.md#on-real-links). In one run since, of 200 s, no edge lowered after its own pause or isolation, which lasted 4.3 s each.
+One lowered in the first seconds, at "137% full", while ten other clusters were starting on that host, and sent 316 such answers.
 
 ## Segments that close short
 

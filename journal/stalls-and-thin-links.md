@@ -42,7 +42,7 @@ delay has slowed past a period is never idle again, so it never learns that the 
 | Those behind go nearest to the live edge first, and 204s keep their time on a thin link | Newest request first is a lottery when everyone asks anew every 260 ms. A third of the link caught nobody up: 47 on time of 379 that could be. | 72 to 118. 266 are required. |
 | A squeeze is remembered as "nobody more fits", and no worse | The limit was under 10 for 40 s after relief | A test of its own |
 | A second with no word of any probe ends them all | An edge took its own pause for a download, and [withdrew a rung](rehearsing-real-video.md#answers-of-another-rung) | A test of its own |
-| A window smaller than a response grows by the time that the response took | Caution counted it as one short round, so an edge of 17 viewers stayed late for a whole crowd: 2 runs of 9 | [0 of 8](independent-check.md#the-crowds-failure-mended) |
+| A window smaller than a response grows by the time that the response took | Caution counted it as one short round, so an edge of 17 viewers stayed late for a whole crowd: 2 runs of 9 | [0 of 9](independent-check.md#the-crowds-failure-mended), and 4 late segments in a tenth |
 | One compositing thread at a time, when all together get under half a core | Six edges with five threads each on 40% of a core: 59 late, and 707 in an earlier run | 0 in two runs |
 
 The edge in the first row had many connections that began while the queue was standing, so their least round trip included it. A later burst does not correct that, since only its first few

@@ -117,14 +117,15 @@ TEST_F(measured_link, a_few_slow_viewers_are_not_taken_for_a_slow_link) {
   EXPECT_LT(30 * cost.worst_ms_per_viewer(), 0.6 * segment_period_ms);
 }
 
-TEST_F(measured_link, a_squeeze_keeps_joins_out_for_only_a_few_periods_after_it) {
-  add_clients(20);
+TEST_F(measured_link, all_that_is_remembered_of_a_squeeze_is_that_nobody_more_fits) {
+  add_clients(100);
   play(3);
-  link.mbit_s = 1;
+  link.mbit_s = 100;
+  play(4);
+  EXPECT_GT(100 * cost.ms_per_viewer(), 1.5 * segment_period_ms);
+  link.mbit_s = 4000;
   play(1);
-  link = {.mbit_s = 4000};
-  play(8);
-  EXPECT_LT(40 * cost.worst_ms_per_viewer(), 0.6 * segment_period_ms);
+  EXPECT_LE(100 * cost.worst_ms_per_viewer(), 1.25 * segment_period_ms);
 }
 
 TEST_F(measured_link, time_for_which_the_machine_is_cut_off_is_no_download) {

@@ -88,7 +88,8 @@ def _judge_timeline(history: History, match: Match) -> Iterator[Finding]:
     for (track, number), (start, count) in sorted(timings.items()):
         if following := timings.get((track, number + 1)):
             tick = (following[0] - start) / count
-            if ticks.setdefault(track, tick) != tick:
+            # A timeline that starts again says nothing of how long a frame is.
+            if tick <= 0 or ticks.setdefault(track, tick) != tick:
                 yield Finding(
                     "pictures.frames_lost",
                     f"{match.name} {track}/{number} has {count} frames from {start} to {following[0]}",
