@@ -12,7 +12,8 @@ using json = nlohmann::ordered_json;
 
 constexpr int max_json_depth = 16;
 
-/// Nothing if the text is not JSON or nests deeper than max_json_depth.
+/// Nothing if the text is not JSON or nests deeper than max_json_depth. It takes time in proportion to the
+/// text.
 std::optional<json> parse_json(std::string_view text);
 
 /// Compact. Bytes that are not UTF-8 become U+FFFD.

@@ -147,7 +147,7 @@ std::optional<match_tracker> match_tracker::restore(std::string_view snapshot) {
 
 void match_tracker::apply(const event& next) {
   state_.set_feed_seq(next.seq);
-  event_content content = read_content(util::json::parse(next.canonical, nullptr, false));
+  event_content content = read_content(util::parse_json(next.canonical).value_or(nullptr));
   if (!content.error.empty()) {
     return;
   }
