@@ -1,11 +1,14 @@
 // What etcd's members are sent while they are slow, frozen, not yet started, or electing a leader.
 #include "origin/etcd/etcd_gateway.h"
 
+#include <absl/strings/escaping.h>
 #include <gmock/gmock.h>
 
 #include <set>
 
 #include "http/http_server.h"
+#include "origin/etcd/checksum.h"
+#include "origin/records.pb.h"
 #include "support/io_harness.h"
 
 namespace touchline::origin {
@@ -82,6 +85,38 @@ TEST_F(EtcdGateway, EveryCallGetsPastAFrozenMember) {
   }
   ASSERT_TRUE(ended(40));
   EXPECT_THAT(outcomes, ::testing::Each(::testing::Property(&outcome::answered, true)));
+}
+
+TEST_F(EtcdGateway, ACorruptValueIsReadFromAnotherMember) {
+  const auto holding = [](const std::string& value) {
+    return [value](std::string_view, http::response_handle reply) {
+      reply.json(200, fmt::format(R"({{"header":{{"revision":"7"}},"responses":[{{"response_range":)"
+                                  R"({{"kvs":[{{"key":"a2V5","value":"{}","mod_revision":"7"}}]}}}}]}})",
+                                  absl::Base64Escape(value)));
+    };
+  };
+  const std::string stored = with_checksum("1-0");
+  members[0].answer = holding("3" + stored.substr(1));
+  members[1].answer = members[2].answer = holding(stored);
+  read();
+  ASSERT_TRUE(ended(1));
+  ASSERT_TRUE(outcomes[0].answered());
+  EXPECT_EQ(outcomes[0].reads.at(0).at(0).value, "1-0");
+
+  members[1].answer = members[2].answer = members[0].answer;
+  read();
+  ASSERT_TRUE(ended(2));
+  EXPECT_THAT(outcomes[1].error, ::testing::HasSubstr("corrupt"));
+}
+
+TEST(EtcdChecksum, ABuildWithoutItCanReadAndChangeARecord) {
+  video_head head;
+  head.set_next(7);
+  EXPECT_EQ(without_checksum(head.SerializeAsString()), head.SerializeAsString());
+  ASSERT_TRUE(head.ParseFromString(with_checksum(head.SerializeAsString())));
+  EXPECT_EQ(head.next(), 7U);
+  head.set_next(8);
+  EXPECT_EQ(without_checksum(head.SerializeAsString()), head.SerializeAsString());
 }
 
 TEST_F(EtcdGateway, AWriteThatTheOldLeaderTookIsSentAgainOnceAReadShowsAnElection) {

@@ -65,9 +65,10 @@ struct transaction {
 };
 
 struct outcome {
-  std::string error;  // empty if etcd answered; otherwise nothing below is set
-  bool held = false;  // every condition held
-  revision at = 0;    // what the reads saw, and the `modified` of whatever was written
+  std::string error;     // empty if etcd answered; otherwise only `corrupt` is set
+  bool corrupt = false;  // the error is a value that fails its checksum
+  bool held = false;     // every condition held
+  revision at = 0;       // what the reads saw, and the `modified` of whatever was written
   std::vector<std::vector<key_value>> reads;  // one list for each range asked, in order of key
   std::int64_t term = 0;                      // rises with each election
 

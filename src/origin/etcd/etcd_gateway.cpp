@@ -169,6 +169,10 @@ void etcd_gateway::on_response(attempt_id which, member& from, const http::clien
     finish(which.first, std::move(result));
   } else {
     last_error_ = from.url + ": " + result.error;
+    if (result.corrupt) {
+      corrupt_answers_.Increment();
+      log::error("an etcd member's disk is corrupt: empty its data folder", {{"cause", last_error_}});
+    }
     on_failure(*found->second, from);
   }
 }

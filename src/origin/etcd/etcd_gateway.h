@@ -77,6 +77,8 @@ class etcd_gateway final : public etcd {
       util::counter("touchline_etcd_failures_total", "Transactions that no etcd member answered");
   prometheus::Counter& repeats_ =
       util::counter("touchline_etcd_repeats_total", "Transactions sent again to another etcd member");
+  prometheus::Counter& corrupt_answers_ = util::counter("touchline_etcd_corrupt_answers_total",
+                                                        "Answers of etcd members that failed their checksum");
   http::http_client http_;
 };
 

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "io/socket.h"
+#include "origin/etcd/checksum.h"
 
 namespace touchline::origin {
 namespace {
@@ -15,12 +16,13 @@ http::http_client_options client_options(const cluster::node_settings& settings)
           .source_address = settings.etcd_members.empty() || host == "0.0.0.0" || host == "::" ? "" : host};
 }
 
-transaction under(const std::string& prefix, transaction work) {
+transaction as_stored(const std::string& prefix, transaction work) {
   for (unchanged& condition : work.conditions) {
     condition.key.insert(0, prefix);
   }
   for (auto& [key, value] : work.puts) {
     key.insert(0, prefix);
+    value = with_checksum(std::move(value));
   }
   for (std::vector<key_range>* ranges : {&work.erases, &work.reads, &work.reads_on_conflict}) {
     for (key_range& range : *ranges) {
@@ -43,7 +45,7 @@ etcd_store::etcd_store(const cluster::node_context& node, cluster::store_change 
       space_(node.loop, node.settings, client_options(node.settings)) {}
 
 void etcd_store::run(const transaction& work, callback done) {
-  transaction guarded = under(prefix_, work);
+  transaction guarded = as_stored(prefix_, work);
   guarded.guard = store_id_;
   guarded.reads_on_conflict.push_back({.first = store_id_.key});
   root_.run(guarded, [this, done = std::move(done)](outcome result) {

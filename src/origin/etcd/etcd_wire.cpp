@@ -3,6 +3,7 @@
 #include <absl/strings/escaping.h>
 #include <absl/strings/numbers.h>
 
+#include "origin/etcd/checksum.h"
 #include "util/json.h"
 
 namespace touchline::origin {
@@ -54,6 +55,19 @@ std::vector<key_value> decode_range(const json& range, const std::string& prefix
   return found;
 }
 
+outcome verified(outcome result) {
+  for (std::vector<key_value>& range : result.reads) {
+    for (key_value& entry : range) {
+      std::optional<std::string> value = without_checksum(std::move(entry.value));
+      if (!value) {
+        return {.error = "its copy of " + entry.key + " is corrupt", .corrupt = true};
+      }
+      entry.value = std::move(*value);
+    }
+  }
+  return result;
+}
+
 }  // namespace
 
 std::string encode_transaction(const transaction& work, const std::string& prefix) {
@@ -99,7 +113,7 @@ outcome decode_outcome(std::string_view body, const std::string& prefix) {
         }
       }
     }
-    return result;
+    return verified(std::move(result));
   } catch (const json::exception& cause) {
     return {.error = std::string("the answer is not etcd's: ") + cause.what()};
   }

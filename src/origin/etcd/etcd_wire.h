@@ -11,7 +11,8 @@ namespace touchline::origin {
 /// The body for POST /v3/kv/txn. `prefix` goes before every key.
 std::string encode_transaction(const transaction& work, const std::string& prefix);
 
-/// Takes `prefix` off again. A body that is not such an answer gives an outcome with an error.
+/// Takes `prefix` off again, and the values' checksums. A body that is not such an answer, or has a corrupt
+/// value, gives an outcome with an error.
 outcome decode_outcome(std::string_view body, const std::string& prefix);
 
 }  // namespace touchline::origin

@@ -1,5 +1,6 @@
 #include "origin/etcd/store_loader.h"
 
+#include "origin/etcd/checksum.h"
 #include "origin/etcd/store_locator.h"
 #include "util/bytes.h"
 #include "util/files.h"
@@ -60,7 +61,7 @@ void store_loader::write_batch() {
     if (bytes > max_batch_bytes && !work.puts.empty()) {
       break;
     }
-    work.puts.emplace_back(store_prefix(owner_) + next->first, next->second);
+    work.puts.emplace_back(store_prefix(owner_) + next->first, with_checksum(next->second));
   }
   if (next == unwritten_.end()) {
     work.puts.emplace_back(id_key, cluster::store_text(owner_.store));

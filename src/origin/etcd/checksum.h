@@ -1,0 +1,19 @@
+// etcd checksums its log, but not the file from which a member answers reads. So each value of the store ends
+// in a checksum of its own.
+//
+// The checksum reads as a protobuf field that no record has, so a build that knows nothing of it skips it.
+// Its tag is padded. Such a build writes the tag back unpadded when it changes the record, and the value then
+// counts as having no checksum, as those that it wrote itself do.
+#pragma once
+
+#include <optional>
+#include <string>
+
+namespace touchline::origin {
+
+std::string with_checksum(std::string value);
+
+/// Nothing if the value has a checksum that does not match.
+std::optional<std::string> without_checksum(std::string stored);
+
+}  // namespace touchline::origin
