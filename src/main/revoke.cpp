@@ -11,16 +11,45 @@ struct revoke_options {
   std::filesystem::path cluster;
   std::string member;
   std::string session;
-  std::string match = "final";
+  std::string match;
   bool undo = false;
 };
+
+/// A session's id does not say which match it is of.
+std::vector<std::string> matches_to_search(const ctl::cluster_file& cluster, const revoke_options& options) {
+  if (!options.match.empty()) {
+    return {options.match};
+  }
+  const util::json listed = ctl::request_cluster(cluster, "GET", "/v1/matches");
+  std::vector<std::string> names;
+  for (const util::json& match : listed.at("matches")) {
+    names.push_back(match.at("match"));
+  }
+  return names;
+}
+
+void end_session(const ctl::cluster_file& cluster, const revoke_options& options) {
+  bool counted = false;
+  for (const std::string& match : matches_to_search(cluster, options)) {
+    ctl::request_cluster(cluster, "DELETE",
+                         fmt::format("/v1/matches/{}/sessions/{}", match, options.session));
+    const std::string impressions = fmt::format("/v1/matches/{}/impressions/{}", match, options.session);
+    if (!ctl::request_cluster(cluster, "GET", impressions).at("runs").empty()) {
+      fmt::print("The session has ended. It was watching {}.\n", match);
+      counted = true;
+    }
+  }
+  if (!counted) {
+    fmt::print("No session with that id can now watch {}. None has impressions there, so check {}.\n",
+               options.match.empty() ? "any match" : options.match,
+               options.match.empty() ? "the id" : "the id and the match");
+  }
+}
 
 int run(const revoke_options& options) {
   const ctl::cluster_file cluster = ctl::origins_of(ctl::read_cluster_file(options.cluster));
   if (options.member.empty()) {
-    ctl::request_cluster(cluster, "DELETE",
-                         fmt::format("/v1/matches/{}/sessions/{}", options.match, options.session));
-    fmt::print("The session has ended.\n");
+    end_session(cluster, options);
     return 0;
   }
   const util::json map = ctl::request_cluster(cluster, "GET", "/v1/cluster");
@@ -40,11 +69,11 @@ action declare(CLI::App& app) {
   CLI::Option* member = whom->add_option("--member", options->member, "The `sub` of the member's tokens");
   CLI::Option* session = whom->add_option("--session", options->session, "One session, as its join named it");
   whom->require_option(1);
-  app.add_option("--match", options->match, "The session's match (final)")->needs(session);
+  app.add_option("--match", options->match, "The session's match (every match)")->needs(session);
   app.add_flag("--undo", options->undo, "Let the member back in")->needs(member);
   app.footer(R"(Examples:
   touchline revoke --cluster live --member alice
-  touchline revoke --cluster live --match final --session 0000000c5e1f0a7b9d3c2e4f6a8b1c0d)");
+  touchline revoke --cluster live --session 0000000c5e1f0a7b9d3c2e4f6a8b1c0d)");
   return [options] { return run(*options); };
 }
 

@@ -96,6 +96,25 @@ TEST(SignIn, AnOperatorRevokesASessionOrAMemberAndWhatWasCountedStays) {
   EXPECT_TRUE(eventually([&] { return join_with(cluster, token).status == 201; }));
 }
 
+TEST(SignIn, ASessionIsRevokedWhicheverMatchItIsOf) {
+  const running_cluster cluster(3, 1);
+  for (const char* match : {"final", "derby"}) {
+    cluster.create_match(match);
+    cluster.publish_segment(match, 0, "video");
+  }
+  const json joined = cluster.join("s0-m0", "derby");
+  const std::string url = joined.at("urls").at(0);
+  const std::string receipts = util::dump({{"receipts", {receipt_in(http("GET", url + "/0.m4s").body)}}});
+  ASSERT_EQ(http("POST", url + "/acks", "", receipts).status, 200);
+  const auto revoke = [&](std::vector<std::string> words) {
+    words.insert(words.begin(), {"revoke", "--cluster", cluster.dir(), "--session", joined.at("session")});
+    return run_program(words).output;
+  };
+  EXPECT_THAT(revoke({"--match", "final"}), HasSubstr("check the id and the match"));
+  EXPECT_THAT(revoke({}), HasSubstr("The session has ended. It was watching derby."));
+  EXPECT_TRUE(eventually([&] { return http("GET", url + "/0.m4s").status == 403; }));
+}
+
 TEST(SignIn, AStandbyNeedsASession) {
   const running_cluster cluster(3, 1);
   cluster.create_match("final");
