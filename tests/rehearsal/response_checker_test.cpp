@@ -242,6 +242,22 @@ TEST_F(ResponseChecker, CatchesSegmentsThatNeverCame) {
   EXPECT_EQ(worst_window_p99_ms(results, 8), std::nullopt);
 }
 
+TEST_F(ResponseChecker, ExcusesDelayOnlyWhileMostOriginsAreDownOrRecovering) {
+  stop_origin(facts, 4, published_ms(0) - 9000, published_ms(0) + 2000);
+  stop_origin(facts, 5, published_ms(0), published_ms(0) + 60'000);
+  EXPECT_EQ(spoilt([](draft& it) { it.received_ms = published_ms(0) + 19'300; }), "none");
+  EXPECT_EQ(spoilt([](draft& it) { it.received_ms = published_ms(0) + 19'301; }), "delay 1");
+}
+
+TEST_F(ResponseChecker, CatchesVideoThatNeverComesBackAfterAnOutageOfTheOrigins) {
+  hand_in(valid(0));
+  stop_origin(facts, 4, published_ms(1), published_ms(1) + 2000);
+  stop_origin(facts, 5, published_ms(1), published_ms(1) + 2000);
+  checker.take_departure(who, published_ms(1) + 20'000);
+  checker.check_some(never, true);
+  EXPECT_GT(results.found(topic::delay), 0U);
+}
+
 TEST_F(ResponseChecker, APlainSegmentBreaksNoPromiseButHasNotArrived) {
   EXPECT_EQ(hand_in(plain(0)), "none");
   EXPECT_EQ(longest(timing::headline), std::nullopt);

@@ -47,7 +47,18 @@ inline void broadcast_fault(match_facts& facts, node_index node, millis from_ms,
   update.mutable_fault()->add_nodes(node);
   update.mutable_fault()->set_from_ms(from_ms);
   update.mutable_fault()->set_applied_ms(from_ms);
-  update.mutable_fault()->set_origins_lost(origins_lost);
+  update.mutable_fault()->set_of_origins(origins_lost ? 1 : 0);
+  facts.apply(update);
+}
+
+/// Stops one origin of three for a time.
+inline void stop_origin(match_facts& facts, node_index origin, millis from_ms, millis until_ms) {
+  wire::update update;
+  update.mutable_fault()->set_id(origin);
+  update.mutable_fault()->add_nodes(origin);
+  update.mutable_fault()->set_from_ms(from_ms);
+  update.mutable_fault()->set_until_ms(until_ms);
+  update.mutable_fault()->set_of_origins(3);
   facts.apply(update);
 }
 

@@ -98,7 +98,7 @@ void impression_audit::take_lag(millis at_ms, millis complete_as_of_ms, std::str
   const millis lag_ms = at_ms - complete_as_of_ms;
   lag_max_ms_ = std::max(lag_max_ms_, lag_ms);
   results_.time(timing::totals_lag, lag_ms, facts_.second(at_ms));
-  if (lag_ms > promised_ms + slack_ms_ && !facts_.origins_lost(complete_as_of_ms, at_ms)) {
+  if (facts_.judged_ms(complete_as_of_ms, at_ms) > promised_ms + slack_ms_) {
     report_violation(
         fmt::format("at {} s the totals of {} were {} ms old", facts_.second(at_ms), where, lag_ms));
   }

@@ -97,8 +97,7 @@ void latency_checker::check_delay(const response_record& response, const wire::s
   const millis from_ms =
       who.kind == behaviour::slow ? wanted_ms : std::min(wanted_ms, expected_request_ms(who, published));
   results_.time(timing::promised, response.received_ms - from_ms, response.number);
-  if (response.received_ms - from_ms > promised_video_ms &&
-      !facts_.origins_lost(from_ms, response.received_ms)) {
+  if (facts_.judged_ms(from_ms, response.received_ms) > promised_video_ms) {
     results_.add(count::late, facts_.second(response.received_ms));
     results_.find(topic::delay, [&] {
       return fmt::format("{}: it took {} ms; the viewer had been at {}, and its last request took {} ms{}",
@@ -192,8 +191,7 @@ void latency_checker::time_departure(const response_record& departure) {
   for (; who.next < facts_.segment_count(); ++who.next) {
     const wire::segment& published = *facts_.segment(who.next);
     const millis from_ms = expected_request_ms(who, published);
-    if (departure.received_ms - from_ms <= timeout_ms ||
-        facts_.origins_lost(from_ms, departure.received_ms)) {
+    if (facts_.judged_ms(from_ms, departure.received_ms) <= timeout_ms) {
       return;
     }
     if (is_due(who, published)) {

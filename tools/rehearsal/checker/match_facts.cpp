@@ -1,6 +1,8 @@
 #include "rehearsal/checker/match_facts.h"
 
 #include <algorithm>
+#include <limits>
+#include <set>
 
 #include "util/json.h"
 
@@ -25,6 +27,7 @@ void match_facts::apply(const wire::update& update) {
     feed_ended_ = true;
   } else if (update.has_fault()) {
     faults_[update.fault().id()] = update.fault();
+    find_outages();
   }
 }
 
@@ -70,11 +73,45 @@ bool match_facts::any_under_fault(const std::vector<node_index>& nodes, millis f
   return std::ranges::any_of(nodes, [&](node_index node) { return under_fault(node, from_ms, to_ms); });
 }
 
-bool match_facts::origins_lost(millis from_ms, millis to_ms) const {
+void match_facts::find_outages() {
   constexpr millis recovery_ms = 15'000;
-  return std::ranges::any_of(faults_, [&](const auto& entry) {
-    return entry.second.origins_lost() && overlaps(entry.second, from_ms - recovery_ms, to_ms);
-  });
+  constexpr millis for_good_ms = std::numeric_limits<millis>::max();
+  std::set<millis> changes;
+  for (const auto& [id, fault] : faults_) {
+    changes.insert({fault.from_ms(), fault.has_until_ms() ? fault.until_ms() : fault.from_ms()});
+  }
+  outages_.clear();
+  for (const millis at_ms : changes) {
+    std::set<std::uint32_t> down;
+    std::size_t origins = 0;
+    for (const auto& [id, fault] : faults_) {
+      if (fault.of_origins() != 0 && overlaps(fault, at_ms + 1, at_ms)) {
+        down.insert(fault.nodes().begin(), fault.nodes().end());
+        origins = fault.of_origins();
+      }
+    }
+    if (!down.empty() && 2 * down.size() >= origins) {
+      if (outages_.empty() || outages_.back().until_ms < at_ms) {
+        outages_.push_back({.from_ms = at_ms});
+      }
+      outages_.back().until_ms = for_good_ms;
+    } else if (!outages_.empty() && outages_.back().until_ms == for_good_ms) {
+      outages_.back().until_ms = at_ms + recovery_ms;
+    }
+  }
+}
+
+bool match_facts::origins_lost(millis from_ms, millis to_ms) const {
+  return std::ranges::any_of(
+      outages_, [&](const outage& each) { return each.from_ms <= to_ms && from_ms <= each.until_ms; });
+}
+
+millis match_facts::judged_ms(millis from_ms, millis to_ms) const {
+  millis judged = to_ms - from_ms;
+  for (const outage& each : outages_) {
+    judged -= std::max<millis>(std::min(to_ms, each.until_ms) - std::max(from_ms, each.from_ms), 0);
+  }
+  return judged;
 }
 
 bool match_facts::soon_after_fault(millis at_ms) const {

@@ -50,15 +50,24 @@ class match_facts {
   /// Whether, at any time in the span, most origins were down or had only just come back. Video may then be
   /// late.
   [[nodiscard]] bool origins_lost(millis from_ms, millis to_ms) const;
+  /// How long a wait was, leaving out the times for which origins_lost() holds.
+  [[nodiscard]] millis judged_ms(millis from_ms, millis to_ms) const;
 
  private:
+  struct outage {
+    millis from_ms = 0;
+    millis until_ms = 0;
+  };
+
   void apply(const wire::incident& incident);
+  void find_outages();
 
   millis start_ms_ = 0;
   bool feed_ended_ = false;
   std::vector<wire::segment> segments_;
   std::vector<known_incident> incidents_;
   std::map<std::uint32_t, wire::fault> faults_;
+  std::vector<outage> outages_;  // in order and apart, each with its time to recover
 };
 
 /// Whether the origins had cause to close a segment with only `parts_kept`: a fault held one of them, or the

@@ -130,7 +130,7 @@ std::optional<violation> track_checker::check_commentary(const commentary_answer
     return violation{topic::sequence, "no such segment was published"};
   }
   const millis taken_ms = answer.received_ms - answer.wanted_ms;
-  if (taken_ms > promised_video_ms && !facts_.origins_lost(answer.wanted_ms, answer.received_ms)) {
+  if (facts_.judged_ms(answer.wanted_ms, answer.received_ms) > promised_video_ms) {
     return violation{topic::delay, fmt::format("it {} {} ms",
                                                answer.status == 0 ? "had not come after" : "took", taken_ms)};
   }

@@ -216,6 +216,7 @@ class coordinator::state {
       context_.conditions.emplace_back("no answer was decoded");
     }
     note_generator_lag();
+    note_unjudged_time();
     for (match_run& match : matches_) {
       match.results.allow_more_notes();
       if (options_.peer) {
@@ -223,6 +224,17 @@ class coordinator::state {
       } else {
         match.totals.conclude([this, &match] { end_match(match); });
       }
+    }
+  }
+
+  void note_unjudged_time() {
+    const match_facts& facts = context_.workers.facts();
+    const millis now_ms = context_.loop.wall_ms();
+    const millis unjudged_ms = now_ms - facts.start_ms() - facts.judged_ms(facts.start_ms(), now_ms);
+    if (unjudged_ms > 0) {
+      context_.conditions.push_back(
+          fmt::format("delay was not judged for {} s, while most origins were down or recovering",
+                      (unjudged_ms + 999) / 1000));
     }
   }
 

@@ -163,10 +163,9 @@ void fault_scheduler::broadcast_fault(std::uint32_t index) {
   }
   state.message.set_from_ms(context_.loop.wall_ms());
   state.message.set_applied_ms(context_.workers.facts().start_ms() + to_ms(each.at_s));
-  const std::vector<node_index>& origins = context_.names.origins();
-  const auto origins_left = std::ranges::count_if(origins, std::bind_front(&fault_scheduler::running, this));
-  state.message.set_origins_lost(exempts && each.target >= target_kind::random_origin &&
-                                 2 * origins_left <= std::ssize(origins));
+  if (exempts && each.what != action::slow && each.target >= target_kind::random_origin) {
+    state.message.set_of_origins(static_cast<std::uint32_t>(context_.names.origins().size()));
+  }
   wire::update update;
   *update.mutable_fault() = state.message;
   context_.all_workers.broadcast(update);

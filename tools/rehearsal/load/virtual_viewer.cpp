@@ -343,8 +343,8 @@ void virtual_viewer::listed(const player::playlist_span& span, millis sent_ms, s
   if (span.end < listed_end_) {
     report_finding(topic::sequence, origin,
                    fmt::format("its playlist went back from {} segments to {}", listed_end_, span.end));
-  } else if (unlisted != nullptr && at_ms - unlisted->published_ms() > promised_video_ms &&
-             !context_.facts.origins_lost(unlisted->published_ms(), at_ms)) {
+  } else if (unlisted != nullptr &&
+             context_.facts.judged_ms(unlisted->published_ms(), at_ms) > promised_video_ms) {
     report_finding(
         topic::delay, origin,
         fmt::format("its playlist lacks segment {} after {} ms", span.end, at_ms - unlisted->published_ms()));
