@@ -2,7 +2,6 @@
 
 #include <fmt/format.h>
 
-#include <algorithm>
 #include <limits>
 
 #include "admin/numbers.h"
@@ -41,28 +40,6 @@ std::optional<sessions::totals> showable_totals(const sessions::accounts& accoun
                             sessions::totals_settled(match, counted->complete_as_of_ms) &&
                             !sessions::totals_settled(match, counted->complete_as_of_ms - max_held_back_ms);
   return being_stored ? std::nullopt : counted;
-}
-
-bool same_counts(std::vector<std::uint64_t> a, std::vector<std::uint64_t> b) {
-  a.resize(std::max(a.size(), b.size()));
-  b.resize(a.size());
-  return a == b;
-}
-
-/// The totals are the sums of the stretches, which were read later and hold no less. Final ones without a
-/// bill can differ from those, and then the answer is not final.
-std::optional<util::json> survey_json(const model::match_info& match, sessions::totals counted,
-                                      const sessions::stretch_table& table) {
-  const std::vector<std::uint64_t> sums = sessions::sum_of(table);
-  counted.is_final = counted.is_final && same_counts(counted.by_sponsor, sums);
-  counted.by_sponsor = sums;
-  std::optional<util::json> shown = totals_json(match, counted);
-  const std::optional<util::json> stretches = stretches_json(match, table);
-  if (!shown || !stretches) {
-    return std::nullopt;
-  }
-  (*shown)["stretches"] = *stretches;
-  return shown;
 }
 
 void serve_totals(sessions::accounts& accounts, const model::match_info& match,

@@ -1,6 +1,7 @@
 #include "admin/totals_json.h"
 
 #include <algorithm>
+#include <numeric>
 
 #include "model/session_text.h"
 
@@ -23,6 +24,12 @@ util::json counts_json(const model::match_info& match, const std::vector<std::ui
 util::json heading_json(const model::match_info& match, const sessions::totals& counted) {
   return {
       {"match", match.name()}, {"complete_as_of", counted.complete_as_of_ms}, {"final", counted.is_final}};
+}
+
+bool same_counts(std::vector<std::uint64_t> a, std::vector<std::uint64_t> b) {
+  a.resize(std::max(a.size(), b.size()));
+  b.resize(a.size());
+  return a == b;
 }
 
 }  // namespace
@@ -51,6 +58,25 @@ std::optional<util::json> stretches_json(const model::match_info& match,
                      {"from_ms", index < starts_ms.size() ? util::json(starts_ms[index]) : util::json()}});
     shown.back().update(counts_json(match, by_sponsor));
   }
+  return shown;
+}
+
+std::optional<util::json> survey_json(const model::match_info& match, sessions::totals counted,
+                                      const sessions::stretch_table& table) {
+  const std::vector<std::uint64_t> sums = sessions::sum_of(table);
+  if (counted.is_final || counted.complete_as_of_ms == 0) {
+    counted.is_final = counted.is_final && same_counts(counted.by_sponsor, sums);
+    counted.by_sponsor = sums;
+  } else if (std::reduce(sums.begin(), sums.end()) <
+             std::reduce(counted.by_sponsor.begin(), counted.by_sponsor.end())) {
+    return std::nullopt;  // a loss that is about to be reported
+  }
+  std::optional<util::json> shown = totals_json(match, counted);
+  const std::optional<util::json> stretches = stretches_json(match, table);
+  if (!shown || !stretches) {
+    return std::nullopt;
+  }
+  (*shown)["stretches"] = *stretches;
   return shown;
 }
 

@@ -14,6 +14,10 @@ std::optional<util::json> totals_json(const model::match_info& match, const sess
 /// Also nothing if this node has yet to hear when one of them starts.
 std::optional<util::json> stretches_json(const model::match_info& match,
                                          const sessions::stretch_table& counted);
+/// The stretches were read later than the totals, and may hold more. What is left after a loss has no totals
+/// but its sums. Final totals without a bill can differ from those, and then the answer is not final.
+std::optional<util::json> survey_json(const model::match_info& match, sessions::totals counted,
+                                      const sessions::stretch_table& table);
 std::optional<util::json> runs_json(const model::match_info& match,
                                     const std::vector<sessions::impression_run>& runs);
 /// `counted` was read before the page, and dates it.

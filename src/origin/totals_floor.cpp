@@ -45,7 +45,7 @@ void totals_floor::save() {
   }
   stored_floors open;
   for (const auto& [id, match] : matches_.matches()) {
-    if (match.video().has_final_totals()) {
+    if (match.video().has_final_totals() || match.video().info().deleted()) {
       continue;
     }
     stored_floor& floor = (*open.mutable_matches())[id] = (*floors_.mutable_matches())[id];

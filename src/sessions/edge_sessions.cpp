@@ -36,7 +36,7 @@ class edge_sessions_impl final : public edge_sessions {
         posted_(context.clock, channel_, shards_, context.view, leases_, client_),
         random_(context.random),
         replicas_(context, shards_, channel_, quorum_, *disk_, limits),
-        reporter_(replicas_, context.time, gossip),
+        reporter_(replicas_, context.view, context.time, gossip),
         accounts_(context, quorum_, reporter_.totals()),
         timer_(context.clock) {
     metrics();

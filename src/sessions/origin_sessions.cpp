@@ -40,6 +40,9 @@ class origin_sessions_impl final : public origin_sessions {
         timer_(context.clock) {
     broadcaster_.on_report(cluster::topic::sessions,
                            [this](node_id from, std::string_view bytes) { on_report(from, bytes); });
+    const auto drop_erased = [this] { aggregator_.drop(erased_matches(context_.view.map())); };
+    context.view.watch(drop_erased);
+    drop_erased();
     timer_.every(broadcast_period_ms, [this] { broadcast(); });
     update_metrics();
   }
@@ -54,8 +57,7 @@ class origin_sessions_impl final : public origin_sessions {
 
   std::shared_ptr<void> write_bill(match_id match, std::uint32_t number,
                                    std::function<void(const totals&)> done) override {
-    const auto shards = static_cast<std::uint32_t>(std::max(1, context_.view.map().shards_size()));
-    return sessions::write_bill(quorum_, match, {number, shards}, std::move(done));
+    return sessions::write_bill(quorum_, match, {number, accounts_.shard_count({})}, std::move(done));
   }
 
   void set_final(match_id match, const totals& stored) override {
@@ -103,7 +105,7 @@ class origin_sessions_impl final : public origin_sessions {
   }
 
   void on_loss(const cluster::loss& loss) {
-    if (!holds(context_.view.map().erased_matches(), loss.match()) && record_loss(noticed_, loss)) {
+    if (record_loss(noticed_, loss)) {
       log::error("impressions were lost with every copy of their shard",
                  {{"shard", loss.has_shard() ? std::to_string(loss.shard()) : "unknown"},
                   {"match_id", loss.match()},

@@ -23,6 +23,14 @@ TEST(TotalsJson, SettleOnlyOnceNoReceiptCanStillArrive) {
   EXPECT_TRUE(sessions::totals_settled(match_ended_at(end_ms), end_ms + 62 * minute_ms));
 }
 
+TEST(TotalsJson, StretchesLeaveTheTotalAsItIsAndNeverAddUpToLess) {
+  model::match_info match = match_ended_at(0);
+  match.add_stretch_starts_ms(0);
+  EXPECT_EQ(survey_json(match, {{2}, 7}, {{3}}).value()["total"], 2);
+  EXPECT_EQ(survey_json(match, {{2}, 7}, {{1}}), std::nullopt);
+  EXPECT_EQ(survey_json(match, {}, {{1}}).value()["total"], 1) << "what is left after a loss";
+}
+
 TEST(TotalsJson, SayWhichMatchAsOfWhenAndWhetherFinal) {
   model::match_info match = match_ended_at(5);
   match.set_name("semi");

@@ -157,5 +157,39 @@ TEST_F(Accounts, ADeletedMatchLeavesEveryDiskEvenOneThatWasDownAndIsNoLoss) {
   EXPECT_EQ(at(home).impressions().totals_of(other.match).value().by_sponsor, counts{1});
 }
 
+TEST_F(Accounts, DeletingAnOldMatchLeavesEveryOtherMatchDatedAndTheDeletedOneWithoutTotals) {
+  constexpr match_id oldest = 2;
+  for (match_id played = oldest; played < 30; ++played) {
+    at(home).record({.session = viewer.session, .match = played}, {{5, 0, 0}}, [](outcome) {});
+  }
+  world.run_for(40'000);
+  origin(0).erase(oldest);
+  world.run_for(10'000);
+  restart(cluster.origins()[1]);
+  world.run_for(10'000);
+  origin(1).expect_at_least(oldest, 1, 0);
+  for (const node_id node : {home, outsider(), cluster.origins()[0], cluster.origins()[1]}) {
+    EXPECT_EQ(totals(node), counts{});
+    EXPECT_FALSE(cluster[node].accounts().totals_of(oldest).has_value());
+  }
+}
+
+TEST_F(Accounts, AnOriginWithAnOldMapNeverSurveysFewerShardsThanItsTotalsCount) {
+  const node_id stale = cluster.origins()[0];
+  cluster.without_maps = stale;
+  const auto old_shards = static_cast<shard_id>(cluster.map().shards_size());
+  const node_id added = cluster.add_machine(0);
+  world.run_until([&] { return cluster.map().shards_size() > std::int64_t{old_shards} && cluster.settled(); },
+                  60'000);
+  ASSERT_EQ(await<outcome>([&](const auto& done) {
+              at(added).record({.session = {old_shards, 1, 2}, .match = match}, {{5, 0, 0}}, done);
+            }),
+            outcome::confirmed);
+  ASSERT_EQ(totals(stale), counts{1});
+  EXPECT_EQ(await<std::optional<sessions::stretch_table>>(
+                [&](const auto& done) { origin(0).impressions().stretches_of(match, {}, done); }),
+            std::nullopt);
+}
+
 }  // namespace
 }  // namespace touchline::testing

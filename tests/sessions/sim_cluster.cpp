@@ -133,7 +133,7 @@ void sim_cluster::govern() {
     changed |= state != entry.state();
     entry.set_state(state);
   }
-  if (running(origin) && (machines_[origin].origin->revise(next) || changed)) {
+  if (running(origin) && origin != without_maps && (machines_[origin].origin->revise(next) || changed)) {
     next.set_epoch(next.epoch() + 1);
     maps_.push_back(std::move(next));
     ship_maps();
@@ -151,7 +151,7 @@ void sim_cluster::ship_time() {
 void sim_cluster::ship_maps() {
   for (node_id id = 0; id < machines_.size(); ++id) {
     const bool reached = std::ranges::any_of(origins_, [&](node_id from) { return linked(from, id); });
-    if (reached && machines_[id].view->map().epoch() < map().epoch()) {
+    if (reached && id != without_maps && machines_[id].view->map().epoch() < map().epoch()) {
       world[id].after(world.between(0, options_.max_map_delay_ms),
                       [this, id, &newest = map()] { machines_[id].view->adopt(newest); });
     }

@@ -76,7 +76,8 @@ class sim_cluster {
   node_id add_machine(site_id site);
 
   fake_world world;
-  bool receipts_closed = false;  // for every match, as all edges see it
+  bool receipts_closed = false;         // for every match, as all edges see it
+  std::optional<node_id> without_maps;  // an origin that has lost etcd
 
  private:
   void spread(node_id from, bool upward, const std::string& bytes);

@@ -8,6 +8,7 @@
 #include <cstdlib>
 
 #include "sessions/fault_injector.h"
+#include "sessions/model/quorum.h"
 
 namespace touchline::testing {
 namespace {
@@ -88,6 +89,57 @@ TEST(Simulation, NoSeedBreaksAPromise) {
     const verdict result = simulate(seed);
     ASSERT_TRUE(result.violations.empty()) << "seed " << seed << ": " << result.violations << "\n"
                                            << result.trace;
+  }
+}
+
+/// Runs `act` at a running edge about once a second, for half a minute of any faults, and then undoes them.
+void act_under_faults(sim_cluster& cluster, const std::function<void(node_id)>& act) {
+  simulated_viewers nobody(cluster, 0);
+  fault_injector faults(cluster, nobody, false);
+  for (int turn = 0; turn < 30; ++turn) {
+    cluster.world.run_for(cluster.world.between(0, 2000));
+    const node_id edge = cluster.edges()[cluster.world.between(0, std::ssize(cluster.edges()) - 1)];
+    if (cluster.running(edge)) {
+      act(edge);
+    }
+  }
+  faults.stop();
+  EXPECT_TRUE(becomes(cluster.world, [&] { return cluster.settled(); }, 90'000)) << faults.trace();
+  cluster.world.run_for(30'000);
+}
+
+TEST(Invariant, EveryMatchThatExistsIsDatedAfterDeletionsAndFailedJoins) {
+  constexpr match_id first_played = 10;
+  constexpr match_id end_played = 30;
+  constexpr match_id end_match = 40;
+  const std::uint64_t first = setting("TOUCHLINE_FIRST_SEED", 1);
+  for (std::uint64_t seed = first; seed < first + setting("TOUCHLINE_SEEDS", usual_seeds / 15); ++seed) {
+    SCOPED_TRACE(seed);
+    sim_cluster cluster(seed, options_for(seed, false));
+    fake_world& world = cluster.world;
+    world.run_for(5000);
+    for (match_id played = first_played; played < end_played; ++played) {
+      cluster[0].edge->record({.session = {0, 1, 2}, .match = played}, {{5, 0, 0}}, [](sessions::outcome) {});
+    }
+    world.run_for(10'000);
+    act_under_faults(cluster, [&](node_id edge) {
+      cluster[edge].edge->admit({.match = static_cast<match_id>(world.between(end_played, end_match - 1)),
+                                 .member = world.random(),
+                                 .session = {0, 0, world.random()},
+                                 .max_sessions = 1,
+                                 .shard_count = 1},
+                                [](const sessions::admission_result&) {});
+      if (const node_id origin = cluster.origins()[0]; cluster.running(origin) && world.chance(0.1)) {
+        cluster[origin].origin->erase(static_cast<match_id>(world.between(first_played, end_match - 1)));
+      }
+    });
+    for (node_id node = 0; node < static_cast<node_id>(cluster.map().nodes_size()); ++node) {
+      for (match_id each = first_played - 1; each <= end_match; ++each) {
+        ASSERT_NE(cluster[node].accounts().totals_of(each).has_value(),
+                  sessions::holds(cluster.map().erased_matches(), each))
+            << "match " << each << " at " << node;
+      }
+    }
   }
 }
 

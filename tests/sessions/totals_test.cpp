@@ -100,6 +100,19 @@ TEST(Totals, StayReadableWhileANewShardHasNotReported) {
   EXPECT_EQ(shown(origin, 2, now_ms + 1000)->complete_as_of_ms, now_ms);
 }
 
+TEST(Totals, ARowOfZeroIsDatedByAStatementThatLeavesItOutButNotByOneThatHidesIt) {
+  monotonic_totals rows;
+  rows.take(report_of(0, 0, now_ms).shards().at(0), now_ms);
+  wire::statement later;
+  later.set_as_of_ms(now_ms + 1000);
+  rows.take(later, now_ms + 1000);
+  EXPECT_EQ(rows.as_of_ms(match), now_ms + 1000);
+  later.set_as_of_ms(now_ms + 2000);
+  (*later.mutable_matches())[match] = {};
+  rows.take(later, now_ms + 2000);
+  EXPECT_EQ(rows.as_of_ms(match), now_ms + 1000);
+}
+
 TEST(Totals, AnOmittedRowThatDiffersIsNotTakenForFresh) {
   monotonic_totals rows;
   rows.take(report_of(0, 5, now_ms).shards().at(0), now_ms);

@@ -52,8 +52,9 @@ void accounts_reader::export_page(match_id match, bill_id bill, std::uint64_t cu
 }
 
 /// Before the first map, shard 0 is asked in vain, which is the right answer.
-std::size_t accounts_reader::shard_count(bill_id bill) const {
-  return bill.number != 0 ? bill.shards : std::max(1, view_.map().shards_size());
+std::uint32_t accounts_reader::shard_count(bill_id bill) const {
+  const auto in_map = static_cast<std::uint32_t>(view_.map().shards_size());
+  return bill.number != 0 ? bill.shards : std::max({1U, in_map, counted_.shard_count()});
 }
 
 }  // namespace touchline::sessions

@@ -25,9 +25,11 @@ class accounts_reader final : public accounts {
   void erase_member(match_id match, std::uint32_t shard_count, member_id member, millis now_ms,
                     erasure_callback done) override;
 
- private:
-  [[nodiscard]] std::size_t shard_count(bill_id bill) const;
+  /// How many shards hold the bill, or with none, all that the totals count. The map may lack some of them,
+  /// and then they do not answer.
+  [[nodiscard]] std::uint32_t shard_count(bill_id bill) const;
 
+ private:
   const cluster::map_view& view_;
   const cluster::cluster_clock& time_;
   quorum_client& quorum_;

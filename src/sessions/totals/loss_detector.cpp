@@ -4,17 +4,6 @@
 #include <set>
 
 namespace touchline::sessions {
-namespace {
-
-/// Nothing if the statement leaves the match's row out.
-std::optional<std::uint64_t> stated_total(const wire::statement& statement, match_id match) {
-  if (const auto row = statement.matches().find(match); row != statement.matches().end()) {
-    return total_of(row->second.by_sponsor());
-  }
-  return match >= statement.omitted_below() ? std::optional(0) : std::nullopt;
-}
-
-}  // namespace
 
 std::vector<cluster::loss> loss_detector::check(shard_id shard, const monotonic_totals& held,
                                                 const wire::statement& statement) {

@@ -33,6 +33,17 @@ void omit_row(wire::statement& from, match_id match, std::uint64_t digest) {
   from.set_omitted_digest(from.omitted_digest() + digest);
 }
 
+std::optional<std::uint64_t> stated_total(const wire::statement& statement, match_id match) {
+  if (const auto row = statement.matches().find(match); row != statement.matches().end()) {
+    return total_of(row->second.by_sponsor());
+  }
+  return match >= statement.omitted_below() ? std::optional(0) : std::nullopt;
+}
+
+match_set erased_matches(const cluster::cluster_map& map) {
+  return std::make_shared<const std::set<match_id>>(map.erased_matches().begin(), map.erased_matches().end());
+}
+
 bool has_turn(std::size_t index, std::size_t of_rows, std::uint64_t statements_made) {
   return (index + statements_made * rows_per_statement) % of_rows < rows_per_statement;
 }
@@ -40,6 +51,9 @@ bool has_turn(std::size_t index, std::size_t of_rows, std::uint64_t statements_m
 void monotonic_totals::take(const wire::statement& statement, millis now_ms,
                             const std::function<void(match_id)>& on_change) {
   for (const auto& [match, row] : statement.matches()) {
+    if (dropped(match)) {
+      continue;
+    }
     held_row& held = rows_[match];
     const millis as_of_ms = std::min(now_ms, row.as_of_ms());
     const bool better = as_of_ms != 0 && as_of_ms >= std::min(now_ms, held.as_of_ms) &&
@@ -63,22 +77,32 @@ void monotonic_totals::take(const wire::statement& statement, millis now_ms,
   const bool follows_another = newest_ms_ != 0 && statement.as_of_ms() > newest_ms_;
   advance(advanced_ms_, follows_another ? now_ms : statement.as_of_ms(), now_ms);
   advance(newest_ms_, statement.as_of_ms(), now_ms);
-  take_omitted(statement, now_ms);
+  shard_count_ = std::max(shard_count_, statement.shard_count());
+  date_unlisted(statement, now_ms);
 }
 
-void monotonic_totals::take_omitted(const wire::statement& statement, millis now_ms) {
-  const auto is_omitted = [&](match_id match) {
-    return match < statement.omitted_below() && !statement.matches().contains(match);
-  };
+void monotonic_totals::drop(match_set erased) {
+  erased_ = std::move(erased);
+  std::erase_if(rows_, [this](const auto& each) { return dropped(each.first); });
+}
+
+/// A row that is listed with no date stays without one: that is how an origin hides a total.
+void monotonic_totals::date_unlisted(const wire::statement& statement, millis now_ms) {
   std::uint64_t digest = 0;
   for (const auto& [match, held] : rows_) {
-    digest += is_omitted(match) ? held.digest : 0;
+    digest += stated_total(statement, match) ? 0 : held.digest;
   }
   const millis as_of_ms = digest == statement.omitted_digest() ? statement.omitted_as_of_ms() : 0;
   advance(verified_ms_, as_of_ms, now_ms);
   oldest_ms_ = std::min(verified_ms_, newest_ms_);
   for (auto& [match, held] : rows_) {
-    advance(held.as_of_ms, is_omitted(match) ? as_of_ms : 0, now_ms);
+    millis given_ms = 0;
+    if (!stated_total(statement, match)) {
+      given_ms = as_of_ms;
+    } else if (!statement.matches().contains(match) && total_of(held.by_sponsor) == 0) {
+      given_ms = statement.as_of_ms();
+    }
+    advance(held.as_of_ms, given_ms, now_ms);
     oldest_ms_ = std::min(oldest_ms_, held.as_of_ms);
   }
 }
@@ -107,7 +131,7 @@ std::optional<totals> monotonic_totals::totals_of(match_id match, millis now_ms)
                   {bill.number(), bill.shards()},
                   {bill.delivered().begin(), bill.delivered().end()}};
   }
-  if (now_ms - as_of_ms(match) > max_age_ms) {
+  if (dropped(match) || now_ms - as_of_ms(match) > max_age_ms) {
     return std::nullopt;
   }
   const auto* counts = counts_of(match);

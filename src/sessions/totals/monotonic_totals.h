@@ -5,9 +5,12 @@
 
 #include <functional>
 #include <map>
+#include <memory>
 #include <numeric>
 #include <optional>
+#include <set>
 
+#include "cluster/map.pb.h"
 #include "model/types.h"
 #include "sessions/session_store.h"
 #include "sessions/sessions.pb.h"
@@ -20,8 +23,14 @@ std::uint64_t total_of(const auto& by_sponsor) {
 
 std::uint64_t row_digest(match_id match, const wire::row& row);
 void omit_row(wire::statement& from, match_id match, std::uint64_t digest);
+/// A statement lists a match, omits it, or says that it has no impression. Nothing if it omits it.
+std::optional<std::uint64_t> stated_total(const wire::statement& statement, match_id match);
 /// Rows that have stopped changing take turns to be listed, for the sake of nodes that have restarted.
 bool has_turn(std::size_t index, std::size_t of_rows, std::uint64_t statements_made);
+
+/// Shared, since an origin keeps totals for each of thousands of shards.
+using match_set = std::shared_ptr<const std::set<match_id>>;
+match_set erased_matches(const cluster::cluster_map& map);
 
 class monotonic_totals {
  public:
@@ -40,6 +49,9 @@ class monotonic_totals {
       const std::function<void(match_id)>& on_change = [](match_id) {});
   /// The next row for the match is taken, whatever it counts.
   void forget(match_id match) { rows_.erase(match); }
+  /// These matches have been deleted. They have no totals, and their rows are ignored from now on.
+  void drop(match_set erased);
+  [[nodiscard]] bool dropped(match_id match) const { return erased_ && erased_->contains(match); }
 
   [[nodiscard]] const std::map<match_id, held_row>& rows() const { return rows_; }
   /// Null if no impression is known of.
@@ -53,13 +65,17 @@ class monotonic_totals {
   [[nodiscard]] millis advanced_ms() const { return advanced_ms_; }
   /// Of the match, known or not, whose time is the oldest.
   [[nodiscard]] millis oldest_ms() const { return oldest_ms_; }
-  /// Nothing if it is withdrawn, or too old to be shown.
+  /// Impressions from before any of these times lie in this many shards, whatever this node's map says.
+  [[nodiscard]] std::uint32_t shard_count() const { return shard_count_; }
+  /// Nothing if it is withdrawn, dropped, or too old to be shown.
   [[nodiscard]] std::optional<totals> totals_of(match_id match, millis now_ms) const;
 
  private:
-  void take_omitted(const wire::statement& statement, millis now_ms);
+  void date_unlisted(const wire::statement& statement, millis now_ms);
 
   std::map<match_id, held_row> rows_;
+  match_set erased_;
+  std::uint32_t shard_count_ = 0;
   match_id omitted_below_ = 0;
   millis advanced_ms_ = 0;
   millis newest_ms_ = 0;

@@ -58,6 +58,9 @@ void totals_aggregator::set_final(match_id match, const sessions::totals& stored
 }
 
 void totals_aggregator::expect_at_least(match_id match, std::uint64_t total, millis seen_ms) {
+  if (totals_.dropped(match)) {
+    return;
+  }
   match_state& state = matches_[match];
   state.floor = total;
   state.floor_seen_ms = seen_ms;
@@ -70,8 +73,17 @@ void totals_aggregator::withdraw(match_id match, millis now_ms) {
   fix(match, std::move(row), now_ms);
 }
 
+void totals_aggregator::drop(match_set erased) {
+  erased_ = std::move(erased);
+  totals_.drop(erased_);
+  for (monotonic_totals& shard : shards_) {
+    shard.drop(erased_);
+  }
+  std::erase_if(matches_, [this](const auto& each) { return totals_.dropped(each.first); });
+}
+
 void totals_aggregator::fix(match_id match, wire::row row, millis now_ms) {
-  if (row.state() > matches_[match].fixed.state()) {
+  if (!totals_.dropped(match) && row.state() > matches_[match].fixed.state()) {
     mark_changed(match, now_ms).fixed = std::move(row);
   }
 }
@@ -101,13 +113,16 @@ wire::broadcast totals_aggregator::publish(std::size_t shards_in_map, millis now
 }
 
 void totals_aggregator::expect(std::size_t shard_count) {
-  shards_.resize(std::clamp(shard_count, shards_.size(), max_shards));
+  while (shards_.size() < std::min(shard_count, max_shards)) {
+    shards_.emplace_back().drop(erased_);
+  }
 }
 
 wire::statement totals_aggregator::add_up(millis now_ms) {
   wire::statement sum;
   sum.set_as_of_ms(far_future_ms);
   sum.set_omitted_as_of_ms(far_future_ms);
+  sum.set_shard_count(static_cast<std::uint32_t>(shards_.size()));
   for (const monotonic_totals& shard : shards_) {
     sum.set_as_of_ms(std::min(sum.as_of_ms(), shard.newest_ms()));
     sum.set_omitted_as_of_ms(std::min(sum.omitted_as_of_ms(), shard.oldest_ms()));

@@ -29,6 +29,8 @@ class totals_aggregator {
   void expect_at_least(match_id match, std::uint64_t total, millis seen_ms);
   /// From now on the match has no totals, unless it has final ones.
   void withdraw(match_id match, millis now_ms);
+  /// As monotonic_totals::drop.
+  void drop(match_set erased);
 
   [[nodiscard]] const monotonic_totals& totals() const { return totals_; }
 
@@ -49,6 +51,7 @@ class totals_aggregator {
 
   loss_handler on_loss_;
   std::vector<monotonic_totals> shards_;
+  match_set erased_;
   loss_detector losses_;
   std::map<match_id, match_state> matches_;
   std::uint64_t statements_made_ = 0;

@@ -43,13 +43,16 @@ wire::statement statement_of(const summaries& partitions, millis as_of_ms, std::
 
 }  // namespace
 
-totals_reporter::totals_reporter(replica_server& server, const cluster::cluster_clock& time,
-                                 cluster::gossip& gossip)
+totals_reporter::totals_reporter(replica_server& server, cluster::map_view& view,
+                                 const cluster::cluster_clock& time, cluster::gossip& gossip)
     : server_(server), clock_(server.context().clock), time_(time), gossip_(gossip) {
   server_.on_loss([this](shard_id shard) { shards_.erase(shard); });
   server_.on_reporter([this](shard_id shard, node_id other) { on_other_reporter(shard, other); });
   gossip_.on_broadcast(cluster::topic::sessions,
                        [this](node_id, std::string_view bytes) { on_broadcast(bytes); });
+  const auto drop_erased = [this, &view] { totals_.drop(erased_matches(view.map())); };
+  view.watch(drop_erased);
+  drop_erased();
 }
 
 void totals_reporter::tick() {

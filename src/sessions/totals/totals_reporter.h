@@ -18,7 +18,8 @@ namespace touchline::sessions {
 
 class totals_reporter {
  public:
-  totals_reporter(replica_server& server, const cluster::cluster_clock& time, cluster::gossip& gossip);
+  totals_reporter(replica_server& server, cluster::map_view& view, const cluster::cluster_clock& time,
+                  cluster::gossip& gossip);
 
   /// The whole network's, as the origins have broadcast them.
   [[nodiscard]] const monotonic_totals& totals() const { return totals_; }
