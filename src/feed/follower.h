@@ -24,13 +24,18 @@ struct held_seal {
 
 /// Its address is stable for the life of the follower.
 struct match {
+  /// It shows the end only once the last seal is here.
   model::match_info info;
+  /// As of its end, while that waits for the last seals.
+  std::optional<model::match_info> ending;
   /// Consecutive numbers, ending at the newest. Anything before the first is past retention.
   std::deque<std::shared_ptr<const held_seal>> seals;
   /// The newest segment that has been heard of between its first part and its last.
   std::shared_ptr<const held_seal> open;
   shared_bytes newest_init;  // null if none has been published
 
+  /// Says whether and when it has ended, whichever seals are here.
+  [[nodiscard]] const model::match_info& as_ended() const { return ending ? *ending : info; }
   /// One past the newest.
   [[nodiscard]] segment_number next() const { return seals.empty() ? 0 : seals.back()->sealed.number() + 1; }
   /// An empty one if there is none.
@@ -67,6 +72,10 @@ class follower {
   /// An origin's heartbeat has come, by any route, in the last 700 ms, and this node holds all that it named,
   /// apart from a base so large that it may still be on its way (100 ms a MiB).
   [[nodiscard]] virtual bool current() const = 0;
+  /// By the monotonic clock. Every match, end, deletion and change of sponsors that an origin confirmed
+  /// before then is known here. Nothing until this process has heard that from another node: what it has then
+  /// comes from its disk, and may be of any age.
+  [[nodiscard]] virtual std::optional<millis> confirmed_ms() const = 0;
 
   /// A deleted match is found by its id, and not by its name.
   [[nodiscard]] virtual const match* find(match_id id) const = 0;

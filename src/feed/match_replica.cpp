@@ -63,9 +63,9 @@ bool match_replica::apply(const wire::match_entry& entry) {
   if (new_stretch) {
     *copy.shown.info.mutable_stretch_starts_ms() = entry.info().stretch_starts_ms();
   }
-  const bool new_end = entry.info().ended_ms() != 0 && !copy.ended() && !copy.ending;
+  const bool new_end = entry.info().ended_ms() != 0 && !copy.ended() && !copy.shown.ending;
   if (new_end) {
-    copy.ending = entry.info();
+    copy.shown.ending = entry.info();
   }
   const bool new_deletion = entry.info().deleted() && !copy.shown.info.deleted();
   if (new_deletion) {
@@ -152,10 +152,10 @@ void match_replica::advance(match_copy& copy) {
     ++copy.next;
     changed_.insert(copy.shown.info.id());
   }
-  if (copy.ending && copy.next >= copy.ending->segment_count()) {
-    copy.shown.info.set_ended_ms(copy.ending->ended_ms());
-    copy.shown.info.set_segment_count(copy.ending->segment_count());
-    copy.ending.reset();
+  if (copy.shown.ending && copy.next >= copy.shown.ending->segment_count()) {
+    copy.shown.info.set_ended_ms(copy.shown.ending->ended_ms());
+    copy.shown.info.set_segment_count(copy.shown.ending->segment_count());
+    copy.shown.ending.reset();
     copy.seen_to_end_ms = clock_.now_ms();
     ++listing_version_;
     changed_.insert(copy.shown.info.id());
@@ -236,6 +236,14 @@ bool match_replica::covers(const wire::position& named) const {
          std::ranges::all_of(named.running(), [&](const wire::head& at) { return covers(at); });
 }
 
+bool match_replica::covers_listing(const wire::position& named) const {
+  return listing_version_ >= named.listing_version() &&
+         std::ranges::all_of(named.running(), [&](const wire::head& at) {
+           const match* held = find(at.match());
+           return held != nullptr && held->info.choices().revision() >= at.catalogue_revision();
+         });
+}
+
 wire::request match_replica::lacking(const wire::position& named) const {
   std::set<match_id> behind;
   for (const wire::head& at : named.running()) {
@@ -244,7 +252,7 @@ wire::request match_replica::lacking(const wire::position& named) const {
     }
   }
   std::ranges::copy_if(live_, std::inserter(behind, behind.end()),
-                       [&](match_id id) { return copies_.at(id).ending.has_value(); });
+                       [&](match_id id) { return copies_.at(id).shown.ending.has_value(); });
   wire::request wanted;
   wanted.set_listing(listing_version_ < named.listing_version());
   for (const match_id id : behind) {
@@ -294,6 +302,8 @@ std::optional<wire::match_entry> match_replica::entry(match_id id) const {
   wire::match_entry entry;
   *entry.mutable_at() = found->second.head();
   *entry.mutable_info() = found->second.shown.info;
+  entry.mutable_info()->set_ended_ms(found->second.shown.as_ended().ended_ms());
+  entry.mutable_info()->set_segment_count(found->second.shown.as_ended().segment_count());
   entry.set_init_hash(found->second.init_hash);
   return entry;
 }

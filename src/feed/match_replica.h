@@ -37,6 +37,9 @@ class match_replica final : public update_source {
   [[nodiscard]] bool covers(const wire::position& named) const;
   [[nodiscard]] wire::request lacking(const wire::position& named) const;
 
+  /// It knows the matches and their catalogues, though it may lack segments.
+  [[nodiscard]] bool covers_listing(const wire::position& named) const;
+
   [[nodiscard]] const match* find(match_id id) const;
   [[nodiscard]] const match* find(std::string_view name) const;
   [[nodiscard]] std::uint32_t listing_version() const { return listing_version_; }
@@ -57,8 +60,7 @@ class match_replica final : public update_source {
     segment_number next = 0;
     std::string init_hash;
     std::uint64_t init_revision = 0;
-    std::optional<model::match_info> ending;  // waits for the last seals
-    millis seen_to_end_ms = 0;                // monotonic, since this machine's wall clock may be far out
+    millis seen_to_end_ms = 0;  // monotonic, since this machine's wall clock may be far out
     absl::btree_map<segment_number, std::shared_ptr<const held_seal>> early;
     std::deque<pinned_blobs> newest_bases;  // kept whatever the cache's budget
 

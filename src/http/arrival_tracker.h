@@ -4,13 +4,15 @@
 // alone, and is only asked if the handler wants to know and the loop did not see it come. For one that was
 // not:
 // - one that is read in pieces is dated when its first piece is read;
-// - one that has others behind it, or had one in front, is dated by when the socket was last seen empty;
+// - one that has others behind it, or had one in front, is dated by when the socket was last seen empty
+//   before its own first byte was read;
 // - the first on a TLS connection also waited for as long as the client's hello lay unread.
 #pragma once
 
 #include <algorithm>
 #include <optional>
 #include <utility>
+#include <vector>
 
 #include "io/tcp_info.h"
 
@@ -20,14 +22,27 @@ class arrival_tracker {
  public:
   void client_hello_read(int fd) { handshake_delay_ms_ = io::ms_since_input(fd); }
 
-  /// Bytes of a request that has not begun are being kept. They came no earlier than this.
-  void input_left_over(millis since_ms) { next_ms_ = next_ms_.value_or(since_ms); }
+  /// This many bytes are kept for requests that have not begun. Any that are new came no earlier than this.
+  void input_left_over(std::size_t bytes, millis since_ms) {
+    if (!left_over_.empty() && (left_over_.back().end >= bytes || left_over_.size() == max_dated_reads)) {
+      left_over_.back().end = bytes;
+    } else if (bytes > 0) {
+      left_over_.push_back({bytes, since_ms});
+    }
+  }
+
+  /// This many bytes have been parsed.
+  void input_used(std::size_t bytes) {
+    std::erase_if(left_over_, [bytes](const dated_read& each) { return each.end <= bytes; });
+    for (dated_read& each : left_over_) {
+      each.end -= bytes;
+    }
+  }
 
   /// `earliest_ms` is given if more than this request was read.
   void request_began(std::optional<millis> earliest_ms, millis now_ms) {
-    pipelined_ = next_ms_.has_value();
-    first_bytes_ms_ = next_ms_ ? next_ms_ : earliest_ms;
-    next_ms_ = earliest_ms ? first_bytes_ms_ : std::nullopt;
+    pipelined_ = !left_over_.empty();
+    first_bytes_ms_ = pipelined_ ? left_over_.front().since_ms : earliest_ms;
     extra_wait_ms_ = std::exchange(handshake_delay_ms_, 0);
     bytes_read(now_ms);
   }
@@ -64,8 +79,16 @@ class arrival_tracker {
   [[nodiscard]] bool pipelined() const { return pipelined_; }
 
  private:
+  struct dated_read {
+    std::size_t end = 0;  // of its bytes, among those that are kept
+    millis since_ms = 0;
+  };
+
+  /// Later reads share the date of the last of these, which errs early.
+  static constexpr std::size_t max_dated_reads = 32;
+
   std::optional<millis> first_bytes_ms_;
-  std::optional<millis> next_ms_;
+  std::vector<dated_read> left_over_;  // oldest first
   millis last_bytes_ms_ = 0;
   millis handshake_delay_ms_ = 0;
   millis extra_wait_ms_ = 0;

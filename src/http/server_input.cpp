@@ -75,7 +75,7 @@ void server_connection::read_requests() {
     return;
   }
   if (phase_ != phase::receiving) {
-    arrival_.input_left_over(input_after_ms_);
+    arrival_.input_left_over(input.size(), input_after_ms_);
   }
   input_ = input.size() == joined.size() ? std::move(joined) : std::string(input);
 }
@@ -86,6 +86,7 @@ bool server_connection::read_next(std::string_view& input) {
     return false;
   }
   http_message message;
+  const std::size_t offered = input.size();
   const read_outcome outcome = reader_.read(input, {server_.options.max_body_bytes}, message);
   const bool whole = outcome == read_outcome::complete;
   input_is_partial_ = outcome == read_outcome::incomplete;
@@ -99,6 +100,10 @@ bool server_connection::read_next(std::string_view& input) {
     begin_request(message, true, !input.empty());
   } else if (const http_message* head = reader_.unfinished()) {
     begin_request(*head, false, false);
+  }
+  arrival_.input_used(offered - input.size());
+  if (whole) {
+    arrival_.input_left_over(input.size(), input_after_ms_);
   }
   if (whole && (phase_ == phase::receiving || phase_ == phase::held)) {
     complete_request(message);

@@ -15,12 +15,12 @@ constexpr millis time_for_bill_ms = 15'000;
 class bill_claim final : public operation {
  public:
   bill_claim(const publishing_context& context, const model::match_info& match, std::uint32_t number)
-      : operation(context, match.name()), id_(match.id()), number_(number) {}
+      : operation(context, match), number_(number) {}
 
  private:
   void step(const match_metadata& match) override {
     video_head head = match.video();
-    if (match.id() != id_ || head.has_final_totals() || head.bills_begun() + 1 != number_) {
+    if (head.has_final_totals() || head.bills_begun() + 1 != number_) {
       answer({head.billed_by() == signature() ? 200 : 409});
       return;
     }
@@ -29,19 +29,18 @@ class bill_claim final : public operation {
     commit(match.id(), replace_head(match, head), {});
   }
 
-  match_id id_;
   std::uint32_t number_;
 };
 
 class finalization final : public operation {
  public:
   finalization(const publishing_context& context, const model::match_info& match, sessions::totals counted)
-      : operation(context, match.name()), id_(match.id()), counted_(std::move(counted)) {}
+      : operation(context, match), counted_(std::move(counted)) {}
 
  private:
   void step(const match_metadata& match) override {
     video_head head = match.video();
-    if (match.id() != id_ || head.has_final_totals() || head.bills_begun() != counted_.bill.number) {
+    if (head.has_final_totals() || head.bills_begun() != counted_.bill.number) {
       answer({});
       return;
     }
@@ -53,7 +52,6 @@ class finalization final : public operation {
     commit(match.id(), replace_head(match, head), {});
   }
 
-  match_id id_;
   sessions::totals counted_;
 };
 

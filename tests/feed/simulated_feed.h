@@ -18,6 +18,7 @@ namespace touchline::feed {
 class agreed_feed : public source {
  public:
   [[nodiscard]] bool current() const override { return vouching; }
+  [[nodiscard]] std::optional<millis> confirmed_ms() const override { return last_read_ms; }
   [[nodiscard]] std::vector<match_head> heads() const override { return matches; }
   [[nodiscard]] std::optional<match_head> head(match_id match) const override {
     const auto found =
@@ -35,6 +36,7 @@ class agreed_feed : public source {
   void watch(std::function<void(match_id)> on_change) override { watchers[starting] = std::move(on_change); }
 
   bool vouching = true;
+  std::optional<millis> last_read_ms;  // if not at this moment
   std::vector<match_head> matches;
   std::map<std::pair<match_id, segment_number>, std::shared_ptr<const model::seal>> seals;
   std::map<std::string, shared_bytes> blobs;

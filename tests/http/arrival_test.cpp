@@ -109,6 +109,35 @@ TEST_F(Arrival, OfALaterRequestOwesNothingToAnEarlierOne) {
   EXPECT_GE(held[2].arrived_ms(), sent_ms - tick_error_ms);
 }
 
+TEST_F(Arrival, MovesOnThoughARequestAlwaysWaitsBehind) {
+  start();
+  auto client = client_that_sent(std::string(put) + std::string(put));
+  ASSERT_TRUE(holds(1));
+  freeze();
+  harness::run_for(events, 20);
+  const millis sent_ms = events.now_ms();
+  client.send(put);
+  harness::run_for(events, 20);
+  for (std::size_t count = 2; count <= 3; ++count) {
+    held.back().json(200, "{}");
+    ASSERT_TRUE(holds(count));
+  }
+  EXPECT_THAT(held[2].arrived_ms(), ::testing::Gt(sent_ms - (frozen_ms / 2)));
+}
+
+TEST_F(Arrival, OwesNothingToAnEmptyLineAfterAnEarlierBody) {
+  start();
+  auto client = client_that_sent(std::string(put) + "\r\n");
+  ASSERT_TRUE(holds(1));
+  held.back().json(200, "{}");
+  freeze();
+  harness::run_for(events, 20);
+  const millis sent_ms = events.now_ms();
+  client.send(put);
+  ASSERT_TRUE(holds(2));
+  EXPECT_GE(held[1].arrived_ms(), sent_ms - tick_error_ms);
+}
+
 TEST_F(Arrival, CountsTheTimeThatATlsHelloLayUnread) {
   tls_client client(events, address);
   client.send_hello();

@@ -1,4 +1,6 @@
-// A write that the network held back reaches an origin before the news that its client has gone.
+// Writes that were held back, by the network or in an origin, while their senders went on elsewhere.
+#include "origin/ingest/requests/match_admin_requests.h"
+#include "origin/ingest/requests/sponsor_requests.h"
 #include "origin/ingest/uploads/encoder_requests.h"
 #include "origin/three_origins.h"
 
@@ -13,6 +15,135 @@ submission from_afar(three_origins& origins, submission job, bool has_gone) {
   job.source = {clock.now_ms(), [=, &clock] { return has_gone && clock.now_ms() >= known_ms; },
                 [=] { return known_ms; }};
   return job;
+}
+
+/// Through a proxy, so that its client looks present.
+submission sent_at(millis arrived_ms, submission job) {
+  job.source = {arrived_ms};
+  return job;
+}
+
+void delete_final(three_origins& origins, node_id id) {
+  ASSERT_EQ(origins.end(id).status, 200);
+  ASSERT_EQ(origins.ask(id, delete_match(origins.at(id), "final", true)).status, 204);
+}
+
+submission sponsor(three_origins& origins, node_id id, const std::string& name,
+                   std::optional<std::string> details = R"({"text":"Drink it"})") {
+  return change_sponsor(origins.at(id), "final", name, std::move(details));
+}
+
+TEST(LateRequests, AnOldMatchIsNotRetiredByItsName) {
+  three_origins origins;
+  ASSERT_EQ(origins.end(0).status, 200);
+  submission stale = retire_match(origins.at(0), origins.feed(0).match("final")->video().info());
+  delete_final(origins, 1);
+  ASSERT_EQ(origins.create(1, "final").status, 201);
+  ASSERT_EQ(origins.put(1, 0, origins.wall_ms()).status, 201);
+  origins.ask(0, std::move(stale));
+  EXPECT_EQ(origins.post(0, note(1, origins.wall_ms())).status, 200);
+  EXPECT_FALSE(origins.feed(0).match("final")->video().retired());
+}
+
+TEST(LateRequests, ALiveMatchCannotBeRetired) {
+  three_origins origins;
+  EXPECT_EQ(
+      origins.ask(0, retire_match(origins.at(0), origins.feed(0).match("final")->video().info())).status,
+      503);
+  EXPECT_FALSE(origins.feed(0).match("final")->video().retired());
+}
+
+TEST(LateRequests, NoneActsOnALaterMatchOfTheSameName) {
+  three_origins origins;
+  const millis sent_ms = origins.world[0].now_ms();
+  origins.world.run_for(600);
+  delete_final(origins, 1);
+  ASSERT_EQ(origins.create(1, "final").status, 201);
+  origins.world.run_for(600);
+  const publish_queue& at = origins.at(0);
+  for (const submission& job : {end_match(at, "final"), post_events(at, "final", note(1, origins.wall_ms())),
+                                put_segment(at, "final", 0, origins.wall_ms(), "video"),
+                                put_init(at, "final", "init"), sponsor(origins, 0, "zest")}) {
+    const revision before = origins.stored.at;
+    EXPECT_EQ(origins.ask(0, sent_at(sent_ms, job)).status, 503);
+    EXPECT_EQ(origins.stored.at, before);
+  }
+}
+
+TEST(LateRequests, AnOriginThatSeesAMatchLateStillTakesItsUploads) {
+  three_origins origins;
+  origins.kill(0);
+  origins.world.run_for(100);
+  const millis sent_ms = origins.world[0].now_ms();
+  origins.world.run_for(1000);
+  origins.start(0);
+  const submission job = put_segment(origins.at(0), "final", 0, origins.wall_ms(), "video");
+  EXPECT_EQ(origins.ask(0, sent_at(sent_ms, job)).status, 201);
+}
+
+TEST(LateRequests, ACreationDoesNotBringADeletedMatchBack) {
+  three_origins origins;
+  const millis sent_ms = origins.world[0].now_ms();
+  origins.world.run_for(600);
+  delete_final(origins, 1);
+  origins.world.run_for(600);
+  EXPECT_EQ(origins.ask(0, sent_at(sent_ms, create_match(origins.at(0), "final", {}))).status, 503);
+  EXPECT_EQ(origins.create(0, "final").status, 201);
+}
+
+TEST(LateRequests, ASlowEditLosesOnlyToAnEditOfTheSameThing) {
+  three_origins origins;
+  ASSERT_EQ(origins.ask(1, sponsor(origins, 1, "kestrel")).status, 201);
+  ASSERT_EQ(origins.ask(1, sponsor(origins, 1, "zest")).status, 201);
+  const millis sent_ms = origins.world[0].now_ms();
+  origins.world.run_for(600);
+  ASSERT_EQ(origins.put(1, 0, origins.wall_ms()).status, 201);
+  ASSERT_EQ(origins.ask(1, sponsor(origins, 1, "zest")).status, 200) << "it changes nothing";
+  EXPECT_EQ(origins.ask(0, sent_at(sent_ms, sponsor(origins, 0, "zest", std::nullopt))).status, 503);
+  EXPECT_EQ(origins.ask(0, sent_at(sent_ms, put_init(origins.at(0), "final", "init"))).status, 503);
+  EXPECT_EQ(origins.ask(0, sent_at(sent_ms, sponsor(origins, 0, "kestrel", std::nullopt))).status, 204);
+  EXPECT_EQ(origins.ask(0, sent_at(sent_ms, correct_delay(origins.at(0), "final", 100))).status, 200);
+}
+
+TEST(LateRequests, AWriteThatChangesNothingStillDefeatsAnOlderOneOnItsWayToEtcd) {
+  for (const bool of_sponsor : {true, false}) {
+    three_origins origins;
+    const auto write = [&](node_id id, const std::string& text) {
+      return of_sponsor ? sponsor(origins, id, "zest", fmt::format(R"({{"text":"{}"}})", text))
+                        : put_init(origins.at(id), "final", text, 0);
+    };
+    ASSERT_EQ(origins.ask(0, write(0, "kept")).status, 201);
+    origins.etcd(0).one_way_ms = 800;
+    const auto older = origins.send(0, write(0, "abandoned"));
+    origins.world.run_for(600);
+    ASSERT_EQ(origins.ask(1, write(1, "kept")).status, 200);
+    const revision confirmed = origins.stored.at;
+    EXPECT_EQ(origins.await(older).status, 503);
+    EXPECT_EQ(origins.stored.at, confirmed);
+  }
+}
+
+TEST(LateRequests, ASealWaitsForTheEventsThatTheLastOneShows) {
+  three_origins origins;
+  origins.etcd(2).reachable = false;
+  origins.world.filter = [](node_id from, node_id to, rpc::channel, std::string_view) {
+    return from != 0 || to != 2;
+  };
+  const millis time_ms = origins.wall_ms();
+  ASSERT_EQ(origins.post(0, notes(1, 10'000, time_ms)).status, 200);
+  ASSERT_EQ(origins.put(1, 0, time_ms).status, 201);
+  const auto next = origins.send(2, put_segment(origins.at(2), "final", 1, time_ms + 2000, "more"));
+  origins.world.run_for(50);
+  origins.etcd(2).reachable = true;
+  EXPECT_EQ(origins.await(next).status, 201);
+  EXPECT_EQ(origins.seal(2, 1).feed_seq(), 10'000);
+}
+
+TEST(LateRequests, AMatchIsNotCreatedBeforeTheMapHasShards) {
+  three_origins origins;
+  origins.kill(0);
+  origins.start(0, false);
+  EXPECT_EQ(origins.create(0, "other").status, 503);
 }
 
 TEST(LateRequests, AnInitWaitsToLearnWhetherItsClientHasGone) {

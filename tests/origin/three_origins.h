@@ -56,12 +56,15 @@ class three_origins {
     std::filesystem::remove_all(root_, ignored);
   }
 
-  void start(node_id id) {
+  void start(node_id id, bool has_map = true) {
     cluster::cluster_map map;
     for (std::size_t place = 0; place < machines.size(); ++place) {
       auto& entry = *map.add_nodes();
       entry.set_name(fmt::format("origin{}", place));
       entry.set_role(cluster::origin);
+    }
+    if (has_map) {
+      map.add_shards();
     }
     auto& node = world[id];
     node.revive();

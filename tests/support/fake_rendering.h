@@ -71,6 +71,7 @@ class fake_feed final : public feed::follower, public feed::outage_monitor {
   shared_bytes base = share("base");  // null if it cannot be had
 
   [[nodiscard]] bool current() const override { return current_; }
+  [[nodiscard]] std::optional<millis> confirmed_ms() const override { return clock_.now_ms(); }
   [[nodiscard]] bool cut_off() const override { return cut_off_; }
   [[nodiscard]] const feed::match* find(match_id id) const override {
     return matches_.contains(id) ? &matches_.at(id) : nullptr;

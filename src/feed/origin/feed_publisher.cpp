@@ -139,7 +139,7 @@ class feed_publisher::state final : public update_source {
     heard_here_.merge(pulse.last_seen());
     if (subscribers_.admit(from, pulse)) {
       wire::packet packet = beat_packet();
-      subscribers_.send_beat(from, packet, vouched_ms());
+      subscribers_.send_beat(from, packet, vouch(packet));
     }
     for (const wire::note& report : pulse.reports()) {
       if (view_.knows(report.from())) {
@@ -206,8 +206,10 @@ class feed_publisher::state final : public update_source {
     }
   }
 
-  [[nodiscard]] std::optional<millis> vouched_ms() const {
+  /// The time for which this origin vouches, if it can. The beat is told how old the grounds are.
+  [[nodiscard]] std::optional<millis> vouch(wire::packet& beat) const {
     const millis now_ms = clock_.now_ms();  // read first, in case the process freezes in between
+    beat.mutable_down()->set_confirmed_earlier_ms(now_ms - source_.confirmed_ms().value_or(now_ms));
     return source_.current() && view_.map().epoch() != 0 && time_.offset() ? std::optional(now_ms)
                                                                            : std::nullopt;
   }
@@ -232,7 +234,7 @@ class feed_publisher::state final : public update_source {
     subscribers_.prune();
     wire::packet packet = beat_packet();
     *packet.mutable_down()->mutable_broadcasts() = broadcasts_.take();
-    const std::optional<millis> vouched = vouched_ms();
+    const std::optional<millis> vouched = vouch(packet);
     const std::vector<node_id> relays = subscribers_.regular_subscribers();
     for (const node_id relay : relays) {
       subscribers_.send_beat(relay, packet, vouched);

@@ -12,6 +12,10 @@
 
 namespace touchline::feed {
 
+/// How long a read of the heads keeps an origin current, counted from when it was sent. It outlasts an etcd
+/// election.
+constexpr millis origin_lease_ms = 1000;
+
 struct match_head {
   model::match_info info;
   segment_number first = 0;         // the oldest within retention
@@ -27,6 +31,8 @@ class source {
 
   /// Whether this origin may vouch for its heads: it has read them linearizably a moment ago.
   [[nodiscard]] virtual bool current() const = 0;
+  /// When the last such read was sent, by the monotonic clock. It holds every write confirmed before then.
+  [[nodiscard]] virtual std::optional<millis> confirmed_ms() const = 0;
   /// Every match, ended and deleted ones too.
   [[nodiscard]] virtual std::vector<match_head> heads() const = 0;
   [[nodiscard]] virtual std::optional<match_head> head(match_id match) const = 0;

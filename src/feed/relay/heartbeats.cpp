@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <limits>
 
+#include "feed/origin/source.h"
 #include "util/log.h"
 
 namespace touchline::feed {
@@ -237,13 +238,21 @@ void heartbeats::caught_up_to(millis vouched_ms) {
     current_since_ms_ = clock_.now_ms();
   }
   vouched_ms_ = vouched_ms;
+  confirmed_ms_ = confirmed_ms_.value_or(vouched_ms - origin_lease_ms);
   if (next_beat_.pending() && vouched_ms - min_advance_ms >= vouch_passed_on_ms_) {
     beat();
   }
 }
 
+void heartbeats::confirm(const wire::beat& beat) {
+  if (beat.has_vouched_ms() && confirmed_ms_) {
+    confirmed_ms_ = std::max(*confirmed_ms_, beat.vouched_ms() - beat.confirmed_earlier_ms());
+  }
+}
+
 wire::packet heartbeats::bare_beat() const {
   wire::packet packet;
+  packet.mutable_down()->set_confirmed_earlier_ms(vouched_ms_.value_or(0) - confirmed_ms_.value_or(0));
   *packet.mutable_down()->mutable_held() = position_();
   return packet;
 }

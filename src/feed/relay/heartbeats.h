@@ -39,6 +39,9 @@ class heartbeats {
   void level_with(node_id from, const wire::beat& beat);
   /// This node holds all that an origin vouched for at this time.
   void caught_up_to(millis vouched_ms);
+  /// This node knows the matches that the beat named.
+  void confirm(const wire::beat& beat);
+  [[nodiscard]] std::optional<millis> confirmed_ms() const { return confirmed_ms_; }
 
   /// These two are by the monotonic clock, and far in the past if they have never been true.
   [[nodiscard]] millis current_until_ms() const;
@@ -81,6 +84,7 @@ class heartbeats {
   absl::btree_map<node_id, millis> relays_in_touch_ms_;
   duty duty_ = duty::none;
   std::optional<millis> vouched_ms_;
+  std::optional<millis> confirmed_ms_;  // known once `vouched_ms_` is
   millis current_since_ms_ = 0;
   std::optional<millis> vouch_passed_on_ms_;
 

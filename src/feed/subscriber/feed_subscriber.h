@@ -25,6 +25,7 @@ class feed_subscriber : public edge_feed {
                   std::size_t cache_bytes = default_cache_bytes);
 
   [[nodiscard]] bool current() const override { return beats_.current(); }
+  [[nodiscard]] std::optional<millis> confirmed_ms() const override { return beats_.confirmed_ms(); }
   [[nodiscard]] const match* find(match_id id) const override { return replica_.find(id); }
   [[nodiscard]] const match* find(std::string_view name) const override { return replica_.find(name); }
   [[nodiscard]] shared_bytes held(std::string_view hash) const override { return blobs_.find(hash); }

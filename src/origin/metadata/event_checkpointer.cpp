@@ -23,7 +23,7 @@ event_checkpoint event_checkpointer::nearest(const match_metadata& match, std::u
 
 void event_checkpointer::look_ahead() {
   for (const auto& [id, match] : feed_.matches()) {
-    const bool wanted = match.exists() && match.video().info().ended_ms() == 0;
+    const bool wanted = match.exists() && match.video().info().ended_ms() == 0 && !match.video().retired();
     const std::uint64_t sealed = match.video().previous().feed_seq();
     snapshots_.erase(snapshots_.lower_bound({id, 0}),
                      snapshots_.upper_bound({id, wanted ? sealed : match.loaded_through()}));

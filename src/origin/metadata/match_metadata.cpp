@@ -1,16 +1,17 @@
 #include "origin/metadata/match_metadata.h"
 
 #include <algorithm>
+#include <stdexcept>
 
 #include "model/tracks.h"
 #include "origin/metadata/stretch_times.h"
 
 namespace touchline::origin {
 
-bool match_metadata::absorb(const record_key& key, const key_value& entry) {
+bool match_metadata::absorb(const record_key& key, const key_value& entry, millis now_ms) {
   bool valid = true;
   if (key.kind == record::video_head && entry.modified > video_at_) {
-    valid = absorb_video_head(entry);
+    valid = absorb_video_head(entry, now_ms);
   } else if (key.kind == record::event_head && entry.modified > events_at_) {
     valid = events_.ParseFromString(entry.value);
     events_at_ = valid ? entry.modified : events_at_;
@@ -27,12 +28,13 @@ bool match_metadata::absorb(const record_key& key, const key_value& entry) {
   return valid;
 }
 
-bool match_metadata::absorb_video_head(const key_value& entry) {
+bool match_metadata::absorb_video_head(const key_value& entry, millis now_ms) {
   video_head head;
   if (!head.ParseFromString(entry.value) || head.format() != stored_format) {
     return false;
   }
   estimate_stretch_times(head);
+  note_edits(head, now_ms);
   video_ = std::move(head);
   video_at_ = entry.modified;
   while (!batches_.empty() && batches_.begin()->first <= video_.dropped_events()) {
@@ -41,6 +43,26 @@ bool match_metadata::absorb_video_head(const key_value& entry) {
     batches_.erase(batches_.begin());
   }
   return true;
+}
+
+void match_metadata::note_edits(const video_head& newer, millis now_ms) {
+  if (!exists()) {
+    first_seen_ms_ = now_ms;
+  }
+  for (const auto& [edited, request] : newer.edited_by()) {
+    if (const auto known = video_.edited_by().find(edited);
+        known == video_.edited_by().end() || known->second != request) {
+      edits_seen_ms_[edited] = now_ms;
+    }
+  }
+  if (newer.init().count() != video_.init().count() || next_number(newer) != next_number(video_)) {
+    edits_seen_ms_[subject::init] = now_ms;
+  }
+}
+
+std::optional<millis> match_metadata::edit_seen_ms(const std::string& subject) const {
+  const auto found = edits_seen_ms_.find(subject);
+  return found == edits_seen_ms_.end() ? std::nullopt : std::optional(found->second);
 }
 
 bool match_metadata::absorb_batch(std::uint64_t first, const std::string& value) {
@@ -118,6 +140,9 @@ const batch* match_metadata::awaited_batch() const {
 }
 
 const batch& match_metadata::batch_with(std::uint64_t seq) const {
+  if (seq <= video_.dropped_events() || seq > loaded_through_) {
+    throw std::out_of_range("an event that it needs is not held here");
+  }
   return std::prev(batches_.upper_bound(seq))->second;
 }
 

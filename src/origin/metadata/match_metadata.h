@@ -31,10 +31,26 @@ struct batch {
   }
 };
 
+/// Subjects of edits, as in video_head.edited_by.
+namespace subject {
+/// Also counts as edited by each new segment, since an init is meant for the segment after it.
+inline const std::string init = "init";
+inline const std::string delay = "delay";
+inline const std::string deletion = "deletion";
+inline std::string sponsor(const std::string& id) {
+  return "sponsors/" + id;
+}
+}  // namespace subject
+
+/// An open segment has taken its number.
+inline segment_number next_number(const video_head& head) {
+  return head.next() + (head.has_open() ? 1 : 0);
+}
+
 class match_metadata {
  public:
-  /// False if the record is damaged or of another format.
-  bool absorb(const record_key& key, const key_value& entry);
+  /// False if the record is damaged or of another format. `now_ms` is by the monotonic clock.
+  bool absorb(const record_key& key, const key_value& entry, millis now_ms = 0);
   /// Supplies the blob that awaited_batch() named.
   void load_batch(std::uint64_t first, const std::string& bytes);
 
@@ -45,6 +61,11 @@ class match_metadata {
   [[nodiscard]] revision video_at() const { return video_at_; }
   [[nodiscard]] std::uint64_t stored_through() const { return events_.stored_through(); }
   [[nodiscard]] revision events_at() const { return events_at_; }
+
+  /// When this origin first saw the match, which was created before then.
+  [[nodiscard]] millis first_seen_ms() const { return first_seen_ms_; }
+  /// When it first saw the latest edit of that subject, if there has been one.
+  [[nodiscard]] std::optional<millis> edit_seen_ms(const std::string& subject) const;
 
   /// Every kept seal below this number is held.
   [[nodiscard]] segment_number seals_held_to() const { return seals_held_to_; }
@@ -62,7 +83,7 @@ class match_metadata {
   [[nodiscard]] std::uint64_t loaded_through() const { return loaded_through_; }
   /// The batch after loaded_through(), if only its blob is missing.
   [[nodiscard]] const batch* awaited_batch() const;
-  /// These two take loaded events only.
+  /// These two throw std::out_of_range for an event that is not loaded.
   [[nodiscard]] const batch& batch_with(std::uint64_t seq) const;
   [[nodiscard]] std::vector<batch> batches_with(std::uint64_t first, std::uint64_t last) const;
   [[nodiscard]] std::size_t event_bytes() const { return event_bytes_; }
@@ -70,13 +91,16 @@ class match_metadata {
   void list_blobs(std::set<std::string>& hashes) const;
 
  private:
-  bool absorb_video_head(const key_value& entry);
+  bool absorb_video_head(const key_value& entry, millis now_ms);
+  void note_edits(const video_head& newer, millis now_ms);
   bool absorb_batch(std::uint64_t first, const std::string& value);
   void set_list(batch& target, event_list list);
   void advance();
 
   video_head video_;
   revision video_at_ = 0;
+  millis first_seen_ms_ = 0;
+  std::map<std::string, millis> edits_seen_ms_;
   event_head events_;
   revision events_at_ = 0;
   std::map<segment_number, std::shared_ptr<const stored_seal>> seals_;

@@ -28,7 +28,7 @@ metadata_cache::metadata_cache(util::scheduler& clock, rpc::transport& peers, co
 }
 
 bool metadata_cache::current() const {
-  return !unreadable_ && complete_poll_ms_ && clock_.now_ms() - *complete_poll_ms_ < lease_ms;
+  return !unreadable_ && complete_poll_ms_ && clock_.now_ms() - *complete_poll_ms_ < feed::origin_lease_ms;
 }
 
 std::vector<feed::match_head> metadata_cache::heads() const {
@@ -65,9 +65,13 @@ void metadata_cache::watch(std::function<void(match_id)> on_change) {
 }
 
 const match_metadata* metadata_cache::match(std::string_view name) const {
-  const auto found = ids_.find(name);
-  const match_metadata* named = found == ids_.end() ? nullptr : &matches_.at(found->second);
+  const match_metadata* named = last_named(name);
   return named == nullptr || named->video().info().deleted() ? nullptr : named;
+}
+
+const match_metadata* metadata_cache::last_named(std::string_view name) const {
+  const auto found = ids_.find(name);
+  return found == ids_.end() ? nullptr : &matches_.at(found->second);
 }
 
 match_id metadata_cache::free_id() const {
@@ -201,7 +205,7 @@ void metadata_cache::on_commit_notice(const commit_notice& notice) {
 
 void metadata_cache::absorb(const key_value& entry) {
   const auto key = parse_key(entry.key);
-  if (!key || !matches_[key->match].absorb(*key, entry)) {
+  if (!key || !matches_[key->match].absorb(*key, entry, clock_.now_ms())) {
     unreadable_ = true;
     log::error("etcd holds a record that this release cannot read",
                {{"key", entry.key}, {"mend", "run the release that wrote it, or a later one"}});

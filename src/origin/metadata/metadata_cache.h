@@ -22,16 +22,13 @@
 
 namespace touchline::origin {
 
-/// How long a read of the heads keeps this origin current, counted from when it was sent. It outlasts an etcd
-/// election.
-constexpr millis lease_ms = 1000;
-
 class metadata_cache final : public feed::source {
  public:
   metadata_cache(util::scheduler& clock, rpc::transport& peers, const cluster::map_view& view, etcd& store,
                  replicated_blob_store& blobs);
 
   [[nodiscard]] bool current() const override;
+  [[nodiscard]] std::optional<millis> confirmed_ms() const override { return complete_poll_ms_; }
   [[nodiscard]] std::vector<feed::match_head> heads() const override;
   [[nodiscard]] std::optional<feed::match_head> head(match_id match) const override;
   [[nodiscard]] std::shared_ptr<const model::seal> find(match_id match, segment_number number) const override;
@@ -40,6 +37,8 @@ class metadata_cache final : public feed::source {
 
   /// Null if it is not known here, or is deleted. The address is stable.
   [[nodiscard]] const match_metadata* match(std::string_view name) const;
+  /// The newest match that has had the name, even if it is deleted.
+  [[nodiscard]] const match_metadata* last_named(std::string_view name) const;
   /// Deleted ones too.
   [[nodiscard]] const std::map<match_id, match_metadata>& matches() const { return matches_; }
   /// The lowest id that is not known to be taken.

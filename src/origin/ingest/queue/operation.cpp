@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "util/bytes.h"
+#include "util/log.h"
 
 namespace touchline::origin {
 namespace {
@@ -20,6 +21,11 @@ operation::operation(const publishing_context& context, std::string match_name)
       pause_(context.clock),
       deadline_(context.clock) {}
 
+operation::operation(const publishing_context& context, const model::match_info& match)
+    : operation(context, match.name()) {
+  match_id_ = match.id();
+}
+
 void operation::begin(request_source source, millis timeout_ms, std::function<void()> wake, callback done) {
   source_ = std::move(source);
   wake_ = std::move(wake);
@@ -31,17 +37,56 @@ void operation::begin(request_source source, millis timeout_ms, std::function<vo
 }
 
 void operation::advance() {
-  if (busy_ || pause_.pending() || answered()) {
-    return;
+  if (!busy_ && !pause_.pending() && !answered()) {
+    guarded([this] { take_step(); });
   }
+}
+
+void operation::guarded(const std::function<void()>& work) {
+  try {
+    work();
+  } catch (const std::logic_error& failure) {
+    log::error("a publishing request failed", {{"match", match_name_}, {"cause", failure.what()}});
+    if (!answered()) {
+      answer({503,
+              fmt::format("The request is not confirmed: {}. Repeat it at another origin.", failure.what())});
+    }
+  }
+}
+
+void operation::take_step() {
+  const match_metadata* match = context_.feed.match(match_name_);
   if (!context_.time.now_ms()) {
     timeout_cause_ = "this origin has not learnt the time from the others";
-  } else if (const match_metadata* match = context_.feed.match(match_name_); match == nullptr) {
+  } else if (match_id_ && (match == nullptr || match->id() != *match_id_)) {
+    step_after_deletion();
+  } else if (match == nullptr) {
     step_without_match();
   } else if (!fresh_ && may_have_been_deleted(*match)) {
     refresh();
+  } else if (!match_id_ && predates(*match)) {
+    refuse_as_late();
   } else {
+    match_id_ = match->id();
     step(*match);
+  }
+}
+
+bool operation::may_be_newer(millis seen_ms) const {
+  return seen_ms - began_ms() >= publisher_timeout_ms;
+}
+
+// An origin that has just started sees every match late, and cluster time can step. So both must agree.
+bool operation::predates(const match_metadata& match) const {
+  const millis waited_ms = context_.clock.now_ms() - began_ms();
+  return may_be_newer(match.first_seen_ms()) && cluster_time_ms() - waited_ms < match.video().created_ms();
+}
+
+void operation::step_after_deletion() {
+  if (context_.feed.match(match_name_) == nullptr) {
+    operation::step_without_match();
+  } else {
+    refuse_as_late();
   }
 }
 
@@ -103,10 +148,7 @@ void operation::commit_and_go_on(match_id id, transaction work, std::function<vo
                        }));
 }
 
-bool operation::refuse_if_late(const match_metadata& match) {
-  if (age_ms() < publisher_timeout_ms) {
-    head_seen_in_time_ = match.video_at();
-  }
+bool operation::refuse_if_late(const match_metadata& match, const std::string& subject) {
   if (!client_known_ms_) {
     client_known_ms_ = source_.probe_client();
   }
@@ -114,13 +156,35 @@ bool operation::refuse_if_late(const match_metadata& match) {
     pause_.once(wait_ms, wake_);
     return true;
   }
-  const bool late = source_.client_gone() || head_seen_in_time_ != match.video_at();
-  if (late) {
-    answer({503,
-            "The request waited here so long that a newer one may have overtaken it, and was dropped. Repeat "
-            "it if it still holds."});
+  if (source_.client_gone()) {
+    refuse_as_late();
+    return true;
   }
-  return late;
+  return refuse_if_overtaken(match, subject);
+}
+
+bool operation::refuse_if_overtaken(const match_metadata& match, const std::string& subject) {
+  const std::optional<millis> edited_ms = match.edit_seen_ms(subject);
+  const bool overtaken = edited_ms && may_be_newer(*edited_ms);
+  if (overtaken) {
+    refuse_as_late();
+  }
+  return overtaken;
+}
+
+void operation::refuse_as_late() {
+  answer({503,
+          "The request waited here so long that a newer one may have overtaken it, and was dropped. Repeat "
+          "it if it still holds."});
+}
+
+void operation::sign_edit(video_head& head, const std::string& subject) const {
+  (*head.mutable_edited_by())[subject] = signature_;
+}
+
+bool operation::has_signed(const video_head& head, const std::string& subject) const {
+  const auto found = head.edited_by().find(subject);
+  return found != head.edited_by().end() && found->second == signature_;
 }
 
 bool operation::secure(const blob& item) {

@@ -5,6 +5,9 @@
 //
 // The metadata cache may be behind. What it holds is true until the match is deleted, so a repeat can be
 // confirmed from it, but nothing may be refused on it until etcd has been heard since the request came.
+//
+// Names are used again. A request belongs to the first match that it finds, and to none that was created long
+// after it came. The origin's own jobs are given their match.
 #pragma once
 
 #include <cstdint>
@@ -49,6 +52,7 @@ struct request_source {
   std::function<bool()> client_gone = [] { return false; };
   /// Returns the time until which a client that has gone may not look it.
   std::function<millis()> probe_client = [] { return 0; };
+  std::optional<millis> began_ms;  // if it is dated by its last bytes: when its first ones came
 };
 
 class operation : public std::enable_shared_from_this<operation> {
@@ -56,6 +60,7 @@ class operation : public std::enable_shared_from_this<operation> {
   using callback = std::function<void(const publish_result&)>;
 
   operation(const publishing_context& context, std::string match_name);
+  operation(const publishing_context& context, const model::match_info& match);
   operation(const operation&) = delete;
   operation& operator=(const operation&) = delete;
   virtual ~operation() = default;
@@ -71,6 +76,8 @@ class operation : public std::enable_shared_from_this<operation> {
   /// To return without doing any of the things below is to wait for the metadata cache to gain something.
   virtual void step(const match_metadata& match) = 0;
   virtual void step_without_match();
+  /// The match that the request belongs to has been deleted.
+  virtual void step_after_deletion();
   /// If so, etcd is read before the first step.
   [[nodiscard]] virtual bool may_have_been_deleted(const match_metadata& match) const;
 
@@ -83,10 +90,15 @@ class operation : public std::enable_shared_from_this<operation> {
   /// For a write that only clears the way: step() runs again whether or not it held.
   void commit_and_go_on(match_id id, transaction work, std::function<void()> on_held);
   /// For a write that does not say what it follows. Its sender gives up on this origin after a while, and may
-  /// then have written something newer elsewhere. So it is refused if its client has gone, or if the video
-  /// head is not one that it saw before then.
+  /// then have written something newer elsewhere. So it is refused if its client has gone, or if its subject
+  /// may have been edited after then.
   /// True if it was refused, or must wait to learn whether its client is there.
-  bool refuse_if_late(const match_metadata& match);
+  bool refuse_if_late(const match_metadata& match, const std::string& subject);
+  /// The second of those tests alone.
+  bool refuse_if_overtaken(const match_metadata& match, const std::string& subject);
+  /// Every such write must store this, even one that changes nothing else, or an older one could still win.
+  void sign_edit(video_head& head, const std::string& subject) const;
+  [[nodiscard]] bool has_signed(const video_head& head, const std::string& subject) const;
   /// True if the bytes are already safe. Otherwise it starts to make them so.
   bool secure(const blob& item);
   /// The page, or null if it is being read.
@@ -99,7 +111,7 @@ class operation : public std::enable_shared_from_this<operation> {
     return [weak = weak_from_this(), handler = std::move(handler)](auto&& result) {
       if (const auto self = weak.lock(); self && !self->answered()) {
         self->busy_ = false;
-        handler(std::forward<decltype(result)>(result));
+        self->guarded([&] { handler(std::forward<decltype(result)>(result)); });
         self->wake_();
       }
     };
@@ -115,15 +127,23 @@ class operation : public std::enable_shared_from_this<operation> {
   [[nodiscard]] std::optional<std::uint64_t> events_at_conflict() const { return events_at_conflict_; }
 
  private:
+  void take_step();
+  /// An exception fails this request, and not the process.
+  void guarded(const std::function<void()>& work);
+  /// What this origin first saw then may have been written after the sender gave up on this request.
+  [[nodiscard]] bool may_be_newer(millis seen_ms) const;
+  [[nodiscard]] bool predates(const match_metadata& match) const;
+  [[nodiscard]] millis began_ms() const { return source_.began_ms.value_or(source_.arrived_ms); }
+  void refuse_as_late();
   void refresh();
   void note(const outcome& result);
 
   const publishing_context& context_;
   std::string match_name_;
+  std::optional<match_id> match_id_;
   std::uint64_t signature_;
   request_source source_;
   std::optional<millis> client_known_ms_;
-  std::optional<revision> head_seen_in_time_;
   std::function<void()> wake_;
   callback done_;
   std::function<void()> on_held_;  // of the last commit()

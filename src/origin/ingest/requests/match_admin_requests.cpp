@@ -44,29 +44,28 @@ class deletion final : public operation {
 
  private:
   void step(const match_metadata& match) override {
-    if (tried_.value_or(match.id()) != match.id()) {  // the name has been used again since
-      answer({204});
-    } else if (match.video().info().ended_ms() == 0) {
+    if (match.video().info().ended_ms() == 0) {
       answer_if_fresh({409, "The match has not ended. End it first."});
     } else if (!force_ && !match.video().has_final_totals()) {
       answer_if_fresh({409,
                        "The match's totals are not final, which they are 61 minutes after its end. Wait, or "
                        "lose them with --force (?force=true in the API)."});
-    } else if (!refuse_if_late(match)) {
-      tried_ = match.id();
+    } else if (!refuse_if_late(match, subject::deletion)) {
+      tried_ = true;
       commit(match.id(), erase(match), {204});
     }
   }
 
-  void step_without_match() override { tried_ ? answer({204}) : operation::step_without_match(); }
+  void step_after_deletion() override { tried_ ? answer({204}) : operation::step_after_deletion(); }
 
-  static transaction erase(const match_metadata& match) {
+  [[nodiscard]] transaction erase(const match_metadata& match) const {
     video_head tombstone;
     tombstone.set_format(stored_format);
     *tombstone.mutable_info() = match.video().info();
     tombstone.mutable_info()->clear_choices();
     tombstone.mutable_info()->clear_stretch_starts_ms();
     tombstone.mutable_info()->set_deleted(true);
+    sign_edit(tombstone, subject::deletion);
     tombstone.set_next(match.video().next());
     transaction work = retire(match, std::move(tombstone));
     work.erases.push_back(
@@ -75,7 +74,7 @@ class deletion final : public operation {
   }
 
   bool force_;
-  std::optional<match_id> tried_;
+  bool tried_ = false;
 };
 
 }  // namespace

@@ -33,10 +33,18 @@ class creation final : public operation {
 
   /// Ids are taken in order, and all below the free one have other names or are deleted: so names are unique.
   void step_without_match() override {
+    if (const match_metadata* deleted = context().feed.last_named(match_name());
+        deleted != nullptr && refuse_if_overtaken(*deleted, subject::deletion)) {
+      return;
+    }
+    if (context().view.map().shards_size() == 0) {
+      return;  // members' records are placed by that count for ever
+    }
     const match_id id = context().feed.free_id();
     video_head head;
     head.set_format(stored_format);
     head.set_created_by(signature());
+    head.set_created_ms(cluster_time_ms());
     head.mutable_info()->set_id(id);
     head.mutable_info()->set_name(match_name());
     head.mutable_info()->set_shard_count(static_cast<std::uint32_t>(context().view.map().shards_size()));
@@ -112,8 +120,17 @@ class init_change final : public closing {
     video_head head = match.video();
     const segment_number next = next_number(head);
     const bool is_first = head.init().hash().empty() && next == 0;
-    if (head.init().hash() == init_.hash) {
-      answer_if_fresh({tried_ ? 201 : 200, describe(match_name())});
+    const bool in_force = head.init().hash() == init_.hash;
+    const publish_result done{tried_ ? 201 : 200, describe(match_name())};
+    if (has_signed(head, subject::init)) {
+      answer(done);
+    } else if (in_force && (head.info().ended_ms() != 0 || for_segment_.value_or(next) != next)) {
+      answer_if_fresh(done);
+    } else if (in_force) {
+      if (!refuse_if_late(match, subject::init)) {
+        sign_edit(head, subject::init);
+        commit(match.id(), replace_head(match, head), done);
+      }
     } else if (head.info().ended_ms() != 0) {
       answer({409, "The match has ended. Publish to a new match."});
     } else if (const auto refusal =
@@ -122,11 +139,12 @@ class init_change final : public closing {
     } else if (for_segment_.value_or(next) != next) {
       answer_if_fresh({409, "Touchline-Segment is not the next segment, so this init was not taken.", next});
     } else if (head.has_open()) {
-      if (!refuse_if_late(match)) {
+      if (!refuse_if_late(match, subject::init)) {
         close_short(match);
       }
-    } else if ((is_first || !refuse_if_late(match)) && secure(init_)) {
+    } else if ((is_first || !refuse_if_late(match, subject::init)) && secure(init_)) {
       tried_ = true;
+      sign_edit(head, subject::init);
       set_init(head, init_.hash, media::read_init(*init_.bytes).value_or(media::init_info{}));
       commit(match.id(), replace_head(match, head), {201, describe(match_name())});
     }
@@ -153,8 +171,8 @@ submission end_match(const publish_queue& at, std::string name) {
   return job;
 }
 
-submission retire_match(const publish_queue& at, std::string name) {
-  return {std::make_shared<retirement>(at.context(), std::move(name))};
+submission retire_match(const publish_queue& at, const model::match_info& match) {
+  return {std::make_shared<retirement>(at.context(), match)};
 }
 
 submission put_init(const publish_queue& at, std::string name, std::string bytes,

@@ -16,7 +16,7 @@ submission create_match(const publish_queue& at, std::string name, model::catalo
 submission look_up_match(const publish_queue& at, std::string name);
 submission end_match(const publish_queue& at, std::string name);
 /// Erases all but the heads and the fingerprints of the segments. The match must have ended.
-submission retire_match(const publish_queue& at, std::string name);
+submission retire_match(const publish_queue& at, const model::match_info& match);
 
 /// A new event stamped before `min_time_ms` gets 422.
 submission post_events(const publish_queue& at, std::string name, std::string json_lines,

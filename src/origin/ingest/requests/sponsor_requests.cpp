@@ -34,15 +34,20 @@ class sponsor_change final : public operation {
     video_head head = match.video();
     model::catalogue& choices = *head.mutable_info()->mutable_choices();
     const overlay::sponsor_edit result = edit_(choices);
-    if (!result.error.empty()) {
+    const bool changes = choices.SerializeAsString() != match.video().info().choices().SerializeAsString();
+    const std::string edited = subject::sponsor(sponsor_);
+    if (has_signed(head, edited)) {
+      answer(done(attempted_status_));
+    } else if (!result.error.empty()) {
       answer_if_fresh({result.status, result.error});
-    } else if (choices.SerializeAsString() == match.video().info().choices().SerializeAsString()) {
-      answer_if_fresh(done(attempted_status_.value_or(result.status)));
     } else if (head.info().ended_ms() != 0) {
-      answer({409, "The match has ended, so its sponsors can no longer change."});
-    } else if (!refuse_if_late(match) && can_be_drawn(choices) && (!logo_ || secure(*logo_))) {
+      answer(changes ? publish_result{409, "The match has ended, so its sponsors can no longer change."}
+                     : done(result.status));
+    } else if (!refuse_if_late(match, edited) &&
+               (!changes || (can_be_drawn(choices) && (!logo_ || secure(*logo_))))) {
       attempted_status_ = result.status;
-      choices.set_revision(choices.revision() + 1);
+      sign_edit(head, edited);
+      choices.set_revision(choices.revision() + (changes ? 1 : 0));
       commit(match.id(), replace_head(match, head), done(result.status));
     }
   }
@@ -96,7 +101,7 @@ class sponsor_change final : public operation {
   blob stored_logo_;
   std::string drawn_;  // the record that has been tried
   publish_result verdict_;
-  std::optional<int> attempted_status_;  // of a write whose answer may have been lost
+  int attempted_status_ = 0;  // of a write whose answer may have been lost
 };
 
 overlay::sponsor_edit check_logo(const std::string& image) {

@@ -227,7 +227,8 @@ std::shared_ptr<http::body_sink> publishing_routes::check_head(const http::reque
     if (authorise(secrets_, *wanted, request, reply) &&
         (wanted->read == read_segment || wanted == &encoder_route)) {
       const auto stream = wanted == &encoder_route ? stream_encoder_file : stream_segment;
-      return stream(queue_, request, path, responder(*wanted, request, reply, queue_.context().clock));
+      return stream(queue_, request, path, reply.arrived_ms(),
+                    responder(*wanted, request, reply, queue_.context().clock));
     }
   } else if (!secrets_.publisher_token.accepts(request.bearer())) {
     admin::authorise(request, reply, secrets_.operator_token, "operator");
@@ -248,7 +249,8 @@ bool publishing_routes::handle(const http::request& request, const http::respons
     // A segment's own time is reckoned from its last byte.
     const millis arrived_ms = wanted == &encoder_route ? reply.completed_ms() : reply.arrived_ms();
     job->source = {reply.open() ? arrived_ms : clock.now_ms(), [reply] { return reply.client_gone(); },
-                   [reply] { return reply.probe_client(); }};
+                   [reply] { return reply.probe_client(); },
+                   reply.open() ? std::optional(reply.arrived_ms()) : std::nullopt};
     queue_.submit(std::move(*job), respond);
   } else {
     respond(std::get<publish_result>(parsed));

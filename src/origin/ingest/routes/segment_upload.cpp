@@ -68,7 +68,8 @@ parsed_request read_segment(const publish_queue& at, const http::request& reques
 }
 
 std::shared_ptr<http::body_sink> stream_segment(publish_queue& at, const http::request& request,
-                                                const admin::path_parts& path, operation::callback respond) {
+                                                const admin::path_parts& path, millis began_ms,
+                                                operation::callback respond) {
   const auto read = read_label(request, path);
   const auto* label = std::get_if<numbered_label>(&read);
   if (label == nullptr || label->planned_parts == 1) {
@@ -77,7 +78,7 @@ std::shared_ptr<http::body_sink> stream_segment(publish_queue& at, const http::r
   return make_part_sink(
       at, label->planned_parts,
       {std::bind_front(read_part, std::cref(at), *label), std::bind_front(read_body, std::cref(at), *label)},
-      std::move(respond));
+      began_ms, std::move(respond));
 }
 
 }  // namespace touchline::origin

@@ -55,7 +55,7 @@ void abandonment_monitor::check(const video_head& head, progress& seen) {
     seen = {open.number(), open.parts_size(), now_ms};
   } else if (now_ms - seen.since_ms >= allowed_silence_ms(open)) {
     seen.closing = true;
-    requests_.submit(close_abandoned(requests_, head.info().name(), seen.number, seen.parts),
+    requests_.submit(close_abandoned(requests_, head.info(), seen.number, seen.parts),
                      [&seen](const publish_result&) { seen.closing = false; });
   }
 }

@@ -22,8 +22,9 @@ std::uint32_t microseconds_of(const media::segment_timing& timing, std::uint32_t
 
 class abandonment final : public closing {
  public:
-  abandonment(const publishing_context& context, std::string name, segment_number number, int parts)
-      : closing(context, std::move(name)), number_(number), parts_(parts) {}
+  abandonment(const publishing_context& context, const model::match_info& match, segment_number number,
+              int parts)
+      : closing(context, match), number_(number), parts_(parts) {}
 
  private:
   void step(const match_metadata& match) override {
@@ -123,8 +124,9 @@ transaction closing::close_as(const match_metadata& match, const blob& base,
   return close_segment(match, std::move(head), {std::move(segment), cluster_time_ms(), signature()});
 }
 
-submission close_abandoned(const publish_queue& at, std::string name, segment_number number, int parts) {
-  return {std::make_shared<abandonment>(at.context(), std::move(name), number, parts), lane::staged};
+submission close_abandoned(const publish_queue& at, const model::match_info& match, segment_number number,
+                           int parts) {
+  return {std::make_shared<abandonment>(at.context(), match, number, parts), lane::staged};
 }
 
 }  // namespace touchline::origin

@@ -10,11 +10,6 @@
 
 namespace touchline::origin {
 
-/// An open segment has taken its number.
-inline segment_number next_number(const video_head& head) {
-  return head.next() + (head.has_open() ? 1 : 0);
-}
-
 /// The init in force gives its duration, if it is fMP4.
 model::part describe_part(const video_head& head, std::string_view bytes, std::uint32_t index,
                           std::uint32_t planned);
@@ -41,6 +36,7 @@ class closing : public operation {
 };
 
 /// Closes that segment short, unless it has gained a part or has closed.
-submission close_abandoned(const publish_queue& at, std::string name, segment_number number, int parts);
+submission close_abandoned(const publish_queue& at, const model::match_info& match, segment_number number,
+                           int parts);
 
 }  // namespace touchline::origin

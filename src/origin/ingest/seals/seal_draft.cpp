@@ -3,6 +3,7 @@
 #include <limits>
 
 #include <algorithm>
+#include <stdexcept>
 
 #include "feed/follower.h"
 #include "origin/encoder/listings.h"
@@ -189,6 +190,9 @@ bool is_retired(const video_head& head) {
 }
 
 transaction retire(const match_metadata& match, video_head head) {
+  if (match.video().info().ended_ms() == 0) {
+    throw std::logic_error("a match that has not ended cannot be retired");
+  }
   head.set_retired(true);
   head.set_first(head.next());
   head.set_dropped_events(match.stored_through());

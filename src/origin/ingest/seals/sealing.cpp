@@ -66,6 +66,9 @@ void sealing::seal(const match_metadata& match, video_head head, const segment_f
     close_short(match);
     return;
   }
+  if (match.loaded_through() < match.video().previous().feed_seq()) {
+    return;  // the video head has come ahead of the events that it shows
+  }
   const std::uint64_t feed_seq = prefix_for(match, segment.place.time_ms);
   const bool closed = feed_seq < match.loaded_through();
   if (!closed && match.loaded_through() < events_at_conflict().value_or(match.stored_through())) {

@@ -136,7 +136,8 @@ class delay_correction final : public encoder_request {
     video_head head = match.video();
     if (head.info().ended_ms() != 0) {
       answer(match_has_ended(match));
-    } else if (!refuse_if_late(match)) {
+    } else if (!refuse_if_late(match, subject::delay)) {
+      sign_edit(head, subject::delay);
       encoder::correct_delay(*head.mutable_encoders(), delay_ms_);
       save(match, head, {}, {200, util::dump({{"match", match_name()}, {"delay_ms", delay_ms_}})});
     }
@@ -147,8 +148,8 @@ class delay_correction final : public encoder_request {
 
 class staged_sealing final : public encoder_request {
  public:
-  staged_sealing(const publishing_context& context, std::string name, std::uint64_t id)
-      : encoder_request(context, std::move(name)), id_(id) {}
+  staged_sealing(const publishing_context& context, const model::match_info& match, std::uint64_t id)
+      : encoder_request(context, match), id_(id) {}
 
  private:
   void update(const match_metadata& match) override {
@@ -194,8 +195,8 @@ submission correct_delay(const publish_queue& at, std::string name, millis delay
   return {std::make_shared<delay_correction>(at.context(), std::move(name), delay_ms), lane::edits};
 }
 
-submission seal_staged(const publish_queue& at, std::string name, std::uint64_t staged_id) {
-  return {std::make_shared<staged_sealing>(at.context(), std::move(name), staged_id), lane::staged};
+submission seal_staged(const publish_queue& at, const model::match_info& match, std::uint64_t staged_id) {
+  return {std::make_shared<staged_sealing>(at.context(), match, staged_id), lane::staged};
 }
 
 }  // namespace touchline::origin

@@ -42,7 +42,7 @@ submission upload_manifest(const publish_queue& at, std::string name, std::strin
                            std::vector<media::dash_representation> manifest);
 submission correct_delay(const publish_queue& at, std::string name, millis delay_ms);
 /// Seals a staged segment, if it is still the one that is due.
-submission seal_staged(const publish_queue& at, std::string name, std::uint64_t staged_id);
+submission seal_staged(const publish_queue& at, const model::match_info& match, std::uint64_t staged_id);
 
 void register_encoder_metrics();
 

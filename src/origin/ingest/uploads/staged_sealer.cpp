@@ -76,7 +76,7 @@ void staged_sealer::check(const match_metadata& match, watched_match& watched) {
   if (due->segment.origin() == context.view.self() ||
       context.clock.now_ms() - watched.due_since_ms >= takeover_ms) {
     watched.sealing = true;
-    requests_.submit(seal_staged(requests_, match.video().info().name(), watched.due_id),
+    requests_.submit(seal_staged(requests_, match.video().info(), watched.due_id),
                      [&watched](const publish_result&) { watched.sealing = false; });
   }
 }
