@@ -12,6 +12,9 @@ counted as down. A wait that touched an outage at any point was excused whole.
 wait (`match_facts::judged_ms`). The rest is judged as usual. That holds for video, commentaries, playlists and the age of
 the totals. `conditions` says for how long delay was not judged.
 
+**A wrong first try.** It counted a fault's nodes as origins. Each origin's etcd member is a node too, so one dead machine
+passed for a majority. The unit tests passed, and the tester's script did not.
+
 **What remains.** A fault that is applied from outside may be 15 s off its time, so its outage is taken
 to be that much longer at both ends.
 

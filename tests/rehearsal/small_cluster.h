@@ -47,7 +47,10 @@ inline void broadcast_fault(match_facts& facts, node_index node, millis from_ms,
   update.mutable_fault()->add_nodes(node);
   update.mutable_fault()->set_from_ms(from_ms);
   update.mutable_fault()->set_applied_ms(from_ms);
-  update.mutable_fault()->set_of_origins(origins_lost ? 1 : 0);
+  if (origins_lost) {
+    update.mutable_fault()->add_stopped_origins(node);
+  }
+  update.mutable_fault()->set_all_origins(1);
   facts.apply(update);
 }
 
@@ -56,9 +59,11 @@ inline void stop_origin(match_facts& facts, node_index origin, millis from_ms, m
   wire::update update;
   update.mutable_fault()->set_id(origin);
   update.mutable_fault()->add_nodes(origin);
+  update.mutable_fault()->add_nodes(origin + 3);  // its etcd member
   update.mutable_fault()->set_from_ms(from_ms);
   update.mutable_fault()->set_until_ms(until_ms);
-  update.mutable_fault()->set_of_origins(3);
+  update.mutable_fault()->add_stopped_origins(origin);
+  update.mutable_fault()->set_all_origins(3);
   facts.apply(update);
 }
 

@@ -85,9 +85,9 @@ void match_facts::find_outages() {
     std::set<std::uint32_t> down;
     std::size_t origins = 0;
     for (const auto& [id, fault] : faults_) {
-      if (fault.of_origins() != 0 && overlaps(fault, at_ms + 1, at_ms)) {
-        down.insert(fault.nodes().begin(), fault.nodes().end());
-        origins = fault.of_origins();
+      if (overlaps(fault, at_ms + 1, at_ms)) {
+        down.insert(fault.stopped_origins().begin(), fault.stopped_origins().end());
+        origins = fault.all_origins();
       }
     }
     if (!down.empty() && 2 * down.size() >= origins) {

@@ -163,8 +163,11 @@ void fault_scheduler::broadcast_fault(std::uint32_t index) {
   }
   state.message.set_from_ms(context_.loop.wall_ms());
   state.message.set_applied_ms(context_.workers.facts().start_ms() + to_ms(each.at_s));
-  if (exempts && each.what != action::slow && each.target >= target_kind::random_origin) {
-    state.message.set_of_origins(static_cast<std::uint32_t>(context_.names.origins().size()));
+  state.message.set_all_origins(static_cast<std::uint32_t>(context_.names.origins().size()));
+  for (const node_index origin : context_.names.origins()) {
+    if (each.what != action::slow && std::ranges::count(state.message.nodes(), origin) > 0) {
+      state.message.add_stopped_origins(origin);
+    }
   }
   wire::update update;
   *update.mutable_fault() = state.message;
