@@ -1,8 +1,25 @@
 #include "edge/session_urls.h"
 
+#include <absl/strings/ascii.h>
 #include <fmt/format.h>
 
+#include <algorithm>
+
 namespace touchline::edge {
+namespace {
+
+/// Browsers leave out the scheme's default port, and lower the case of a host.
+bool is_at(std::string_view url, std::string_view host_and_port) {
+  const std::string_view default_port = url.starts_with("https:") ? ":443" : ":80";
+  const auto plain = [default_port](std::string_view authority) {
+    authority.remove_suffix(authority.ends_with(default_port) ? default_port.size() : 0);
+    return authority;
+  };
+  return std::ranges::equal(plain(url.substr(url.rfind('/') + 1)), plain(host_and_port), {},
+                            absl::ascii_tolower, absl::ascii_tolower);
+}
+
+}  // namespace
 
 std::vector<std::string> session_urls::on(const session_claims& session,
                                           const std::vector<node_id>& machines) const {
@@ -44,10 +61,9 @@ std::vector<std::string> session_urls::other_edges(std::uint64_t random) const {
 }
 
 std::optional<node_id> session_urls::machine_at(std::string_view host_and_port) const {
-  const std::string ending = fmt::format("//{}", host_and_port);
   for (node_id machine = 0; view_.knows(machine); ++machine) {
     const cluster::node_entry& entry = view_.node(machine);
-    if (entry.state() != cluster::removed && std::string_view(entry.public_url()).ends_with(ending)) {
+    if (entry.state() != cluster::removed && is_at(entry.public_url(), host_and_port)) {
       return machine;
     }
   }

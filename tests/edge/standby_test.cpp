@@ -57,6 +57,14 @@ TEST_F(standby, is_held_while_keepalives_come_and_answered_soon_after_they_stop)
   EXPECT_THAT(latecomer.last.value().headers, HasSubstr("Touchline-Silent: 1"));
 }
 
+TEST_F(standby, finds_a_machine_whose_default_port_is_named) {
+  const simulated_connection& held = watch(fmt::format("{}:80", own));
+  const simulated_connection& other_port = watch(fmt::format("{}:443", own));
+  net.run_s(2);
+  EXPECT_FALSE(held.last);
+  EXPECT_TRUE(other_port.last);
+}
+
 TEST_F(standby, is_dropped_soon_after_its_connection_closes) {
   const prometheus::Gauge& held = util::gauge("touchline_standbys", "Standby requests that are held here.");
   const double before = held.Value();
