@@ -316,7 +316,8 @@ class HedgedRequest {
     this.#done.abort();
     const reader = this.#reader;
     const failedOver = url !== this.#own;
-    if (answer && (!failedOver || this.#read.isSegment)) {
+    const movedMeanwhile = reader.routes.current !== this.#own; // by a request for another track
+    if (answer && !movedMeanwhile && (!failedOver || this.#read.isSegment)) {
       if (failedOver) {
         reader.budget = MAX_BUDGET;
         reader.routes.markFailed(this.#own);

@@ -4,10 +4,10 @@
 //   const session = await join({ edge, match, token, choices });
 //   const player = play({ Hls, video, session, onSegment: ({ overlay }) => draw(overlay) });
 //
-// hls.js skips a segment after errors and forgets redirects, so it is never shown either: it sees one
-// playlist at one address that never fails, and the session behind its loader moves between sites.
+// hls.js skips a segment after errors and forgets redirects, so it is never shown either: it sees
+// playlists at one address that never fails, and the session behind its loader moves between sites.
 
-import { readMetadata } from "./metadata.js";
+import { BufferedSegments } from "./buffered.js";
 import { Refusal } from "./routes.js";
 
 export { Session, join } from "./session.js";
@@ -20,8 +20,6 @@ export { Session, join } from "./session.js";
 
 /** Never fetched. It keeps the session's URL, which is a credential, out of hls.js's logs and errors. */
 const BASE = "https://touchline.invalid/";
-/** More than hls.js keeps buffered, ahead and behind. */
-const SEGMENTS_REMEMBERED = 200;
 /** Leaves at least one segment in the buffer, which outlasts a failover. */
 const SEGMENTS_BEHIND = 2;
 /** Hardly noticed, and it makes up ten seconds in a hundred. */
@@ -38,14 +36,18 @@ const SETTINGS = {
 
 /**
  * @param {import('./session.js').Session} session
- * @param {string} name
+ * @param {string} path Under BASE.
  * @param {AbortSignal} signal
  */
-async function read(session, name, signal) {
-  if (name.startsWith("live.m3u8")) return session.nextPlaylist(signal);
+async function read(session, path, signal) {
+  const [, digits = 0, name] = path.match(/^(?:tracks\/(\d+)\/)?(.*)/) ?? [];
+  const track = Number(digits);
+  if (name.startsWith("master.m3u8")) return session.master(signal);
+  if (name.startsWith("live.m3u8"))
+    return track ? session.nextPlaylistOf(track, signal) : session.nextPlaylist(signal);
   const bytes = name.startsWith("init.mp4")
-    ? session.init(name, signal)
-    : session.segment(parseInt(name), signal);
+    ? session.init(name, signal, track)
+    : session.segment(parseInt(name), signal, track);
   return (await bytes).buffer;
 }
 
@@ -141,8 +143,29 @@ function catchUpAfterStalls(video, hls, signal) {
 }
 
 /**
+ * Says whether the picture can be seen, and runs `onChange` when that may have changed.
+ * @param {HTMLMediaElement} video
+ * @param {() => void} onChange
+ * @param {AbortSignal} signal
+ */
+function watchVisibility(video, onChange, signal) {
+  let inView = false;
+  const observer = new IntersectionObserver((entries) => {
+    inView = entries.at(-1)?.isIntersecting ?? inView;
+    onChange();
+  });
+  observer.observe(video);
+  signal.addEventListener("abort", () => observer.disconnect());
+  document.addEventListener("visibilitychange", onChange, { signal });
+  video.addEventListener("enterpictureinpicture", onChange, { signal });
+  return () =>
+    document.pictureInPictureElement === video ||
+    (inView && !document.hidden && getComputedStyle(video).visibility === "visible");
+}
+
+/**
  * Each segment is acknowledged when its picture is first on the screen: not while it is only buffered, or
- * plays in a hidden tab.
+ * plays in a hidden tab or out of view.
  * @param {object} options
  * @param {typeof import('hls.js').default} options.Hls
  * @param {HTMLMediaElement} options.video
@@ -159,44 +182,44 @@ export function play({ Hls, video, session, onSegment, onError, config }) {
     ...config,
     loader: loaderFor(session, (refused) => (refusal = refused)),
   });
-  /** @type {Map<number, Metadata>} */
-  const parsed = new Map();
-  let playing = -1;
-
+  const buffered = new BufferedSegments(Hls, hls, video, session);
+  const stopped = new AbortController();
   const acknowledgeIfVisible = () => {
-    const metadata = parsed.get(playing);
-    if (!metadata?.viewer.receipt || document.hidden) return;
-    session.acknowledge(playing, metadata.viewer.receipt);
-    parsed.set(playing, { ...metadata, viewer: { ...metadata.viewer, receipt: undefined } });
+    if (session.playing === undefined || !isVisible()) return;
+    const receipt = buffered.takeReceipt(session.playing);
+    if (!receipt) return;
+    session.acknowledge(session.playing, receipt);
     if (hls.latestLevelDetails?.live === false) session.flush(); // no segment request is left to carry it
   };
-  const stopped = new AbortController();
-  document.addEventListener("visibilitychange", acknowledgeIfVisible, { signal: stopped.signal });
+  const isVisible = watchVisibility(video, acknowledgeIfVisible, stopped.signal);
   catchUpAfterStalls(video, hls, stopped.signal);
 
+  let { language } = session.preferences ?? {};
+  const followPreferences = () => {
+    if (session.preferences.language !== language) hls.setAudioOption({ lang: session.preferences.language });
+    language = session.preferences.language;
+    buffered.replaceStale();
+  };
+  session.events.addEventListener("preferences", followPreferences, { signal: stopped.signal });
+
   // hls.js counts in target durations, which leave room for a long segment.
-  hls.on(Hls.Events.MANIFEST_LOADED, (_, { levels }) => {
-    const segmentS = levels[0].details?.averagetargetduration;
+  hls.once(Hls.Events.LEVEL_LOADED, (_, { details: { averagetargetduration: segmentS } }) => {
     if (segmentS && !config?.liveSyncDuration && !config?.liveSyncDurationCount) {
       hls.targetLatency = SEGMENTS_BEHIND * segmentS;
     }
   });
-  hls.on(Hls.Events.FRAG_PARSING_METADATA, (_, { samples }) => {
-    const metadata = readMetadata(samples.map((sample) => sample.data));
-    if (metadata) parsed.set(metadata.viewer.segment, metadata);
-    if (parsed.size > SEGMENTS_REMEMBERED) parsed.delete([...parsed.keys()][0]);
-  });
   hls.on(Hls.Events.FRAG_CHANGED, (_, { frag }) => {
-    playing = Number(frag.sn);
-    const metadata = parsed.get(playing);
+    session.playing = Number(frag.sn);
+    const metadata = buffered.metadataOf(session.playing);
     acknowledgeIfVisible();
+    buffered.replaceStale();
     if (metadata) onSegment?.(metadata);
   });
   hls.on(Hls.Events.ERROR, (_, { fatal, error, response }) => {
     if (fatal) onError?.(refusal && refusal.status === response?.code ? refusal : error);
   });
 
-  hls.loadSource(`${BASE}live.m3u8`);
+  hls.loadSource(`${BASE}master.m3u8`);
   hls.attachMedia(video);
   return {
     hls,

@@ -1,46 +1,126 @@
-// The media playlist as a session shows it to its player.
+// The playlists as a session shows them to its player: of whole segments, on one machine that never changes.
 
 /** Edges keep five minutes of segments. */
 const MAX_LISTED_S = 270;
-/** A player that has stalled is at the end of the segment before the one that it is waiting for. */
-const SEGMENTS_IN_USE = 2;
-
-/** @param {string} playlist */
-const listed = (playlist) => playlist.match(/^\d+(?=\.m4s$)/gm)?.map(Number) ?? [];
-/** @param {string} playlist */
-export const oldestListed = (playlist) => listed(playlist)[0] ?? Infinity;
-/** @param {string} playlist */
-export const newestListed = (playlist) => listed(playlist).at(-1) ?? -1;
+const END = "#EXT-X-ENDLIST";
 
 /**
- * @param {string} playlist
- * @param {number} segment
+ * @typedef {object} Entry
+ * @property {number} number
+ * @property {string} name What to ask for. It names the rendition if that is a lower one.
+ * @property {string} init The EXT-X-MAP line that it needs.
+ * @property {number} discontinuities How many lie before it.
+ * @property {number} seconds
+ * @property {string[]} tags Its other lines.
  */
-export const reaches = (playlist, segment) =>
-  newestListed(playlist) >= segment || playlist.includes("#EXT-X-ENDLIST");
 
 /**
- * A session fetches whole segments, so its player must not be offered parts, or the segment that is still open.
- * @param {string} playlist
+ * The whole segments of an edge's media playlist.
+ * @param {string} text
  */
-export function withoutParts(playlist) {
-  const open = playlist.includes("#EXT-X-PRELOAD-HINT");
-  const closed = open ? playlist.slice(0, playlist.lastIndexOf(".m4s\n") + ".m4s\n".length) : playlist;
-  return closed.replace(/^#EXT-X-PART.*\n|,PART-HOLD-BACK=[\d.]+/gm, "");
+function entriesOf(text) {
+  /** @type {Entry[]} */
+  const entries = [];
+  /** @type {string[]} */
+  let tags = [];
+  let [init, discontinuities, seconds] = ["", 0, 0];
+  for (const line of text.split("\n")) {
+    const [tag, value] = line.split(":");
+    if (tag === "#EXT-X-DISCONTINUITY-SEQUENCE") discontinuities = Number(value);
+    else if (tag === "#EXT-X-DISCONTINUITY") discontinuities++;
+    else if (tag === "#EXT-X-MAP") init = line;
+    else if (tag === "#EXTINF") seconds = parseFloat(value);
+    else if (["#EXT-X-GAP", "#EXT-X-PROGRAM-DATE-TIME"].includes(tag)) tags.push(line);
+    else if (/^\d/.test(line)) {
+      entries.push({ number: parseInt(line), name: line, init, discontinuities, seconds, tags });
+      tags = [];
+    }
+  }
+  return entries;
 }
 
 /**
- * A player jumps to the live edge once its segment has left the playlist. So while that would happen, the
- * playlist that it has is extended instead of replaced.
- * @param {string} shown
- * @param {string} latest
- * @param {number} wanted The segment that the player last asked for.
+ * @param {string} text An edge's media playlist.
+ * @param {number} segment
  */
-export function keepingListed(shown, latest, wanted) {
-  const added = latest.split(`\n${newestListed(shown)}.m4s\n`)[1];
-  const wouldLeave = oldestListed(shown) <= wanted && oldestListed(latest) > wanted - SEGMENTS_IN_USE;
-  if (added === undefined || !wouldLeave) return latest;
-  const extended = shown + added;
-  const lengths = [...extended.matchAll(/^#EXTINF:([\d.]+)/gm)].map(([, seconds]) => Number(seconds));
-  return lengths.reduce((sum, seconds) => sum + seconds, 0) <= MAX_LISTED_S ? extended : latest;
+export const reaches = (text, segment) =>
+  (entriesOf(text).at(-1)?.number ?? -1) >= segment || text.includes(END);
+
+/**
+ * One track's playlist, merged by number from those of any edges. A segment keeps the name and the init with which
+ * it was first listed, since edges may differ in the rendition that they offer, and a player remembers the init.
+ */
+export class MediaPlaylist {
+  /** @type {Entry[]} Their numbers are consecutive. */
+  #entries = [];
+  #target = "";
+  ended = false;
+
+  get oldest() {
+    return this.#entries.at(0)?.number ?? Infinity;
+  }
+
+  get newest() {
+    return this.#entries.at(-1)?.number ?? -1;
+  }
+
+  /** @param {number} number */
+  nameOf(number) {
+    return this.#entries[number - this.oldest]?.name ?? `${number}.m4s`;
+  }
+
+  /**
+   * A player jumps to the live edge once its segment has left the playlist. So segments stay listed while they are
+   * needed, for as long as edges have them.
+   * @param {string} text An edge's media playlist.
+   * @param {number} needed The oldest segment that the player may yet ask for.
+   */
+  merge(text, needed) {
+    const latest = entriesOf(text);
+    const first = latest.at(0)?.number ?? -1;
+    if (first > this.newest + 1) this.#entries = [];
+    for (const entry of this.#entries) entry.init ||= latest.at(0)?.init ?? ""; // it was published late
+    this.#entries.push(...latest.filter(({ number }) => number > this.newest));
+    this.#target = text.match(/^#EXT-X-TARGETDURATION:.*/m)?.[0] ?? this.#target;
+    this.ended ||= text.includes(END);
+    let listedS = this.#entries.reduce((sum, { seconds }) => sum + seconds, 0);
+    while (this.oldest < Math.min(first, needed) || listedS > MAX_LISTED_S) {
+      listedS -= this.#entries.shift()?.seconds ?? listedS;
+    }
+  }
+
+  toString() {
+    const [first] = this.#entries;
+    const lines = [
+      ...["#EXTM3U", "#EXT-X-VERSION:6", this.#target, "#EXT-X-SERVER-CONTROL:CAN-BLOCK-RELOAD=YES"],
+      `#EXT-X-MEDIA-SEQUENCE:${first?.number ?? 0}`,
+      `#EXT-X-DISCONTINUITY-SEQUENCE:${first?.discontinuities ?? 0}`,
+    ];
+    this.#entries.forEach(({ name, init, discontinuities, seconds, tags }, at) => {
+      const before = this.#entries[at - 1];
+      if (before && before.discontinuities !== discontinuities) lines.push("#EXT-X-DISCONTINUITY");
+      if (init && init !== before?.init) lines.push(init);
+      lines.push(...tags, `#EXTINF:${seconds},`, name);
+    });
+    return `${[...lines, ...(this.ended ? [END] : [])].join("\n")}\n`;
+  }
+}
+
+/**
+ * The session's URLs, as an edge's master playlist has them.
+ * @param {string} text
+ */
+export const urlsIn = (text) => text.match(/^http\S+\/v1\/s\/[^/]+(?=\/live\.m3u8)/gm) ?? [];
+
+/**
+ * An edge's master playlist, cut down to the top rendition and its commentaries, with relative names. The edge
+ * puts a lower rendition in its place when it must.
+ * @param {string} text
+ */
+export function topRenditionOf(text) {
+  const lines = text.split("\n");
+  const variant = lines.findIndex((line) => line.startsWith("#EXT-X-STREAM-INF"));
+  return `${lines.slice(0, variant + 1).join("\n")}\nlive.m3u8\n`
+    .replace(/^#EXT-X-START:.*\n/m, "")
+    .replace(/http[^\s"]+\/v1\/s\/[^/]+\/([^\s"?]+)[^\s"]*/g, "$1");
 }

@@ -21,7 +21,7 @@ const FIRST_BACKOFF_MS = 200;
 const MAX_BACKOFF_MS = 3000;
 /** How long a URL that failed, and the others of its site, stay at the end of the order. */
 const AVOID_MS = 30000;
-const MAX_SAVED_URLS = 8;
+const MAX_URLS = 8;
 
 /** An answer that asking again, here or elsewhere, would not change. */
 export class Refusal extends Error {
@@ -103,6 +103,9 @@ export async function attempt(url, init, waitMs, silenceMs, onProgress) {
   }
 }
 
+/** @type {(a: string, b: string) => boolean} A browser drops a default port, and lowers a host's case. */
+const sameUrl = (a, b) => new URL(a).href === new URL(b).href;
+
 export class Routes {
   #urls;
   #path;
@@ -125,7 +128,7 @@ export class Routes {
 
   /** The arguments that would make the same again. */
   toJSON() {
-    const urls = [this.current, ...this.fallbacks(this.current)].slice(0, MAX_SAVED_URLS);
+    const urls = this.inOrder().slice(0, MAX_URLS);
     return { urls, sites: urls.map((url) => this.#sites.get(url) ?? url) };
   }
 
@@ -133,8 +136,24 @@ export class Routes {
     return this.#urls.length;
   }
 
+  /** The current URL, and then its fallbacks. */
+  inOrder() {
+    return [this.current, ...this.fallbacks(this.current)];
+  }
+
   /**
-   * The join's other URLs, in the order to try. Those that may share a fault with this one, or with one that
+   * Puts URLs that are in service first, if any of them is new.
+   * @param {string[]} urls
+   */
+  learn(urls) {
+    const known = (/** @type {string} */ url) => this.#urls.find((each) => sameUrl(each, url));
+    if (urls.every(known)) return;
+    const merged = new Set([...urls.map((url) => known(url) ?? url), this.current, ...this.#urls]);
+    this.#urls = [...merged].slice(0, MAX_URLS);
+  }
+
+  /**
+   * The other URLs, in the order to try. Those that may share a fault with this one, or with one that
    * failed lately, come last.
    * @param {string} url
    */
@@ -166,7 +185,9 @@ export class Routes {
   servedBy(url, answer) {
     const pathAt = answer.url.indexOf(this.#path);
     const final = answer.url.slice(0, pathAt) + this.#path;
-    this.current = pathAt >= 0 && final !== new URL(url).href ? final : url;
+    const served = pathAt >= 0 ? final : url;
+    this.current = this.#urls.find((each) => sameUrl(each, served)) ?? served;
+    this.learn([this.current]);
     this.#failedAt.delete(this.current);
     const site = answer.headers.get("Touchline-Site");
     if (site) this.#sites.set(this.current, site);
@@ -184,7 +205,7 @@ export class Routes {
     let untried = [];
     for (let failures = 0; ; failures++) {
       await backOff(failures, this.count, signal);
-      if (untried.length === 0) untried = [this.current, ...this.fallbacks(this.current)];
+      if (untried.length === 0) untried = this.inOrder();
       // If every node seems silent, it is more likely that the viewer's own link is slow.
       const silenceMs = Math.min(SILENCE_MS * 2 ** Math.floor(failures / this.count), MAX_SILENCE_MS);
       const { path, waitMs = 0, init } = question(failures);

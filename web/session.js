@@ -3,7 +3,7 @@
 // because a held playlist request cannot tell a frozen site from a late encoder.
 
 import { HedgedReader } from "./hedging.js";
-import { keepingListed, newestListed, oldestListed, reaches, withoutParts } from "./playlist.js";
+import { MediaPlaylist, reaches, topRenditionOf, urlsIn } from "./playlist.js";
 import { Refusal, Routes, attempt, jsonOf, problemOf, sleep, textOf } from "./routes.js";
 import { Timeouts } from "./timeouts.js";
 
@@ -23,10 +23,17 @@ const JOIN_SILENCE_MS = 10000;
 const NAMED_EDGE_SILENCE_MS = 1000;
 const RECEIPTS_A_REQUEST = 8;
 const RECEIPTS_A_POST = 256;
-/** A playlist lists a minute of 2 s segments, and each must overlap the last. */
+/** A slow machine may hold the next segment back. Those after it are still listed. */
 const MAX_PLAYLIST_AGE_MS = 20000;
 /** Longer than a receipt takes to ride on one segment request and be confirmed in its answer. */
 const POST_RECEIPTS_AFTER_MS = 5000;
+/** Time to try every URL with the last receipts, if the page stays open. */
+const LEAVE_MS = 15000;
+/** A player that has stalled is at the end of the segment before the one that it is waiting for. */
+const SEGMENTS_IN_USE = 2;
+
+/** @param {number} track */
+const pathOf = (track) => (track === 0 ? "" : `/tracks/${track}`);
 
 /** @param {Answer} answer */
 function insist(answer) {
@@ -74,21 +81,26 @@ export class Session {
   onConnection = () => {};
   /** @type {(load: string | null) => void} Told when the serving machine becomes "slow" or "full", or on time (null). */
   onLoad = () => {};
+  /** Dispatches "playlist" when that of track 0 has been read, and "preferences" when a change is confirmed. */
+  events = new EventTarget();
+  /** @type {number | undefined} The segment on the screen, which a player sets. Later ones stay listed. */
+  playing;
 
   #routes;
   #timeouts = new Timeouts();
   #reader;
   #left = new AbortController();
   #newest;
-  #playlist = "";
+  /** @type {Map<number, MediaPlaylist>} By track. */
+  #playlists = new Map();
   /** The segment that the player last asked for. */
-  #wanted = -1;
+  #wanted = Infinity;
   /** When the last Touchline-Pause ends. */
   #askAt = 0;
   #servedBy = "";
   /** @type {string | null} */
   #load = null;
-  /** @type {Map<number, Uint8Array<ArrayBuffer>>} What the waits brought, until the player gets that far. */
+  /** @type {Map<number, Answer>} What the waits brought, until the player gets that far. */
   #held = new Map();
   /** @type {Map<number, string>} Unconfirmed receipts, by segment. */
   #receipts;
@@ -135,46 +147,77 @@ export class Session {
   }
 
   /**
+   * The master playlist, once the match has a segment, since that shows which tracks there are.
+   * @param {AbortSignal} signal
+   */
+  async master(signal) {
+    await this.#awaitNext(signal);
+    return topRenditionOf(await this.#readMaster(signal));
+  }
+
+  /**
    * The playlist, once it lists a segment that the last one did not, or has ended, or a slow machine has
    * long held that segment back.
    * @param {AbortSignal} signal
    */
   async nextPlaylist(signal) {
-    const number = this.#newest + 1;
-    const segment = await this.#awaitSegment(number, signal, MAX_PLAYLIST_AGE_MS);
-    const least = segment.status === 200 ? number : this.#newest;
-    if (segment.status === 200) this.#held.set(number, segment.body);
-    else if (segment.status !== 410) insist(segment);
-    const answer = await this.#read(
-      `/live.m3u8?movable=1&_HLS_msn=${Math.max(least, 0)}`,
-      signal,
-      (got) => got.status !== 200 || reaches(textOf(got), least),
-    );
-    const playlist = textOf(insist(answer));
-    this.#newest = newestListed(playlist);
+    const least = (await this.#awaitNext(signal)) ? this.#newest + 1 : this.#newest;
+    const playlist = this.#playlistOf(0);
+    const usable = (/** @type {Answer} */ got) => got.status !== 200 || reaches(textOf(got), least);
+    const answer = await this.#readPlaylist(0, least, signal, usable);
+    this.#newest = playlist.newest;
     if (answer.url.startsWith(this.#routes.current)) this.#noteServer(answer.headers);
-    this.#playlist = keepingListed(this.#playlist, withoutParts(playlist), this.#wanted);
-    this.#dropHeldBefore(oldestListed(this.#playlist));
-    return this.#playlist;
+    this.#dropHeldBefore(playlist.oldest);
+    this.events.dispatchEvent(new Event("playlist"));
+    return String(playlist);
+  }
+
+  /**
+   * A commentary's playlist, once it can list more than it last did. It follows that of track 0.
+   * @param {number} track
+   * @param {AbortSignal} signal
+   */
+  async nextPlaylistOf(track, signal) {
+    const [video, playlist] = [this.#playlistOf(0), this.#playlistOf(track)];
+    while (playlist.newest >= video.newest && !video.ended) {
+      await new Promise((resolve) => this.events.addEventListener("playlist", resolve, { once: true }));
+      signal.throwIfAborted();
+    }
+    await this.#readPlaylist(track, video.newest, signal);
+    return String(playlist);
   }
 
   /**
    * @param {number} number
    * @param {AbortSignal} signal
+   * @param {number} track
    */
-  async segment(number, signal) {
-    this.#wanted = number;
-    this.#dropHeldBefore(number);
-    // A copy, since a player may hand the buffer over to a worker.
-    return this.#held.get(number)?.slice() ?? insist(await this.#awaitSegment(number, signal)).body;
+  async segment(number, signal, track = 0) {
+    const name = this.#playlistOf(track).nameOf(number);
+    if (track === 0) {
+      this.#wanted = number;
+      this.#dropHeldBefore(number);
+      const held = this.#held.get(number);
+      const listed = new URLSearchParams(name.split("?")[1]).get("rendition") ?? "0";
+      // A copy, since a player may hand the buffer over to a worker.
+      if (held && (held.headers.get("Touchline-Track") ?? "0") === listed) return held.body.slice();
+    }
+    const atLiveEdge = track === 0 && number > this.#newest;
+    return insist(await this.#awaitSegment(`${pathOf(track)}/${name}`, atLiveEdge, signal)).body;
   }
 
   /**
    * @param {string} name As the playlist gives it.
    * @param {AbortSignal} signal
+   * @param {number} track
    */
-  async init(name, signal) {
-    return insist(await this.#read(`/${name}`, signal)).body;
+  async init(name, signal, track = 0) {
+    return insist(await this.#read(`${pathOf(track)}/${name}`, signal)).body;
+  }
+
+  /** Has every segment that was fetched ahead of the player fetched again. */
+  dropHeld() {
+    this.#held.clear();
   }
 
   /**
@@ -186,6 +229,7 @@ export class Session {
     const change = this.#changes.then(async () => {
       const numbered = () => ({ ...choices, sender: this.#sender, attempt: ++this.#attempt });
       this.preferences = jsonOf(insist(await this.#write("PUT", "/preferences", numbered)));
+      this.events.dispatchEvent(new Event("preferences"));
       return this.preferences;
     });
     this.#changes = change.catch(() => {});
@@ -202,13 +246,15 @@ export class Session {
     this.#postReceiptsLater();
   }
 
-  /** Posts every unconfirmed receipt now, once. It works while the page is closing. */
+  /** Posts every unconfirmed receipt now, to two URLs in case one is down. It works while the page is closing. */
   flush() {
     if (this.#receipts.size === 0) return;
     const body = JSON.stringify({ receipts: this.#oldestReceipts(RECEIPTS_A_POST) });
-    fetch(`${this.#routes.current}/acks`, { method: "POST", body, keepalive: true })
-      .then(async (response) => this.#confirm((await response.json()).acked ?? []))
-      .catch(() => {});
+    for (const url of this.#routes.inOrder().slice(0, 2)) {
+      fetch(`${url}/acks`, { method: "POST", body, keepalive: true })
+        .then(async (response) => this.#confirm((await response.json()).acked ?? []))
+        .catch(() => {});
+    }
   }
 
   /** Sends the last receipts and frees the viewer's place. It works while the page is closing. */
@@ -217,6 +263,63 @@ export class Session {
     clearTimeout(this.#postTimer);
     this.flush();
     fetch(this.#routes.current, { method: "DELETE", keepalive: true }).catch(() => {});
+    if (this.#receipts.size === 0) return;
+    const limit = AbortSignal.timeout(LEAVE_MS);
+    sleep(POLL_MS)
+      .then(() => this.#postReceipts(limit))
+      .catch(() => {});
+  }
+
+  /** @param {number} track */
+  #playlistOf(track) {
+    const playlist = this.#playlists.get(track) ?? new MediaPlaylist();
+    this.#playlists.set(track, playlist);
+    return playlist;
+  }
+
+  /**
+   * Whether the segment after the newest listed has come. The edge chooses its rendition, as it will in the playlist.
+   * @param {AbortSignal} signal
+   */
+  async #awaitNext(signal) {
+    const number = this.#newest + 1;
+    if (this.#held.has(number)) return true;
+    const segment = await this.#awaitSegment(
+      `/${number}.m4s?rendition=any`,
+      true,
+      signal,
+      MAX_PLAYLIST_AGE_MS,
+    );
+    if (segment.status === 200) this.#held.set(number, segment);
+    else if (segment.status !== 410) insist(segment);
+    return segment.status === 200;
+  }
+
+  /**
+   * @param {number} track
+   * @param {number} least The segment that it must reach.
+   * @param {AbortSignal} signal
+   * @param {(answer: Answer) => boolean} [usable]
+   */
+  async #readPlaylist(track, least, signal, usable) {
+    const playlist = this.#playlistOf(track);
+    // A commentary that the viewer turns to must reach back as far as the picture does.
+    const oldest = this.#playlistOf(0).oldest;
+    const since = oldest === Infinity ? "" : `&since=${Math.max(playlist.newest + 1, oldest)}`;
+    const path = `${pathOf(track)}/live.m3u8?movable=1&_HLS_msn=${Math.max(least, 0)}${since}`;
+    const answer = insist(await this.#read(path, signal, usable));
+    playlist.merge(textOf(answer), Math.min(this.playing ?? Infinity, this.#wanted) - SEGMENTS_IN_USE);
+    return answer;
+  }
+
+  /**
+   * It also has the session's URLs as they are now.
+   * @param {AbortSignal} signal
+   */
+  async #readMaster(signal) {
+    const text = textOf(insist(await this.#read("/master.m3u8?movable=1", signal)));
+    this.#routes.learn(urlsIn(text));
+    return text;
   }
 
   /** @param {AbortSignal} signal */
@@ -235,12 +338,12 @@ export class Session {
   }
 
   /**
-   * @param {number} number
+   * @param {string} path
+   * @param {boolean} atLiveEdge It is not listed yet.
    * @param {AbortSignal} signal
    * @param {number} limitMs After this long, a slow machine's 204 is the result.
    */
-  async #awaitSegment(number, signal, limitMs = Infinity) {
-    const atLiveEdge = number > this.#newest;
+  async #awaitSegment(path, atLiveEdge, signal, limitMs = Infinity) {
     const pauseMs = atLiveEdge ? this.#askAt - performance.now() : 0;
     if (pauseMs > 0) await sleep(pauseMs, this.#until(signal));
     const firstSentAt = performance.now();
@@ -251,7 +354,7 @@ export class Session {
       plan: (now) => (atLiveEdge ? this.#timeouts.planLive(now, polled) : this.#timeouts.planNow(now)),
       path: (waitMs) => {
         const receipts = this.#oldestReceipts(RECEIPTS_A_REQUEST).join(",");
-        return `/${number}.m4s?wait=${waitMs}${receipts && `&ack=${receipts}`}`;
+        return `${path}${path.includes("?") ? "&" : "?"}wait=${waitMs}${receipts && `&ack=${receipts}`}`;
       },
     };
     for (; ; polled = true) {
@@ -289,15 +392,16 @@ export class Session {
    * @param {string} method
    * @param {string} path
    * @param {() => object} value Called afresh for each attempt.
+   * @param {AbortSignal} signal
    */
-  #write(method, path, value) {
+  #write(method, path, value, signal = this.#left.signal) {
     const headers = { "Content-Type": "application/json" };
     const question = () => ({
       path,
       init: { method, headers, body: JSON.stringify(value()) },
       waitMs: WRITE_WAIT_MS,
     });
-    return this.#routes.ask(question, this.#left.signal);
+    return this.#routes.ask(question, signal);
   }
 
   /** Times the oldest receipt, and posts them all if it is still unconfirmed then. */
@@ -307,19 +411,19 @@ export class Session {
     // The session has been ended, so these receipts can never count.
     const refused = (/** @type {unknown} */ error) => error instanceof Refusal && this.#receipts.clear();
     this.#postTimer = setTimeout(async () => {
-      if (this.#receipts.has(oldest)) await this.#postReceipts().catch(refused);
+      if (this.#receipts.has(oldest)) await this.#postReceipts(this.#left.signal).catch(refused);
       this.#postTimer = undefined;
       this.#postReceiptsLater();
     }, POST_RECEIPTS_AFTER_MS);
   }
 
-  async #postReceipts() {
+  /** @param {AbortSignal} signal */
+  async #postReceipts(signal) {
+    const oldest = () => ({ receipts: this.#oldestReceipts(RECEIPTS_A_POST) });
     while (this.#receipts.size > 0) {
-      const answer = await this.#write("POST", "/acks", () => ({
-        receipts: this.#oldestReceipts(RECEIPTS_A_POST),
-      }));
+      const answer = await this.#write("POST", "/acks", oldest, signal);
       this.#confirm(jsonOf(insist(answer)).acked);
-      if (this.#receipts.size > 0) await sleep(POLL_MS, this.#left.signal);
+      if (this.#receipts.size > 0) await sleep(POLL_MS, signal);
     }
   }
 
@@ -334,6 +438,8 @@ export class Session {
   #noteServer(headers) {
     const url = new URL(this.#routes.current).origin;
     if (url === this.#servedBy) return;
+    // The URLs that it had may be out of service by now.
+    if (this.#servedBy) this.#readMaster(this.#left.signal).catch(() => {});
     this.#servedBy = url;
     this.onServer({ url, site: headers.get("Touchline-Site"), node: headers.get("Touchline-Node") });
   }

@@ -33,17 +33,6 @@ const REFUSALS = {
 export const explain = (error) => (error instanceof Refusal && REFUSALS[error.status]) || error.message;
 
 /**
- * The token's `sponsors` claim, if it has one. The service enforces it; this only keeps the picker honest.
- * @param {string} token
- * @returns {string[] | undefined}
- */
-function allowedSponsors(token) {
-  const payload = atob(token.split(".")[1]?.replaceAll("-", "+").replaceAll("_", "/") ?? btoa("{}"));
-  return JSON.parse(new TextDecoder().decode(Uint8Array.from(payload, (byte) => byte.charCodeAt(0))))
-    .sponsors;
-}
-
-/**
  * One try. It throws a Refusal for any answer but 200.
  * @param {Link} link
  * @param {string} [edge] If it is not the one that served the page.
@@ -62,13 +51,11 @@ export async function readMatch({ match, token }, edge = "") {
     return answer;
   };
   const [catalogue, details] = await Promise.all([read(""), read("/sponsors")]);
-  const allowed = allowedSponsors(token);
-  /** @type {Match} */
-  const found = jsonOf(catalogue);
+  const { sponsors, allowed = Object.keys(sponsors) } = jsonOf(details);
   return {
-    ...found,
-    sponsors: found.sponsors.filter((sponsor) => allowed?.includes(sponsor) ?? true),
-    sponsorDetails: jsonOf(details).sponsors,
+    ...jsonOf(catalogue),
+    sponsors: allowed,
+    sponsorDetails: sponsors,
     ended: catalogue.headers.get("Touchline-State") === "ended",
   };
 }
@@ -76,11 +63,14 @@ export async function readMatch({ match, token }, edge = "") {
 /**
  * Keeps trying through a lost connection, and for a match that has not been created yet.
  * @param {Link} link
+ * @param {boolean} toJoin It then waits for a sponsor too, since a join needs one.
  */
-export async function waitForMatch(link) {
+export async function waitForMatch(link, toJoin) {
   for (; ; await sleep(RETRY_MS * (0.5 + Math.random()))) {
     try {
-      return await readMatch(link);
+      const match = await readMatch(link);
+      if (!toJoin || match.ended || match.sponsors.length > 0) return match;
+      notify("This match has no sponsor that your membership allows. It will start here once it has one.");
     } catch (error) {
       const status = error instanceof Refusal ? error.status : 0;
       if (status === 404) notify(`There is no match called “${link.match}”. Check the link.`);

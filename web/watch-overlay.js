@@ -151,9 +151,10 @@ export class OverlayView {
       banners.map((event) => element("div", "banner", drawEvent(event, overlay, "div"))),
     );
     update("layer-slot", drawLayer(overlay, format));
-    const listed = events.filter(
-      ({ seq }) => overlay.period !== "shootout" || seq > (overlay.period_seq ?? 0),
+    const ofShootout = events.filter(
+      ({ seq }) => overlay.period === "shootout" && seq > (overlay.period_seq ?? 0),
     );
+    const listed = ofShootout.length > 0 ? ofShootout : events;
     update("events", listed.map((event) => drawEvent(event, overlay, "li")).reverse());
   }
 

@@ -13,14 +13,19 @@ import { OverlayView } from "./watch-overlay.js";
  * @typedef {import('./watch-match.js').Match} Match
  *
  * @typedef {object} Saved What a reload carries over.
- * @property {ConstructorParameters<typeof Session>[0]} session
  * @property {import('./session.js').Choices} choices The last picked, confirmed or not.
- * @property {Match} match
- * @property {number[]} confirmed Segment numbers.
+ * @property {boolean} [unsaved] They have not been confirmed.
+ * @property {ConstructorParameters<typeof Session>[0]} [session] None, if the page is to join afresh.
+ * @property {Match} [match]
+ * @property {number[]} [confirmed] Segment numbers.
+ * @property {import('./metadata.js').Overlay} [result] The last overlay, if the match was watched to its end.
  * @property {string} [closed] Why the service has refused the session, if it has.
  */
 
 const { Hls } = /** @type {{Hls: typeof import('hls.js').default}} */ (/** @type {unknown} */ (window));
+
+const SAVED = "Saved. It shows once the buffered video has played.";
+const NO_SPONSOR = "Your choices will show again once the match has a sponsor that your membership allows.";
 
 /** Another link is another viewing. */
 const STORAGE_KEY = `touchline${location.hash}`;
@@ -38,8 +43,12 @@ function withStorage(use) {
   }
 }
 
-function joinAfresh() {
-  withStorage((storage) => storage.removeItem(STORAGE_KEY));
+/** @param {Saved} saved */
+const save = (saved) => withStorage((storage) => storage.setItem(STORAGE_KEY, JSON.stringify(saved)));
+
+/** @param {import('./session.js').Choices} choices */
+function joinAfresh(choices) {
+  save({ choices });
   location.reload();
 }
 
@@ -64,7 +73,11 @@ class Viewing {
   #choices;
   /** @type {import('./metadata.js').Metadata | null} The latest segment to have played with a sponsor. */
   #sponsored = null;
-  #hasPlayed = false;
+  /** A change has been sent and not answered, so the service may have either. */
+  #unsaved = false;
+  /** @type {import('./metadata.js').Overlay | undefined} The latest to have played. */
+  #overlay;
+  #finished = false;
   /** @type {string | undefined} */
   #closed;
   #discarded = false;
@@ -80,7 +93,7 @@ class Viewing {
     this.#match = match;
     this.#session = session;
     this.#confirmed = new Set(saved?.confirmed);
-    this.#choices = saved?.choices ?? chosen();
+    this.#choices = saved?.session ? saved.choices : chosen();
     this.#showDelivery();
 
     const video = /** @type {HTMLVideoElement} */ (byId("video"));
@@ -91,7 +104,7 @@ class Viewing {
       onSegment: (metadata) => this.#showSegment(metadata),
       onError: (error) => {
         controls.stop();
-        this.#fail(error, saved !== null);
+        this.#fail(error, Boolean(saved?.session));
       },
     });
     const controls = new Controls(video, player.hls);
@@ -105,7 +118,11 @@ class Viewing {
       this.#sendChoices();
     });
     byId("sponsor").addEventListener("focus", () => this.#refreshMatch());
-    if (!sameChoices(this.#choices, session.preferences)) this.#sendChoices();
+    video.addEventListener("ended", () => {
+      this.#finished = true;
+      this.#disableChoices();
+    });
+    if (saved?.unsaved) this.#sendChoices();
 
     // A phone may discard a hidden page without another event.
     document.addEventListener("visibilitychange", () => {
@@ -120,14 +137,21 @@ class Viewing {
   }
 
   #save() {
-    const saved = {
-      session: this.#session,
+    if (this.#discarded) return;
+    save({
+      session: this.#session.toJSON(),
       choices: this.#choices,
+      unsaved: this.#unsaved,
       match: this.#match,
       confirmed: [...this.#confirmed],
+      result: this.#finished ? this.#overlay : undefined,
       closed: this.#closed,
-    };
-    if (!this.#discarded) withStorage((storage) => storage.setItem(STORAGE_KEY, JSON.stringify(saved)));
+    });
+  }
+
+  #disableChoices() {
+    byId("choices").setAttribute("disabled", "");
+    byId("change").textContent = "";
   }
 
   #showDelivery() {
@@ -147,15 +171,31 @@ class Viewing {
   /** @param {import('./metadata.js').Metadata} metadata */
   #showSegment(metadata) {
     const { overlay, viewer } = metadata;
-    this.#hasPlayed = true;
+    const wasPlain = this.#overlay?.plain;
+    this.#overlay = overlay;
     this.#view.show(overlay);
     byId("segment").textContent = `${overlay.segment}${overlay.plain ? " (plain)" : ""}`;
-    if (viewer.preferences && sameChoices(viewer.preferences, this.#choices)) byId("change").textContent = "";
-    if (!overlay.sponsor) return;
-    const changed = this.#sponsored && this.#sponsored.overlay.sponsor !== overlay.sponsor;
-    this.#sponsored = metadata;
+    if (viewer.preferences) this.#follow(viewer.preferences);
+    const changed = overlay.plain
+      ? !wasPlain
+      : wasPlain || this.#sponsored?.overlay.sponsor !== overlay.sponsor;
+    const first = wasPlain === undefined;
+    this.#sponsored = overlay.sponsor ? metadata : null;
     this.#showChoices();
-    if (changed) this.#refreshMatch();
+    if ((changed && !first) || document.activeElement === byId("sponsor")) this.#refreshMatch();
+  }
+
+  /** @param {import('./session.js').Preferences} shown Another tab or device may have chosen them. */
+  #follow(shown) {
+    if (this.#unsaved) return;
+    if (shown.version > this.#session.preferences.version) this.#adopt((this.#session.preferences = shown));
+    if (sameChoices(shown, this.#choices) && byId("change").textContent === SAVED)
+      byId("change").textContent = "";
+  }
+
+  /** @param {import('./session.js').Preferences} preferences */
+  #adopt({ language, stats, sponsor }) {
+    this.#choices = { language, stats, sponsor };
   }
 
   /** Once the viewer's choice of sponsor has reached the picture, the picker shows whichever is in it. */
@@ -164,6 +204,9 @@ class Viewing {
     const reached = playing?.viewer.preferences?.sponsor === this.#choices.sponsor;
     const match = playing && reached ? withSponsorsOf(this.#match, playing) : this.#match;
     fillPickers(match, { ...this.#choices, ...(reached && { sponsor: playing?.overlay.sponsor }) });
+    const none = match.sponsors.length === 0;
+    if (none || byId("change").textContent === NO_SPONSOR)
+      byId("change").textContent = none ? NO_SPONSOR : "";
   }
 
   /** Sponsors come and go during a match. */
@@ -174,22 +217,24 @@ class Viewing {
 
   async #sendChoices() {
     const sent = this.#choices;
+    this.#unsaved = true;
     byId("change").textContent = "Saving…";
-    try {
-      await this.#session.setPreferences(sent);
-      byId("change").textContent = "Saved. It shows once the buffered video has played.";
-    } catch (error) {
-      byId("change").textContent = `Not saved. ${explain(/** @type {Error} */ (error))}`;
-      const { language, stats, sponsor } = this.#session.preferences;
-      if (this.#choices === sent) this.#choices = { language, stats, sponsor };
-      this.#showChoices();
-      await this.#refreshMatch();
-    }
+    const refusal = await this.#session.setPreferences(sent).then(
+      () => null,
+      (/** @type {Error} */ error) => error,
+    );
+    if (this.#choices !== sent) return; // a later pick is still on its way
+    if (refusal && !(refusal instanceof Refusal)) return; // the page is closing
+    this.#unsaved = false;
+    byId("change").textContent = refusal ? `Not saved. ${refusal.message}` : SAVED;
+    this.#adopt(this.#session.preferences);
+    this.#showChoices();
+    if (refusal) await this.#refreshMatch();
   }
 
   #joinAfresh() {
     this.#discarded = true;
-    joinAfresh();
+    joinAfresh(this.#choices);
   }
 
   /**
@@ -199,8 +244,9 @@ class Viewing {
   async #fail(error, resumed) {
     const refused = error instanceof Refusal;
     // What was saved has only gone stale. A 403 is the service's decision.
-    if (refused && resumed && !this.#hasPlayed && error.status !== 403) return this.#joinAfresh();
+    if (refused && resumed && !this.#overlay && error.status !== 403) return this.#joinAfresh();
     this.#closed = refused ? error.message : undefined;
+    this.#disableChoices();
     this.#save();
     await this.#refreshMatch();
     if (this.#match.ended) notify(ENDED);
@@ -219,21 +265,25 @@ async function watch() {
   /** @type {Saved | null} */
   const saved = withStorage((storage) => JSON.parse(storage.getItem(STORAGE_KEY) ?? "null"));
   // A session outlives the token that began it.
-  const match = await waitForMatch(link).catch((error) => saved?.match ?? Promise.reject(error));
+  const match = await waitForMatch(link, !saved?.session).catch(
+    (error) => saved?.match ?? Promise.reject(error),
+  );
   const { home, away } = match.teams ?? {};
   if (home?.name && away?.name) byId("match").textContent = `${home.name} – ${away.name}`;
   if (match.ended) {
-    if (saved) new Session(saved.session).leave(); // sends any receipts that were left
+    if (saved?.session) new Session(saved.session).leave(); // sends any receipts that were left
+    if (saved?.result) new OverlayView().show({ ...saved.result, compositor: undefined, sponsor: undefined });
+    byId("impressions").textContent = String(saved?.confirmed?.length ?? "–");
     throw new Error(ENDED);
   }
-  if (saved?.closed) return offerToJoin(saved.closed, joinAfresh);
+  if (saved?.closed) return offerToJoin(saved.closed, () => joinAfresh(saved.choices));
 
   fillPickers(match, saved?.choices ?? parameters);
   const onWait = (/** @type {number} */ seconds, /** @type {boolean} */ full) =>
     notify(
       `${full ? "The network is full" : "Cannot join just now"}. Trying again in ${Math.ceil(seconds)} s.`,
     );
-  const session = saved
+  const session = saved?.session
     ? new Session(saved.session)
     : await join({ edge: location.origin, ...link, choices: chosen(), onWait });
   return new Viewing(link, match, session, saved);

@@ -120,19 +120,21 @@ void routes::logo(const http::request& request, const path_parts& path, const ht
 }
 
 void routes::catalogue(const http::request& request, const path_parts& path, http::response_handle reply) {
-  const auto serve = [this, name = std::string(path[2]), sponsors = path.size() == 4, reply] {
-    node_.with_match(name, reply, [reply, sponsors](const model::match_info& match) {
+  const auto serve = [this, name = std::string(path[2]), sponsors = path.size() == 4,
+                      reply](const auth::allow_list& allowed) {
+    node_.with_match(name, reply, [reply, sponsors, allowed](const model::match_info& match) {
+      const auto allows = [&](std::string_view sponsor) { return auth::allows(allowed, sponsor); };
       reply.json(
-          200, sponsors ? overlay::sponsors_json(match) : overlay::catalogue_json(match.choices()),
+          200, sponsors ? overlay::sponsors_json(match, allows) : overlay::catalogue_json(match.choices()),
           fmt::format("{}Touchline-State: {}\r\n", http::no_store, match.ended_ms() == 0 ? "open" : "ended"));
     });
   };
   if (secrets_.operator_token.accepts(request.bearer()) || secrets_.monitor_token.accepts(request.bearer()) ||
       secrets_.publisher_token.accepts(request.bearer())) {
-    serve();
+    serve(std::nullopt);
   } else {
     members_.authorise(request.bearer(), path[2], reply,
-                       [serve](const auth::member& /*member*/) { serve(); });
+                       [serve](const auth::member& member) { serve(member.sponsors); });
   }
 }
 

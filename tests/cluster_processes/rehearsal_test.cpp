@@ -274,5 +274,23 @@ TEST(Watch, PrintsEachOverlaySavesTheVideoAndIsCounted) {
   EXPECT_EQ(util::read_file(video), "first second");
 }
 
+TEST(Watch, SavesEachInitBeforeItsSegmentsThoughItJoinedBeforeTheFirst) {
+  const running_cluster cluster(1, 1);
+  cluster.create_match("final");
+  ASSERT_TRUE(cluster.join("s0-m0", "final").contains("session"));
+  const std::filesystem::path video = cluster.dir() / "video";
+  program_run run({"watch", "--cluster", cluster.dir(), "--segments", "2", "--output", video});
+  ASSERT_TRUE(eventually([&] { return run.output().find("session") != std::string::npos; })) << run.output();
+  for (const segment_number number : {0, 1}) {
+    const std::string init = fmt::format("init {} ", number);
+    ASSERT_LT(
+        cluster.ask_origins("PUT", "/v1/matches/final/init", cluster.file().publisher_token, init).status,
+        300);
+    cluster.publish_segment("final", number, "video ");
+  }
+  EXPECT_EQ(run.status(), 0);
+  EXPECT_EQ(util::read_file(video), "init 0 video init 1 video ");
+}
+
 }  // namespace
 }  // namespace touchline::testing

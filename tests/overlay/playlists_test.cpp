@@ -97,6 +97,8 @@ TEST(playlists, long_segments_leave_the_list_well_before_they_expire) {
     add_segment(match).set_duration_ms(15'000);
   }
   EXPECT_THAT(live_playlist(match), HasSubstr("MEDIA-SEQUENCE:19\n"));
+  EXPECT_THAT(live_playlist(match, 0, {}, max_listed_segments, match.next() - 4),
+              HasSubstr("MEDIA-SEQUENCE:4\n"));
 }
 
 TEST(playlists, the_end_waits_for_the_last_segment) {

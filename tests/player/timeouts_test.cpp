@@ -130,5 +130,15 @@ TEST(Routes, LearnTheSiteOfAMachineThatARedirectNamed) {
   EXPECT_THAT(urls.fallbacks(0), ElementsAre("b1", "a1"));
 }
 
+TEST(Routes, KeepAMachineThatARedirectNamedOnceItHasServed) {
+  routes urls;
+  urls.add("a1", "a");
+  urls.move_to("a2");
+  urls.served("a");
+  urls.fail_over(0);
+  urls.fail_over(1);
+  EXPECT_EQ(urls.current(), "a2");
+}
+
 }  // namespace
 }  // namespace touchline::player

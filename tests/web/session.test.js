@@ -20,7 +20,9 @@ async function sessionOn(t, ...handlers) {
   for (const [node, handler] of handlers.entries()) {
     const server = createServer((request, response) => {
       if (request.url.includes("/standby")) return response.writeHead(204).end();
-      requests.push(`${node} ${request.url.replace(PATH, "").replace(/\?wait=\d+|&from=[^&]+/g, "")}`);
+      requests.push(
+        `${node} ${request.url.replace(PATH, "").replace(/\?(rendition=any&)?wait=\d+|&from=[^&]+/g, "")}`,
+      );
       handler(response, request, urls);
     }).listen(0, "127.0.0.1");
     await once(server, "listening");
@@ -256,4 +258,51 @@ test("when the standby is silent too, it hedges at the next fallback", async (t)
   const { session, asked } = secureSession(t, (request) => request.startsWith("c ") && new Response("video"));
   assert.equal(text(await session.segment(5, signal)), "video");
   assert.deepEqual(asked, ["b /standby?", "a /5.m4s?", "c /5.m4s?hedge=1"]);
+});
+
+const listing = (...lines) => status(200, {}, `${lines.join("\n")}\n`);
+
+test("a lower rendition is fetched by its listed name, and keeps the init that it was listed with", async (t) => {
+  const video = (track) => status(200, { "Touchline-Track": track }, `track ${track}`);
+  const { session, requests } = await sessionOn(
+    t,
+    inTurn(
+      video(0),
+      listing('#EXT-X-MAP:URI="top"', "6.m4s", '#EXT-X-MAP:URI="low"', "7.m4s?rendition=1"),
+      video(1),
+      video(0),
+      listing('#EXT-X-MAP:URI="top"', "6.m4s", "7.m4s", "8.m4s"),
+    ),
+  );
+  await session.nextPlaylist(signal);
+  assert.equal(text(await session.segment(7, signal)), "track 1");
+  assert.match(requests.at(-1), /^0 \/7\.m4s\?rendition=1/);
+  assert.deepEqual((await session.nextPlaylist(signal)).match(/top|low|^\d.*/gm), [
+    ...["top", "6.m4s", "low", "7.m4s?rendition=1", "top", "8.m4s"],
+  ]);
+  assert.equal(text(await session.segment(8, signal)), "track 0");
+});
+
+test("after an outage it asks for all that it has missed", async (t) => {
+  const { session, requests } = await sessionOn(t, inTurn(well, well, well, listing("8.m4s", "9.m4s")));
+  await session.nextPlaylist(signal);
+  await session.nextPlaylist(signal);
+  assert.equal(requests.at(-1), "0 /live.m3u8?movable=1&_HLS_msn=8&since=8");
+});
+
+test("it goes back to an edge that has served it, though the join did not name that", async (t) => {
+  const { urls: later } = await sessionOn(t, inTurn(well, status(503), well));
+  const moves = (response) => response.writeHead(307, { Location: `${later[0]}/5.m4s` }).end();
+  const { session } = await sessionOn(t, inTurn(moves, status(503)), status(503));
+  await session.segment(5, signal);
+  assert.equal(text(await session.segment(6, AbortSignal.timeout(5000))), "video");
+});
+
+test("the last receipts reach the one URL that is left", async (t) => {
+  const dead = (response) => response.destroy();
+  const { session } = await sessionOn(t, dead, dead, status(200, {}, '{"acked":[3]}'));
+  session.acknowledge(3, "R3");
+  const confirmed = new Promise((resolve) => (session.onConfirmed = resolve));
+  session.leave();
+  assert.equal(await confirmed, 3);
 });

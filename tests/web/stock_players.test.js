@@ -2,11 +2,12 @@
 /* global Hls */
 
 import assert from "node:assert/strict";
-import { mkdirSync } from "node:fs";
+import { once } from "node:events";
+import { mkdirSync, readFileSync } from "node:fs";
 import { join } from "node:path";
 import { test } from "node:test";
 import { readMetadata } from "../../web/metadata.js";
-import { assertConsecutive, openBarePage, run, startCluster } from "./support.js";
+import { assertConsecutive, eventually, knownIssue, openBarePage, run, startCluster } from "./support.js";
 
 /** The encoder shows each frame two frames after it is decoded. */
 const B_FRAME_DELAY_S = 2 / 25;
@@ -86,4 +87,68 @@ test("stock players", async (t) => {
       }
     },
   );
+});
+
+test("hls.js through a match", async (t) => {
+  const guide = readFileSync(new URL("../../docs/players.md", import.meta.url), "utf8");
+  const settings = [...guide.matchAll(/```js\n(.*?)```/gs)].find(([code]) => code.includes("new Hls("))[1];
+  const cluster = await startCluster(t, 3, "--no-feed");
+  const feed = cluster.startFeed("--match", "cup", "--pitch");
+  await eventually("three segments", async () => (await cluster.join("cup")).next_segment >= 2);
+  async function start(t, code) {
+    const page = await openBarePage(t, cluster.edges[0]);
+    await page.addScriptTag({
+      content: `${code}
+        Object.assign(window, { played: [], fatal: [] });
+        hls.on(Hls.Events.FRAG_CHANGED, (_, { frag }) => played.push(frag.sn));
+        hls.on(Hls.Events.ERROR, (_, error) => error.fatal && fatal.push(error.details));
+        hls.loadSource("${(await cluster.join("cup")).playlist}");
+        hls.attachMedia(document.querySelector("video"));`,
+    });
+    await page.waitForFunction(() => window.played.length > 0);
+    return page;
+  }
+  /** Each edge in turn is down for this page, until the player has left it or given up. */
+  async function failEachEdge(page) {
+    for (let turn = 0; turn < cluster.edges.length; turn++) {
+      const { origin } = new URL((await page.waitForResponse(/\.m4s/)).url());
+      await page.route(`${origin}/**`, (route) => route.abort());
+      let left = false;
+      page.on(
+        "response",
+        (answer) => (left ||= /\.m4s/.test(answer.url()) && !answer.url().startsWith(origin)),
+      );
+      await eventually("a move", async () => left || page.evaluate(() => window.fatal.length > 0));
+      await page.unrouteAll({ behavior: "wait" });
+      if (!left) return;
+    }
+  }
+  const playsOn = async (page) => {
+    const { next_segment: newest } = await cluster.join("cup");
+    await page.waitForFunction((last) => window.played.at(-1) > last, newest);
+  };
+
+  await t.test("known issue: as it comes, it plays on after a restart of each edge", async (t) => {
+    const page = await start(t, "const hls = new Hls();");
+    await failEachEdge(page);
+    const fatal = await page.evaluate(() => window.fatal);
+    knownIssue(() => assert.deepEqual(fatal, []));
+    assert.match(fatal[0], /LoadError/);
+  });
+
+  await t.test("with the guide's settings, it plays on after a restart of each edge", async (t) => {
+    const page = await start(t, settings);
+    await failEachEdge(page);
+    await playsOn(page);
+  });
+
+  await t.test("with the guide's settings, it takes a stopped encoder for no site's failure", async (t) => {
+    const page = await start(t, settings);
+    feed.kill("SIGTERM");
+    await once(feed, "exit");
+    await page.waitForTimeout(14_000);
+    assert.deepEqual(await page.evaluate(() => window.fatal), []);
+    cluster.startFeed("--match", "cup", "--pitch");
+    await playsOn(page);
+  });
 });

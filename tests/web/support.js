@@ -132,3 +132,6 @@ export async function openBarePage(t, edge) {
   await page.setContent('<video autoplay muted></video><script src="/ui/hls.min.js"></script>');
   return page;
 }
+
+/** For a bug in the README's known issues: `assertion` states the right value, and must be what fails. */
+export const knownIssue = (assertion) => assert.throws(assertion, assert.AssertionError, "the bug is gone");

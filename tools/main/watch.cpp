@@ -66,11 +66,38 @@ class console final : public player::viewer_observer {
 
   void joined(std::string_view session, std::string_view origin, segment_number /*next*/) override {
     fmt::print(stderr, "session {:?} at {}\n", session, origin);
-    if (output_.is_open()) {
-      const std::string target = viewer_.session().path() + "/init.mp4";
-      const http::fetched init = http::fetch(origin, {.target = target}, group_.http());
-      output_ << (init.status == 200 ? init.body : "");
+  }
+
+  /// Saves the segment, after its initialisation segment if that is a new one.
+  void save(const player::delivery& response) {
+    const std::string playlist =
+        read(response.origin, fmt::format("live.m3u8?movable=1&from={0}&since={0}", response.number));
+    constexpr std::string_view map_tag = "#EXT-X-MAP:URI=\"";
+    if (const std::size_t tag_at = playlist.find(map_tag); tag_at != std::string::npos) {
+      const std::size_t name_at = tag_at + map_tag.size();
+      // This player keeps the top rendition, whose init is not listed while it is withdrawn.
+      const bool withdrawn = playlist.find(fmt::format("\n{}.m4s?", response.number)) != std::string::npos;
+      std::string name =
+          withdrawn ? "init.mp4" : playlist.substr(name_at, playlist.find('"', name_at) - name_at);
+      if (std::exchange(init_name_, name) != name) {
+        std::string init = read(response.origin, name);
+        output_ << (init == init_ ? "" : init);
+        init_ = std::move(init);
+      }
     }
+    output_ << response.parts->base << std::flush;
+  }
+
+  std::string read(std::string_view origin, std::string_view name) {
+    const std::string target = fmt::format("{}/{}", viewer_.session().path(), name);
+    const player::routes& urls = viewer_.session().urls();
+    for (std::size_t tried = 0; tried <= urls.count(); ++tried, origin = urls.after(origin)) {
+      if (http::fetched answer = http::fetch(origin, {.target = target}, group_.http());
+          answer.status == 200) {
+        return std::move(answer.body);
+      }
+    }
+    throw std::runtime_error(fmt::format("no edge gave {}, so the saved video ends here", name));
   }
 
   void join_failed(int status, std::string_view detail) override {
@@ -93,7 +120,7 @@ class console final : public player::viewer_observer {
     }
     fmt::print("{}\n", util::dump(line));
     if (output_.is_open() && response.parts) {
-      output_ << response.parts->base << std::flush;
+      save(response);
     }
     if (++watched_ == options_.segments || std::fflush(stdout) != 0) {
       leave();
@@ -121,6 +148,8 @@ class console final : public player::viewer_observer {
   player::viewer viewer_;
   util::timer farewell_;
   std::ofstream output_;
+  std::string init_name_;
+  std::string init_;  // the last one saved
   std::string failure_;
   std::uint64_t watched_ = 0;
   std::uint64_t confirmed_ = 0;
@@ -146,9 +175,9 @@ void find_edges(watch_options& options) {
   }
 }
 
-/// What was not chosen is the first of the catalogue.
-void fill_choices(watch_options& options, const http::http_client_options& http) {
-  const std::string target = "/v1/matches/" + options.match;
+util::json read_match(const watch_options& options, std::string_view suffix,
+                      const http::http_client_options& http) {
+  const std::string target = fmt::format("/v1/matches/{}{}", options.match, suffix);
   const std::string header = fmt::format("Authorization: Bearer {}\r\n", options.token);
   http::fetched response;
   for (const std::string& edge : options.edges) {
@@ -161,10 +190,20 @@ void fill_choices(watch_options& options, const http::http_client_options& http)
     throw std::runtime_error(
         fmt::format("the match {:?} cannot be watched: {}", options.match, response.body));
   }
-  const util::json catalogue = util::json::parse(response.body);
+  return util::json::parse(response.body);
+}
+
+/// What was not chosen is the first of the catalogue that the token allows.
+void fill_choices(watch_options& options, const http::http_client_options& http) {
+  util::json catalogue = read_match(options, "", http);
+  catalogue["sponsors"] = read_match(options, "/sponsors", http).value("allowed", catalogue.at("sponsors"));
   for (const auto& [choice, list] : {std::pair{&options.language, "languages"},
                                      {&options.stats, "stats"},
                                      {&options.sponsor, "sponsors"}}) {
+    if (catalogue.at(list).empty()) {
+      throw std::runtime_error(
+          fmt::format("the match {:?} has no {} that this token allows", options.match, list));
+    }
     *choice = choice->empty() ? catalogue.at(list).at(0).get<std::string>() : *choice;
   }
 }

@@ -31,6 +31,9 @@ void routes::served(std::string_view site) {
   if (!site.empty()) {
     current_.site = site;
   }
+  if (std::ranges::count(listed_, current_.origin, &route::origin) == 0) {
+    listed_.push_back(current_);  // the join's may have left service since
+  }
   std::erase_if(failures_, [&](const failure& each) { return each.where.origin == current_.origin; });
 }
 

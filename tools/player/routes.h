@@ -26,11 +26,11 @@ class routes {
   /// The machine that serves the viewer. After a redirect it need not be one of the join's.
   [[nodiscard]] const std::string& current() const { return current_.origin; }
   void move_to(std::string_view origin);
-  /// The current machine has answered. `site` is empty if it did not say.
+  /// The current machine has answered, and is one of the URLs from now on. `site` is empty if it did not say.
   void served(std::string_view site);
   void mark_failed(std::string_view origin, millis now_ms);
 
-  /// The join's other URLs, in the order to try. Those that may share a fault with the current one, or with
+  /// The other URLs, in the order to try. Those that may share a fault with the current one, or with
   /// one that failed lately, come last.
   [[nodiscard]] std::vector<std::string> fallbacks(millis now_ms) const;
   /// Marks the current machine as failed, and moves to the first fallback.

@@ -81,7 +81,8 @@ void playlist_handler::live(const session_request& request) {
   mark_stock_player(request);
   const auto wanted = admin::parse_number(request.http.parameter("_HLS_msn").value_or("0"));
   const auto part = admin::parse_number(request.http.parameter("_HLS_part").value_or(""));
-  const auto from = admin::parse_number(request.http.parameter("from").value_or("0")).value_or(0);
+  const extent listed{.from = admin::parse_number(request.http.parameter("from").value_or("0")).value_or(0),
+                      .since = admin::parse_number(request.http.parameter("since").value_or(""))};
   const feed::match& match = request.match;
   if (edge_.outage.cut_off()) {  // its playlist could be behind one that the player has seen elsewhere
     refuse_not_current(request.reply);
@@ -102,10 +103,10 @@ void playlist_handler::live(const session_request& request) {
         return satisfied(match, *wanted, part) || edge_.outage.cut_off() || !reply.open();
       },
       default_hold_ms(match),
-      [this, &match, wanted, part, from, reply = request.reply, track = request.track,
+      [this, &match, wanted, part, listed, reply = request.reply, track = request.track,
        keeps_init = is_ffmpeg(request.http)] {
         if (satisfied(match, *wanted, part)) {
-          send(reply, match, track, keeps_init, from);
+          send(reply, match, track, keeps_init, listed);
         } else if (edge_.outage.cut_off()) {
           refuse_not_current(reply);
         } else {
@@ -155,17 +156,20 @@ void playlist_handler::match_changed(const feed::match& match) {
 }
 
 void playlist_handler::send(const http::response_handle& reply, const feed::match& match, track_id track,
-                            bool keeps_init, std::uint64_t from) {
-  const std::size_t most =
-      from < match.next() ? std::min<std::size_t>(match.next() - from, overlay::max_listed_segments) : 1;
-  shared_bytes& text = playlists_[match.info.id()][{track, keeps_init, most}];
+                            bool keeps_init, extent listed) {
+  const auto count_from = [&](std::uint64_t first, std::size_t limit) -> std::size_t {
+    return first < match.next() ? std::min<std::size_t>(match.next() - first, limit) : 1;
+  };
+  const std::size_t most = count_from(listed.from, overlay::max_listed_segments);
+  const std::size_t least = listed.since ? count_from(*listed.since, match.seals.size()) : 0;
+  shared_bytes& text = playlists_[match.info.id()][{track, keeps_init, most, least}];
   if (!text) {
     text = share(overlay::live_playlist(
         match, track,
         [&](segment_number number) {
           return keeps_init ? track : edge_.renditions.track_for(match, number, track);
         },
-        most));
+        most, least));
   }
   const cluster::node_entry& self = edge_.view.node(edge_.view.self());
   const std::string headers =

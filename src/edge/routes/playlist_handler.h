@@ -18,15 +18,22 @@ class playlist_handler {
   void match_changed(const feed::match& match);
 
  private:
+  /// Which segments a request wants listed.
+  struct extent {
+    std::uint64_t from = 0;              // none before this one
+    std::optional<std::uint64_t> since;  // all from this one, as far as they are kept
+  };
+
   void mark_stock_player(const session_request& request) const;
   void send(const http::response_handle& reply, const feed::match& match, track_id track, bool keeps_init,
-            std::uint64_t from);
+            extent listed);
   [[nodiscard]] std::string_view language_of(const session_request& request) const;
 
   edge_context edge_;
   /// Every viewer of a match gets the same text, by track, by whether its player keeps its first init, and by
-  /// length.
-  absl::flat_hash_map<match_id, absl::flat_hash_map<std::tuple<track_id, bool, std::size_t>, shared_bytes>>
+  /// its greatest and least length.
+  absl::flat_hash_map<match_id,
+                      absl::flat_hash_map<std::tuple<track_id, bool, std::size_t, std::size_t>, shared_bytes>>
       playlists_;
 };
 

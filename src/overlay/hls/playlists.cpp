@@ -19,11 +19,11 @@ constexpr millis max_listed_ms = feed::retention_ms / 2;
 /// Room for an encoder that misses two key frames.
 constexpr millis late_cut_allowance_ms = 2 * segment_period_ms;
 
-std::size_t listed_count(const feed::match& match, track_id track, std::size_t most) {
+std::size_t listed_count(const feed::match& match, track_id track, std::size_t most, std::size_t least) {
   std::size_t count = 0;
   millis listed_ms = 0;
-  for (const auto& held : match.seals | std::views::reverse | std::views::take(most)) {
-    if (listed_ms > max_listed_ms || !model::has_track(held->sealed, track)) {
+  for (const auto& held : match.seals | std::views::reverse | std::views::take(std::max(most, least))) {
+    if ((listed_ms > max_listed_ms && count >= least) || !model::has_track(held->sealed, track)) {
       break;
     }
     ++count;
@@ -100,8 +100,10 @@ std::uint64_t bits_per_s(std::size_t bytes, millis duration_ms) {
 }
 
 std::string live_playlist(const feed::match& match, track_id track,
-                          const std::function<track_id(segment_number)>& stand_in, std::size_t most) {
-  const auto listed = match.seals | std::views::drop(match.seals.size() - listed_count(match, track, most));
+                          const std::function<track_id(segment_number)>& stand_in, std::size_t most,
+                          std::size_t least) {
+  const auto listed =
+      match.seals | std::views::drop(match.seals.size() - listed_count(match, track, most, least));
   const model::seal& first = listed.empty() ? model::seal::default_instance() : listed.front()->sealed;
   std::string text = fmt::format(
       "#EXTM3U\n#EXT-X-VERSION:6\n#EXT-X-TARGETDURATION:{}\n#EXT-X-SERVER-CONTROL:CAN-BLOCK-RELOAD=YES{}\n"

@@ -25,10 +25,10 @@ std::uint64_t bits_per_s(std::size_t bytes, millis duration_ms);
 /// Names segments `N.m4s`, and each initialisation segment `init.mp4?v=HASH` (the seal's init_hash in hex).
 /// It starts no earlier than the track did. Where `stand_in` gives another rendition for a number, the
 /// playlist has that one's init, and adds `rendition=ID` to the names. It lists the `most` newest segments,
-/// or fewer.
+/// or fewer, but no fewer than `least` if it has so many.
 std::string live_playlist(const feed::match& match, track_id track = 0,
                           const std::function<track_id(segment_number)>& stand_in = {},
-                          std::size_t most = max_listed_segments);
+                          std::size_t most = max_listed_segments, std::size_t least = 0);
 
 /// What viewers get for a published initialisation segment: with bands, the picture is taller. Null for null.
 shared_bytes served_init(const model::catalogue& choices, shared_bytes published);

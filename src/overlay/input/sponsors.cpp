@@ -115,16 +115,20 @@ json details_json(std::string_view match, const model::sponsor& record) {
                      {"logo", record.logo_hash().empty() ? "" : logo}});
 }
 
-std::string sponsors_json(const model::match_info& match) {
+std::string sponsors_json(const model::match_info& match, absl::FunctionRef<bool(std::string_view)> allows) {
   json listed = json::object();
+  json allowed = json::array();
   for (int index = 0; index < match.choices().sponsors_size(); ++index) {
     const model::sponsor* record = find_record(match.choices().sponsor_records(), index);
     if (record == nullptr || !record->withdrawn()) {
       listed[match.choices().sponsors(index)] =
           record == nullptr ? json::object() : details_json(match.name(), *record);
+      if (allows(match.choices().sponsors(index))) {
+        allowed.push_back(match.choices().sponsors(index));
+      }
     }
   }
-  return util::dump({{"sponsors", listed}});
+  return util::dump({{"sponsors", listed}, {"allowed", allowed}});
 }
 
 sponsor_edit put_sponsor(model::catalogue& choices, const std::string& name, std::string_view body) {

@@ -35,8 +35,9 @@ bool is_withdrawn(const model::catalogue& choices, std::uint32_t index);
 
 /// Its text, colour, click and the path of its logo: those that it has.
 util::json details_json(std::string_view match, const model::sponsor& record);
-/// `{"sponsors": {NAME: details}}`, of the sponsors that have not been withdrawn.
-std::string sponsors_json(const model::match_info& match);
+/// `{"sponsors": {NAME: details}}`, of the sponsors that have not been withdrawn, and `"allowed": [NAME]`,
+/// those of them that the caller may choose.
+std::string sponsors_json(const model::match_info& match, absl::FunctionRef<bool(std::string_view)> allows);
 
 struct sponsor_edit {
   int status = 200;   // 201 if it adds a sponsor; from 400, the catalogue must be thrown away

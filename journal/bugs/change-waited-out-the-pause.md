@@ -1,0 +1,19 @@
+# After a pause, a confirmed change took as long as the pause to show
+
+**Found by** the clients tester, a model.
+
+**How it showed.** After a pause of 40 s a new sponsor took 42.7 s to show, and the old one was billed meanwhile. Chromium pauses
+a muted page in a hidden tab, so a look at another tab was enough.
+
+**Cause.** hls.js buffers up to 300 s ahead, with the choices of the time. Nothing told the player of a change.
+
+**Fix.** Each segment states its version of the preferences. On a change, and as each segment starts, the module empties the
+buffer from the first segment that has an older version and is over 3 s ahead. The same case now takes 4.7 s. One receipt is
+sent for a number: that of the copy which was shown.
+
+**Options.** Emptying the buffer once, on the confirmation, is not enough. An edge may serve the old choices for the 3 s of its
+lease, and then minutes of them would be fetched again. Going by versions also follows a change from another device.
+
+**What remains.** What is more than four and a half minutes behind live can no longer be fetched, and plays as it was buffered.
+
+**Test.** "shows and bills a new sponsor within seconds, however long the pause was", in `tests/web/player_buffer.test.js`.

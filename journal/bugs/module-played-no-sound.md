@@ -1,0 +1,22 @@
+# The player module played every `ingest` match with no sound
+
+**Found by** the clients tester, a model.
+
+**How it showed.** The watch page decoded 0 bytes of sound, with no error. Stock hls.js beside it had sound.
+
+**Cause.** The module gave hls.js the media playlist of track 0 in place of a master, and knew no other track. `ingest`
+publishes each commentary as a track of its own. Every test of the module used video with no sound.
+
+**Fix.** The session waits for the first segment, reads the edge's master, and cuts it down to the top rendition and its
+commentaries. A commentary's playlist is read after the picture's, so only the picture's `wait` judges the edge. A change of
+language changes the commentary.
+
+Two reads can now be open at once. The later answer from the old edge used to move the viewer back, so an answer moves the
+viewer only if no other has done so meanwhile.
+
+**Options.** Handing hls.js the whole ladder would let it choose by the viewer's line. But each rendition would need its own
+`wait`, and the edge already puts a lower one in the top one's place when it must.
+
+**What remains.** A commentary that first appears after the viewer has started is not heard until they reload, as in stock players.
+
+**Test.** "plays the commentary in the viewer's language, and follows a change", in `tests/web/player_buffer.test.js`.

@@ -1,0 +1,122 @@
+// The player module in Chromium, with sound of its own track, long pauses and a picture that is out of sight.
+/* global Hls */
+
+import assert from "node:assert/strict";
+import { join } from "node:path";
+import { test } from "node:test";
+import { callOrigin, createMatch, encode } from "./publisher.js";
+import { CHOICES, assertConsecutive, eventually, openBarePage, run, startPatientCluster } from "./support.js";
+
+async function startPlaying(t, cluster, match, choices = CHOICES) {
+  const page = await openBarePage(t, cluster.edges[0]);
+  await page.evaluate(
+    async (options) => {
+      const { join, play } = await import("/ui/player.js");
+      const video = document.querySelector("video");
+      const [session, played, confirmed] = [await join(options), [], []];
+      session.onConfirmed = (segment) => confirmed.push(segment);
+      const { hls } = play({ Hls, video, session, onSegment: ({ overlay }) => played.push(overlay) });
+      Object.assign(window, { session, video, hls, played, confirmed });
+    },
+    { edge: cluster.edges[0].url, match, token: cluster.token, choices },
+  );
+  return page;
+}
+
+const played = (page) => page.evaluate(() => window.played);
+const plays = (page, number) =>
+  page.waitForFunction((least) => window.played.at(-1)?.segment >= least, number);
+const buffers = (page, seconds) =>
+  page.waitForFunction(
+    (least) => window.video.buffered.end(window.video.buffered.length - 1) > least,
+    seconds,
+  );
+
+test("the player module", async (t) => {
+  const cluster = await startPatientCluster(t, 3, "--no-feed");
+  const video = await encode(cluster, "video", Array(212).fill(1));
+  const runsOf = async (page, match) => {
+    const id = await page.evaluate(() => window.session.id);
+    return (await cluster.impressions(cluster.edges[1], `${match}/impressions/${id}`))?.runs;
+  };
+  async function pausedMatch(t, name, segments) {
+    const match = await createMatch(cluster, name, video);
+    await match.publish(2);
+    const page = await startPlaying(t, cluster, name);
+    await plays(page, 0);
+    await page.evaluate(() => window.video.pause());
+    await match.publish(segments);
+    await buffers(page, segments + 1);
+    return page;
+  }
+
+  await t.test("plays the commentary in the viewer's language, and follows a change", async (t) => {
+    const input = join(cluster.dir, "match.mp4");
+    const settings = `-v error -f lavfi -i testsrc=size=320x180:rate=10[out0];sine=440[out1];sine=880[out2] -t 90 -map 0
+      -c:v libx264 -preset ultrafast -pix_fmt yuv420p -c:a aac -metadata:s:a:0 language=eng -metadata:s:a:1 language=spa`;
+    await run("ffmpeg", ...settings.split(/\s+/), input);
+    const catalogue = { languages: ["en", "es"], stats: ["score"], sponsors: ["aurora"], cost: 10 };
+    assert.ok((await callOrigin(cluster, "operator", "PUT", "sound", JSON.stringify(catalogue))).ok);
+    await cluster.join("sound");
+    const page = await startPlaying(t, cluster, "sound", { ...CHOICES, language: "es" });
+    await page.evaluate(() => {
+      window.heard = [];
+      window.hls.on(Hls.Events.FRAG_BUFFERED, (_, { frag }) => {
+        if (frag.type === "audio") window.heard.push(window.hls.audioTracks[frag.level].lang);
+      });
+    });
+    const ingest = cluster.start("ingest", "--match", "sound", "--input", input);
+    t.after(() => ingest.kill());
+    await plays(page, 1);
+    assert.ok(await page.evaluate(() => window.video.webkitAudioDecodedByteCount > 0));
+    assert.deepEqual(await page.evaluate(() => [...new Set(window.heard)]), ["es"]);
+    await page.evaluate((choices) => window.session.setPreferences(choices), CHOICES);
+    await page.waitForFunction(() => window.heard.at(-1) === "en");
+    await plays(page, (await played(page)).at(-1).segment + 3);
+    assertConsecutive((await played(page)).map(({ segment }) => segment));
+  });
+
+  await t.test("shows and counts every segment after a pause of over 200", async (t) => {
+    const page = await pausedMatch(t, "long", 210);
+    await page.evaluate(() => window.video.play());
+    await plays(page, 4);
+    assertConsecutive((await played(page)).map(({ segment }) => segment));
+    await eventually("the impressions", async () => (await runsOf(page, "long"))?.[0]?.last >= 4);
+  });
+
+  await t.test("shows and bills a new sponsor within seconds, however long the pause was", async (t) => {
+    const page = await pausedMatch(t, "changed", 40);
+    await page.evaluate((choices) => window.session.setPreferences(choices), {
+      ...CHOICES,
+      sponsor: "kestrel",
+    });
+    await page.evaluate(() => window.video.play());
+    await plays(page, 9);
+    const shown = await played(page);
+    assertConsecutive(shown.map(({ segment }) => segment));
+    const first = shown.find(({ sponsor }) => sponsor === "kestrel")?.segment;
+    assert.ok(first <= 7, `the new sponsor came at ${first}`);
+    await eventually("the impressions", async () => (await runsOf(page, "changed"))?.at(-1)?.last >= 9);
+    assert.deepEqual(
+      (await runsOf(page, "changed")).map(({ first, sponsor }) => [first, sponsor]),
+      [
+        [shown[0].segment, "aurora"],
+        [first, "kestrel"],
+      ],
+    );
+  });
+
+  await t.test("counts nothing while the picture is not displayed", async (t) => {
+    const page = await pausedMatch(t, "hidden", 10);
+    await page.evaluate(() => (window.video.style.display = "none"));
+    await page.waitForTimeout(500);
+    await page.evaluate(() => window.video.play());
+    await plays(page, 4);
+    await page.evaluate(() => (window.video.style.display = ""));
+    await page.waitForFunction(() => window.confirmed.some((segment) => segment > 4));
+    assert.deepEqual(
+      await page.evaluate(() => window.confirmed.filter((each) => each === 2 || each === 3)),
+      [],
+    );
+  });
+});

@@ -1,0 +1,80 @@
+// What the segments in hls.js's buffer say about themselves. A viewer who has paused may have minutes of them,
+// all made with the preferences of the time, so those are fetched again after a change.
+
+import { readMetadata } from "./metadata.js";
+
+/** What is left in the buffer meanwhile. It outlasts a failover. */
+const KEPT_S = 3;
+
+export class BufferedSegments {
+  /** @type {Map<number, {metadata: import('./metadata.js').Metadata, startS: number, taken?: boolean}>} */
+  #segments = new Map();
+  /** The newest version of the preferences that any segment has had. Another device may have made it. */
+  #version = 0;
+  #Hls;
+  #hls;
+  #video;
+  #session;
+
+  /**
+   * @param {typeof import('hls.js').default} Hls
+   * @param {import('hls.js').default} hls
+   * @param {HTMLMediaElement} video
+   * @param {import('./session.js').Session} session
+   */
+  constructor(Hls, hls, video, session) {
+    this.#Hls = Hls;
+    this.#hls = hls;
+    this.#video = video;
+    this.#session = session;
+    hls.on(Hls.Events.FRAG_PARSING_METADATA, (_, { frag, samples }) => {
+      const metadata = readMetadata(samples.map((sample) => sample.data));
+      if (!metadata) return;
+      const { segment, preferences } = metadata.viewer;
+      this.#segments.set(segment, { ...this.#segments.get(segment), metadata, startS: frag.start });
+      this.#version = Math.max(this.#version, preferences?.version ?? 0);
+    });
+    hls.on(Hls.Events.BACK_BUFFER_REACHED, (_, { bufferEnd }) => {
+      const longestS = hls.latestLevelDetails?.targetduration ?? Infinity;
+      for (const [number, { startS }] of this.#segments) {
+        if (startS + longestS < bufferEnd) this.#segments.delete(number);
+      }
+    });
+  }
+
+  /** @param {number} number */
+  metadataOf(number) {
+    return this.#segments.get(number)?.metadata;
+  }
+
+  /**
+   * Gives one receipt for each number, however often that is fetched or shown.
+   * @param {number} number
+   */
+  takeReceipt(number) {
+    const segment = this.#segments.get(number);
+    if (!segment?.metadata.viewer.receipt || segment.taken) return undefined;
+    segment.taken = true;
+    return segment.metadata.viewer.receipt;
+  }
+
+  /** Empties the buffer from the first segment with old preferences that there is time to fetch again. */
+  replaceStale() {
+    const version = Math.max(this.#version, this.#session.preferences?.version ?? 0);
+    const listedFrom = this.#hls.latestLevelDetails?.startSN ?? Infinity;
+    const ahead = [...this.#segments].filter(
+      ([number, { startS }]) => number > listedFrom && startS > this.#video.currentTime + KEPT_S,
+    );
+    const stale = ahead.filter(
+      ([, { metadata, taken }]) =>
+        !taken && !metadata.overlay.plain && (metadata.viewer.preferences?.version ?? version) < version,
+    );
+    if (stale.length === 0) return;
+    const startOffset = Math.min(...stale.map(([, { startS }]) => startS));
+    for (const [number, { startS, taken }] of ahead) {
+      if (startS >= startOffset && !taken) this.#segments.delete(number);
+    }
+    this.#session.dropHeld();
+    this.#hls.trigger(this.#Hls.Events.BUFFER_FLUSHING, { startOffset, endOffset: Infinity, type: null });
+  }
+}
