@@ -74,6 +74,8 @@ class http_connection {
   void send_chunk(std::string_view bytes, bool last);
   /// Drops the connection. A pending callback never runs.
   void close();
+  /// As close(), but what the kernel has yet to send is dropped too.
+  void abort();
   /// Stops or resumes reading from the socket, as a stalled player does.
   void pause_reading(bool paused);
   /// Whether a callback is pending.
@@ -83,6 +85,8 @@ class http_connection {
   /// When the first and the latest bytes of the response were read, on now_ms(). 0 if none since send().
   [[nodiscard]] millis first_input_ms() const;
   [[nodiscard]] millis last_input_ms() const;
+  /// How much of all that its socket has sent has reached the peer's kernel. 0 if it has none.
+  [[nodiscard]] std::uint64_t acknowledged_bytes() const;
 
  private:
   class state;

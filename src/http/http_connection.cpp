@@ -83,6 +83,13 @@ class http_connection::state final : public io::watcher {
     input_.clear();
   }
 
+  void abort() {
+    if (stream_.is_open()) {
+      stream_.abort();
+    }
+    close();
+  }
+
   void pause_reading(bool paused) {
     paused_ = paused;
     if (!paused && stream_.is_open()) {
@@ -94,6 +101,9 @@ class http_connection::state final : public io::watcher {
   [[nodiscard]] bool is_open() const { return stream_.is_open(); }
   [[nodiscard]] millis first_input_ms() const { return first_input_ms_; }
   [[nodiscard]] millis last_input_ms() const { return last_input_ms_; }
+  [[nodiscard]] std::uint64_t acknowledged_bytes() const {
+    return io::progress_of(stream_.fd()).value_or(io::tcp_progress{}).acknowledged_bytes;
+  }
 
  private:
   [[nodiscard]] std::string head_of(const client_request& request) const {
@@ -276,6 +286,10 @@ void http_connection::close() {
   state_->close();
 }
 
+void http_connection::abort() {
+  state_->abort();
+}
+
 void http_connection::pause_reading(bool paused) {
   state_->pause_reading(paused);
 }
@@ -294,6 +308,10 @@ millis http_connection::first_input_ms() const {
 
 millis http_connection::last_input_ms() const {
   return state_->last_input_ms();
+}
+
+std::uint64_t http_connection::acknowledged_bytes() const {
+  return state_->acknowledged_bytes();
 }
 
 }  // namespace touchline::http

@@ -24,6 +24,10 @@ frame take_frame(std::string_view& input) {
 
 }  // namespace
 
+std::uint8_t frame_reader::partial_kind() const {
+  return head_of(partial_).kind;
+}
+
 std::optional<frame> frame_reader::read(std::string_view& input) {
   std::string().swap(whole_);
   if (partial_.empty() && input.size() >= frame_bytes(input)) {

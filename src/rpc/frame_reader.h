@@ -26,6 +26,8 @@ class frame_reader {
  public:
   /// Takes the next frame off the front of `input`. If there is no whole one, it keeps the rest for later.
   std::optional<frame> read(std::string_view& input);
+  /// Of the frame whose end has not arrived, or 0.
+  [[nodiscard]] std::uint8_t partial_kind() const;
   /// A frame was over the limit. Nothing more can be read.
   [[nodiscard]] bool failed() const { return failed_; }
 

@@ -65,6 +65,10 @@ class mesh final : public transport, public mesh_connection::observer {
     return found != links_.end() && found->second.backlogged(on);
   }
 
+  [[nodiscard]] bool receiving(channel on) const override {
+    return std::ranges::any_of(links_, [on](const auto& entry) { return entry.second.receiving(on); });
+  }
+
   [[nodiscard]] std::uint64_t losses(node_id peer) const override {
     const auto found = context_.losses.find(peer);
     return found == context_.losses.end() ? 0 : found->second;

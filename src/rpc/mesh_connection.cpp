@@ -11,6 +11,8 @@ namespace {
 
 /// Left alone, TCP backs off for many seconds under a partition. Dialling again heals sooner.
 constexpr int max_unacknowledged_ms = 1500;
+/// Time for TCP to repeat a lost packet.
+constexpr millis max_pause_in_frame_ms = 500;
 
 /// About what an urgent message may find ahead of it, in this process and again in the kernel.
 constexpr std::size_t max_committed_bytes = std::size_t{192} << 10;
@@ -63,6 +65,11 @@ void mesh_connection::prefer_low_delay() {
 
 bool mesh_connection::backlogged() const {
   return io::is_backlogged(stream_.fd());
+}
+
+bool mesh_connection::receiving(channel on) const {
+  return frames_.partial_kind() == static_cast<std::uint8_t>(on) &&
+         io::ms_since_input(stream_.fd()) < max_pause_in_frame_ms;
 }
 
 bool mesh_connection::has_room() const {

@@ -64,6 +64,8 @@ class mesh_connection final : public io::watcher, public std::enable_shared_from
   [[nodiscard]] bool has_room() const;
   /// The socket has bytes that it has not sent, or is sending again.
   [[nodiscard]] bool backlogged() const;
+  /// As transport::receiving().
+  [[nodiscard]] bool receiving(channel on) const;
   [[nodiscard]] std::size_t queued_bytes() const { return stream_.queued_bytes(); }
 
  private:

@@ -53,6 +53,7 @@ class mesh_link final : public mesh_connection::observer {
   [[nodiscard]] bool is_open() const { return open_ != nullptr; }
   [[nodiscard]] std::size_t queued_bytes(channel on) const;
   [[nodiscard]] bool backlogged(channel on) const;
+  [[nodiscard]] bool receiving(channel on) const { return open_ && open_->receiving(on); }
 
  private:
   void on_frame(mesh_connection& from, std::uint8_t kind, std::string_view bytes) override;

@@ -29,6 +29,22 @@ TEST_P(shipping_by_shape, each_site_and_each_machine_gets_each_base_once) {
   }
 }
 
+TEST(shipping, a_base_that_is_slow_to_arrive_is_not_sent_again) {
+  simulated_feed cluster(3, 1);
+  cluster.world.network.link_mbit_s = 5;
+  const match_id final = cluster.create("final");
+  cluster.world.run_for(100);
+  for (int number = 0; number < 10; ++number) {
+    const std::string hash = cluster.publish(final, 500'000);
+    cluster.world.run_for(900);
+    EXPECT_TRUE(cluster.all_hold(cluster.edges, hash));
+    cluster.world.run_for(1100);
+  }
+  for (site_id site = 0; site < 3; ++site) {
+    EXPECT_EQ(cluster.bases_entering[site], 10);
+  }
+}
+
 TEST(shipping, a_site_agrees_on_when_a_base_arrived) {
   simulated_feed cluster(2, 5);
   const match_id final = cluster.create("final");

@@ -12,7 +12,10 @@ namespace {
 constexpr millis silence_ms = 500;
 /// Between attempts, once every origin has failed.
 constexpr millis pause_ms = 150;
-constexpr millis attempt_timeout_ms = 10'000;
+/// An attempt is given up after this much silence.
+constexpr millis max_silence_ms = 10'000;
+constexpr millis max_attempt_ms = 600'000;
+constexpr millis progress_period_ms = 25;
 constexpr std::size_t failures_between_warnings = 60;
 
 }  // namespace
@@ -30,7 +33,11 @@ problem read_problem(std::string_view body) {
 
 origin_client::origin_client(io::loop& owner, const std::vector<std::string>& origins,
                              http::http_client_options http, credential_source publisher)
-    : loop_(owner), http_(std::move(http)), publisher_(std::move(publisher)), retry_timer_(owner) {
+    : loop_(owner),
+      http_(std::move(http)),
+      publisher_(std::move(publisher)),
+      retry_timer_(owner),
+      progress_timer_(owner) {
   for (const std::string& origin : origins) {
     routes_.push_back({origin, std::make_unique<http::http_connection>(owner, origin, http_), http_.tls});
   }
@@ -40,20 +47,22 @@ void origin_client::send(origin_request request, callback done) {
   request_ = std::move(request);
   chunked_ = request_.unfinished;
   done_ = std::move(done);
+  began_ms_ = loop_.now_ms();
   failures_ = 0;
   refusal_.reset();
   for (route& each : routes_) {
     each.failed = false;
   }
+  progress_timer_.every(progress_period_ms, [this] { watch_progress(); });
   ask_next();
 }
 
 void origin_client::ask_next() {
+  retry_timer_.stop();
   for (std::size_t tried = 0; tried < routes_.size(); ++tried) {
     const std::size_t index = std::exchange(next_, (next_ + 1) % routes_.size());
     if (!std::exchange(routes_[index].asking, true)) {
       ask(index);
-      await_answer();
       return;
     }
   }
@@ -69,8 +78,10 @@ void origin_client::ask(std::size_t index) {
   const std::string headers =
       fmt::format("Authorization: Bearer {}\r\n{}", request_.token.empty() ? current.token : request_.token,
                   request_.headers);
+  to.acknowledged_bytes = to.connection->acknowledged_bytes();
+  to.progress_ms = loop_.now_ms();
   to.connection->send({request_.verb, request_.target, headers, chunked_ ? std::string_view() : request_.body,
-                       attempt_timeout_ms, chunked_},
+                       max_attempt_ms, chunked_},
                       [this, index](const http::client_response& response) { on_response(index, response); });
   if (chunked_) {
     to.connection->send_chunk(request_.body, !request_.unfinished);
@@ -83,14 +94,32 @@ void origin_client::append(std::string_view bytes, bool last) {
   for (route& each : routes_) {
     each.connection->send_chunk(bytes, last);
   }
-  if (!retry_timer_.pending()) {
-    await_answer();
-  }
 }
 
-void origin_client::await_answer() {
-  if (!request_.unfinished || std::ranges::count(routes_, true, &route::asking) < 2) {
-    retry_timer_.once(silence_ms, [this] { ask_next(); });
+void origin_client::watch_progress() {
+  const millis now_ms = loop_.now_ms();
+  millis latest_ms = began_ms_;
+  for (std::size_t index = 0; index < routes_.size(); ++index) {
+    route& each = routes_[index];
+    if (!each.asking) {
+      continue;
+    }
+    if (const std::uint64_t bytes = each.connection->acknowledged_bytes();
+        std::exchange(each.acknowledged_bytes, bytes) != bytes) {
+      each.progress_ms = now_ms;
+    }
+    if (now_ms - each.progress_ms > max_silence_ms) {
+      each.connection->abort();
+      on_response(index, {.error = "timed out"});
+      return;
+    }
+    latest_ms = std::max(latest_ms, each.progress_ms);
+  }
+  const bool needs_another = request_.unfinished ? now_ms - began_ms_ >= silence_ms &&
+                                                       std::ranges::count(routes_, true, &route::asking) < 2
+                                                 : now_ms - latest_ms >= silence_ms;
+  if (needs_another && !retry_timer_.pending()) {
+    ask_next();
   }
 }
 
@@ -123,9 +152,10 @@ void origin_client::on_response(std::size_t index, const http::client_response& 
 
 void origin_client::finish(std::size_t index, int status, const std::string& body) {
   retry_timer_.stop();
+  progress_timer_.stop();
   for (route& other : routes_) {
     if (std::exchange(other.asking, false)) {
-      other.connection->close();
+      other.connection->abort();
     }
   }
   next_ = index;

@@ -1,6 +1,8 @@
 // One request at a time to whichever origin will answer it. On an error or a 5xx it goes to the next origin,
 // and after 500 ms of silence to the next as well. It never gives up, and the origin that answered gets the
 // next request first. Every request of the publishing API can be repeated, so the duplicates are harmless.
+// Silence counts from the last byte that was acknowledged, since a copy would only slow an upload that is
+// moving.
 //
 // An origin says nothing until a body ends, and if it had frozen, a segment in parts would close short before
 // that. So an unfinished body goes to a second origin too after 500 ms.
@@ -67,6 +69,8 @@ class origin_client {
     std::shared_ptr<io::tls_client> tls;  // that the connection was made with
     bool asking = false;
     bool failed = false;  // it has refused the present request, or could not be reached
+    std::uint64_t acknowledged_bytes = 0;
+    millis progress_ms = 0;  // when it was asked, or that last changed
   };
 
   struct refusal {
@@ -77,7 +81,7 @@ class origin_client {
 
   void ask_next();
   void ask(std::size_t index);
-  void await_answer();
+  void watch_progress();
   void on_response(std::size_t index, const http::client_response& response);
   void finish(std::size_t index, int status, const std::string& body);
 
@@ -86,13 +90,15 @@ class origin_client {
   credential_source publisher_;
   std::vector<route> routes_;
   std::size_t next_ = 0;
-  std::size_t failures_ = 0;        // of the present request
+  millis began_ms_ = 0;  // of the present request, as are the next two
+  std::size_t failures_ = 0;
   std::optional<refusal> refusal_;  // the first
   std::string last_failure_ = "none has answered yet";
   origin_request request_;
   bool chunked_ = false;
   callback done_;
   util::timer retry_timer_;
+  util::timer progress_timer_;
 };
 
 }  // namespace touchline::publishing

@@ -100,6 +100,11 @@ void catch_up::send_request() {
   if (unmet_.empty()) {
     return;
   }
+  // A copy would share the link with what is arriving, and make both later.
+  if (peers_.receiving(rpc::channel::feed_bulk)) {
+    next_request_.once(min_request_delay_ms, [this] { review(); });
+    return;
+  }
   const claim& best = best_claim();
   wire::packet packet;
   *packet.mutable_wanted() = replica_.lacking(best.held);

@@ -1,5 +1,6 @@
 // Heartbeats that name something which this node lacks. Usually it is on its way, so the node waits a moment;
-// then it asks whoever named it, a site peer before an origin and an origin before a neighbour.
+// then it asks whoever named it, a site peer before an origin and an origin before a neighbour. It never asks
+// while a base is arriving.
 #pragma once
 
 #include <deque>

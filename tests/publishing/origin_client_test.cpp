@@ -1,0 +1,55 @@
+#include "publishing/origin_client.h"
+
+#include <fmt/format.h>
+#include <gtest/gtest.h>
+
+#include <array>
+
+#include "io/socket.h"
+
+namespace touchline::publishing {
+namespace {
+
+/// Two origins that never answer. The first reads 8 KiB at a time, as if over a thin uplink.
+class SlowUpload : public ::testing::Test {
+ protected:
+  SlowUpload() {
+    io::set_option(listeners[0].get(), SOL_SOCKET, SO_RCVBUF, 4096);
+    for (const io::unique_fd& listener : listeners) {
+      urls.push_back(fmt::format("http://127.0.0.1:{}", io::local_address(listener.get()).port()));
+    }
+  }
+
+  /// Gives whether the second origin was called.
+  bool run(millis for_ms, bool reading) {
+    util::timer pace(loop);
+    pace.every(20, [&] {
+      for (std::size_t index = 0; index < listeners.size(); ++index) {
+        if (!calls.at(index)) {
+          calls.at(index).reset(accept4(listeners.at(index).get(), nullptr, nullptr, SOCK_NONBLOCK));
+        }
+      }
+      std::array<char, 8192> bytes{};
+      std::ignore = recv(calls[0].get(), bytes.data(), reading ? bytes.size() : 0, 0);
+    });
+    loop.after(for_ms, [this] { loop.stop(); });
+    loop.run();
+    return static_cast<bool>(calls[1]);
+  }
+
+  io::loop loop;
+  std::array<io::unique_fd, 2> listeners{io::listen_on("127.0.0.1:0"), io::listen_on("127.0.0.1:0")};
+  std::array<io::unique_fd, 2> calls;
+  std::vector<std::string> urls;
+};
+
+TEST_F(SlowUpload, GoesToASecondOriginOnlyOnceItHasStopped) {
+  origin_client client(loop, urls, {}, [] { return credentials{"publisher"}; });
+  client.send({.verb = "PUT", .target = "/", .body = std::string(std::size_t{4} << 20, 'v')},
+              [](int, const std::string&) {});
+  EXPECT_FALSE(run(1500, true));
+  EXPECT_TRUE(run(1500, false));
+}
+
+}  // namespace
+}  // namespace touchline::publishing
