@@ -29,7 +29,7 @@ hour apart. These were the options.
 An origin with a wrong clock has the right cluster time, so it keeps taking requests. Only `/healthz` changes.
 Refusing there would have lost uploads from ffmpeg, which never retries.
 
-A step needs two clocks that agree for 2 s. A reading lives 1 s, so without the wait, one clock that is set
+A step needs [every origin's clock](bugs/two-clocks-closed-a-match.md) to agree for 2 s. A reading lives 1 s, so without the wait, one clock that is set
 right just as another goes wrong would make a majority for a moment.
 
 At the start there is no carried time. An origin takes a peer's, or waits for two clocks to agree. Believing

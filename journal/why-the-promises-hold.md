@@ -15,4 +15,4 @@ against all of them. [sealing](sealing.md), [preference-order](preference-order.
 | Old and new replicas vote jointly while a shard moves, and refuse requests made under an older map | A node with an old map reading or writing in the wrong place |
 | Impressions are a grow-only set (a CRDT) | Counting a retry, a failover or a repair twice |
 | Each shard reports only what a majority has flushed, and origins add one report for each shard | Totals that fall, or count a shard twice |
-| Replicas take no new receipt once a match's hour is over | A receipt being confirmed after the totals are final |
+| A bill first closes each shard, by a stored record that also goes with every read. A closed replica confirms no receipt. | A receipt being confirmed that the final totals lack, whatever the clocks say |

@@ -3,7 +3,7 @@
 // heartbeats, and runs on each node's monotonic clock in between, so a node that has learnt it keeps it
 // through any cut.
 //
-// It is adjusted by a few milliseconds either way, and steps if most origins' clocks do. Use the monotonic
+// It is adjusted by a few milliseconds either way, and steps if all origins' clocks do. Use the monotonic
 // clock for ages, and never order writes by either.
 #pragma once
 

@@ -35,7 +35,7 @@ class edge_sessions_impl final : public edge_sessions {
         client_(delegated_),
         posted_(context.clock, channel_, shards_, context.view, leases_, client_),
         random_(context.random),
-        replicas_(context, shards_, channel_, quorum_, *disk_, limits),
+        replicas_(closing_final_matches(context), shards_, channel_, quorum_, *disk_, limits),
         reporter_(replicas_, context.view, context.time, gossip),
         accounts_(context, quorum_, reporter_.totals()),
         timer_(context.clock) {
@@ -108,6 +108,14 @@ class edge_sessions_impl final : public edge_sessions {
   }
 
  private:
+  /// A shard that was planned after a match's bill holds no record that closes it.
+  session_context closing_final_matches(session_context context) {
+    context.receipts_closed = [this](match_id match) {
+      return context_.receipts_closed(match) || reporter_.totals().is_final(match);
+    };
+    return context;
+  }
+
   session_context context_;
   std::unique_ptr<store::disk> disk_;
   shard_table shards_;

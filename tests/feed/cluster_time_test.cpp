@@ -1,4 +1,5 @@
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "feed/origin/origin_clock_sync.h"
 #include "feed/simulated_feed.h"
@@ -134,12 +135,25 @@ TEST_P(cluster_time, an_origin_that_restarts_alone_checks_its_clock_against_the_
   EXPECT_EQ(problem(1), "");
 }
 
-TEST_P(cluster_time, it_follows_when_most_origins_are_corrected) {
-  step(0, -hour_ms);
-  step(1, -hour_ms);
+TEST_P(cluster_time, it_follows_when_every_origin_is_corrected_and_not_before) {
+  const millis by_ms = GetParam() % 2 == 0 ? hour_ms : -hour_ms;
+  step(0, by_ms);
+  step(1, by_ms);
+  EXPECT_LE(worst_error_ms(12'000), skew_ms);
+  EXPECT_NE(problem(0), "");
+  cluster.kill(2);
+  EXPECT_LE(worst_error_ms(12'000), skew_ms);
+  step(2, by_ms);
+  cluster.start(2);
   cluster.world.run_for(4000);
-  EXPECT_LE(worst_error_ms(2000, -hour_ms), skew_ms);
-  EXPECT_THAT(problem(2), HasSubstr("ahead of cluster time"));
+  EXPECT_LE(worst_error_ms(2000, by_ms), skew_ms);
+  EXPECT_EQ(problem(0), "");
+}
+
+TEST_P(cluster_time, known_issue_clocks_that_are_all_wrong_alike_are_believed) {
+  std::ranges::for_each(cluster.origins, [&](node_id id) { step(id, 2 * hour_ms); });
+  const millis error_ms = worst_error_ms(12'000);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(error_ms, skew_ms), "");
 }
 
 TEST_P(cluster_time, heartbeats_that_waited_in_a_frozen_node_do_not_set_it_back) {

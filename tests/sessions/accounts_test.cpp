@@ -1,6 +1,7 @@
 // What operators read: final totals, losses, the export, and what a deleted match leaves behind.
 #include <set>
 
+#include "sessions/client/batches.h"
 #include "sessions/simulated_shard.h"
 #include "sessions/storage/disk_keys.h"
 
@@ -13,6 +14,15 @@ class Accounts : public simulated_shard {
   void restart(node_id node) {
     cluster.kill(node);
     cluster.start(node);
+  }
+  /// As when a replica comes back with a receipt that was never confirmed.
+  void repair_brings(impression seen) {
+    sessions::wire::envelope sent;
+    sessions::wire::request& request = *sent.add_requests();
+    *request.mutable_entry() = cluster.map().shards(0);
+    *request.mutable_merge() = sessions::batch_of(match, viewer.session, {.runs = {sessions::run::of(seen)}});
+    world[outsider()].send(home, rpc::channel::sessions, sent.SerializeAsString());
+    world.run_for(3000);
   }
   void wipe_every_replica() {
     for (const node_id node : replicas) {
@@ -30,11 +40,13 @@ TEST_F(Accounts, FinalTotalsNeverChangeWhateverTheShardsComeToHold) {
   ASSERT_EQ(totals(home), counts{1});
   origin(0).set_final(match, {counts{1}});  // the other origin has yet to hear
   world.run_for(1000);
-  ASSERT_TRUE(record(home, {6, 0, 0}));
+  EXPECT_EQ(post(home, {6, 0, 0}), outcome::session_ended);
+  repair_brings({6, 0, 0});
   for (const node_id node : {home, outsider(), cluster.origins()[0]}) {
     EXPECT_EQ(totals(node), counts{1});
     EXPECT_TRUE(cluster[node].accounts().totals_of(match)->is_final);
   }
+  EXPECT_EQ(totals(cluster.origins()[1]), counts{2});
   origin(1).set_final(match, {counts{1}});
   wipe_every_replica();
   world.run_for(40'000);
@@ -65,13 +77,14 @@ TEST_F(Accounts, ABillNeverChangesAndIsNeverReadInPart) {
   ASSERT_EQ(totals(home), (counts{1, others}));
   const sessions::totals abandoned = write_bill(0, 1);
   cluster.kill(replicas[4]);
-  ASSERT_TRUE(record(home, {6, 0, 7}));
+  repair_brings({6, 0, 7});
   const sessions::totals billed = write_bill(1, 2);
   EXPECT_EQ(billed.by_sponsor, (counts{2, others}));
   EXPECT_EQ(billed.delivered, counts{1});
 
-  ASSERT_TRUE(record(home, {7, 0, 7}));
-  ASSERT_TRUE(record(home, {5, 1, 3}));  // a lower version takes the segment from its sponsor
+  repair_brings({7, 0, 7});
+  EXPECT_EQ(post(home, {7, 0, 7}), outcome::session_ended) << "it is held, but the bill lacks it";
+  repair_brings({5, 1, 3});  // a lower version takes the segment from its sponsor
   cluster.start(replicas[4]);
   world.run_for(5000);
   cluster.kill(replicas[0]);

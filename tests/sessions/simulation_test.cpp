@@ -92,21 +92,26 @@ TEST(Simulation, NoSeedBreaksAPromise) {
   }
 }
 
-/// Runs `act` at a running edge about once a second, for half a minute of any faults, and then undoes them.
-void act_under_faults(sim_cluster& cluster, const std::function<void(node_id)>& act) {
-  simulated_viewers nobody(cluster, 0);
-  fault_injector faults(cluster, nobody, false);
-  for (int turn = 0; turn < 30; ++turn) {
-    cluster.world.run_for(cluster.world.between(0, 2000));
-    const node_id edge = cluster.edges()[cluster.world.between(0, std::ssize(cluster.edges()) - 1)];
-    if (cluster.running(edge)) {
-      act(edge);
+struct faulty_cluster : sim_cluster {
+  explicit faulty_cluster(std::uint64_t seed) : sim_cluster(seed, options_for(seed, false)) {}
+
+  /// Runs `act` at a running edge about once a second, for half a minute of any faults, and then undoes them.
+  void act_under_faults(const std::function<void(node_id)>& act) {
+    faults.emplace(*this, nobody, false);
+    for (int turn = 0; turn < 30; ++turn) {
+      world.run_for(world.between(0, 2000));
+      if (const node_id edge = edges()[world.between(0, std::ssize(edges()) - 1)]; running(edge)) {
+        act(edge);
+      }
     }
+    faults->stop();
+    EXPECT_TRUE(becomes(world, [this] { return settled(); }, 90'000)) << faults->trace();
+    world.run_for(30'000);
   }
-  faults.stop();
-  EXPECT_TRUE(becomes(cluster.world, [&] { return cluster.settled(); }, 90'000)) << faults.trace();
-  cluster.world.run_for(30'000);
-}
+
+  simulated_viewers nobody{*this, 0};
+  std::optional<fault_injector> faults;
+};
 
 TEST(Invariant, EveryMatchThatExistsIsDatedAfterDeletionsAndFailedJoins) {
   constexpr match_id first_played = 10;
@@ -115,14 +120,14 @@ TEST(Invariant, EveryMatchThatExistsIsDatedAfterDeletionsAndFailedJoins) {
   const std::uint64_t first = setting("TOUCHLINE_FIRST_SEED", 1);
   for (std::uint64_t seed = first; seed < first + setting("TOUCHLINE_SEEDS", usual_seeds / 15); ++seed) {
     SCOPED_TRACE(seed);
-    sim_cluster cluster(seed, options_for(seed, false));
+    faulty_cluster cluster(seed);
     fake_world& world = cluster.world;
     world.run_for(5000);
     for (match_id played = first_played; played < end_played; ++played) {
       cluster[0].edge->record({.session = {0, 1, 2}, .match = played}, {{5, 0, 0}}, [](sessions::outcome) {});
     }
     world.run_for(10'000);
-    act_under_faults(cluster, [&](node_id edge) {
+    cluster.act_under_faults([&](node_id edge) {
       cluster[edge].edge->admit({.match = static_cast<match_id>(world.between(end_played, end_match - 1)),
                                  .member = world.random(),
                                  .session = {0, 0, world.random()},
@@ -140,6 +145,53 @@ TEST(Invariant, EveryMatchThatExistsIsDatedAfterDeletionsAndFailedJoins) {
             << "match " << each << " at " << node;
       }
     }
+  }
+}
+
+/// No edge ever finds by its clock that the match has closed.
+TEST(Invariant, ABillHoldsEveryReceiptThatIsEverConfirmed) {
+  const std::uint64_t first = setting("TOUCHLINE_FIRST_SEED", 1);
+  for (std::uint64_t seed = first; seed < first + setting("TOUCHLINE_SEEDS", usual_seeds / 15); ++seed) {
+    SCOPED_TRACE(seed);
+    faulty_cluster cluster(seed);
+    const session_claims viewer{.session = {0, 1, 2}, .match = 9};
+    std::set<segment_number> confirmed;
+    segment_number next = 0;
+    std::shared_ptr<void> writer;
+    std::optional<sessions::totals> bill;
+    const node_id origin = cluster.origins()[0];
+    std::uint64_t writer_life = 0;
+    std::uint32_t bills = 0;
+    const auto keep_billing = [&] {
+      if (!bill && cluster.running(origin) && cluster[origin].view->map().shards_size() > 0 &&
+          (!writer || writer_life != cluster[origin].life)) {
+        writer_life = cluster[origin].life;
+        writer = cluster[origin].origin->write_bill(viewer.match, ++bills,
+                                                    [&](const auto& billed) { bill = billed; });
+      }
+    };
+    cluster.act_under_faults([&](node_id edge) {
+      if (next > 20) {
+        keep_billing();
+      }
+      for (const segment_number segment : {next, next + 1, next / 2}) {
+        cluster[edge].edge->record(viewer, {{segment, 0, 0}}, [&, segment](sessions::outcome status) {
+          if (status == sessions::outcome::confirmed) {
+            confirmed.insert(segment);
+          }
+        });
+      }
+      next += 2;
+    });
+    keep_billing();
+    ASSERT_TRUE(becomes(cluster.world, [&] { return bill.has_value(); }, 10'000));
+    cluster[origin].accounts().runs_of(viewer.match, bill->bill, viewer.session, [&](const auto& runs) {
+      for (const sessions::impression_run& billed : runs.value()) {
+        confirmed.erase(confirmed.lower_bound(billed.first), confirmed.upper_bound(billed.last));
+      }
+    });
+    cluster.world.run_for(2000);
+    EXPECT_EQ(confirmed, std::set<segment_number>{});
   }
 }
 

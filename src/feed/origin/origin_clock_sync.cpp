@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <utility>
 
 #include "util/log.h"
 
@@ -10,11 +11,17 @@ namespace touchline::feed {
 namespace {
 
 constexpr millis reading_lifetime_ms = 1000;
-/// Outlasts a reading, so that two clocks which were wrong one after the other never make a majority.
+/// Outlasts a reading, so that two clocks which were wrong one after the other never seem to agree.
 constexpr millis step_delay_ms = 2 * reading_lifetime_ms;
 
 bool agree(millis a_ms, millis b_ms) {
   return std::abs(a_ms - b_ms) <= clock_tolerance_ms;
+}
+
+/// One clock is never enough.
+bool enough_agree(const std::vector<millis>& offsets, millis with_ms, std::size_t needed) {
+  return std::cmp_greater_equal(std::ranges::count_if(offsets, std::bind_front(agree, with_ms)),
+                                std::max<std::size_t>(needed, 2));
 }
 
 millis median(std::vector<millis> values) {
@@ -100,14 +107,10 @@ std::vector<millis> origin_clock_sync::wall_offsets() const {
   return offsets;
 }
 
-bool origin_clock_sync::majority_agrees(const std::vector<millis>& offsets, millis with_ms) const {
-  const auto agreeing = std::ranges::count_if(offsets, std::bind_front(agree, with_ms));
-  return agreeing >= 2 && 2 * agreeing > std::ssize(view_.origins());
-}
-
 void origin_clock_sync::vote_at_start(const std::vector<millis>& offsets) {
   const bool has_middle = offsets.size() == view_.origins().size() && offsets.size() % 2 == 1;
-  if (const millis median_ms = median(offsets); has_middle || majority_agrees(offsets, median_ms)) {
+  if (const millis median_ms = median(offsets);
+      has_middle || enough_agree(offsets, median_ms, view_.origins().size() / 2 + 1)) {
     time_.set_offset(median_ms);
   }
 }
@@ -124,14 +127,14 @@ void origin_clock_sync::vote() {
   votes.resize(std::max(votes.size(), view_.origins().size()) | 1U, carried_ms);  // an odd number
   const millis median_ms = median(votes);
   const bool nearby = agree(median_ms, carried_ms);
-  if (nearby || !majority_agrees(offsets, median_ms)) {
+  if (nearby || !enough_agree(offsets, median_ms, view_.origins().size())) {
     step_seen_ms_.reset();
     time_.set_offset(nearby ? median_ms : carried_ms);
     return;
   }
   step_seen_ms_ = step_seen_ms_.value_or(clock_.now_ms());
   if (clock_.now_ms() - *step_seen_ms_ >= step_delay_ms) {
-    log::warn("cluster time steps, as most origins' clocks have", {{"by_ms", median_ms - carried_ms}});
+    log::warn("cluster time steps, as every origin's clock has", {{"by_ms", median_ms - carried_ms}});
     time_.set_offset(median_ms);
   }
 }
@@ -148,7 +151,8 @@ std::string origin_clock_sync::problem() const {
   }
   return fmt::format("This origin's clock is {:.1f} s {} cluster time. Correct it{}.",
                      static_cast<double>(std::abs(*error_ms)) / 1000, *error_ms > 0 ? "ahead of" : "behind",
-                     view_.origins().size() == 1 ? ", or restart the origin if the new time is right" : "");
+                     view_.origins().size() == 1 ? ", or restart the origin if the new time is right"
+                                                 : ", or the other origins' clocks if this one is right");
 }
 
 }  // namespace touchline::feed

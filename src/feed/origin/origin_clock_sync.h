@@ -1,8 +1,9 @@
 // Sets an origin's cluster time to the median of the origins' wall clocks.
 //
-// A silent origin's vote is cluster time as it has run on, so two origins that disagree cannot move it. It
-// steps only when a majority, of at least two, have agreed on the new time for a while. An origin that starts
-// takes the time from one that has it, or else waits for a second clock to agree with its own.
+// A silent origin's vote is cluster time as it has run on, so two origins that disagree cannot move it. A
+// step can close matches for good, so it is taken only when every origin, of at least two, has agreed on the
+// new time for a while. An origin that starts takes the time from one that has it, or else waits for a second
+// clock to agree with its own.
 #pragma once
 
 #include <absl/container/btree_map.h>
@@ -46,14 +47,13 @@ class origin_clock_sync {
   void vote();
   void vote_at_start(const std::vector<millis>& offsets);
   [[nodiscard]] std::vector<millis> wall_offsets() const;
-  [[nodiscard]] bool majority_agrees(const std::vector<millis>& offsets, millis with_ms) const;
 
   util::scheduler& clock_;
   rpc::transport& peers_;
   const cluster::map_view& view_;
   cluster::cluster_clock& time_;
   absl::btree_map<node_id, peer_clock> peer_clocks_;
-  std::optional<millis> step_seen_ms_;  // since when a majority has agreed on another time
+  std::optional<millis> step_seen_ms_;  // since when all have agreed on another time
   bool was_wrong_ = false;
   prometheus::Gauge& error_ = clock_error_gauge();
   util::timer probes_{clock_};

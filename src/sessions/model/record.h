@@ -27,7 +27,7 @@ struct session_key {
   }
 };
 
-/// No session has it, since their keys are random.
+/// No session has it, since their keys are random. A partition with a record under it is closed to receipts.
 constexpr session_key bill_total_key{};
 
 struct record {

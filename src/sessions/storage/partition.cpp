@@ -57,10 +57,12 @@ void add_update(wire::answer& answer, std::uint32_t index, const record& held,
 }
 
 /// The segment from which the runs are refused, if that leaves out any that are not held already.
-std::optional<segment_number> refusal_of(const run_list& given, const record& held, bool receipts_closed) {
+/// Being held is not enough in a billed partition: repair can bring a run that the bill lacks.
+std::optional<segment_number> refusal_of(const run_list& given, const record& held, bool receipts_closed,
+                                         bool billed) {
   const segment_number from = receipts_closed ? 0 : held.control.ended_from();
   if (given.empty() || given.back().last < from ||
-      united(held.runs, given) == united(held.runs, runs_before(given, from))) {
+      (!billed && united(held.runs, given) == united(held.runs, runs_before(given, from)))) {
     return std::nullopt;
   }
   return from;
@@ -93,6 +95,8 @@ std::uint64_t length_of(std::span<const run> runs) {
 }  // namespace
 
 bool partition::merge(std::string_view records, const merge_options& options) {
+  const bool billed = find(bill_total_key) != nullptr;
+  const bool closed = billed || options.receipts_closed;
   bool learned = false;
   record_reader reader(records);
   for (std::uint32_t index = 0; reader.next(); ++index) {
@@ -108,12 +112,11 @@ bool partition::merge(std::string_view records, const merge_options& options) {
     }
     record& held = found->second;
     learned |= options.from_viewers && !given.control.empty()
-                   ? merge_control(reader.key(), held.control,
-                                   admitted_part(given.control, held, options.receipts_closed))
+                   ? merge_control(reader.key(), held.control, admitted_part(given.control, held, closed))
                    : merge_control(reader.key(), held.control, given.control);
     learned |= merge_preferences(reader.key(), held.chosen, given.chosen);
     const auto refused_from =
-        options.from_viewers ? refusal_of(given.runs, held, options.receipts_closed) : std::nullopt;
+        options.from_viewers ? refusal_of(given.runs, held, closed, billed) : std::nullopt;
     learned |= refused_from ? merge_runs(reader.key(), held.runs, runs_before(given.runs, *refused_from))
                             : merge_runs(reader.key(), held.runs, given.runs);
     if (options.answer && (outranks(held.chosen, given.chosen) || held.control.ended() || refused_from)) {

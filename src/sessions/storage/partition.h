@@ -32,7 +32,7 @@ struct merge_options {
   wire::answer* answer = nullptr;
   /// The runs are fresh acknowledgements, which are refused past a session's end. Needs `answer`.
   bool from_viewers = false;
-  /// Fresh acknowledgements are refused for every session.
+  /// New acknowledgements are refused for every session. Once a bill has been begun, repeats are as well.
   bool receipts_closed = false;
 };
 

@@ -48,7 +48,10 @@ void accounts_reader::deliveries_of(match_id match, std::function<void(std::opti
 
 void accounts_reader::export_page(match_id match, bill_id bill, std::uint64_t cursor,
                                   std::function<void(std::optional<session_page>)> done) {
-  read_export_page(quorum_, shard_count(bill), match, bill.number, cursor, std::move(done));
+  wire::batch batch;
+  batch.set_match(match);
+  batch.set_bill(bill.number);
+  read_export_page(quorum_, shard_count(bill), std::move(batch), cursor, std::move(done));
 }
 
 /// Before the first map, shard 0 is asked in vain, which is the right answer.

@@ -41,11 +41,20 @@ class bill_writer : public std::enable_shared_from_this<bill_writer> {
 
   void start_shard() {
     const shard_id shard = next_shard_++;
-    read({shard, std::uint64_t{shard} * bucket_count});
+    wire::batch batch = closing_batch();
+    batch.set_flush(wire::flush_now);
+    write({shard, std::uint64_t{shard} * bucket_count}, batch);
+  }
+
+  [[nodiscard]] wire::batch closing_batch() const {
+    wire::batch batch;
+    batch.set_match(match_);
+    pack(*batch.mutable_records(), bill_total_key, record{.control = control_ref({.ended_from = 0})});
+    return batch;
   }
 
   void read(const progress& at) {
-    read_export_page(quorum_, at.shard + 1, match_, 0, *at.cursor, then(&bill_writer::copy_page, at));
+    read_export_page(quorum_, at.shard + 1, closing_batch(), *at.cursor, then(&bill_writer::copy_page, at));
   }
 
   void copy_page(progress at, const std::optional<session_page>& page) {

@@ -112,6 +112,11 @@ const std::vector<std::uint64_t>* monotonic_totals::counts_of(match_id match) co
   return found == rows_.end() ? nullptr : &found->second.by_sponsor;
 }
 
+bool monotonic_totals::is_final(match_id match) const {
+  const auto found = rows_.find(match);
+  return found != rows_.end() && found->second.state == wire::finalized;
+}
+
 millis monotonic_totals::as_of_ms(match_id match) const {
   if (const auto found = rows_.find(match); found != rows_.end()) {
     return found->second.as_of_ms;

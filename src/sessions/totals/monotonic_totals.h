@@ -56,6 +56,7 @@ class monotonic_totals {
   [[nodiscard]] const std::map<match_id, held_row>& rows() const { return rows_; }
   /// Null if no impression is known of.
   [[nodiscard]] const std::vector<std::uint64_t>* counts_of(match_id match) const;
+  [[nodiscard]] bool is_final(match_id match) const;
   /// These times are 0 until a statement has given them.
   [[nodiscard]] millis as_of_ms(match_id match) const;
   [[nodiscard]] match_id omitted_below() const { return omitted_below_; }

@@ -63,8 +63,8 @@ struct pending_page {
 
 }  // namespace
 
-void read_export_page(quorum_client& quorum, std::size_t shard_count, match_id match, std::uint32_t bill,
-                      std::uint64_t cursor, std::function<void(std::optional<session_page>)> done) {
+void read_export_page(quorum_client& quorum, std::size_t shard_count, wire::batch batch, std::uint64_t cursor,
+                      std::function<void(std::optional<session_page>)> done) {
   const auto first_shard = static_cast<shard_id>(cursor / bucket_count);
   const auto first_bucket = static_cast<std::uint32_t>(cursor % bucket_count);
   // A shard that has filled one page is likely to fill the next, so it is asked alone. So is one that this
@@ -72,15 +72,12 @@ void read_export_page(quorum_client& quorum, std::size_t shard_count, match_id m
   const bool alone = first_bucket > 0 || first_shard >= shard_count;
   const auto page = std::make_shared<pending_page>(std::move(done), shard_count);
   page->parts.resize(alone ? 1 : std::min(shards_per_page, shard_count - first_shard));
+  batch.set_query(wire::all_runs);
+  batch.set_first_bucket(first_bucket);
   shard_id shard = first_shard;
   for (shard_part& part : page->parts) {
     part.shard = shard++;
-    wire::batch batch;
-    batch.set_match(match);
-    batch.set_bill(bill);
-    batch.set_query(wire::all_runs);
-    batch.set_first_bucket(first_bucket);
-    quorum.call(part.shard, std::move(batch),
+    quorum.call(part.shard, batch,
                 {.on_answer = [page, &part](const wire::answer& answer) { part.add(answer); },
                  .on_read = [page](bool answered) { page->finish_part(answered); }});
   }

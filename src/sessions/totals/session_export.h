@@ -8,7 +8,8 @@
 namespace touchline::sessions {
 
 /// As accounts::export_page.
-void read_export_page(quorum_client& quorum, std::size_t shard_count, match_id match, std::uint32_t bill,
-                      std::uint64_t cursor, std::function<void(std::optional<session_page>)> done);
+/// `batch` names the match and the bill. Each replica merges its records before it answers.
+void read_export_page(quorum_client& quorum, std::size_t shard_count, wire::batch batch, std::uint64_t cursor,
+                      std::function<void(std::optional<session_page>)> done);
 
 }  // namespace touchline::sessions
