@@ -27,7 +27,7 @@ bool backup_folder::has_blob(const std::string& hash) const {
 void backup_folder::write_manifest(const cluster::data_owner& restored) const {
   nlohmann::json files;
   for (const fs::directory_entry& entry : fs::recursive_directory_iterator(path)) {
-    if (entry.is_regular_file()) {
+    if (entry.is_regular_file() && entry.path() != unfinished()) {
       files[entry.path().lexically_relative(path)] = checksum_of(entry);
     }
   }
@@ -35,7 +35,9 @@ void backup_folder::write_manifest(const cluster::data_owner& restored) const {
                                 {"cluster_id", restored.cluster_id},
                                 {"restored_store", cluster::store_text(restored.store)},
                                 {"files", std::move(files)}};
-  util::write_file(path / manifest_name, manifest.dump(2) + "\n");
+  util::write_file(unfinished(), manifest.dump(2) + "\n");
+  fs::rename(unfinished(), path / manifest_name);
+  util::flush_folder(path);
 }
 
 cluster::data_owner backup_folder::verify() const {

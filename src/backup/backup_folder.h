@@ -19,6 +19,8 @@ struct backup_folder {
   std::filesystem::path path;
 
   [[nodiscard]] std::filesystem::path keys() const { return path / "keys.json"; }
+  /// Marks a folder as a backup's own until the manifest takes its place.
+  [[nodiscard]] std::filesystem::path unfinished() const { return path / "unfinished"; }
   [[nodiscard]] std::filesystem::path blobs() const { return path / "blobs"; }
   [[nodiscard]] std::filesystem::path edges() const { return path / "edges"; }
   [[nodiscard]] std::filesystem::path edge(const std::string& name) const { return edges() / (name + ".db"); }

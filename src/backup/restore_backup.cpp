@@ -42,9 +42,10 @@ void require_stopped(const cluster::node_settings& node) {
   }
 }
 
+/// A host's settings need not have the machines that were added after it.
 void require_same_nodes(const cluster::cluster_map& map, const cluster::cluster_map& roster) {
-  for (int id = 0; id < map.nodes_size(); ++id) {
-    if (id >= roster.nodes_size() || roster.nodes(id).name() != map.nodes(id).name()) {
+  for (int id = 0; id < std::min(map.nodes_size(), roster.nodes_size()); ++id) {
+    if (roster.nodes(id).name() != map.nodes(id).name()) {
       throw std::runtime_error(fmt::format(
           "the settings lack the backup's node {}, or have it in another place. Hosts and ports may change, "
           "but keep the nodes' names and order",
@@ -58,7 +59,7 @@ store_contents read_store(const backup_folder& from, const cluster::cluster_map&
   store_contents store{.keys = origin::read_keys(from.keys())};
   cluster::cluster_map map = map_in(store.keys);
   require_same_nodes(map, roster);
-  cluster::set_addresses(map, roster);
+  cluster::readdress(map, roster);
   store.keys[origin::map_key] = map.SerializeAsString();
 
   if (const auto lacking = replicas_lacking(map, [&](auto& edge) { return fs::exists(from.edge(edge)); });

@@ -9,6 +9,20 @@
 #include "util/bytes.h"
 
 namespace touchline::backup {
+namespace {
+
+std::map<match_id, origin::match_metadata> matches_in(const origin::stored_keys& keys) {
+  std::map<match_id, origin::match_metadata> matches;
+  for (const auto& [key, value] : keys) {
+    const auto parsed = origin::parse_key(key);
+    if (parsed && !matches[parsed->match].absorb(*parsed, {key, value, 1})) {
+      throw std::runtime_error("the store's record " + key + " is damaged, or from a later release");
+    }
+  }
+  return matches;
+}
+
+}  // namespace
 
 cluster::cluster_map map_in(const origin::stored_keys& keys) {
   cluster::cluster_map parsed;
@@ -19,16 +33,19 @@ cluster::cluster_map map_in(const origin::stored_keys& keys) {
   return parsed;
 }
 
-std::set<std::string> blobs_named_in(const origin::stored_keys& keys) {
-  std::map<match_id, origin::match_metadata> matches;
-  for (const auto& [key, value] : keys) {
-    const auto parsed = origin::parse_key(key);
-    if (parsed && !matches[parsed->match].absorb(*parsed, {key, value, 1})) {
-      throw std::runtime_error("the store's record " + key + " is damaged, or from a later release");
+std::set<match_id> final_matches_in(const origin::stored_keys& keys) {
+  std::set<match_id> found;
+  for (const auto& [id, match] : matches_in(keys)) {
+    if (match.video().has_final_totals()) {
+      found.insert(id);
     }
   }
+  return found;
+}
+
+std::set<std::string> blobs_named_in(const origin::stored_keys& keys) {
   std::set<std::string> hashes;
-  for (const auto& [id, match] : matches) {
+  for (const auto& [id, match] : matches_in(keys)) {
     match.list_blobs(hashes);
   }
   std::set<std::string> names;

@@ -12,8 +12,9 @@
 
 namespace touchline::backup {
 
-/// Both throw if a record is missing or cannot be read.
+/// These throw if a record is missing or cannot be read.
 cluster::cluster_map map_in(const origin::stored_keys& keys);
+std::set<match_id> final_matches_in(const origin::stored_keys& keys);
 /// Hashes in hex.
 std::set<std::string> blobs_named_in(const origin::stored_keys& keys);
 

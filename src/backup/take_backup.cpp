@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <chrono>
+#include <fstream>
 #include <future>
 #include <map>
 #include <thread>
@@ -12,6 +13,7 @@
 #include "backup/store_contents.h"
 #include "ctl/operator_client.h"
 #include "util/bytes.h"
+#include "util/file_lock.h"
 #include "util/files.h"
 
 namespace touchline::backup {
@@ -55,6 +57,7 @@ class copier {
     }
     store_dump kept = dump({"map", "totals"});
     const cluster::cluster_map map = map_in(kept.keys);
+    const std::set<match_id> final_before = final_matches_in(dump({"feed"}, kept.store).keys);
     std::map<std::string, std::string> failures = copy_edges(map, kept.store);
     gaps = {};
     for (const auto& [name, failure] : failures) {
@@ -72,6 +75,10 @@ class copier {
       return "the cluster map kept changing; wait until machines have stopped coming and going";
     }
     kept.keys.merge(copy_feed(kept.store, gaps));
+    // Such a match names a bill that was written after the edges were copied.
+    if (!std::ranges::includes(final_before, final_matches_in(kept.keys))) {
+      return "the totals of one match after another became final meanwhile; try again";
+    }
     origin::write_keys(to_.keys(), kept.keys);
     to_.write_manifest({kept.cluster_id, cluster::random_store_id()});
     return "";
@@ -233,20 +240,33 @@ backup_gaps copy_cluster(copier from) {
   }
 }
 
+/// The mark goes last, so that the folder stays a backup's own if this is interrupted.
+void clear(const backup_folder& folder) {
+  for (const fs::directory_entry& part : fs::directory_iterator(folder.path)) {
+    if (part.path() != folder.unfinished()) {
+      fs::remove_all(part);
+    }
+  }
+  fs::remove(folder.unfinished());
+}
+
 }  // namespace
 
 backup_gaps take_backup(const ctl::cluster_file& cluster, const fs::path& folder, missing_blobs policy) {
-  if (fs::exists(folder) && !fs::is_empty(folder)) {
+  const backup_folder to{folder};
+  fs::create_directories(folder);
+  const util::file_lock lock(folder, {}, fmt::format("{} is in use by another command", folder.string()));
+  if (fs::exists(to.unfinished())) {
+    clear(to);
+  } else if (!fs::is_empty(folder)) {
     throw std::runtime_error(fmt::format("{} is not empty; name a new folder", folder.string()));
   }
-  fs::create_directories(folder);
   fs::permissions(folder, fs::perms::owner_all);
   try {
-    return copy_cluster({cluster, {folder}, policy});
-  } catch (const std::exception&) {  // so that the command can be repeated
-    for (const fs::directory_entry& part : fs::directory_iterator(folder)) {
-      fs::remove_all(part);
-    }
+    std::ofstream(to.unfinished()).close();
+    return copy_cluster({cluster, to, policy});
+  } catch (const std::exception&) {
+    clear(to);
     throw;
   }
 }

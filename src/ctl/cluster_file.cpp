@@ -84,8 +84,12 @@ std::vector<std::string> cluster_file::origin_machine(std::size_t index) const {
   return processes;
 }
 
+std::filesystem::path cluster_json_at(const std::filesystem::path& path) {
+  return std::filesystem::is_directory(path) ? path / "cluster.json" : path;
+}
+
 cluster_file read_cluster_file(const std::filesystem::path& path) {
-  const std::string file = std::filesystem::is_directory(path) ? path / "cluster.json" : path;
+  const std::string file = cluster_json_at(path);
   if (!std::filesystem::exists(file)) {
     throw std::runtime_error(
         fmt::format("there is no {}; 'touchline up' and 'touchline init' write one in their --dir", file));
@@ -93,8 +97,13 @@ cluster_file read_cluster_file(const std::filesystem::path& path) {
   const std::string text = util::read_file(file);
   try {
     cluster_file cluster = parse_cluster(json::parse(text));
+    const std::filesystem::path folder = std::filesystem::absolute(file).lexically_normal().parent_path();
     if (!cluster.ca_file.empty()) {
-      cluster.ca_file = std::filesystem::absolute(file).parent_path() / cluster.ca_file;
+      cluster.ca_file = folder / cluster.ca_file;
+    }
+    if (const auto beside = folder / std::filesystem::path(cluster.settings_file).filename();
+        std::filesystem::is_regular_file(beside)) {
+      cluster.settings_file = beside;
     }
     return cluster;
   } catch (const std::exception& error) {
@@ -103,9 +112,18 @@ cluster_file read_cluster_file(const std::filesystem::path& path) {
 }
 
 void write_cluster_file(const std::filesystem::path& path, const cluster_file& contents) {
-  json stored{{"publisher_token", contents.publisher_token}, {"operator_token", contents.operator_token},
-              {"monitor_token", contents.monitor_token},     {"member_secret", contents.member_secret},
-              {"settings_file", contents.settings_file},     {"ca_file", contents.ca_file}};
+  // So that the folder can be moved or copied, unless its nodes run from it.
+  const std::filesystem::path within =
+      std::filesystem::path(contents.ca_file)
+          .lexically_relative(std::filesystem::absolute(path).lexically_normal().parent_path());
+  const bool is_within = !within.empty() && *within.begin() != ".." &&
+                         std::ranges::none_of(contents.nodes, std::identity(), &node_record::pid);
+  json stored{{"publisher_token", contents.publisher_token},
+              {"operator_token", contents.operator_token},
+              {"monitor_token", contents.monitor_token},
+              {"member_secret", contents.member_secret},
+              {"settings_file", contents.settings_file},
+              {"ca_file", is_within ? within.string() : contents.ca_file}};
   for (const site_record& site : contents.sites) {
     stored["sites"].push_back({{"name", site.name}, {"x", site.x}, {"y", site.y}});
   }

@@ -52,7 +52,9 @@ struct cluster_file {
   [[nodiscard]] std::vector<std::string> origin_machine(std::size_t index) const;
 };
 
-/// Takes the file, or the folder that holds it. Throws, naming the cause and the mend.
+/// `path` is the file, or the folder that holds it.
+std::filesystem::path cluster_json_at(const std::filesystem::path& path);
+/// Takes either. The folder may have been moved or copied. Throws, naming the cause and the mend.
 cluster_file read_cluster_file(const std::filesystem::path& path);
 /// Atomically, and readable by its owner only.
 void write_cluster_file(const std::filesystem::path& path, const cluster_file& contents);

@@ -14,6 +14,38 @@ namespace touchline::ctl {
 
 using cluster::node_section;
 
+namespace {
+
+void describe_nodes(const cluster::settings_file& file, const std::filesystem::path& program,
+                    const std::filesystem::path& data_root, cluster_file& described) {
+  described.sites.clear();
+  described.nodes.clear();
+  for (const cluster::site_section& site : file.sites) {
+    described.sites.push_back({site.name, site.x, site.y});
+  }
+  const std::filesystem::path root = data_root.empty() ? std::filesystem::path(file.resolve(file.data_dir))
+                                                       : std::filesystem::absolute(data_root);
+  for (const node_section& node : file.nodes) {
+    std::vector<std::string> argv{program, "node", "--settings", file.path, "--name", node.name};
+    if (!data_root.empty()) {
+      argv.insert(argv.end(), {"--data-dir", root});
+    }
+    described.nodes.push_back({node.name, node.role, node.site, file.url_of(node), node.host, 0,
+                               root / node.name, std::move(argv)});
+  }
+}
+
+void keep_running_processes(const cluster_file& before, std::vector<node_record>& nodes) {
+  for (node_record& node : nodes) {
+    const auto was = std::ranges::find(before.nodes, node.name, &node_record::name);
+    if (was != before.nodes.end() && was->pid != 0) {
+      std::tie(node.pid, node.data_dir, node.argv) = std::tie(was->pid, was->data_dir, was->argv);
+    }
+  }
+}
+
+}  // namespace
+
 cluster_layout::cluster_layout(cluster::settings_file& file, std::uint16_t first_port, bool ports_by_host)
     : file_(file), first_port_(first_port), ports_by_host_(ports_by_host) {
   for (const node_section& node : file.nodes) {
@@ -59,9 +91,18 @@ void cluster_layout::add_node(node_section node) {
 
 void create_cluster(const cluster::settings_file& file) {
   cluster::check_settings_file(file);
-  cluster::generate_keys(file.resolve(file.keys_dir), cluster::etcd_hosts(file));
+  const std::filesystem::path keys_dir = file.resolve(file.keys_dir);
+  const std::filesystem::path unfinished = file.path.string() + ".unfinished";
+  if (std::filesystem::exists(unfinished)) {  // no cluster has had these keys
+    std::filesystem::remove(cluster::secrets_file::path_in(keys_dir));
+  } else if (!cluster::has_keys(keys_dir)) {
+    std::filesystem::create_directories(file.path.parent_path());
+    util::write_file(unfinished, "");
+  }
+  cluster::generate_keys(keys_dir, cluster::etcd_hosts(file));
   cluster::issue_host_certificates(file);
-  util::write_file(file.path, to_toml(file));
+  util::write_file(unfinished, to_toml(file));
+  std::filesystem::rename(unfinished, file.path);
 }
 
 cluster_file describe(const cluster::settings_file& file, const std::filesystem::path& program,
@@ -74,35 +115,35 @@ cluster_file describe(const cluster::settings_file& file, const std::filesystem:
                          .member_secret = secrets.member_secret,
                          .settings_file = file.path,
                          .ca_file = cluster::trusted_authority(file)};
-  for (const cluster::site_section& site : file.sites) {
-    described.sites.push_back({site.name, site.x, site.y});
-  }
-  const std::filesystem::path root = data_root.empty() ? std::filesystem::path(file.resolve(file.data_dir))
-                                                       : std::filesystem::absolute(data_root);
-  for (const node_section& node : file.nodes) {
-    std::vector<std::string> argv{program, "node", "--settings", file.path, "--name", node.name};
-    if (!data_root.empty()) {
-      argv.insert(argv.end(), {"--data-dir", root});
-    }
-    described.nodes.push_back({node.name, node.role, node.site, file.url_of(node), node.host, 0,
-                               root / node.name, std::move(argv)});
-  }
+  describe_nodes(file, program, data_root, described);
   return described;
 }
 
 void record_cluster(const cluster::settings_file& file, const std::filesystem::path& path) {
   cluster_file described = describe(file, server_program());
-  if (file.ca_file.empty() && !described.ca_file.empty()) {  // so that the folder can be moved or copied
-    described.ca_file = std::filesystem::relative(described.ca_file, file.path.parent_path());
-  }
   if (std::filesystem::exists(path)) {
-    for (const node_record& before : read_cluster_file(path).nodes) {
-      std::ranges::replace_if(
-          described.nodes, [&](const auto& node) { return before.pid != 0 && node.name == before.name; },
-          before);
-    }
+    keep_running_processes(read_cluster_file(path), described.nodes);
   }
   write_cluster_file(path, described);
+}
+
+std::vector<std::string> record_addresses(const cluster::settings_file& file,
+                                          const std::filesystem::path& path) {
+  const cluster_file before = read_cluster_file(path);
+  cluster_file after = before;
+  describe_nodes(file, server_program(), {}, after);
+  keep_running_processes(before, after.nodes);
+  std::vector<std::string> moved;
+  for (const node_record& node : after.nodes) {
+    const auto was = std::ranges::find(before.nodes, node.name, &node_record::name);
+    if (was != before.nodes.end() && was->url != node.url) {
+      moved.push_back(node.name);
+    }
+  }
+  if (!moved.empty() || after.nodes.size() > before.nodes.size()) {
+    write_cluster_file(cluster_json_at(path), after);
+  }
+  return moved;
 }
 
 }  // namespace touchline::ctl

@@ -45,4 +45,8 @@ cluster_file describe(const cluster::settings_file& file, const std::filesystem:
 /// Writes that to `path`. Nodes that run on this host keep the pids that the file has.
 void record_cluster(const cluster::settings_file& file, const std::filesystem::path& path);
 
+/// The same for only the sites and nodes, which needs no keys. Names the nodes whose URL has changed.
+std::vector<std::string> record_addresses(const cluster::settings_file& file,
+                                          const std::filesystem::path& path);
+
 }  // namespace touchline::ctl

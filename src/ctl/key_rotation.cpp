@@ -25,6 +25,7 @@ class rotation {
   rotation(fs::path cluster_json, rotation_request request)
       : cluster_json_(std::move(cluster_json)),
         request_(std::move(request)),
+        lock_(cluster::lock_keys(read_cluster_file(cluster_json_).settings_file)),
         cluster_(read_cluster_file(cluster_json_)),
         settings_(cluster::read_settings_file(cluster_.settings_file)),
         keys_dir_(settings_.resolve(settings_.keys_dir)),
@@ -33,6 +34,14 @@ class rotation {
         state_(secrets_.rotation_of(request_.secret)) {}
 
   void run() {
+    if (fs::exists(unfinished())) {
+      const bool repeats_it = util::read_file(unfinished()) == step_and_generation();
+      write_copies();
+      if (repeats_it) {
+        return;
+      }
+      cluster_ = read_cluster_file(cluster_json_);
+    }
     require_step_is_next();
     if (request_.step != rotation_step::start && !request_.force) {
       require_generation(cluster_, secrets_.generation());
@@ -45,20 +54,33 @@ class rotation {
       rotate_secret();
     }
     secrets_.set_rotation(request_.secret, request_.step == rotation_step::finish ? json() : state_);
+    util::write_file(unfinished(), step_and_generation());
     secrets_.write();
     if (request_.step == rotation_step::finish) {
       fs::remove_all(staging_);
     }
-    if (fs::exists(cluster::host_keys_folder(settings_))) {
-      cluster::write_host_keys(settings_);
-    }
-    update_cluster_json();
+    write_copies();
     if (signs_urls() && request_.step == rotation_step::switch_over && !request_.force) {
       note_open_matches_if_switched();
     }
   }
 
  private:
+  /// Names a step from just before it is recorded until all that follows from it has been written.
+  [[nodiscard]] fs::path unfinished() const { return settings_.resolve("rotation.unfinished"); }
+
+  [[nodiscard]] std::string step_and_generation() const {
+    return fmt::format("{} {} {}\n", request_.secret, static_cast<int>(request_.step), secrets_.generation());
+  }
+
+  void write_copies() const {
+    if (fs::exists(cluster::host_keys_folder(settings_))) {
+      cluster::write_host_keys(settings_);
+    }
+    update_cluster_json();
+    fs::remove(unfinished());
+  }
+
   void require_step_is_next() const {
     std::pair next(rotation_step::start, "start");
     if (state_.contains("next")) {
@@ -174,15 +196,15 @@ class rotation {
   /// As JSON, so that all else in the file stays as it is.
   void update_cluster_json() const {
     json stored = json::parse(util::read_file(cluster_json_));
-    stored["monitor_token"] = secrets_.text("monitor_token");
-    if (stored.contains(request_.secret)) {
-      stored[request_.secret] = secrets_.text(request_.secret);
+    for (const char* name : {"publisher_token", "operator_token", "monitor_token", "member_secret"}) {
+      stored[name] = secrets_.text(name);
     }
     util::write_file(cluster_json_, stored.dump(1) + "\n");
   }
 
   fs::path cluster_json_;
   rotation_request request_;
+  util::file_lock lock_;
   cluster_file cluster_;
   cluster::settings_file settings_;
   fs::path keys_dir_;

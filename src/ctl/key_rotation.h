@@ -5,7 +5,7 @@
 //   finish  the old value is refused
 //
 // A step edits the operator's keys and the hosts' folders. It throws, changing nothing, unless every node has
-// taken up the step before it.
+// taken up the step before it. A step that was interrupted is completed by the next call.
 #pragma once
 
 #include <cstdint>

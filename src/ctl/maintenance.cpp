@@ -97,10 +97,18 @@ std::vector<util::json> maintenance::entries(const name_list& machines) {
 
 void maintenance::send_command(const name_list& names, std::string_view what) {
   const util::json map = request_cluster(origins_, "GET", "/v1/cluster");
-  for (const std::string& name : names) {
-    request_cluster(origins_, "POST",
-                    fmt::format("/v1/cluster/{}/{}/{}{}", is_site(map, name) ? "sites" : "machines", name,
-                                what, following(map)));
+  for (auto name = names.begin(); name != names.end(); ++name) {
+    try {
+      request_cluster(origins_, "POST",
+                      fmt::format("/v1/cluster/{}/{}/{}{}", is_site(map, *name) ? "sites" : "machines", *name,
+                                  what, following(map)));
+    } catch (const std::runtime_error& error) {
+      if (name == names.begin()) {
+        throw;
+      }
+      throw std::runtime_error(
+          fmt::format("{}\nThe {} of {} stands.", error.what(), what, fmt::join(names.begin(), name, ", ")));
+    }
   }
 }
 
@@ -127,6 +135,11 @@ std::string maintenance::drain_blocker(const name_list& machines, std::uint64_t&
 
 std::uint64_t maintenance::drain(const name_list& names) {
   const name_list leaving = machines(names);
+  if (std::ranges::all_of(machines_in_state("active"),
+                          [&](const std::string& name) { return std::ranges::count(leaving, name) > 0; })) {
+    throw std::runtime_error(
+        "No active machine would be left, so none was drained. Add or undrain another first");
+  }
   send_command(names, "drain");
   await([&] {
     for (const util::json& entry : entries(leaving)) {
@@ -149,7 +162,7 @@ void maintenance::undrain(const name_list& names) {
   const name_list returning = machines(names);
   for (const util::json& entry : entries(returning)) {
     if (entry.at("state") != "removed") {
-      await_healthy(entry.at("name"));
+      await_answer(entry.at("name"), entry.at("url"), "/healthz", client_);
     }
   }
   send_command(names, "undrain");
@@ -192,10 +205,14 @@ name_list maintenance::publish(const cluster::cluster_map& roster) {
 void maintenance::await_healthy(const std::string& name) {
   const node_record& node = file_.node(name);
   const bool etcd = node.role == process_role::etcd;
-  const http::http_client_options client = etcd ? etcd_client(file_, name) : client_;
+  await_answer(name, node.url, etcd ? "/health" : "/healthz", etcd ? etcd_client(file_, name) : client_);
+}
+
+void maintenance::await_answer(const std::string& name, const std::string& url, std::string_view target,
+                               const http::http_client_options& client) const {
   await([&] {
-    const http::fetched health = http::fetch(
-        node.url, {.target = etcd ? "/health" : "/healthz", .timeout_ms = request_timeout_ms}, client);
+    const http::fetched health =
+        http::fetch(url, {.target = target, .timeout_ms = request_timeout_ms}, client);
     return health.status == 200 ? "" : fmt::format("{} is not healthy ({})", name, health.body);
   });
 }

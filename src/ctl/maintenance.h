@@ -48,6 +48,8 @@ class maintenance {
   /// Polls until `blocker` gives empty text. Gives the last blocker if time runs out.
   static std::string poll_until_clear(millis limit_ms, const std::function<std::string()>& blocker);
   void await(const std::function<std::string()>& blocker) const;
+  void await_answer(const std::string& name, const std::string& url, std::string_view target,
+                    const http::http_client_options& client) const;
 
   cluster_file file_;
   cluster_file origins_;  // only they answer for the map

@@ -4,6 +4,8 @@
 
 #include <set>
 
+#include "io/tls.h"
+
 namespace touchline::ctl {
 namespace {
 
@@ -25,7 +27,12 @@ std::vector<std::string> nodes_to_try(const cluster_file& cluster, std::string_v
 }  // namespace
 
 http::http_client_options client_options_for(const cluster_file& cluster) {
-  return {cluster.ca_file.empty() ? nullptr : http::make_tls_client(cluster.ca_file)};
+  if (cluster.ca_file.empty()) {
+    return {};
+  }
+  const auto tls = http::make_tls_client(cluster.ca_file);
+  tls->trust_system_authorities();
+  return {tls};
 }
 
 cluster_file origins_of(cluster_file file) {

@@ -10,7 +10,8 @@
 
 namespace touchline::ctl {
 
-/// Trusts the cluster's authority, if it names one.
+/// Trusts the cluster's authority, if it names one, and the system's: some nodes may have public
+/// certificates.
 http::http_client_options client_options_for(const cluster_file& cluster);
 
 /// For requests that only an origin can answer.

@@ -220,6 +220,10 @@ tls_client::tls_client(const std::string& ca_file, const std::string& certificat
   }
 }
 
+void tls_client::trust_system_authorities() {
+  SSL_CTX_set_default_verify_dir(context_.get());
+}
+
 tls_session tls_client::connect(const std::string& host, tls_session_cache& cache) const {
   tls_session session = make_session(context_, SSL_set_connect_state);
   SSL_set1_host(session.get(), host.c_str());

@@ -54,6 +54,9 @@ class tls_client {
  public:
   tls_client(const std::string& ca_file, const std::string& certificate_file, const std::string& key_file);
 
+  /// As well as those of `ca_file`.
+  void trust_system_authorities();
+
   /// The server's certificate must name `host`. The cache must outlive the session.
   [[nodiscard]] tls_session connect(const std::string& host, tls_session_cache& cache) const;
 

@@ -1,6 +1,7 @@
 #include <fmt/format.h>
 
 #include "cluster/config/settings_file.h"
+#include "ctl/cluster_layout.h"
 #include "main/maintenance_options.h"
 
 namespace touchline::cli {
@@ -14,7 +15,11 @@ struct add_options {
 int run(const add_options& options) {
   const std::string path = ctl::read_cluster_file(options.common.cluster).settings_file;
   ctl::maintenance running = options.common.connect();
-  const ctl::name_list added = running.publish(cluster::roster_of(cluster::read_settings_file(path)));
+  const cluster::settings_file settings = cluster::read_settings_file(path);
+  const ctl::name_list added = running.publish(cluster::roster_of(settings));
+  if (const ctl::name_list moved = ctl::record_addresses(settings, options.common.cluster); !moved.empty()) {
+    fmt::print("At a new address: {}\n", fmt::join(moved, ", "));
+  }
   if (added.empty()) {
     fmt::print("The cluster already has every node of {}. 'touchline init --add' appends more.\n", path);
     return 0;

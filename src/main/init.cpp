@@ -1,9 +1,11 @@
 #include <fmt/core.h>
 
 #include <set>
+#include <span>
 
 #include "cluster/config/host_certificates.h"
 #include "cluster/config/host_keys.h"
+#include "cluster/config/keys.h"
 #include "ctl/cluster_layout.h"
 #include "ctl/host_plan.h"
 #include "main/command.h"
@@ -21,6 +23,7 @@ struct init_options {
   std::vector<std::string> hosts;
   std::pair<double, double> rtt_ms{10, 80};
   bool add = false;
+  bool again = false;
   bool shared_hosts = false;
   bool plain_http = false;
 };
@@ -42,8 +45,7 @@ ctl::host_plan complete_plan(const init_options& options) {
   return plan;
 }
 
-void place_nodes(const init_options& options, const ctl::host_plan& plan, cluster::settings_file& file) {
-  ctl::apply_plan(plan, file);
+void check_spread(const init_options& options, const cluster::settings_file& file) {
   if (!options.shared_hosts) {
     ctl::check_host_spread(file);
   }
@@ -60,29 +62,45 @@ std::string default_listen(const cluster::settings_file& file) {
 
 cluster::settings_file create(const init_options& options, const ctl::host_plan& plan,
                               const std::filesystem::path& path) {
-  if (std::filesystem::exists(path)) {
-    throw std::runtime_error(
-        fmt::format("{} exists; use --add to add to it, or another --dir", path.string()));
-  }
   cluster::settings_file file = options.file;
   file.path = path;
-  place_nodes(options, plan, file);
+  ctl::apply_plan(plan, file);
+  check_spread(options, file);
   if (file.listen.empty()) {
     file.listen = default_listen(file);
   }
   file.https = !options.plain_http && !file.listen.empty() && !cluster::is_loopback(file.listen) &&
                file.certificate_file.empty();
-  ctl::create_cluster(file);
+  if (!std::filesystem::exists(path)) {
+    ctl::create_cluster(file);
+  } else if (std::filesystem::exists(options.dir / "cluster.json") ||
+             util::read_file(path) != to_toml(file)) {
+    throw std::runtime_error(
+        fmt::format("{} exists; use --add to add to it, or another --dir", path.string()));
+  }
   return file;
+}
+
+/// Whether the nodes that have been appended to `before` are on the same hosts and sites as its last ones.
+bool repeats_last_addition(const cluster::settings_file& before, const cluster::settings_file& after) {
+  const auto added = std::span(after.nodes).subspan(before.nodes.size());
+  const auto place = [](const cluster::node_section& node) { return std::tie(node.site, node.host); };
+  return added.size() <= before.nodes.size() &&
+         std::ranges::equal(added, std::span(before.nodes).last(added.size()), {}, place, place);
 }
 
 /// Appends, so that the operator's own edits and comments stay as they are.
 cluster::settings_file extend(const init_options& options, const ctl::host_plan& plan,
                               const std::filesystem::path& path) {
   std::string text = util::read_file(path);
-  const cluster::settings_file before = cluster::parse_settings_file(text, path);
+  cluster::settings_file before = cluster::parse_settings_file(text, path);
   cluster::settings_file file = before;
-  place_nodes(options, plan, file);
+  ctl::apply_plan(plan, file);
+  if (!options.again && repeats_last_addition(before, file)) {
+    fmt::print("These machines were the last to be added. To put more on the same hosts, add --again.\n");
+    return before;
+  }
+  check_spread(options, file);
   for (std::size_t i = before.sites.size(); i < file.sites.size(); ++i) {
     text += to_toml(file.sites[i]);
   }
@@ -95,12 +113,22 @@ cluster::settings_file extend(const init_options& options, const ctl::host_plan&
   return file;
 }
 
+cluster::settings_file write_folder(const init_options& options, const ctl::host_plan& plan,
+                                    const std::filesystem::path& path) {
+  cluster::settings_file file = options.add ? cluster::settings_file() : create(options, plan, path);
+  const util::file_lock lock = cluster::lock_keys(path);
+  if (options.add) {
+    file = extend(options, plan, path);
+  }
+  cluster::write_host_keys(file);
+  ctl::record_cluster(file, options.dir / "cluster.json");
+  return file;
+}
+
 int run(const init_options& options) {
   const ctl::host_plan plan = complete_plan(options);
   const auto path = std::filesystem::absolute(options.dir / cluster::settings_file_name).lexically_normal();
-  const cluster::settings_file file = options.add ? extend(options, plan, path) : create(options, plan, path);
-  cluster::write_host_keys(file);
-  ctl::record_cluster(file, options.dir / "cluster.json");
+  const cluster::settings_file file = write_folder(options, plan, path);
 
   std::set<std::string> hosts;
   for (const cluster::node_section& node : file.nodes) {
@@ -171,6 +199,7 @@ action declare(CLI::App& app) {
   app.add_flag("--shared-hosts", options->shared_hosts,
                "Let one host hold a majority of a shard or of the origins, to rehearse on few hosts");
   CLI::Option* add = app.add_flag("--add", options->add, "Add sites or machines to the settings in --dir");
+  app.add_flag("--again", options->again, "Add them although the last addition was the same")->needs(add);
   declare_new_cluster_options(app, *options, add->excludes(sites));
   app.footer(R"(Examples:
   touchline init --dir live --origins o1,o2,o3 --site london=a1,a2@0,0 --site paris=b1,b2@8,-6 --site oslo=c1,c2@9,22

@@ -50,6 +50,7 @@ action declare_keys(CLI::App& app) {
 Example:
   touchline keys --dir live)");
   return [dir] {
+    const util::file_lock lock = cluster::lock_keys(*dir / cluster::settings_file_name);
     const cluster::settings_file file = cluster::read_settings_file(*dir / cluster::settings_file_name);
     cluster::issue_host_certificates(file);
     follow_origin_hosts(file);
@@ -95,9 +96,7 @@ int run_rotate(rotate_options options) {
       throw std::runtime_error(options.value_file.string() + " is empty");
     }
   }
-  ctl::rotate(
-      std::filesystem::is_directory(options.cluster) ? options.cluster / "cluster.json" : options.cluster,
-      options.request);
+  ctl::rotate(ctl::cluster_json_at(options.cluster), options.request);
   print_what_follows(options.request);
   return 0;
 }

@@ -1,7 +1,10 @@
-#include <fmt/core.h>
 #include <sodium.h>
 
+#include <cerrno>
 #include <csignal>
+#include <cstdio>
+#include <iostream>
+#include <system_error>
 
 #include "main/command.h"
 #include "model/tunables.h"
@@ -41,9 +44,13 @@ int main(int argc, char** argv) {
     if (const char* assignments = secure_getenv("TOUCHLINE_TUNABLES")) {
       touchline::util::set_tunables(assignments);
     }
-    return run(argc, argv);
+    const int status = run(argc, argv);
+    if (std::fflush(stdout) != 0 || std::ferror(stdout) != 0) {
+      throw std::system_error(errno, std::generic_category(), "the output is not complete");
+    }
+    return status;
   } catch (const std::exception& error) {
-    fmt::print(stderr, "touchline: {}\n", error.what());
+    std::cerr << "touchline: " << error.what() << '\n';  // which does not throw if the disk is full
     return 2;
   }
 }

@@ -1,4 +1,5 @@
 
+#include <deque>
 #include <fstream>
 #include <set>
 
@@ -6,6 +7,7 @@
 #include "ctl/stop_request.h"
 #include "main/command.h"
 #include "main/host_options.h"
+#include "util/file_lock.h"
 #include "util/log.h"
 
 namespace touchline::cli {
@@ -41,6 +43,20 @@ std::unique_ptr<ctl::child_process> start_node(const ctl::node_record& node, con
   return child;
 }
 
+/// A process that was just killed may hold its locks a moment longer.
+std::deque<util::file_lock> lock_pid_files(const std::vector<ctl::node_record>& nodes) {
+  std::deque<util::file_lock> locks;
+  for (const ctl::node_record& node : nodes) {
+    try {
+      locks.emplace_back(node.data_dir + ".pid", std::chrono::seconds(2),
+                         "another 'touchline start' is running " + node.name + " from this data folder");
+    } catch (const std::system_error& error) {  // a full disk must not stop the start
+      log::warn("the node has no pid file", {{"cause", error.what()}});
+    }
+  }
+  return locks;
+}
+
 int run(const start_options& options) {
   const ctl::stop_request stop;
   const std::vector<ctl::node_record> nodes = nodes_to_run(options);
@@ -48,6 +64,7 @@ int run(const start_options& options) {
   if (!options.log_dir.empty()) {
     std::filesystem::create_directories(options.log_dir);
   }
+  const std::deque<util::file_lock> locks = lock_pid_files(nodes);
   std::vector<std::unique_ptr<ctl::child_process>> children(nodes.size());
   std::ranges::transform(nodes, children.begin(),
                          [&](const auto& node) { return start_node(node, options); });

@@ -56,7 +56,11 @@ void write_file(const std::filesystem::path& path, std::string_view bytes) {
   }
   file.flush();
   std::filesystem::rename(draft, path);
-  open_file(std::filesystem::absolute(path).parent_path(), O_RDONLY | O_DIRECTORY).flush();
+  flush_folder(std::filesystem::absolute(path).parent_path());
+}
+
+void flush_folder(const std::filesystem::path& folder) {
+  open_file(folder, O_RDONLY | O_DIRECTORY).flush();
 }
 
 }  // namespace touchline::util

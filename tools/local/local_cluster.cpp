@@ -21,6 +21,7 @@ namespace {
 constexpr millis stop_timeout_ms = 4000;
 constexpr millis etcd_stop_timeout_ms =
     500;  // its leader waits seconds to hand over to members that have gone
+constexpr int polls_between_maps = 20;
 constexpr gid_t first_machine_group = 61200;
 
 struct node_process {
@@ -109,6 +110,18 @@ struct local_cluster::state {
     throw std::runtime_error(fmt::format("{} {}. The end of {}:\n{}", name, what, log.string(), end_of(log)));
   }
 
+  /// False too if no origin can say.
+  [[nodiscard]] bool is_removed(const std::string& name) const {
+    try {
+      const util::json map = ctl::request_cluster(ctl::origins_of(file), "GET", "/v1/cluster");
+      return std::ranges::any_of(map.at("nodes"), [&](const util::json& node) {
+        return node.at("name") == name && node.at("state") == "removed";
+      });
+    } catch (const std::runtime_error&) {
+      return false;
+    }
+  }
+
   void require_none_exited() const {
     for (const std::string& name : starting) {
       if (!child(name).running()) {
@@ -148,10 +161,13 @@ bool local_cluster::wait_until_healthy(millis timeout_ms, const std::function<bo
   const auto deadline = std::chrono::steady_clock::now() + std::chrono::milliseconds(timeout_ms);
   const http::http_client_options client = ctl::client_options_for(file());
   for (const ctl::node_record& node : file().nodes) {
-    while (node.role != ctl::process_role::etcd && running(node.name)) {
+    for (int polls = 1; node.role != ctl::process_role::etcd && running(node.name); ++polls) {
       const http::fetched health = http::fetch(node.url, {.target = "/healthz", .timeout_ms = 1000}, client);
       if (health.status == 200) {
         break;
+      }
+      if (polls % polls_between_maps == 0 && state_->is_removed(node.name)) {
+        kill(node.name);
       }
       state_->require_none_exited();
       if (cancelled && cancelled()) {

@@ -1,9 +1,6 @@
 #include "local/local_folder.h"
 
-#include <fcntl.h>
 #include <fmt/format.h>
-#include <sys/file.h>
-#include <unistd.h>
 
 #include "ctl/cluster_layout.h"
 #include "ctl/site_plane.h"
@@ -84,29 +81,18 @@ cluster::settings_file reopen(const local_cluster_options& options, const std::f
   return file;
 }
 
+std::filesystem::path made(const std::filesystem::path& dir) {
+  std::filesystem::create_directories(dir / "logs");
+  return std::filesystem::absolute(dir);
+}
+
 }  // namespace
 
-local_folder::local_folder(const local_cluster_options& options) {
-  std::filesystem::create_directories(options.dir / "logs");
-  dir_ = std::filesystem::absolute(options.dir);
-  lock_ = ::open(dir_.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC);
-  try {
-    open(options);
-  } catch (...) {
-    close(lock_);
-    throw;
-  }
-}
-
-local_folder::~local_folder() {
-  close(lock_);
-}
-
-void local_folder::open(const local_cluster_options& options) {
-  if (flock(lock_, LOCK_EX | LOCK_NB) != 0) {
-    throw std::runtime_error(
-        fmt::format("a cluster is already running in {}; stop it, or use another folder", dir_.string()));
-  }
+local_folder::local_folder(const local_cluster_options& options)
+    : dir_(made(options.dir)),
+      lock_(
+          dir_, {},
+          fmt::format("a cluster is already running in {}; stop it, or use another folder", dir_.string())) {
   const std::filesystem::path path = (dir_ / cluster::settings_file_name).lexically_normal();
   if (std::filesystem::exists(path)) {
     settings_ = reopen(options, path);

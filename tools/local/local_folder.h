@@ -6,6 +6,7 @@
 
 #include "cluster/config/settings_file.h"
 #include "local/local_cluster.h"
+#include "util/file_lock.h"
 
 namespace touchline::local {
 
@@ -13,9 +14,6 @@ class local_folder {
  public:
   /// Throws if another launcher has it, or if it holds a cluster of another size.
   explicit local_folder(const local_cluster_options& options);
-  local_folder(const local_folder&) = delete;
-  local_folder& operator=(const local_folder&) = delete;
-  ~local_folder();
 
   [[nodiscard]] const cluster::settings_file& settings() const { return settings_; }
   [[nodiscard]] std::filesystem::path cluster_json() const { return dir_ / "cluster.json"; }
@@ -24,10 +22,8 @@ class local_folder {
   }
 
  private:
-  void open(const local_cluster_options& options);
-
   std::filesystem::path dir_;
-  int lock_ = -1;
+  util::file_lock lock_;
   cluster::settings_file settings_;
 };
 

@@ -70,8 +70,7 @@ destination destination::resolved() const {
   if (origins.empty() && !cluster.empty()) {
     const ctl::cluster_file file = ctl::read_cluster_file(cluster);
     found.origins = file.urls(ctl::process_role::origin);
-    token = follow(fs::is_directory(cluster) ? fs::path(cluster) / "cluster.json" : fs::path(cluster),
-                   token_in_cluster_file);
+    token = follow(ctl::cluster_json_at(cluster), token_in_cluster_file);
     found.operator_token = file.operator_token;
     found.ca_file = ca_file.empty() ? file.ca_file : ca_file;
   } else if (!publisher_token_file.empty()) {

@@ -3,6 +3,7 @@
 #include <deque>
 
 #include "ctl/child_process.h"
+#include "ctl/operator_client.h"
 #include "main/cluster_option.h"
 #include "main/command.h"
 #include "main/tool_summaries.h"
@@ -70,7 +71,7 @@ int run(const rehearse_worker_options& options) {
   if (options.processes > 1) {
     return run_several(options);
   }
-  work.tls = work.cluster.ca_file.empty() ? nullptr : http::make_tls_client(work.cluster.ca_file);
+  work.tls = ctl::client_options_for(work.cluster).tls;
   io::loop loop;
   loop.gather_input();
   std::string failure;

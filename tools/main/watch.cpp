@@ -3,7 +3,7 @@
 #include <csignal>
 #include <fstream>
 
-#include "ctl/cluster_file.h"
+#include "ctl/operator_client.h"
 #include "main/command.h"
 #include "main/tool_summaries.h"
 #include "player/viewer.h"
@@ -19,6 +19,7 @@ struct watch_options {
   std::vector<std::string> edges;
   std::string token;
   std::string ca_file;
+  http::http_client_options http;
   std::string match = "final";
   std::string language;
   std::string stats;
@@ -164,7 +165,7 @@ void find_edges(watch_options& options) {
     }
     options.token =
         ctl::mint_member_token(file.member_secret, "watcher-" + util::to_hex(util::random_bytes(8)));
-    options.ca_file = options.ca_file.empty() ? file.ca_file : options.ca_file;
+    options.http = ctl::client_options_for(file);
   }
   for (std::string& edge : options.edges) {
     edge = http::split_url(edge).origin;
@@ -210,11 +211,12 @@ void fill_choices(watch_options& options, const http::http_client_options& http)
 
 int run(watch_options options) {
   find_edges(options);
-  const http::http_client_options http{
-      .tls = options.ca_file.empty() ? nullptr : http::make_tls_client(options.ca_file)};
-  fill_choices(options, http);
+  if (!options.ca_file.empty()) {
+    options.http.tls = http::make_tls_client(options.ca_file);
+  }
+  fill_choices(options, options.http);
   io::loop loop;
-  console screen(loop, options, http);
+  console screen(loop, options, options.http);
   for (const int signal : {SIGINT, SIGTERM}) {
     loop.on_signal(signal, [&] { screen.leave(); });
   }

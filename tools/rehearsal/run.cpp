@@ -12,6 +12,7 @@
 #include <deque>
 
 #include "ctl/child_process.h"
+#include "ctl/operator_client.h"
 #include "local/link_limits.h"
 #include "local/private_network.h"
 #include "rehearsal/coordinator/coordinator.h"
@@ -206,7 +207,7 @@ std::vector<std::string> conditions_of(const scenario& settings, const run_optio
 util::json run_coordinator(coordinator_options plan, const run_options& options,
                            const std::filesystem::path& cluster_file) {
   io::loop loop;
-  plan.tls = plan.cluster.ca_file.empty() ? nullptr : http::make_tls_client(plan.cluster.ca_file);
+  plan.tls = ctl::client_options_for(plan.cluster).tls;
   const std::size_t to_start = plan.many_hosts ? 0 : plan.workers;
   coordinator coordinating(loop, std::move(plan));
   std::deque<ctl::child_process> workers;

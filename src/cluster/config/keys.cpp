@@ -73,4 +73,12 @@ secrets_file read_operators_secrets(const std::filesystem::path& folder) {
   return secrets;
 }
 
+util::file_lock lock_keys(const std::filesystem::path& settings_path) {
+  const settings_file file = read_settings_file(settings_path);
+  const std::string folder = file.resolve(file.keys_dir);
+  static_cast<void>(secrets_file::read(folder));  // it says what to do if they are missing
+  return {folder, std::chrono::minutes(1),
+          fmt::format("another command is changing {}; wait for it", folder)};
+}
+
 }  // namespace touchline::cluster

@@ -7,6 +7,7 @@
 
 #include "cluster/config/secrets_file.h"
 #include "cluster/config/settings_file.h"
+#include "util/file_lock.h"
 
 namespace touchline::cluster {
 
@@ -26,5 +27,8 @@ std::vector<std::string> etcd_hosts(const settings_file& file);
 bool etcd_certificate_fits(const settings_file& file);
 /// A new authority, and one certificate under it for all of those hosts.
 void issue_etcd_files(const std::filesystem::path& folder, const std::vector<std::string>& hosts);
+
+/// Held by each command that changes the operator's folder, from before it reads the settings or the keys.
+util::file_lock lock_keys(const std::filesystem::path& settings_path);
 
 }  // namespace touchline::cluster

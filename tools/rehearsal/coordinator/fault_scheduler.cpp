@@ -212,7 +212,7 @@ void fault_scheduler::apply(std::uint32_t index) {
     broadcast_action(index, false);
   } else if (each.what == action::drain) {
     broadcast_fault(index);
-    drain(*state.hit, "drain");
+    drain(index);
   } else if (faults_) {
     broadcast_fault(index);
     state.applied = faults_->apply({.kind = kind_of(each.what),
@@ -243,7 +243,7 @@ void fault_scheduler::undo(std::uint32_t index) {
   } else if (each.what == action::crowd) {
     broadcast_action(index, true);
   } else if (each.what == action::drain) {
-    drain(*state.hit, "undrain");
+    undrain(index);
   } else if (faults_) {
     faults_->undo(state.applied, note_problem(index));
   }
@@ -292,27 +292,57 @@ void fault_scheduler::set_shared_rate(double at_s) {
   context_.network->set_rate(shared_mbit_s_at(context_.settings, at_s));
 }
 
-void fault_scheduler::drain(const target_nodes& hit, std::string_view verb) {
-  if (hit.whole_site) {
-    operate(fmt::format("/v1/cluster/sites/{}/{}", context_.names.site_name(hit.site), verb), 0);
-    return;
-  }
-  for (const std::string& name : names_of(hit.nodes)) {
-    operate(fmt::format("/v1/cluster/machines/{}/{}", name, verb), 0);
+void fault_scheduler::drain(std::uint32_t index) {
+  operate("GET", "/v1/cluster", [this, index](std::string_view body) {
+    progress& state = progress_[index];
+    if (!state.in_force || ended_) {
+      return;
+    }
+    // Those that the operator has drained are left so.
+    std::vector<std::string> names = names_of(state.hit->nodes);
+    bool whole_site = state.hit->whole_site;
+    const std::string_view site = whole_site ? context_.names.site_name(state.hit->site) : std::string_view();
+    const util::json map = util::json::parse(body);
+    for (const util::json& node : map.at("nodes")) {
+      if (node.at("state") == "draining") {
+        std::erase(names, node.at("name").get<std::string>());
+        whole_site = whole_site && node.at("site").get<std::string>() != site;
+      }
+    }
+    for (const std::string& name : whole_site ? std::vector{std::string(site)} : names) {
+      state.drained.push_back(fmt::format("/v1/cluster/{}/{}", whole_site ? "sites" : "machines", name));
+      operate("POST", state.drained.back() + "/drain");
+    }
+  });
+}
+
+void fault_scheduler::undrain(std::uint32_t index) {
+  for (const std::string& route : std::exchange(progress_[index].drained, {})) {
+    operate("POST", route + "/undrain");
   }
 }
 
-void fault_scheduler::operate(const std::string& target, std::size_t attempt) {
+void fault_scheduler::end() {
+  ended_ = true;
+  for (std::uint32_t index = 0; index < progress_.size() && !faults_; ++index) {
+    undrain(index);
+  }
+}
+
+void fault_scheduler::operate(std::string_view verb, const std::string& target,
+                              const std::function<void(std::string_view)>& done, std::size_t attempt) {
   constexpr std::size_t max_attempts = 30;
   const std::vector<node_index>& origins = context_.names.origins();
-  context_.operate("POST", origins[attempt % origins.size()], target,
-                   [this, target, attempt](const http::client_response& response) {
+  context_.operate(verb, origins[attempt % origins.size()], target,
+                   [=, this](const http::client_response& response) {
                      if ((response.status == 0 || response.status == 503) && attempt < max_attempts) {
-                       context_.loop.after(250, [this, target, attempt] { operate(target, attempt + 1); });
+                       context_.loop.after(250, [=, this] { operate(verb, target, done, attempt + 1); });
                      } else if (response.status != 200) {
                        context_.conditions.push_back(
-                           fmt::format("POST {} got {}: {}", target, response.status, response.body));
+                           fmt::format("{} {} got {}: {}", verb, target, response.status, response.body));
                        context_.print(context_.conditions.back());
+                     } else if (done) {
+                       done(response.body);
                      }
                    });
 }

@@ -31,8 +31,8 @@ class fault_scheduler {
 
   /// Once the start has been broadcast.
   void begin(match_publisher& feed);
-  /// Nothing more happens, and what is in force stays.
-  void end() { ended_ = true; }
+  /// Nothing more happens. What is in force stays, except that someone else's cluster is undrained.
+  void end();
   [[nodiscard]] std::vector<happening_record> history() const;
 
  private:
@@ -40,6 +40,7 @@ class fault_scheduler {
     std::optional<target_nodes> hit;
     wire::fault message;
     faults::fault_injector::fault_id applied = 0;
+    std::vector<std::string> drained;  // the routes of the site or machines that it has drained
     bool in_force = false;
     bool begun = false;
   };
@@ -56,8 +57,10 @@ class fault_scheduler {
   void broadcast_fault(std::uint32_t index);
   void broadcast_action(std::uint32_t index, bool undo);
   void set_shared_rate(double at_s);
-  void drain(const target_nodes& hit, std::string_view verb);
-  void operate(const std::string& target, std::size_t attempt);
+  void drain(std::uint32_t index);
+  void undrain(std::uint32_t index);
+  void operate(std::string_view verb, const std::string& target,
+               const std::function<void(std::string_view)>& done = {}, std::size_t attempt = 0);
   [[nodiscard]] combination unused_combination() const;
   [[nodiscard]] std::vector<std::string> names_of(const std::vector<node_index>& nodes) const;
   [[nodiscard]] std::string label_of(std::uint32_t index) const;

@@ -1,0 +1,99 @@
+// Backups of a scripted cluster, in which one server is both the origin and the edge.
+#include "backup/take_backup.h"
+
+#include <gmock/gmock.h>
+
+#include <future>
+
+#include "backup/store_contents.h"
+#include "http/http_server.h"
+#include "origin/etcd/store_locator.h"
+#include "origin/metadata/record_keys.h"
+#include "origin/records.pb.h"
+#include "support/io_harness.h"
+#include "support/scratch_folder.h"
+#include "util/bytes.h"
+#include "util/files.h"
+#include "util/json.h"
+
+namespace touchline::backup {
+namespace {
+
+class ScriptedBackup : public ::testing::Test {
+ protected:
+  ScriptedBackup() {
+    head.set_format(origin::stored_format);
+    map.add_nodes()->set_name("edge");
+    map.mutable_nodes(0)->set_public_url(url());
+    map.add_shards()->add_replicas(0);
+  }
+
+  [[nodiscard]] std::string url() const { return fmt::format("http://127.0.0.1:{}", server.port()); }
+
+  void answer(const http::request& request, const http::response_handle& reply) {
+    if (request.verb == http::method::post) {
+      ledger = head.has_final_totals() ? "with the bill" : "without it";
+      reply.json(201, util::dump({{"store", "1"}, {"copy", "1"}, {"bytes", ledger.size()}}));
+      after_copying_edge();
+    } else if (request.path.starts_with("/v1/backup/keys/")) {
+      util::json keys = util::json::object();
+      if (request.parameter("after").value_or("").empty() && request.path.ends_with("map")) {
+        keys[origin::map_key] = util::to_base64url(map.SerializeAsString());
+      } else if (request.parameter("after").value_or("").empty() && request.path.ends_with("feed")) {
+        keys[origin::key_of(origin::record::video_head, 1)] = util::to_base64url(head.SerializeAsString());
+      }
+      reply.json(200, util::dump({{"cluster", "c"}, {"store", "1"}, {"revision", 1}, {"keys", keys}}));
+    } else {
+      reply.json(200, ledger);
+    }
+  }
+
+  void back_up() {
+    const ctl::cluster_file cluster{
+        .nodes = {{.name = "origin", .role = ctl::process_role::origin, .url = url()}}};
+    auto taken =
+        std::async(std::launch::async, [&] { take_backup(cluster, to.path, missing_blobs::refuse); });
+    while (taken.wait_for(std::chrono::seconds(0)) != std::future_status::ready) {
+      harness::run_for(loop, 10);
+    }
+    taken.get();
+  }
+
+  io::loop loop;
+  http::http_server server{loop, {.listen = "127.0.0.1:0"}, std::bind_front(&ScriptedBackup::answer, this)};
+  cluster::cluster_map map;
+  origin::video_head head;
+  std::string ledger;
+  std::function<void()> after_copying_edge = [] {};
+  testing::scratch_folder folder;
+  backup_folder to{folder.path() / "backup"};
+};
+
+TEST_F(ScriptedBackup, OneThatNamesAFinalBillHoldsIt) {
+  after_copying_edge = [this] { head.mutable_final_totals(); };
+  back_up();
+  EXPECT_THAT(final_matches_in(origin::read_keys(to.keys())), ::testing::ElementsAre(1));
+  EXPECT_EQ(util::read_file(to.edge("edge")), "with the bill");
+}
+
+TEST_F(ScriptedBackup, OneThatWasInterruptedIsTakenAgainButNoOtherFolderIsEmptied) {
+  const std::filesystem::path interrupted = folder.path() / "interrupted";
+  after_copying_edge = [&] {
+    std::filesystem::create_directory(interrupted);
+    for (const auto& part : {to.unfinished(), to.blobs()}) {
+      std::error_code absent;
+      std::filesystem::copy(part, interrupted / part.filename(), absent);
+    }
+  };
+  back_up();
+  EXPECT_THROW(back_up(), std::runtime_error);
+  EXPECT_EQ(to.verify().cluster_id, "c");
+
+  after_copying_edge = [] {};
+  to.path = interrupted;
+  back_up();
+  EXPECT_EQ(to.verify().cluster_id, "c");
+}
+
+}  // namespace
+}  // namespace touchline::backup
