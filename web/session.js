@@ -29,6 +29,8 @@ const MAX_PLAYLIST_AGE_MS = 20000;
 const POST_RECEIPTS_AFTER_MS = 5000;
 /** Time to try every URL with the last receipts, if the page stays open. */
 const LEAVE_MS = 15000;
+/** An edge may still serve the old preferences for this long after a change. */
+const CHANGE_MS = 4000;
 /** A player that has stalled is at the end of the segment before the one that it is waiting for. */
 const SEGMENTS_IN_USE = 2;
 
@@ -102,6 +104,8 @@ export class Session {
   #load = null;
   /** @type {Map<number, Answer>} What the waits brought, until the player gets that far. */
   #held = new Map();
+  /** From then on, every segment that begins to arrive has the last confirmed preferences. */
+  #changeShowsAt = 0;
   /** @type {Map<number, string>} Unconfirmed receipts, by segment. */
   #receipts;
   /** With the attempt's number, it keeps a change that was held up from replacing a later one. */
@@ -198,9 +202,8 @@ export class Session {
       this.#wanted = number;
       this.#dropHeldBefore(number);
       const held = this.#held.get(number);
-      const listed = new URLSearchParams(name.split("?")[1]).get("rendition") ?? "0";
       // A copy, since a player may hand the buffer over to a worker.
-      if (held && (held.headers.get("Touchline-Track") ?? "0") === listed) return held.body.slice();
+      if (held && this.#isAsGoodAsNew(held, name)) return held.body.slice();
     }
     const atLiveEdge = track === 0 && number > this.#newest;
     return insist(await this.#awaitSegment(`${pathOf(track)}/${name}`, atLiveEdge, signal)).body;
@@ -229,6 +232,7 @@ export class Session {
     const change = this.#changes.then(async () => {
       const numbered = () => ({ ...choices, sender: this.#sender, attempt: ++this.#attempt });
       this.preferences = jsonOf(insist(await this.#write("PUT", "/preferences", numbered)));
+      this.#changeShowsAt = performance.now() + CHANGE_MS;
       this.events.dispatchEvent(new Event("preferences"));
       return this.preferences;
     });
@@ -268,6 +272,17 @@ export class Session {
     sleep(POLL_MS)
       .then(() => this.#postReceipts(limit))
       .catch(() => {});
+  }
+
+  /**
+   * @param {Answer} held
+   * @param {string} name The segment's, in the playlist.
+   */
+  #isAsGoodAsNew({ headers, beganAt }, name) {
+    const listed = new URLSearchParams(name.split("?")[1]).get("rendition") ?? "0";
+    // One that the player takes at once is no older than what a second request would bring.
+    const current = beganAt > this.#changeShowsAt || performance.now() - beganAt < POLL_MS;
+    return current && (headers.get("Touchline-Track") ?? "0") === listed;
   }
 
   /** @param {number} track */

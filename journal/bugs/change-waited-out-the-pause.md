@@ -14,6 +14,11 @@ sent for a number: that of the copy which was shown.
 **Options.** Emptying the buffer once, on the confirmation, is not enough. An edge may serve the old choices for the 3 s of its
 lease, and then minutes of them would be fetched again. Going by versions also follows a change from another device.
 
+**A second way in.** A later clients tester, a model, had a viewer catch up on a thin line after 24 s offline. The old sponsor came back
+19 to 25 s after the change, from segments that the session had fetched ahead of hls.js. Going by versions already passed that tester's
+script. But such a segment can reach the buffer too late to be replaced there. So the session hands one over only if it is from over 4 s after the last change, or has only just come. The test is "what was
+fetched ahead of the player is fetched again after a change", in `tests/web/patience.test.js`.
+
 **What remains.** What is more than four and a half minutes behind live can no longer be fetched, and plays as it was buffered.
 
 **Test.** "shows and bills a new sponsor within seconds, however long the pause was", in `tests/web/player_buffer.test.js`.

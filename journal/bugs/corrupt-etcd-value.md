@@ -4,6 +4,8 @@
 
 **How it showed.** One bit of one member's database was flipped, and the origin beside it restarted. A 1–0 became 3–0 at
 every edge, and stayed so after that machine was switched off.
+A later core tester, a model, flipped a bit that made a record unreadable. Another machine's origin read it there, and stayed
+unhealthy for good.
 
 **Cause.** etcd checksums its log, but not the file from which it answers reads, and one member answers a read alone.
 The records had no checksum. The origin sealed from the bad head, and wrote the error back through Raft.

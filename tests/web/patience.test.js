@@ -221,6 +221,20 @@ test("a player that is behind does not fetch a segment twice", async (t) => {
   assert.deepEqual(texts, ["video 7", "video 8", "video 9"]);
 });
 
+test("what was fetched ahead of the player is fetched again after a change", async (t) => {
+  const { session, answer, pass } = scripted(t);
+  const playlist = session.nextPlaylist(signal);
+  await answer("a 7.m4s", {}, "old sponsor");
+  await answer("a live.m3u8", {}, "7.m4s\n");
+  await playlist;
+  session.setPreferences({});
+  await answer("a preferences", {}, '{"version":2}');
+  await pass(5000);
+  const segment = session.segment(7, signal);
+  await answer("a 7.m4s", {}, "new sponsor");
+  assert.equal(new TextDecoder().decode(await segment), "new sponsor");
+});
+
 /** Lists 30 segments of 2 s. */
 const playlistFrom = (first) =>
   `#EXT-X-MEDIA-SEQUENCE:${first}\n${Array.from({ length: 30 }, (_, index) => `#EXTINF:2,\n${first + index}.m4s\n`).join("")}`;
