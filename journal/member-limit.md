@@ -49,7 +49,7 @@ network seldom does. The read stays, since the proof needs it, and a member's fi
 
 With real processes (3 sites of 1, on a busy host), the 20 joins above now earn 30. A first join took 1 ms, as before,
 and one that ends a session 55 to 63 ms, nearly all of it the wait to share a flush. The cost at 60,000 joins a second
-has not been measured. By count it is five requests and five replies a join, and no flush is waited for.
+has not been measured. By count it is five requests and five replies a join, and a join now [waits for a flush](bugs/member-limit-trusted-too-few.md).
 
 ## What changed on the way
 
@@ -59,7 +59,7 @@ has not been measured. By count it is five requests and five replies a join, and
 - **Refused, yet counted.** An acknowledgement can reach one replica before the end and the others after it. It gets 403,
   and repair then spreads it: 141 of the 21,516 above. So the end listens to every replica. At first, if one stayed silent, the
   successor skipped all segments that existed. That cost a sponsor up to six shown segments at every such join, to guard against a
-  receipt that only the silent replica held. The majority's answers already cover all that can be confirmed, so the rule is gone.
+  receipt that only the silent replica held. The rule was removed for that, and [had to come back](bugs/member-limit-trusted-too-few.md).
 - **Tombstones.** A grow-only record would grow with every join of an abuser. Ended sessions are simply removed. Repair
   can bring one back, and the next join ends it again.
 - **Who is still watching.** "Oldest first" would end the television when a phone reloads five times. Impressions do not

@@ -40,7 +40,7 @@ class edge_sessions_impl final : public edge_sessions {
         accounts_(context, quorum_, reporter_.totals()),
         timer_(context.clock) {
     metrics();
-    replicas_.presence().ask_locally(std::bind_front(&lease_table::idle_ms, &leases_));
+    replicas_.presence().ask_locally(std::bind_front(&lease_table::last_fetch_of, &leases_));
     timer_.every(tick_ms, [this] {
       replicas_.tick();
       reporter_.tick();
@@ -59,6 +59,9 @@ class edge_sessions_impl final : public edge_sessions {
   }
   void detach(lease_id lease) override { leases_.detach(lease); }
   void note_fetch(lease_id lease) override { leases_.note_fetch(lease); }
+  void ask_if_hung_up(std::function<bool(lease_id)> hung_up) override {
+    leases_.ask_if_hung_up(std::move(hung_up));
+  }
   [[nodiscard]] std::optional<preferences> leased(lease_id lease, millis now_ms) const override {
     return leases_.leased(lease, now_ms);
   }
@@ -86,8 +89,7 @@ class edge_sessions_impl final : public edge_sessions {
   void read(const session_claims& session, preferences_callback done) override {
     client_.read(session, std::move(done));
   }
-  void record(const session_claims& session, std::vector<impression> seen,
-              std::function<void(outcome)> done) override {
+  void record(const session_claims& session, std::vector<impression> seen, receipts_callback done) override {
     posted_.record(session, std::move(seen), std::move(done));
   }
   void note_delivery(match_id match, session_id session, impression delivered) override {
@@ -98,7 +100,7 @@ class edge_sessions_impl final : public edge_sessions {
     client_.end(match, session, from, std::move(done));
   }
   void admit(const admission_request& request, std::function<void(const admission_result&)> done) override {
-    admit_member(delegated_, client_, request, std::move(done));
+    admit_member(context_.clock, delegated_, client_, request, std::move(done));
   }
   void depart(const session_claims& session) override { announce_departure(quorum_, session); }
 

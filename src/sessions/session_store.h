@@ -55,9 +55,17 @@ struct preferences_result {
 };
 using preferences_callback = std::function<void(const preferences_result&)>;
 
+struct receipts_result {
+  outcome status = outcome::no_quorum;
+  std::vector<impression> confirmed;  // all that were given, less those from after the session's end
+};
+using receipts_callback = std::function<void(const receipts_result&)>;
+
 struct end_result {
-  /// One past the highest impression or delivery at any replica that answered. No later one can be confirmed.
+  /// One past the highest impression or delivery at any replica that answered.
   segment_number next_unearned = 0;
+  /// Otherwise a replica may hold later ones, and take more for as long as a lease lasts.
+  bool all_answered = false;
 };
 
 struct admission_request {
@@ -101,6 +109,8 @@ class session_store {
 
   /// The viewer has asked for a segment. Of a member's sessions, one that has not lately is ended first.
   virtual void note_fetch(lease_id lease) = 0;
+  /// `hung_up` says whether the viewer has closed its newest request unanswered, which counts as leaving.
+  virtual void ask_if_hung_up(std::function<bool(lease_id)> hung_up) = 0;
 
   /// The preferences, if they may be written into a segment at this instant. Called once a viewer a segment.
   [[nodiscard]] virtual std::optional<preferences> leased(lease_id lease, millis now_ms) const = 0;
@@ -125,7 +135,7 @@ class session_store {
   virtual void change(const session_claims& session, change_request request, preferences_callback done) = 0;
   virtual void read(const session_claims& session, preferences_callback done) = 0;
   virtual void record(const session_claims& session, std::vector<impression> seen,
-                      std::function<void(outcome)> done) = 0;
+                      receipts_callback done) = 0;
   /// The segment has reached the player whole, with the sponsor in the picture. It is stored some seconds
   /// later, and nothing confirms that.
   virtual void note_delivery(match_id match, session_id session, impression delivered) = 0;

@@ -50,6 +50,7 @@ class fake_session_store final : public sessions::session_store {
   }
   void detach(sessions::lease_id) override {}
   void note_fetch(sessions::lease_id) override {}
+  void ask_if_hung_up(std::function<bool(sessions::lease_id)>) override {}
   [[nodiscard]] std::optional<sessions::preferences> leased(sessions::lease_id lease,
                                                             millis now_ms) const override {
     return replicas_answer && now_ms <= leases_end_ms.value_or(now_ms) && now_ms >= leases_[lease].from_ms
@@ -74,8 +75,7 @@ class fake_session_store final : public sessions::session_store {
   void take_confirmed(sessions::lease_id, std::vector<segment_number>&) override {}
   void change(const session_claims&, sessions::change_request, sessions::preferences_callback) override {}
   void read(const session_claims&, sessions::preferences_callback) override {}
-  void record(const session_claims&, std::vector<impression>,
-              std::function<void(sessions::outcome)>) override {}
+  void record(const session_claims&, std::vector<impression>, sessions::receipts_callback) override {}
   void end(match_id, session_id, segment_number,
            std::function<void(std::optional<sessions::end_result>)>) override {}
   void admit(const sessions::admission_request&,

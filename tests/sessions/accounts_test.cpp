@@ -152,7 +152,7 @@ TEST_F(Accounts, TheExportListsEverySessionOnceInSmallPagesWhileAReplicaIsDown) 
 TEST_F(Accounts, ADeletedMatchLeavesEveryDiskEvenOneThatWasDownAndIsNoLoss) {
   const session_claims other{.session = viewer.session, .match = match + 1};
   ASSERT_TRUE(record(home, {5, 0, 0}));
-  at(home).record(other, {{5, 0, 0}}, [](outcome) {});
+  at(home).record(other, {{5, 0, 0}}, [](const auto&) {});
   ASSERT_EQ(totals(home), counts{1});
   cluster.kill(replicas[1]);
   origin(0).erase(match);
@@ -173,7 +173,7 @@ TEST_F(Accounts, ADeletedMatchLeavesEveryDiskEvenOneThatWasDownAndIsNoLoss) {
 TEST_F(Accounts, DeletingAnOldMatchLeavesEveryOtherMatchDatedAndTheDeletedOneWithoutTotals) {
   constexpr match_id oldest = 2;
   for (match_id played = oldest; played < 30; ++played) {
-    at(home).record({.session = viewer.session, .match = played}, {{5, 0, 0}}, [](outcome) {});
+    at(home).record({.session = viewer.session, .match = played}, {{5, 0, 0}}, [](const auto&) {});
   }
   world.run_for(40'000);
   origin(0).erase(oldest);
@@ -194,9 +194,9 @@ TEST_F(Accounts, AnOriginWithAnOldMapNeverSurveysFewerShardsThanItsTotalsCount) 
   const node_id added = cluster.add_machine(0);
   world.run_until([&] { return cluster.map().shards_size() > std::int64_t{old_shards} && cluster.settled(); },
                   60'000);
-  ASSERT_EQ(await<outcome>([&](const auto& done) {
+  ASSERT_EQ(await<sessions::receipts_result>([&](const auto& done) {
               at(added).record({.session = {old_shards, 1, 2}, .match = match}, {{5, 0, 0}}, done);
-            }),
+            }).status,
             outcome::confirmed);
   ASSERT_EQ(totals(stale), counts{1});
   EXPECT_EQ(await<std::optional<sessions::stretch_table>>(

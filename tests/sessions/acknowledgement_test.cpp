@@ -1,5 +1,8 @@
 // When a receipt is confirmed, and when it is refused.
+#include <gmock/gmock.h>
+
 #include "sessions/simulated_shard.h"
+#include "sessions/totals/monotonic_totals.h"
 
 namespace touchline::testing {
 namespace {
@@ -117,8 +120,8 @@ TEST_F(Acknowledgement, ReplicasThatMissedTheEndTakeNoReceiptThatFollowedIt) {
 
   // They hear each of these before any repair reaches them.
   world.heal();
-  at(replicas[3]).record(viewer, {{6, 0, 0}}, [](outcome status) {
-    EXPECT_EQ(status, outcome::session_ended);
+  at(replicas[3]).record(viewer, {{6, 0, 0}}, [](const sessions::receipts_result& posted) {
+    EXPECT_EQ(posted.status, outcome::session_ended);
   });
   at(home).acknowledge(old_lease, {8, 0, 0});
   EXPECT_EQ(totals(home), counts{1});
@@ -131,6 +134,46 @@ TEST_F(Acknowledgement, OneThatComesBeforeTheLeaseIsWrittenAfterIt) {
   at(other).acknowledge(lease, {5, 0, 0});
   world.run_for(1000);
   EXPECT_EQ(take_confirmed(other, lease), segments{5});
+}
+
+TEST_F(Acknowledgement, OfTwoThatComeBeforeTheLeaseTheLowerVersionCounts) {
+  const sessions::lease_id lease = at(outsider()).attach(viewer, false);
+  at(outsider()).acknowledge(lease, {5, 1, 9});
+  at(outsider()).acknowledge(lease, {5, 0, 0});
+  EXPECT_EQ(sessions::total_of(totals(home)), 1);
+  EXPECT_EQ(totals(home).at(0), 1);
+}
+
+TEST_F(Acknowledgement, AnEndedSessionsPostConfirmsExactlyWhatIsCounted) {
+  const sessions::lease_id lease = at(replicas[4]).attach(viewer, true);
+  cut_off_last_two();
+  at(replicas[4]).acknowledge(lease, {9, 0, 0});  // only a minority takes it
+  world.run_for(500);
+  ASSERT_TRUE(await<std::optional<sessions::end_result>>(
+      [&](const auto& done) { at(home).end(match, viewer.session, 7, done); }));
+  world.heal();
+  const auto posted = await<sessions::receipts_result>(
+      [&](const auto& done) { at(home).record(viewer, {{6, 0, 0}, {7, 0, 0}, {9, 0, 0}}, done); });
+  EXPECT_EQ(posted.status, outcome::confirmed);
+  EXPECT_THAT(posted.confirmed, ::testing::ElementsAre(::testing::Field(&impression::segment, 6),
+                                                       ::testing::Field(&impression::segment, 9)));
+  EXPECT_EQ(totals(home), counts{2});
+}
+
+TEST_F(Acknowledgement, AReplicaThatIsRecoveringTakesNoReceiptPastAnEndThatItMissed) {
+  const node_id restarted = replicas[4];
+  const sessions::lease_id lease = at(home).attach(viewer, true);
+  cluster.kill(restarted);
+  cluster.start(restarted);
+  world.isolate({home, restarted});
+  ASSERT_TRUE(await<std::optional<sessions::end_result>>(
+      [&](const auto& done) { at(replicas[1]).end(match, viewer.session, 7, done); }));
+  cluster[home].media.full = true;
+  at(home).acknowledge(lease, {7, 0, 0});
+  world.run_for(500);
+  cluster.kill(home);
+  world.heal();
+  EXPECT_EQ(sessions::total_of(totals(replicas[1])), 0);
 }
 
 TEST_F(Acknowledgement, AnEndIsStoredThoughAReplicaDoesNotAnswer) {

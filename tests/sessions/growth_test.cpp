@@ -60,7 +60,7 @@ class audience {
                  refused += result.status == sessions::admission_status::admitted ? 0 : 1;
                });
     if (cluster_.running(replica(joining, 1))) {
-      cluster_[replica(joining, 1)].edge->record(joining, {{0, 0, 0}}, [](sessions::outcome) {});
+      cluster_[replica(joining, 1)].edge->record(joining, {{0, 0, 0}}, [](const auto&) {});
     }
   }
 

@@ -1,6 +1,7 @@
 // One member's joins, at any site and in any order, against the limit on sessions.
 #include <map>
 #include <random>
+#include <set>
 
 #include "sessions/simulated_shard.h"
 
@@ -52,7 +53,9 @@ class MemberLimit : public simulated_shard {
     }
   }
   outcome acknowledge(const session_claims& session, segment_number segment) {
-    return await<outcome>([&](const auto& done) { at(home).record(session, {{segment, 0, 0}}, done); });
+    return await<sessions::receipts_result>(
+               [&](const auto& done) { at(home).record(session, {{segment, 0, 0}}, done); })
+        .status;
   }
 
   /// Joins, and at once acknowledges every segment that it could have a receipt for.
@@ -62,8 +65,8 @@ class MemberLimit : public simulated_shard {
       admitted += static_cast<int>(result.status == admission_status::admitted);
       for (segment_number segment = result.first_receipt;
            result.status == admission_status::admitted && segment <= newest; ++segment) {
-        at(node).record(joining, {{segment, 0, 0}}, [this, segment](outcome status) {
-          confirmed[segment] += static_cast<std::uint32_t>(status == outcome::confirmed);
+        at(node).record(joining, {{segment, 0, 0}}, [this, segment](const sessions::receipts_result& posted) {
+          confirmed[segment] += static_cast<std::uint32_t>(posted.status == outcome::confirmed);
         });
       }
     });
@@ -158,14 +161,52 @@ TEST_F(MemberLimit, APhonesJoinsNeverEndATelevisionWhereverItIsServed) {
   }
 }
 
-TEST_F(MemberLimit, WithAReplicaDownASixthJoinStillEarnsWhatTheEndedSessionDidNot) {
+TEST_F(MemberLimit, WithAReplicaSilentASixthJoinEarnsOnlyAfterAllThatItMayTake) {
+  const session_claims oldest{.session = viewer.session, .match = match, .member = member};
+  ASSERT_EQ(join(home, oldest).status, admission_status::admitted);
   cut_off_last_two();
-  for (std::uint32_t joins = 0; joins < limit; ++joins) {
-    ASSERT_EQ(join(home, held.emplace_back(new_session())).status, admission_status::admitted);
+  for (std::uint32_t joins = 1; joins < limit; ++joins) {
+    ASSERT_EQ(join(home, new_session()).first_receipt, newest - 5);
   }
-  EXPECT_EQ(join(home, new_session()).first_receipt, newest - 5);
-  ASSERT_EQ(acknowledge(held[1], 17), outcome::confirmed);
-  EXPECT_EQ(join(home, new_session()).first_receipt, 18);
+  const admission_result sixth = join(home, new_session());
+  EXPECT_EQ(sixth.ended, ids{oldest.session});
+  EXPECT_EQ(sixth.first_receipt, newest + 3) << "two more segments can come within a lease";
+  EXPECT_EQ(acknowledge(oldest, newest - 6), outcome::confirmed);
+}
+
+TEST_F(MemberLimit, TwoJoinsTogetherAtTheLimitLeaveFiveSessions) {
+  fill_the_limit();
+  watch({0, 1, 2, 3, 4}, 3);
+  std::set<session_id> open;
+  std::set<session_id> ended;
+  for (const node_id node : {home, outsider()}) {
+    const session_claims joining = new_session();
+    at(node).admit(request_for(node, joining), [&, joining](const admission_result& result) {
+      if (result.status == admission_status::admitted) {
+        open.insert(joining.session);
+      }
+      ended.insert(result.ended.begin(), result.ended.end());
+    });
+  }
+  world.run_for(2000);
+  for (const session_claims& each : held) {
+    open.insert(each.session);
+  }
+  std::erase_if(open, [&](const session_id& each) { return ended.contains(each); });
+  EXPECT_EQ(open.size(), limit);
+}
+
+TEST_F(MemberLimit, ASessionWhoseViewerHungUpEndsFirst) {
+  for (std::uint32_t index = 0; index < limit; ++index) {
+    held.push_back({.session = {0, 0, random()}, .match = match, .member = member});
+    ASSERT_EQ(join(home, held.back()).status, admission_status::admitted);
+    leases.push_back(at(home).attach(held.back(), true));
+  }
+  world.run_for(4000);
+  std::ranges::for_each(leases, [&](sessions::lease_id lease) { at(home).note_fetch(lease); });
+  at(home).ask_if_hung_up([&](sessions::lease_id lease) { return lease == leases[3]; });
+  world.run_for(500);
+  EXPECT_EQ(join(home, new_session()).ended, ids{held[3].session});
 }
 
 TEST_F(MemberLimit, ItOutlivesARestartOfEveryEdge) {
@@ -173,6 +214,30 @@ TEST_F(MemberLimit, ItOutlivesARestartOfEveryEdge) {
   world.run_for(500);
   restart_edges();
   EXPECT_EQ(join(home, new_session()).ended, ids{held[0].session});
+}
+
+TEST_F(MemberLimit, ItOutlivesAPowerLossJustAfterAJoin) {
+  for (const node_id node : cluster.edges()) {
+    cluster[node].media.latency_ms = 150;
+  }
+  fill_the_limit();
+  restart_edges();
+  EXPECT_EQ(join(home, new_session()).ended.size(), 1);
+}
+
+TEST(MemberLimitOfTwoReplicas, JoinsAtBothMachinesAtOnceSeeEachOther) {
+  sim_cluster cluster(1, {.sites = 2});
+  cluster.world.run_for(5000);
+  std::size_t open = 0;
+  for (const node_id node : cluster.edges()) {
+    cluster[node].edge->admit(
+        {.match = match, .member = 7, .session = {0, 1, node}, .max_sessions = 1, .shard_count = 1},
+        [&](const admission_result& result) {
+          open += static_cast<std::size_t>(result.status == admission_status::admitted) - result.ended.size();
+        });
+  }
+  cluster.world.run_for(2000);
+  EXPECT_LE(open, 1);
 }
 
 TEST_F(MemberLimit, NoJoinWaitsForTwoSitesThatAreDown) {

@@ -27,8 +27,9 @@ TEST_F(NamedCase, AReceiptFromADeadSiteIsAcknowledgedAtTwoOthersAtOnce) {
   cluster.kill(home);
   int confirmed = 0;
   for (const node_id node : {replicas[1], outsider()}) {
-    at(node).record(viewer, {{5, 1, 0}},
-                    [&](outcome status) { confirmed += status == outcome::confirmed ? 1 : 0; });
+    at(node).record(viewer, {{5, 1, 0}}, [&](const sessions::receipts_result& posted) {
+      confirmed += posted.status == outcome::confirmed ? 1 : 0;
+    });
   }
   EXPECT_EQ(totals(replicas[2]), (counts{0, 1}));
   EXPECT_EQ(confirmed, 2);
@@ -36,7 +37,7 @@ TEST_F(NamedCase, AReceiptFromADeadSiteIsAcknowledgedAtTwoOthersAtOnce) {
 
 TEST_F(NamedCase, ASiteDiesBetweenItsFlushAndItsAnswer) {
   const std::uint64_t commits = cluster[home].media.commits;
-  at(home).record(viewer, {{5, 0, 0}}, [](outcome) { FAIL() << "it was to die first"; });
+  at(home).record(viewer, {{5, 0, 0}}, [](const auto&) { FAIL() << "it was to die first"; });
   world.run_until([&] { return cluster[home].media.commits > commits; }, 100);
   cluster.kill(home);
   EXPECT_TRUE(record(replicas[1], {5, 0, 0}));
@@ -48,7 +49,9 @@ TEST_F(NamedCase, AForgottenFlushCompletesNoWrite) {
   cut_off_last_two();
   cluster[replicas[2]].media.latency_ms = 2500;
   std::optional<bool> confirmed;
-  at(home).record(viewer, {{5, 0, 0}}, [&](outcome status) { confirmed = status == outcome::confirmed; });
+  at(home).record(viewer, {{5, 0, 0}}, [&](const sessions::receipts_result& posted) {
+    confirmed = posted.status == outcome::confirmed;
+  });
   world.run_for(200);
   cluster.kill(replicas[1]);
   cluster[replicas[1]].media.stored.clear();
@@ -168,7 +171,7 @@ TEST_F(NamedCase, TheLogIsCompactedAndAnOldMatchLeavesMemoryButStaysReadable) {
 TEST_F(NamedCase, ASeasonOfOldMatchesStaysReadableAndOutOfTheBroadcasts) {
   constexpr match_id season = 100;
   for (match_id old = 1; old <= season; ++old) {
-    at(home).record({.session = {old % 2, 1, 2}, .match = old}, {{5, 1, 0}}, [](outcome) {});
+    at(home).record({.session = {old % 2, 1, 2}, .match = old}, {{5, 1, 0}}, [](const auto&) {});
   }
   world.run_for(30'000);
   const auto all_readable = [&](node_id node) {
@@ -235,7 +238,9 @@ TEST(NamedCaseInSmallNetworks, TwoSitesReturnAfterRepairAndAsSoonAsTheyAreReadyT
     int confirmed = 0;
     for (shard_id shard = 0; shard < static_cast<shard_id>(cluster.map().shards_size()); ++shard) {
       cluster[0].edge->record({.session = {shard, 1, 2}, .match = match}, {{5, 0, 0}},
-                              [&](outcome status) { confirmed += status == outcome::confirmed ? 1 : 0; });
+                              [&](const sessions::receipts_result& posted) {
+                                confirmed += posted.status == outcome::confirmed ? 1 : 0;
+                              });
     }
     cluster.world.run_for(2000);
     EXPECT_EQ(confirmed, cluster.map().shards_size()) << sites << " sites";

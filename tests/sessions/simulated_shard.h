@@ -51,7 +51,8 @@ class simulated_shard : public ::testing::Test {
         await<sessions::preferences_result>([&](const auto& done) { at(node).read(viewer, done); }));
   }
   outcome post(node_id node, impression seen) {
-    return await<outcome>([&](const auto& done) { at(node).record(viewer, {seen}, done); });
+    return await<sessions::receipts_result>([&](const auto& done) { at(node).record(viewer, {seen}, done); })
+        .status;
   }
   bool record(node_id node, impression seen) { return post(node, seen) == outcome::confirmed; }
   std::optional<preferences> leased(node_id node, sessions::lease_id lease) {

@@ -166,8 +166,8 @@ void simulated_viewers::deliver_change(const viewer& changing, node_id machine,
 void simulated_viewers::post_acks(viewer& acking, node_id machine) {
   const std::vector<impression> receipts = acking.unconfirmed;
   cluster_[machine].edge->record(
-      acking.session, receipts, [this, &acking, receipts](sessions::outcome status) {
-        const bool confirmed = status == sessions::outcome::confirmed;
+      acking.session, receipts, [this, &acking, receipts](const sessions::receipts_result& posted) {
+        const bool confirmed = posted.status == sessions::outcome::confirmed;
         for (const impression& receipt : confirmed ? receipts : std::vector<impression>{}) {
           checker.ack_confirmed(acking.session, receipt.segment, receipt.version, now_ms());
           std::erase_if(acking.unconfirmed, [&](const impression& each) {

@@ -6,6 +6,8 @@
 #include <gtest/gtest.h>
 
 #include <cstdlib>
+#include <list>
+#include <set>
 
 #include "sessions/fault_injector.h"
 #include "sessions/model/quorum.h"
@@ -124,7 +126,7 @@ TEST(Invariant, EveryMatchThatExistsIsDatedAfterDeletionsAndFailedJoins) {
     fake_world& world = cluster.world;
     world.run_for(5000);
     for (match_id played = first_played; played < end_played; ++played) {
-      cluster[0].edge->record({.session = {0, 1, 2}, .match = played}, {{5, 0, 0}}, [](sessions::outcome) {});
+      cluster[0].edge->record({.session = {0, 1, 2}, .match = played}, {{5, 0, 0}}, [](const auto&) {});
     }
     world.run_for(10'000);
     cluster.act_under_faults([&](node_id edge) {
@@ -175,11 +177,12 @@ TEST(Invariant, ABillHoldsEveryReceiptThatIsEverConfirmed) {
         keep_billing();
       }
       for (const segment_number segment : {next, next + 1, next / 2}) {
-        cluster[edge].edge->record(viewer, {{segment, 0, 0}}, [&, segment](sessions::outcome status) {
-          if (status == sessions::outcome::confirmed) {
-            confirmed.insert(segment);
-          }
-        });
+        cluster[edge].edge->record(viewer, {{segment, 0, 0}},
+                                   [&, segment](const sessions::receipts_result& posted) {
+                                     if (posted.status == sessions::outcome::confirmed) {
+                                       confirmed.insert(segment);
+                                     }
+                                   });
       }
       next += 2;
     });
@@ -192,6 +195,68 @@ TEST(Invariant, ABillHoldsEveryReceiptThatIsEverConfirmed) {
     });
     cluster.world.run_for(2000);
     EXPECT_EQ(confirmed, std::set<segment_number>{});
+  }
+}
+
+std::uint32_t most_counts_of_a_segment(sim_cluster& cluster, match_id match) {
+  std::optional<sessions::session_page> page;
+  cluster[0].accounts().export_page(match, {}, 0, [&](const auto& read) { page = read; });
+  cluster.world.run_for(2000);
+  std::map<segment_number, std::uint32_t> counted;
+  std::uint32_t most = 0;
+  for (const sessions::session_runs& each : page.value().sessions) {
+    for (const sessions::impression_run& run : each.runs) {
+      for (segment_number segment = run.first; segment <= run.last; ++segment) {
+        most = std::max(most, ++counted[segment]);
+      }
+    }
+  }
+  return most;
+}
+
+/// Sessions acknowledge by both ways, and go on doing so after they have been ended.
+TEST(Invariant, NoSegmentCountsMoreOftenThanAMemberMayHaveSessions) {
+  constexpr match_id match = 9;
+  constexpr std::uint32_t limit = 2;
+  const std::uint64_t first = setting("TOUCHLINE_FIRST_SEED", 1);
+  for (std::uint64_t seed = first; seed < first + setting("TOUCHLINE_SEEDS", usual_seeds / 15); ++seed) {
+    SCOPED_TRACE(seed);
+    faulty_cluster cluster(seed);
+    fake_world& world = cluster.world;
+    const auto newest = [&] { return static_cast<segment_number>(world.now_ms() / segment_period_ms); };
+    std::list<util::timer> players;
+    const auto join = [&](node_id edge) {
+      const session_claims claims{.session = {0, 0, world.random()}, .match = match};
+      sessions::edge_sessions& store = *cluster[edge].edge;
+      const auto play = [&, edge, claims,
+                         lease = store.attach(claims, false)](const sessions::admission_result& result) {
+        if (result.status != sessions::admission_status::admitted) {
+          return;
+        }
+        players.emplace_back(world[edge]).every(700, [&, edge, claims, lease, from = result.first_receipt] {
+          if (newest() >= from && store.leased(lease, world[edge].now_ms())) {
+            store.acknowledge(lease, {newest(), 0, 0});
+            store.record(claims, {{std::max(from + 3, newest()) - 3, 0, 0}}, [](const auto&) {});
+          }
+        });
+      };
+      store.admit({.match = match,
+                   .member = 7,
+                   .session = claims.session,
+                   .max_sessions = limit,
+                   .shard_count = 1,
+                   .newest = newest(),
+                   .first_receipt = std::max(newest(), 5U) - 5,
+                   .now_ms = true_wall_offset_ms + world.now_ms()},
+                  play);
+    };
+    cluster.act_under_faults([&](node_id edge) {
+      join(edge);
+      if (const node_id other = cluster.edges().back(); cluster.running(other) && world.chance(0.5)) {
+        join(other);
+      }
+    });
+    EXPECT_LE(most_counts_of_a_segment(cluster, match), limit) << cluster.faults->trace();
   }
 }
 

@@ -23,6 +23,11 @@ segment_handler::segment_handler(const edge_context& edge, const render::render_
       queue_(edge.clock, link, load, *this),
       started_ms_(edge.clock.now_ms()) {
   edge_.sessions.on_change([this](sessions::lease_id lease) { on_session_changed(lease); });
+  edge_.sessions.ask_if_hung_up([this](sessions::lease_id lease) {
+    const viewer_slot* viewer = edge_.viewers.find_by_lease(lease);
+    const segment_request* newest = viewer != nullptr ? held_.find(viewer->newest_request) : nullptr;
+    return newest != nullptr && newest->viewer == viewer && newest->reply.client_gone();
+  });
 }
 
 void segment_handler::get(const session_request& request, std::uint64_t number) {

@@ -39,7 +39,6 @@ void session_routes::post_acks(const session_request& request) {
     return;
   }
   std::vector<impression> seen;
-  std::set<segment_number> numbers;
   for (const util::json& receipt : receipts) {
     const auto read =
         edge_.signer.read_receipt(request.session.session, receipt.get_ref<const std::string&>());
@@ -51,19 +50,21 @@ void session_routes::post_acks(const session_request& request) {
       return;
     }
     seen.push_back(*read);
-    numbers.insert(read->segment);
   }
-  const std::string confirmation = util::dump({{"acked", numbers}});
-  const auto answer = [reply = request.reply, confirmation](sessions::outcome status) {
-    if (status == sessions::outcome::confirmed) {
-      reply.json(200, confirmation);
-    } else {
-      refuse_unconfirmed(reply, status);
+  const auto answer = [reply = request.reply](const sessions::receipts_result& result) {
+    if (result.status != sessions::outcome::confirmed) {
+      refuse_unconfirmed(reply, result.status);
+      return;
     }
+    std::set<segment_number> numbers;
+    for (const impression& each : result.confirmed) {
+      numbers.insert(each.segment);
+    }
+    reply.json(200, util::dump({{"acked", numbers}}));
   };
   if (seen.empty()) {
     edge_.sessions.read(request.session,
-                        [answer](const sessions::preferences_result& result) { answer(result.status); });
+                        [answer](const sessions::preferences_result& result) { answer({result.status}); });
   } else {
     edge_.sessions.record(request.session, std::move(seen), answer);
   }

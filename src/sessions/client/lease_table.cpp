@@ -5,7 +5,6 @@
 
 #include "sessions/client/batches.h"
 #include "sessions/edge_metrics.h"
-#include "sessions/model/idle_time.h"
 #include "util/log.h"
 
 namespace touchline::sessions {
@@ -28,6 +27,14 @@ constexpr std::size_t max_confirmed = 512;
 
 std::optional<millis> time_since(std::optional<millis> then_ms, millis now_ms) {
   return then_ms ? std::optional(now_ms - *then_ms) : std::nullopt;
+}
+
+/// A second receipt for a queued number always has room, since the number will be confirmed.
+void insert_if_room(run_list& runs, const impression& seen) {
+  const run one = run::of(seen);
+  if (runs.size() < max_queued_runs || runs_without({&one, 1}, runs).empty()) {
+    insert(runs, seen);
+  }
 }
 
 }  // namespace
@@ -85,12 +92,14 @@ void lease_table::detach(lease_id lease) {
   free_.push_back(lease);
 }
 
-std::optional<millis> lease_table::idle_ms(match_id match, shard_id shard, const session_key& key) const {
-  std::optional<millis> fetched_ms;
-  for (const lease_id lease : leases_of(match, shard, key)) {
-    fetched_ms = std::max(fetched_ms, slots_[lease].fetched_ms);
-  }
-  return time_since(fetched_ms, clock_.now_ms());
+std::optional<last_fetch> lease_table::last_fetch_of(match_id match, shard_id shard,
+                                                     const session_key& key) const {
+  const std::vector<lease_id> leases = leases_of(match, shard, key);
+  const auto newest =
+      std::ranges::max_element(leases, {}, [this](lease_id lease) { return slots_[lease].fetched_ms; });
+  const auto idle_ms =
+      newest == leases.end() ? std::nullopt : time_since(slots_[*newest].fetched_ms, clock_.now_ms());
+  return idle_ms ? std::optional(last_fetch{*idle_ms, hung_up_(*newest)}) : std::nullopt;
 }
 
 void lease_table::refresh(lease_id lease, millis margin_ms, std::function<void(bool)> done) {
@@ -111,17 +120,15 @@ void lease_table::acknowledge(lease_id lease, impression seen) {
     queue_ack(lease, seen);
     return;
   }
-  std::vector<impression>& waiting = unleased_acks_[lease];
-  if (waiting.size() < max_queued_runs &&
-      std::ranges::find(waiting, seen.segment, &impression::segment) == waiting.end()) {
-    waiting.push_back(seen);
-  }
+  insert_if_room(unleased_acks_[lease], seen);
 }
 
 void lease_table::queue_unleased_acks(lease_id lease) {
   if (const auto waiting = unleased_acks_.extract(lease)) {
-    for (const impression& seen : waiting.mapped()) {
-      queue_ack(lease, seen);
+    for (const run& each : waiting.mapped()) {
+      for (std::uint64_t segment = each.first; segment <= each.last; ++segment) {
+        queue_ack(lease, {static_cast<segment_number>(segment), each.sponsor, each.version});
+      }
     }
   }
 }
@@ -139,9 +146,7 @@ void lease_table::queue_ack(lease_id lease, impression seen) {
     acks.emplace_back(held.key, ref);
     held.in->schedule->count_ack();
   }
-  if (run_list& runs = acks[held.ack_place].runs; runs.size() < max_queued_runs) {
-    insert(runs, seen);
-  }
+  insert_if_room(acks[held.ack_place].runs, seen);
 }
 
 void lease_table::take_confirmed(lease_id lease, std::vector<segment_number>& out) {

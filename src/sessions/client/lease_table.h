@@ -18,6 +18,7 @@
 #include "model/types.h"
 #include "sessions/client/quorum_client.h"
 #include "sessions/client/round_schedule.h"
+#include "sessions/model/idle_time.h"
 #include "sessions/model/record.h"
 
 namespace touchline::sessions {
@@ -30,8 +31,10 @@ class lease_table {
   lease_id attach(const session_claims& session, bool just_joined);
   void detach(lease_id lease);
   void note_fetch(lease_id lease) { slots_[lease].fetched_ms = clock_.now_ms(); }
-  /// How long ago the session last asked this machine for a segment, if it has and still holds a lease here.
-  [[nodiscard]] std::optional<millis> idle_ms(match_id match, shard_id shard, const session_key& key) const;
+  void ask_if_hung_up(std::function<bool(lease_id)> hung_up) { hung_up_ = std::move(hung_up); }
+  /// Nothing unless the session has asked this machine for a segment, and still holds a lease here.
+  [[nodiscard]] std::optional<last_fetch> last_fetch_of(match_id match, shard_id shard,
+                                                        const session_key& key) const;
   [[nodiscard]] std::optional<preferences> leased(lease_id lease, millis now_ms) const {
     const slot& held = slots_[lease];
     return now_ms < held.valid_until_ms ? std::optional(held.known) : std::nullopt;
@@ -134,11 +137,12 @@ class lease_table {
   quorum_client& quorum_;
   std::vector<slot> slots_;
   std::vector<lease_id> free_;
-  absl::flat_hash_map<lease_id, std::vector<impression>> unleased_acks_;
+  absl::flat_hash_map<lease_id, run_list> unleased_acks_;
   std::map<match_id, match_groups> matches_;
   std::vector<std::shared_ptr<group>> urgent_groups_;
   std::vector<waiter> waiters_;
   std::function<void(lease_id)> on_change_ = [](lease_id) {};
+  std::function<bool(lease_id)> hung_up_ = [](lease_id) { return false; };
   util::timer tick_timer_;
   util::timer urgent_timer_;
   util::timer wake_timer_;

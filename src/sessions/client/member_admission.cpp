@@ -12,37 +12,49 @@ namespace {
 
 class admission : public std::enable_shared_from_this<admission> {
  public:
-  admission(quorum_client& quorum, session_client& sessions, const admission_request& request,
-            std::function<void(const admission_result&)> done)
-      : quorum_(quorum),
+  admission(const util::scheduler& clock, quorum_client& quorum, session_client& sessions,
+            const admission_request& request, std::function<void(const admission_result&)> done)
+      : clock_(clock),
+        began_ms_(clock.now_ms()),
+        quorum_(quorum),
         sessions_(sessions),
         request_(request),
         address_(address_of(request.member, request.shard_count)),
         own_{request.newest, request.now_ms, request.session},
         done_(std::move(done)) {}
 
-  void start() { add_and_read(&admission::added); }
+  void start() {
+    wire::batch batch = own_entry();
+    batch.set_flush(wire::flush_now);
+    quorum_.call(address_.shard, std::move(batch),
+                 {.on_answer = merge_answers(), .on_stored = then(&admission::added)});
+  }
 
  private:
-  using step = void (admission::*)();
+  [[nodiscard]] wire::batch own_entry() const {
+    return member_batch(request_.match, address_, {.open = {own_}});
+  }
 
-  void add_and_read(step next) {
-    seen_.open.clear();
-    const auto self = shared_from_this();
-    quorum_.call(address_.shard, member_batch(request_.match, address_, {.open = {own_}}),
-                 {.on_answer = [self](const wire::answer& answer) { merge_answer(self->seen_, answer); },
-                  .on_read =
-                      [self, next](bool answered) {
-                        // A join that an erasure has overtaken is not on the record, so it must be made
-                        // again.
-                        answered && !self->seen_.erases(self->own_)
-                            ? (*self.*next)()
-                            : self->finish(admission_status::no_quorum);
-                      }});
+  std::function<void(const wire::answer&)> merge_answers() {
+    return [self = shared_from_this()](const wire::answer& answer) { merge_answer(self->seen_, answer); };
+  }
+
+  /// A join that an erasure has overtaken is not on the record, so it must be made again.
+  std::function<void(bool)> then(void (admission::*next)()) {
+    return [self = shared_from_this(), next](bool succeeded) {
+      succeeded && !self->seen_.erases(self->own_) ? (*self.*next)()
+                                                   : self->finish(admission_status::no_quorum);
+    };
   }
 
   void added() {
-    seen_.open.size() == 1 ? finish(admission_status::admitted) : add_and_read(&admission::read);
+    if (seen_.open.size() == 1) {
+      finish(admission_status::admitted);
+      return;
+    }
+    seen_.open.clear();
+    quorum_.call(address_.shard, own_entry(),
+                 {.on_answer = merge_answers(), .on_read = then(&admission::read)});
   }
 
   void read() {
@@ -86,7 +98,17 @@ class admission : public std::enable_shared_from_this<admission> {
     }
     std::ranges::sort(rivals_);
     const auto already_ended = std::ranges::count(rivals_, activity::ended, &rival::state);
-    rivals_.resize(std::max<std::size_t>(rivals_.size() + 1 - request_.max_sessions, already_ended));
+    const std::size_t surplus =
+        std::max<std::size_t>(rivals_.size() + 1 - request_.max_sessions, already_ended);
+    const auto is_newer = [this](const rival& each) {
+      return each.entry > own_ && each.state != activity::ended;
+    };
+    const rival own{activity::not_started, own_.joined_ms, own_};
+    if (std::erase_if(rivals_, is_newer) > 0 && own < rivals_[surplus - 1]) {
+      finish(admission_status::too_many);
+      return;
+    }
+    rivals_.resize(surplus);
     pending_ends_ = rivals_.size();
     for (const rival& each : rivals_) {
       sessions_.end(request_.match, each.entry.session, request_.first_receipt,
@@ -96,13 +118,19 @@ class admission : public std::enable_shared_from_this<admission> {
 
   void ended(const member_session& other, const std::optional<end_result>& result) {
     if (result) {
-      seen_.first_unclaimed =
-          std::max({seen_.first_unclaimed, request_.first_receipt, result->next_unearned});
+      seen_.first_unclaimed = std::max({seen_.first_unclaimed, request_.first_receipt, result->next_unearned,
+                                        result->all_answered ? 0 : first_after_leases()});
       removed_.push_back(other);
     }
     if (--pending_ends_ == 0) {
       finish(removed_.size() == rivals_.size() ? admission_status::admitted : admission_status::no_quorum);
     }
+  }
+
+  /// The first segment that comes after every lease of a session that has just been ended.
+  [[nodiscard]] segment_number first_after_leases() const {
+    const millis span_ms = clock_.now_ms() + lease_ms - began_ms_;
+    return request_.newest + static_cast<segment_number>(span_ms / request_.segment_ms) + 2;
   }
 
   /// Nothing waits for the removals: a join that misses them ends the same sessions again.
@@ -124,6 +152,8 @@ class admission : public std::enable_shared_from_this<admission> {
     done_(result);
   }
 
+  const util::scheduler& clock_;
+  millis began_ms_;
   quorum_client& quorum_;
   session_client& sessions_;
   admission_request request_;
@@ -138,9 +168,9 @@ class admission : public std::enable_shared_from_this<admission> {
 
 }  // namespace
 
-void admit_member(quorum_client& quorum, session_client& sessions, const admission_request& request,
-                  std::function<void(const admission_result&)> done) {
-  std::make_shared<admission>(quorum, sessions, request, std::move(done))->start();
+void admit_member(const util::scheduler& clock, quorum_client& quorum, session_client& sessions,
+                  const admission_request& request, std::function<void(const admission_result&)> done) {
+  std::make_shared<admission>(clock, quorum, sessions, request, std::move(done))->start();
 }
 
 void announce_departure(quorum_client& quorum, const session_claims& session) {

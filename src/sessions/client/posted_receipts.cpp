@@ -17,7 +17,7 @@ posted_receipts::posted_receipts(util::scheduler& clock, rpc_channel& channel, c
 }
 
 void posted_receipts::record(const session_claims& session, std::vector<impression> seen,
-                             std::function<void(outcome)> done) {
+                             receipts_callback done) {
   run_list runs;
   for (const impression& each : seen) {
     insert(runs, each);
@@ -71,7 +71,7 @@ void posted_receipts::take_from_peer(node_id from, const wire::request& request)
 
 void posted_receipts::conclude(std::uint64_t id, bool confirmed) {
   if (auto ended = open_.extract(id); ended && confirmed) {
-    ended.mapped().done(outcome::confirmed);
+    ended.mapped().done({outcome::confirmed, std::move(ended.mapped().seen)});
   } else if (ended) {
     alone_.record(ended.mapped().session, ended.mapped().seen, std::move(ended.mapped().done));
   }

@@ -18,7 +18,7 @@ class posted_receipts {
                   const cluster::map_view& view, lease_table& leases, session_client& alone);
 
   /// As `session_store::record`.
-  void record(const session_claims& session, std::vector<impression> seen, std::function<void(outcome)> done);
+  void record(const session_claims& session, std::vector<impression> seen, receipts_callback done);
 
  private:
   struct posting {
@@ -26,7 +26,7 @@ class posted_receipts {
 
     session_claims session;
     std::vector<impression> seen;
-    std::function<void(outcome)> done;
+    receipts_callback done;
     std::optional<rpc_channel::address> reply_to;
     util::timer timeout;
   };

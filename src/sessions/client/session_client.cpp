@@ -1,5 +1,6 @@
 #include "sessions/client/session_client.h"
 
+#include <algorithm>
 #include <memory>
 
 #include "sessions/client/batches.h"
@@ -28,10 +29,98 @@ struct pending_end {
 
   void finish_if_complete() const {
     if (stored && all_answered) {
-      const end_result result{runs.empty() ? 0 : runs.back().last + 1};
+      const end_result result{runs.empty() ? 0 : runs.back().last + 1, *all_answered};
       done(*stored ? std::optional(result) : std::nullopt);
     }
   }
+};
+
+/// Receipts that meet the session's end take the slow way: each is confirmed if it is from before the end, or
+/// if any replica took it in time, since repair would count that one anyway.
+class posting : public std::enable_shared_from_this<posting> {
+ public:
+  posting(quorum_client& quorum, session_claims session, std::vector<impression> seen, receipts_callback done)
+      : quorum_(quorum), session_(std::move(session)), seen_(std::move(seen)), done_(std::move(done)) {}
+
+  void start() {
+    read({.on_read = then([](posting& self) {
+            const bool in_time =
+                std::ranges::all_of(self.seen_, std::bind_front(&posting::is_before_end, &self));
+            in_time ? self.write(&posting::ask_every_replica) : self.ask_every_replica();
+          })});
+  }
+
+ private:
+  /// A step that fails ends the posting.
+  std::function<void(bool)> then(std::function<void(posting&)> next) {
+    return [self = shared_from_this(), next = std::move(next)](bool succeeded) {
+      succeeded ? next(*self) : self->done_({outcome::no_quorum});
+    };
+  }
+
+  [[nodiscard]] bool is_before_end(const impression& seen) const { return seen.segment < ended_from_; }
+
+  [[nodiscard]] wire::batch write_of(run_list runs) const {
+    wire::batch batch =
+        batch_of(session_.match, session_.session,
+                 {.runs = std::move(runs), .control = control_ref({.ended_from = ended_from_})});
+    batch.set_flush(wire::flush_now);
+    return batch;
+  }
+
+  void read(call_handlers handlers) {
+    wire::batch batch = batch_of(session_.match, session_.session);
+    batch.set_query(wire::whole_records);
+    handlers.on_answer = [self = shared_from_this()](const wire::answer& answer) {
+      if (record_reader reader(answer.records()); reader.next()) {
+        self->ended_from_ = std::min(self->ended_from_, reader.value().control.ended_from());
+        self->held_ = united(self->held_, reader.value().runs);
+      }
+    };
+    quorum_.call(session_.session.shard, std::move(batch), std::move(handlers));
+  }
+
+  void ask_every_replica() {
+    read({.on_all_answered = [self = shared_from_this()](bool /*all*/) { self->write_what_counts(); }});
+  }
+
+  void write_what_counts() {
+    std::erase_if(seen_, [this](const impression& each) {
+      const run one = run::of(each);
+      return !is_before_end(each) && united(held_, {&one, 1}) != held_;
+    });
+    if (seen_.empty()) {
+      refuse();
+      return;
+    }
+    quorum_.call(session_.session.shard, write_of(held_),
+                 {.on_stored = then([](posting& self) { self.write(&posting::refuse); })});
+  }
+
+  void write(void (posting::*if_refused)()) {
+    run_list runs;
+    for (const impression& each : seen_) {
+      insert(runs, each);
+    }
+    wire::batch batch = write_of(std::move(runs));
+    batch.set_from_viewers(true);
+    const auto refused = std::make_shared<bool>(false);
+    const auto confirm = then([](posting& self) { self.done_({outcome::confirmed, self.seen_}); });
+    quorum_.call(
+        session_.session.shard, std::move(batch),
+        {.on_answer = [refused](const wire::answer& answer) { *refused |= has_refusal(answer); },
+         .on_stored = [self = shared_from_this(), refused, if_refused, confirm](
+                          bool stored) { *refused ? std::invoke(if_refused, *self) : confirm(stored); }});
+  }
+
+  void refuse() { done_({outcome::session_ended}); }
+
+  quorum_client& quorum_;
+  session_claims session_;
+  std::vector<impression> seen_;
+  receipts_callback done_;
+  segment_number ended_from_ = never_ended;
+  run_list held_;
 };
 
 }  // namespace
@@ -58,46 +147,8 @@ void session_client::read(const session_claims& session, preferences_callback do
 }
 
 void session_client::record(const session_claims& session, const std::vector<impression>& seen,
-                            std::function<void(outcome)> done) {
-  run_list runs;
-  for (const impression& each : seen) {
-    insert(runs, each);
-  }
-  wire::batch batch = batch_of(session.match, session.session);
-  batch.set_query(wire::whole_records);
-  const auto ended_from = std::make_shared<segment_number>(never_ended);
-  const auto on_answer = [ended_from](const wire::answer& answer) {
-    if (record_reader reader(answer.records()); reader.next()) {
-      *ended_from = std::min(*ended_from, reader.value().control.ended_from());
-    }
-  };
-  quorum_.call(session.session.shard, std::move(batch),
-               {.on_answer = on_answer,
-                .on_read = [this, session, runs, ended_from, done = std::move(done)](bool answered) {
-                  if (answered) {
-                    write_runs(session, {.runs = runs, .control = control_ref({.ended_from = *ended_from})},
-                               done);
-                  } else {
-                    done(outcome::no_quorum);
-                  }
-                }});
-}
-
-void session_client::write_runs(const session_claims& session, const sessions::record& update,
-                                std::function<void(outcome)> done) {
-  wire::batch batch = batch_of(session.match, session.session, update);
-  batch.set_from_viewers(true);
-  batch.set_flush(wire::flush_now);
-  const auto refused = std::make_shared<bool>(false);
-  const auto on_answer = [refused](const wire::answer& answer) { *refused |= has_refusal(answer); };
-  quorum_.call(session.session.shard, std::move(batch),
-               {.on_answer = on_answer, .on_stored = [refused, done = std::move(done)](bool stored) {
-                  if (*refused) {
-                    done(outcome::session_ended);
-                  } else {
-                    done(stored ? outcome::confirmed : outcome::no_quorum);
-                  }
-                }});
+                            receipts_callback done) {
+  std::make_shared<posting>(quorum_, session, seen, std::move(done))->start();
 }
 
 void session_client::end(match_id match, session_id session, segment_number from,

@@ -16,17 +16,13 @@ class session_client {
   void read(const session_claims& session, preferences_callback done);
   /// Reads the session's end first, and sends it with the runs. Otherwise a replica that had missed the end
   /// would take them, and repair would spread what the majority had refused.
-  void record(const session_claims& session, const std::vector<impression>& seen,
-              std::function<void(outcome)> done);
+  void record(const session_claims& session, const std::vector<impression>& seen, receipts_callback done);
   void end(match_id match, session_id session, segment_number from,
            std::function<void(std::optional<end_result>)> done);
   void runs_of(match_id match, bill_id bill, session_id session,
                std::function<void(std::optional<std::vector<impression_run>>)> done);
 
  private:
-  void write_runs(const session_claims& session, const sessions::record& update,
-                  std::function<void(outcome)> done);
-
   quorum_client& quorum_;
 };
 

@@ -10,6 +10,12 @@ namespace touchline::sessions {
 
 constexpr millis idle_step_ms = 250;
 
+/// A session's newest request to this machine.
+struct last_fetch {
+  millis idle_ms = 0;
+  bool hung_up = false;  // the viewer has closed it unanswered
+};
+
 /// 0 stands for never. Any other time is rounded up, and stops growing at about a minute.
 inline char pack_idle(std::optional<millis> idle_ms) {
   return static_cast<char>(idle_ms ? std::min<millis>(*idle_ms / idle_step_ms + 1, 255) : 0);

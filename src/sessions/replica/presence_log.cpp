@@ -52,7 +52,12 @@ void presence_log::answer_query(shard_id shard, const wire::batch& query, wire::
     }
   };
   const millis now_ms = clock_.now_ms();
-  offer(local_(query.match(), shard, asked.key()), 0);
+  if (const std::optional<last_fetch> here = local_(query.match(), shard, asked.key())) {
+    offer(here->idle_ms, 0);
+    if (here->hung_up) {
+      answer.set_departed_ms(static_cast<std::uint32_t>(here->idle_ms));
+    }
+  }
   for (const entry& round : rounds_) {
     if (mentions_it(round)) {
       offer(idle_in(round.records, round.idle, asked.key()), now_ms - round.heard_ms);

@@ -11,6 +11,7 @@
 #include <string_view>
 
 #include "model/types.h"
+#include "sessions/model/idle_time.h"
 #include "sessions/model/record.h"
 #include "sessions/sessions.pb.h"
 #include "util/scheduler.h"
@@ -19,12 +20,11 @@ namespace touchline::sessions {
 
 class presence_log {
  public:
-  /// How long ago the session last asked this machine for a segment.
-  using local_idle_time = std::function<std::optional<millis>(match_id, shard_id, const session_key&)>;
+  using local_fetches = std::function<std::optional<last_fetch>(match_id, shard_id, const session_key&)>;
 
   explicit presence_log(const util::scheduler& clock) : clock_(clock) {}
 
-  void ask_locally(local_idle_time source) { local_ = std::move(source); }
+  void ask_locally(local_fetches source) { local_ = std::move(source); }
   /// Notes a lease round or a departure, answers a query about presence, and ignores any other batch.
   void observe(shard_id shard, const wire::batch& batch, wire::answer& answer);
 
@@ -39,7 +39,7 @@ class presence_log {
   void answer_query(shard_id shard, const wire::batch& query, wire::answer& answer) const;
 
   const util::scheduler& clock_;
-  local_idle_time local_;
+  local_fetches local_;
   std::deque<entry> rounds_;      // oldest first
   std::deque<entry> departures_;  // likewise
 };

@@ -13,6 +13,18 @@ namespace {
 /// Longer than the flush window on any clock that runs within a tenth of the right rate.
 constexpr millis recovery_wait_ms = flush_window_ms * 11 / 10;
 
+void answer_query(const partition& contents, const wire::batch& batch, wire::answer& answer) {
+  if (batch.query() == wire::whole_records) {
+    answer.set_records(contents.pack_named(batch.records()));
+  } else if (batch.query() == wire::stretch_counts) {
+    contents.count_stretches(batch.bill(), answer);
+  } else if (batch.query() == wire::delivery_counts) {
+    contents.count_deliveries(answer);
+  } else if (batch.query() == wire::all_runs) {
+    contents.list_runs(batch.bill(), batch.first_bucket(), answer);
+  }
+}
+
 }  // namespace
 
 replica_server::replica_server(const session_context& node, shard_table& shards, rpc_channel& channel,
@@ -150,6 +162,9 @@ void replica_server::merge(node_id from, const wire::request& request, bool coun
       batch.query() == wire::record_updates || batch.query() == wire::presence || batch.from_viewers();
   wire::answer answer;
   presence_.observe(request.shard(), batch, answer);
+  if (batch.from_viewers() && !counts) {
+    return;  // it may have missed an end, and repair brings whatever the others take
+  }
   if (!partitions_.merge(name, batch.records(),
                          {.answer = wants_updates ? &answer : nullptr,
                           .from_viewers = batch.from_viewers(),
@@ -167,17 +182,9 @@ void replica_server::merge(node_id from, const wire::request& request, bool coun
   }
   wire::reply flushed = vote_on(request);
   flushed.set_stored(true);
-  if (has_refusal(answer) || batch.query() == wire::reservation) {
+  answer_query(*partitions_.open(name), batch, answer);
+  if (has_refusal(answer) || batch.query() == wire::reservation || batch.query() == wire::whole_records) {
     *flushed.mutable_answered() = answer;  // it changes what the flush means, and the first reply may be lost
-  }
-  if (batch.query() == wire::whole_records) {
-    answer.set_records(partitions_.open(name)->pack_named(batch.records()));
-  } else if (batch.query() == wire::stretch_counts) {
-    partitions_.open(name)->count_stretches(batch.bill(), answer);
-  } else if (batch.query() == wire::delivery_counts) {
-    partitions_.open(name)->count_deliveries(answer);
-  } else if (batch.query() == wire::all_runs) {
-    partitions_.open(name)->list_runs(batch.bill(), batch.first_bucket(), answer);
   }
   if (batch.query() != wire::no_query) {
     wire::reply reply = reply_to(request);

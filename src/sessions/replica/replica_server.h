@@ -1,6 +1,6 @@
 // Keeps the shards that name this machine, and answers for them.
-// It refuses a request from an older term than its own. It merges whatever else it is sent, even while it
-// recovers, but votes only when it counts. A lease waits at most a moment for the disk.
+// It refuses a request from an older term than its own. While it recovers it merges all else but viewers'
+// fresh receipts, and it votes only when it counts. A lease waits at most a moment for the disk.
 #pragma once
 
 #include <map>

@@ -1,0 +1,27 @@
+# The member limit trusted fewer replicas than can make a receipt count
+
+**Found by** the ledger tester and the leads tester, both models.
+
+**How it showed.** A segment was confirmed more than five times for one member:
+- ten times, with two replicas a shard and joins at both machines at once;
+- six times, when a replica had just restarted, or a drain had just begun;
+- six or seven times with no fault, when one site was 180 ms or more away.
+
+**Cause.** One replica's copy of a run is enough to count, since repair spreads it and a run that is held is confirmed. But a
+join waited only for a read quorum, which is one replica of two. An end waited 200 ms for slow replicas, and then ignored them. And
+a recovering replica took fresh receipts before it had learnt of the ends that it missed.
+
+**Fix.** A join waits until a majority has flushed it, and each flush carries that replica's answer. That also closes the gap of a
+power loss just after a join. A replica that does not count drops viewers' batches. If any replica of the ended session is silent,
+the new session starts after every segment that the old one's lease could still bring.
+
+**Cost.** Joins wait for a flush, and stop while most of the member's replicas cannot write, or one of two is down. While a replica
+is silent, a join at the limit earns nothing for up to eight segments, of which two are yet to come.
+
+**Options.** Refusing such a run in repair would break the grow-only set. Starting just after the newest segment is not enough:
+the silent replica can be the edge that serves the old session, and it goes on taking receipts for up to 3 s. Excusing a dead replica
+leaves its disk free to bring a sixth when it returns.
+
+**Tests.** `Invariant.NoSegmentCountsMoreOftenThanAMemberMayHaveSessions` (200 seeds pass), `MemberLimitOfTwoReplicas.*`,
+`MemberLimit.WithAReplicaSilentASixthJoinEarnsOnlyAfterAllThatItMayTake`, `MemberLimit.ItOutlivesAPowerLossJustAfterAJoin` and
+`Acknowledgement.AReplicaThatIsRecoveringTakesNoReceiptPastAnEndThatItMissed`.
