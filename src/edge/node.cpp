@@ -4,6 +4,7 @@
 
 #include "admin/status.h"
 #include "edge/delivery/delivery_core.h"
+#include "edge/delivery/logo_queue.h"
 #include "edge/routes/backup_routes.h"
 #include "edge/routes/router.h"
 #include "feed/subscriber/edge_feed.h"
@@ -111,7 +112,12 @@ class node final : viewer_link {
                   });
                 },
             .status = [this](http::response_handle reply) { status_.serve(reply); },
-            .read_blob = [this](std::string_view hash, auto done) { feed_->fetch(hash, std::move(done)); },
+            .read_blob =
+                [this](std::string_view hash, auto done) {
+                  feed_->fetch(hash, [this, done = std::move(done)](const shared_bytes& logo) {
+                    logos_.add(logo, done);
+                  });
+                },
             .draining = [this] { return edge_.view.leaving(); }};
   }
 
@@ -146,6 +152,7 @@ class node final : viewer_link {
   render::match_compositor compositor_;
   delivery_core core_;
   const edge_context& edge_ = core_.context();
+  logo_queue logos_{edge_.clock, server_.window()};
   playlist_handler playlists_;
   join_handler joins_;
   session_routes sessions_;

@@ -31,6 +31,10 @@ number max_idle_loss(
     {"max_idle_loss", 0.04, "of responses", 0, 1,
      "The most loss that is blamed on viewers' own links. More means a network that others fill."});
 
+util::tunable<millis> window_life_ms(
+    {"window_life_ms", 30'000, "ms", 2000, 3'600'000,
+     "A window that nothing has cut for this long is forgotten. A full link cuts it in every burst."});
+
 /// Less than a response, which is then paced as if it took several round trips.
 constexpr double min_window = 2 << 10;
 constexpr std::size_t idle_bytes = 32 << 10;
@@ -43,12 +47,28 @@ constexpr double min_trip_ms = 4;
 constexpr double min_cautious_round_ms = 40;
 /// Of a period. Over less, one lost response of a few would count as a large share.
 constexpr double missing_span = 0.04;
+/// Of responses. Less costs less than falling behind does.
+constexpr double heavy_loss = 0.25;
 
 }  // namespace
 
 void link_model::average::add(double sample) {
   samples = std::min(samples + 1, span);
   mean += (sample - mean) / samples;
+}
+
+void link_model::expire(millis now_ms) {
+  if (congested_ && now_ms - cut_ms_ >= window_life_ms()) {
+    link_model fresh;
+    fresh.window_ = std::max(fresh.window_, window_);
+    fresh.sent_ = fresh.arrived_ = sent_;
+    fresh.expect(burst_bytes_, std::lround(period_ms_));
+    *this = fresh;
+  }
+}
+
+double link_model::harmless_ms() {
+  return link_queue_ms();
 }
 
 double link_model::empty_trip_ms() const {
@@ -158,7 +178,7 @@ void link_model::arrived(const probe& sent, millis trip_ms, millis delay_ms) {
     grow(sent, error);
   } else if (const double used = std::min(in_use(sent), window_); used > 0) {
     const double fitting = sent.ahead * (1 + error);  // by Little's law
-    cut_to(std::max(used + (window_cut() * error * std::min(sent.stands_for, used / 2)), fitting));
+    cut_to(std::max(used + (window_cut() * error * std::min(sent.stands_for, used / 2)), fitting), sent);
   }
 }
 
@@ -209,11 +229,13 @@ void link_model::settled(const probe& sent, bool lost) {
     loss_ += ((overflowed ? 1 : 0) - loss_) * sent.stands_for / std::max(bytes_in(1), 4 * sent.stands_for);
   }
   if (overflowed) {
-    cut_to(*sent.fitting);
+    const double on_time = missing_ < heavy_loss ? burst_bytes_ / period_ms_ * round_ms() : 0;
+    cut_to(std::max(*sent.fitting, on_time), sent);
   }
 }
 
-void link_model::cut_to(double bytes) {
+void link_model::cut_to(double bytes, const probe& cause) {
+  cut_ms_ = std::max(cut_ms_, cause.sent_ms);
   window_ = std::clamp(bytes, min_window, window_);
   proven_ = std::min(proven_, window_);
   congested_ = true;

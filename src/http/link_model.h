@@ -8,7 +8,8 @@
 //   delay   towards the size that keeps the network's queue at its target
 //   loss    to what was delivered, for a queue too short to show as delay. It then grows with caution.
 //
-// - It grows only while responses wait for it.
+// - It grows only while responses wait for it, and what it has learnt expires by the clock.
+// - Only delay or heavy loss takes its pace under one burst a period.
 // - The longer a burst takes, the more queue and loss it puts up with. So servers on one link finish
 //   together.
 // - Delay, and a little loss, count only beyond what responses meet while this server is idle. So it neither
@@ -27,6 +28,15 @@ namespace touchline::http {
 
 class link_model {
  public:
+  /// A mean that forgets.
+  struct average {
+    double span = 128;  // samples
+    double mean = 0;
+    double samples = 0;
+
+    void add(double sample);
+    [[nodiscard]] bool settled() const { return samples >= span; }
+  };
   struct probe {
     millis sent_ms = 0;
     double stands_for = 0;  // bytes
@@ -44,6 +54,8 @@ class link_model {
     period_ms_ = static_cast<double>(period_ms);
   }
   void waited(millis now_ms) { waited_ms_ = busy_ms_ = now_ms; }
+  /// It starts afresh once nothing has cut the window for a long time.
+  void expire(millis now_ms);
   [[nodiscard]] probe probe_sent(std::size_t ahead, std::size_t stands_for, millis now_ms);
   /// Its first bytes were acknowledged `delay_ms` later than an empty path could explain, which was
   /// `trip_ms`.
@@ -53,6 +65,8 @@ class link_model {
   /// Its first flight has all arrived, or some of it has had to be sent again.
   void settled(const probe& sent, bool lost);
 
+  /// The least queue that is heeded.
+  [[nodiscard]] static double harmless_ms();
   [[nodiscard]] double window() const { return window_; }
   /// In bytes a millisecond.
   [[nodiscard]] double pace() const { return window_ / round_ms(); }
@@ -72,16 +86,6 @@ class link_model {
   [[nodiscard]] bool wants_idle_probes() const { return !idle_loss_.settled(); }
 
  private:
-  /// A mean that forgets.
-  struct average {
-    double span = 128;  // samples
-    double mean = 0;
-    double samples = 0;
-
-    void add(double sample);
-    [[nodiscard]] bool settled() const { return samples >= span; }
-  };
-
   [[nodiscard]] double empty_trip_ms() const;
   [[nodiscard]] double round_ms() const { return empty_trip_ms() + queue_ms_; }
   [[nodiscard]] double usual_loss() const;
@@ -97,7 +101,7 @@ class link_model {
   /// Returns how much more is missing than is usual.
   double note_missing(const probe& sent, double missing);
   void grow(const probe& sent, double error);
-  void cut_to(double bytes);
+  void cut_to(double bytes, const probe& cause);
 
   double window_ = 4 << 20;
   bool congested_ = false;
@@ -109,6 +113,7 @@ class link_model {
   double silence_to_ = 0;
   double burst_bytes_ = 0;
   double period_ms_ = 1;
+  millis cut_ms_ = 0;
   millis waited_ms_ = 0;
   millis idle_ms_ = 0;  // when it last sent while idle
   millis busy_ms_ = 0;  // when it last waited, or had more than a few responses in flight

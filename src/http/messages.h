@@ -56,6 +56,8 @@ struct response {
   std::function<void()> on_delivered;
   /// The client's next request is read before others, most of which will only be held.
   bool read_next_promptly = false;
+  /// Video or sound, which has waited for the send window.
+  bool segment = false;
 
   [[nodiscard]] std::size_t body_bytes() const;
 };

@@ -1,4 +1,4 @@
-// One window over all of a server's responses, of any size. It holds nothing itself: while it is shut,
+// One window over all of a server's segments, of any size. It holds nothing itself: while it is shut,
 // whoever has responses ready keeps them, where they can still be put in order or replaced.
 //
 // The kernel takes a whole segment at once, however full the network is, and asking it about every socket
@@ -7,15 +7,17 @@
 //
 // - Bytes are in flight until a response that was sent after them is heard of, or is long overdue. So a
 //   slow or silent client holds up nobody.
+// - Only segments teach the model, and none from a connection whose past is far worse than others'.
+// - Other answers can take half of the time from segments, and no more.
 // - Delays err short, so a stall of this process is not blamed on the network.
 #pragma once
 
 #include <cstdint>
-#include <deque>
 #include <limits>
 #include <optional>
 #include <vector>
 
+#include "http/download_times.h"
 #include "http/link_model.h"
 #include "io/tcp_info.h"
 #include "util/scheduler.h"
@@ -27,15 +29,6 @@ struct link_stats {
   /// Since the start: the time for which responses have waited for the window, and what left meanwhile.
   millis waited_ms = 0;
   std::uint64_t bytes_while_waiting = 0;
-};
-
-/// From the hand-off of a segment until its client's host has acknowledged all of it, over the last 2 s, by
-/// bytes. One that is still under way counts once it has taken longer than most.
-struct download_stats {
-  millis median_ms = 0;
-  millis p90_ms = 0;
-  std::size_t samples = 0;
-  std::size_t unacknowledged_bytes = 0;  // an estimate
 };
 
 class send_window {
@@ -51,14 +44,19 @@ class send_window {
     virtual void cap_pace(std::optional<double> bytes_per_ms) = 0;
     /// That request's response has yet to be handed to the socket.
     [[nodiscard]] virtual bool unwritten(std::uint64_t /*serial*/) const { return false; }
+
+   private:
+    friend class send_window;
+    millis weighs_again_ms_ = 0;  // it counts in what is usual once a period, however often it asks
   };
 
   /// `max_mbit_s` caps the pace, unless it is 0.
   explicit send_window(util::scheduler& clock, std::uint32_t max_mbit_s = 0);
 
-  /// Call it before the response is written. Only `media` teaches the model: small answers are acknowledged
-  /// whenever their clients please.
-  void sending(connection& to, std::uint64_t serial, std::size_t bytes, bool media);
+  /// Call it before the response is written. A `segment` has waited until is_open(). Other answers do not
+  /// wait, and teach nothing: anyone can ask for them, and small ones are acknowledged whenever their clients
+  /// please.
+  void sending(connection& to, std::uint64_t serial, std::size_t bytes, bool segment);
   /// That many clients are each due that many bytes every `period_ms`, and some answer every `answer_ms`.
   void expect(std::size_t clients, double bytes_each, millis period_ms, millis answer_ms);
   /// Ask only with a response to send, since a "no" counts as waiting for the link. Ask again in 1 ms.
@@ -67,10 +65,13 @@ class send_window {
   /// the time at most, and go faster than the pace if they must, since a client that hears nothing
   /// reconnects.
   [[nodiscard]] bool has_room_for_head() const;
+  /// For a large answer that can wait. True if it may go now, in time that no segment wants.
+  [[nodiscard]] bool take_spare(std::size_t bytes);
 
   [[nodiscard]] const link_stats& stats() const { return stats_; }
   [[nodiscard]] double window_bytes() const { return model_.window(); }
-  /// That this server's responses have lately met in the network, by waiting or by being lost.
+  /// That segments have lately met in the network, by waiting or by being lost. 0 unless some have also had
+  /// to wait for the window: until then the trouble is on viewers' own lines, for all that this server knows.
   [[nodiscard]] millis queue_ms() const;
   [[nodiscard]] download_stats downloads() const;
 
@@ -84,25 +85,36 @@ class send_window {
     io::tcp_progress before;
     std::optional<link_model::probe> sample;
     millis trip_ms = 0;
-    millis flight_ms = 0;  // that its first flight takes to leave
+    std::size_t flight_bytes = 0;  // once this much has arrived, its first flight has got through
+    millis flight_ms = 0;          // that those take to leave
     millis sent_ms = 0;
     millis unheard_at_ms = 0;  // the last time that none of it had been acknowledged
     millis next_poll_ms = 0;
     std::size_t acknowledged = 0;
+    std::size_t arrived = 0;  // selective acknowledgements included
+    millis progress_ms = 0;   // when that last grew
+    bool late = false;
     bool overdue = false;
     bool settled = false;
-  };
-  struct download {
-    millis ended_ms = 0;
-    millis took_ms = 0;
-    std::size_t bytes = 0;
+
+    [[nodiscard]] download_times::download download(millis now_ms) const {
+      return {to, before.acknowledged_bytes, bytes, now_ms - sent_ms};
+    }
   };
 
-  [[nodiscard]] std::size_t in_flight() const { return stats_.bytes - passed_; }
-  [[nodiscard]] bool wants_probe(std::size_t ahead_bytes, bool media, millis now_ms) const;
+  [[nodiscard]] std::size_t in_flight() const { return sent_ - passed_; }
+  /// Takes a response's time from the pace.
+  void charge_segment(connection& to, std::size_t bytes, millis now_ms);
+  void charge_answer(std::size_t bytes, millis now_ms);
+  [[nodiscard]] double ms_per_byte(std::size_t bytes) const;
+  [[nodiscard]] bool wants_probe(std::size_t ahead_bytes, millis now_ms) const;
+  /// By its past alone, so what the others meet next is still a fair sample of a link that all share.
+  bool has_own_trouble(connection& to, const io::tcp_progress& past, millis now_ms);
   void poll();
   /// False once there is no more to learn from it.
   bool follow(probe& each, millis now_ms);
+  /// Tells the model what has become of its first flight.
+  void learn(probe& each, const io::tcp_progress& seen, millis now_ms);
   void note_wait(millis now_ms);
 
   util::scheduler& clock_;
@@ -111,9 +123,12 @@ class send_window {
   link_model model_;
   link_stats stats_;
   std::vector<probe> probes_;
-  std::deque<download> downloads_;  // oldest first
-  std::uint64_t passed_ = 0;        // bytes that are no longer in flight
-  std::uint64_t probed_ = 0;        // the newest probe's offset
+  download_times downloads_;
+  link_model::average usual_repeats_;  // the share of a connection's packets
+  link_model::average usual_delay_ms_;
+  std::uint64_t sent_ = 0;    // bytes of segments
+  std::uint64_t passed_ = 0;  // bytes that are no longer in flight
+  std::uint64_t probed_ = 0;  // the newest probe's offset
   millis probed_ms_ = 0;
   millis heard_ms_ = 0;   // when more of any probe was last found acknowledged
   double gap_phase_ = 0;  // varies the gaps between probes, or they could fall in step with the clients
@@ -122,8 +137,10 @@ class send_window {
   millis trip_ms_ = 0;       // of the newest probe
   double paced_until_ms_ = 0;
   double heads_until_ms_ = 0;
+  double spare_until_ms_ = 0;
   double longest_head_ms_ = std::numeric_limits<double>::infinity();  // of the pace, for each
-  millis shut_ms_ = 0;                                                // when it was last found shut
+  millis answer_ms_ = 350;
+  millis shut_ms_ = 0;  // when it was last found shut
   std::uint64_t bytes_when_shut_ = 0;
 };
 

@@ -28,12 +28,11 @@ void server_connection::respond(const response& whole) {
     response_ended();
     return;
   }
-  const bool media = whole.tail || !whole.chain.empty();
-  server_.window.sending(*this, serial_, head.size() + whole.body_bytes(), media);
+  server_.window.sending(*this, serial_, head.size() + whole.body_bytes(), whole.segment);
   if (whole.on_delivered) {
     deliveries_.add(whole.on_delivered);
   }
-  if (server_.writers != nullptr && !in_on_ready_ && media) {
+  if (server_.writers != nullptr && !in_on_ready_ && (whole.tail || !whole.chain.empty())) {
     phase_ = phase::submitted;
     server_.writers->submit(*this, head, whole);
     return;

@@ -64,7 +64,11 @@ std::optional<tcp_progress> progress_of(int fd) {
                       // Before its first sample the least is the largest number, and the smoothed one is 0.
                       .least_round_trip_ms = std::min(info.tcpi_min_rtt, info.tcpi_rtt) / 1000,
                       .not_reading_ms = window_closed ? info.tcpi_last_data_sent : 0,
-                      .stuck = info.tcpi_unacked == 0 && info.tcpi_notsent_bytes > 0 && !window_closed};
+                      .stuck = info.tcpi_unacked == 0 && info.tcpi_notsent_bytes > 0 && !window_closed,
+                      .packets_sent = info.tcpi_data_segs_out,
+                      .out_of_order_bytes = std::size_t{info.tcpi_sacked} * info.tcpi_snd_mss,
+                      .window_packets = info.tcpi_snd_cwnd,
+                      .round_trip_ms = info.tcpi_rtt / 1000};
 }
 
 }  // namespace touchline::io

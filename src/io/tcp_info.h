@@ -32,6 +32,11 @@ struct tcp_progress {
   millis not_reading_ms = 0;
   /// It has bytes to send and none on their way, as when this host's own queue has refused them.
   bool stuck = false;
+  std::uint32_t packets_sent = 0;  // since the connection began, repeats included
+  /// Acknowledged selectively, beyond a packet that is missing.
+  std::size_t out_of_order_bytes = 0;
+  std::uint32_t window_packets = 0;  // TCP's congestion window
+  millis round_trip_ms = 0;          // smoothed
 };
 /// Nothing if the connection has ended.
 std::optional<tcp_progress> progress_of(int fd);

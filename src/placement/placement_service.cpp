@@ -63,6 +63,8 @@ class bounded_placement final : public placement_service {
     queue({match, choice, clock_.running_ms(), std::move(done)});
   }
 
+  [[nodiscard]] bool refused_with_room() const override { return refused_with_room_; }
+
   int retry_after_s() override {
     const int spread_s = std::clamp(std::max(refusals_, refusals_before_) / refusals_per_spread_s,
                                     min_retry_spread_s, max_retry_spread_s);
@@ -143,7 +145,9 @@ class bounded_placement final : public placement_service {
         place(join);
       } else {
         count_refusal();
+        refused_with_room_ = loads_.may_have_room(machine_.network_is_full() ? need::roomy : need::slot);
         join.done(std::nullopt);
+        refused_with_room_ = false;
       }
     });
   }
@@ -201,6 +205,7 @@ class bounded_placement final : public placement_service {
   join_queue joins_;
   std::mt19937_64 random_;
 
+  bool refused_with_room_ = false;
   millis refusal_second_ = -1;
   int refusals_ = 0;
   int refusals_before_ = 0;

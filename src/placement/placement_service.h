@@ -86,9 +86,11 @@ class placement_service {
  public:
   virtual ~placement_service() = default;
 
-  /// Finds a machine with room, which makes the session and reserves the place. Nothing if there is none.
-  /// `done` may run before this returns.
+  /// Finds a machine with room, which makes the session and reserves the place. Nothing if there is none, or
+  /// no time to look. `done` may run before this returns.
   virtual void join(match_id match, combination choice, std::function<void(std::optional<placed>)> done) = 0;
+  /// Of the join that `done` is refusing: nobody was asked, and by the last reports some machine has room.
+  [[nodiscard]] virtual bool refused_with_room() const = 0;
   /// For a refused join, spread out so that the refused do not come back together.
   virtual int retry_after_s() = 0;
 

@@ -146,12 +146,6 @@ TEST_F(lower_rendition, a_part_is_judged_by_its_own_length_and_a_hinted_one_keep
   EXPECT_THAT(playlist(0), HasSubstr(R"(HINT:TYPE=PART,URI="3.m4s?part=0&rendition=3")"));
 }
 
-TEST_F(lower_rendition, a_queue_with_late_viewers_costs_a_rung_whatever_the_link_seems_to_carry) {
-  cap.requested(match, 0, 0);
-  cap.observe({.busy_ms = 1500, .download_ms = 1300, .slow_download_ms = 2400, .queued = true});
-  EXPECT_TRUE(cap.is_withdrawn(match, 0));
-}
-
 TEST_F(lower_rendition, a_master_playlist_can_leave_out_what_is_withdrawn) {
   play(1, 190);
   const std::string master = overlay::master_playlist(

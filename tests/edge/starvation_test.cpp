@@ -161,6 +161,25 @@ TEST_P(starvation, viewers_whose_own_links_are_slow_keep_nobody_out_of_a_surge) 
   EXPECT_EQ(net.run_s(5).joins_refused, 0);
 }
 
+TEST_P(starvation, a_machine_with_no_time_for_a_join_does_not_say_that_no_site_has_room) {
+  fill(500);
+  simulated_edge& busy = net.edges[0];
+  busy.costs = costs_at(20);
+  net.run_s(4);
+  int with_room = 0;
+  int without = 0;
+  for (int person = 0; person < 200; ++person) {
+    busy.receive_join(1, {}, [&](const auto& place) {
+      if (!place) {
+        ++(busy.core.context().placement.refused_with_room() ? with_room : without);
+      }
+    });
+  }
+  net.run_s(8);
+  EXPECT_GT(with_room, 0);
+  EXPECT_EQ(without, 0);
+}
+
 TEST_P(starvation, viewers_who_left_without_a_word_do_not_count_towards_overload) {
   net.set_costs({.write_us = 200});
   fill(1200);

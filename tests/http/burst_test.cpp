@@ -31,8 +31,8 @@ struct Burst : server_fixture {
   void answer_all() {
     for (std::size_t i = 0; i < held.size(); ++i) {
       const std::array chain{tail};
-      held[i].respond(i % 2 == 0 ? response{.body = bodies[i], .tail = tail}
-                                 : response{.body = bodies[i], .chain = chain});
+      held[i].respond(i % 2 == 0 ? response{.body = bodies[i], .tail = tail, .segment = true}
+                                 : response{.body = bodies[i], .chain = chain, .segment = true});
       EXPECT_FALSE(held[i].open());
     }
     held.clear();
@@ -89,7 +89,7 @@ TEST_F(Burst, AClientThatAcknowledgesNothingShutsTheWindowOnlyForAWhile) {
     stuck.send("GET /v1/hold HTTP/1.1\r\n\r\n");
     ASSERT_TRUE(holds(1));
     harness::run_for(events, 100);
-    std::exchange(held, {}).back().respond({.body = "own", .tail = body});
+    std::exchange(held, {}).back().respond({.body = "own", .tail = body, .segment = true});
   }
   EXPECT_FALSE(server->window().is_open());
   EXPECT_TRUE(run_until(events, [&] { return server->window().is_open(); }));

@@ -5,20 +5,22 @@
 
 namespace touchline::testing {
 
-class simulated_link {
+template <typename Client>
+class basic_simulated_link {
  public:
-  using client = simulated_socket;
+  using client = Client;
   struct figures {
     double longest_ms = 0;  // from a burst's start until a body had passed the link
     double queue_ms = 0;
     double link_mbit_s = 0;  // as the windows' totals give it
     double dropped_share = 0;
     millis waiting_ms = 0;
+    millis reported_queue_ms = 0;
     std::size_t passed = 0;
     std::size_t unsent = 0;  // when the next burst came
   };
 
-  simulated_link(std::uint64_t seed, double link_mbit_s, node_id server_count = 1)
+  basic_simulated_link(std::uint64_t seed, double link_mbit_s, node_id server_count = 1)
       : world(seed), link{.mbit_s = link_mbit_s} {
     for (node_id id = 0; id < server_count; ++id) {
       servers_.emplace_back(world[id]);
@@ -74,7 +76,9 @@ class simulated_link {
                                       350);
         send_some(servers_[index], world.now_ms());
       }
-      world.run_for(2000);
+      world.run_for(1000);
+      seen_.reported_queue_ms = std::max(seen_.reported_queue_ms, window().queue_ms());
+      world.run_for(1000);
     }
     for (std::size_t index = 0; index < servers_.size(); ++index) {
       const http::link_stats after = servers_[index].window.stats();
@@ -90,6 +94,9 @@ class simulated_link {
         static_cast<double>(link.dropped_bytes) / static_cast<double>((seen_.passed * body_bytes) + 1);
     return seen_;
   }
+
+  /// The first server's.
+  http::send_window& window() { return servers_.front().window; }
 
   fake_world world;
   bottleneck link;
@@ -148,5 +155,7 @@ class simulated_link {
   std::deque<download> downloads_;
   figures seen_;
 };
+
+using simulated_link = basic_simulated_link<simulated_socket>;
 
 }  // namespace touchline::testing

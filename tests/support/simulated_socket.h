@@ -61,7 +61,14 @@ class simulated_socket final : public http::send_window::connection {
     for (const auto& [at_ms, bytes] : acknowledgements_) {
       acknowledged += at_ms <= static_cast<double>(world_->now_ms()) ? bytes : 0;
     }
-    return io::tcp_progress{acknowledged, retransmits_, packet_bytes, round_trip_ms};
+    return io::tcp_progress{
+        .acknowledged_bytes = acknowledged,
+        .retransmits = retransmits_,
+        .packet_bytes = packet_bytes,
+        .least_round_trip_ms = round_trip_ms,
+        .packets_sent = static_cast<std::uint32_t>(acknowledged / packet_bytes) + retransmits_,
+        .window_packets = 10,
+        .round_trip_ms = round_trip_ms + hidden_delay_ms};
   }
 
   void cap_pace(std::optional<double> bytes_per_ms) override { cap_ = bytes_per_ms; }

@@ -62,6 +62,7 @@ bool segment_sender::send(const segment_request& request, const render::delivery
   if (request.is_audio()) {
     http::response response = responses_.audio(viewer);
     response.chain = ready.body;
+    response.segment = true;
     request.reply.respond(response);
     return true;
   }
@@ -92,6 +93,7 @@ void segment_sender::send_video(const segment_request& request, const render::de
   http::response response =
       responses_.segment(viewer, *request.match, seal, chosen, earns ? sponsor : std::nullopt, request.part);
   response.chain = ready.body;
+  response.segment = true;
   if (chosen && !plain) {
     response.on_delivered =
         deliveries_.callback_for(request, {request.number, ready.variant->sponsor, chosen->version}, earns);

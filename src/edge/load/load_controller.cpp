@@ -11,8 +11,7 @@ namespace {
 /// What one burst has shown lasts into the next, whose first writes would otherwise have to show it again.
 constexpr millis lasts_ms = segment_period_ms + on_time_ms;
 
-/// Plain segments save no bytes, so the viewers of the sites that may be lost must fit on the links that
-/// remain.
+/// The viewers of the sites that may be lost must fit on the links and the loops that remain.
 double share_after_worst_loss(const cluster::map_view& view) {
   const auto sites = static_cast<double>(view.map().sites_size());
   const auto machines = static_cast<double>(view.machines_of(view.own_site()).size()) * sites;
@@ -30,7 +29,10 @@ load_controller::load_controller(util::scheduler& clock, const cluster::map_view
       viewers_(viewers),
       renditions_(renditions),
       busy_(clock, segment_period_ms),
-      network_(link.window()) {}
+      network_(link.window()),
+      downloads_timer_(clock) {
+  downloads_timer_.every(segment_period_ms / 4, [this] { network_.review_downloads(); });
+}
 
 void load_controller::wrote(std::uint32_t responses, millis elapsed_ms) {
   write_ms_ += elapsed_ms;
@@ -49,6 +51,7 @@ void load_controller::limit_backlog() {
 }
 
 void load_controller::segment_sent(millis duration_ms, std::optional<millis> wait_ms, bool plain) {
+  segment_ms_ = duration_ms;
   network_.segment_sent(duration_ms, viewers_.watching());
   if (wait_ms) {
     ++waits_.at(static_cast<std::size_t>(std::min(*wait_ms, promised_ms) / bucket_ms));
@@ -66,7 +69,8 @@ millis load_controller::burst_ms() const {
 }
 
 millis load_controller::delay_ms() const {
-  return std::max(measured_ms_ + queue_ms(), burst_ms());
+  return std::max(
+      {measured_ms_ + queue_ms(), burst_ms(), downloads_fill_link() ? network_.shared_download_ms() : 0});
 }
 
 std::uint32_t load_controller::viewers_that_fit(double network_ms) const {
@@ -91,6 +95,11 @@ std::int64_t load_controller::link_room() const {
   return network_.bytes_per_ms() > 0 ? std::int64_t{viewers_to_admit()} - viewers_.count() : 0;
 }
 
+bool load_controller::downloads_fill_link() const {
+  return static_cast<double>(network_.shared_download_ms()) * wanted_over_served_ >
+         share_after_loss_ * static_cast<double>(std::max(segment_ms_, segment_period_ms));
+}
+
 std::uint32_t load_controller::limit() const {
   // Machines that are short of network may share one bottleneck, where room gained by one is taken from
   // others.
@@ -101,7 +110,7 @@ std::uint32_t load_controller::limit() const {
   // Slow writes alone keep nobody out, until they cost an overlay.
   const bool losing_overlays =
       short_of_processor() && (clock_.now_ms() < sending_plain_until_ms_ || plain_only());
-  return losing_overlays ? std::min(shown, viewers_.watching()) : shown;
+  return losing_overlays || downloads_fill_link() ? std::min(shown, viewers_.watching()) : shown;
 }
 
 load_state load_controller::state() const {
@@ -114,6 +123,9 @@ load_state load_controller::state() const {
 shortage load_controller::short_of() const {
   if (state() == load_state::on_time) {
     return shortage::none;
+  }
+  if (downloads_fill_link()) {
+    return shortage::network;
   }
   const millis write_ms = time_to_write_ms(viewers_.watching());
   const millis carry_ms = time_to_carry_ms(viewers_.watching()) + queue_ms();
@@ -159,7 +171,7 @@ bool load_controller::joins_must_wait() const {
   constexpr double mostly = 0.75;
   return (time_to_write_ms(viewers_.arriving()) > tune::arrivals_ms() &&
           busy_.share(tune::join_wait_ms() / 2) > mostly) ||
-         time_to_carry_ms(viewers_.arriving()) > on_time_ms || queue_ms() > segment_period_ms / 2;
+         time_to_carry_ms(viewers_.arriving()) > on_time_ms;
 }
 
 millis load_controller::slowest_percent_ms() const {

@@ -68,7 +68,7 @@ class load_controller {
   [[nodiscard]] bool plain_only() const;
   /// The loop has hardly been idle for a whole period. A burst alone can fill any shorter span.
   [[nodiscard]] bool saturated() const;
-  /// More who joined would give up before they were served: too many have just joined, or most is being lost.
+  /// More who joined would give up before they were served: too many have just joined.
   [[nodiscard]] bool joins_must_wait() const;
 
  private:
@@ -78,6 +78,8 @@ class load_controller {
   [[nodiscard]] std::uint32_t viewers_that_fit(double network_ms) const;
   /// By its own measures, with room for lost sites.
   [[nodiscard]] std::uint32_t viewers_to_admit() const;
+  /// They leave no room for the viewers of the sites that may be lost.
+  [[nodiscard]] bool downloads_fill_link() const;
   [[nodiscard]] bool more_than_fit() const;
   [[nodiscard]] millis slowest_percent_ms() const;
   void limit_backlog();
@@ -91,12 +93,14 @@ class load_controller {
   util::utilisation_meter busy_;
   write_cost writes_;
   network_cost network_;
+  util::timer downloads_timer_;
 
   // Of the period under way.
   millis write_ms_ = 0;
   std::array<std::uint32_t, (promised_ms / bucket_ms) + 1> waits_{};
   // As of the last.
   millis measured_ms_ = 0;
+  millis segment_ms_ = segment_period_ms;
   std::uint32_t served_ = 0;
   double share_after_loss_ = 1;
   double wanted_over_served_ = 1;  // bytes, while lower renditions stand in

@@ -39,6 +39,12 @@ double network_cost::ms_per_viewer() const {
   return speed > 0 ? drain_factor_ * bytes_per_viewer() / speed : 0;
 }
 
+void network_cost::review_downloads() {
+  // Of downloads that share a link, the fastest quarter take about two thirds as long as the last.
+  const http::download_stats downloads = window_.downloads();
+  shared_download_ms_ = downloads.slowed ? downloads.fastest_quarter_ms * 3 / 2 : 0;
+}
+
 link_use network_cost::end_period(std::uint32_t viewers) {
   const double speed = bytes_per_ms();
   const http::link_stats& now = window_.stats();
@@ -58,16 +64,17 @@ link_use network_cost::end_period(std::uint32_t viewers) {
   const double leaving_ms = speed > 0 ? bytes / speed : 0;
   // Large bodies can leave faster than they arrive, while their sockets hold what TCP has yet to send. Their
   // downloads show that, but also viewers' own links, so they count only so far.
-  const double draining_ms = waited_ms + static_cast<double>(downloads.median_ms);
+  const double draining_ms = waited_ms + static_cast<double>(downloads.fastest_quarter_ms);
   drain_factor_ = leaving_ms > 0 ? std::clamp(draining_ms / leaving_ms, 1.0, max_drain_factor) : 1;
   // A share of a link varies from one burst to the next, and whoever has been admitted stays.
+  worst_ms_per_viewer_ *= speed > 0 ? 0.9 : 0.5;
   if (served >= 1) {
     const double took_ms = std::min(draining_ms, leaving_ms * drain_factor_);
     // That nobody more fits is all there is to remember of a squeeze or a stall, however bad it was.
     const double each_ms = std::min(took_ms / served, period_ms / std::max(viewers, 1U));
-    worst_ms_per_viewer_ = std::max(each_ms, worst_ms_per_viewer_ * (speed > 0 ? 0.9 : 0.5));
+    worst_ms_per_viewer_ = std::max(each_ms, worst_ms_per_viewer_);
   }
-  return {std::lround(leaving_ms * drain_factor_), downloads.median_ms, downloads.p90_ms, speed > 0};
+  return {std::lround(leaving_ms * drain_factor_), downloads.fastest_quarter_ms, speed > 0};
 }
 
 }  // namespace touchline::edge

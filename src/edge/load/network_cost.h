@@ -9,10 +9,9 @@ namespace touchline::edge {
 
 /// What was sent to viewers in one segment period.
 struct link_use {
-  millis busy_ms = 0;           // that the link needs to carry it
-  millis download_ms = 0;       // the median, whichever link it was that held it up
-  millis slow_download_ms = 0;  // the 90th percentile
-  bool queued = false;          // some of it waited for the link, so `busy_ms` is no guess
+  millis busy_ms = 0;      // that the link needs to carry it
+  millis download_ms = 0;  // of the fastest quarter of viewers
+  bool queued = false;     // some of it waited for the link, so `busy_ms` is no guess
 };
 
 class network_cost {
@@ -29,8 +28,13 @@ class network_cost {
   /// 0 unless responses have lately waited for long enough to tell.
   [[nodiscard]] double bytes_per_ms() const;
   [[nodiscard]] double ms_per_viewer() const;
-  /// The highest of those lately. It halves with each period in which viewers are served without waiting.
+  /// The highest of those lately. It halves with each period in which nothing waits.
   [[nodiscard]] double worst_ms_per_viewer() const { return std::max(ms_per_viewer(), worst_ms_per_viewer_); }
+  /// How long a burst takes to cross the network, if even the fastest viewers have slowed. Else 0. Large
+  /// segments can fill a link while none waits, since TCP then holds them in their sockets.
+  [[nodiscard]] millis shared_download_ms() const { return shared_download_ms_; }
+  /// Several times a period, so that joins stop before the next burst.
+  void review_downloads();
 
  private:
   static constexpr double period_ms = segment_period_ms;
@@ -45,6 +49,7 @@ class network_cost {
   double bytes_while_waiting_ = 0;
   double drain_factor_ = 1;
   double worst_ms_per_viewer_ = 0;
+  millis shared_download_ms_ = 0;
 };
 
 }  // namespace touchline::edge

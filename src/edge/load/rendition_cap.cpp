@@ -19,13 +19,8 @@ constexpr int max_backoff = 16;
 double link_fill(const link_use& link, double length_ms) {
   // A very short part's time is mostly its round trip, which no rendition shortens.
   const double allowed_ms = std::max<double>(length_ms, on_time_ms);
-  // A link that is sent more than it can carry seems faster than it is, but its last viewers are late.
-  const bool late =
-      static_cast<double>(link.slow_download_ms) > std::max<double>(allowed_ms, segment_period_ms);
-  const millis busy_ms = late ? std::max(link.busy_ms, segment_period_ms) : link.busy_ms;
-  // A few viewers never make a queue, however thin the link. But if most can hardly keep up, it matters
-  // little whose link is the cause.
-  return std::max(link.queued ? static_cast<double>(busy_ms) / segment_period_ms : 0,
+  // A few viewers never make a queue, however thin the link. But then even the fastest can hardly keep up.
+  return std::max(link.queued ? static_cast<double>(link.busy_ms) / segment_period_ms : 0,
                   static_cast<double>(link.download_ms) / allowed_ms);
 }
 

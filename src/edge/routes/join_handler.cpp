@@ -81,10 +81,12 @@ void join_handler::join(const feed::match& match, const auth::member& member, st
       });
 }
 
-void join_handler::refer_elsewhere(const http::response_handle& reply, std::string_view cause) {
+void join_handler::refer_elsewhere(const http::response_handle& reply, std::string_view cause,
+                                   int retry_after_s) {
   refused_.Increment(reply.open() ? 1 : 0);
   reply.problem_with(503, fmt::format("{} Join at one of `edges`, or try again.", cause),
-                     {{"edges", edge_.urls.other_edges(util::random_u64())}}, "Retry-After: 1\r\n");
+                     {{"edges", edge_.urls.other_edges(util::random_u64())}},
+                     fmt::format("Retry-After: {}\r\n", retry_after_s));
 }
 
 void join_handler::review(util::wait_id which) {
@@ -115,6 +117,11 @@ void join_handler::place(const pending_join& join) {
           return;
         }
         count_out(join.claims.member);
+        if (edge_.placement.refused_with_room()) {
+          refer_elsewhere(join.reply, "This machine is too busy to place another viewer.",
+                          edge_.placement.retry_after_s());
+          return;
+        }
         refused_.Increment();
         join.reply.problem(
             503, "No site has room for another viewer. Try again after the time in Retry-After.",

@@ -35,7 +35,7 @@ class join_handler {
     node_id machine = 0;
   };
 
-  void refer_elsewhere(const http::response_handle& reply, std::string_view cause);
+  void refer_elsewhere(const http::response_handle& reply, std::string_view cause, int retry_after_s = 1);
   void review(util::wait_id which);
   void place(const pending_join& join);
   void admit(const pending_join& join);

@@ -1,0 +1,54 @@
+// How long connections take to download their segments: from the hand-off until the client's host has
+// acknowledged all of one. A link that they share slows even the fastest of them, and makes each slower than
+// it has been. A viewer's own line does neither.
+//
+// Each connection counts once, with its latest download, and for its bytes so that sound does not hide video.
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <cstdint>
+#include <span>
+
+#include "util/types.h"
+
+namespace touchline::http {
+
+struct download_stats {
+  millis median_ms = 0;  // of the last 2 s
+  std::size_t samples = 0;
+  /// The fastest quarter of connections take no longer than this.
+  millis fastest_quarter_ms = 0;
+  /// There are several, and a quarter or more have been much quicker before.
+  bool slowed = false;
+  std::size_t unacknowledged_bytes = 0;  // an estimate
+};
+
+class download_times {
+ public:
+  struct download {
+    const void* connection = nullptr;
+    std::uint64_t offset = 0;  // among its connection's bytes, which start again with each client
+    std::size_t bytes = 0;
+    millis took_ms = 0;
+  };
+
+  void ended(const download& whole, millis now_ms);
+  /// One that is under way counts once it has taken longer than its connection's last, or else than most.
+  [[nodiscard]] download_stats stats(std::span<const download> under_way, millis now_ms) const;
+
+ private:
+  struct record {
+    download latest;
+    millis ended_ms = 0;
+    double best_ms_per_byte = 0;  // at about that size
+  };
+  using records = absl::flat_hash_map<const void*, record>;
+
+  static void add(records& to, const download& next, millis now_ms);
+
+  records records_;
+  millis swept_ms_ = 0;
+};
+
+}  // namespace touchline::http
