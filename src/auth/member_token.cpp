@@ -136,7 +136,8 @@ check check_parties(const parsed_token& token, const token_rules& rules) {
   const json audience = field(token.claims, claim);
   // A value that is not a list iterates as itself.
   if ((required || !audience.is_null()) &&
-      std::find(audience.begin(), audience.end(), wanted.audience) == audience.end()) {
+      (audience.is_object() ||
+       std::find(audience.begin(), audience.end(), wanted.audience) == audience.end())) {
     return fault(
         "The member token's audience ('{}') is {}, and this service is {}. Use a token made for "
         "it, or set audience under [sign_in].",
@@ -178,9 +179,9 @@ struct entitlement {
 
 /// Providers put a namespace in front of a service's own claims, as in `custom:matches`.
 std::string usual_claim(const json& claims, std::string_view kind) {
-  if (!claims.contains(kind)) {
+  if (field(claims, std::string(kind).c_str()).is_null()) {
     for (const auto& [name, value] : claims.items()) {
-      if (std::string_view(name).substr(name.find_last_of(":/") + 1) == kind) {
+      if (!value.is_null() && std::string_view(name).substr(name.find_last_of(":/") + 1) == kind) {
         return name;
       }
     }
@@ -193,13 +194,14 @@ json names_in_text(const std::string& text, const char* separators) {
   if (json list = util::parse_json(text).value_or(nullptr); list.is_array()) {
     return list;
   }
-  json names = json::array({text});  // a sponsor's name may have a comma in it
+  json names = json::array();
   const absl::string_view inner = absl::StripSuffix(absl::StripPrefix(text, "["), "]");
   for (const absl::string_view name :
        absl::StrSplit(inner, absl::ByAnyChar(separators), absl::SkipWhitespace())) {
-    if (name != text) {
-      names.push_back(std::string(absl::StripAsciiWhitespace(name)));
-    }
+    names.push_back(std::string(absl::StripAsciiWhitespace(name)));
+  }
+  if (names != json::array({text}) && names.size() < sponsor_filter::max_names) {
+    names.push_back(text);  // a sponsor's name may have a comma in it, though not hundreds
   }
   return names;
 }
@@ -228,7 +230,7 @@ check read_entitlement(const json& claims, const entitlement& wanted) {
   if (!list.is_array() || !std::ranges::all_of(list, &json::is_string)) {
     return fault("The member token's '{}' must be a list of names.", name.substr(0, max_shown_bytes));
   }
-  if (list != json::array({"*"})) {
+  if (std::find(list.begin(), list.end(), "*") == list.end()) {
     wanted.into.emplace(list.begin(), list.end());
   }
   return std::nullopt;

@@ -166,6 +166,21 @@ TEST_F(MemberToken, EntitlementsAreReadAsProvidersWriteThem) {
   EXPECT_TRUE(allows(found.sponsors, "Big Bank"));
 }
 
+TEST_F(MemberToken, AListMeansTheSameHoweverItIsWritten) {
+  std::string most = "a";
+  for (int name = 1; name < 256; ++name) {
+    most += ",a";
+  }
+  EXPECT_EQ(cause_with({{"sponsors", most}}), "accepted");
+  EXPECT_THAT(cause_with({{"sponsors", most + ",a"}}), HasSubstr("over 256 sponsors"));
+  json claims = claims_with({{"custom:matches", {"cup"}}, {"sponsors", {"*", "aurora"}}});
+  claims["matches"] = nullptr;
+  const auto found = std::get<member>(read(hs256_token(claims, secret)));
+  EXPECT_FALSE(allows(found.matches, "final"));
+  EXPECT_TRUE(allows(found.sponsors, "zest"));
+  EXPECT_THAT(cause_with({{"aud", {{"x", settings.audience}}}}), HasSubstr("audience"));
+}
+
 TEST_F(MemberToken, AClaimThatTheSettingsNameIsRequired) {
   settings.matches_claim = "tv.passes";
   const auto allows_final = [&](const json& changes) {

@@ -2,6 +2,7 @@
 #include <gmock/gmock.h>
 
 #include "model/tunables.h"
+#include "origin/ingest/requests/sponsor_requests.h"
 #include "pixels/real_video.h"
 #include "support/multiplex.h"
 #include "support/parts.h"
@@ -62,6 +63,18 @@ TEST(Parts, TheFirstFixesTheEventsAndEachTakesOneWrite) {
   EXPECT_EQ(rig.put(1, 1, 3000).status, 201);
   EXPECT_EQ(rig.seal(1, 1).feed_seq(), 3U);
   EXPECT_EQ(rig.seal(1, 1).planned_parts(), 0U);
+}
+
+TEST(Parts, TheFirstFixesTheSponsors) {
+  parted_origins rig;
+  ASSERT_EQ(rig.part(0, 0, 0).status, 201);
+  ASSERT_EQ(rig.await(rig.send(0, change_sponsor(rig.at(0), "final", "new", "{}"))).status, 201);
+  for (std::uint32_t index = 1; index < planned; ++index) {
+    ASSERT_EQ(rig.part(0, 0, index).status, 201);
+  }
+  ASSERT_EQ(rig.put(0, 1, 3000).status, 201);
+  EXPECT_EQ(rig.seal(0, 0).sponsors_size(), 0);
+  EXPECT_EQ(rig.seal(0, 1).sponsors_size(), 1);
 }
 
 TEST(Parts, ARepeatElsewhereCarriesOnFromWhereADeadOriginStopped) {

@@ -59,7 +59,8 @@ model::seal make_seal(const video_head& head, const seal_facts& facts, const eve
                                                                        sealed.duration_ms(),
                                                                        place.timing.has_value()));
   sealed.mutable_tracks()->Assign(facts.segment.tracks.begin(), facts.segment.tracks.end());
-  *sealed.mutable_sponsors() = head.info().choices().sponsor_records();
+  *sealed.mutable_sponsors() =
+      head.has_open() ? head.open().sponsors() : head.info().choices().sponsor_records();
   sealed.mutable_parts()->Add(facts.segment.parts.begin(), facts.segment.parts.end());
   sealed.set_planned_parts(facts.segment.planned_parts);
   sealed.set_date_offset_ms(date_offset_ms(head, sealed));
