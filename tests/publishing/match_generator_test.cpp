@@ -16,7 +16,7 @@ constexpr millis kickoff_ms = 1'799'100'000'000;
 
 std::vector<overlay::event> generate(const match_settings& settings, millis length_ms, millis draw_ms) {
   match_generator generator(settings);
-  generator.begin(1, kickoff_ms);
+  generator.begin(1, kickoff_ms, 0);
   std::vector<overlay::event> events;
   for (millis played_ms = draw_ms; played_ms <= length_ms; played_ms += draw_ms) {
     std::ranges::move(generator.until(kickoff_ms + played_ms), std::back_inserter(events));
@@ -61,7 +61,7 @@ TEST(match_generator, incidents_come_at_their_rate_and_some_are_late_or_retracte
 
 TEST(match_generator, a_goal_can_be_asked_for_and_numbering_can_resume) {
   match_generator generator({.tracking_hz = 0, .incidents_per_minute = 0});
-  generator.begin(500, kickoff_ms);
+  generator.begin(500, kickoff_ms, 0);
   EXPECT_TRUE(generator.until(kickoff_ms + 1000).empty());
   generator.add_goal();
   const auto events = generator.until(kickoff_ms + 1100);

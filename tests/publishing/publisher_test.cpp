@@ -5,6 +5,7 @@
 
 #include "http/http_server.h"
 #include "publishing/match_generator.h"
+#include "publishing/recorded_events.h"
 
 namespace touchline::publishing {
 namespace {
@@ -59,7 +60,7 @@ class publishing : public ::testing::Test {
   }
 
   /// Returns the publisher's error.
-  std::string run(publisher_observer observer = {}) {
+  std::string run(publisher_observer observer = {}, event_source* file = nullptr) {
     synthetic_video video(settings);
     match_generator generator(settings);
     std::string outcome = "it never finished";
@@ -69,7 +70,7 @@ class publishing : public ::testing::Test {
     };
     util::timer deadline(loop);
     deadline.once(30'000, [this] { loop.stop(); });
-    publisher running(loop, options, video, generator, observer);
+    publisher running(loop, options, video, file != nullptr ? *file : generator, observer);
     active = &running;
     loop.run();
     active = nullptr;
@@ -154,6 +155,20 @@ TEST_F(publishing, carries_on_with_a_match_that_is_under_way) {
   EXPECT_EQ(own_times.size(), 13U);
   EXPECT_EQ(events.at(7).seq, 8U);
   EXPECT_FALSE(ended);
+}
+
+TEST_F(publishing, a_replay_that_is_resumed_keeps_each_event_at_its_place_in_the_video) {
+  options.end_match = false;
+  options.segments = 3;
+  options.feed_lead_ms = 5000;
+  for (int turn = 0; turn < 2; ++turn) {
+    recorded_events file(R"({"time":0,"type":"goal","team":"away"}
+                            {"time":7000,"type":"goal","team":"home"})");
+    EXPECT_EQ(run({}, &file), "");
+    creation_status = 200;
+  }
+  ASSERT_EQ(own_times.size(), 6U);
+  EXPECT_EQ(events.at(1).time_ms, own_times[3] + 1000);
 }
 
 TEST_F(publishing, stalled_video_is_held_back_while_events_flow_and_then_flushed) {

@@ -17,7 +17,7 @@ constexpr std::string_view three_events = R"({"time":500,"type":"goal","team":"h
 TEST(recorded_events, keep_their_spacing_and_their_order) {
   recorded_events file(three_events);
   EXPECT_EQ(file.length_ms(), 2000);
-  file.begin(1, 90'000);
+  file.begin(1, 90'000, 0);
   EXPECT_EQ(file.until(91'999).size(), 1U);
   const auto rest = file.until(92'000);
   ASSERT_EQ(rest.size(), 2U);
@@ -27,9 +27,12 @@ TEST(recorded_events, keep_their_spacing_and_their_order) {
 
 TEST(recorded_events, carry_on_after_what_the_match_holds) {
   recorded_events file(three_events);
-  EXPECT_THAT([&] { file.begin(4, 0); }, ThrowsMessage<std::runtime_error>(HasSubstr("name a new match")));
-  file.begin(2, 90'000);
-  EXPECT_EQ(file.until(90'000).at(0).seq, 2U);
+  EXPECT_THAT([&] { file.begin(5, 0, 0); }, ThrowsMessage<std::runtime_error>(HasSubstr("name a new match")));
+  file.begin(2, 90'000, 500);
+  EXPECT_TRUE(file.until(91'499).empty());
+  EXPECT_EQ(file.until(91'500).at(0).seq, 2U);
+  file.begin(4, 90'000, 4000);
+  EXPECT_EQ(file.unplayed(), 0U);
 }
 
 TEST(recorded_events, an_ambiguous_file_is_refused_by_line) {

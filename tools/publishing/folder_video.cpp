@@ -45,12 +45,16 @@ folder_video::folder_video(const fs::path& folder) : files_(files_ending(folder,
   }
   track_ = *track;
   for (const fs::path& file : files_) {
-    std::ignore = read(file);
+    starts_ms_.push_back(starts_ms_.back() + read(file).duration_ms);
   }
 }
 
 std::optional<base_segment> folder_video::segment(segment_number number) {
   return number < files_.size() ? std::optional(read(files_[number])) : std::nullopt;
+}
+
+millis folder_video::start_ms(segment_number number) const {
+  return starts_ms_[std::min<std::size_t>(number, files_.size())];
 }
 
 base_segment folder_video::read(const fs::path& file) const {

@@ -17,6 +17,7 @@ class folder_video final : public video_source {
   explicit folder_video(const std::filesystem::path& folder);
 
   std::optional<base_segment> segment(segment_number number) override;
+  [[nodiscard]] millis start_ms(segment_number number) const override;
 
   [[nodiscard]] std::size_t size() const { return files_.size(); }
 
@@ -26,6 +27,7 @@ class folder_video final : public video_source {
   shared_bytes init_;
   media::init_info track_;
   std::vector<std::filesystem::path> files_;
+  std::vector<millis> starts_ms_{0};
 };
 
 }  // namespace touchline::publishing

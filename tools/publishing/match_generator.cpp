@@ -201,7 +201,7 @@ match_generator::match_generator(const match_settings& settings)
 
 match_generator::~match_generator() = default;
 
-void match_generator::begin(std::uint64_t next_seq, millis start_ms) {
+void match_generator::begin(std::uint64_t next_seq, millis start_ms, millis /*played_ms*/) {
   state_->begin(next_seq, start_ms);
 }
 

@@ -58,7 +58,7 @@ class match_generator final : public event_source {
   explicit match_generator(const match_settings& settings);
   ~match_generator() override;
 
-  void begin(std::uint64_t next_seq, millis start_ms) override;
+  void begin(std::uint64_t next_seq, millis start_ms, millis played_ms) override;
   std::vector<overlay::event> until(millis match_ms) override;
 
   /// One more goal, at once. It is neither late nor retracted.

@@ -170,7 +170,7 @@ class publisher::state {
     began_wall_ms_ = loop_.wall_ms();
     began_match_ms_ = began_wall_ms_ - static_cast<millis>(length_ms - length_ms / options_.speed);
     own_time_ms_ = drawn_until_ms_ = began_match_ms_ - video_delay_ms();
-    events_.begin(next_seq, own_time_ms_);
+    events_.begin(next_seq, own_time_ms_, video_.start_ms(next_segment));
     stage_ = stage::playing;
     tell(observer_.started, next_segment, next_seq);
     event_timer_.every(event_poll_ms, [this] { send_events(); });
@@ -322,6 +322,9 @@ class publisher::state {
     own_time_ms_ += segment_->duration_ms;
     draw_segment();
     may_be_staged ? await_seals() : confirm_through(next_segment_);
+    if (events_.is_tied_to_video()) {
+      send_events();
+    }
     send_video();
   }
 
@@ -329,7 +332,9 @@ class publisher::state {
     if (stage_ != stage::playing || events_stalled_ || event_line_.busy()) {
       return;
     }
-    const millis due_ms = match_ms() - event_delay_ms();
+    const millis unsent_video_ms = own_time_ms_ + (sent_parts_ > 0 ? segment_->duration_ms : 0);
+    const millis due_ms =
+        std::min(match_ms() - event_delay_ms(), events_.is_tied_to_video() ? unsent_video_ms : stop_at_ms_);
     while (unsent_.empty() && drawn_until_ms_ < due_ms) {
       drawn_until_ms_ = std::min(due_ms, drawn_until_ms_ + longest_draw_ms);
       unsent_ = events_.until(drawn_until_ms_);

@@ -43,14 +43,14 @@ recorded_events::recorded_events(std::string_view json_lines) {
   events_ = std::move(batch.events);
 }
 
-void recorded_events::begin(std::uint64_t next_seq, millis start_ms) {
-  if (next_seq > events_.size()) {
+void recorded_events::begin(std::uint64_t next_seq, millis start_ms, millis played_ms) {
+  if (next_seq > events_.size() + 1) {
     throw std::runtime_error(
         fmt::format("the match holds {} events already, and the file has only {}; name a new match",
                     next_seq - 1, events_.size()));
   }
   next_ = next_seq - 1;
-  shift_ms_ = start_ms - events_[next_].time_ms;
+  shift_ms_ = start_ms - played_ms - events_.front().time_ms;
 }
 
 std::vector<overlay::event> recorded_events::until(millis match_ms) {

@@ -14,8 +14,9 @@ class recorded_events final : public event_source {
   /// Throws, naming the line and the cause, unless all of it can be replayed.
   explicit recorded_events(std::string_view json_lines);
 
-  /// A match that holds events already is taken to hold the first of these. Throws if none is left.
-  void begin(std::uint64_t next_seq, millis start_ms) override;
+  /// A match that holds events already is taken to hold the first of these. Throws if it holds more.
+  void begin(std::uint64_t next_seq, millis start_ms, millis played_ms) override;
+  [[nodiscard]] bool is_tied_to_video() const override { return true; }
   std::vector<overlay::event> until(millis match_ms) override;
 
   /// Numbered, with the file's own stamps.

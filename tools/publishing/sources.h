@@ -34,14 +34,20 @@ class video_source {
 
   /// Asked for consecutive numbers, which start above 0 in a resumed match. Nothing once it has run out.
   virtual std::optional<base_segment> segment(segment_number number) = 0;
+  /// For how long the segments before this one play.
+  [[nodiscard]] virtual millis start_ms(segment_number number) const { return segment_period_ms * number; }
 };
 
 class event_source {
  public:
   virtual ~event_source() = default;
 
-  /// Called once, first. `start_ms` is the own time of the first segment that will be sent.
-  virtual void begin(std::uint64_t next_seq, millis start_ms) = 0;
+  /// Called once, first. `start_ms` is the own time of the first segment that will be sent, which is
+  /// `played_ms` into the video.
+  virtual void begin(std::uint64_t next_seq, millis start_ms, millis played_ms) = 0;
+  /// Each event has its place in the video. A resumed run has new own times, and would show at once any that
+  /// had been stored ahead of it, so none is.
+  [[nodiscard]] virtual bool is_tied_to_video() const { return false; }
   /// The events that enter the feed by this time on the match's clock and have not been given yet.
   virtual std::vector<overlay::event> until(millis match_ms) = 0;
 };
