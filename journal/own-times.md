@@ -66,4 +66,7 @@ by a millisecond. It was then dated 10 s early, which the timeline raises to 1 m
 and 90 ms reproduce it, with an error of 1,999 ms. A segment now has to gain on all that the run remembers. That run's transit times were not kept,
 so the size of the error is the evidence that this was its cause.
 
+The rules for drift and for gaps have since gone, because each put goals early behind a real queue: see
+[the bug](bugs/changing-delay-moved-own-times-later.md).
+
 `touchline ingest` dates frames itself: see [ingest-command.md](ingest-command.md#own-times).

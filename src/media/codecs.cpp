@@ -99,6 +99,23 @@ constexpr std::array<codec, 11> codecs{{{"avc1", visual_entry_bytes, "avcC", avc
 
 }  // namespace
 
+std::uint32_t aac_channels(std::string_view init, std::uint32_t timescale) {
+  constexpr std::array<std::uint32_t, 12> sample_rates{96000, 88200, 64000, 48000, 44100, 32000,
+                                                       24000, 22050, 16000, 12000, 11025, 8000};
+  const std::string_view entries =
+      field_reader(find_box(init, {"moov", "trak", "mdia", "minf", "stbl", "stsd"})).skip(8).rest();
+  const std::string_view esds =
+      find_box(field_reader(find_box(entries, {"mp4a"})).skip(audio_entry_bytes).rest(), {"esds"});
+  field_reader fields(esds);
+  if (mpeg4_audio_parameters(fields) != "40.2" || fields.overran()) {
+    return 0;
+  }
+  // It has stopped after the first two bytes of the AudioSpecificConfig.
+  const std::uint64_t bits = field_reader(esds).skip(esds.size() - fields.rest().size() - 2).number(2);
+  const std::size_t rate = bits >> 7 & 0xf;
+  return rate < sample_rates.size() && sample_rates.at(rate) == timescale ? bits >> 3 & 0xf : 0;
+}
+
 std::string codec_string(const box& sample_entry) {
   for (const codec& known : codecs) {
     if (known.entry_type != sample_entry.type) {

@@ -13,6 +13,7 @@ from urllib.parse import urljoin
 from independent import segment
 
 from .camera import CODECS, Camera, frame_numbers
+from .contribution import sounding
 from .rig import CATALOGUE, until
 from .test_uploads import encoded, shared_rig
 
@@ -224,14 +225,15 @@ class Ladder(unittest.TestCase):
             bases, [files[f"chunk-stream{name}.m4s"] for name in ("0-00002", "1-00003", "0-00004")]
         )
         sound = f"{self.session}/tracks/2"
-        self.assertRegex(self.get(f"{sound}/live.m3u8").decode(), r"2.m4s\n#EXT-X-GAP\n")
-        self.assertEqual(self.rig.request("GET", f"{sound}/3.m4s").status, 404)
+        self.assertNotIn("#EXT-X-GAP", self.get(f"{sound}/live.m3u8").decode())
+        heard = b"".join(self.get(f"{sound}/{number}.m4s") for number in (2, 3, 4))
+        self.assertRegex(sounding(files["init-stream2.m4s"] + heard), r"^##\.\.##?$")
         self.assertEqual(self.get(f"{sound}/4.m4s"), files["chunk-stream2-00005.m4s"])
         self.assertEqual(self.rig.request("GET", f"{self.session}/tracks/3/live.m3u8").status, 404)
         until(lambda: self.rig.count("touchline_tracks_filled_in_total") - counted == 2)
         name = self.match.rsplit("/", 1)[1]
         for said in (
             '"segment":"2","track":"0","with":"another track"',
-            '"segment":"3","track":"2","with":"a gap"',
+            '"segment":"3","track":"2","with":"silence"',
         ):
             until(lambda: f'"match":"{name}",{said}' in self.rig.origin_logs())

@@ -347,15 +347,25 @@ TEST_P(SlowStart, PutsNoOwnTimeAhead) {
 
 INSTANTIATE_TEST_SUITE_P(, SlowStart,
                          ::testing::Values(std::pair(0, 0), std::pair(190, 2), std::pair(100, 2),
-                                           std::pair(300, 20), std::pair(900, 5)));
+                                           std::pair(150, 20), std::pair(50, 24), std::pair(300, 20),
+                                           std::pair(900, 5)));
 
-TEST_F(Encoder, OwnTimesCatchUpAfterTheSourceHasPaused) {
+TEST_F(Encoder, AStepInTheDelayIsReportedAndNotTakenForAPause) {
   on_time(main, 0, 3);
-  on_time({'A', 13'000}, 4, 12);
+  on_time({'A', 4000}, 4, 12);
   EXPECT_EQ(play(), names('A', 0, 12));
-  expect_own_times(0, 6, 0);
-  expect_own_times(7, 12, 27'000);
-  EXPECT_EQ(encoder_status_of(head()).lag_ms, 0);
+  expect_own_times(0, 12, 0);
+  EXPECT_NEAR(encoder_status_of(head()).lag_ms, 4000, 10);
+}
+
+TEST_F(Encoder, ADelayThatGrowsSlowlyIsReportedAndNotTakenForDrift) {
+  init_at(1999, main);
+  for (int number = 0; number < 30; ++number) {
+    segment_at(main.due_ms(number) + (millis{100} * number), main, number);
+  }
+  EXPECT_EQ(play(), names('A', 0, 29));
+  expect_own_times(0, 29, 0);
+  EXPECT_NEAR(encoder_status_of(head()).lag_ms, 2700, 10);
 }
 
 TEST_F(Encoder, AQueueThatBuildsUpOrDrainsIsNoPause) {
@@ -394,17 +404,19 @@ TEST_F(Encoder, OwnTimesFollowCaptureTimesOverAGap) {
 
 class Drift : public Encoder, public ::testing::WithParamInterface<millis> {};
 
-TEST_P(Drift, IsFollowed) {
+TEST_P(Drift, OfAClockIsFollowedOrReported) {
   std::mt19937 random(1);  // NOLINT(cert-msc32-c,cert-msc51-cpp): the test is to repeat
   init_at(0, main);
   for (int number = 0; number < 60; ++number) {
     segment_at(GetParam() * (number + 1) + static_cast<millis>(random() % 150), main, number);
   }
   EXPECT_EQ(play(), names('A', 0, 59));
-  expect_own_times(0, 59, 0, GetParam());
+  const millis slow_ms = std::max<millis>(GetParam() - 2000, 0);
+  expect_own_times(0, 59, 0, GetParam() - slow_ms);
+  EXPECT_NEAR(encoder_status_of(head()).lag_ms, 57 * slow_ms, 150);
 }
 
-INSTANTIATE_TEST_SUITE_P(, Drift, ::testing::Values(1900, 1990, 2010, 2100));
+INSTANTIATE_TEST_SUITE_P(, Drift, ::testing::Values(1990, 2010, 2100));
 
 TEST_F(Encoder, ALastingLagShowsEventsLateAndIsReportedUntilCorrected) {
   on_time(main, 0, 3);
@@ -436,6 +448,34 @@ TEST_F(Encoder, AStatedCaptureTimeCountsUnlessItIsLaterThanIsPossible) {
   EXPECT_EQ(play(), names('A', 0, 5));
   expect_stated_times(0, 2, -1500);
   expect_stated_times(3, 5, 6000);
+}
+
+TEST_F(Encoder, TheOperatorsDelayReplacesOnlyTheEncodersAndNotItsTimeToEncode) {
+  init_at(1999, main);
+  // The camera is 3 s from an encoder that assumes 1 s, and that needs 900 ms for a segment.
+  for (int number = 0; number < 12; ++number) {
+    const millis received_ms = began_ms + (millis{2000} * number) + 3000;
+    upload_at(main.due_ms(number) + 3900, "", [=](const publish_queue& at) {
+      return upload_segment(at, "final",
+                            {.path = fmt::format("live{}.m4s", number),
+                             .captured_ms = received_ms - 1000,
+                             .received_ms = received_ms},
+                            stream('A').segments.at(number));
+    });
+  }
+  upload_at(13'000, "", [](const publish_queue& at) { return correct_delay(at, "final", 3000); });
+  EXPECT_EQ(play(), names('A', 0, 11));
+  expect_stated_times(6, 11, 12'000);
+}
+
+TEST_F(Encoder, ACaptureTimeStillBoundsOwnTimesAfterACorrection) {
+  init_at(1999, main);
+  for (int number = 0; number < 8; ++number) {
+    captured_at(main.due_ms(number) + 3900, number, millis{2000} * number);
+  }
+  upload_at(11'000, "", [](const publish_queue& at) { return correct_delay(at, "final", 3000); });
+  EXPECT_EQ(play(), names('A', 0, 7));
+  expect_none_ahead(7);
 }
 
 TEST_F(Encoder, AStagedSegmentOutlivesItsOriginAndTheEndWaitsForIt) {

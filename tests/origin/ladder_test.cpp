@@ -3,6 +3,7 @@
 
 #include <random>
 
+#include "media/fmp4.h"
 #include "model/tracks.h"
 #include "origin/encoder/status.h"
 #include "origin/ingest/uploads/encoder_requests.h"
@@ -14,7 +15,8 @@ namespace {
 
 using ::testing::ElementsAre;
 
-/// H, M and L are pictures from high to low, and D is one whose segments last 2.2 s. E and S are sound.
+/// H, M and L are pictures from high to low, and D is one whose segments last 2.2 s. X and Y have
+/// segments of 6 s, and V starts 1.9 s late. E and S are sound, as are the letters from a to o.
 const testing::hls_output& stream(char name) {
   static const auto picture = [](std::string_view size, std::string_view rate = "5") {
     return testing::encode_hls(fmt::format(
@@ -30,9 +32,18 @@ const testing::hls_output& stream(char name) {
       {'L', picture("64x36")},
       {'D', testing::encode_hls_every(
                 2.2, "-f lavfi -i testsrc=size=64x36:rate=5 -t 60 -c:v libx264 -preset ultrafast")},
+      {'X', testing::encode_hls_every(6, "-f lavfi -i testsrc=size=64x36:rate=5 -t 60 -preset ultrafast")},
+      {'Y', testing::encode_hls_every(6, "-f lavfi -i testsrc2=size=64x36:rate=5 -t 60 -preset ultrafast")},
+      {'V',
+       testing::encode_hls("-itsoffset 1.9 -f lavfi -i testsrc=size=64x36:rate=10 -t 60 -vsync passthrough "
+                           "-preset ultrafast")},
       {'E', sound(440)},
       {'S', sound(880)}};
-  return streams.at(name);
+  static std::map<char, testing::hls_output> more;
+  if (!streams.contains(name) && !more.contains(name)) {
+    more[name] = sound(10 * name);
+  }
+  return streams.contains(name) ? streams.at(name) : more.at(name);
 }
 
 constexpr auto names = testing::segment_names;
@@ -43,6 +54,8 @@ struct ladder_encoder {
   std::string folder;
   bool has_master = true;
   bool random_names = false;
+  /// As `touchline ingest` does.
+  bool in_order = false;
   /// Each track's files come this long after the last track's.
   millis stagger_ms = 10;
   /// Its playlists say that it has ended.
@@ -71,10 +84,11 @@ class Ladder : public ::testing::Test {
   }
   void encode_track(const ladder_encoder& from, std::size_t track, millis seconds) {
     const char name = from.streams[track];
-    const millis period_ms = name == 'D' ? 2200 : 2000;
+    const std::map<char, millis> periods_ms{{'D', 2200}, {'X', 6000}, {'Y', 6000}};
+    const millis period_ms = periods_ms.contains(name) ? periods_ms.at(name) : 2000;
     const millis first_ms = from.started_ms + period_ms + from.stagger_ms * static_cast<millis>(track);
     media::hls_playlist playlist{.init_uri = fmt::format("init_{}.mp4", track)};
-    upload_at(first_ms - 1 + from.other_lateness_ms(), [=](const publish_queue& at) {
+    upload_at(first_ms - (from.in_order ? 100 : 1) + from.other_lateness_ms(), [=](const publish_queue& at) {
       return upload_init(at, "final", {from.folder + playlist.init_uri}, stream(name).init);
     });
     for (int number = 0; (number + 1) * period_ms <= seconds * 1000; ++number) {
@@ -83,7 +97,10 @@ class Ladder : public ::testing::Test {
       const millis due_ms = first_ms + number * period_ms;
       if (const auto late_ms = from.lateness_ms(name, number)) {
         upload_at(due_ms + *late_ms, [=](const publish_queue& at) {
-          return upload_segment(at, "final", {from.folder + from.file(track, number)},
+          return upload_segment(at, "final",
+                                {.path = from.folder + from.file(track, number),
+                                 .init_name = from.in_order ? playlist.init_uri : "",
+                                 .in_order = from.in_order},
                                 stream(name).segments.at(number));
         });
       }
@@ -96,17 +113,20 @@ class Ladder : public ::testing::Test {
     for (std::size_t track = 0; track < from.streams.size(); ++track) {
       encode_track(from, track, seconds);
       const char name = from.streams[track];
-      master += name == 'E' || name == 'S'
+      master += name == 'E' || name == 'S' || name >= 'a'
                     ? fmt::format("#EXT-X-MEDIA:LANGUAGE=\"{}\",URI=\"live_{}.m3u8\"\n",
                                   name == 'E' ? "ENG" : "ger", track)
                     : fmt::format("#EXT-X-STREAM-INF:BANDWIDTH=1\nlive_{}.m3u8\n", track);
     }
     if (from.has_master) {
-      playlist_at(from.started_ms + 2100, from.folder + "master.m3u8", media::read_playlist(master));
+      const millis after_ms = from.in_order ? from.stagger_ms * (std::ssize(from.streams) - 1) : 0;
+      playlist_at(from.started_ms + 2100 + after_ms, from.folder + "master.m3u8",
+                  media::read_playlist(master));
     }
   }
 
-  /// Runs the plan, and describes each track. A bar is a discontinuity, "-" a gap and "!" the wrong init.
+  /// Runs the plan, and describes each track. A bar is a discontinuity, "-" none of the streams' segments,
+  /// and "!" the wrong init.
   std::vector<std::string> play() {
     for (const auto& [at_ms, action] : std::exchange(plan, {})) {
       rig.world.run_for(began_ms + at_ms - rig.wall_ms());
@@ -128,7 +148,8 @@ class Ladder : public ::testing::Test {
   std::string label_of(const model::seal& sealed, track_id id) {
     std::string label;
     for (const std::string& hash : model::base_hashes(sealed, id)) {
-      for (const char name : std::string("HMLDES")) {
+      for (const char name :
+           "HMLDXYES" + main.streams.substr(std::min(main.streams.find('a'), main.streams.size()))) {
         const auto& segments = stream(name).segments;
         if (const auto found = std::ranges::find(segments, rig.read(0, hash)); found != segments.end()) {
           label += fmt::format("{}{}{}{}", label.empty() ? "" : " ", name, found - segments.begin(),
@@ -144,6 +165,14 @@ class Ladder : public ::testing::Test {
       tracks.push_back(names(name, 0, last));
     }
     return tracks;
+  }
+  /// Where a track's segment starts and ends, by the bytes that viewers get.
+  std::pair<millis, millis> served_ms(segment_number number, track_id id) {
+    const model::seal sealed = rig.seal(0, number);
+    const auto init = media::read_init(rig.read(0, model::init_hash(sealed, id))).value();
+    const auto timing = media::read_segment(rig.read(0, model::base_hashes(sealed, id).at(0)), init).value();
+    const millis start_ms = media::to_millis(timing.decode_time, init.timescale);
+    return {start_ms, start_ms + timing.duration_ms};
   }
   const video_head& head() { return rig.feed(0).match("final")->video(); }
   millis sealed_ms(segment_number number) { return rig.seal(0, number).sealed_ms() - began_ms; }
@@ -229,7 +258,7 @@ TEST_F(Ladder, ALostSegmentOfAnyTrackStopsNone) {
                                   "E0 E1 E2 E3 E4 E5 S6", "S0 S1 S2 E3 S4 S5 S6"));
 }
 
-TEST_F(Ladder, ALoneCommentaryThatIsLostLeavesAGap) {
+TEST_F(Ladder, ALoneCommentaryThatIsLostIsSilentMeanwhile) {
   encode({.streams = "HE",
           .lateness_ms =
               [](char name, int number) {
@@ -237,6 +266,78 @@ TEST_F(Ladder, ALoneCommentaryThatIsLostLeavesAGap) {
               }},
          10);
   EXPECT_THAT(play(), ElementsAre(names('H', 0, 4), "E0 E1 - E3 E4"));
+  EXPECT_NEAR(served_ms(2, 1).first, served_ms(1, 1).second, 1);
+  EXPECT_NEAR(served_ms(2, 1).second, served_ms(3, 1).first, 100);
+}
+
+TEST_F(Ladder, APictureThatStartsLateKeepsItsSoundAndItsPlaceBesideIt) {
+  encode({.streams = "EV", .stagger_ms = 1900}, 12);
+  EXPECT_EQ(play().at(1), names('E', 1, 5) + " -");
+  for (segment_number number = 0; number < 5; ++number) {
+    EXPECT_NEAR(served_ms(number, 0).first, 1900 + (2000 * number), 200);
+    EXPECT_NEAR(rig.seal(0, number).time_ms() - began_ms, 1900 + (2000 * number) - 350, 250);
+  }
+}
+
+TEST_F(Ladder, TheMasterPlaylistOutranksTheTimeOfArrival) {
+  encode({.streams = "EH", .stagger_ms = 1900}, 12);
+  EXPECT_EQ(play(), whole("HE", 5));
+}
+
+TEST_F(Ladder, SoundWaitsForAPictureWithLongSegments) {
+  encode({.streams = "XE"}, 24);
+  EXPECT_THAT(play(), ElementsAre(names('X', 0, 3), names('E', 0, 11)));
+  EXPECT_LE(rig.seal(0, 0).time_ms(), began_ms);
+}
+
+TEST_F(Ladder, InOrderOverAThinUplinkKeepsEveryTrack) {
+  encode({.in_order = true, .stagger_ms = 470, .ends = true}, 12);
+  EXPECT_EQ(play(), whole("HMLES", 5));
+}
+
+TEST_F(Ladder, InOrderOfOneSegmentKeepsEveryTrack) {
+  encode({.in_order = true, .stagger_ms = 1000, .ends = true}, 2);
+  EXPECT_EQ(play(), whole("HMLES", 0));
+}
+
+TEST_F(Ladder, InOrderLosesNothingToAStallBetweenItsTracks) {
+  main.in_order = true;
+  main.lateness_ms = [this](char name, int number) {
+    const auto turn = static_cast<millis>(main.streams.find(name)) + (5 * millis{number - 2});
+    return turn <= 0 || number > 8 ? 0 : (2000 * millis{8 - number}) + (50 * turn);
+  };
+  encode(main, 24);
+  EXPECT_EQ(play(), whole("HMLES", 11));
+}
+
+TEST_F(Ladder, InOrderThatDiesBetweenItsTracksGivesWayToABackup) {
+  encode({.streams = "HE",
+          .folder = "main/",
+          .in_order = true,
+          .lateness_ms =
+              [](char name, int number) {
+                return name == 'E' && number == 2 ? std::nullopt : std::optional<millis>(0);
+              }},
+         6);
+  encode({.streams = "MS", .started_ms = 900, .folder = "backup/", .in_order = true}, 16);
+  EXPECT_EQ(play().at(0), "H0 H1 H2 | " + names('M', 3, 7));
+  EXPECT_LT(sealed_ms(3), 6000 + 4500 + 500);
+}
+
+TEST_F(Ladder, ABackupThatKeepsRestartingTakesNothingFromTheLiveEncoder) {
+  encode({.folder = "main/", .in_order = true}, 58);
+  for (millis start = 0; start < 16; ++start) {
+    encode({.started_ms = 3000 * (start + 1), .folder = fmt::format("backup{}/", start), .in_order = true},
+           2);
+  }
+  EXPECT_EQ(play(), whole("HMLES", 28));
+  EXPECT_EQ(rig.seal(0, 28).tracks(4).language(), "de");
+}
+
+TEST_F(Ladder, ATakeoverWithLongSegmentsLosesAtMostTwoAndAHalfSeconds) {
+  encode({.streams = "X", .folder = "main/"}, 24);
+  encode({.streams = "Y", .started_ms = 5000, .folder = "backup/"}, 42);
+  EXPECT_THAT(play(), ElementsAre(names('X', 0, 3) + " | " + names('Y', 3, 6)));
 }
 
 TEST_F(Ladder, ATrackThatRestartsAloneStandsByAndIsNotWaitedFor) {
@@ -304,6 +405,20 @@ TEST_P(ShuffledLadder, NeverMixesTracks) {
   encode(main, 20);
   EXPECT_EQ(play(), whole("HMLES", 9));
 }
+
+class ManyTracks : public Ladder, public ::testing::WithParamInterface<unsigned> {};
+
+/// Segment 3 of track 1 is live_13, and of track 10 live_103. live_110 is of track 11, and later of track 1.
+TEST_P(ManyTracks, AreNotMixedUpByTheirNames) {
+  std::mt19937 random(GetParam());
+  main.streams = std::string("Labcdefghijklmno").substr(0, GetParam() % 2 == 0 ? 12 : 16);
+  main.other_lateness_ms = [&random] { return static_cast<millis>(random() % (1 + (100 * GetParam()))); };
+  main.lateness_ms = [this](char, int) { return main.other_lateness_ms(); };
+  encode(main, 28);
+  EXPECT_EQ(play(), whole(main.streams, 13));
+}
+
+INSTANTIATE_TEST_SUITE_P(, ManyTracks, ::testing::Range(0U, 4U));
 
 /// ffmpeg's DASH muxer sends its inits as it starts, and a manifest after each segment of its first track. It
 /// does not wait for answers, so a round of uploads is taken in any order.

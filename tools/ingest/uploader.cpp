@@ -19,9 +19,7 @@ void uploader::add(hls_file file) {
     continue_file(file);
     return;
   }
-  drop_stale_files();
-  // A playlist supersedes its earlier versions.
-  std::erase_if(queue_, [&file](const waiting_file& each) { return each.file.name == file.name; });
+  drop_stale_files(file.name);
   queue_.push_back({std::move(file), clock_.now_ms()});
   send_next();
 }
@@ -31,7 +29,9 @@ void uploader::continue_file(const hls_file& more) {
   if (!queue_.empty() && queue_.back().file.name == more.name) {
     queue_.back().file.bytes += more.bytes;
     queue_.back().file.unfinished = more.unfinished;
-  } else if (origins_.busy() && sending_ == more.name) {
+  } else if (origins_.busy() && sending_.file.name == more.name) {
+    sending_.file.bytes += more.bytes;
+    sending_.file.unfinished = more.unfinished;
     origins_.append(more.bytes, !more.unfinished);
   }
 }
@@ -44,10 +44,15 @@ void uploader::finish() {
   send_next();
 }
 
-void uploader::drop_stale_files() {
-  const std::size_t dropped = std::erase_if(queue_, [this](const waiting_file& each) {
-    return each.file.captured_ms && clock_.now_ms() - each.since_ms > max_backlog_ms;
-  });
+/// A playlist keeps its place behind its segment while that waits, since the origins go by the order.
+void uploader::drop_stale_files(const std::string& superseded) {
+  const auto is_stale = [this](const waiting_file& each) {
+    return clock_.now_ms() - each.since_ms > max_backlog_ms;
+  };
+  const std::size_t dropped = std::erase_if(
+      queue_, [&](const waiting_file& each) { return each.file.captured_ms && is_stale(each); });
+  std::erase_if(queue_,
+                [&](const waiting_file& each) { return each.file.name == superseded && is_stale(each); });
   if (dropped > 0) {
     log::warn("segments were dropped, as no origin took them in time", {{"files", dropped}});
   }
@@ -63,10 +68,10 @@ void uploader::send_next() {
     }
     return;
   }
-  hls_file file = std::move(queue_.front().file);
+  sending_ = std::move(queue_.front());
   queue_.pop_front();
-  sending_ = file.name;
-  std::string headers = options_.headers + file.headers;
+  const hls_file& file = sending_.file;
+  std::string headers = "Touchline-In-Order: 1\r\n" + options_.headers + file.headers;
   if (file.captured_ms) {
     headers += fmt::format("Touchline-Captured: {}\r\n", *file.captured_ms);
   }
@@ -80,23 +85,24 @@ void uploader::send_next() {
   } else if (std::ranges::any_of(setup_files_, is_called(init))) {
     headers += fmt::format("Touchline-Init: {}\r\n", init);
   }
-  origins_.send(
-      {.verb = "PUT",
-       .target = options_.folder + file.name,
-       .headers = std::move(headers),
-       .body = std::move(file.bytes),
-       .expected_refusal = 409,
-       .unfinished = file.unfinished},
-      [this, name = file.name](int status, const std::string& body) { on_answer(name, status, body); });
+  origins_.send({.verb = "PUT",
+                 .target = options_.folder + file.name,
+                 .headers = std::move(headers),
+                 .body = file.bytes,
+                 .expected_refusal = 409,
+                 .unfinished = file.unfinished},
+                std::bind_front(&uploader::on_answer, this));
 }
 
-void uploader::on_answer(const std::string& name, int status, const std::string& body) {
+void uploader::on_answer(int status, const std::string& body) {
+  const std::string& name = sending_.file.name;
   const publishing::problem problem = publishing::read_problem(body);
   if (status == 409 && problem.expected) {  // under hls/, only the end of a match gives that
     log::info("the match has ended");
     conclude(role_ == role::unknown ? problem.detail : "");
   } else if (status == 412) {
-    log::warn("the origins lack this encoder's inits, which are sent again", {{"lost", name}});
+    log::warn("the origins lack this encoder's inits, which are sent again");
+    queue_.push_front(sending_);
     queue_.insert(queue_.begin(), setup_files_.begin(), setup_files_.end());
   } else if (status != 409 && status / 100 != 2) {
     conclude(fmt::format("the origins refused {} with {}: {}", name, status, problem.detail));

@@ -1,6 +1,6 @@
 // Sends an encoder's files to the origins, one at a time and in order, each until an origin has answered.
 // Each segment names its init. Origins that lack that, having been restored from a backup, answer 412, and
-// get the files that an encoder writes only once again.
+// get the files that an encoder writes only once again, and then that segment.
 #pragma once
 
 #include <deque>
@@ -41,9 +41,9 @@ class uploader {
   };
 
   void continue_file(const hls_file& more);
-  void drop_stale_files();
+  void drop_stale_files(const std::string& superseded);
   void send_next();
-  void on_answer(const std::string& name, int status, const std::string& body);
+  void on_answer(int status, const std::string& body);
   void conclude(std::string error);
 
   util::scheduler& clock_;
@@ -51,7 +51,7 @@ class uploader {
   upload_options options_;
   callback done_;
   std::deque<waiting_file> queue_;
-  std::string sending_;                   // the name of the last file to leave the queue
+  waiting_file sending_;                  // the last file to leave the queue
   std::deque<waiting_file> setup_files_;  // the inits and the master playlist that have left it
   util::timer final_timeout_;
   role role_ = role::unknown;

@@ -1,9 +1,8 @@
 // When a segment's first frame was filmed. A segment cannot end after it arrives, so a run's media timeline
 // is anchored on the least transit time seen, as NTP trusts its quickest round trip. The anchor falls at
-// once, which shows events later. It rises only as gently as a slow encoder clock would move it: a sudden
-// rise may be a queue on the way, behind which the picture is old, and is reported as lag instead. It is
-// taken for a gap in the source only if the encoder's capture times say so, or if no queue could behave like
-// that.
+// once, which shows events later. It rises only with a stated time: the encoder's capture times, or the
+// operator's correction. Any other rise may be a queue on the way, behind which the picture is old, and is
+// reported as lag.
 #pragma once
 
 #include "origin/encoder/state.h"

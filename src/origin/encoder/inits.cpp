@@ -2,6 +2,7 @@
 
 #include <tuple>
 
+#include "origin/encoder/ladder.h"
 #include "origin/encoder/listings.h"
 
 namespace touchline::origin::encoder {
@@ -10,7 +11,7 @@ namespace {
 constexpr int max_inits = 3 * max_tracks;
 
 bool same_file(const encoder_init& a, const encoder_init& b) {
-  return a.hash() == b.hash() && a.path() == b.path();
+  return a.hash() == b.hash() && a.path() == b.path() && a.late_start() == b.late_start();
 }
 
 encoder_init* find_init(encoder_state& state, const encoder_init& like) {
@@ -56,11 +57,13 @@ void add_init(encoder_state& state, const encoder_init& init) {
     }
     return;
   }
-  auto& inits = *state.mutable_inits();
-  if (inits.size() == max_inits) {
-    inits.erase(std::ranges::min_element(inits, {}, &encoder_init::arrived_ms));
-  }
-  *inits.Add() = init;
+  keep_best(*state.mutable_inits(), max_inits - 1, [&](const encoder_init& each) {
+    const bool in_use = std::ranges::any_of(state.runs(), [&](const encoder_run& run) {
+      return same_file(run.init(), each) && is_in_use(state, run, init.arrived_ms());
+    });
+    return std::pair(in_use, each.arrived_ms());
+  });
+  *state.add_inits() = init;
 }
 
 bool is_listed(const encoder_state& state, const staged_segment& segment, const encoder_init& init) {
@@ -71,7 +74,8 @@ bool is_listed(const encoder_state& state, const staged_segment& segment, const 
 bool is_listed_otherwise(const encoder_state& state, const staged_segment& segment,
                          const encoder_init& init) {
   const std::string* listed = listed_init_path(state, segment);
-  return listed != nullptr && *listed != init.path() && shares_folder(state, segment.path());
+  return listed != nullptr && *listed != init.path() &&
+         (segment.in_order() || shares_folder(state, segment.path()));
 }
 
 init_choice choose_init(const encoder_state& state, const staged_segment& segment) {

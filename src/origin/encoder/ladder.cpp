@@ -57,8 +57,29 @@ bool is_nearer_a_backup(const encoder_state& state, const encoder_run& leader, c
 }
 
 bool is_of_another_encoder(const encoder_state& state, const encoder_run& leader, const encoder_run& run) {
+  if (is_in_order(leader) || is_in_order(run)) {
+    return distance(leader, run) != 0;
+  }
   const std::optional<bool> listed = share_a_master(state, leader, run);
   return listed ? !*listed : is_nearer_a_backup(state, leader, run);
+}
+
+bool ran_together(const encoder_run& a, const encoder_run& b) {
+  return std::min(a.heard_ms(), b.heard_ms()) >= std::max(a.created_ms(), b.created_ms());
+}
+
+/// A master playlist names paths, which a restart or a second encoder uses again. So it speaks of these two
+/// runs only if no other run with the path of either ran beside the other.
+bool is_declared_with(const encoder_state& state, const encoder_run& leader, const encoder_run& run) {
+  const auto has_rival = [&state](const encoder_run& one, const encoder_run& beside) {
+    return std::ranges::any_of(state.runs(), [&](const encoder_run& other) {
+      return &other != &one && other.init().path() == one.init().path() &&
+             (is_in_order(one) || ran_together(other, beside));
+    });
+  };
+  return (is_in_order(run) ||
+          (share_a_master(state, leader, run).value_or(false) && ran_together(leader, run))) &&
+         !has_rival(run, leader) && !has_rival(leader, run);
 }
 
 bool belongs(encoder_state& state, const encoder_run& leader, const encoder_run& run) {
@@ -67,11 +88,14 @@ bool belongs(encoder_state& state, const encoder_run& leader, const encoder_run&
     return each->init().path() == run.init().path();
   };
   // A multiplex is a whole ladder by itself.
-  return !is_multiplex(leader) && !is_multiplex(run) && keeps_step(run, leader, track_wait_ms) &&
-         std::ssize(ladder) < max_tracks && std::ranges::none_of(ladder, is_same_track) &&
-         !is_of_another_encoder(state, leader, run) &&
-         (!run.init().video() || share_a_master(state, leader, run).has_value() ||
-          is_new_rendition(ladder, leader, run));
+  if (is_multiplex(leader) || is_multiplex(run) || std::ssize(ladder) >= max_tracks ||
+      std::ranges::any_of(ladder, is_same_track) || is_of_another_encoder(state, leader, run)) {
+    return false;
+  }
+  return is_declared_with(state, leader, run) ||
+         (keeps_step(run, leader, track_wait_ms) &&
+          (!run.init().video() || share_a_master(state, leader, run).has_value() ||
+           is_new_rendition(ladder, leader, run)));
 }
 
 /// Before its first seal a ladder is led by its first video track, unless another has an earlier segment.
@@ -97,6 +121,16 @@ void choose_first_leader(encoder_state& state) {
 bool in_active_ladder(const encoder_state& state, const encoder_run& run) {
   const encoder_run* leader = find_run(state, state.active_run());
   return leader != nullptr && ladder_of(*leader) == ladder_of(run);
+}
+
+bool is_in_use(const encoder_state& state, const encoder_run& run, millis now_ms) {
+  return in_active_ladder(state, run) || !has_stopped(run, now_ms);
+}
+
+bool is_in_use(const encoder_state& state, const std::string& init_path, millis now_ms) {
+  return std::ranges::any_of(state.runs(), [&](const encoder_run& run) {
+    return run.init().path() == init_path && is_in_use(state, run, now_ms);
+  });
 }
 
 std::vector<encoder_run*> active_ladder(encoder_state& state) {
@@ -164,6 +198,24 @@ void choose_leader(encoder_state& state, millis now_ms) {
       return;
     }
   }
+}
+
+bool has_waited_for_tracks(const encoder_state& state, const queued_segment& led, millis now_ms) {
+  const encoder_run& leader = *find_run(state, state.active_run());
+  if (!is_in_order(leader)) {
+    return now_ms - led.segment->staged_ms() >= tune::late_track_ms();
+  }
+  millis heard_ms = 0;
+  bool another_waits = false;
+  for (const encoder_run& run : state.runs()) {
+    if (in_active_ladder(state, run)) {
+      heard_ms = std::max(heard_ms, run.heard_ms());
+    } else {
+      another_waits = another_waits || !staged_in(state, run).empty();
+    }
+  }
+  return newest_span(leader).start_ms() > led.span.start_ms() ||
+         now_ms - heard_ms > (another_waits ? max_silence_ms(leader) : max_stall_ms);
 }
 
 bool is_behind(const media_span& span, millis start_ms) {

@@ -15,10 +15,17 @@ bool in_active_ladder(const encoder_state& state, const encoder_run& run);
 /// Its runs in the encoder's order: by its master playlist, or else as their inits arrived. Video is first.
 std::vector<encoder_run*> active_ladder(encoder_state& state);
 
-/// Adds the runs that keep step with the leader, and are not a backup's.
+/// Viewers get it, or it is a backup's that is still coming. Nothing that it needs may be forgotten.
+bool is_in_use(const encoder_state& state, const encoder_run& run, millis now_ms);
+bool is_in_use(const encoder_state& state, const std::string& init_path, millis now_ms);
+
+/// Adds the runs that the encoder says are the leader's. Where it leaves doubt, they must keep step with it.
 void gather_ladder(encoder_state& state);
 
 void choose_leader(encoder_state& state, millis now_ms);
+
+/// Whether the tracks that have not come beside the leader's segment are given up.
+bool has_waited_for_tracks(const encoder_state& state, const queued_segment& led, millis now_ms);
 
 /// Whether a follower's segment lies before the leader's, which starts at `start_ms`.
 bool is_behind(const media_span& span, millis start_ms);

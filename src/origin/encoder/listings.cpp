@@ -1,9 +1,12 @@
 #include "origin/encoder/listings.h"
 
+#include <absl/strings/ascii.h>
 #include <absl/strings/numbers.h>
 #include <fmt/format.h>
 
 #include <filesystem>
+
+#include "origin/encoder/ladder.h"
 
 namespace touchline::origin::encoder {
 namespace {
@@ -30,11 +33,12 @@ std::string resolve(std::string_view playlist_path, std::string_view uri) {
 
 /// Calls `edit` on the record of this playlist. True if that changed it.
 template <class Edit>
-bool edit_playlist(encoder_state& state, std::string_view path, const Edit& edit) {
+bool edit_playlist(encoder_state& state, std::string_view path, millis now_ms, const Edit& edit) {
   encoder_playlist* playlist = find_in(*state.mutable_playlists(),
                                        [path](const encoder_playlist& each) { return each.path() == path; });
   if (playlist == nullptr) {
-    keep_last(*state.mutable_playlists(), max_playlists - 1);
+    keep_best(*state.mutable_playlists(), max_playlists - 1,
+              [&](const encoder_playlist& each) { return is_in_use(state, each.init_path(), now_ms); });
     playlist = state.add_playlists();
   }
   const std::string before = playlist->SerializeAsString();
@@ -44,8 +48,8 @@ bool edit_playlist(encoder_state& state, std::string_view path, const Edit& edit
 }
 
 bool add_rendition(encoder_state& state, std::string_view master_path, std::string_view path,
-                   std::size_t position, const std::string& language) {
-  return edit_playlist(state, path, [&](encoder_playlist& playlist) {
+                   std::size_t position, const std::string& language, millis now_ms) {
+  return edit_playlist(state, path, now_ms, [&](encoder_playlist& playlist) {
     playlist.set_master_path(std::string(master_path));
     playlist.set_position(static_cast<std::uint32_t>(position));
     playlist.set_language(language);
@@ -71,14 +75,35 @@ bool add_listing(encoder_state& state, const std::string& segment_path, const st
 bool is_in_doubt(const encoder_state& state, const std::vector<std::string>& paths, std::size_t index,
                  const std::string& init_path) {
   const auto is_its_run = [&init_path](const encoder_run& run) { return run.init().path() == init_path; };
+  const auto expects_it_too = [&](const encoder_run& run) {
+    return !is_its_run(run) && counts_on(run.newest().path(), paths[index], 1);
+  };
   const bool unforeseen =
       index > 0 && index + 1 == paths.size() &&
-      (!counts_on(paths[index - 1], paths[index], 1) || std::ranges::none_of(state.runs(), is_its_run));
+      (!counts_on(paths[index - 1], paths[index], 1) || std::ranges::none_of(state.runs(), is_its_run) ||
+       std::ranges::any_of(state.runs(), expects_it_too));
   return unforeseen || std::ranges::any_of(state.staged(), [&](const staged_segment& segment) {
            const encoder_run* run = find_run(state, segment.run());
            return segment.path() == paths[index] &&
                   (run == nullptr || (!run->has_sealed() && run->spans_size() == 1));
          });
+}
+
+/// A name can come again for another track: ffmpeg's stream_110 is segment 0 of track 11, and 10 of track 1.
+bool forget_listings_before(encoder_state& state, const std::vector<std::string>& paths,
+                            const std::string& init_path) {
+  const int before = state.listings_size();
+  const bool under_way = std::ranges::any_of(state.runs(), [&](const encoder_run& run) {
+    return run.init().path() == init_path && run.spans_size() > 1;
+  });
+  erase_from(*state.mutable_listings(), [&](const init_listing& each) {
+    return under_way && each.init_path() == init_path &&
+           std::ranges::count(paths, each.segment_path()) == 0 &&
+           std::ranges::none_of(state.staged(), [&each](const staged_segment& segment) {
+             return segment.run() == 0 && segment.path() == each.segment_path();
+           });
+  });
+  return state.listings_size() != before;
 }
 
 void add_ending(encoder_state& state, const std::string& segment_path, millis arrived_ms) {
@@ -88,6 +113,22 @@ void add_ending(encoder_state& state, const std::string& segment_path, millis ar
   ending.set_segment_path(segment_path);
   ending.set_arrived_ms(arrived_ms);
   keep_last(*state.mutable_endings(), max_playlists);
+}
+
+/// Whether both start with a number, of which the second is `step` more, and go on alike. Numbers are padded
+/// with zeros only to one width.
+bool starts_with_step(std::string_view from, std::string_view to, std::int64_t step) {
+  const auto digits_of = [](std::string_view text) {
+    return std::string(text.substr(0, text.find_first_not_of("0123456789")));
+  };
+  const std::string first = digits_of(from);
+  const std::string second = digits_of(to);
+  const std::string& longer = first.size() > second.size() ? first : second;
+  std::int64_t from_number = 0;
+  std::int64_t to_number = 0;
+  return absl::SimpleAtoi(first, &from_number) && absl::SimpleAtoi(second, &to_number) &&
+         to_number - from_number == step && from.substr(first.size()) == to.substr(second.size()) &&
+         (first.size() == second.size() || longer.front() != '0');
 }
 
 }  // namespace
@@ -107,20 +148,22 @@ bool add_playlist(encoder_state& state, std::string_view path, const media::hls_
   bool changed = add_left_out(state, playlist.left_out);
   for (std::size_t index = 0; index < playlist.renditions.size(); ++index) {
     const auto& [uri, language] = playlist.renditions[index];
-    changed |= add_rendition(state, path, resolve(path, uri), index, language);
+    changed |= add_rendition(state, path, resolve(path, uri), index, language, arrived_ms);
   }
   const auto& uris = playlist.segment_uris;
   if (uris.empty()) {
     return changed;
   }
   const std::string init_path = resolve(path, playlist.init_uri);
-  changed |= edit_playlist(state, path, [&](encoder_playlist& known) { known.set_init_path(init_path); });
+  changed |= edit_playlist(state, path, arrived_ms,
+                           [&](encoder_playlist& known) { known.set_init_path(init_path); });
   std::vector<std::string> paths;
   for (const std::string& uri :
        uris | std::views::drop(uris.size() - std::min(uris.size(), max_examined_segments))) {
     paths.push_back(resolve(path, uri));
   }
   const bool shared = shares_folder(state, paths.back());
+  changed |= shared && forget_listings_before(state, paths, init_path);
   for (std::size_t index = 0; index < paths.size(); ++index) {
     if ((index == 0 && paths.size() <= max_listed_segments) ||
         (shared && is_in_doubt(state, paths, index, init_path))) {
@@ -138,13 +181,16 @@ bool add_manifest(encoder_state& state, std::string_view path,
   bool changed = false;
   for (std::size_t index = 0; index < manifest.size(); ++index) {
     const std::string part = fmt::format("{}#{}", path, index);
-    changed |= add_rendition(state, path, part, index, manifest[index].language);
+    changed |= add_rendition(state, path, part, index, manifest[index].language, arrived_ms);
     changed |= add_playlist(state, part, manifest[index].files, arrived_ms);
   }
   return changed;
 }
 
 const std::string* listed_init_path(const encoder_state& state, const staged_segment& segment) {
+  if (!segment.init_path().empty()) {
+    return &segment.init_path();
+  }
   const init_listing* listing = find_in(
       state.listings(), [&](const init_listing& each) { return each.segment_path() == segment.path(); });
   return listing == nullptr ? nullptr : &listing->init_path();
@@ -170,16 +216,18 @@ bool shares_folder(const encoder_state& state, std::string_view path) {
 }
 
 bool counts_on(std::string_view from, std::string_view to, std::int64_t step) {
-  const auto common = static_cast<std::size_t>(std::ranges::mismatch(from, to).in1 - from.begin());
-  const auto split = [common](std::string_view name) {
-    const std::string_view rest = name.substr(common);
-    const std::string digits(rest.substr(0, rest.find_first_not_of("0123456789")));
-    std::int64_t number = 0;
-    return std::pair(absl::SimpleAtoi("0" + digits, &number) ? number : 0, rest.substr(digits.size()));
-  };
-  const auto [from_number, from_rest] = split(from);
-  const auto [to_number, to_rest] = split(to);
-  return from_rest == to_rest && to_number - from_number == step;
+  if (from == to) {
+    return step == 0;
+  }
+  // A track's number may stand right before the segment's, so that one can start at any of the digits.
+  auto start = static_cast<std::size_t>(std::ranges::mismatch(from, to).in1 - from.begin());
+  while (!starts_with_step(from.substr(start), to.substr(start), step)) {
+    if (start == 0 || !absl::ascii_isdigit(from[start - 1])) {
+      return false;
+    }
+    --start;
+  }
+  return true;
 }
 
 std::vector<const encoder_playlist*> master_entries(const encoder_state& state, const encoder_init& init) {

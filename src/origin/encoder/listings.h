@@ -17,7 +17,7 @@ bool add_playlist(encoder_state& state, std::string_view path, const media::hls_
 bool add_manifest(encoder_state& state, std::string_view path,
                   const std::vector<media::dash_representation>& manifest, millis arrived_ms);
 
-/// The path of the init that a playlist names for the segment, or null.
+/// The path of the init that a playlist or its own upload names for the segment, or null.
 const std::string* listed_init_path(const encoder_state& state, const staged_segment& segment);
 
 /// Whether several tracks are known to be uploaded to this file's folder.

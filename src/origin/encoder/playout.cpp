@@ -1,8 +1,8 @@
 #include "origin/encoder/playout.h"
 
-#include "model/tunables.h"
 #include "origin/encoder/anchor.h"
 #include "origin/encoder/inits.h"
+#include "origin/encoder/ladder.h"
 #include "origin/encoder/staging.h"
 
 namespace touchline::origin::encoder {
@@ -33,6 +33,10 @@ bool may_start(const encoder_run& run, const run_queue& queue, millis now_ms) {
   const millis waited_ms = now_ms - queue.waiting_since_ms;
   const bool overtook = queue.first->first_sequence() > 1 && !run.joined_midway();
   if ((overtook || run.init_guessed()) && now_ms - run.created_ms() < reorder_window_ms) {
+    return false;
+  }
+  // Sound is cut by the clock, but its picture only at a key frame, and may bring its init no sooner.
+  if (!run.init().video() && !run.ended() && now_ms - run.created_ms() < max_segment_ms + reorder_window_ms) {
     return false;
   }
   // An encoder's first track can end before its others have started.
@@ -83,7 +87,8 @@ std::optional<due_segment> take_due_segment(encoder_state& state, millis now_ms)
       claim_init(state, *run, *init);
     }
   }
-  if (now_ms - queue.first->staged_ms() < tune::late_track_ms() && !followers_are_ready(state, queue.span)) {
+  if (!followers_are_ready(state, queue.span) &&
+      !has_waited_for_tracks(state, {queue.first, queue.span}, now_ms)) {
     return std::nullopt;
   }
   const millis own_ms = own_time_ms(state, *run, {queue.first, queue.span});

@@ -3,6 +3,7 @@
 #include <absl/strings/ascii.h>
 
 #include <cmath>
+#include <set>
 
 #include "origin/encoder/anchor.h"
 #include "origin/encoder/inits.h"
@@ -57,7 +58,7 @@ bool has_jumped(const encoder_run& run, const staged_segment& segment) {
   return span && !run.ended() && follows_in_sequence(run, segment) &&
          counts_on(run.newest().path(), segment.path(), 1) && !adjoins(newest_span(run), *span) &&
          (span->start_ms() < newest_span(run).end_ms() ||
-          std::abs(transit_ms(*span) - run.anchor_ms()) > jitter_ms);
+          std::abs(transit_ms(*span) - run.anchor_ms() - run.lag_ms()) > jitter_ms);
 }
 
 /// Whether the segment has the name that the run would give to that place on its timeline.
@@ -71,7 +72,7 @@ bool has_expected_name(const encoder_run& run, const staged_segment& segment) {
 
 /// In a folder with several tracks, boxes and sizes prove nothing: two commentaries can be the same bytes.
 bool may_be_of(const encoder_state& state, const encoder_run& run, const staged_segment& segment) {
-  if (!shares_folder(state, segment.path())) {
+  if (segment.init_path().empty() && !shares_folder(state, segment.path())) {
     return true;
   }
   if (listed_init_path(state, segment) != nullptr) {
@@ -170,15 +171,32 @@ void join(encoder_state& state, encoder_run& run, staged_segment& segment, const
   keep_last(spans, run.standby() && !run.has_sealed() ? max_unsealed_spans : max_spans);
 }
 
+/// Its name fits no track of its folder, or more than one.
+bool needs_listing(const encoder_state& state, const staged_segment& segment) {
+  if (segment.first_sequence() <= 1 || listed_init_path(state, segment) != nullptr ||
+      !shares_folder(state, segment.path())) {
+    return false;
+  }
+  bool fits_any = false;
+  std::set<std::string> init_paths;
+  for (const encoder_run& run : state.runs()) {
+    if (may_be_of(state, run, segment)) {
+      fits_any = true;
+      if (cost_of_joining(run, segment, false)) {
+        init_paths.insert(run.init().path());
+      }
+    }
+  }
+  return !fits_any || init_paths.size() > 1;
+}
+
 encoder_run* choose_run(encoder_state& state, staged_segment& segment, millis now_ms) {
   const init_choice choice = choose_init(state, segment);
   const bool restarts = segment.first_sequence() <= 1 && choice.announces_start;
   // A test pattern, or a file played twice, gives the same bytes after a restart.
   const bool duplicate = run_with(state, segment) != nullptr;
   const auto is_possible = [&](const encoder_run& each) { return may_be_of(state, each, segment); };
-  const bool unidentified =
-      !duplicate && segment.first_sequence() > 1 && shares_folder(state, segment.path()) &&
-      listed_init_path(state, segment) == nullptr && std::ranges::none_of(state.runs(), is_possible);
+  const bool unidentified = !duplicate && needs_listing(state, segment);
   segment.set_awaits_listing(unidentified && now_ms - segment.staged_ms() < reorder_window_ms);
   if (segment.awaits_listing()) {
     return nullptr;

@@ -1,6 +1,7 @@
 #include "origin/encoder/staging.h"
 
 #include "media/captions.h"
+#include "model/types.h"
 #include "origin/encoder/inits.h"
 #include "origin/encoder/ladder.h"
 #include "origin/encoder/runs.h"
@@ -8,8 +9,11 @@
 namespace touchline::origin::encoder {
 namespace {
 
-/// Or three for each track, if that is more.
-constexpr int max_runs = 12;
+/// Between these, three for each track.
+constexpr int min_runs_kept = 12;
+constexpr int max_runs_kept = 4 * max_tracks;
+/// A backup's segment that comes longer than this after the live one's is kept, until the live one's next.
+constexpr millis max_takeover_gap_ms = segment_period_ms + jitter_ms;
 /// Segments that wait for their init. Later ones are refused, so that the encoder's operator hears of it.
 constexpr int max_without_init = 8;
 constexpr millis max_init_wait_ms = 60'000;
@@ -127,12 +131,13 @@ std::optional<drop_cause> cause_to_drop(encoder_state& state, const staged_segme
   }
   // In its first moments a run may only lack the playlist that shows it to be one of the ladder.
   if (segment.arrived_ms() < active->newest().arrived_ms() &&
-      (active->spans_size() > 1 || now_ms - run->created_ms() > track_wait_ms)) {
+      (active->spans_size() > 1 ||
+       now_ms - std::max(run->created_ms(), active->created_ms()) > track_wait_ms)) {
     run->set_standby(true);
   }
-  const millis active_due_ms = active->newest().arrived_ms() + period_ms(*active) + jitter_ms;
-  return run->standby() && segment.arrived_ms() <= active_due_ms ? std::optional(drop_cause::standby)
-                                                                 : std::nullopt;
+  return run->standby() && segment.arrived_ms() <= active->newest().arrived_ms() + max_takeover_gap_ms
+             ? std::optional(drop_cause::standby)
+             : std::nullopt;
 }
 
 void drop_unwanted(encoder_state& state, millis now_ms, std::vector<dropped_segment>& dropped) {
@@ -152,13 +157,12 @@ void drop_unwanted(encoder_state& state, millis now_ms, std::vector<dropped_segm
   });
 }
 
-void forget_old_runs(encoder_state& state) {
-  auto& runs = *state.mutable_runs();
-  while (runs.size() > std::max(max_runs, 3 * std::max(state.tracks_size(), state.inits_size()))) {
-    runs.erase(std::ranges::min_element(runs, {}, [&state](const encoder_run& run) {
-      return std::pair(in_active_ladder(state, run), run.heard_ms());
-    }));
-  }
+void forget_old_runs(encoder_state& state, millis now_ms) {
+  const int tracks = std::max(state.tracks_size(), state.inits_size());
+  keep_best(*state.mutable_runs(), std::clamp(3 * tracks, min_runs_kept, max_runs_kept),
+            [&](const encoder_run& run) {
+              return std::tuple(in_active_ladder(state, run), is_in_use(state, run, now_ms), run.heard_ms());
+            });
 }
 
 }  // namespace
@@ -185,6 +189,13 @@ staged_segment describe_segment(std::string hash, std::string_view bytes) {
   return segment;
 }
 
+bool stands_by(const encoder_state& state, const staged_segment& segment) {
+  const encoder_run* run = find_run(state, segment.run());
+  const encoder_run* active = find_run(state, state.active_run());
+  return run != nullptr && active != nullptr && run->standby() && !in_active_ladder(state, *run) &&
+         segment.arrived_ms() <= active->newest().arrived_ms() + period_ms(*active) + jitter_ms;
+}
+
 std::vector<dropped_segment> settle(encoder_state& state, millis now_ms) {
   erase_from(*state.mutable_staged(), [now_ms](const staged_segment& segment) {
     return segment.duplicate() && now_ms - segment.staged_ms() > reorder_window_ms;
@@ -195,7 +206,7 @@ std::vector<dropped_segment> settle(encoder_state& state, millis now_ms) {
   apply_endings(state, now_ms);
   gather_ladder(state);
   forget_false_replays(state);
-  forget_old_runs(state);
+  forget_old_runs(state, now_ms);
   if (const encoder_run* active = find_run(state, state.active_run());
       active != nullptr && is_separate_audio(state, active->init())) {
     state.clear_active_run();

@@ -31,8 +31,8 @@ std::optional<media::segment_timing> timing_of(const staged_segment& segment, co
     return std::nullopt;
   }
   return media::timing_of(
-      {.decode_time = track->decode_time(),
-       .presentation_time = track->presentation_time(),
+      {.decode_time = track->decode_time() + init.late_start(),
+       .presentation_time = track->presentation_time() + init.late_start(),
        .duration = track->duration(),
        .untimed_samples = track->untimed_samples()},
       {.timescale = init.timescale(), .default_sample_duration = init.default_sample_duration()});
@@ -79,8 +79,12 @@ millis period_ms(const encoder_run& run) {
   return longest_ms;
 }
 
+millis max_silence_ms(const encoder_run& run) {
+  return (2 * period_ms(run)) + jitter_ms;
+}
+
 bool has_stopped(const encoder_run& run, millis now_ms) {
-  return run.ended() || now_ms - run.heard_ms() > 2 * period_ms(run) + jitter_ms;
+  return run.ended() || now_ms - run.heard_ms() > max_silence_ms(run);
 }
 
 }  // namespace touchline::origin::encoder

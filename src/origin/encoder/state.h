@@ -32,6 +32,9 @@ constexpr millis reorder_window_ms = 3000;
 constexpr millis jitter_ms = 500;
 /// How far apart one encoder's tracks may start.
 constexpr millis track_wait_ms = 1500;
+/// How long an encoder that sends in order may be silent, and still deliver the rest of a segment.
+constexpr millis max_stall_ms = 30'000;
+constexpr millis max_segment_ms = 6000;
 /// Of one encoder.
 constexpr int max_tracks = 16;
 constexpr std::size_t max_path_bytes = 256;
@@ -53,6 +56,14 @@ void keep_last(List& list, int count) {
   list.erase(list.begin(), list.begin() + std::max(list.size() - count, 0));
 }
 
+/// Erases the entries of the lowest rank, until `count` are left.
+template <class List, class Rank>
+void keep_best(List& list, int count, const Rank& rank) {
+  while (list.size() > count) {
+    list.erase(std::ranges::min_element(list, {}, rank));
+  }
+}
+
 const encoder_run* find_run(const encoder_state& state, std::uint32_t id);
 encoder_run* find_run(encoder_state& state, std::uint32_t id);
 
@@ -66,6 +77,12 @@ inline const std::string& identity_of(const staged_segment& segment) {
 
 inline bool is_multiplex(const encoder_run& run) {
   return !run.init().members().empty();
+}
+
+/// Its encoder has a folder to itself, and sends one file at a time, each until it is answered. So when its
+/// files arrive says nothing of what belongs together, or of what is lost.
+inline bool is_in_order(const encoder_run& run) {
+  return run.newest().in_order();
 }
 
 /// Nothing if the segment cannot have been made with this init.
@@ -111,7 +128,9 @@ bool adjoins(const media_span& earlier, const media_span& later);
 
 /// How often its segments are due.
 millis period_ms(const encoder_run& run);
-/// It has ended, or has missed a segment and the next one too.
+/// After that it has missed a segment, and the next one too.
+millis max_silence_ms(const encoder_run& run);
+/// It has ended, or has been silent for that long.
 bool has_stopped(const encoder_run& run, millis now_ms);
 
 }  // namespace touchline::origin::encoder

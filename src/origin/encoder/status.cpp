@@ -17,17 +17,20 @@ encoder_status encoder_status_of(const video_head& head) {
   status.present = true;
   status.lag_ms = active->lag_ms();
   status.delay_ms = encoder::delay_ms(state, *active);
-  std::vector<millis> anchors_ms;  // the tracks of one encoder keep step
+  std::vector<const encoder_run*> standbys;  // one of each encoder
   for (const encoder_run& run : state.runs()) {
-    const auto in_step = [&run](millis other_ms) {
-      return std::abs(other_ms - run.anchor_ms()) <= media::max_hole_ms;
+    const auto is_of_same_encoder = [&run](const encoder_run* other) {
+      return encoder::is_in_order(run)
+                 ? encoder::folder_of(other->init().path()) == encoder::folder_of(run.init().path())
+                 : std::abs(other->anchor_ms() - run.anchor_ms()) <= media::max_hole_ms;
     };
     if (run.standby() && !encoder::is_separate_audio(state, run.init()) &&
-        !encoder::has_stopped(run, active->heard_ms()) && std::ranges::none_of(anchors_ms, in_step)) {
-      anchors_ms.push_back(run.anchor_ms());
+        !encoder::has_stopped(run, active->heard_ms()) &&
+        std::ranges::none_of(standbys, is_of_same_encoder)) {
+      standbys.push_back(&run);
     }
   }
-  status.standby_encoders = static_cast<std::uint32_t>(anchors_ms.size());
+  status.standby_encoders = static_cast<std::uint32_t>(standbys.size());
   return status;
 }
 

@@ -3,12 +3,14 @@
 #include <functional>
 #include <tuple>
 
+#include "media/silence.h"
 #include "model/tracks.h"
 #include "model/tunables.h"
 #include "origin/encoder/inits.h"
 #include "origin/encoder/ladder.h"
 #include "origin/encoder/listings.h"
 #include "overlay/hls/playlists.h"
+#include "util/bytes.h"
 
 namespace touchline::origin::encoder {
 namespace {
@@ -39,7 +41,8 @@ std::size_t bytes_of(const staged_segment& segment, std::uint32_t id_in_multiple
 bool came_too_late(const media_span& span, const encoder_run& leader) {
   const media_span* led =
       find_in(leader.spans(), [&span](const media_span& each) { return !is_behind(each, span.start_ms()); });
-  return led != nullptr && transit_ms(span) > transit_ms(*led) + tune::late_track_ms();
+  return led != nullptr && !is_in_order(leader) &&
+         transit_ms(span) > transit_ms(*led) + tune::late_track_ms();
 }
 
 /// It has missed the last two segments, or they keep coming too late to wait for.
@@ -207,13 +210,54 @@ const model::track* lender_for(const std::vector<model::track>& tracks, const mo
   return std::get<0>(unfitness(best)) ? nullptr : &best;
 }
 
-void fill_gaps(std::vector<model::track>& tracks, const media_span& led) {
-  for (model::track& track : tracks) {
+void borrow(track_set& set, std::size_t id, const model::track& lender) {
+  *set.tracks[id].mutable_media() = lender.media();
+  for (std::size_t from = 0; from < set.tracks.size(); ++from) {
+    if (&set.tracks[from] == &lender) {
+      set.late_starts[id] = set.late_starts[from];
+    }
+  }
+}
+
+/// From the end of the track's last segment, if that is near, to the end of the leader's. False if there is
+/// no silence in its codec, or no need for any.
+bool fill_with_silence(model::track_media& media, const model::track_media& last, const encoder_init& init,
+                       const media_span& led, track_set& set) {
+  const millis last_end_ms =
+      last.timescale() == 0 ? 0 : media::to_millis(last.media_time(), last.timescale()) + last.duration_ms();
+  const millis start_ms =
+      std::abs(last_end_ms - led.start_ms()) <= max_segment_ms ? last_end_ms : led.start_ms();
+  const auto silence = media::make_silence({.track_id = init.track_id(),
+                                            .sample_rate = init.timescale(),
+                                            .channels = init.aac_channels(),
+                                            .start_ms = start_ms,
+                                            .duration_ms = led.end_ms() - start_ms});
+  if (!silence) {
+    return false;
+  }
+  media.add_hashes(util::sha256(silence->bytes));
+  media.set_media_time(silence->timing.presentation_time);
+  media.set_duration_ms(static_cast<std::uint32_t>(silence->timing.duration_ms));
+  media.set_offset_ms(static_cast<std::int32_t>(start_ms - set.start_ms));
+  set.silences.push_back(silence->bytes);
+  return true;
+}
+
+void fill_gaps(const encoder_state& state, const std::vector<supplier>& suppliers, const media_span& led,
+               track_set& set) {
+  for (std::size_t id = 0; id < set.tracks.size(); ++id) {
+    model::track& track = set.tracks[id];
     if (!track.media().hashes().empty()) {
       continue;
     }
-    if (const model::track* lender = lender_for(tracks, track)) {
-      *track.mutable_media() = lender->media();
+    const published_track& known = state.tracks(static_cast<int>(id));
+    const supplier* from = supplier_of(suppliers, known);
+    set.late_starts[id] = 0;
+    if (const model::track* lender = lender_for(set.tracks, track)) {
+      borrow(set, id, *lender);
+      track.set_substituted(true);
+    } else if (id != 0 && from != nullptr && from->member < 0 &&
+               fill_with_silence(*track.mutable_media(), known.track().media(), from->init(), led, set)) {
       track.set_substituted(true);
     } else {
       track.mutable_media()->set_duration_ms(static_cast<std::uint32_t>(duration_ms(led)));
@@ -225,6 +269,11 @@ void fill_gaps(std::vector<model::track>& tracks, const media_span& led) {
 
 bool followers_are_ready(encoder_state& state, const media_span& led) {
   const encoder_run& leader = *find_run(state, state.active_run());
+  // An encoder that sends in order sends its master playlist after each track's first segment.
+  if (is_in_order(leader) && !is_multiplex(leader) && !leader.has_sealed() &&
+      master_entries(state, leader.init()).empty()) {
+    return false;
+  }
   return std::ranges::all_of(active_ladder(state), [&](const encoder_run* run) {
     if (run == &leader || run->ended() || has_dropped_out(*run, leader, led)) {
       return true;
@@ -264,6 +313,7 @@ track_set take_tracks(encoder_state& state, const queued_segment& led) {
     model::track& track = set.tracks.emplace_back(known.track());
     const supplier* from = supplier_of(suppliers, known);
     const bool present = from != nullptr;
+    set.late_starts.push_back(present ? from->init().late_start() : 0);
     if (present) {
       fill(state, track, *from, share, set);
     } else {
@@ -273,12 +323,11 @@ track_set take_tracks(encoder_state& state, const queued_segment& led) {
     track.set_absent(set.tracks.size() > 1 &&
                      (!present || (share.empty() && has_dropped_out(*from->run, leader, led.span))));
   }
-  fill_gaps(set.tracks, led.span);
+  fill_gaps(state, suppliers, led.span, set);
   if (set.tracks[0].media().hashes_size() != 1) {
-    *set.tracks[0].mutable_media() =
-        find_in(set.tracks, [&led](const model::track& each) {
-          return std::ranges::count(each.media().hashes(), led.segment->hash()) > 0;
-        })->media();
+    borrow(set, 0, *find_in(set.tracks, [&led](const model::track& each) {
+             return std::ranges::count(each.media().hashes(), led.segment->hash()) > 0;
+           }));
   }
   set.first = *find_in(set.taken, [&set](const taken_segment& each) {
     return each.segment.hash() == set.tracks[0].media().hashes(0) &&

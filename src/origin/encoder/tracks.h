@@ -2,7 +2,8 @@
 //
 // A follower gives the segments that end by the time the leader's does, and at least one. That is usually
 // exactly one, but an encoder cuts sound by the clock and pictures by key frames, and the two drift apart.
-// A track whose segment has not come in time borrows another's, so that no viewer misses the number.
+// A track whose segment has not come in time borrows another's, or is silent, so that no viewer misses the
+// number.
 #pragma once
 
 #include <vector>
@@ -19,14 +20,16 @@ struct taken_segment {
 };
 
 struct track_set {
-  taken_segment first;               // what track 0 plays
-  std::vector<taken_segment> taken;  // of every track
-  std::vector<model::track> tracks;  // for the seal
-  millis start_ms = 0;               // of the earliest picture, on the media timeline
-  bool changes_source = false;       // track 0 begins or ends borrowing
+  taken_segment first;                     // what track 0 plays
+  std::vector<taken_segment> taken;        // of every track
+  std::vector<model::track> tracks;        // for the seal
+  std::vector<std::uint64_t> late_starts;  // by track: ticks that its segments' timestamps still lack
+  std::vector<std::string> silences;       // segments that tracks name, and that are not stored yet
+  millis start_ms = 0;                     // of the earliest picture, on the media timeline
+  bool changes_source = false;             // track 0 begins or ends borrowing
 };
 
-/// Whether every follower that keeps up has sent its share of the leader's span.
+/// Whether every follower that keeps up is known, and has sent its share of the leader's span.
 bool followers_are_ready(encoder_state& state, const media_span& led);
 
 /// Takes the leader's segment and the followers' shares out of staging.

@@ -59,10 +59,13 @@ std::optional<publish_result> read_segment_headers(const http::request& request,
   if (!header.empty() && (!delay_ms || *delay_ms > max_delay_ms)) {
     return publish_result{400, "Touchline-Delay is a number of milliseconds, up to 600000."};
   }
-  const std::string_view captured = request.header("Touchline-Captured");
-  const auto captured_ms = admin::parse_number(captured);
-  if (!captured.empty() && (!captured_ms || static_cast<millis>(*captured_ms) < overlay::min_unix_ms)) {
-    return publish_result{400, "Touchline-Captured is the time of the first frame, in Unix milliseconds."};
+  for (const auto& [name, time_ms] : {std::pair("Touchline-Captured", &label.segment.captured_ms),
+                                      std::pair("Touchline-Received", &label.segment.received_ms)}) {
+    *time_ms = admin::parse_number(request.header(name));
+    if (!request.header(name).empty() && time_ms->value_or(0) < overlay::min_unix_ms) {
+      return publish_result{400,
+                            fmt::format("{} is the time of the first frame, in Unix milliseconds.", name)};
+    }
   }
   const auto parts = read_planned_parts(request);
   if (const auto* refusal = std::get_if<publish_result>(&parts)) {
@@ -77,7 +80,7 @@ std::optional<publish_result> read_segment_headers(const http::request& request,
   }
   label.segment.init_name = request.header("Touchline-Init");
   label.segment.delay_ms = delay_ms;
-  label.segment.captured_ms = captured_ms;
+  label.segment.in_order = request.header("Touchline-In-Order") == "1";
   label.planned_parts = std::get<std::uint32_t>(parts);
   return std::nullopt;
 }

@@ -19,8 +19,19 @@ void report_discontinuity(const std::string& match, segment_number number, std::
 }
 
 prometheus::Counter& tracks_filled_in() {
-  return util::counter("touchline_tracks_filled_in_total",
-                       "Segments of a track that did not come in time, and are another track's or a gap");
+  return util::counter(
+      "touchline_tracks_filled_in_total",
+      "Segments of a track that did not come in time, and are another track's, silence or a gap");
+}
+
+const char* filling_of(const model::track& track, const std::vector<model::track>& tracks) {
+  if (!track.substituted()) {
+    return "a gap";
+  }
+  const auto has_lent = [&track](const model::track& each) {
+    return !each.substituted() && std::ranges::equal(each.media().hashes(), track.media().hashes());
+  };
+  return std::ranges::any_of(tracks, has_lent) ? "another track" : "silence";
 }
 
 void report_filled_in(const std::string& match, segment_number number,
@@ -33,10 +44,7 @@ void report_filled_in(const std::string& match, segment_number number,
     tracks_filled_in().Increment();
     if (!track.absent()) {  // it may be gone for good
       log::warn("a track did not come in time, and was filled in",
-                {{"match", match},
-                 {"segment", number},
-                 {"track", id},
-                 {"with", track.substituted() ? "another track" : "a gap"}});
+                {{"match", match}, {"segment", number}, {"track", id}, {"with", filling_of(track, tracks)}});
     }
   }
 }

@@ -2,6 +2,7 @@
 
 #include <array>
 
+#include "media/late_start.h"
 #include "origin/encoder/parts.h"
 #include "origin/ingest/uploads/encoder_requests.h"
 #include "util/json.h"
@@ -67,14 +68,14 @@ void encoder_request::save(const match_metadata& match, video_head head, const d
 bool encoder_request::seal_if_due(const match_metadata& match, video_head head,
                                   const dropped_segments& dropped, std::uint64_t id, const blob* first_part) {
   encoder_state& state = *head.mutable_encoders();
-  const auto due = encoder::take_due_segment(state, cluster_time_ms());
+  auto due = encoder::take_due_segment(state, cluster_time_ms());
   const auto is_own = [id](const encoder::taken_segment& each) { return each.segment.id() == id; };
   // Players learn of another init from a whole segment.
   if (!due || std::ranges::none_of(due->tracks.taken, is_own) ||
-      (first_part != nullptr && due->init.hash() != head.init().hash())) {
+      (first_part != nullptr && (due->init.hash() != head.init().hash() || due->init.late_start() != 0))) {
     return false;
   }
-  if (!all_take_bands(match, state, due->tracks)) {
+  if (!all_take_bands(match, state, due->tracks) || !secure_media(*due)) {
     return true;
   }
   sign(head, sealed(201, head.next()));
@@ -107,6 +108,33 @@ bool encoder_request::all_take_bands(const match_metadata& match, const encoder_
   });
 }
 
+bool encoder_request::secure_media(encoder::due_segment& due) {
+  encoder::track_set& set = due.tracks;
+  for (std::size_t id = 0; id < set.tracks.size(); ++id) {
+    for (std::string& hash : *set.tracks[id].mutable_media()->mutable_hashes()) {
+      if (!add_late_start(hash, set.late_starts[id])) {
+        return false;
+      }
+    }
+  }
+  return add_late_start(*due.segment.mutable_hash(), set.late_starts.front()) &&
+         std::ranges::all_of(set.silences,
+                             [this](const std::string& bytes) { return secure(blob::of(bytes)); });
+}
+
+bool encoder_request::add_late_start(std::string& hash, std::uint64_t ticks) {
+  if (ticks == 0) {
+    return true;
+  }
+  const shared_bytes bytes = bytes_of({hash});
+  if (!bytes) {
+    return false;
+  }
+  const blob later = blob::of(media::with_late_start(*bytes, ticks));
+  hash = later.hash;
+  return secure(later);
+}
+
 void encoder_request::step(const match_metadata& match) {
   if (std::ranges::count(match.video().encoders().requests(), signature()) > 0) {
     answer_as_held(outcome_);
@@ -136,7 +164,8 @@ void encoder_request::sign(video_head& head, const publish_result& result) {
 void encoder_request::report(const dropped_segments& dropped) const {
   for (const encoder::dropped_segment& segment : dropped) {
     drops(drop_cause_names.at(static_cast<std::size_t>(segment.cause))).Increment();
-    if (segment.id != signature()) {  // this request's own refusal is logged with its answer
+    // This request's own refusal is logged with its answer, as was a backup's.
+    if (segment.id != signature() && segment.cause != drop_cause::standby) {
       log::warn(
           "a staged segment was dropped",
           {{"match", match_name()}, {"path", segment.path}, {"cause", refusal_for(segment.cause).text}});

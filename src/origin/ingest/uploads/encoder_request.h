@@ -2,8 +2,8 @@
 // by compare-and-set.
 #pragma once
 
+#include "origin/encoder/playout.h"
 #include "origin/encoder/staging.h"
-#include "origin/encoder/tracks.h"
 #include "origin/ingest/seals/sealing.h"
 
 namespace touchline::origin {
@@ -37,6 +37,9 @@ class encoder_request : public sealing {
   void step(const match_metadata& match) final;
   bool all_take_bands(const match_metadata& match, const encoder_state& state,
                       const encoder::track_set& tracks);
+  /// True once all that the seal names is safe: silences, and segments with their late starts added.
+  bool secure_media(encoder::due_segment& due);
+  bool add_late_start(std::string& hash, std::uint64_t ticks);
   void unstage(const match_metadata& match, const staged_segment& segment, const publish_result& refusal);
   void sign(video_head& head, const publish_result& result);
   void report(const dropped_segments& dropped) const;

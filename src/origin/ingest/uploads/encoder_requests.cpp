@@ -1,5 +1,7 @@
 #include "origin/ingest/uploads/encoder_requests.h"
 
+#include "media/codecs.h"
+#include "media/late_start.h"
 #include "media/multiplex.h"
 #include "origin/encoder/anchor.h"
 #include "origin/encoder/inits.h"
@@ -17,6 +19,7 @@ class init_upload final : public encoder_request {
   init_upload(const publishing_context& context, std::string name, init_label label, std::string bytes)
       : encoder_request(context, std::move(name)),
         label_(std::move(label)),
+        late_start_(media::take_late_start(bytes)),
         init_(blob::of(std::move(bytes))) {
     if (std::vector tracks =
             label_.multiplex ? media::split_init(*init_.bytes) : std::vector<media::separate_init>();
@@ -84,6 +87,9 @@ class init_upload final : public encoder_request {
             ? as_served(init_)
             : encoder::describe_init(init_.hash, media::read_init(*init_.bytes).value_or(media::init_info{}));
     init.set_path(label_.path);
+    init.set_late_start(late_start_);
+    init.set_aac_channels(init.track_ids_size() == 1 ? media::aac_channels(*init_.bytes, init.timescale())
+                                                     : 0);
     init.set_arrived_ms(arrived_ms());
     auto language = label_.languages.begin();
     for (const member& each : members_) {
@@ -99,6 +105,7 @@ class init_upload final : public encoder_request {
   }
 
   init_label label_;
+  std::uint64_t late_start_;
   blob init_;
   std::vector<member> members_;  // of a multiplex
 };

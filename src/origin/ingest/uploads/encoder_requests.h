@@ -29,6 +29,8 @@ struct segment_label {
   std::optional<millis> captured_ms;  // when the first frame was filmed
   std::string init_name;              // of the init beside it, if the encoder says
   std::set<std::string> left_out;     // what the encoder's source has and its output lacks
+  std::optional<millis> received_ms;  // when the first frame reached the encoder
+  bool in_order = false;              // see encoder::is_in_order()
 };
 submission upload_segment(const publish_queue& at, std::string name, const segment_label& label,
                           std::string bytes, arrived_parts arrived = {});

@@ -41,7 +41,8 @@ class media_upload : public encoder_request {
         base_(std::move(bytes)),
         arrived_(std::move(arrived)),
         left_out_(label.left_out),
-        init_name_(label.init_name),
+        init_path_(label.init_name.empty() ? ""
+                                           : std::string(encoder::folder_of(label.path)) + label.init_name),
         segment_(encoder::describe_segment(base_.hash, *base_.bytes)) {
     segment_.set_id(signature());
     segment_.set_path(label.path);
@@ -51,6 +52,13 @@ class media_upload : public encoder_request {
     }
     if (label.captured_ms) {
       segment_.set_captured_ms(*label.captured_ms);
+    }
+    if (label.captured_ms && label.received_ms) {
+      segment_.set_received_ms(*label.received_ms);
+    }
+    segment_.set_in_order(label.in_order);
+    if (label.in_order) {
+      segment_.set_init_path(init_path_);
     }
     if (const auto parts = media::split_parts(*base_.bytes, arrived_.planned); !parts.empty()) {
       segment_.set_planned_parts(arrived_.planned);
@@ -65,8 +73,7 @@ class media_upload : public encoder_request {
 
   /// As after a restore from a backup. No other encoder's init must be guessed for it then.
   [[nodiscard]] bool lacks_named_init(const encoder_state& state) const {
-    const std::string path = std::string(encoder::folder_of(segment_.path())) + init_name_;
-    return !init_name_.empty() && std::ranges::count(state.inits(), path, &encoder_init::path) == 0;
+    return !init_path_.empty() && std::ranges::count(state.inits(), init_path_, &encoder_init::path) == 0;
   }
 
   dropped_segments stage(video_head& head) {
@@ -96,7 +103,7 @@ class media_upload : public encoder_request {
   blob base_;
   arrived_parts arrived_;
   std::set<std::string> left_out_;
-  std::string init_name_;
+  std::string init_path_;
   staged_segment segment_;
 };
 
@@ -174,6 +181,9 @@ class segment_upload final : public media_upload {
   [[nodiscard]] publish_result outcome_of_staging(const match_metadata& match,
                                                   const encoder_state& state) const {
     const auto own = std::ranges::find(state.staged(), signature(), &staged_segment::id);
+    if (encoder::stands_by(state, *own)) {
+      return refusal_for(drop_cause::standby);
+    }
     const encoder_run* original = own->duplicate() ? encoder::run_with(state, segment()) : nullptr;
     return original == nullptr ? publish_result{201, R"({"staged":true})"}
                                : outcome_of_repeat(match, *original);
