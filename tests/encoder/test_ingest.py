@@ -3,6 +3,7 @@ import json
 import os
 import re
 import signal
+import socket
 import subprocess
 import tempfile
 import time
@@ -161,11 +162,17 @@ class Inputs(Case):
         self.expect_exit(self.ingest(source, "--end"), 0, "has no language")
         self.assertEqual(list(self.tracks()[1]), ["es"])
 
-    def test_rtmp(self) -> None:
+    def test_rtmp_from_the_caller_with_the_stream_key(self) -> None:
         port = reserve_ports()
         url = f"rtmp://127.0.0.1:{port}/live/secret-key"
         process = self.ingest(url, "--listen", "--end")
         until(lambda: is_bound(port, "tcp"))
+        self.enterContext(socket.create_connection(("127.0.0.1", port)))  # it never says anything
+        for wrong in (url[:-1], url + "s", url.rsplit("/", 1)[0]):
+            call = subprocess.run(
+                f"ffmpeg -v error -f lavfi -i color -t 1 -f flv {wrong}".split(), capture_output=True
+            )
+            self.assertIn(b"Wrong stream key", call.stderr)
         camera = Camera(f"ffmpeg -v fatal {FROM_CAMERA} -t 4 {CODECS} -f flv {url}", 4)
         self.expect_exit(process, 0)
         _, init, segments = self.download(self.session + "/live.m3u8")

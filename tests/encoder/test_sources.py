@@ -36,7 +36,7 @@ class SourceCase(PatientCase):
 
     def start(self, *options: str, scheme: str = "tcp") -> tuple[Source, Any]:
         source = self.enterContext(Source(scheme))
-        return source, self.ingest(source.url, "--end", *options)
+        return source, self.ingest(source.url, "--end", "--input-option=rw_timeout=120000000", *options)
 
     def publish(self, stream: bytes, *options: str) -> str:
         """Returns the log."""
@@ -133,6 +133,30 @@ class Timestamps(SourceCase):
         self.assertEqual((frames[:190], frames[-90:]), (counts(190), counts(100)[10:]))
         self.assertRegex(self.commentaries()[0], "^#{11,12}$")
 
+    def test_commentaries_on_other_pids_keep_the_order_of_the_programme_map(self) -> None:
+        feed = f"{PICTURE} {TONE} -f lavfi -i anullsrc -t 8 -map 0 -map 1 -map 2 {H264}"
+        source, process = self.start()
+        source.send(ffmpeg(f"{feed} {TS}"))
+        until(lambda: self.published() >= 3)
+        time.sleep(1.5)
+        # The first packets of the first commentary are lost, so the second is heard first.
+        spare = ffmpeg(f"{feed} -streamid 1:260 -streamid 2:261 -tables_version 1 {TS}")
+        source.send(ts_without(spare, 4, range(25)))
+        source.close()
+        self.expect_exit(process, 0)
+        first, second = self.commentaries()
+        self.assertRegex(first + " " + second, r"^#{8}\.?#{7} \.{16}$")
+
+    def test_a_programme_map_of_several_packets_may_change_a_codec(self) -> None:
+        languages = ",".join(["eng"] * 50)
+        self.publish(
+            b"".join(
+                ffmpeg(f"{PICTURE} {TONE} -t {seconds} {codec} -metadata:s:a language={languages} {TS}")
+                for seconds, codec in ((8, H264), (4, "-c:v mpeg2video -q:v 1 -flags +low_delay"))
+            )
+        )
+        self.assertEqual(frame_counts(self.media()), counts(300))
+
     def test_a_source_that_restarts_with_other_codecs_on_the_same_pids(self) -> None:
         self.publish(
             b"".join(
@@ -200,6 +224,36 @@ class Dropouts(SourceCase):
         self.assertEqual((frames[:25], frames[400:]), (counts(25), counts(50)))
         self.assertLessEqual(set(frames[25:400]), set(range(25, 50)))
         self.assertEqual(self.commentaries(), ["#" * 18] * 2)
+
+    def test_a_pause_in_mpeg_ts_is_filled(self) -> None:
+        frames = frames_of_ts(ffmpeg(f"{PICTURE} -t 16 {H264} {TS}"))
+        source, process = self.start()
+        source.play(frames[:150], backlog=140)
+        until(self.published)
+        time.sleep(4)
+        source.send(b"".join(frames[250:]))
+        source.close()
+        self.expect_exit(process, 0)
+        self.assertEqual(frame_counts(self.media())[250:], counts(400)[250:])
+
+    def test_the_last_picture_is_held_while_none_can_be_decoded(self) -> None:
+        good, other = (
+            frames_of_ts(ffmpeg(f"{PICTURE} {TONE} -t 36 {H264} {more} {TS}"))
+            for more in ("", "-x264-params sps-id=3")
+        )
+        without_parameters = re.sub(b"\0\0\1[\x67\x68]", b"\0\0\1\x0c", b"".join(other[150:800]))
+        self.publish(b"".join([*good[:150], without_parameters, *good[800:]]))
+        self.assertEqual(frame_counts(self.media())[800:], counts(100))
+        self.assertEqual(self.commentaries(), ["#" * 36])
+
+    def test_a_dead_connection_is_given_up_and_the_match_stays_open(self) -> None:
+        for scheme, container in (("tcp", TS), ("http", "-f flv")):
+            self.new_match()
+            source, process = self.start("--input-option=rw_timeout=1000000", scheme=scheme)
+            source.send(ffmpeg(f"{PICTURE} -t 8 {H264} {container}"))
+            self.expect_exit(process, 2, "its connection is given up")
+            until(lambda: self.published() == 4)
+            self.assertNotIn(b"ENDLIST", self.get(self.session + "/live.m3u8"))
 
     def test_a_picture_that_starts_late_has_its_own_rate(self) -> None:
         stream = ffmpeg(f"{PICTURE},fps=30 {TONE} -t 16 {H264} -g 30 {TS}")

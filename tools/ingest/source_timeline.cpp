@@ -11,8 +11,6 @@ namespace {
 constexpr std::int64_t max_overlap_us = 200'000;
 /// How long after a splice the sound from before it can still come.
 constexpr std::int64_t max_interleave_us = 2'000'000;
-/// After that the timeline stops, so that a standby can take over from a source that has lost its picture.
-constexpr std::int64_t max_held_picture_us = 30'000'000;
 
 }  // namespace
 

@@ -13,6 +13,8 @@ namespace touchline::ingest {
 
 /// The longest hole in the timestamps that is kept, to be filled with the last frame or with silence.
 constexpr std::int64_t max_hole_us = 10'000'000;
+/// After that publishing stops, so that a standby can take over from a source that has lost its picture.
+constexpr std::int64_t max_held_picture_us = 30'000'000;
 
 class source_timeline {
  public:

@@ -18,7 +18,7 @@ namespace {
 constexpr const char* examples = R"(Examples:
   touchline ingest --cluster run --match derby --input match.mp4 --end
   touchline ingest --cluster run --match derby --input srt://truck.example:9000
-  touchline ingest --cluster run --match derby --input rtmp://0.0.0.0/live --listen --rungs 720:2500,360
+  touchline ingest --cluster run --match derby --input rtmp://0.0.0.0/live/$STREAM_KEY --listen
 
 Create the match first. It stays open when the input ends, so the command can be run again. A second one for
 the same match stands by, and takes over when the first stops.)";

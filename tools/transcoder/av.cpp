@@ -28,6 +28,11 @@ void log_line(void* object, int level, const char* format, va_list arguments) {
 
 }  // namespace
 
+void free_byte_stream(AVIOContext** stream) {
+  av_free((*stream)->buffer);
+  avio_context_free(stream);
+}
+
 std::string describe(int error) {
   std::array<char, AV_ERROR_MAX_STRING_SIZE> text{};
   return av_make_error_string(text.data(), text.size(), error);

@@ -30,6 +30,19 @@ using graph = std::unique_ptr<AVFilterGraph, freed_by<avfilter_graph_free>>;
 using input = std::unique_ptr<AVFormatContext, freed_by<avformat_close_input>>;
 using resampler = std::unique_ptr<SwrContext, freed_by<swr_free>>;
 
+void free_byte_stream(AVIOContext** stream);
+using byte_stream = std::unique_ptr<AVIOContext, freed_by<free_byte_stream>>;
+
+/// For a demuxer to read from a member function of `source`, which gives a count or an error.
+template <auto Read, class Source>
+byte_stream read_through(Source& source) {
+  constexpr int buffer_bytes = 32768;
+  return byte_stream(avio_alloc_context(
+      static_cast<std::uint8_t*>(av_malloc(buffer_bytes)), buffer_bytes, 0, &source,
+      [](void* self, std::uint8_t* out, int size) { return (static_cast<Source*>(self)->*Read)(out, size); },
+      nullptr, nullptr));
+}
+
 constexpr AVRational microseconds{1, 1'000'000};
 
 std::string describe(int error);

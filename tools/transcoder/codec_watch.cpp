@@ -13,9 +13,11 @@ extern "C" {
 namespace touchline::ingest {
 namespace {
 
-constexpr int buffer_bytes = 32768;
 constexpr std::size_t packet_bytes = 188;
 constexpr char sync_byte = 0x47;
+constexpr char starts_section = 0x40;
+/// Other streams' packets may come between those of one map.
+constexpr std::size_t max_map_spread_bytes = std::size_t{1} << 20;
 constexpr std::uint32_t programme_map_table = 2;
 constexpr std::size_t checksum_bytes = 4;
 
@@ -23,38 +25,44 @@ std::uint32_t number_at(std::string_view bytes, std::size_t at, std::size_t size
   return static_cast<std::uint32_t>(media::field_reader(bytes).skip(at).number(size));
 }
 
-/// Empty unless the packet holds a whole one (ISO/IEC 13818-1, 2.4.4.8). Its checksum is left off.
-std::string_view programme_map_in(std::string_view packet) {
-  const bool starts_section = (packet[1] & 0x40) != 0;
+std::string_view payload_of(std::string_view packet) {
   const bool has_adaptation = (packet[3] & 0x20) != 0;
-  std::size_t at = 4 + (has_adaptation ? 1 + number_at(packet, 4, 1) : 0);
-  at += 1 + number_at(packet, at, 1);
-  const std::size_t size = 3 + (number_at(packet, at + 1, 2) & 0xfff);
-  if (!starts_section || at + size > packet.size() || size < checksum_bytes ||
-      number_at(packet, at, 1) != programme_map_table ||
-      av_crc(av_crc_get_table(AV_CRC_32_IEEE), UINT32_MAX,
-             reinterpret_cast<const std::uint8_t*>(packet.data() + at), size) != 0) {
-    return {};
+  return media::field_reader(packet).skip(4 + (has_adaptation ? 1 + number_at(packet, 4, 1) : 0)).rest();
+}
+
+/// The map that starts in the first of these packets (ISO/IEC 13818-1, 2.4.4.8), without its checksum. Empty
+/// if none does, and nothing if the packets with the rest of it are still to come.
+std::optional<std::string> programme_map_at(std::string_view packets) {
+  const std::string_view first = payload_of(packets.substr(0, packet_bytes));
+  const std::string_view start = media::field_reader(first).skip(1 + number_at(first, 0, 1)).rest();
+  const std::size_t size = 3 + (number_at(start, 1, 2) & 0xfff);
+  if ((packets[1] & starts_section) == 0 || number_at(start, 0, 1) != programme_map_table ||
+      size < checksum_bytes) {
+    return "";
   }
-  return packet.substr(at, size - checksum_bytes);
+  std::string map(start);
+  for (std::size_t at = packet_bytes; map.size() < size; at += packet_bytes) {
+    if (at + packet_bytes > packets.size()) {
+      return std::nullopt;
+    }
+    const std::string_view packet = packets.substr(at, packet_bytes);
+    if (packet[0] != sync_byte || at > max_map_spread_bytes) {
+      return "";
+    }
+    if (((number_at(packet, 1, 2) ^ number_at(packets, 1, 2)) & 0x1fff) == 0) {
+      map += media::field_reader(payload_of(packet)).skip((packet[1] & starts_section) != 0 ? 1 : 0).rest();
+    }
+  }
+  const bool is_whole = av_crc(av_crc_get_table(AV_CRC_32_IEEE), UINT32_MAX,
+                               reinterpret_cast<const std::uint8_t*>(map.data()), size) == 0;
+  return map.substr(0, is_whole ? size - checksum_bytes : 0);
 }
 
 }  // namespace
 
 codec_watch::codec_watch(AVIOContext* source)
-    : source_(source),
-      stream_(avio_alloc_context(
-          static_cast<std::uint8_t*>(av_malloc(buffer_bytes)), buffer_bytes, 0, this,
-          [](void* self, std::uint8_t* out, int size) {
-            return static_cast<codec_watch*>(self)->read(out, size);
-          },
-          nullptr, nullptr)) {
+    : source_(source), stream_(av::read_through<&codec_watch::read>(*this)) {
   stream_->pos = avio_tell(source);
-}
-
-void codec_watch::free_stream(AVIOContext** stream) {
-  av_free((*stream)->buffer);
-  avio_context_free(stream);
 }
 
 bool codec_watch::resume() {
@@ -68,7 +76,7 @@ bool codec_watch::resume() {
 
 int codec_watch::read(std::uint8_t* out, int size) {
   if (!change_at_ && passed_ == bytes_.size()) {
-    const int count = avio_read_partial(source_.get(), out, size);
+    const int count = source_->error < 0 ? source_->error : avio_read_partial(source_.get(), out, size);
     if (count <= 0) {
       return count == 0 ? AVERROR_EOF : count;
     }
@@ -90,15 +98,18 @@ void codec_watch::find_change() {
     if (examined_ + packet_bytes > bytes_.size()) {
       return;
     }
-    if (changes_a_codec(std::string_view(bytes_).substr(examined_, packet_bytes))) {
+    const std::optional<std::string> map = programme_map_at(std::string_view(bytes_).substr(examined_));
+    if (!map) {
+      return;
+    }
+    if (changes_a_codec(*map)) {
       change_at_ = std::max(examined_, passed_);
     }
     ++examined_;
   }
 }
 
-bool codec_watch::changes_a_codec(std::string_view packet) {
-  const std::string_view map = programme_map_in(packet);
+bool codec_watch::changes_a_codec(std::string_view map) {
   const std::uint32_t programme = number_at(map, 3, 2);
   bool changed = false;
   for (std::size_t at = 12 + (number_at(map, 10, 2) & 0xfff); at + 5 <= map.size();

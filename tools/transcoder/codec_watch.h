@@ -23,13 +23,12 @@ class codec_watch {
   bool resume();
 
  private:
-  static void free_stream(AVIOContext** stream);
   int read(std::uint8_t* out, int size);
   void find_change();
-  bool changes_a_codec(std::string_view packet);
+  bool changes_a_codec(std::string_view map);
 
   std::unique_ptr<AVIOContext, av::freed_by<avio_closep>> source_;
-  std::unique_ptr<AVIOContext, av::freed_by<free_stream>> stream_;
+  av::byte_stream stream_;
   std::string bytes_;  // from the first that has not been both examined and passed on
   std::size_t examined_ = 0;
   std::size_t passed_ = 0;

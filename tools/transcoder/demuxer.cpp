@@ -18,6 +18,8 @@ extern "C" {
 #include <map>
 #include <span>
 
+#include "ingest/source_timeline.h"
+#include "media/language.h"
 #include "util/log.h"
 
 namespace touchline::ingest {
@@ -27,6 +29,8 @@ namespace {
 constexpr std::int64_t max_probe_us = 5'000'000;
 /// A track that has had nothing for this long can take another stream.
 constexpr std::int64_t stopped_after_us = 1'000'000;
+/// A little over the longest pause that is filled. Nothing else tells a reader that its peer has gone.
+constexpr std::int64_t default_max_silence_us = max_hole_us + 2'000'000;
 constexpr std::uint32_t scte35_stream_type = 0x86;
 /// The short names of ffmpeg's command line.
 const std::map<std::string, std::string> option_aliases{{"r", "framerate"},
@@ -63,6 +67,11 @@ std::string language_of(const AVStream& stream) {
   const AVDictionaryEntry* tag = av_dict_get(stream.metadata, "language", nullptr, 0);
   return tag != nullptr && is_language_tag(tag->value) && std::string_view(tag->value) != "und" ? tag->value
                                                                                                 : "";
+}
+
+/// The same for each way to write one language.
+std::string tag_of(const AVStream& stream) {
+  return media::canonical_language(language_of(stream));
 }
 
 /// FLV's header announces sound, whose stream does not exist until its first packet.
@@ -137,12 +146,8 @@ demuxer::demuxer(const input_options& input, std::size_t commentaries, omissions
   }
 }
 
-void demuxer::open(const input_options& input) {
-  av::dictionary options;
-  options.set("analyzeduration", std::to_string(max_probe_us));
-  if (input.listen) {
-    input.scheme() == "srt" ? options.set("mode", "listener") : options.set("listen", "1");
-  }
+/// Gives the container, if an option names it.
+const AVInputFormat* demuxer::read_options(const input_options& input, av::dictionary& options) {
   const AVInputFormat* container = nullptr;
   for (const std::string& option : input.ffmpeg) {
     const std::pair<std::string, std::string> fields = absl::StrSplit(option, absl::MaxSplits('=', 1));
@@ -156,11 +161,36 @@ void demuxer::open(const input_options& input) {
       skip_us_ = parse_duration_us(option, value);
     } else if (name == "t") {
       remaining_us_ = parse_duration_us(option, value);
+    } else if (name == "rw_timeout") {
+      av::check(absl::SimpleAtoi(value, &max_silence_us_.emplace()) ? 0 : AVERROR(EINVAL),
+                "read --input-option " + option);
     } else {
       options.set(option_aliases.contains(name) ? option_aliases.at(name) : name, value);
     }
   }
+  return container;
+}
+
+void demuxer::open(const input_options& input) {
+  av::dictionary options;
+  options.set("analyzeduration", std::to_string(max_probe_us));
+  const bool takes_rtmp_calls = input.listen && input.scheme() == "rtmp";
+  if (input.listen && !takes_rtmp_calls) {
+    if (input.scheme().starts_with("rtmp")) {
+      throw std::runtime_error(
+          "--listen can check a stream key only with rtmp://. Put a TLS proxy before that");
+    }
+    input.scheme() == "srt" ? options.set("mode", "listener") : options.set("listen", "1");
+  }
+  const AVInputFormat* container = read_options(input, options);
+  limit_silence(input, options);
   AVFormatContext* opened = nullptr;
+  if (takes_rtmp_calls) {
+    AVIOContext* flv = rtmp_listener_.emplace(input.url, max_silence_us_.value_or(0) / 1000).stream();
+    opened = avformat_alloc_context();
+    opened->pb = flv;
+    container = av_find_input_format("flv");
+  }
   if (const int error = avformat_open_input(&opened, location_of(input).c_str(), container, options.get());
       error < 0) {
     throw std::runtime_error(fmt::format("ffmpeg cannot read {}: {}.{}", input.shown(), av::describe(error),
@@ -174,6 +204,19 @@ void demuxer::open(const input_options& input) {
   }
 }
 
+void demuxer::limit_silence(const input_options& input, av::dictionary& options) {
+  const std::string scheme = input.scheme();
+  const bool is_rtsp = scheme.starts_with("rtsp");
+  if (!max_silence_us_ &&
+      (scheme == "tcp" || scheme.starts_with("http") || scheme.starts_with("rtmp") || is_rtsp)) {
+    max_silence_us_ = default_max_silence_us;
+  }
+  if (max_silence_us_ && !(input.listen && scheme == "rtmp")) {
+    av_dict_set_int(options.get(), is_rtsp ? "timeout" : "rw_timeout", *max_silence_us_,
+                    AV_DICT_DONT_OVERWRITE);
+  }
+}
+
 void demuxer::choose_streams(const input_options& input, std::size_t commentaries) {
   tracks_.resize(1);
   first_streams_ = static_cast<int>(context_->nb_streams);
@@ -182,7 +225,7 @@ void demuxer::choose_streams(const input_options& input, std::size_t commentarie
       tracks_[picture_track].stream = stream->index;
       rate_ = plausible_rate(av_guess_frame_rate(context_.get(), stream, nullptr));
     } else if (is_sound(*stream)) {
-      tracks_.push_back({stream->index});
+      tracks_.push_back({stream->index, tag_of(*stream)});
       languages_.push_back(language_of(*stream));
     } else if (stream->codecpar->codec_type != AVMEDIA_TYPE_VIDEO || is_picture(*stream)) {
       left_out_.add(omission_of(*stream));
@@ -197,16 +240,62 @@ void demuxer::choose_streams(const input_options& input, std::size_t commentarie
   tracks_.resize(1 + (commentaries != 0 ? commentaries : languages_.size()));
 }
 
+/// Commentaries that are new in a programme map take those that have left it, in order. That gives one track
+/// at most. Without a map, any of the stream's kind may do.
+std::vector<demuxer::track*> demuxer::tracks_open_to(const AVStream& stream) {
+  if (!is_sound(stream)) {
+    return is_picture(stream) ? std::vector{&tracks_[picture_track]} : std::vector<track*>{};
+  }
+  std::vector<track*> open;
+  std::vector<track*> vacated;
+  for (track& each : std::span(tracks_).subspan(picture_track + 1)) {
+    open.push_back(&each);
+    if (av_find_program_from_stream(context_.get(), nullptr, each.stream) == nullptr) {
+      vacated.push_back(&each);
+    }
+  }
+  const AVProgram* programme = av_find_program_from_stream(context_.get(), nullptr, stream.index);
+  if (programme == nullptr || vacated.empty()) {
+    return open;
+  }
+  std::vector<const AVStream*> added;
+  for (const unsigned index : std::span(programme->stream_index, programme->nb_stream_indexes)) {
+    if (is_sound(*context_->streams[index]) && std::ranges::count(tracks_, index, &track::stream) == 0) {
+      added.push_back(context_->streams[index]);
+    }
+  }
+  for (const bool by_language : {true, false}) {
+    for (const AVStream*& each : added) {
+      const auto match = std::ranges::find_if(vacated, [&](const track* one) {
+        return each != nullptr &&
+               (!by_language || (!one->language.empty() && one->language == tag_of(*each)));
+      });
+      if (match != vacated.end() && each == &stream) {
+        return {*match};
+      }
+      if (match != vacated.end()) {
+        vacated.erase(match);
+        each = nullptr;
+      }
+    }
+  }
+  return {};
+}
+
 demuxer::track* demuxer::track_of(const AVStream& stream) {
   const std::int64_t now_us = av_gettime_relative();
   auto found = std::ranges::find(tracks_, stream.index, &track::stream);
   if (found == tracks_.end() && (stream.index >= first_streams_ || replaced_.contains(stream.index))) {
+    const std::vector<track*> open = tracks_open_to(stream);
+    const std::string language = is_sound(stream) ? tag_of(stream) : "";
     found = std::ranges::find_if(tracks_, [&](const track& each) {
-      const bool of_its_kind = &each == &tracks_[picture_track] ? is_picture(stream) : is_sound(stream);
-      return of_its_kind &&
-             (each.stream < 0 || (now_us - each.heard_us > stopped_after_us &&
-                                  language_of(*context_->streams[each.stream]) == language_of(stream)));
+      return std::ranges::count(open, &each) > 0 &&
+             (each.stream < 0 || now_us - each.heard_us > stopped_after_us) &&
+             (language.empty() || each.language.empty() || language == each.language);
     });
+    if (found != tracks_.end() && !language.empty()) {
+      found->language = language;
+    }
   }
   if (found == tracks_.end()) {
     return nullptr;
@@ -252,9 +341,20 @@ void demuxer::start_afresh() {
   replaced_.clear();
 }
 
+/// A demuxer or a protocol may report it as the end, or as any other error.
+void demuxer::throw_if_timed_out(std::int64_t waited_us) const {
+  if (max_silence_us_ && (waited_us >= *max_silence_us_ ||
+                          (context_->pb != nullptr && context_->pb->error == AVERROR(ETIMEDOUT)))) {
+    throw std::runtime_error(
+        fmt::format("nothing has come from the input for {} s, so its connection is given up",
+                    *max_silence_us_ / AV_TIME_BASE));
+  }
+}
+
 std::optional<source_packet> demuxer::read() {
   for (bool rewound = false; remaining_us_.value_or(1) > 0;) {
     av::packet data(av_packet_alloc());
+    const std::int64_t began_us = av_gettime_relative();
     const int result = av_read_frame(context_.get(), data.get());
     if (result == AVERROR(EAGAIN)) {
       av_usleep(10'000);
@@ -269,6 +369,7 @@ std::optional<source_packet> demuxer::read() {
       continue;
     }
     if (result < 0) {
+      throw_if_timed_out(av_gettime_relative() - began_us);
       log::info("the input has ended", {{"cause", av::describe(result)}});
       break;
     }

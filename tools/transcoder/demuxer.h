@@ -1,6 +1,7 @@
 // Opens the input, once, and gives the packets of the streams that are published. Each belongs to a *track*:
-// the picture, or a commentary. A track whose stream has stopped takes the next of its kind that appears, as
-// happens when a source restarts with other PIDs.
+// the picture, or a commentary. A track whose stream has stopped takes the one that replaces it, as
+// happens when a source restarts with other PIDs. Commentaries go by their language, or else keep the order
+// of the programme map.
 #pragma once
 
 #include <optional>
@@ -12,6 +13,7 @@
 #include "transcoder/av.h"
 #include "transcoder/codec_watch.h"
 #include "transcoder/omissions.h"
+#include "transcoder/rtmp_listener.h"
 
 namespace touchline::ingest {
 
@@ -40,7 +42,7 @@ class demuxer {
   /// stream. Throws if the input cannot be read or has no video.
   demuxer(const input_options& input, std::size_t commentaries, omissions& left_out);
 
-  /// Nothing at the end.
+  /// Nothing at the end. Throws if the connection has been silent for so long that it must be dead.
   std::optional<source_packet> read();
 
   /// It can be read at any speed: it is a file with an end, or is generated.
@@ -53,23 +55,30 @@ class demuxer {
  private:
   struct track {
     int stream = -1;
+    std::string language;  // the last that a stream of it has had
     std::shared_ptr<const stream_format> format;
     std::int64_t heard_us = 0;
   };
 
   void open(const input_options& input);
+  const AVInputFormat* read_options(const input_options& input, av::dictionary& options);
+  void throw_if_timed_out(std::int64_t waited_us) const;
+  void limit_silence(const input_options& input, av::dictionary& options);
   void choose_streams(const input_options& input, std::size_t commentaries);
+  std::vector<track*> tracks_open_to(const AVStream& stream);
   track* track_of(const AVStream& stream);
   bool rewind();
   void start_afresh();
 
   omissions& left_out_;
+  std::optional<rtmp_listener> rtmp_listener_;
   std::optional<codec_watch> codec_watch_;  // of live MPEG-TS
   av::input context_;
   std::vector<track> tracks_;
   std::vector<std::string> languages_;
   std::optional<frame_rate> rate_;
   bool recording_ = false;
+  std::optional<std::int64_t> max_silence_us_;  // of an input that has a connection
   int first_streams_ = 0;
   std::set<int> replaced_;  // streams that had a track, and may come back
   std::int64_t loops_ = 0;  // negative for ever

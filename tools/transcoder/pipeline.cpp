@@ -72,22 +72,30 @@ void pipeline::run() {
       commentaries_[index].add(sound);
     });
   }
-  while (const std::optional<timed_packet> next = reader_.next()) {
+  for (std::optional<timed_packet> next; undecoded_us_ <= max_held_picture_us && (next = reader_.next());) {
     add(*next);
   }
+  const bool is_undecodable = undecoded_us_ > max_held_picture_us;
   std::ranges::for_each(decoders_, &decoder::flush);
   filter(nullptr);
   if (muxer_) {
     encode_sound(true);
     muxer_->finish();
-  } else if (!stopping_()) {
-    throw std::runtime_error(fmt::format("no picture of {} could be decoded", job_.input.shown()));
+  }
+  reader_.check_end();
+  if (is_undecodable || (!muxer_ && !stopping_())) {
+    throw std::runtime_error(fmt::format("no picture of {} could be decoded{}", job_.input.shown(),
+                                         is_undecodable ? " for 30 s" : ""));
   }
 }
 
 void pipeline::add(const timed_packet& next) {
   position_us_ = next.position_us;
+  undecoded_us_ += muxer_ && next.packet.track == picture_track ? next.packet.data->duration : 0;
   decoders_[next.packet.track].add(next.packet);
+  if (next.packet.track == picture_track && undecoded_us_ > max_decoder_delay_us()) {
+    repeat_until(next.time_us - max_decoder_delay_us());
+  }
   if (muxer_ && next.packet.track != picture_track) {
     if (next.position_us - next.picture_us > picture_wait_us()) {
       repeat_until(std::min(next.time_us, next.position_us) - picture_wait_us());
@@ -97,6 +105,7 @@ void pipeline::add(const timed_packet& next) {
 }
 
 void pipeline::add_picture(AVFrame& picture, const stream_format& stream) {
+  undecoded_us_ = 0;
   const picture_format format = picture_format::of(picture, stream);
   if (format.width < 2 || format.height < 2) {
     return;
@@ -148,6 +157,11 @@ std::int64_t pipeline::picture_wait_us() const {
   return max_interleave_us + (frames_in_hand * frame_us());
 }
 
+/// After that, pictures that have gone in are not going to come out.
+std::int64_t pipeline::max_decoder_delay_us() const {
+  return picture_wait_us() + (decoder_threads(job_, source_.rate) * frame_us());
+}
+
 /// A frame is dropped or repeated only once it is three quarters of a frame out, so that jitter does neither.
 void pipeline::show(rung_frames frames) {
   const std::int64_t time_us = frames.front()->pts;
@@ -196,9 +210,9 @@ void pipeline::encode_sound(bool ending) {
 
 void pipeline::publish(hls_file file) {
   if (const auto index = segment_index(file.name); index && !file.continues) {
-    file.captured_ms = reader_.arrival_ms(start_us_ + plan_.start_us(*index)) -
-                       job_.delay_ms.value_or(source_.live ? default_live_delay_ms : 0);
-    file.headers += left_out_.header();
+    const millis received_ms = reader_.arrival_ms(start_us_ + plan_.start_us(*index));
+    file.captured_ms = received_ms - job_.delay_ms.value_or(source_.live ? default_live_delay_ms : 0);
+    file.headers += fmt::format("Touchline-Received: {}\r\n{}", received_ms, left_out_.header());
   }
   on_file_(std::move(file));
 }

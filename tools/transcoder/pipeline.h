@@ -32,6 +32,7 @@ class pipeline {
   [[nodiscard]] std::int64_t length_us() const;
   [[nodiscard]] std::int64_t frame_us() const;
   [[nodiscard]] std::int64_t picture_wait_us() const;
+  [[nodiscard]] std::int64_t max_decoder_delay_us() const;
 
   transcoding_job job_;
   std::function<bool()> stopping_;
@@ -49,6 +50,7 @@ class pipeline {
   std::int64_t start_us_ = 0;     // of the output, on the source's timeline
   std::int64_t position_us_ = 0;  // of that timeline
   std::int64_t frames_ = 0;
+  std::int64_t undecoded_us_ = 0;  // of the pictures that have gone into the decoder since one last came out
 };
 
 }  // namespace touchline::ingest

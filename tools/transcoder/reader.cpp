@@ -51,7 +51,8 @@ void reader::run(std::size_t commentaries, omissions& left_out) {
                             .languages = source.languages(),
                             .rate_known = source.rate().has_value()};
       live_ = source.is_recording() ? std::optional(false) : std::nullopt;
-      opened_us_ = picture_heard_us_ = av_gettime_relative();
+      opened_us_ = av_gettime_relative();
+      pictures_heard_us_.assign(frames_held_by_demuxer + 1, opened_us_);
     }
     for (std::optional<source_packet> packet; !stopping_() && (packet = source.read());) {
       add(std::move(*packet));
@@ -85,9 +86,11 @@ std::int64_t reader::place(const source_packet& packet, std::int64_t now_us) {
   const std::int64_t stamp_us = is_picture || data.pts == AV_NOPTS_VALUE ? data.dts : data.pts;
   std::int64_t shift_us = timeline_.picture_shift_us();
   if (stamp_us != AV_NOPTS_VALUE) {
-    // A live source cannot have lost more than the time for which nothing came.
-    const std::int64_t hole_us =
-        live_.value_or(false) ? std::min(now_us - picture_heard_us_ + second_us, max_hole_us) : max_hole_us;
+    // A live source cannot have lost more than the time for which nothing came. The last pictures before a
+    // pause come out of the demuxer only after it.
+    const std::int64_t hole_us = live_.value_or(false)
+                                     ? std::min(now_us - pictures_heard_us_.front() + second_us, max_hole_us)
+                                     : max_hole_us;
     shift_us = is_picture ? timeline_.place_picture({stamp_us, data.duration}, hole_us)
                           : timeline_.place_sound(packet.track, {stamp_us, data.duration});
   }
@@ -101,7 +104,8 @@ std::int64_t reader::place(const source_packet& packet, std::int64_t now_us) {
     data.dts = picture_us_ + data.duration;
   }
   picture_us_ = data.dts != AV_NOPTS_VALUE ? data.dts : data.pts;
-  picture_heard_us_ = now_us;
+  pictures_heard_us_.pop_front();
+  pictures_heard_us_.push_back(now_us);
   if (!play_offset_us_) {
     play_offset_us_ = now_us - picture_us_;
     given_us_ = picture_us_;
@@ -128,7 +132,7 @@ void reader::wait(std::unique_lock<std::mutex>& lock) {
   changed_.wait_for(lock, poll_period);
   const std::int64_t now_us = av_gettime_relative();
   if (source_ && live_.value_or(true) &&
-      now_us - std::max(picture_heard_us_, warned_us_) > silence_warning_us) {
+      now_us - std::max(pictures_heard_us_.back(), warned_us_) > silence_warning_us) {
     warned_us_ = now_us;
     log::warn("no video is coming from the input", {{"input", input_.shown()}});
   }
@@ -137,7 +141,7 @@ void reader::wait(std::unique_lock<std::mutex>& lock) {
 std::optional<source_info> reader::await_start() {
   std::unique_lock lock(mutex_);
   for (; !live_; wait(lock)) {
-    if (!failure_.empty()) {
+    if (!source_ && !failure_.empty()) {
       throw std::runtime_error(failure_);
     }
     if (!source_) {
@@ -186,6 +190,13 @@ std::optional<timed_packet> reader::next() {
       changed_.notify_all();
       return taken;
     }
+  }
+}
+
+void reader::check_end() const {
+  const std::scoped_lock lock(mutex_);
+  if (!failure_.empty()) {
+    throw std::runtime_error(failure_);
   }
 }
 

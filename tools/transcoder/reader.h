@@ -37,6 +37,8 @@ class reader {
   std::optional<source_info> await_start();
   /// Blocks for the earliest of any track. Nothing at the end.
   std::optional<timed_packet> next();
+  /// After the end: throws if that was not the input's own.
+  void check_end() const;
   /// The Unix time by which that moment of the timeline had reached this host.
   [[nodiscard]] millis arrival_ms(std::int64_t time_us) const;
 
@@ -64,7 +66,8 @@ class reader {
   std::size_t queued_bytes_ = 0;
   // These four are monotonic times or offsets.
   std::int64_t opened_us_ = 0;
-  std::int64_t picture_heard_us_ = 0;
+  std::deque<std::int64_t> pictures_heard_us_{
+      0};  // the latest last, and before it those that a demuxer holds back
   std::int64_t warned_us_ = 0;
   std::optional<std::int64_t> play_offset_us_;  // from the timeline, if it were played from its first picture
   std::int64_t picture_us_ = 0;                 // the newest, on the timeline
