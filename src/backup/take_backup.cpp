@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <atomic>
 #include <chrono>
 #include <fstream>
 #include <future>
@@ -26,7 +27,7 @@ constexpr int max_attempts = 10;
 /// Each takes several round trips, and a silent one a whole time-out.
 constexpr std::size_t max_edges_at_once = 32;
 constexpr std::chrono::seconds attempt_gap{2};
-constexpr millis page_timeout_ms = 6000;
+constexpr std::size_t max_blobs_at_once = 16;
 constexpr millis transfer_timeout_ms = 20'000;
 
 struct store_dump {
@@ -85,21 +86,22 @@ class copier {
   }
 
  private:
-  [[nodiscard]] http::fetched call(const std::string& url, std::string_view verb, const std::string& target,
-                                   millis timeout_ms = transfer_timeout_ms) const {
-    return http::fetch(url, {verb, target, authorization_, {}, timeout_ms}, client_);
+  [[nodiscard]] http::fetched call(const std::string& url, std::string_view verb,
+                                   const std::string& target) const {
+    return http::fetch(url, {verb, target, authorization_, {}, transfer_timeout_ms}, client_);
   }
 
   /// The first 200, or else what each origin said. The origin that gives it is asked first next time.
-  http::fetched ask_origins(const std::string& target, millis timeout_ms) {
+  http::fetched ask_origins(const std::string& target) {
     http::fetched failures;
-    for (auto origin = origins_.begin(); origin != origins_.end(); ++origin) {
-      http::fetched answer = call(origin->url, "GET", target, timeout_ms);
+    for (std::size_t first = preferred_, turn = 0; turn < origins_.size(); ++turn) {
+      const std::size_t index = (first + turn) % origins_.size();
+      http::fetched answer = call(origins_[index].url, "GET", target);
       if (answer.status == 200) {
-        std::ranges::rotate(origins_, origin);
+        preferred_ = index;
         return answer;
       }
-      failures.body += fmt::format("\n  {}: {}", origin->name, cause_of(answer));
+      failures.body += fmt::format("\n  {}: {}", origins_[index].name, cause_of(answer));
     }
     return failures;
   }
@@ -110,13 +112,13 @@ class copier {
     std::uint64_t revision = 0;
     for (const char* folder : folders) {
       for (std::string after;;) {
-        const http::fetched answer = ask_origins(
-            fmt::format("/v1/backup/keys/{}?revision={}&after={}", folder, revision, after), page_timeout_ms);
+        const http::fetched answer =
+            ask_origins(fmt::format("/v1/backup/keys/{}?revision={}&after={}", folder, revision, after));
         if (answer.status != 200) {
           throw std::runtime_error("no backup was made, because no origin could read the store:" +
                                    answer.body);
         }
-        const json page = json::parse(answer.body);
+        const nlohmann::json page = nlohmann::json::parse(answer.body);
         if (!found.store.empty() && page.at("store") != found.store) {
           throw std::runtime_error(
               "no backup was made, because the cluster changed to another store meanwhile");
@@ -180,7 +182,7 @@ class copier {
 
   /// Why it failed. Empty if it did not.
   std::string copy_blob(const std::string& hash) {
-    const http::fetched blob = ask_origins("/v1/backup/blobs/" + hash, transfer_timeout_ms);
+    const http::fetched blob = ask_origins("/v1/backup/blobs/" + hash);
     if (blob.status != 200) {
       return blob.body;
     }
@@ -191,42 +193,73 @@ class copier {
     return "";
   }
 
-  /// Gives the matches' keys, having copied every blob that they name. A live match's oldest segments pass
-  /// out of retention meanwhile. Only newer keys can show that, and those are then the ones to keep.
-  origin::stored_keys copy_feed(const std::string& store, backup_gaps& gaps) {
-    origin::stored_keys keys = dump({"feed"}, store).keys;
-    std::set<std::string> named = blobs_named_in(keys);
-    std::set<std::string> tried;
-    for (auto next = named.begin(); next != named.end();) {
-      const std::string hash = *next++;
-      const std::string failure = tried.insert(hash).second ? copy_blob(hash) : "";
-      if (failure.empty()) {
-        continue;
-      }
-      keys = dump({"feed"}, store).keys;
-      named = blobs_named_in(keys);
-      next = named.begin();
-      if (!named.contains(hash)) {
-        tried.erase(hash);
-      } else if (policy_ == missing_blobs::refuse) {
-        throw std::runtime_error(fmt::format(
-            "no backup was made, because no origin could supply {}, a segment, logo or batch of events that "
-            "the store names:{}\nBring the origins back. If it is lost for good, add --partial",
-            hash, failure));
+  /// Why each that could not be copied failed, by hash.
+  std::map<std::string, std::string> copy_blobs(const std::vector<std::string>& hashes) {
+    std::vector<std::string> causes(hashes.size());
+    std::atomic<std::size_t> next = 0;
+    std::vector<std::future<void>> workers(max_blobs_at_once);
+    for (std::future<void>& worker : workers) {
+      worker = std::async(std::launch::async, [&] {
+        for (std::size_t index = next++; index < hashes.size(); index = next++) {
+          causes[index] = copy_blob(hashes[index]);
+        }
+      });
+    }
+    std::ranges::for_each(workers, &std::future<void>::get);
+    std::map<std::string, std::string> failures;
+    for (std::size_t index = 0; index < hashes.size(); ++index) {
+      if (!causes[index].empty()) {
+        failures[hashes[index]] = causes[index];
       }
     }
-    gaps.blobs = std::ranges::count_if(named, [this](auto& hash) { return !fs::exists(to_.blobs() / hash); });
-    return keys;
+    return failures;
+  }
+
+  /// Gives the matches' keys, having copied every blob that they name. A live match's oldest segments pass
+  /// out of retention meanwhile. Only newer keys can show that, and those are then the ones to keep. So each
+  /// round copies what was published during the last.
+  origin::stored_keys copy_feed(const std::string& store, backup_gaps& gaps) {
+    std::map<std::string, std::string> failures;
+    std::set<std::string> lost;
+    for (int round = 0; round < max_attempts; ++round) {
+      origin::stored_keys keys = dump({"feed"}, store).keys;
+      const std::set<std::string> named = blobs_named_in(keys);
+      for (const auto& [hash, cause] : failures) {
+        if (named.contains(hash) && policy_ == missing_blobs::refuse) {
+          throw std::runtime_error(
+              fmt::format("no backup was made, because no origin could supply {}, a segment, logo or batch "
+                          "of events that "
+                          "the store names:{}\nBring the origins back. If it is lost for good, add --partial",
+                          hash, cause));
+        }
+        if (named.contains(hash)) {
+          lost.insert(hash);
+        }
+      }
+      const auto is_absent = [this](const std::string& hash) { return !fs::exists(to_.blobs() / hash); };
+      std::vector<std::string> wanted;
+      std::ranges::copy_if(named, std::back_inserter(wanted),
+                           [&](const std::string& hash) { return is_absent(hash) && !lost.contains(hash); });
+      if (failures = copy_blobs(wanted); failures.empty()) {
+        gaps.blobs = std::ranges::count_if(named, is_absent);
+        return keys;
+      }
+    }
+    throw std::runtime_error(
+        "no backup was made, because live matches publish video faster than it comes over this link. Run "
+        "this "
+        "nearer the origins, or between matches");
   }
 
   std::vector<ctl::node_record> origins_;
+  std::atomic<std::size_t> preferred_ = 0;
   std::string authorization_;
   http::http_client_options client_;
   backup_folder to_;
   missing_blobs policy_;
 };
 
-backup_gaps copy_cluster(copier from) {
+backup_gaps copy_cluster(copier& from) {
   for (int attempt = 1;; ++attempt) {
     backup_gaps gaps;
     const std::string blocker = from.attempt(gaps);
@@ -264,7 +297,8 @@ backup_gaps take_backup(const ctl::cluster_file& cluster, const fs::path& folder
   fs::permissions(folder, fs::perms::owner_all);
   try {
     std::ofstream(to.unfinished()).close();
-    return copy_cluster({cluster, to, policy});
+    copier from(cluster, to, policy);
+    return copy_cluster(from);
   } catch (const std::exception&) {
     clear(to);
     throw;

@@ -67,6 +67,7 @@ int restore(const backup_options& options) {
   for (const cluster::node_settings& node : nodes) {
     fmt::print("Restored {}\n", node.data_dir.string());
   }
+  fmt::print("Revocations and erasures that were made after the backup are undone, so make them again.\n");
   fmt::print("When every host has been restored, start the cluster.\n");
   return 0;
 }

@@ -8,9 +8,18 @@
 namespace touchline::origin {
 namespace {
 
-constexpr std::int64_t keys_per_page = 128;
+constexpr std::int64_t keys_per_read = 128;
+/// etcd keeps a revision for 30 s, so a distant caller must get all the keys in a few round trips.
+constexpr std::size_t page_bytes = std::size_t{1} << 20;
 
 }  // namespace
+
+struct backup_routes::page {
+  key_range next;
+  http::response_handle reply;
+  nlohmann::json keys = nlohmann::json::object();
+  std::size_t bytes = 0;
+};
 
 bool backup_routes::handle(const http::request& request, const http::response_handle& reply) {
   if (!request.path.starts_with("/v1/backup")) {
@@ -33,26 +42,36 @@ bool backup_routes::handle(const http::request& request, const http::response_ha
 
 void backup_routes::send_keys(std::string_view folder, const http::request& request,
                               const http::response_handle& reply) {
-  key_range page = key_range::under(std::string(folder) + "/");
-  page.first = std::max(page.first, request.parameter("after").value_or("") + '\0');
-  page.limit = keys_per_page;
-  page.as_of =
+  const auto reading =
+      std::make_shared<page>(page{.next = key_range::under(std::string(folder) + "/"), .reply = reply});
+  reading->next.first = std::max(reading->next.first, request.parameter("after").value_or("") + '\0');
+  reading->next.limit = keys_per_read;
+  reading->next.as_of =
       static_cast<revision>(admin::parse_number(request.parameter("revision").value_or("")).value_or(0));
-  store_.run({.reads = {page}}, [this, reply, as_of = page.as_of](const outcome& result) {
+  fill(reading);
+}
+
+void backup_routes::fill(const std::shared_ptr<page>& reading) {
+  store_.run({.reads = {reading->next}}, [this, reading](const outcome& result) {
     if (!result.answered()) {
-      reply.problem(503, "etcd did not answer: " + result.error);
+      reading->reply.problem(503, "etcd did not answer: " + result.error);
       return;
     }
-    util::json keys = util::json::object();
+    reading->next.as_of = reading->next.as_of == 0 ? result.at : reading->next.as_of;
     for (const key_value& entry : result.reads.at(0)) {
-      keys[entry.key] = util::to_base64url(entry.value);
+      reading->keys[entry.key] = util::to_base64url(entry.value);
+      reading->bytes += entry.key.size() + entry.value.size();
+      reading->next.first = entry.key + '\0';
     }
-    reply.json(200,
-               util::dump({{"cluster", settings_.owner.cluster_id},
-                           {"store", cluster::store_text(settings_.owner.store)},
-                           {"revision", as_of == 0 ? result.at : as_of},
-                           {"keys", std::move(keys)}}),
-               http::no_store);
+    if (std::ssize(result.reads.at(0)) == keys_per_read && reading->bytes < page_bytes) {
+      fill(reading);
+      return;
+    }
+    const nlohmann::json answer{{"cluster", settings_.owner.cluster_id},
+                                {"store", cluster::store_text(settings_.owner.store)},
+                                {"revision", reading->next.as_of},
+                                {"keys", std::move(reading->keys)}};
+    reading->reply.json(200, answer.dump(), http::no_store);
   });
 }
 

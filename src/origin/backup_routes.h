@@ -17,6 +17,9 @@ class backup_routes {
   bool handle(const http::request& request, const http::response_handle& reply);
 
  private:
+  struct page;
+
+  void fill(const std::shared_ptr<page>& reading);
   void send_keys(std::string_view folder, const http::request& request, const http::response_handle& reply);
   void send_blob(std::string_view hash, const http::response_handle& reply);
 

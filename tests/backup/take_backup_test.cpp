@@ -43,6 +43,8 @@ class ScriptedBackup : public ::testing::Test {
         keys[origin::key_of(origin::record::video_head, 1)] = util::to_base64url(head.SerializeAsString());
       }
       reply.json(200, util::dump({{"cluster", "c"}, {"store", "1"}, {"revision", 1}, {"keys", keys}}));
+    } else if (request.path.starts_with("/v1/backup/blobs/")) {
+      on_blob(util::from_hex(request.path.substr(request.path.rfind('/') + 1)).value_or(""), reply);
     } else {
       reply.json(200, ledger);
     }
@@ -65,6 +67,7 @@ class ScriptedBackup : public ::testing::Test {
   origin::video_head head;
   std::string ledger;
   std::function<void()> after_copying_edge = [] {};
+  std::function<void(const std::string& hash, const http::response_handle&)> on_blob;
   testing::scratch_folder folder;
   backup_folder to{folder.path() / "backup"};
 };
@@ -74,6 +77,33 @@ TEST_F(ScriptedBackup, OneThatNamesAFinalBillHoldsIt) {
   back_up();
   EXPECT_THAT(final_matches_in(origin::read_keys(to.keys())), ::testing::ElementsAre(1));
   EXPECT_EQ(util::read_file(to.edge("edge")), "with the bill");
+}
+
+TEST_F(ScriptedBackup, BlobsAreFetchedSeveralAtOnce) {
+  std::map<std::string, std::string> blobs;
+  for (const char* bytes : {"a", "b", "c", "d", "e", "f", "g", "h"}) {
+    head.mutable_encoders()->add_staged()->set_hash(blobs.emplace(util::sha256(bytes), bytes).first->first);
+  }
+  std::map<std::string, http::response_handle> held;
+  on_blob = [&](const std::string& hash, const http::response_handle& reply) {
+    held.emplace(hash, reply);
+    for (const auto& [each, waiting] : held.size() == blobs.size() ? held : decltype(held)()) {
+      waiting.json(200, blobs.at(each));
+    }
+  };
+  back_up();
+  EXPECT_TRUE(to.has_blob(util::to_hex(util::sha256("h"))));
+}
+
+TEST_F(ScriptedBackup, OneThatCannotKeepUpWithTheVideoSaysSo) {
+  head.mutable_init()->set_hash(util::sha256("0"));
+  int published = 0;
+  on_blob = [&](const std::string& /*hash*/, const http::response_handle& reply) {
+    head.mutable_init()->set_hash(++published < 1000 ? util::sha256(std::to_string(published)) : "");
+    reply.problem(503, "It has expired.");
+  };
+  EXPECT_THAT([this] { back_up(); },
+              ::testing::ThrowsMessage<std::runtime_error>(::testing::HasSubstr("faster than")));
 }
 
 TEST_F(ScriptedBackup, OneThatWasInterruptedIsTakenAgainButNoOtherFolderIsEmptied) {

@@ -1,6 +1,7 @@
 // Backing up a running cluster, and restoring it onto empty disks or over newer data.
 #include <absl/strings/str_replace.h>
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "faults/disks.h"
 #include "support/earn_impression.h"
@@ -81,10 +82,12 @@ class backups : public ::testing::Test {
 
 TEST_F(backups, one_taken_with_a_site_down_brings_back_totals_and_video_after_every_disk_is_lost) {
   earn_an_impression(cluster);
-  for (segment_number number = 1; number < 140; ++number) {  // more than a page of keys
+  for (segment_number number = 1; number < 140; ++number) {  // more keys than one read of etcd gives
     cluster.publish_segment("final", number, "video " + std::to_string(number));
     std::this_thread::sleep_for(std::chrono::milliseconds(1));
   }
+  EXPECT_GT(cluster.operate("origin0", "/v1/backup/keys/feed").json().at("keys").size(), 140U)
+      << "in one answer";
   cluster.kill("s0-m0");
   const outcome taken = back_up();
   ASSERT_EQ(taken.status, 0) << taken.output;
@@ -100,6 +103,23 @@ TEST_F(backups, one_taken_with_a_site_down_brings_back_totals_and_video_after_ev
 
   util::write_file(folder + "/edges/s1-m0.db", "cut short");
   EXPECT_THAT(restore().output, HasSubstr("s1-m0.db is damaged"));
+}
+
+TEST_F(backups, known_issue_a_member_who_was_revoked_after_the_backup_stays_out) {
+  earn_an_impression(cluster);
+  ASSERT_EQ(back_up().status, 0);
+  ASSERT_EQ(run_program({"revoke", "--cluster", cluster.dir(), "--member", "alice"}).status, 0);
+  stop_every_node();
+  EXPECT_THAT(restore().output, HasSubstr("make them again"));
+  start_every_node();
+  int status = 0;
+  ASSERT_TRUE(eventually([&] {
+    status = http("POST", cluster.url("s0-m0") + "/v1/matches/final/sessions",
+                  ctl::mint_member_token(cluster.file().member_secret, "alice"), usual_choice)
+                 .status;
+    return status == 201 || status == 403;
+  }));
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(status, 403), "201");
 }
 
 TEST_F(backups, nothing_from_after_the_backup_leaks_into_the_restored_store) {
