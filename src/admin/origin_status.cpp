@@ -4,6 +4,7 @@
 
 #include "admin/status.h"
 #include "cluster/map_json.h"
+#include "sessions/model/shard_layout.h"
 
 namespace touchline::admin {
 namespace {
@@ -214,8 +215,10 @@ json origin_status::snapshot() const {
     }
   }
   json network = machines.to_json();
+  const std::size_t short_shards = sessions::short_shards(view_.map());
+  network["short_shards"] = short_shards;
   if (machines.state() != "down" &&
-      (any_in_state(origins, {"down", "unhealthy"}) || any_in_state(matches, {"stalled", "lagging"}))) {
+      (short_shards > 0 || any_in_state(origins, {"down", "unhealthy"}) || any_in_state(matches, {"stalled", "lagging"}))) {
     network["state"] = "degraded";
   }
   return {{"time", shown_time_ms()},       {"seen_by", view_.node(view_.self()).name()},

@@ -66,6 +66,7 @@ util::json to_json(const cluster_map& map) {
                      {"url", node.public_url()},
                      {"peer_address", node.peer_address()},
                      {"state", node_state_Name(node.state())},
+                     {"silent", node.state() == dead || node.silent()},
                      {"shards", shards.at(nodes.size())}});
   }
   return {{"epoch", map.epoch()}, {"sites", std::move(sites)}, {"nodes", std::move(nodes)}};

@@ -41,6 +41,11 @@ class map_view {
   std::vector<std::function<void()>> watchers_;
 };
 
+/// It has fallen silent, whether or not it is being drained, or it has been removed.
+inline bool is_absent(const node_entry& node) {
+  return node.state() == dead || node.state() == removed || node.silent();
+}
+
 double round_trip_ms(const cluster_map& map, site_id a, site_id b);
 /// Every other site, nearest first.
 std::vector<site_id> sites_near(const cluster_map& map, site_id from);

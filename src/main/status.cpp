@@ -75,6 +75,9 @@ void print_match(const json& match) {
 void print_details(const json& status) {
   fmt::print("\n");
   std::ranges::for_each(status.at("sites"), print_machines);
+  if (const int count = status.at("network").value("short_shards", 0); count > 0) {
+    fmt::print("short of replicas: {} shards, which survive fewer faults until they have been copied\n", count);
+  }
   std::ranges::for_each(status.at("origins"), print_origin);
   std::ranges::for_each(status.at("matches"), print_match);
   for (const json& loss : status.at("lost")) {
@@ -105,7 +108,7 @@ action declare(CLI::App& app) {
   app.add_option("--format", options->format, "(table)")->check(CLI::IsMember({"table", "json", "csv"}));
   app.footer(
       R"(The exit status is 1 if a node is down, unhealthy or cut off, if a match's video has stalled or lags,
-or if impressions have been lost. It is 2 if no node answers.
+if shards are short of replicas, or if impressions have been lost. It is 2 if no node answers.
 
 Examples:
   touchline status --cluster /tmp/touchline

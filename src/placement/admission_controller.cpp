@@ -85,7 +85,8 @@ load admission_controller::own_load() const {
 void admission_controller::find_home_shards() {
   home_shards_.clear();
   for (int shard = 0; shard < map_.map().shards_size(); ++shard) {
-    if (map_.map().shards(shard).home() == map_.self()) {
+    if (const cluster::shard_entry& entry = map_.map().shards(shard);
+        entry.home() == map_.self() && !entry.founding()) {
       home_shards_.push_back(shard);
     }
   }

@@ -9,7 +9,6 @@
 #include "sessions/client/session_client.h"
 #include "sessions/edge_metrics.h"
 #include "sessions/model/receipt_window.h"
-#include "sessions/model/shard_layout.h"
 #include "sessions/totals/accounts_reader.h"
 #include "sessions/totals/totals_reporter.h"
 #include "store/sqlite_disk.h"
@@ -50,8 +49,11 @@ class edge_sessions_impl final : public edge_sessions {
 
   [[nodiscard]] bool ready() const override {
     const cluster::map_view& view = context_.view;
+    const auto own_and_founding = [&](const cluster::shard_entry& entry) {
+      return entry.founding() && entry.home() == view.self();
+    };
     return view.map().shards_size() > 0 && view.node(view.self()).state() != cluster::dead &&
-           replicas_.recovered() && !is_awaited(view.map(), view.self());
+           replicas_.recovered() && std::ranges::none_of(view.map().shards(), own_and_founding);
   }
 
   lease_id attach(const session_claims& session, bool just_joined) override {

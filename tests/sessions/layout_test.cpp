@@ -10,12 +10,6 @@ namespace {
 
 using cluster::cluster_map;
 
-cluster_map planned(std::uint32_t sites, std::uint32_t machines) {
-  cluster_map map = testing::test_map(sites, machines);
-  handover_planner().revise(map, 0);
-  return map;
-}
-
 site_id site_of(const cluster_map& map, node_id node) {
   return map.nodes(static_cast<int>(node)).site();
 }
@@ -40,12 +34,18 @@ int settle(cluster_map& map) {
   int maps = 0;
   for (; plan.revise(map, 0); ++maps) {
     for (int shard = 0; shard < map.shards_size(); ++shard) {
-      for (const node_id successor : map.shards(shard).successors()) {
+      for (const node_id successor : awaited_in(map.shards(shard))) {
         plan.note_ready(shard, map.shards(shard).term(), successor, 0);
       }
     }
   }
   return maps;
+}
+
+cluster_map planned(std::uint32_t sites, std::uint32_t machines) {
+  cluster_map map = testing::test_map(sites, machines);
+  settle(map);
+  return map;
 }
 
 std::size_t max_peers(const cluster_map& map) {
@@ -118,7 +118,7 @@ TEST(Layout, ADeadSiteIsReplacedAndLaterGetsItsShardsBack) {
     const auto in_dead_site = [&](node_id node) { return site_of(map, node) == 7; };
     ASSERT_EQ(sites_of(map, map.shards(shard)), 5);
     ASSERT_TRUE(std::ranges::none_of(map.shards(shard).replicas(), in_dead_site));
-    ASSERT_EQ(map.shards(shard).term() > 1,
+    ASSERT_EQ(map.shards(shard).term() > before.shards(shard).term(),
               std::ranges::any_of(before.shards(shard).replicas(), in_dead_site));
   }
   set_site(map, 7, cluster::active);
@@ -146,6 +146,47 @@ TEST(Layout, ADeathNeverPutsAMajorityInOneSite) {
   cluster_map map = planned(3, 3);
   set_site(map, 0, cluster::dead);
   EXPECT_EQ(settle(map), 0);
+}
+
+TEST(Layout, ShardsAreShortUntilAnUndrainedSiteHasItsReplicasBack) {
+  for (const std::uint32_t sites : {2, 3, 5}) {
+    cluster_map map = planned(sites, 3);
+    set_site(map, 0, cluster::draining);
+    settle(map);
+    EXPECT_EQ(short_shards(map), 0);
+    set_site(map, 0, cluster::active);
+    EXPECT_EQ(short_shards(map), map.shards_size()) << sites;
+    settle(map);
+    EXPECT_EQ(short_shards(map), 0);
+  }
+}
+
+TEST(Layout, WhateverCanBePlannedBecomesWhole) {
+  for (std::uint64_t seed = 0; seed < 300; ++seed) {
+    std::mt19937_64 random(seed);
+    const std::uint32_t sites = 1 + random() % 7;
+    cluster_map map = planned(sites, 1 + random() % 3);
+    for (int step = 0; step < 4; ++step) {
+      for (cluster::node_entry& node : *map.mutable_nodes()) {
+        node.set_state(std::array{cluster::draining, cluster::dead, cluster::active, cluster::active}[random() % 4]);
+      }
+      settle(map);
+      ASSERT_TRUE(shard_layout(map).replicas_for(0, 0).empty() || short_shards(map) == 0) << seed;
+    }
+  }
+}
+
+TEST(Layout, ASiteThatHasNeverStartedStopsNoRepair) {
+  cluster_map map = planned(2, 3);
+  map.add_sites();
+  testing::add_edge(map, 2);
+  set_site(map, 2, cluster::dead);
+  map.mutable_nodes(6)->set_unstarted(true);
+  map.mutable_nodes(0)->set_state(cluster::dead);
+  settle(map);
+  for (const cluster::shard_entry& entry : map.shards()) {
+    EXPECT_FALSE(is_member(entry, 0));
+  }
 }
 
 TEST(Layout, AHandoverToAMachineThatDiesIsAbandoned) {

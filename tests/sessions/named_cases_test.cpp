@@ -231,7 +231,7 @@ TEST(NamedCaseInSmallNetworks, TwoSitesReturnAfterRepairAndAsSoonAsTheyAreReadyT
     std::ranges::for_each(first, [&](node_id id) { cluster.kill(id); });
     cluster.world.run_for(40'000);
     std::ranges::for_each(first, [&](node_id id) { cluster.start(id); });
-    const auto ready = [&](node_id id) { return cluster[id].edge->ready(); };
+    const auto ready = [&](node_id id) { return cluster[id].edge->ready() && cluster.whole(); };
     ASSERT_LT(cluster.world.run_until([&] { return std::ranges::all_of(first, ready); }, 30'000), 30'000);
 
     std::ranges::for_each(std::array{4, 5, 6, 7}, [&](node_id id) { cluster.kill(id); });

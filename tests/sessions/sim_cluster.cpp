@@ -44,8 +44,12 @@ bool sim_cluster::settled() {
     return !running(id) ||
            (machines_[id].view->map().epoch() == map().epoch() && machines_[id].edge->ready());
   };
-  return std::ranges::all_of(edges_, caught_up) &&
+  return std::ranges::all_of(edges_, caught_up) && whole() &&
          std::ranges::all_of(map().shards(), [](const auto& entry) { return entry.successors().empty(); });
+}
+
+bool sim_cluster::whole() const {
+  return sessions::short_shards(map()) == 0;
 }
 
 void sim_cluster::kill(node_id id) {
@@ -126,12 +130,14 @@ void sim_cluster::govern() {
     if (!any_origin || std::ranges::any_of(origins_, [&](node_id to) { return linked(id, to); })) {
       each.heard_ms = world.now_ms();
     }
-    const bool dead =
-        each.wanted_state == cluster::active && world.now_ms() - each.heard_ms >= options_.dead_after_ms;
+    const bool silent = world.now_ms() - each.heard_ms >= options_.dead_after_ms;
+    const cluster::node_state state =
+        silent && each.wanted_state == cluster::active ? cluster::dead : each.wanted_state;
+    const bool silent_and_draining = silent && state == cluster::draining;
     cluster::node_entry& entry = *next.mutable_nodes(static_cast<int>(id));
-    const cluster::node_state state = dead ? cluster::dead : each.wanted_state;
-    changed |= state != entry.state();
+    changed |= state != entry.state() || silent_and_draining != entry.silent();
     entry.set_state(state);
+    entry.set_silent(silent_and_draining);
   }
   if (running(origin) && origin != without_maps && (machines_[origin].origin->revise(next) || changed)) {
     next.set_epoch(next.epoch() + 1);

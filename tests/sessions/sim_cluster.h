@@ -67,8 +67,9 @@ class sim_cluster {
   [[nodiscard]] std::vector<node_id> site(site_id wanted) const;
   [[nodiscard]] const cluster::cluster_map& map() const { return maps_.back(); }
   [[nodiscard]] bool running(node_id id) { return !world[id].killed() && !world[id].paused(); }
-  /// Every running edge has the newest map and is ready, and no shard is changing hands.
+  /// Every running edge has the newest map and is ready, and no shard is short or changing hands.
   [[nodiscard]] bool settled();
+  [[nodiscard]] bool whole() const;
 
   void kill(node_id id);
   /// With `stale_map`, from any map that has ever been published.

@@ -7,6 +7,7 @@
 #include "auth/member_token.h"
 #include "cluster/map_json.h"
 #include "origin/controller/cluster_controller.h"
+#include "sessions/model/shard_layout.h"
 
 namespace touchline::origin {
 namespace {
@@ -79,6 +80,7 @@ class cluster_routes::state {
       return;
     }
     util::json document = cluster::to_json(node_.view.map());
+    document["short_shards"] = sessions::short_shards(node_.view.map());
     for (node_id id = 0; node_.view.knows(id); ++id) {
       const std::optional<millis> silent_ms = silence_ms(id);
       document["nodes"][id]["heard_ms_ago"] = silent_ms ? util::json(*silent_ms) : util::json();

@@ -6,7 +6,9 @@
 #include <vector>
 
 #include "cluster/map_check.h"
+#include "cluster/map_view.h"
 #include "cluster/revocations.h"
+#include "sessions/model/quorum.h"
 #include "sessions/origin_sessions.h"
 
 namespace touchline::origin {
@@ -36,6 +38,16 @@ bool leaves_one_active(const cluster::cluster_map& map, const std::vector<int>& 
   return false;
 }
 
+/// The others can recover each of its shards, and hand them over, without it.
+bool can_be_spared(const cluster::cluster_map& map, node_id machine) {
+  return std::ranges::all_of(map.shards(), [&](const cluster::shard_entry& entry) {
+    sessions::node_set present;
+    std::ranges::copy_if(entry.replicas(), std::back_inserter(present),
+                         [&](node_id id) { return !cluster::is_absent(map.nodes(static_cast<int>(id))); });
+    return !sessions::is_voter(entry, machine) || sessions::is_majority(entry.replicas(), present);
+  });
+}
+
 std::optional<map_refusal> check_safe(const cluster::cluster_map& map, map_command command,
                                       const std::vector<int>& ids) {
   if (command == map_command::drain && !leaves_one_active(map, ids)) {
@@ -45,19 +57,34 @@ std::optional<map_refusal> check_safe(const cluster::cluster_map& map, map_comma
     return std::nullopt;
   }
   for (const int id : ids) {
-    if (map.nodes(id).state() == cluster::active || !sessions::handed_over(map, static_cast<node_id>(id))) {
+    const cluster::node_entry& node = map.nodes(id);
+    const auto machine = static_cast<node_id>(id);
+    if (!cluster::is_absent(node) && (node.state() == cluster::active || !sessions::handed_over(map, machine))) {
       return map_refusal{409, fmt::format("{} is still in use. Drain it, and wait until it keeps no shard.",
-                                          map.nodes(id).name())};
+                                          node.name())};
+    }
+    if (!can_be_spared(map, machine)) {
+      return map_refusal{409, fmt::format("{} keeps a shard that has no majority without it. Start it or the "
+                                          "other silent machines again.",
+                                          node.name())};
     }
   }
   return std::nullopt;
 }
 
-cluster::node_state state_after(map_command command, cluster::node_state now) {
-  if (command == map_command::undrain) {
-    return now == cluster::draining ? cluster::active : now;
+cluster::node_state state_after(map_command command, const cluster::node_entry& node) {
+  if (command != map_command::undrain) {
+    return command == map_command::drain ? cluster::draining : cluster::removed;
   }
-  return command == map_command::drain ? cluster::draining : cluster::removed;
+  return cluster::is_absent(node) ? cluster::dead : cluster::active;
+}
+
+/// The operator's wish and the machine's silence are kept apart, so that neither hides the other.
+void set_condition(cluster::node_entry& node, cluster::node_state wanted, bool silent) {
+  const bool in_service = wanted == cluster::active || wanted == cluster::dead;
+  const cluster::node_state by_silence = silent ? cluster::dead : cluster::active;
+  node.set_state(in_service ? by_silence : wanted);
+  node.set_silent(silent && wanted == cluster::draining);
 }
 
 map_refusal overtaken() {
@@ -94,7 +121,7 @@ std::optional<map_refusal> apply_command(cluster::cluster_map& map, map_command 
   }
   const auto is_overtaken = [&](int id) { return map.nodes(id).command_epoch() > follows; };
   const auto would_change = [&](int id) {
-    return state_after(command, map.nodes(id).state()) != map.nodes(id).state();
+    return state_after(command, map.nodes(id)) != map.nodes(id).state();
   };
   if (std::ranges::any_of(ids, [&](int id) { return is_overtaken(id) && would_change(id); })) {
     return overtaken();
@@ -104,7 +131,7 @@ std::optional<map_refusal> apply_command(cluster::cluster_map& map, map_command 
   }
   std::erase_if(ids, is_overtaken);
   for (const int id : ids) {
-    map.mutable_nodes(id)->set_state(state_after(command, map.nodes(id).state()));
+    set_condition(*map.mutable_nodes(id), state_after(command, map.nodes(id)), cluster::is_absent(map.nodes(id)));
     map.mutable_nodes(id)->set_command_epoch(map.epoch() + 1);
   }
   return std::nullopt;
@@ -152,6 +179,7 @@ std::optional<map_refusal> extend(cluster::cluster_map& map, const cluster::clus
   for (int id = map.nodes_size(); id < roster.nodes_size(); ++id) {
     cluster::node_entry& node = *map.add_nodes() = roster.nodes(id);
     node.set_state(node.role() == cluster::edge ? cluster::dead : cluster::active);
+    node.set_unstarted(node.role() == cluster::edge);
   }
   return std::nullopt;
 }
@@ -163,11 +191,11 @@ void update_liveness(cluster::cluster_map& map, const silence_of& silence_ms, mi
       continue;
     }
     const std::optional<millis> silent_ms = silence_ms(static_cast<node_id>(id));
-    if (node.state() == cluster::active &&
-        std::min(silent_ms.value_or(watched_ms), watched_ms) >= dead_after_ms) {
-      node.set_state(cluster::dead);
-    } else if (node.state() == cluster::dead && silent_ms && *silent_ms <= returned_within_ms) {
-      node.set_state(cluster::active);
+    if (silent_ms && *silent_ms <= returned_within_ms) {
+      set_condition(node, node.state(), false);
+      node.clear_unstarted();
+    } else if (std::min(silent_ms.value_or(watched_ms), watched_ms) >= dead_after_ms) {
+      set_condition(node, node.state(), true);
     }
   }
 }

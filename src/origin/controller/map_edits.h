@@ -32,15 +32,15 @@ std::optional<map_refusal> apply_roster(cluster::cluster_map& map, const cluster
 std::optional<map_refusal> apply_revocation(cluster::cluster_map& map, member_id member, bool revoked,
                                             std::uint64_t follows);
 
-/// Appends the roster's further sites and nodes. A new machine counts as dead until it is heard of, so that
-/// nothing is handed to it too soon.
+/// Appends the roster's further sites and nodes. A new machine is dead and `unstarted` until it is heard of, so
+/// that nothing is handed to it or planned around it too soon.
 std::optional<map_refusal> extend(cluster::cluster_map& map, const cluster::cluster_map& roster);
 
 /// How long ago a machine was last heard of; nothing if it never was.
 using silence_of = std::function<std::optional<millis>(node_id)>;
 
 /// Marks silent machines dead, and dead ones that are heard active. Only the last `watched_ms` count as
-/// silence. A draining machine stays so.
+/// silence. A draining machine stays so, and is marked `silent`.
 void update_liveness(cluster::cluster_map& map, const silence_of& silence_ms, millis watched_ms);
 
 }  // namespace touchline::origin

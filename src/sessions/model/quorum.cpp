@@ -22,7 +22,11 @@ bool is_member(const cluster::shard_entry& entry, node_id node) {
 }
 
 bool is_voter(const cluster::shard_entry& entry, node_id node) {
-  return holds(entry.replicas(), node) || (entry.joint() && holds(entry.successors(), node));
+  return !entry.founding() && (holds(entry.replicas(), node) || (entry.joint() && holds(entry.successors(), node)));
+}
+
+const node_list& awaited_in(const cluster::shard_entry& entry) {
+  return entry.founding() ? entry.replicas() : entry.successors();
 }
 
 bool is_majority(const node_list& voters, const node_set& votes) {

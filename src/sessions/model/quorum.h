@@ -33,6 +33,8 @@ inline void include(node_set& nodes, node_id node) {
 node_set members_of(const cluster::shard_entry& entry);
 bool is_member(const cluster::shard_entry& entry, node_id node);
 bool is_voter(const cluster::shard_entry& entry, node_id node);
+/// Those who have a part to do before the entry's next term.
+const node_list& awaited_in(const cluster::shard_entry& entry);
 
 bool is_majority(const node_list& voters, const node_set& votes);
 bool meets_every_majority(const node_list& voters, const node_set& votes);

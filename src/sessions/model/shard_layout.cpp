@@ -18,38 +18,35 @@ constexpr std::size_t max_chosen = 15;
 struct edge_count {
   std::set<site_id> sites;
   std::size_t machines = 0;
+
+  void add(const cluster::node_entry& node) {
+    sites.insert(node.site());
+    ++machines;
+  }
 };
 
-edge_count count_edges(const cluster::cluster_map& map, std::initializer_list<cluster::node_state> states) {
+edge_count count_edges(const cluster::cluster_map& map, bool (*counts)(const cluster::node_entry&)) {
   edge_count found;
   for (const cluster::node_entry& node : map.nodes()) {
-    if (node.role() == cluster::edge && std::ranges::count(states, node.state()) > 0) {
-      found.sites.insert(node.site());
-      ++found.machines;
+    if (node.role() == cluster::edge && counts(node)) {
+      found.add(node);
     }
   }
   return found;
 }
 
-/// Draining and removing change the network's shape. Deaths do not, so they never bring it below three sites
-/// or three machines: it would then confirm writes that the loss of one more could undo.
-std::size_t replica_count(const cluster::cluster_map& map) {
-  const edge_count running = count_edges(map, {cluster::active});
-  const edge_count meant = count_edges(map, {cluster::active, cluster::dead});
-  const std::size_t min_sites = std::min<std::size_t>(meant.sites.size(), 3);
-  const std::size_t min_machines = std::min<std::size_t>(meant.machines, 3);
-  if (running.machines < min_machines || (min_sites == 3 && running.sites.size() < 3)) {
-    return 0;
-  }
-  // With four sites running, a dead fifth replica survives as much as three replicas would, and is back
-  // sooner.
-  return meant.sites.size() >= 5 && running.sites.size() >= 4 ? 5 : min_machines;
+bool is_active(const cluster::node_entry& node) {
+  return node.state() == cluster::active;
+}
+
+bool is_meant_to_serve(const cluster::node_entry& node) {
+  return is_active(node) || (node.state() == cluster::dead && !node.unstarted());
 }
 
 /// By site: the others that have machines, the nearby ones first. A site in the middle of the map is near to
 /// most, so sites take turns to choose, and pass over one that has been chosen often enough.
 std::vector<std::vector<site_id>> neighbours(const cluster::cluster_map& map) {
-  const edge_count present = count_edges(map, {cluster::active, cluster::draining, cluster::dead});
+  const edge_count present = count_edges(map, [](const cluster::node_entry& node) { return node.state() != cluster::removed; });
   std::vector<std::vector<site_id>> all;
   for (site_id site = 0; site < static_cast<site_id>(map.sites_size()); ++site) {
     all.push_back(cluster::sites_near(map, site));
@@ -73,7 +70,7 @@ std::vector<std::vector<site_id>> neighbours(const cluster::cluster_map& map) {
 }  // namespace
 
 shard_layout::shard_layout(const cluster::cluster_map& map)
-    : map_(map), machines_(map.sites_size()), replica_count_(replica_count(map)) {
+    : map_(map), machines_(map.sites_size()), shape_(shape_of(map)) {
   for (int id = 0; id < map.nodes_size(); ++id) {
     if (map.nodes(id).role() == cluster::edge) {
       machines_.at(map.nodes(id).site()).push_back(id);
@@ -94,6 +91,36 @@ shard_layout::shard_layout(const cluster::cluster_map& map)
   }
 }
 
+/// Draining and removing change the network's shape. Deaths do not, so they never bring it below three sites
+/// or three machines: it would then confirm writes that the loss of one more could undo.
+shard_layout::shape shard_layout::shape_of(const cluster::cluster_map& map) {
+  const edge_count running = count_edges(map, is_active);
+  const edge_count meant = count_edges(map, is_meant_to_serve);
+  const bool by_site = meant.sites.size() >= 3;
+  // With four sites running, a dead fifth replica survives as much as three replicas would, and is back
+  // sooner.
+  const std::size_t replicas =
+      meant.sites.size() >= 5 && running.sites.size() >= 4 ? 5 : std::min<std::size_t>(meant.machines, 3);
+  return {.replicas = replicas,
+          .one_in_each_site = by_site,
+          .running = std::min(replicas, by_site ? running.sites.size() : running.machines),
+          .running_sites = std::min(replicas, running.sites.size())};
+}
+
+bool shard_layout::is_whole(const cluster::shard_entry& entry) const {
+  edge_count all;
+  edge_count running;
+  for (const node_id replica : entry.replicas()) {
+    all.add(node(replica));
+    if (!cluster::is_absent(node(replica))) {
+      running.add(node(replica));
+    }
+  }
+  return !entry.founding() && (shape_.one_in_each_site ? all.sites.size() : all.machines) >= shape_.replicas &&
+         running.sites.size() >= shape_.running_sites &&
+         all.machines - running.machines <= shape_.replicas - shape_.running;
+}
+
 /// Small sites have more, so that even they scatter over many machines.
 std::size_t shard_layout::shards_per_machine(site_id site) const {
   return machines_.at(site).size() <= 4 ? 8 : 4;
@@ -101,23 +128,26 @@ std::size_t shard_layout::shards_per_machine(site_id site) const {
 
 node_set shard_layout::replicas_for(node_id home, std::size_t ordinal) const {
   node_set replicas;
-  if (replica_count_ > 0 && node(home).state() == cluster::active) {
+  if (shape_.running < std::clamp<std::size_t>(shape_.replicas, 1, 3)) {
+    return replicas;
+  }
+  if (node(home).state() == cluster::active) {
     replicas.push_back(home);
   }
   const std::vector<place> places = places_for(home, ordinal);
   const auto add_from_each_site = [&](cluster::node_state state, bool double_up) {
     for (const place& each : places) {
       const auto is_there = [&](node_id replica) { return node(replica).site() == each.site; };
-      if (replicas.size() < replica_count_ && (double_up || std::ranges::none_of(replicas, is_there))) {
+      if (replicas.size() < shape_.replicas && (double_up || std::ranges::none_of(replicas, is_there))) {
         add_machine(replicas, each, state);
       }
     }
   };
   add_from_each_site(cluster::active, false);
-  if (replica_count_ == 5) {
+  if (shape_.replicas == 5) {
     add_from_each_site(cluster::dead, false);
   }
-  while (replicas.size() < replica_count_) {  // only in a network of fewer than three sites
+  while (replicas.size() < shape_.replicas) {  // only in a network of fewer than three sites
     add_from_each_site(cluster::active, true);
   }
   return replicas;
@@ -161,20 +191,9 @@ void shard_layout::add_machine(node_set& replicas, place where, cluster::node_st
   }
 }
 
-bool is_awaited(const cluster::cluster_map& map, node_id machine) {
-  const auto is_short = [wanted = replica_count(map)](const cluster::shard_entry& entry) {
-    return std::cmp_less(entry.replicas_size(), wanted);
-  };
-  if (std::ranges::none_of(map.shards(), is_short)) {
-    return false;
-  }
+std::size_t short_shards(const cluster::cluster_map& map) {
   const shard_layout plan(map);
-  std::vector<std::size_t> in_site(map.sites_size());
-  return std::ranges::any_of(map.shards(), [&](const cluster::shard_entry& entry) {
-    const std::size_t ordinal = in_site[map.nodes(static_cast<int>(entry.home())).site()]++;
-    return is_short(entry) && !holds(entry.replicas(), machine) &&
-           holds(plan.replicas_for(entry.home(), ordinal), machine);
-  });
+  return std::ranges::count_if(map.shards(), [&](const auto& entry) { return !plan.is_whole(entry); });
 }
 
 }  // namespace touchline::sessions

@@ -23,14 +23,26 @@ class shard_layout {
   /// `ordinal` counts the shards whose homes are in the same site. Empty if too few machines are running to
   /// keep the shard as safely as the network's shape promises.
   [[nodiscard]] node_set replicas_for(node_id home, std::size_t ordinal) const;
+  /// The shard survives all the faults that the running machines let it survive: it has the planned number of
+  /// replicas, as far apart as planned, and no more of them are absent than must be. Otherwise it is *short*.
+  [[nodiscard]] bool is_whole(const cluster::shard_entry& entry) const;
 
  private:
+  /// What every shard should have.
+  struct shape {
+    std::size_t replicas = 0;
+    bool one_in_each_site = false;
+    std::size_t running = 0;  // of those replicas
+    std::size_t running_sites = 0;
+  };
+
   /// A site, and where among its machines the search for a replica starts.
   struct place {
     site_id site = 0;
     std::size_t start = 0;
   };
 
+  static shape shape_of(const cluster::cluster_map& map);
   [[nodiscard]] std::vector<place> places_for(node_id home, std::size_t ordinal) const;
   void add_machine(node_set& replicas, place where, cluster::node_state state) const;
   [[nodiscard]] const cluster::node_entry& node(node_id id) const { return map_.nodes(static_cast<int>(id)); }
@@ -38,10 +50,10 @@ class shard_layout {
   const cluster::cluster_map& map_;
   std::vector<std::vector<node_id>> machines_;  // by site, whatever their state
   std::vector<std::vector<place>> others_;      // by site: the nearby sites, shuffled, and then the rest
-  std::size_t replica_count_ = 0;
+  shape shape_;
 };
 
-/// A shard has fewer replicas than it should, and the machine is one that it lacks.
-bool is_awaited(const cluster::cluster_map& map, node_id machine);
+/// How many shards are not whole.
+std::size_t short_shards(const cluster::cluster_map& map);
 
 }  // namespace touchline::sessions

@@ -11,8 +11,9 @@ namespace {
 /// How many shards one machine copies at once: to replace a replica, and to even things out.
 constexpr int max_repairs = 8;
 constexpr int max_rebalances = 3;
-/// A joint stage waits this long for every successor, and then makes do with a majority.
+/// A stage waits this long for every machine's part, and then makes do with a majority.
 constexpr millis straggler_wait_ms = 10'000;
+constexpr millis short_shard_straggler_wait_ms = 2000;
 
 bool running(const cluster::cluster_map& map, node_id node) {
   return map.nodes(static_cast<int>(node)).state() == cluster::active;
@@ -23,8 +24,7 @@ bool all_running_or_wanted(const cluster::cluster_map& map, const node_list& nod
 }
 
 /// By shard. Shards that a machine should have and lacks are added to the map.
-std::vector<node_set> wanted_replicas(cluster::cluster_map& map) {
-  const shard_layout plan(map);
+std::vector<node_set> wanted_replicas(cluster::cluster_map& map, const shard_layout& plan) {
   std::vector<node_set> wanted;
   std::vector<std::size_t> in_site(map.sites_size());
   std::vector<bool> is_home(map.nodes_size());
@@ -45,6 +45,7 @@ std::vector<node_set> wanted_replicas(cluster::cluster_map& map) {
         cluster::shard_entry& entry = *map.add_shards();
         entry.set_home(home);
         entry.set_term(1);
+        entry.set_founding(true);
         entry.mutable_replicas()->Add(replicas.begin(), replicas.end());
         wanted.push_back(replicas);
       }
@@ -57,6 +58,24 @@ void name_successors(cluster::shard_entry& entry, const node_set& successors) {
   entry.mutable_successors()->Assign(successors.begin(), successors.end());
   entry.set_joint(false);
   entry.set_term(entry.term() + 1);
+}
+
+/// A founding shard holds nothing, so it needs no handover. With too few machines for a plan, it starts on the
+/// majority that runs: each write then needs just the copies that it would need with the others dead.
+bool replan_founding(const cluster::cluster_map& map, cluster::shard_entry& entry, node_set wanted) {
+  if (wanted.empty()) {
+    std::ranges::copy_if(entry.replicas(), std::back_inserter(wanted),
+                         [&](node_id node) { return running(map, node); });
+    if (!is_majority(entry.replicas(), wanted)) {
+      return false;
+    }
+  }
+  if (std::ranges::equal(wanted, entry.replicas())) {
+    return false;
+  }
+  entry.mutable_replicas()->Assign(wanted.begin(), wanted.end());
+  entry.set_term(entry.term() + 1);
+  return true;
 }
 
 /// Starts handovers, as far as their newcomers have room.
@@ -72,7 +91,7 @@ class handover_starter {
     const auto has_room = [&](node_id node) {
       return holds(entry.replicas(), node) || copying_[node] < limit;
     };
-    if (!entry.successors().empty() || wanted.empty() || std::ranges::equal(wanted, entry.replicas()) ||
+    if (entry.founding() || !entry.successors().empty() || wanted.empty() || std::ranges::equal(wanted, entry.replicas()) ||
         !std::ranges::all_of(wanted, has_room)) {
       return false;
     }
@@ -107,21 +126,24 @@ void handover_planner::note_ready(shard_id shard, std::uint32_t term, node_id su
 
 bool handover_planner::revise(cluster::cluster_map& map, millis now_ms) {
   const int shards_before = map.shards_size();
-  const std::vector<node_set> wanted = wanted_replicas(map);
+  const shard_layout plan(map);
+  const std::vector<node_set> wanted = wanted_replicas(map, plan);
   auto& shards = *map.mutable_shards();
   bool changed = shards.size() != shards_before;
 
   for (int shard = 0; shard < shards.size(); ++shard) {
     cluster::shard_entry& entry = shards[shard];
-    if (entry.successors().empty()) {
+    const millis wait_ms = plan.is_whole(entry) ? straggler_wait_ms : short_shard_straggler_wait_ms;
+    if (entry.founding()) {
+      changed |= replan_founding(map, entry, wanted[shard]) || advance(map, shard, now_ms - wait_ms);
+    } else if (entry.successors().empty()) {
       continue;
-    }
-    if (!all_running_or_wanted(map, entry.successors(), wanted[shard]) ||
+    } else if (!all_running_or_wanted(map, entry.successors(), wanted[shard]) ||
         std::ranges::equal(wanted[shard], entry.replicas())) {
       name_successors(entry, {});
       changed = true;
     } else {
-      changed |= advance(map, shard, now_ms);
+      changed |= advance(map, shard, now_ms - wait_ms);
     }
   }
 
@@ -132,8 +154,8 @@ bool handover_planner::revise(cluster::cluster_map& map, millis now_ms) {
       changed |= chosen(shards[shard], wanted[shard]) && handovers.start(shards[shard], wanted[shard], limit);
     }
   };
-  start_where(max_repairs, [&](const auto& entry, const node_set& replicas) {
-    return std::cmp_less(entry.replicas_size(), replicas.size()) ||
+  start_where(max_repairs, [&](const auto& entry, const node_set&) {
+    return !plan.is_whole(entry) ||
            !all_running_or_wanted(map, entry.replicas(), {});
   });
   start_where(max_rebalances,
@@ -142,24 +164,25 @@ bool handover_planner::revise(cluster::cluster_map& map, millis now_ms) {
   return changed;
 }
 
-bool handover_planner::advance(cluster::cluster_map& map, shard_id shard, millis now_ms) {
+bool handover_planner::advance(cluster::cluster_map& map, shard_id shard, millis overdue_since_ms) {
   cluster::shard_entry& entry = *map.mutable_shards(static_cast<int>(shard));
   const auto found = progress_.find(shard);
   if (found == progress_.end() || found->second.term != entry.term()) {
     return false;
   }
   const progress& known = found->second;
+  const node_list& awaited = awaited_in(entry);
   const bool everyone = std::ranges::all_of(
-      entry.successors(), [&](node_id node) { return holds(known.ready, node) || !running(map, node); });
-  const bool waited = entry.joint() && now_ms - known.since_ms >= straggler_wait_ms;
-  if (!(everyone || waited) || !is_majority(entry.successors(), known.ready)) {
+      awaited, [&](node_id node) { return holds(known.ready, node) || !running(map, node); });
+  if (!(everyone || known.since_ms <= overdue_since_ms) || !is_majority(awaited, known.ready)) {
     return false;
   }
   if (entry.joint()) {
     *entry.mutable_replicas() = entry.successors();
     entry.clear_successors();
   }
-  entry.set_joint(!entry.joint());
+  entry.set_joint(!entry.joint() && !entry.founding());
+  entry.set_founding(false);
   entry.set_term(entry.term() + 1);
   return true;
 }

@@ -1,5 +1,8 @@
 #include "sessions/replica/shard_replica.h"
 
+#include <algorithm>
+#include <vector>
+
 #include "sessions/edge_metrics.h"
 #include "util/log.h"
 
@@ -19,6 +22,10 @@ shard_replica::shard_replica(const replica_context& context, shard_id shard, clu
       warned_ms_(context.clock.now_ms()) {}
 
 void shard_replica::follow(const cluster::shard_entry& newer) {
+  // Replicas that were replaced outright were told nothing, so their word held only while they were the shard.
+  if (entry_.founding() && !std::ranges::equal(entry_.replicas(), newer.replicas())) {
+    counts_ = false;
+  }
   entry_ = newer;
   stage_ = std::make_shared<stage_progress>();
   fetch_.reset();
@@ -56,25 +63,23 @@ void shard_replica::check_recovered() {
   }
 }
 
-/// One replica may be missing if it is known to be gone: of five, since that leaves a second fault to spare,
-/// and of fewer only if an operator has removed it.
+/// A minority may be missing if an operator has removed it. One replica of five may also be missing if it is
+/// silent, since that leaves a second fault to spare.
 bool shard_replica::heard_from_everyone(const node_list& voters) const {
-  int missing = 0;
+  std::vector<cluster::node_entry> missing;
   for (const node_id voter : voters) {
-    if (holds(fetch_->finished(), voter)) {
-      continue;
-    }
-    const auto state = context_.view.knows(voter) ? context_.view.node(voter).state() : cluster::active;
-    const bool gone = state == cluster::removed || (state == cluster::dead && voters.size() >= 5);
-    if (!gone || ++missing > 1 || voters.size() == 1) {
-      return false;
+    if (!holds(fetch_->finished(), voter)) {
+      missing.push_back(context_.view.knows(voter) ? context_.view.node(voter) : cluster::node_entry());
     }
   }
-  return true;
+  const bool one_to_spare = voters.size() >= 5 && missing.size() == 1;
+  return is_majority(voters, fetch_->finished()) && std::ranges::all_of(missing, [&](const auto& node) {
+           return one_to_spare ? cluster::is_absent(node) : node.state() == cluster::removed;
+         });
 }
 
 void shard_replica::advance_stage() {
-  const bool has_part = holds(entry_.successors(), context_.view.self()) && !stage_->done;
+  const bool has_part = holds(awaited_in(entry_), context_.view.self()) && !stage_->done;
   if (!has_part || !entry_.joint() || !stage_->fenced || stage_->copied) {
     fetch_.reset();
   }

@@ -4,6 +4,8 @@
 // earlier process confirmed, or whether its disk is whole. It *counts* toward quorums only after fetching
 // from a read quorum that counts, or else from everyone, as after a restart of the whole cluster.
 //
+// No replica counts in a founding shard. Each recovers, and then tells the planner so.
+//
 // A handover has two stages. In the first, new successors recover, which copies nearly everything while they
 // have no vote. In the second, the joint stage, each successor makes sure that a majority of the replicas has
 // stored the new term, and so refuses the old ones, and then fetches once more.
@@ -23,8 +25,8 @@ class shard_replica {
                 millis not_before_ms);
 
   [[nodiscard]] const cluster::shard_entry& entry() const { return entry_; }
-  [[nodiscard]] bool counts() const { return counts_; }
-  /// It is a successor, and has done its part in the present stage of the handover.
+  [[nodiscard]] bool counts() const { return counts_ && !entry_.founding(); }
+  /// It has done its part in the founding, or in the present stage of a handover.
   [[nodiscard]] bool ready_for_next_stage() const { return stage_->done; }
 
   void follow(const cluster::shard_entry& newer);
