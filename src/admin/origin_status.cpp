@@ -217,8 +217,8 @@ json origin_status::snapshot() const {
   json network = machines.to_json();
   const std::size_t short_shards = sessions::short_shards(view_.map());
   network["short_shards"] = short_shards;
-  if (machines.state() != "down" &&
-      (short_shards > 0 || any_in_state(origins, {"down", "unhealthy"}) || any_in_state(matches, {"stalled", "lagging"}))) {
+  if (machines.state() != "down" && (short_shards > 0 || any_in_state(origins, {"down", "unhealthy"}) ||
+                                     any_in_state(matches, {"stalled", "lagging"}))) {
     network["state"] = "degraded";
   }
   return {{"time", shown_time_ms()},       {"seen_by", view_.node(view_.self()).name()},

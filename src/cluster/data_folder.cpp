@@ -1,6 +1,7 @@
 #include "cluster/data_folder.h"
 
 #include <absl/strings/numbers.h>
+#include <fmt/format.h>
 
 #include <vector>
 
@@ -14,11 +15,16 @@ namespace fs = std::filesystem;
 
 constexpr const char* owner_mark = "owner.";
 constexpr const char* next_owner_mark = "next-owner.";
+constexpr const char* keeper_mark = "kept-by.";
 constexpr const char* set_aside = "set-aside";
 
 /// For data that must never come back by itself.
 std::string unclaimable_label() {
   return data_owner{"unknown", random_store_id()}.label();
+}
+
+std::string keeper_label(const std::string& name, node_id id) {
+  return fmt::format("{}.{}", name, id);
 }
 
 std::vector<std::string> labels_in(const fs::path& folder, std::string_view mark) {
@@ -109,6 +115,27 @@ void reassign_data_folder(const fs::path& folder, const data_owner& next) {
     util::write_file(mark, "");  // flushes the folder
   } else {
     change_owner(folder, next);
+  }
+}
+
+void require_keeper(const fs::path& folder, const std::string& name, node_id id) {
+  for (const std::string& label : labels_in(folder, keeper_mark)) {
+    if (label != keeper_label(name, id)) {
+      throw std::runtime_error(fmt::format(
+          "{} holds the data of {} (a node's name and id), but the settings make this node {}. Keep every "
+          "[[node]] in its first order, removed ones too, and give each node its own folder",
+          folder.string(), label, keeper_label(name, id)));
+    }
+  }
+}
+
+void mark_keeper(const fs::path& folder, const std::string& name, node_id id) {
+  try {
+    if (const fs::path mark = folder / (keeper_mark + keeper_label(name, id)); !fs::exists(mark)) {
+      util::write_file(mark, "");
+    }
+  } catch (const std::exception& error) {
+    log::warn("the data folder could not be marked as this node's", {{"cause", error.what()}});
   }
 }
 

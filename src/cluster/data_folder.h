@@ -9,6 +9,7 @@
 #include <string>
 
 #include "cluster/data_owner.h"
+#include "util/types.h"
 
 namespace touchline::cluster {
 
@@ -17,6 +18,12 @@ data_owner open_data_folder(const std::filesystem::path& folder, const std::stri
 
 /// Gives an opened folder to another store. None of its files may be open. Throws.
 void reassign_data_folder(const std::filesystem::path& folder, const data_owner& next);
+
+/// Shard entries name machines by id, and the settings file gives ids by position. So an empty file,
+/// `kept-by.NAME.ID`, says which node a folder's data is for. This throws if it names another.
+void require_keeper(const std::filesystem::path& folder, const std::string& name, node_id id);
+/// Call it once the cluster's map has confirmed the id. A failure is only logged.
+void mark_keeper(const std::filesystem::path& folder, const std::string& name, node_id id);
 
 /// Where the folder has this owner's data: itself, or a folder that is set aside. Nothing if it has none.
 std::optional<std::filesystem::path> place_of(const std::filesystem::path& folder, const data_owner& owner);

@@ -57,6 +57,7 @@ rpc::mesh_options mesh_options(const cluster::node_settings& settings, const clu
 
 /// Runs an edge or an origin until a signal stops it, or it learns of another store, which it then returns.
 std::optional<cluster::store_id> run_in_store(cluster::node_settings settings) {
+  cluster::require_keeper(settings.data_dir, settings.name, settings.self);
   backup::note_start(settings.data_dir);
   io::loop loop;
   const cluster::key_reloader keys(loop, settings);
@@ -74,6 +75,7 @@ std::optional<cluster::store_id> run_in_store(cluster::node_settings settings) {
   };
   const bool is_origin = settings.role == cluster::process_role::origin;
   cluster::map_view view(settings.self, settings.roster);
+  view.watch([&settings] { cluster::mark_keeper(settings.data_dir, settings.name, settings.self); });
   cluster::store_follower follower(view, settings.owner.store, change_store);
   rpc::mesh_options options = mesh_options(settings, view);
   if (!is_origin) {  // an origin believes only etcd

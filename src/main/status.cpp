@@ -76,7 +76,8 @@ void print_details(const json& status) {
   fmt::print("\n");
   std::ranges::for_each(status.at("sites"), print_machines);
   if (const int count = status.at("network").value("short_shards", 0); count > 0) {
-    fmt::print("short of replicas: {} shards, which survive fewer faults until they have been copied\n", count);
+    fmt::print("short of replicas: {} shards, which survive fewer faults until they have been copied\n",
+               count);
   }
   std::ranges::for_each(status.at("origins"), print_origin);
   std::ranges::for_each(status.at("matches"), print_match);

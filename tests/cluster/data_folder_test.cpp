@@ -46,6 +46,15 @@ TEST_F(data_folder, another_stores_data_is_set_aside_and_returns_with_it) {
   EXPECT_EQ(copies_kept(), 3);
 }
 
+TEST_F(data_folder, a_node_refuses_one_that_was_kept_under_another_name_or_id) {
+  open_data_folder(dir, ours);
+  require_keeper(dir, "s0-m1", 3);
+  mark_keeper(dir, "s0-m1", 4);
+  EXPECT_NO_THROW(require_keeper(dir, "s0-m1", 4));
+  EXPECT_THROW(require_keeper(dir, "s0-m1", 3), std::runtime_error);
+  EXPECT_THROW(require_keeper(dir, "s1-m0", 4), std::runtime_error);
+}
+
 TEST_F(data_folder, unlabelled_data_is_adopted_only_by_a_cluster_that_could_have_written_it) {
   write("old");
   EXPECT_EQ(open_data_folder(dir, released).store, unnamed_store);

@@ -168,7 +168,8 @@ TEST(Layout, WhateverCanBePlannedBecomesWhole) {
     cluster_map map = planned(sites, 1 + random() % 3);
     for (int step = 0; step < 4; ++step) {
       for (cluster::node_entry& node : *map.mutable_nodes()) {
-        node.set_state(std::array{cluster::draining, cluster::dead, cluster::active, cluster::active}[random() % 4]);
+        node.set_state(
+            std::array{cluster::draining, cluster::dead, cluster::active, cluster::active}[random() % 4]);
       }
       settle(map);
       ASSERT_TRUE(shard_layout(map).replicas_for(0, 0).empty() || short_shards(map) == 0) << seed;

@@ -12,7 +12,8 @@ constexpr match_id match = 1;
 
 struct planned_cluster : sim_cluster {
   planned_cluster(std::uint64_t seed, std::uint32_t sites, std::uint32_t machines)
-      : sim_cluster(seed, {.sites = sites, .machines = machines, .few_shards = false, .dead_after_ms = 8000}) {}
+      : sim_cluster(seed,
+                    {.sites = sites, .machines = machines, .few_shards = false, .dead_after_ms = 8000}) {}
 
   bool becomes(const std::function<bool()>& condition, millis limit_ms = 60'000) {
     for (millis waited_ms = 0; waited_ms < limit_ms && !condition(); waited_ms += 250) {
@@ -140,6 +141,27 @@ TEST(ShardRepair, NoMachineIsRemovedFromAShardThatHasNoMajorityWithoutIt) {
   cluster.start(1);
   cluster.world.run_for(1000);
   EXPECT_TRUE(cluster.accepts_removal_of(0));
+}
+
+TEST(ShardRepair, EdgesThatStartOnceOnEachOthersDisksEraseNothing) {
+  planned_cluster cluster(1, 3, 2);
+  ASSERT_TRUE(cluster.settles());
+  ASSERT_EQ(cluster.refused_at(1), 0);
+  cluster.world.run_for(30'000);
+  for (int swaps = 0; swaps < 2; ++swaps) {
+    for (const node_id edge : cluster.edges()) {
+      cluster.kill(edge);
+      cluster.world.isolate({edge});
+    }
+    for (const node_id edge : {0, 2, 4}) {
+      std::swap(cluster[edge].media.stored, cluster[edge + 1].media.stored);
+    }
+    cluster.restart_all_but({});
+    cluster.world.run_for(5000);
+  }
+  cluster.world.heal();
+  ASSERT_TRUE(cluster.settles());
+  EXPECT_TRUE(cluster.counts_all_that_was_confirmed());
 }
 
 /// At any moment of an add or a drain, as many machines go for good as the network allows, and perhaps the

@@ -59,9 +59,10 @@ std::optional<map_refusal> check_safe(const cluster::cluster_map& map, map_comma
   for (const int id : ids) {
     const cluster::node_entry& node = map.nodes(id);
     const auto machine = static_cast<node_id>(id);
-    if (!cluster::is_absent(node) && (node.state() == cluster::active || !sessions::handed_over(map, machine))) {
-      return map_refusal{409, fmt::format("{} is still in use. Drain it, and wait until it keeps no shard.",
-                                          node.name())};
+    if (!cluster::is_absent(node) &&
+        (node.state() == cluster::active || !sessions::handed_over(map, machine))) {
+      return map_refusal{
+          409, fmt::format("{} is still in use. Drain it, and wait until it keeps no shard.", node.name())};
     }
     if (!can_be_spared(map, machine)) {
       return map_refusal{409, fmt::format("{} keeps a shard that has no majority without it. Start it or the "
@@ -131,7 +132,8 @@ std::optional<map_refusal> apply_command(cluster::cluster_map& map, map_command 
   }
   std::erase_if(ids, is_overtaken);
   for (const int id : ids) {
-    set_condition(*map.mutable_nodes(id), state_after(command, map.nodes(id)), cluster::is_absent(map.nodes(id)));
+    set_condition(*map.mutable_nodes(id), state_after(command, map.nodes(id)),
+                  cluster::is_absent(map.nodes(id)));
     map.mutable_nodes(id)->set_command_epoch(map.epoch() + 1);
   }
   return std::nullopt;

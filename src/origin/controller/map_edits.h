@@ -32,8 +32,8 @@ std::optional<map_refusal> apply_roster(cluster::cluster_map& map, const cluster
 std::optional<map_refusal> apply_revocation(cluster::cluster_map& map, member_id member, bool revoked,
                                             std::uint64_t follows);
 
-/// Appends the roster's further sites and nodes. A new machine is dead and `unstarted` until it is heard of, so
-/// that nothing is handed to it or planned around it too soon.
+/// Appends the roster's further sites and nodes. A new machine is dead and `unstarted` until it is heard of,
+/// so that nothing is handed to it or planned around it too soon.
 std::optional<map_refusal> extend(cluster::cluster_map& map, const cluster::cluster_map& roster);
 
 /// How long ago a machine was last heard of; nothing if it never was.

@@ -22,7 +22,8 @@ bool is_member(const cluster::shard_entry& entry, node_id node) {
 }
 
 bool is_voter(const cluster::shard_entry& entry, node_id node) {
-  return !entry.founding() && (holds(entry.replicas(), node) || (entry.joint() && holds(entry.successors(), node)));
+  return !entry.founding() &&
+         (holds(entry.replicas(), node) || (entry.joint() && holds(entry.successors(), node)));
 }
 
 const node_list& awaited_in(const cluster::shard_entry& entry) {

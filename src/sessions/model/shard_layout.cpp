@@ -46,7 +46,8 @@ bool is_meant_to_serve(const cluster::node_entry& node) {
 /// By site: the others that have machines, the nearby ones first. A site in the middle of the map is near to
 /// most, so sites take turns to choose, and pass over one that has been chosen often enough.
 std::vector<std::vector<site_id>> neighbours(const cluster::cluster_map& map) {
-  const edge_count present = count_edges(map, [](const cluster::node_entry& node) { return node.state() != cluster::removed; });
+  const edge_count present =
+      count_edges(map, [](const cluster::node_entry& node) { return node.state() != cluster::removed; });
   std::vector<std::vector<site_id>> all;
   for (site_id site = 0; site < static_cast<site_id>(map.sites_size()); ++site) {
     all.push_back(cluster::sites_near(map, site));
@@ -116,7 +117,8 @@ bool shard_layout::is_whole(const cluster::shard_entry& entry) const {
       running.add(node(replica));
     }
   }
-  return !entry.founding() && (shape_.one_in_each_site ? all.sites.size() : all.machines) >= shape_.replicas &&
+  return !entry.founding() &&
+         (shape_.one_in_each_site ? all.sites.size() : all.machines) >= shape_.replicas &&
          running.sites.size() >= shape_.running_sites &&
          all.machines - running.machines <= shape_.replicas - shape_.running;
 }

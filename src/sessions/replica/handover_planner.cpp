@@ -60,8 +60,8 @@ void name_successors(cluster::shard_entry& entry, const node_set& successors) {
   entry.set_term(entry.term() + 1);
 }
 
-/// A founding shard holds nothing, so it needs no handover. With too few machines for a plan, it starts on the
-/// majority that runs: each write then needs just the copies that it would need with the others dead.
+/// A founding shard holds nothing, so it needs no handover. With too few machines for a plan, it starts on
+/// the majority that runs: each write then needs just the copies that it would need with the others dead.
 bool replan_founding(const cluster::cluster_map& map, cluster::shard_entry& entry, node_set wanted) {
   if (wanted.empty()) {
     std::ranges::copy_if(entry.replicas(), std::back_inserter(wanted),
@@ -91,8 +91,8 @@ class handover_starter {
     const auto has_room = [&](node_id node) {
       return holds(entry.replicas(), node) || copying_[node] < limit;
     };
-    if (entry.founding() || !entry.successors().empty() || wanted.empty() || std::ranges::equal(wanted, entry.replicas()) ||
-        !std::ranges::all_of(wanted, has_room)) {
+    if (entry.founding() || !entry.successors().empty() || wanted.empty() ||
+        std::ranges::equal(wanted, entry.replicas()) || !std::ranges::all_of(wanted, has_room)) {
       return false;
     }
     name_successors(entry, wanted);
@@ -139,7 +139,7 @@ bool handover_planner::revise(cluster::cluster_map& map, millis now_ms) {
     } else if (entry.successors().empty()) {
       continue;
     } else if (!all_running_or_wanted(map, entry.successors(), wanted[shard]) ||
-        std::ranges::equal(wanted[shard], entry.replicas())) {
+               std::ranges::equal(wanted[shard], entry.replicas())) {
       name_successors(entry, {});
       changed = true;
     } else {
@@ -155,8 +155,7 @@ bool handover_planner::revise(cluster::cluster_map& map, millis now_ms) {
     }
   };
   start_where(max_repairs, [&](const auto& entry, const node_set&) {
-    return !plan.is_whole(entry) ||
-           !all_running_or_wanted(map, entry.replicas(), {});
+    return !plan.is_whole(entry) || !all_running_or_wanted(map, entry.replicas(), {});
   });
   start_where(max_rebalances,
               [](const auto& entry, const auto&) { return !holds(entry.replicas(), entry.home()); });

@@ -105,12 +105,16 @@ void replica_server::reconcile(shard_id shard) {
     return;
   }
   if (!was_stored || stored->second.term() < entry->term()) {
+    // Only a handover lets data go. An entry that never named this machine may be from another's disk.
+    const bool handed_over = !member && is_member(stored->second, context_.view.self());
     partitions_.save_entry(shard, *entry);
+    if (handed_over) {
+      on_loss_(shard);
+      replicas_.erase(shard);
+      partitions_.discard(shard);
+    }
   }
   if (!member) {
-    on_loss_(shard);
-    replicas_.erase(shard);
-    partitions_.discard(shard);
     return;
   }
   shard_replica& mine =

@@ -22,7 +22,8 @@ shard_replica::shard_replica(const replica_context& context, shard_id shard, clu
       warned_ms_(context.clock.now_ms()) {}
 
 void shard_replica::follow(const cluster::shard_entry& newer) {
-  // Replicas that were replaced outright were told nothing, so their word held only while they were the shard.
+  // Replicas that were replaced outright were told nothing, so their word held only while they were the
+  // shard.
   if (entry_.founding() && !std::ranges::equal(entry_.replicas(), newer.replicas())) {
     counts_ = false;
   }

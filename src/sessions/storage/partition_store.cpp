@@ -110,6 +110,7 @@ void partition_store::discard(shard_id shard) {
   const auto partitions = partitions_of(cache_, shard);
   if (!partitions.empty()) {
     cache_.erase(partitions.begin(), partitions.end());
+    log_holds_erased_ = true;
     wal_.edit({action::erase_prefix, disk_keys::make(disk_keys::summary, shard)});
     wal_.edit({action::erase_prefix, disk_keys::make(disk_keys::snapshot, shard)});
   }

@@ -152,7 +152,15 @@ async def until_healthy(cluster: Cluster) -> None:
     for node in cluster.nodes:
         while not await (_listens(node) if node.role == "etcd" else _is_healthy(client, node)):
             await asyncio.sleep(0.2)
+    origin = next(node for node in cluster.nodes if node.role == "origin")
+    while not await _shards_are_whole(client, origin, cluster.operator_token):
+        await asyncio.sleep(0.2)
     client.close()
+
+
+async def _shards_are_whole(client: Client, origin: Node, token: str) -> bool:
+    answer = await client.ask("GET", f"{origin.url}/v1/cluster", token=token)
+    return answer.ok and answer.json["short_shards"] == 0
 
 
 async def _is_healthy(client: Client, node: Node) -> bool:
