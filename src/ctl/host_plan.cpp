@@ -109,11 +109,12 @@ void apply_plan(const host_plan& plan, cluster::settings_file& file) {
 
 void check_host_spread(const cluster::settings_file& file) {
   check_share(by_host(file, process_role::origin, &cluster::node_section::name), origin_count, "the origins");
-  // A shard has one replica in each of three sites, or of five if there are that many.
-  if (file.sites.size() >= 3) {
-    check_share(by_host(file, process_role::edge, &cluster::node_section::site),
-                file.sites.size() >= 5 ? 5 : 3, "a shard's replicas");
-  }
+  // A shard has one replica in each of three sites, or of five if there are that many. With fewer, its three
+  // replicas may be on any three edges.
+  const auto kept_apart =
+      file.sites.size() >= 3 ? &cluster::node_section::site : &cluster::node_section::name;
+  check_share(by_host(file, process_role::edge, kept_apart), file.sites.size() >= 5 ? 5 : 3,
+              "a shard's replicas");
 }
 
 }  // namespace touchline::ctl

@@ -133,7 +133,26 @@ std::string maintenance::drain_blocker(const name_list& machines, std::uint64_t&
   return "";
 }
 
-std::uint64_t maintenance::drain(const name_list& names) {
+void maintenance::await_handover(const name_list& machines, silent_machines silent) {
+  await([&] {
+    for (const util::json& entry : entries(machines)) {
+      if (entry.at("shards") != 0 && (silent == silent_machines::awaited || !entry.value("silent", false))) {
+        return fmt::format("{} still keeps {} shards", entry.at("name").get<std::string>(),
+                           entry.at("shards").get<int>());
+      }
+    }
+    return std::string();
+  });
+}
+
+void maintenance::await_whole_shards() {
+  await([&] {
+    const int count = request_cluster(origins_, "GET", "/v1/cluster").value("short_shards", 0);
+    return count == 0 ? "" : fmt::format("{} shards are still short of replicas", count);
+  });
+}
+
+std::uint64_t maintenance::drain(const name_list& names, silent_machines silent) {
   const name_list leaving = machines(names);
   if (std::ranges::all_of(machines_in_state("active"),
                           [&](const std::string& name) { return std::ranges::count(leaving, name) > 0; })) {
@@ -141,15 +160,7 @@ std::uint64_t maintenance::drain(const name_list& names) {
         "No active machine would be left, so none was drained. Add or undrain another first");
   }
   send_command(names, "drain");
-  await([&] {
-    for (const util::json& entry : entries(leaving)) {
-      if (entry.at("shards") != 0) {
-        return fmt::format("{} still keeps {} shards", entry.at("name").get<std::string>(),
-                           entry.at("shards").get<int>());
-      }
-    }
-    return std::string();
-  });
+  await_handover(leaving, silent);
   std::uint64_t viewers = 0;
   poll_until_clear(limits_.for_viewers_ms, [&] {
     return drain_blocker(leaving, viewers).empty() && viewers == 0 ? "" : "viewers may remain";
@@ -160,11 +171,14 @@ std::uint64_t maintenance::drain(const name_list& names) {
 
 void maintenance::undrain(const name_list& names) {
   const name_list returning = machines(names);
-  for (const util::json& entry : entries(returning)) {
-    if (entry.at("state") != "removed") {
-      await_answer(entry.at("name"), entry.at("url"), "/healthz", client_);
+  const auto await_health = [&] {
+    for (const util::json& entry : entries(returning)) {
+      if (entry.at("state") != "removed") {
+        await_answer(entry.at("name"), entry.at("url"), "/healthz", client_);
+      }
     }
-  }
+  };
+  await_health();
   send_command(names, "undrain");
   await([&] {
     for (const util::json& entry : entries(returning)) {
@@ -174,17 +188,21 @@ void maintenance::undrain(const name_list& names) {
     }
     return std::string();
   });
+  await_whole_shards();
+  await_health();  // a handover may have gone on without waiting for their copies
 }
 
 std::uint64_t maintenance::remove(const name_list& names) {
+  const name_list leaving = machines(names);
   name_list in_use;
-  for (const util::json& entry : entries(machines(names))) {
+  for (const util::json& entry : entries(leaving)) {
     if (entry.at("state") != "removed") {
       in_use.push_back(entry.at("name"));
     }
   }
-  const std::uint64_t viewers = drain(in_use);
+  const std::uint64_t viewers = drain(in_use, silent_machines::left);
   send_command(names, "remove");
+  await_handover(leaving, silent_machines::awaited);
   return viewers;
 }
 

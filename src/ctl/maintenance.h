@@ -21,6 +21,10 @@ struct maintenance_limits {
 
 class maintenance {
  public:
+  /// Whether to wait for the shards of a machine that has fallen silent. The others may need it to be removed
+  /// before they can recover them.
+  enum class silent_machines : std::uint8_t { awaited, left };
+
   maintenance(cluster_file file, maintenance_limits limits);
 
   /// The machines behind these names of machines and sites.
@@ -29,8 +33,8 @@ class maintenance {
   name_list machines_in_state(std::string_view state);
 
   /// Returns when they keep no shard. The count is of viewers who would not be moved, such as stock players.
-  std::uint64_t drain(const name_list& names);
-  /// Returns when they are healthy and active.
+  std::uint64_t drain(const name_list& names, silent_machines silent = silent_machines::awaited);
+  /// Returns when they are healthy and active, and every shard is whole.
   void undrain(const name_list& names);
   /// Drains them first, and gives the same count.
   std::uint64_t remove(const name_list& names);
@@ -39,8 +43,10 @@ class maintenance {
 
   /// An edge, an origin or an etcd member.
   void await_healthy(const std::string& name);
+  void await_whole_shards();
 
  private:
+  void await_handover(const name_list& machines, silent_machines silent);
   void send_command(const name_list& names, std::string_view what);
   std::vector<util::json> entries(const name_list& machines);
   /// Sets `viewers` to those of these drained machines. If it cannot, it says why.

@@ -50,6 +50,7 @@ void rolling_restart::run(maintenance& cluster, const cluster_file& file) const 
   for (std::span left(edges); !left.empty(); left = left.subspan(std::min(size, left.size()))) {
     const name_list batch(left.begin(),
                           left.begin() + static_cast<std::ptrdiff_t>(std::min(size, left.size())));
+    cluster.await_whole_shards();
     report(fmt::format("draining and restarting {} ({} to go)", fmt::join(batch, " "),
                        left.size() - batch.size()));
     if (const std::uint64_t viewers = cluster.drain(batch); viewers > 0) {

@@ -77,6 +77,21 @@ TEST(HostPlan, NoHostMayHoldAMajorityOfAShardOrOfTheOrigins) {
   EXPECT_TRUE(accepted(5, {"127.0.0.2", "127.0.0.3"}));
 }
 
+TEST(HostPlan, WithUnderThreeSitesNoHostMayRunTwoEdges) {
+  const auto planned = [](std::uint32_t sites, std::uint32_t machines) {
+    cluster::settings_file file;
+    apply_plan({.sites = assign_hosts(sites, {"h1", "h2", "h3", "h4"}),
+                .origins = {"o1", "o2", "o3"},
+                .machines = machines},
+               file);
+    return file;
+  };
+  EXPECT_THROW(check_host_spread(planned(1, 8)), std::runtime_error);
+  EXPECT_THROW(check_host_spread(planned(2, 3)), std::runtime_error);
+  EXPECT_NO_THROW(check_host_spread(planned(2, 2)));
+  EXPECT_NO_THROW(check_host_spread(planned(4, 3)));
+}
+
 TEST(HostPlan, ASiteThatIsMisspeltIsRefused) {
   for (const char* text : {"london", "london=", "london=a@1", "london=a@x,y", "london=a@"}) {
     EXPECT_THROW(parse_site_plan(text), std::runtime_error) << text;

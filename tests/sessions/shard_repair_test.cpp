@@ -32,9 +32,10 @@ struct planned_cluster : sim_cluster {
     const std::uint64_t before = confirmed;
     ++segment;
     for (int shard = 0; shard < shards; ++shard) {
-      (*this)[edge].edge->record(
-          {.session = {static_cast<shard_id>(shard), 1, 2}, .match = match}, {{segment, 0, 0}},
-          [this](sessions::outcome status) { confirmed += status == sessions::outcome::confirmed ? 1 : 0; });
+      (*this)[edge].edge->record({.session = {static_cast<shard_id>(shard), 1, 2}, .match = match},
+                                 {{segment, 0, 0}}, [this](const sessions::receipts_result& posted) {
+                                   confirmed += posted.status == sessions::outcome::confirmed ? 1 : 0;
+                                 });
     }
     world.run_for(2000);
     return shards - static_cast<int>(confirmed - before);

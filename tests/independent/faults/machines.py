@@ -160,7 +160,7 @@ async def until_healthy(cluster: Cluster) -> None:
 
 async def _shards_are_whole(client: Client, origin: Node, token: str) -> bool:
     answer = await client.ask("GET", f"{origin.url}/v1/cluster", token=token)
-    return answer.ok and answer.json["short_shards"] == 0
+    return answer.ok and answer.json()["short_shards"] == 0
 
 
 async def _is_healthy(client: Client, node: Node) -> bool:
