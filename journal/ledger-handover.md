@@ -42,7 +42,7 @@ back, a few at a time, and many had no majority: 1,006 segments went out without
 gone it could have been. The simulation had allowed two faults only in networks of seven sites, which hid exactly this.
 
 Four running replicas and a dead fifth survive one more site, just as three do, so shards now keep five until only three sites run. Growing
-back counts as a repair, and a machine is not healthy while a shard is short of it. The simulation now allows two faults from five sites up,
+back counts as a repair, and `status` [counts the shards that are still short](bugs/short-shards.md). The simulation now allows two faults from five sites up,
 but 600 seeds of that did not find the bug, so it also has a scripted case.
 
 ## Sharing replicas between a machine's shards

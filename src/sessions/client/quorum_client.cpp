@@ -115,6 +115,11 @@ void quorum_client::retry(open_call& call) {
   finish(call.handlers.on_all_answered, false);
 }
 
+bool quorum_client::is_outdated(const open_call& call) const {
+  const cluster::shard_entry* entry = shards_.find(call.request.shard());
+  return entry != nullptr && entry->term() > call.request.entry().term();
+}
+
 void quorum_client::sweep() {
   const millis now_ms = clock_.now_ms();
   for (auto call = calls_.begin(); call != calls_.end();) {
@@ -126,7 +131,8 @@ void quorum_client::sweep() {
       call = calls_.erase(call);
       continue;
     }
-    if (!call->reply_to) {
+    // Replicas that have answered under the old entry will not say that there is a newer one.
+    if (!call->reply_to || is_outdated(*call)) {
       attempt(call);
     } else if (now_ms >= call->retry_ms) {
       retry(*call);

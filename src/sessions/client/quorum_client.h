@@ -62,6 +62,7 @@ class quorum_client {
   void take(call_ref call, node_id from, const wire::reply& reply);
   void take_conflict(call_ref call, node_id from, const wire::conflict& conflict);
   void retry(open_call& call);
+  [[nodiscard]] bool is_outdated(const open_call& call) const;
   void sweep();
 
   util::scheduler& clock_;
