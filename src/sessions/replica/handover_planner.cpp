@@ -173,7 +173,7 @@ bool handover_planner::advance(cluster::cluster_map& map, shard_id shard, millis
   const node_list& awaited = awaited_in(entry);
   const bool everyone = std::ranges::all_of(
       awaited, [&](node_id node) { return holds(known.ready, node) || !running(map, node); });
-  if (!(everyone || known.since_ms <= overdue_since_ms) || !is_majority(awaited, known.ready)) {
+  if ((!everyone && known.since_ms > overdue_since_ms) || !is_majority(awaited, known.ready)) {
     return false;
   }
   if (entry.joint()) {
