@@ -1,7 +1,7 @@
 # Each target first installs the Debian packages that it lacks, with sudo unless run as root.
 #   make build     build/release/touchline
 #   make demo      rehearse the final at a size that fits this machine
-#   make test      every test
+#   make test      every test, and then a list of those that this host made skip
 #   make sanitize  the tests under AddressSanitizer and UBSan
 #   make races     the threaded code under ThreadSanitizer
 #   make fuzz      every parser, briefly and from a fixed seed
@@ -36,6 +36,7 @@ demo: build
 
 test: test-tools everything
 	$(CTEST) $(RELEASE)
+	@grep -a -B1 -E '^\[  SKIPPED \] .*ms\)$$|\(skipped=' $(RELEASE)/Testing/Temporary/LastTest.log || true
 
 sanitize: test-tools sanitize-build
 	scripts/fail-on-reports $(CTEST) $(SANITIZE)
