@@ -29,6 +29,8 @@ export class Refusal extends Error {
   constructor(answer) {
     super(problemOf(answer)?.detail ?? `the service answered ${answer.status}`);
     this.status = answer.status;
+    /** False if something on the way has answered, such as a proxy. */
+    this.byService = problemOf(answer) !== null;
   }
 }
 

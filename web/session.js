@@ -424,7 +424,8 @@ export class Session {
     const [oldest] = this.#receipts.keys();
     if (oldest === undefined || this.#postTimer !== undefined || this.#left.signal.aborted) return;
     // The session has been ended, so these receipts can never count.
-    const refused = (/** @type {unknown} */ error) => error instanceof Refusal && this.#receipts.clear();
+    const refused = (/** @type {unknown} */ error) =>
+      error instanceof Refusal && error.byService && this.#receipts.clear();
     this.#postTimer = setTimeout(async () => {
       if (this.#receipts.has(oldest)) await this.#postReceipts(this.#left.signal).catch(refused);
       this.#postTimer = undefined;

@@ -235,6 +235,17 @@ test("what was fetched ahead of the player is fetched again after a change", asy
   assert.equal(new TextDecoder().decode(await segment), "new sponsor");
 });
 
+test("receipts are given up when the service refuses them, but not when a proxy does", async (t) => {
+  const { session, answer, pass } = scripted(t);
+  session.acknowledge(3, "R3");
+  await pass(5000);
+  await answer("a acks", { "Content-Type": "text/html" }, "Sign in to this network", 403);
+  assert.deepEqual(session.toJSON().receipts, [[3, "R3"]]);
+  await pass(5000);
+  await answer("a acks", { "Content-Type": "application/problem+json" }, "{}", 403);
+  assert.deepEqual(session.toJSON().receipts, []);
+});
+
 /** Lists 30 segments of 2 s. */
 const playlistFrom = (first) =>
   `#EXT-X-MEDIA-SEQUENCE:${first}\n${Array.from({ length: 30 }, (_, index) => `#EXTINF:2,\n${first + index}.m4s\n`).join("")}`;
