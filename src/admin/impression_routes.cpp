@@ -108,9 +108,12 @@ std::optional<impression_query> read_impression_query(const http::request& reque
   return std::nullopt;
 }
 
-void serve_impressions(sessions::accounts& accounts, const model::match_info& match,
+void serve_impressions(sessions::accounts& accounts, const model::match_info& match, millis named_as_of_ms,
                        const impression_query& query, const http::response_handle& reply) {
-  const std::optional<sessions::totals> counted = showable_totals(accounts, match);
+  std::optional<sessions::totals> counted = showable_totals(accounts, match);
+  if (counted) {
+    counted->complete_as_of_ms = std::min(counted->complete_as_of_ms, named_as_of_ms);
+  }
   if (query.wants == subject::by_sponsor && counted) {
     serve_totals(accounts, match, *counted, query.with_deliveries, reply);
     return;

@@ -27,7 +27,8 @@ struct impression_query {
 std::optional<impression_query> read_impression_query(const http::request& request, std::string_view resource,
                                                       const http::response_handle& reply);
 
-void serve_impressions(sessions::accounts& accounts, const model::match_info& match,
+/// At `named_as_of_ms`, in cluster time, the name was known to be this match's. No answer is dated later.
+void serve_impressions(sessions::accounts& accounts, const model::match_info& match, millis named_as_of_ms,
                        const impression_query& query, const http::response_handle& reply);
 
 }  // namespace touchline::admin

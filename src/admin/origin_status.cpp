@@ -58,7 +58,7 @@ void origin_status::tick() {
   }
 
   answer_held();
-  if (std::exchange(snapshot_wanted_, false) && ready() && !isolated()) {
+  if (std::exchange(snapshot_wanted_, false) && ready() && !isolated() && !behind()) {
     sites_.announce(cluster::topic::status, util::dump(snapshot()));
   }
 }
@@ -79,6 +79,8 @@ void origin_status::answer_held() {
   for (const http::response_handle& reply : std::exchange(held_, {})) {
     if (isolated()) {
       reply.problem(503, "This origin hears no other node, so it cannot tell how they are. Ask another.");
+    } else if (behind()) {
+      reply.problem(503, "This origin cannot read etcd, and others can. Ask another.");
     } else {
       reply.json(200, util::dump(snapshot()));
     }
@@ -102,6 +104,13 @@ bool origin_status::isolated() const {
   return view_.origins().size() > 1 && std::ranges::none_of(reports_, [this](const auto& entry) {
            return recent_report(entry.first) != nullptr;
          });
+}
+
+bool origin_status::behind() const {
+  return !facts_.current() && std::ranges::any_of(reports_, [this](const auto& entry) {
+    const status_report* report = recent_report(entry.first);
+    return report != nullptr && report->current();
+  });
 }
 
 const status_report* origin_status::recent_report(node_id node) const {

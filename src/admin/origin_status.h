@@ -21,6 +21,8 @@ namespace touchline::admin {
 struct origin_facts {
   /// As at /healthz.
   std::function<std::string()> problem;
+  /// etcd has just confirmed what this origin knows.
+  std::function<bool()> current;
   std::function<std::vector<match_figures>()> matches;
   /// When any origin last heard of this edge, by the monotonic clock.
   std::function<std::optional<millis>(node_id edge)> last_heard_ms;
@@ -34,7 +36,7 @@ class origin_status {
                 cluster::broadcaster& sites, origin_facts facts);
 
   /// GET /v1/status, after the token has been checked. An origin that has just started holds the request
-  /// until the reports are in, and one that hears no other node answers 503.
+  /// until the reports are in, and one that hears no other node, or is behind another origin, answers 503.
   void serve(http::response_handle reply);
   /// What serve() sends.
   [[nodiscard]] util::json snapshot() const;
@@ -51,6 +53,8 @@ class origin_status {
   void tick();
   void answer_held();
   [[nodiscard]] bool isolated() const;
+  /// It cannot read etcd, but some origin can, so its map and matches may be old.
+  [[nodiscard]] bool behind() const;
   [[nodiscard]] bool listened_long_enough() const;
   [[nodiscard]] const status_report* recent_report(node_id node) const;
   [[nodiscard]] machine_status status_of(node_id edge) const;

@@ -113,21 +113,33 @@ void routes::handle(const http::request& request, http::response_handle reply) {
 }
 
 void routes::logo(const http::request& request, const path_parts& path, const http::response_handle& reply) {
-  node_.with_match(
-      path[2], reply,
-      [this, reply, sponsor = http::percent_decoded(path[4]), version = request.parameter("v").value_or("")](
-          const model::match_info& match) { serve_logo(reply, match, sponsor, version, node_.read_blob); });
+  const std::string sponsor = http::percent_decoded(path[4]);
+  const std::string version = request.parameter("v").value_or("");
+  const auto serve = [this, reply, sponsor, version](const model::match_info& match) {
+    serve_logo(reply, match, sponsor, version, node_.read_blob);
+  };
+  // A logo that is asked for by its hash is right however old the copy is.
+  node_.with_match(path[2], freshness::any, reply, [=, this](const model::match_info& match) {
+    if (has_logo_version(match, sponsor, version)) {
+      serve(match);
+    } else {
+      node_.with_match(match.name(), freshness::since_request, reply, serve);
+    }
+  });
 }
 
 void routes::catalogue(const http::request& request, const path_parts& path, http::response_handle reply) {
   const auto serve = [this, name = std::string(path[2]), sponsors = path.size() == 4,
                       reply](const auth::allow_list& allowed) {
-    node_.with_match(name, reply, [reply, sponsors, allowed](const model::match_info& match) {
-      const auto allows = [&](std::string_view sponsor) { return auth::allows(allowed, sponsor); };
-      reply.json(
-          200, sponsors ? overlay::sponsors_json(match, allows) : overlay::catalogue_json(match.choices()),
-          fmt::format("{}Touchline-State: {}\r\n", http::no_store, match.ended_ms() == 0 ? "open" : "ended"));
-    });
+    node_.with_match(
+        name, freshness::current, reply, [reply, sponsors, allowed](const model::match_info& match) {
+          const auto allows = [&](std::string_view sponsor) { return auth::allows(allowed, sponsor); };
+          reply.json(
+              200,
+              sponsors ? overlay::sponsors_json(match, allows) : overlay::catalogue_json(match.choices()),
+              fmt::format("{}Touchline-State: {}\r\n", http::no_store,
+                          match.ended_ms() == 0 ? "open" : "ended"));
+        });
   };
   if (secrets_.operator_token.accepts(request.bearer()) || secrets_.monitor_token.accepts(request.bearer()) ||
       secrets_.publisher_token.accepts(request.bearer())) {
@@ -148,15 +160,16 @@ void routes::revoke(const http::request& request, const path_parts& path,
     reply.problem(400, "That is not a session. Use the 32 hex digits that the join gave as 'session'.");
     return;
   }
-  node_.with_match(path[2], reply, [this, reply, session](const model::match_info& match) {
-    accounts_.revoke(match.id(), *session, [reply](bool stored) {
-      if (stored) {
-        reply.json(200, R"({"revoked":true})");
-      } else {
-        reply.problem(503, "Too few of that session's replicas answered. Check its id, and try again.");
-      }
-    });
-  });
+  node_.with_match(
+      path[2], freshness::since_request, reply, [this, reply, session](const model::match_info& match) {
+        accounts_.revoke(match.id(), *session, [reply](bool stored) {
+          if (stored) {
+            reply.json(200, R"({"revoked":true})");
+          } else {
+            reply.problem(503, "Too few of that session's replicas answered. Check its id, and try again.");
+          }
+        });
+      });
 }
 
 void routes::erase_member(const http::request& request, std::string_view match_name,
@@ -177,20 +190,22 @@ void routes::erase_member(const http::request& request, std::string_view match_n
                     "Retry-After: 1\r\n");
     }
   };
-  node_.with_match(match_name, reply, [this, member, answer](const model::match_info& match) {
-    if (const std::optional<millis> now_ms = node_.time.now_ms()) {
-      accounts_.erase_member(match.id(), match.shard_count(), *member, *now_ms, answer);
-    } else {
-      answer(std::nullopt);
-    }
-  });
+  node_.with_match(match_name, freshness::since_request, reply,
+                   [this, member, answer](const model::match_info& match) {
+                     if (const std::optional<millis> now_ms = node_.time.now_ms()) {
+                       accounts_.erase_member(match.id(), match.shard_count(), *member, *now_ms, answer);
+                     } else {
+                       answer(std::nullopt);
+                     }
+                   });
 }
 
 void routes::impressions(const http::request& request, const path_parts& path,
                          const http::response_handle& reply) {
   if (const auto query = read_impression_query(request, path.size() == 5 ? path[4] : "", reply)) {
-    node_.with_match(path[2], reply, [this, reply, query](const model::match_info& match) {
-      serve_impressions(accounts_, match, *query, reply);
+    node_.with_match(path[2], freshness::dated, reply, [this, reply, query](const model::match_info& match) {
+      const millis named_as_of_ms = node_.time.now_ms().value_or(0) - node_.matches_age_ms();
+      serve_impressions(accounts_, match, named_as_of_ms, *query, reply);
     });
   }
 }

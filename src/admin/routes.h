@@ -12,6 +12,7 @@
 #include "cluster/config/settings.h"
 #include "http/http_server.h"
 #include "model/match.pb.h"
+#include "model/match_freshness.h"
 #include "model/types.h"
 #include "sessions/session_store.h"
 
@@ -34,9 +35,11 @@ struct node_facts {
   std::function<std::string()> problem;
   const cluster::cluster_clock& time;
   /// Calls back, now or shortly, with the match. If there is none it answers 404 or 503 itself instead.
-  std::function<void(std::string_view name, http::response_handle,
+  std::function<void(std::string_view name, freshness needed, http::response_handle,
                      std::function<void(const model::match_info&)>)>
       with_match;
+  /// How long ago the node's copy of the matches was confirmed.
+  std::function<millis()> matches_age_ms;
   /// Answers GET /v1/status.
   std::function<void(http::response_handle)> status;
   /// Edges only.

@@ -7,6 +7,12 @@
 
 namespace touchline::admin {
 
+bool has_logo_version(const model::match_info& match, const std::string& sponsor,
+                      const std::string& version) {
+  const model::sponsor* record = overlay::find_record(match.choices(), sponsor);
+  return record != nullptr && !version.empty() && version == util::to_hex(record->logo_hash());
+}
+
 void serve_logo(const http::response_handle& reply, const model::match_info& match,
                 const std::string& sponsor, const std::string& version, const blob_reader& read_blob) {
   const model::sponsor* record = overlay::find_record(match.choices(), sponsor);
@@ -17,7 +23,7 @@ void serve_logo(const http::response_handle& reply, const model::match_info& mat
   // An SVG can hold a script, which must not run as this site.
   const std::string headers = fmt::format(
       "Cache-Control: {}\r\nX-Content-Type-Options: nosniff\r\nContent-Security-Policy: sandbox\r\n",
-      version == util::to_hex(record->logo_hash()) ? "public, max-age=86400, immutable" : "no-cache");
+      has_logo_version(match, sponsor, version) ? "public, max-age=86400, immutable" : "no-cache");
   read_blob(record->logo_hash(), [reply, headers](const shared_bytes& bytes) {
     if (bytes) {
       reply.respond({.content_type = overlay::logo_type(*bytes), .headers = headers, .tail = bytes});

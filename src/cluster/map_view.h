@@ -29,6 +29,9 @@ class map_view {
 
   /// Takes the map if its epoch is higher, and tells the watchers.
   bool adopt(cluster_map newer);
+  /// From an edge's start until it has caught up with another node, its map may be of any age.
+  [[nodiscard]] bool unconfirmed() const { return unconfirmed_; }
+  void set_unconfirmed(bool unconfirmed) { unconfirmed_ = unconfirmed; }
   void watch(std::function<void()> on_change) { watchers_.push_back(std::move(on_change)); }
 
  private:
@@ -36,6 +39,7 @@ class map_view {
 
   node_id self_;
   cluster_map map_;
+  bool unconfirmed_ = false;
   std::vector<std::vector<node_id>> machines_;
   std::vector<node_id> origins_;
   std::vector<std::function<void()>> watchers_;

@@ -6,6 +6,7 @@
 #include "edge/delivery/delivery_core.h"
 #include "edge/delivery/logo_queue.h"
 #include "edge/routes/backup_routes.h"
+#include "edge/routes/match_lookup.h"
 #include "edge/routes/router.h"
 #include "feed/subscriber/edge_feed.h"
 #include "render/match_compositor.h"
@@ -105,12 +106,12 @@ class node final : viewer_link {
                 },
             .time = time,
             .with_match =
-                [this](std::string_view name, http::response_handle reply,
+                [this](std::string_view name, freshness needed, http::response_handle reply,
                        std::function<void(const model::match_info&)> found) {
-                  router_.with_match(name, reply, [found = std::move(found)](const feed::match& match) {
-                    found(match.info);
-                  });
+                  with_match(edge_.clock, *feed_, name, needed, reply,
+                             [found = std::move(found)](const feed::match& match) { found(match.info); });
                 },
+            .matches_age_ms = [this] { return edge_.clock.now_ms() - feed_->confirmed_ms().value_or(0); },
             .status = [this](http::response_handle reply) { status_.serve(reply); },
             .read_blob =
                 [this](std::string_view hash, auto done) {

@@ -76,6 +76,7 @@ bool match_replica::apply(const wire::match_entry& entry) {
   if (added || new_init || new_sponsors || new_deletion) {
     changed_.insert(id);
   }
+  info_version_ += added || new_sponsors || new_end || new_deletion ? 1 : 0;
   skip_to(copy, entry.at().first());
   return added || new_init || new_sponsors || new_stretch || new_end || new_deletion;
 }

@@ -42,7 +42,8 @@ class match_replica final : public update_source {
 
   [[nodiscard]] const match* find(match_id id) const;
   [[nodiscard]] const match* find(std::string_view name) const;
-  [[nodiscard]] std::uint32_t listing_version() const { return listing_version_; }
+  /// Rises when a match is created, ended or deleted, or its sponsors change.
+  [[nodiscard]] std::uint32_t info_version() const { return info_version_; }
 
   [[nodiscard]] std::vector<match_id> matches() const override;
   [[nodiscard]] std::optional<wire::match_entry> entry(match_id id) const override;
@@ -86,6 +87,7 @@ class match_replica final : public update_source {
   std::set<match_id> live_;  // running, or ended and within retention
   std::set<match_id> changed_;
   std::uint32_t listing_version_ = 0;
+  std::uint32_t info_version_ = 0;
 };
 
 }  // namespace touchline::feed

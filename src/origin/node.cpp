@@ -90,26 +90,31 @@ class node {
   }
 
   admin::node_facts facts() {
-    return {.problem = [this] { return problem(); },
-            .time = time_,
-            .with_match = [this](std::string_view name, http::response_handle reply,
-                                 const match_user& use) { with_match(std::string(name), reply, use); },
-            .status = [this](http::response_handle reply) { status_.serve(reply); }};
+    return {
+        .problem = [this] { return problem(); },
+        .time = time_,
+        .with_match = [this](std::string_view name, freshness needed, http::response_handle reply,
+                             const match_user& use) { with_match(std::string(name), needed, reply, use); },
+        .matches_age_ms = [this] { return publishing_.feed().age_ms(); },
+        .status = [this](http::response_handle reply) { status_.serve(reply); }};
   }
 
-  void with_match(const std::string& name, const http::response_handle& reply, const match_user& use) {
+  void with_match(const std::string& name, freshness needed, const http::response_handle& reply,
+                  const match_user& use) {
     publish_queue& requests = publishing_.requests();
-    requests.submit(look_up_match(requests, name), [this, name, reply, use](const publish_result& result) {
-      if (result.status == 200) {
-        use(publishing_.feed().match(name)->video().info());
-      } else {
-        reply.problem(result.status, result.text);
-      }
-    });
+    requests.submit(look_up_match(requests, name, needed),
+                    [this, name, reply, use](const publish_result& result) {
+                      if (result.status == 200) {
+                        use(publishing_.feed().match(name)->video().info());
+                      } else {
+                        reply.problem(result.status, result.text);
+                      }
+                    });
   }
 
   admin::origin_facts status_facts() {
     return {.problem = [this] { return problem(); },
+            .current = [this] { return publishing_.feed().current(); },
             .matches = [this] { return match_figures(); },
             .last_heard_ms = [this](node_id edge) { return shipper_.last_heard_ms(edge); },
             .report_to_origins =

@@ -76,6 +76,7 @@ class Status : public ::testing::Test {
   cluster::map_view view{2, two_sites()};
   edge_figures figures{.viewers = 70, .capacity = 100, .guests = {{1, 20}}, .current = true};
   std::map<node_id, status_report> others{{1, with_room()}, {3, {}}};
+  bool origin_is_current = true;
   std::vector<match_figures> matches;
   std::optional<millis> heard_elsewhere_ms;
   cluster::cluster_clock time{world[2]};
@@ -84,6 +85,7 @@ class Status : public ::testing::Test {
                        view,
                        link,
                        {.problem = [] { return ""; },
+                        .current = [this] { return origin_is_current; },
                         .matches = [this] { return matches; },
                         .last_heard_ms = [this](node_id) { return heard_elsewhere_ms; },
                         .report_to_origins = [](const std::string&) {}}};
@@ -214,6 +216,16 @@ TEST_F(Status, AnOriginsTroubleIsItsOwnAndTheNetworksButNoSites) {
   figures.cut_off = true;
   run_with_all(2);
   EXPECT_EQ(snapshot()["sites"][0]["state"], "degraded");
+}
+
+TEST_F(Status, AnOriginWithoutEtcdSpeaksOnlyIfNoOtherHasIt) {
+  others[1].set_snapshot_wanted(true);
+  origin_is_current = false;
+  run_with_all(5);
+  EXPECT_EQ(link.announcements, 0);
+  figures.current = false;
+  run_with_all(3);
+  EXPECT_GT(link.announcements, 0);
 }
 
 TEST_F(Status, ADrainedSiteThatIsStoppedIsNoFault) {

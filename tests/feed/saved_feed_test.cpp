@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include "feed/match_replica.h"
+#include "support/fake_world.h"
 #include "support/running_cluster.h"
 #include "util/files.h"
 
@@ -39,6 +41,31 @@ TEST(saved_feed, one_from_before_stores_had_ids_opens_in_the_unnamed_store) {
   util::write_file(folder.path() / "feed.state", "touchline feed 1\n" + util::sha256("ours" + body) + body);
   EXPECT_TRUE(load_feed(folder.path() / "feed.state", {"ours", cluster::unnamed_store}));
   EXPECT_FALSE(load_feed(folder.path() / "feed.state", ours));
+}
+
+TEST(saved_feed, keeps_a_matchs_end_and_sponsors_though_it_has_no_seals) {
+  testing::fake_world world(1);
+  const cluster::cluster_clock time(world[0]);
+  const blob_cache blobs(world[0], 1024);
+  match_replica copy(world[0], time, blobs);
+  wire::update update;
+  model::match_info& info = *update.add_matches()->mutable_info();
+  const auto is_worth_saving = [&] {
+    const std::uint32_t before = copy.info_version();
+    copy.apply(update);
+    return copy.info_version() != before;
+  };
+  info.set_id(1);
+  EXPECT_TRUE(is_worth_saving());
+  EXPECT_FALSE(is_worth_saving());
+  info.mutable_choices()->set_revision(1);
+  EXPECT_TRUE(is_worth_saving());
+  info.set_ended_ms(77);
+  info.set_segment_count(4);
+  EXPECT_TRUE(is_worth_saving());
+  EXPECT_EQ(copy.find(1)->info.ended_ms(), 0) << "its playlist must not end before its last segments";
+  EXPECT_EQ(copy.find(1)->as_ended().ended_ms(), 77);
+  EXPECT_EQ(copy.entry(1).value_or(wire::match_entry()).info().ended_ms(), 77);
 }
 
 TEST(saved_feed, a_disk_that_refuses_is_no_disaster) {

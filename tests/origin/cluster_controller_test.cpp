@@ -95,6 +95,21 @@ TEST_F(keeping_the_map, three_origins_seed_one_map_and_then_leave_it_alone) {
   EXPECT_EQ(data.writes, writes);
 }
 
+TEST_F(keeping_the_map, an_origin_shows_its_map_only_once_etcd_has_confirmed_it) {
+  const auto confirm = [&] {
+    std::optional<int> status;
+    origins[2].controller->confirm([&](const auto& refusal) { status = refusal ? refusal->status : 200; });
+    world.run_until([&] { return status.has_value(); }, 100);
+    return status;
+  };
+  origins[2].store->reachable = false;
+  ASSERT_EQ(command(map_command::drain, map_scope::machine, "n4"), 200);
+  EXPECT_EQ(confirm(), 503);
+  origins[2].store->reachable = true;
+  EXPECT_EQ(confirm(), 200);
+  EXPECT_EQ(state(4), cluster::draining);
+}
+
 TEST_F(keeping_the_map, a_machine_is_dead_after_twenty_silent_seconds_and_active_on_its_return) {
   silence({4});
   world.run_for(19'900);

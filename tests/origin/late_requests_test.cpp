@@ -146,6 +146,22 @@ TEST(LateRequests, AMatchIsNotCreatedBeforeTheMapHasShards) {
   EXPECT_EQ(origins.create(0, "other").status, 503);
 }
 
+TEST(LateRequests, AnOriginWithoutEtcdFindsAMatchOnlyForAnAnswerThatCarriesItsDate) {
+  three_origins origins;
+  ASSERT_EQ(origins.create(0, "over").status, 201);
+  ASSERT_EQ(origins.ask(0, end_match(origins.at(0), "over")).status, 200);
+  const auto find = [&](const std::string& name, freshness needed) {
+    return origins.ask(0, look_up_match(origins.at(0), name, needed)).status;
+  };
+  origins.etcd(0).reachable = false;
+  EXPECT_EQ(find("final", freshness::since_request), 503);
+  EXPECT_EQ(find("final", freshness::current), 503);
+  EXPECT_EQ(find("over", freshness::dated), 503);
+  EXPECT_EQ(find("final", freshness::dated), 200);
+  origins.world.run_for(21'000);
+  EXPECT_EQ(find("final", freshness::dated), 503);
+}
+
 TEST(LateRequests, AnInitWaitsToLearnWhetherItsClientHasGone) {
   three_origins origins;
   const auto init = [&](const std::string& bytes) { return put_init(origins.at(0), "final", bytes, {}); };

@@ -4,6 +4,7 @@
 
 #include "edge/delivery/availability.h"
 #include "edge/delivery/response_builder.h"
+#include "edge/routes/match_lookup.h"
 #include "model/session_text.h"
 #include "overlay/input/catalogue.h"
 #include "util/bytes.h"
@@ -56,6 +57,27 @@ join_handler::join_handler(const edge_context& edge, std::uint32_t max_sessions)
 void join_handler::join(const feed::match& match, const auth::member& member, std::string_view body,
                         http::response_handle reply) {
   const overlay::parsed_choice parsed = overlay::parse_choice(match.info.choices(), body);
+  if (parsed.status != 422 && match.as_ended().ended_ms() == 0) {
+    join_with(match, member, parsed, reply);
+    return;
+  }
+  // The sponsor may be new, or the name may by now be another match's.
+  await_confirmation(
+      edge_.clock, edge_.feed,
+      [this, name = match.info.name(), member, body = std::string(body), reply](bool confirmed) {
+        const feed::match* named = edge_.feed.find(name);
+        if (!confirmed) {
+          refer_elsewhere(reply, "This machine has lost the feed or is catching up.");
+        } else if (named == nullptr) {
+          refuse_unknown_match(reply);
+        } else if (!answered_if_closed(edge_, *named, reply)) {
+          join_with(*named, member, overlay::parse_choice(named->info.choices(), body), reply);
+        }
+      });
+}
+
+void join_handler::join_with(const feed::match& match, const auth::member& member,
+                             const overlay::parsed_choice& parsed, http::response_handle reply) {
   if (!parsed.error.empty()) {
     reply.problem(parsed.status, parsed.error);
     return;

@@ -9,6 +9,7 @@
 #include "auth/member_token.h"
 #include "edge/edge_context.h"
 #include "model/types.h"
+#include "overlay/input/catalogue.h"
 
 namespace touchline::edge {
 
@@ -37,6 +38,8 @@ class join_handler {
 
   void refer_elsewhere(const http::response_handle& reply, std::string_view cause, int retry_after_s = 1);
   void review(util::wait_id which);
+  void join_with(const feed::match& match, const auth::member& member, const overlay::parsed_choice& parsed,
+                 http::response_handle reply);
   void place(const pending_join& join);
   void admit(const pending_join& join);
   void conclude(pending_join join, const sessions::admission_result& result);

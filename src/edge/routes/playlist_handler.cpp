@@ -4,6 +4,7 @@
 
 #include "admin/numbers.h"
 #include "edge/delivery/availability.h"
+#include "edge/routes/match_lookup.h"
 #include "model/tracks.h"
 #include "overlay/hls/master_playlist.h"
 #include "overlay/hls/part_tags.h"
@@ -52,29 +53,42 @@ void playlist_handler::mark_stock_player(const session_request& request) const {
   }
 }
 
-std::string_view playlist_handler::language_of(const session_request& request) const {
-  const viewer_slot* viewer = edge_.viewers.find(request.session.session);
+std::string_view playlist_handler::language_of(const session_claims& session,
+                                               const feed::match& match) const {
+  const viewer_slot* viewer = edge_.viewers.find(session.session);
   const combination choice =
-      viewer != nullptr ? edge_.sessions.last_known(viewer->lease).choice : request.session.first_choice;
-  const auto& languages = request.match.info.choices().languages();
+      viewer != nullptr ? edge_.sessions.last_known(viewer->lease).choice : session.first_choice;
+  const auto& languages = match.info.choices().languages();
   return choice.language < languages.size() ? languages[choice.language] : std::string_view();
 }
 
+// A player reads its master only once, and only a seal says which tracks there are.
 void playlist_handler::master(const session_request& request) {
   mark_stock_player(request);
-  auto urls = edge_.urls.on(request.session, edge_.placement.route(request.session, edge_.view.self()));
-  if (urls.size() > 1 && mistakes_fallbacks_for_rungs(request.http)) {
+  const feed::match& match = request.match;
+  const player_quirks player{.is_ffmpeg = is_ffmpeg(request.http),
+                             .takes_one_url = mistakes_fallbacks_for_rungs(request.http),
+                             .may_start_too_early = may_start_too_early(request.http)};
+  hold_until(match, 0, std::nullopt, request.reply,
+             [this, &match, player, session = request.session, reply = request.reply] {
+               send_master(reply, session, match, player);
+             });
+}
+
+void playlist_handler::send_master(const http::response_handle& reply, const session_claims& session,
+                                   const feed::match& match, player_quirks player) {
+  auto urls = edge_.urls.on(session, edge_.placement.route(session, edge_.view.self()));
+  if (urls.size() > 1 && player.takes_one_url) {
     urls.resize(1);
   }
   // Other players keep the whole ladder, and so have the top rung again as soon as the link has room.
   const auto withdrawn = [&](track_id track) {
-    return is_ffmpeg(request.http) && edge_.renditions.is_withdrawn(request.match, track);
+    return player.is_ffmpeg && edge_.renditions.is_withdrawn(match, track);
   };
-  request.reply.respond({.content_type = playlist_type,
-                         .headers = http::no_store,
-                         .body = overlay::master_playlist(
-                             request.match, urls, language_of(request), withdrawn,
-                             may_start_too_early(request.http) ? request.session.first_receipt : 0)});
+  reply.respond({.content_type = playlist_type,
+                 .headers = http::no_store,
+                 .body = overlay::master_playlist(match, urls, language_of(session, match), withdrawn,
+                                                  player.may_start_too_early ? session.first_receipt : 0)});
 }
 
 void playlist_handler::live(const session_request& request) {
@@ -88,25 +102,32 @@ void playlist_handler::live(const session_request& request) {
     refuse_not_current(request.reply);
     return;
   }
-  if (!wanted || (!satisfied(match, *wanted, part) && *wanted > newest(match) + 2)) {
+  if (!wanted || (edge_.feed.current() && !satisfied(match, *wanted, part) && *wanted > newest(match) + 2)) {
     request.reply.problem(
         400,
         fmt::format("'_HLS_msn' must be a segment number at most two past the newest, {}.", newest(match)));
     return;
   }
-  if (!satisfied(match, *wanted, part) && edge_.feed_waiters.size() >= max_blocked) {
-    request.reply.problem(503, "Too many playlist requests are waiting here. Ask the next URL.");
+  hold_until(match, *wanted, part, request.reply,
+             [this, &match, listed, reply = request.reply, track = request.track,
+              keeps_init = is_ffmpeg(request.http)] { send(reply, match, track, keeps_init, listed); });
+}
+
+void playlist_handler::hold_until(const feed::match& match, std::uint64_t segment,
+                                  std::optional<std::uint64_t> part, const http::response_handle& reply,
+                                  std::function<void()> answer) {
+  if (!satisfied(match, segment, part) && edge_.feed_waiters.size() >= max_blocked) {
+    reply.problem(503, "Too many playlist requests are waiting here. Ask the next URL.");
     return;
   }
   edge_.feed_waiters.wait(
-      [this, &match, wanted, part, reply = request.reply] {
-        return satisfied(match, *wanted, part) || edge_.outage.cut_off() || !reply.open();
+      [this, &match, segment, part, reply] {
+        return satisfied(match, segment, part) || edge_.outage.cut_off() || !reply.open();
       },
       default_hold_ms(match),
-      [this, &match, wanted, part, listed, reply = request.reply, track = request.track,
-       keeps_init = is_ffmpeg(request.http)] {
-        if (satisfied(match, *wanted, part)) {
-          send(reply, match, track, keeps_init, listed);
+      [this, &match, segment, part, reply, answer = std::move(answer)] {
+        if (satisfied(match, segment, part)) {
+          answer();
         } else if (edge_.outage.cut_off()) {
           refuse_not_current(reply);
         } else {
@@ -143,11 +164,10 @@ void playlist_handler::init(const session_request& request) {
     } else {
       edge_.feed.fetch(hash, answer);
     }
-  } else if (edge_.feed.current()) {
-    request.reply.problem(
-        404, "There is no such initialisation segment. Use the name in the playlist, once one is published.");
   } else {
-    refuse_not_current(request.reply);
+    refuse_if_current(
+        edge_, request.reply, 404,
+        "There is no such initialisation segment. Use the name in the playlist, once one is published.");
   }
 }
 

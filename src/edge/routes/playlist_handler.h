@@ -24,10 +24,21 @@ class playlist_handler {
     std::optional<std::uint64_t> since;  // all from this one, as far as they are kept
   };
 
+  struct player_quirks {
+    bool is_ffmpeg = false;
+    bool takes_one_url = false;
+    bool may_start_too_early = false;
+  };
+
   void mark_stock_player(const session_request& request) const;
+  /// Runs `answer` once that segment or part has come, or the match has ended. Otherwise it answers 503.
+  void hold_until(const feed::match& match, std::uint64_t segment, std::optional<std::uint64_t> part,
+                  const http::response_handle& reply, std::function<void()> answer);
+  void send_master(const http::response_handle& reply, const session_claims& session,
+                   const feed::match& match, player_quirks player);
   void send(const http::response_handle& reply, const feed::match& match, track_id track, bool keeps_init,
             extent listed);
-  [[nodiscard]] std::string_view language_of(const session_request& request) const;
+  [[nodiscard]] std::string_view language_of(const session_claims& session, const feed::match& match) const;
 
   edge_context edge_;
   /// Every viewer of a match gets the same text, by track, by whether its player keeps its first init, and by

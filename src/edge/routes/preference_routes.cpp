@@ -4,6 +4,7 @@
 
 #include "edge/delivery/response_builder.h"
 #include "edge/routes/join_handler.h"
+#include "edge/routes/match_lookup.h"
 #include "overlay/input/catalogue.h"
 #include "util/bytes.h"
 #include "util/json.h"
@@ -42,15 +43,8 @@ sessions::preferences_callback answer_with_preferences(const session_request& re
   };
 }
 
-}  // namespace
-
-void get_preferences(const edge_context& edge, const session_request& request) {
-  edge.sessions.read(request.session, answer_with_preferences(request));
-}
-
-void put_preferences(const edge_context& edge, const session_request& request) {
-  const overlay::parsed_choice parsed =
-      overlay::parse_choice(request.match.info.choices(), request.http.body);
+void put_choice(const edge_context& edge, const session_request& request,
+                const overlay::parsed_choice& parsed) {
   if (!parsed.error.empty() && !parsed.withdrawn) {
     request.reply.problem(parsed.status, parsed.error);
     return;
@@ -81,9 +75,35 @@ void put_preferences(const edge_context& edge, const session_request& request) {
                        if (now.status != sessions::outcome::confirmed) {
                          refuse_unconfirmed(reply, now.status);
                        } else if (now.chosen.choice.sponsor != parsed.choice.sponsor) {
-                         reply.problem(parsed.status, parsed.error);
+                         refuse_if_current(edge, reply, parsed.status, parsed.error);
                        } else {
                          edge.sessions.change(session, change, answer);
+                       }
+                     });
+}
+
+}  // namespace
+
+void get_preferences(const edge_context& edge, const session_request& request) {
+  edge.sessions.read(request.session, answer_with_preferences(request));
+}
+
+void put_preferences(const edge_context& edge, const session_request& request) {
+  const overlay::parsed_choice parsed =
+      overlay::parse_choice(request.match.info.choices(), request.http.body);
+  if (parsed.status != 422 || parsed.withdrawn) {
+    put_choice(edge, request, parsed);
+    return;
+  }
+  // The sponsor may be newer than this edge's catalogue.
+  await_confirmation(edge.clock, edge.feed,
+                     [&edge, body = std::string(request.http.body), reply = request.reply,
+                      session = request.session, &match = request.match](bool confirmed) {
+                       if (confirmed) {
+                         put_choice(edge, {{.body = body}, reply, session, match},
+                                    overlay::parse_choice(match.info.choices(), body));
+                       } else {
+                         refuse_not_current(reply);
                        }
                      });
 }

@@ -3,7 +3,7 @@
 #include "admin/numbers.h"
 #include "cluster/revocations.h"
 #include "edge/delivery/availability.h"
-#include "sessions/model/receipt_window.h"
+#include "edge/routes/match_lookup.h"
 
 namespace touchline::edge {
 namespace {
@@ -12,7 +12,6 @@ constexpr std::string_view session_prefix = "/v1/s/";
 constexpr std::string_view track_prefix = "tracks/";
 constexpr std::string_view segment_suffix = ".m4s";
 constexpr std::string_view challenge = "WWW-Authenticate: Bearer\r\n";
-constexpr millis new_match_allowance_ms = 300;
 
 /// The track to send. Nothing if the request names one that the match lacks.
 std::optional<track_id> rendition_for(const session_request& request, std::uint64_t number,
@@ -29,27 +28,6 @@ std::optional<track_id> rendition_for(const session_request& request, std::uint6
   return track && std::cmp_less(*track, request.match.newest_seal().tracks_size())
              ? std::optional(static_cast<track_id>(*track))
              : std::nullopt;
-}
-
-/// A session works, and its receipts are taken, until an hour after the match ends.
-bool answered_if_closed(const session_request& request, const edge_context& edge) {
-  if (request.match.info.deleted()) {
-    request.reply.problem(404, "The match has been deleted, and its sessions with it.");
-    return true;
-  }
-  if (request.match.info.ended_ms() == 0) {
-    return false;
-  }
-  const std::optional<millis> now_ms = edge.time.earliest_ms();
-  if (!now_ms) {
-    refuse_not_current(request.reply);
-    return true;
-  }
-  const bool closed = sessions::receipts_closed(request.match.info, *now_ms);
-  if (closed) {
-    request.reply.problem(410, "The match ended over an hour ago, and its sessions have closed.");
-  }
-  return closed;
 }
 
 /// Whether the request is spared a round of its own at the replicas. Preferences are read from them anyway. A
@@ -69,12 +47,9 @@ bool spares_replicas(const session_request& request, std::string_view resource, 
          (state == availability::coming && request.http.parameter("wait") != "0");
 }
 
-void refuse_unknown_match(const feed::follower& feed, const http::response_handle& reply) {
-  if (feed.current()) {
-    reply.problem(404, "There is no such match. Check its name, or have the operator create it.");
-  } else {
-    refuse_not_current(reply);
-  }
+/// An edge that has only its disk to go by cannot tell whether the match still takes changes and receipts.
+bool writes_blindly(const http::request& request, const feed::follower& feed) {
+  return !feed.confirmed_ms() && (request.verb != http::method::get || request.parameter("ack"));
 }
 
 }  // namespace
@@ -98,19 +73,6 @@ void router::handle(const http::request& request, http::response_handle reply) {
   }
 }
 
-void router::with_match(std::string_view name, http::response_handle reply,
-                        std::function<void(const feed::match&)> found) {
-  const auto find = [this, name = std::string(name)] { return edge_.feed.find(name); };
-  edge_.feed_waiters.wait([find] { return find() != nullptr; }, new_match_allowance_ms,
-                          [this, find, reply, found = std::move(found)] {
-                            if (const feed::match* match = find()) {
-                              found(*match);
-                            } else {
-                              refuse_unknown_match(edge_.feed, reply);
-                            }
-                          });
-}
-
 void router::join(const http::request& request, std::string_view match, http::response_handle reply) {
   if (reply.drop_if_abandoned()) {
     return;
@@ -118,9 +80,10 @@ void router::join(const http::request& request, std::string_view match, http::re
   members_.authorise(
       request.bearer(), match, reply,
       [this, name = std::string(match), body = std::string(request.body), reply](const auth::member& member) {
-        with_match(name, reply, [this, member, body, reply](const feed::match& found) {
-          to_.joins.join(found, member, body, reply);
-        });
+        with_match(edge_.clock, edge_.feed, name, freshness::any, reply,
+                   [this, member, body, reply](const feed::match& found) {
+                     to_.joins.join(found, member, body, reply);
+                   });
       });
 }
 
@@ -128,12 +91,9 @@ void router::of_session(const http::request& request, std::string_view rest, htt
   const std::string_view token = rest.substr(0, rest.find('/'));
   const auto session = edge_.signer.read_token(token);
   // Tokens are signed for one store. With an empty or old disk, only the feed shows that this node is in it.
-  if (!session && !edge_.feed.current()) {
-    refuse_not_current(reply);
-    return;
-  }
   if (!session) {
-    reply.problem(401, "This cluster did not issue that session URL. Join again.", challenge);
+    refuse_if_current(edge_, reply, 401, "This cluster did not issue that session URL. Join again.",
+                      challenge);
     return;
   }
   if (cluster::is_revoked(edge_.view.map(), session->member)) {
@@ -143,12 +103,13 @@ void router::of_session(const http::request& request, std::string_view rest, htt
   }
   // The token proves that the match and the shard exist, so if they are not known here this node is behind.
   const feed::match* match = edge_.feed.find(session->match);
-  if (match == nullptr || std::cmp_greater_equal(session->session.shard, edge_.view.map().shards_size())) {
+  if (match == nullptr || std::cmp_greater_equal(session->session.shard, edge_.view.map().shards_size()) ||
+      writes_blindly(request, edge_.feed)) {
     refuse_not_current(reply);
     return;
   }
   const session_request checked{request, reply, *session, *match};
-  if (!answered_if_closed(checked, edge_)) {
+  if (!answered_if_closed(edge_, *match, reply)) {
     check_and_dispatch(checked, rest.substr(std::min(rest.size(), token.size() + 1)));
   }
 }
@@ -176,8 +137,8 @@ void router::segment(session_request request, std::string_view name) {
     request.track = *served;
     to_.segments.get(request, *number);
   } else {
-    request.reply.problem(400,
-                          "'rendition' is 'any', or the number of a track. Use the names in the playlist.");
+    refuse_if_current(edge_, request.reply, 400,
+                      "'rendition' is 'any', or the number of a track. Use the names in the playlist.");
   }
 }
 
@@ -187,10 +148,8 @@ void router::of_track(session_request request, std::string_view rest) {
   if (track > 0 && std::cmp_less(track, request.match.newest_seal().tracks_size())) {
     request.track = static_cast<track_id>(track);
     dispatch(request, rest.substr(std::min(rest.size(), name.size() + 1)));
-  } else if (edge_.feed.current()) {
-    request.reply.problem(404, "The match has no such track. Use the URLs in master.m3u8.");
   } else {
-    refuse_not_current(request.reply);
+    refuse_if_current(edge_, request.reply, 404, "The match has no such track. Use the URLs in master.m3u8.");
   }
 }
 

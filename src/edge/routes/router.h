@@ -29,10 +29,6 @@ class router {
 
   void handle(const http::request& request, http::response_handle reply);
 
-  /// Calls back with the match, or answers 404 or 503. A match made a moment ago is given time to arrive.
-  void with_match(std::string_view name, http::response_handle reply,
-                  std::function<void(const feed::match&)> found);
-
   [[nodiscard]] std::uint32_t lingering() const { return lingering_.count(); }
 
  private:

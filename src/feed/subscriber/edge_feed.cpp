@@ -26,7 +26,7 @@ class persistent_subscriber final : public feed_subscriber {
  private:
   using state_version = std::pair<std::uint64_t, std::uint32_t>;
 
-  state_version version() { return {node_.view.map().epoch(), matches().listing_version()}; }
+  state_version version() { return {node_.view.map().epoch(), matches().info_version()}; }
 
   void restore(const wire::update& saved) {
     if (cluster::cluster_map map;

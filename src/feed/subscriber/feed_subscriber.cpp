@@ -43,6 +43,7 @@ feed_subscriber::feed_subscriber(util::scheduler& clock, rpc::transport& peers, 
                return held;
              }),
       bases_received_{bases_received("site"), bases_received("origin"), bases_received("neighbour")} {
+  view_.set_unconfirmed(true);
   listen(peers_, [this](node_id from, wire::packet& packet) { receive(from, packet); });
   upkeep_.every(upkeep_period_ms, [this] { do_upkeep(); });
 }
@@ -96,6 +97,7 @@ void feed_subscriber::receive(node_id from, wire::packet& packet) {
   } else if (packet.has_feed_answer()) {
     beats_.hear(from, packet.feed_answer());
   }
+  view_.set_unconfirmed(!confirmed_ms());
   notifier_.review_soon();
 }
 

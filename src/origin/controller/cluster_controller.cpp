@@ -60,6 +60,21 @@ void cluster_controller::submit(request wanted) {
   step();
 }
 
+void cluster_controller::confirm(std::function<void(const std::optional<map_refusal>&)> done) {
+  if (clock_.now_ms() - answered_ms_ > max_observation_gap_ms) {  // so that the caller goes elsewhere at once
+    done(unusable_map());
+    return;
+  }
+  store_.run({.reads = {{.first = map_key, .modified_after = stored_at_.value_or(0)}}},
+             [this, alive = std::weak_ptr(alive_), done = std::move(done)](const outcome& result) {
+               if (!alive.expired()) {
+                 const bool read =
+                     result.answered() && (result.reads.at(0).empty() || adopt(result.reads.at(0).front()));
+                 done(read ? std::nullopt : std::optional(unusable_map()));
+               }
+             });
+}
+
 void cluster_controller::step() {
   if (std::exchange(in_flight_, true)) {
     return;
@@ -150,19 +165,25 @@ void cluster_controller::take_stored(const outcome& result) {
     stored_at_ = result.held ? stored_at_.value_or(0) : 0;
     return;
   }
-  const key_value& stored = result.reads.at(0).front();
+  if (const key_value& stored = result.reads.at(0).front(); adopt(stored)) {
+    stored_at_ = stored.modified;
+  } else {
+    stored_at_.reset();
+    finish(unusable_map());
+  }
+}
+
+bool cluster_controller::adopt(const key_value& stored) {
   cluster::cluster_map map;
   const std::string fault =
       map.ParseFromString(stored.value) ? cluster::why_unusable(map, view_) : "it is corrupt";
   if (!fault.empty()) {
     log::error("the map in etcd cannot be used", {{"cause", fault}});
-    stored_at_.reset();
-    finish(unusable_map());
-    return;
+    return false;
   }
-  stored_at_ = stored.modified;
   log_changes(view_.map(), map);
   view_.adopt(std::move(map));
+  return true;
 }
 
 void cluster_controller::finish(const std::optional<map_refusal>& failure) {

@@ -31,6 +31,8 @@ class cluster_controller {
                      reviser revise);
 
   void submit(request wanted);
+  /// Reads etcd. Without a refusal, the view then holds every change that was confirmed before this call.
+  void confirm(std::function<void(const std::optional<map_refusal>&)> done);
 
  private:
   struct admitted {
@@ -45,6 +47,8 @@ class cluster_controller {
   void conclude(const outcome& result, std::vector<request> arrived_before);
   void admit(request wanted);
   void take_stored(const outcome& result);
+  /// False if it cannot be used.
+  bool adopt(const key_value& stored);
   void finish(const std::optional<map_refusal>& failure);
   millis watched_ms();
 

@@ -50,7 +50,7 @@ class cluster_routes::state {
       return;
     }
     if (request.verb == http::method::get && path.empty()) {
-      describe(reply);
+      controller_.confirm(answer_with_map(reply));
     } else if (request.verb == http::method::put && path == "/roster") {
       take_roster(request, reply);
     } else if (request.verb == http::method::post &&
@@ -86,6 +86,13 @@ class cluster_routes::state {
       document["nodes"][id]["heard_ms_ago"] = silent_ms ? util::json(*silent_ms) : util::json();
     }
     reply.json(200, util::dump(document));
+  }
+
+  [[nodiscard]] std::function<void(const std::optional<map_refusal>&)> answer_with_map(
+      const http::response_handle& reply) const {
+    return [this, reply](const std::optional<map_refusal>& refusal) {
+      refusal ? reply.problem(refusal->status, refusal->detail) : describe(reply);
+    };
   }
 
   void take_roster(const http::request& request, const http::response_handle& reply) {
@@ -128,10 +135,8 @@ class cluster_routes::state {
     const auto still_wanted = [this, reply, follows, arrived_ms] {
       return !reply.client_gone() && (follows || node_.loop.now_ms() - arrived_ms <= max_unordered_wait_ms);
     };
-    const auto done = [this, reply](const std::optional<map_refusal>& refusal) {
-      refusal ? reply.problem(refusal->status, refusal->detail) : describe(reply);
-    };
-    const cluster_controller::request wanted{std::move(change), follows, still_wanted, done};
+    const cluster_controller::request wanted{std::move(change), follows, still_wanted,
+                                             answer_with_map(reply)};
     if (follows || !reply.open()) {
       controller_.submit(wanted);
     } else {

@@ -1,6 +1,7 @@
 #include "origin/metadata/metadata_cache.h"
 
 #include <algorithm>
+#include <limits>
 
 #include "util/log.h"
 #include "util/metrics.h"
@@ -28,7 +29,11 @@ metadata_cache::metadata_cache(util::scheduler& clock, rpc::transport& peers, co
 }
 
 bool metadata_cache::current() const {
-  return !unreadable_ && complete_poll_ms_ && clock_.now_ms() - *complete_poll_ms_ < feed::origin_lease_ms;
+  return !unreadable_ && age_ms() < feed::origin_lease_ms;
+}
+
+millis metadata_cache::age_ms() const {
+  return complete_poll_ms_ ? clock_.now_ms() - *complete_poll_ms_ : std::numeric_limits<std::int32_t>::max();
 }
 
 std::vector<feed::match_head> metadata_cache::heads() const {

@@ -35,6 +35,8 @@ class metadata_cache final : public feed::source {
   void read(std::string_view hash, std::function<void(shared_bytes)> done) override;
   void watch(std::function<void(match_id)> on_change) override;
 
+  /// Since confirmed_ms(), which is long ago if there is none.
+  [[nodiscard]] millis age_ms() const;
   /// Null if it is not known here, or is deleted. The address is stable.
   [[nodiscard]] const match_metadata* match(std::string_view name) const;
   /// The newest match that has had the name, even if it is deleted.

@@ -55,6 +55,11 @@ void shard_replica::keep_fetching(void (shard_replica::*check)()) {
 }
 
 void shard_replica::check_recovered() {
+  // Any other voter would answer an old entry with the newer one. A sole voter must hear that from the map.
+  if (context_.view.unconfirmed() &&
+      in_each_voter_set(entry_, [](const node_list& voters) { return voters.size() == 1; })) {
+    return;
+  }
   const bool recovered = in_each_voter_set(entry_, [this](const node_list& voters) {
     return meets_every_majority(voters, fetch_->counted()) || heard_from_everyone(voters);
   });

@@ -62,7 +62,8 @@ void operation::take_step() {
     step_after_deletion();
   } else if (match == nullptr) {
     step_without_match();
-  } else if (!fresh_ && may_have_been_deleted(*match)) {
+  } else if (!fresh_ && !is_fresh_enough(needs(), match->video().info().ended_ms() != 0,
+                                         context_.feed.current(), context_.feed.age_ms())) {
     refresh();
   } else if (!match_id_ && predates(*match)) {
     refuse_as_late();
@@ -88,10 +89,6 @@ void operation::step_after_deletion() {
   } else {
     refuse_as_late();
   }
-}
-
-bool operation::may_have_been_deleted(const match_metadata& match) const {
-  return match.video().info().ended_ms() != 0 || !context_.feed.current();
 }
 
 void operation::step_without_match() {

@@ -19,6 +19,7 @@
 #include <vector>
 
 #include "cluster/cluster_clock.h"
+#include "model/match_freshness.h"
 #include "model/types.h"
 #include "origin/blobs/replicated_blob_store.h"
 #include "origin/metadata/event_checkpointer.h"
@@ -78,8 +79,8 @@ class operation : public std::enable_shared_from_this<operation> {
   virtual void step_without_match();
   /// The match that the request belongs to has been deleted.
   virtual void step_after_deletion();
-  /// If so, etcd is read before the first step.
-  [[nodiscard]] virtual bool may_have_been_deleted(const match_metadata& match) const;
+  /// If the metadata cache is not that fresh, etcd is read before the first step.
+  [[nodiscard]] virtual freshness needs() const { return freshness::current; }
 
   void answer(const publish_result& result);
   /// Answers if the metadata cache is known to be fresh, and otherwise makes it so.

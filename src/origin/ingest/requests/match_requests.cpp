@@ -59,14 +59,14 @@ class creation final : public operation {
 
 class lookup final : public operation {
  public:
-  using operation::operation;
+  lookup(const publishing_context& context, std::string name, freshness needed)
+      : operation(context, std::move(name)), needed_(needed) {}
 
  private:
   void step(const match_metadata& /*match*/) override { answer({200, describe(match_name())}); }
-  /// Totals stay readable while etcd is down.
-  [[nodiscard]] bool may_have_been_deleted(const match_metadata& match) const override {
-    return context().feed.current() && operation::may_have_been_deleted(match);
-  }
+  [[nodiscard]] freshness needs() const override { return needed_; }
+
+  freshness needed_;
 };
 
 class ending final : public closing {
@@ -161,8 +161,8 @@ submission create_match(const publish_queue& at, std::string name, model::catalo
   return {std::make_shared<creation>(at.context(), std::move(name), std::move(choices))};
 }
 
-submission look_up_match(const publish_queue& at, std::string name) {
-  return {std::make_shared<lookup>(at.context(), std::move(name)), lane::lookup};
+submission look_up_match(const publish_queue& at, std::string name, freshness needed) {
+  return {std::make_shared<lookup>(at.context(), std::move(name), needed), lane::lookup};
 }
 
 submission end_match(const publish_queue& at, std::string name) {

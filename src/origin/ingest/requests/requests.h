@@ -6,14 +6,15 @@
 #include <string>
 
 #include "model/match.pb.h"
+#include "model/match_freshness.h"
 #include "origin/ingest/queue/publish_queue.h"
 #include "origin/ingest/seals/arrived_parts.h"
 
 namespace touchline::origin {
 
 submission create_match(const publish_queue& at, std::string name, model::catalogue choices);
-/// 200 once the match is in the metadata cache.
-submission look_up_match(const publish_queue& at, std::string name);
+/// 200 once the match is in the metadata cache, and that is fresh enough.
+submission look_up_match(const publish_queue& at, std::string name, freshness needed);
 submission end_match(const publish_queue& at, std::string name);
 /// Erases all but the heads and the fingerprints of the segments. The match must have ended.
 submission retire_match(const publish_queue& at, const model::match_info& match);

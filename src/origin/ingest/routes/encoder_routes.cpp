@@ -153,7 +153,7 @@ parsed_request read_encoder_request(const publish_queue& at, const http::request
         404, "An encoder uploads with PUT, to /v1/matches/{match}/hls/live.m3u8. Viewers watch at an edge."};
   }
   if (request.verb == http::method::del) {
-    return look_up_match(at, std::string(path[2]));
+    return look_up_match(at, std::string(path[2]), freshness::current);
   }
   const auto read = read_label(request, path);
   const auto* label = std::get_if<file_label>(&read);

@@ -1,0 +1,85 @@
+#include "edge/routes/match_lookup.h"
+
+#include "sessions/model/receipt_window.h"
+
+namespace touchline::edge {
+namespace {
+
+constexpr millis check_period_ms = 25;
+/// An origin reads etcd every 250 ms, and its word takes up to two heartbeats to come.
+constexpr millis max_wait_ms = 1200;
+
+/// `settled` may end the wait early.
+void await(util::scheduler& clock, const feed::follower& feed, millis asked_ms, std::function<bool()> settled,
+           std::function<void(bool)> then) {
+  const bool enough = feed.confirmed_ms() >= asked_ms || settled();
+  if (enough || !feed.current() || clock.now_ms() - asked_ms >= max_wait_ms) {
+    then(enough);
+    return;
+  }
+  clock.after(check_period_ms, [&clock, &feed, asked_ms, settled = std::move(settled),
+                                then = std::move(then)] { await(clock, feed, asked_ms, settled, then); });
+}
+
+}  // namespace
+
+void await_confirmation(util::scheduler& clock, const feed::follower& feed, std::function<void(bool)> then) {
+  await(clock, feed, clock.now_ms(), [] { return false; }, std::move(then));
+}
+
+void with_match(util::scheduler& clock, const feed::follower& feed, std::string_view name, freshness needed,
+                const http::response_handle& reply, std::function<void(const feed::match&)> found) {
+  const auto will_do = [&clock, &feed, needed, name = std::string(name)] {
+    const feed::match* match = feed.find(name);
+    const std::optional<millis> confirmed_ms = feed.confirmed_ms();
+    return match != nullptr && (confirmed_ms ? is_fresh_enough(needed, match->as_ended().ended_ms() != 0,
+                                                               feed.current(), clock.now_ms() - *confirmed_ms)
+                                             : needed == freshness::any);
+  };
+  await(clock, feed, clock.now_ms(), will_do,
+        [&feed, name = std::string(name), reply, found = std::move(found)](bool fresh) {
+          if (!fresh) {
+            refuse_not_current(reply);
+          } else if (const feed::match* match = feed.find(name)) {
+            found(*match);
+          } else {
+            refuse_unknown_match(reply);
+          }
+        });
+}
+
+void refuse_unknown_match(const http::response_handle& reply) {
+  reply.problem(404, "There is no such match. Check its name, or have the operator create it.");
+}
+
+void refuse_if_current(const edge_context& edge, const http::response_handle& reply, int status,
+                       std::string_view detail, std::string_view headers) {
+  if (edge.feed.current()) {
+    reply.problem(status, detail, headers);
+  } else {
+    refuse_not_current(reply);
+  }
+}
+
+bool answered_if_closed(const edge_context& edge, const feed::match& match,
+                        const http::response_handle& reply) {
+  if (match.info.deleted()) {
+    reply.problem(404, "The match has been deleted, and its sessions with it.");
+    return true;
+  }
+  if (match.as_ended().ended_ms() == 0) {
+    return false;
+  }
+  const std::optional<millis> now_ms = edge.time.earliest_ms();
+  if (!now_ms) {
+    refuse_not_current(reply);
+    return true;
+  }
+  const bool closed = sessions::receipts_closed(match.as_ended(), *now_ms);
+  if (closed) {
+    reply.problem(410, "The match ended over an hour ago, and its sessions have closed.");
+  }
+  return closed;
+}
+
+}  // namespace touchline::edge

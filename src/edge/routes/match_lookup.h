@@ -1,0 +1,29 @@
+// Finds a match by its name in the edge's copy of the feed, once that is fresh enough for the request, and
+// makes the refusals that rest on that copy.
+#pragma once
+
+#include <functional>
+#include <string_view>
+
+#include "edge/edge_context.h"
+#include "model/match_freshness.h"
+
+namespace touchline::edge {
+
+/// Calls back with true once the copy holds all that any origin has confirmed until now, which takes a few
+/// heartbeats. With false if the edge does not have the live feed.
+void await_confirmation(util::scheduler& clock, const feed::follower& feed, std::function<void(bool)> then);
+
+/// Calls back with the match, or answers 404 or 503.
+void with_match(util::scheduler& clock, const feed::follower& feed, std::string_view name, freshness needed,
+                const http::response_handle& reply, std::function<void(const feed::match&)> found);
+
+void refuse_unknown_match(const http::response_handle& reply);
+/// For a refusal that rests on what the feed has brought. An edge without the live feed answers 503 instead.
+void refuse_if_current(const edge_context& edge, const http::response_handle& reply, int status,
+                       std::string_view detail, std::string_view headers = {});
+/// A match can be joined, its sessions work, and their receipts are taken, until an hour after it ends.
+bool answered_if_closed(const edge_context& edge, const feed::match& match,
+                        const http::response_handle& reply);
+
+}  // namespace touchline::edge
