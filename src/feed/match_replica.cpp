@@ -256,6 +256,12 @@ wire::request match_replica::lacking(const wire::position& named) const {
                        [&](match_id id) { return copies_.at(id).shown.ending.has_value(); });
   wire::request wanted;
   wanted.set_listing(listing_version_ < named.listing_version());
+  if (wanted.listing()) {
+    for (const auto& [id, stage] : matches()) {
+      wanted.mutable_listed()->resize(id);
+      wanted.mutable_listed()->push_back(static_cast<char>(stage));
+    }
+  }
   for (const match_id id : behind) {
     const auto found = copies_.find(id);
     wire::head& cursor = *wanted.add_cursors();
@@ -286,13 +292,13 @@ std::size_t match_replica::largest_newest_base_bytes() const {
   return largest;
 }
 
-std::vector<match_id> match_replica::matches() const {
-  std::vector<match_id> ids;
-  ids.reserve(copies_.size());
+std::vector<std::pair<match_id, int>> match_replica::matches() const {
+  std::vector<std::pair<match_id, int>> stages;
+  stages.reserve(copies_.size());
   for (const auto& [id, copy] : copies_) {
-    ids.push_back(id);
+    stages.emplace_back(id, listing_stage(copy.shown.info) + (copy.shown.ending ? 1 : 0));
   }
-  return ids;
+  return stages;
 }
 
 std::optional<wire::match_entry> match_replica::entry(match_id id) const {

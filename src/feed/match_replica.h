@@ -45,7 +45,7 @@ class match_replica final : public update_source {
   /// Rises when a match is created, ended or deleted, or its sponsors change.
   [[nodiscard]] std::uint32_t info_version() const { return info_version_; }
 
-  [[nodiscard]] std::vector<match_id> matches() const override;
+  [[nodiscard]] std::vector<std::pair<match_id, int>> matches() const override;
   [[nodiscard]] std::optional<wire::match_entry> entry(match_id id) const override;
   [[nodiscard]] std::optional<wire::shipped_seal> sealed(match_id id, segment_number number) const override;
 

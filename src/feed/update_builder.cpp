@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <ranges>
+#include <utility>
 
 #include "model/tracks.h"
 
@@ -10,6 +11,9 @@ namespace {
 
 /// The requester comes back for the rest.
 constexpr int max_seals_per_update = 1024;
+constexpr std::size_t max_listing_bytes = std::size_t{16} << 20;
+/// Of the entries or seals in one packet, apart from the last.
+constexpr std::size_t max_records_bytes = std::size_t{2} << 20;
 /// A peer with this much unread gains nothing from more, and will ask again.
 constexpr std::size_t max_backlog_bytes = std::size_t{24} << 20;
 /// Of a packet with several blobs. One blob may be this large too, so a packet fits in a frame.
@@ -17,18 +21,25 @@ constexpr std::size_t max_packet_bytes = std::size_t{8} << 20;
 
 }  // namespace
 
+bool update_builder::has_backlog(node_id to) const {
+  return peers_.queued_bytes(to, rpc::channel::feed_bulk) > max_backlog_bytes;
+}
+
 void update_builder::answer(node_id to, const wire::request& wanted) {
-  if (peers_.queued_bytes(to, rpc::channel::feed_bulk) > max_backlog_bytes) {
+  if (has_backlog(to)) {
     return;
   }
   if (wanted.map()) {
     send_map(std::span(&to, 1));
   }
   for (const wire::head& cursor : wanted.cursors()) {
+    if (has_backlog(to)) {
+      return;
+    }
     send_match({to}, cursor.match(), cursor.next());
   }
   if (wanted.listing()) {
-    send_listing(to);
+    send_listing(to, wanted.listed());
   }
   if (!wanted.hash().empty()) {
     send_blob(to, wanted.hash());
@@ -42,14 +53,27 @@ void update_builder::send_map(std::span<const node_id> to) {
   send(peers_, to, packet);
 }
 
-void update_builder::send_listing(node_id to) {
+void update_builder::send_listing(node_id to, std::string_view listed) {
   wire::packet packet;
-  for (const match_id match : source_.matches()) {
-    if (std::optional<wire::match_entry> entry = source_.entry(match)) {
+  std::size_t packet_bytes = 0;
+  std::size_t sent_bytes = 0;
+  for (const auto& [match, stage] : source_.matches()) {
+    const bool lacks = match >= listed.size() || listed[match] < stage;
+    if (std::optional<wire::match_entry> entry = lacks ? source_.entry(match) : std::nullopt) {
+      packet_bytes += entry->ByteSizeLong();
       *packet.mutable_news()->add_matches() = std::move(*entry);
     }
+    if (packet_bytes >= max_records_bytes) {
+      send(peers_, to, std::exchange(packet, {}));
+      sent_bytes += std::exchange(packet_bytes, 0);
+    }
+    if (sent_bytes >= max_listing_bytes) {
+      return;
+    }
   }
-  send(peers_, to, packet);
+  if (packet.has_news()) {
+    send(peers_, to, packet);
+  }
 }
 
 void update_builder::send_blob(node_id to, const std::string& hash) {
@@ -68,11 +92,14 @@ void update_builder::send_match(std::vector<node_id> to, match_id match, segment
   wire::packet packet;
   wire::update& update = *packet.mutable_news();
   *update.add_matches() = *entry;
-  for (from = std::max(from, entry->at().first()); update.seals_size() < max_seals_per_update; ++from) {
+  std::size_t bytes = 0;
+  for (from = std::max(from, entry->at().first());
+       update.seals_size() < max_seals_per_update && bytes < max_records_bytes; ++from) {
     std::optional<wire::shipped_seal> next = source_.sealed(match, from);
     if (!next) {
       break;
     }
+    bytes += next->ByteSizeLong();
     *update.add_seals() = std::move(*next);
   }
   attach(std::move(packet), entry->init_hash(), &wire::update::mutable_init,

@@ -12,12 +12,18 @@
 
 namespace touchline::feed {
 
+/// 1 once a match is created, 2 once it has ended, and 3 once it is deleted.
+inline int listing_stage(const model::match_info& match) {
+  return 1 + (match.ended_ms() != 0 ? 1 : 0) + (match.deleted() ? 1 : 0);
+}
+
 /// What a node can hand on.
 class update_source {
  public:
   virtual ~update_source() = default;
 
-  [[nodiscard]] virtual std::vector<match_id> matches() const = 0;
+  /// With the listing_stage() of each, in the order of their ids.
+  [[nodiscard]] virtual std::vector<std::pair<match_id, int>> matches() const = 0;
   [[nodiscard]] virtual std::optional<wire::match_entry> entry(match_id match) const = 0;
   [[nodiscard]] virtual std::optional<wire::shipped_seal> sealed(match_id match,
                                                                  segment_number number) const = 0;
@@ -46,7 +52,8 @@ class update_builder {
   using blob_field = wire::blob* (wire::update::*)();
   using packet_step = std::function<void(wire::packet&)>;
 
-  void send_listing(node_id to);
+  [[nodiscard]] bool has_backlog(node_id to) const;
+  void send_listing(node_id to, std::string_view listed);
   void send_blob(node_id to, const std::string& hash);
   void send_with_base(std::vector<node_id> to, wire::packet packet);
   /// Adds the blobs, last first, and sends the packet.

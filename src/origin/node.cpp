@@ -125,12 +125,13 @@ class node {
 
   std::vector<admin::match_figures> match_figures() {
     std::vector<admin::match_figures> figures;
-    for (const feed::match_head& head : publishing_.feed().heads()) {
-      if (head.info.deleted()) {
+    for (const auto& [id, match] : publishing_.feed().matches()) {
+      const std::optional<feed::match_head>& complete = match.complete_head();
+      if (!complete || complete->info.deleted()) {
         continue;
       }
-      const encoder_status encoder =
-          encoder_status_of(publishing_.feed().matches().at(head.info.id()).video());
+      const feed::match_head& head = *complete;
+      const encoder_status encoder = encoder_status_of(match.video());
       figures.push_back({.id = head.info.id(),
                          .name = head.info.name(),
                          .segments = head.next,

@@ -52,12 +52,11 @@ class feed_publisher::state final : public update_source {
       updates_.send_map(other_origins(view_));
       beat_soon();
     });
-    ship_changes();
+    for (match_head& head : source_.heads()) {
+      ship_change(std::move(head));
+    }
     beats_.every(heartbeat_period_ms, [this] { beat(); });
-    upkeep_.every(upkeep_period_ms, [this] {
-      ship_changes();
-      share_last_seen();
-    });
+    upkeep_.every(upkeep_period_ms, [this] { share_last_seen(); });
   }
 
   [[nodiscard]] std::string clock_problem() const { return clock_sync_.problem(); }
@@ -74,12 +73,12 @@ class feed_publisher::state final : public update_source {
     return std::max(heard_here_.last_ms(edge), heard_elsewhere_.last_ms(edge));
   }
 
-  [[nodiscard]] std::vector<match_id> matches() const override {
-    std::vector<match_id> ids;
+  [[nodiscard]] std::vector<std::pair<match_id, int>> matches() const override {
+    std::vector<std::pair<match_id, int>> stages;
     for (const auto& [id, head] : heads_) {
-      ids.push_back(id);
+      stages.emplace_back(id, listing_stage(head.info));
     }
-    return ids;
+    return stages;
   }
 
   [[nodiscard]] std::optional<wire::match_entry> entry(match_id match) const override {
@@ -114,7 +113,6 @@ class feed_publisher::state final : public update_source {
       hear(from, packet.up());
     } else if (packet.has_wanted()) {
       requests_.Increment();
-      ship_changes();  // retention moves `first` without a word from the source
       updates_.answer(from, packet.wanted());
     } else if (packet.has_news()) {
       adopt_map(view_, packet.news());
@@ -145,12 +143,6 @@ class feed_publisher::state final : public update_source {
       if (view_.knows(report.from())) {
         reports_.deliver(report);
       }
-    }
-  }
-
-  void ship_changes() {
-    for (match_head& head : source_.heads()) {
-      ship_change(std::move(head));
     }
   }
 
@@ -219,9 +211,8 @@ class feed_publisher::state final : public update_source {
     wire::position& held = *packet.mutable_down()->mutable_held();
     held.set_map_epoch(view_.map().epoch());
     for (const auto& [id, head] : heads_) {
-      const bool ended = head.info.ended_ms() != 0;
-      held.set_listing_version(held.listing_version() + (ended ? 2 : 1) + (head.info.deleted() ? 1 : 0));
-      if (!ended) {
+      held.set_listing_version(held.listing_version() + listing_stage(head.info));
+      if (head.info.ended_ms() == 0) {
         *held.add_running() = head_of(head);
         const auto size = base_bytes_.find(id);
         held.set_base_bytes(std::max(held.base_bytes(), size == base_bytes_.end() ? 0 : size->second));

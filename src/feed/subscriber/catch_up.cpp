@@ -22,8 +22,9 @@ constexpr std::size_t bytes_per_ms = std::size_t{10} << 10;
 }  // namespace
 
 void catch_up::named(node_id by, const wire::beat& beat) {
-  if (unmet_.size() == max_claims) {
-    unmet_.pop_front();
+  // A sender's oldest claim says how long this node has waited, so it is its newest that makes room.
+  if (unmet_.size() >= max_claims && std::ranges::count(unmet_, by, &claim::by) > 1) {
+    unmet_.erase(std::prev(std::ranges::find(unmet_.rbegin(), unmet_.rend(), by, &claim::by).base()));
   }
   unmet_.push_back({.by = by,
                     .held = beat.held(),

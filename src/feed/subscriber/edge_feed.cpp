@@ -43,7 +43,7 @@ class persistent_subscriber final : public feed_subscriber {
     }
     wire::update state;
     state.set_map(node_.view.map().SerializeAsString());
-    for (const match_id id : matches().matches()) {
+    for (const auto& [id, stage] : matches().matches()) {
       *state.add_matches() = matches().entry(id).value_or(wire::match_entry());
     }
     saving_ = true;
