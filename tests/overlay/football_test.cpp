@@ -2,7 +2,10 @@
 // banners.
 #include <gmock/gmock.h>
 
+#include <ctime>
+
 #include "overlay/folded_match.h"
+#include "overlay/match/timed_figures.h"
 
 namespace touchline::overlay {
 namespace {
@@ -117,6 +120,57 @@ TEST_F(football, both_sides_and_an_official_may_have_one_number) {
   const json events = next()["events"];
   EXPECT_EQ(events[0]["player_name"], "Kim");
   EXPECT_FALSE(events[1].contains("player_name")) << "the catalogue does not say which 9 is Somebody";
+}
+
+TEST_F(football, an_official_is_never_taken_for_the_player_with_his_number) {
+  track("9", 0, "4", 20);
+  for (int frame = 0; frame < 3; ++frame) {
+    now_ms += 1000;
+    report(
+        R"("type":"tracking","players":[{"id":9,"team":"neutral","x":40,"y":0},{"id":9,"team":"home","x":0,"y":0}])");
+  }
+  EXPECT_EQ(figures_of("distance")["home"], 0);
+}
+
+TEST_F(football, a_retracted_card_says_nothing_of_its_players_side) {
+  const auto card = [&](std::string_view team, std::string_view player) {
+    report(fmt::format(R"("type":"card","team":"{}","player":"{}","colour":"yellow")", team, player));
+  };
+  card("away", "corrected");
+  report(R"("type":"retract","ref":1)");
+  card("home", "corrected");
+  card("away", "replaced");
+  card("home", "replaced");
+  report(R"("type":"retract","ref":4)");
+  card("away", "withdrawn");
+  report(R"("type":"retract","ref":7)");
+  for (const std::string player : {"corrected", "replaced", "withdrawn"}) {
+    report(fmt::format(R"("type":"goal","team":"home","player":"{}")", player));
+    EXPECT_FALSE(next()["events"].back().contains("own_goal")) << player;
+    EXPECT_THAT(layer("player:" + player), HasSubstr(R"("team":"home")"));
+  }
+}
+
+TEST_F(football, a_kick_off_that_is_reported_late_still_drops_a_longer_warm_up) {
+  for (int second = 0; second <= 60; ++second) {
+    now_ms += 1000;
+    track("h9", second % 2, "a4", -20);
+  }
+  now_ms -= 6000;
+  period("first_half");
+  now_ms += 6000;
+  EXPECT_EQ(figures_of("distance")["home"], 0);
+}
+
+TEST_F(football, choosing_banners_takes_time_in_proportion_to_the_new_incidents) {
+  match_state state;
+  for (std::uint64_t seq = 1; seq <= 200'000; ++seq) {
+    state.add_incidents()->set_seq(seq);
+  }
+  const std::clock_t began = std::clock();
+  state.ParseFromString(timed_figures(state.SerializeAsString(), 0, "", 0));
+  EXPECT_LT((std::clock() - began) / CLOCKS_PER_SEC, 15) << "it takes a minute if each is compared with all";
+  EXPECT_EQ(state.banners_size(), 12);
 }
 
 TEST_F(football, a_frame_with_one_player_in_two_places_is_refused) {

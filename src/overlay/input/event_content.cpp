@@ -4,6 +4,7 @@
 
 #include <cmath>
 
+#include "overlay/input/event_spelling.h"
 #include "overlay/input/events.h"
 #include "overlay/input/labels.h"
 
@@ -27,6 +28,11 @@ side side_named(const json& name) {
     side_Parse(name.get<std::string>() + "_side", &named);
   }
   return named;
+}
+
+/// No layer shows one, and his number may be a player's too.
+bool is_official(const json& team) {
+  return team.is_string() && names_officials(team.get<std::string>());
 }
 
 /// Keeps the first error, so that each reading function can carry on as if all were well.
@@ -91,7 +97,7 @@ class content_reader {
     }
     for (const json& player : players) {
       std::string id = read_name(member(player, "id"), "id");
-      if (auto at = read_spot(player)) {
+      if (auto at = read_spot(player); at && !is_official(member(player, "team"))) {
         frame.players.push_back({std::move(id), side_named(member(player, "team")), std::move(*at)});
       }
     }

@@ -33,8 +33,9 @@ struct vocabularies {
                    {"shootout_kick", {}, {"shootoutgoal", "shootoutpenalty"}}};
   vocabulary teams{{"home", {"h", "hometeam"}}, {"away", {"a", "awayteam", "visitor", "visitors"}}};
   /// Folded. Those who are tracked but play for neither side.
-  std::vector<std::string_view> neutral_teams{"",          "referee", "referees", "ref",   "official",
-                                              "officials", "neutral", "none",     "other", "unknown"};
+  std::vector<std::string_view> official_teams{"referee",  "referees",  "ref",
+                                               "official", "officials", "neutral"};
+  std::vector<std::string_view> unstated_teams{"", "none", "other", "unknown"};
   vocabulary colours{{"yellow", {"y", "yellowcard"}},
                      {"red", {"r", "redcard"}},
                      {"second_yellow", {"2ndyellow", "yellowred", "secondyellowcard"}}};
@@ -151,7 +152,8 @@ void normalise_id(json& object, const char* key) {
 void check_tracked_team(const json& player) {
   const auto team = player.find("team");
   if (team != player.end() && team->is_string() && !has_name(known().teams, team->get<std::string>()) &&
-      std::ranges::count(known().neutral_teams, folded(team->get<std::string>())) == 0) {
+      !names_officials(team->get<std::string>()) &&
+      std::ranges::count(known().unstated_teams, folded(team->get<std::string>())) == 0) {
     throw misspelling(fmt::format(R"(a tracked player's team is {}; it must be "home", "away" or "neutral")",
                                   excerpt(*team)));
   }
@@ -229,6 +231,10 @@ std::string normalise_spelling(json& event) {
 
 bool is_known_type(std::string_view type) {
   return has_name(known().types, type);
+}
+
+bool names_officials(const std::string& team) {
+  return std::ranges::count(known().official_teams, folded(team)) > 0;
 }
 
 }  // namespace touchline::overlay

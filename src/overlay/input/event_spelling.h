@@ -19,4 +19,7 @@ std::string normalise_spelling(util::json& event);
 /// Of a normalised event: whether its type can change an overlay.
 bool is_known_type(std::string_view type);
 
+/// Whether a tracked person of that `team` is a referee or the like, and not a player of an unstated side.
+bool names_officials(const std::string& team);
+
 }  // namespace touchline::overlay

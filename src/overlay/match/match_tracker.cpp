@@ -62,6 +62,7 @@ void cancel(match_state& state, incident& retraction) {
       target->set_retracted(true);
       retraction.set_cancels(target->type());
       count(state, *target, -1);
+      forget_sides(state, *target);
     }
   }
 }

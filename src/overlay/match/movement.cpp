@@ -29,6 +29,9 @@ void advance_time(match_state& state, millis elapsed_ms) {
       holder != nullptr && continuous && state.has_ball() && in_play(state)) {
     holder->set_possession_ms(holder->possession_ms() + static_cast<std::uint64_t>(elapsed_ms));
   }
+  if (continuous && !state.has_period()) {
+    state.set_tracked_ms(state.tracked_ms() + elapsed_ms);
+  }
   state.clear_ball();
   for (player_state& player : *state.mutable_players()) {
     player.set_unseen_ms(player.unseen_ms() + (continuous ? elapsed_ms : max_gap_ms + 1));
@@ -101,7 +104,9 @@ void apply_frame(match_state& state, millis time_ms, const tracking_frame& frame
 }
 
 void kick_off(match_state& state, millis time_ms) {
-  if (!state.has_frame_ms() || state.frame_ms() - time_ms > max_gap_ms) {
+  const millis played_ms = state.frame_ms() - time_ms;
+  const millis warm_up_ms = state.tracked_ms() - played_ms;
+  if (!state.has_frame_ms() || played_ms > std::max(max_gap_ms, warm_up_ms)) {
     return;
   }
   for (team_state* team : {state.mutable_home(), state.mutable_away()}) {

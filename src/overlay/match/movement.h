@@ -15,7 +15,8 @@ constexpr millis max_gap_ms = 5000;
 /// Distance, top speed and possession count only while the match is in play.
 void apply_frame(match_state& state, millis time_ms, const tracking_frame& frame);
 
-/// Drops the figures of the warm-up, unless the kick-off is reported so late that they are of the match too.
+/// Drops the figures of the warm-up, unless the kick-off is reported so late that they are mostly of the
+/// match.
 void kick_off(match_state& state, millis time_ms);
 
 }  // namespace touchline::overlay

@@ -17,6 +17,14 @@ side opponents_of(side team) {
   return team == home_side ? away_side : home_side;
 }
 
+std::uint32_t mentions(const player_state& player, side team) {
+  return team == home_side ? player.home_mentions() : player.away_mentions();
+}
+
+void set_mentions(player_state& player, side team, std::uint32_t count) {
+  team == home_side ? player.set_home_mentions(count) : player.set_away_mentions(count);
+}
+
 template <class Players>
 auto find_on_side(Players& players, const std::string& id, side team) {
   return std::find_if(players.begin(), players.end(),
@@ -54,12 +62,17 @@ player_state& tracked_player(match_state& state, const std::string& id, side tea
   if (team != no_side) {
     player.set_team(team);
     player.set_team_is_sure(true);
+    player.set_team_is_tracked(true);
   }
   return player;
 }
 
 player_state& player_named(match_state& state, const std::string& id, side team) {
-  return find_or_add(state, id, team, false);
+  player_state& player = find_or_add(state, id, team, false);
+  if (player.team() == no_side && !player.has_at()) {  // as if he were new
+    player.set_team(team);
+  }
+  return player;
 }
 
 void note_sides(match_state& state, const incident& action) {
@@ -67,9 +80,30 @@ void note_sides(match_state& state, const incident& action) {
     if (id.empty() || action.type() == incident::goal) {
       continue;
     }
-    if (player_state& player = player_named(state, id, action.team()); !player.team_is_sure()) {
+    player_state& player = player_named(state, id, action.team());
+    set_mentions(player, action.team(), mentions(player, action.team()) + 1);
+    if (!player.team_is_sure()) {
       player.set_team(action.team());
       player.set_team_is_sure(!is_shirt_number(id));
+    }
+  }
+}
+
+void forget_sides(match_state& state, const incident& action) {
+  for (const std::string& id : {action.player(), action.off(), action.on()}) {
+    if (id.empty() || action.type() == incident::goal) {
+      continue;
+    }
+    player_state& player = player_named(state, id, action.team());
+    set_mentions(player, action.team(), std::max(mentions(player, action.team()), 1U) - 1);
+    if (player.team_is_tracked() || mentions(player, player.team()) > 0) {
+      continue;
+    }
+    if (const side other = opponents_of(player.team()); mentions(player, other) > 0) {
+      player.set_team(other);
+    } else {
+      player.clear_team_is_sure();
+      player.set_team(player.goals() > 0 ? player.team() : no_side);
     }
   }
 }

@@ -17,6 +17,8 @@ player_state& player_named(match_state& state, const std::string& id, side team)
 
 /// Learns the sides of an incident's players from it. A goal tells nothing, since it may be an own goal.
 void note_sides(match_state& state, const incident& action);
+/// Undoes that for an incident that has been retracted.
+void forget_sides(match_state& state, const incident& action);
 /// Whether the scorer is known to play against the side that the goal counts for.
 bool is_own_goal(const match_state& state, const incident& goal);
 /// The side of an incident's players.

@@ -1,6 +1,7 @@
 #include "overlay/match/timed_figures.h"
 
 #include <algorithm>
+#include <set>
 #include <vector>
 
 #include "overlay/match/movement.h"
@@ -26,10 +27,7 @@ bool is_news(const match_state& state, const incident& action, millis time_ms, b
   const millis period_ms = state.period().began_ms();
   const bool outlived_period = action.time_ms() < period_ms &&
                                time_ms - (was_queued ? period_ms : action.time_ms()) >= longest_turn_ms;
-  const bool retracted =
-      std::any_of(state.incidents().begin(), state.incidents().end(),
-                  [&](const auto& each) { return each.has_cancels() && each.ref() == action.seq(); });
-  return time_ms - action.time_ms() < max_news_age_ms && !outlived_period && !retracted &&
+  return time_ms - action.time_ms() < max_news_age_ms && !outlived_period &&
          (action.type() != incident::retract || action.has_cancels());
 }
 
@@ -41,8 +39,14 @@ void queue_banners(match_state& state, millis time_ms, const match_state& previo
     std::copy_if(list->begin(), list->end(), std::back_inserter(queue),
                  [&](const incident& each) { return each.seq() > previous_feed_seq; });
   }
+  std::set<std::uint64_t> retracted;
+  for (const incident& each : state.incidents()) {
+    if (each.has_cancels()) {
+      retracted.insert(each.ref());
+    }
+  }
   std::erase_if(queue, [&](const incident& each) {
-    return !is_news(state, each, time_ms, each.seq() <= previous_feed_seq);
+    return retracted.contains(each.seq()) || !is_news(state, each, time_ms, each.seq() <= previous_feed_seq);
   });
   std::ranges::sort(queue, {},
                     [](const incident& each) { return std::pair(!changes_score(each), each.seq()); });
