@@ -155,7 +155,15 @@ std::vector<batch> match_metadata::batches_with(std::uint64_t first, std::uint64
 }
 
 void match_metadata::list_blobs(std::set<std::string>& hashes) const {
+  const auto list_logos = [&hashes](const auto& sponsors) {
+    for (const model::sponsor& record : sponsors) {
+      hashes.insert(record.logo_hash());
+    }
+  };
+  list_logos(video_.info().choices().sponsor_records());
+  list_logos(video_.open().sponsors());
   for (const auto& [number, stored] : seals_) {
+    list_logos(stored->sealed().sponsors());
     hashes.insert(stored->sealed().base_hash());
     hashes.insert(stored->sealed().init_hash());
     std::ranges::move(model::track_blobs(stored->sealed()), std::inserter(hashes, hashes.end()));
@@ -178,9 +186,6 @@ void match_metadata::list_blobs(std::set<std::string>& hashes) const {
   }
   for (const auto& [first, hash] : list_hashes_) {
     hashes.insert(hash);
-  }
-  for (const model::sponsor& record : video_.info().choices().sponsor_records()) {
-    hashes.insert(record.logo_hash());
   }
   hashes.insert(video_.init().hash());
   hashes.erase("");
