@@ -38,17 +38,20 @@ transaction as_stored(const std::string& prefix, transaction work) {
 etcd_store::etcd_store(const cluster::node_context& node, cluster::store_change on_change)
     : store_id_{store_id_key(node.settings.owner), cluster::store_text(node.settings.owner.store)},
       prefix_(store_prefix(node.settings.owner)),
+      clock_(node.loop),
       root_(node.loop, node.settings.etcd, client_options(node.settings)),
       loader_(node.loop, root_, node.settings.owner, node.settings.data_dir / keys_to_load),
       locator_(node.loop, root_, node.settings.owner, !node.settings.etcd_members.empty(),
                std::move(on_change)),
-      space_(node.loop, node.settings, client_options(node.settings)) {}
+      space_(node.loop, node.settings, client_options(node.settings)),
+      leader_(node.loop, node.settings, client_options(node.settings)) {}
 
 void etcd_store::run(const transaction& work, callback done) {
   transaction guarded = as_stored(prefix_, work);
   guarded.guard = store_id_;
   guarded.reads_on_conflict.push_back({.first = store_id_.key});
-  root_.run(guarded, [this, done = std::move(done)](outcome result) {
+  root_.run(guarded, [this, sent_ms = clock_.now_ms(), done = std::move(done)](outcome result) {
+    leader_.note_answer(clock_.now_ms() - sent_ms);
     if (result.answered() && !result.held) {
       const std::vector<key_value> found = std::move(result.reads.back());
       result.reads.pop_back();

@@ -6,6 +6,7 @@
 
 #include "cluster/node_context.h"
 #include "origin/etcd/etcd_gateway.h"
+#include "origin/etcd/leader_monitor.h"
 #include "origin/etcd/space_monitor.h"
 #include "origin/etcd/store_loader.h"
 #include "origin/etcd/store_locator.h"
@@ -24,10 +25,12 @@ class etcd_store final : public etcd {
  private:
   required_value store_id_;
   std::string prefix_;
+  const util::scheduler& clock_;
   etcd_gateway root_;
   store_loader loader_;
   store_locator locator_;
   space_monitor space_;
+  leader_monitor leader_;
 };
 
 }  // namespace touchline::origin
