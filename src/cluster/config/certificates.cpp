@@ -12,10 +12,10 @@
 namespace touchline::cluster {
 namespace {
 
-constexpr long day_s = 86400;
-constexpr long lifetime_s = 20 * 365 * day_s;
-/// So that a host whose clock is far behind still accepts a new certificate.
-constexpr long backdate_s = 10 * 365 * day_s;
+/// Valid by any host's clock, even one that has been reset to 1970 in a time zone east of Greenwich. The
+/// second is RFC 5280's date for no expiry.
+constexpr const char* not_before = "19690101000000Z";
+constexpr const char* not_after = "99991231235959Z";
 
 template <class T>
 using owned = std::unique_ptr<T, void (*)(T*)>;
@@ -40,8 +40,8 @@ owned<X509> unsigned_certificate(std::string_view name, EVP_PKEY* key) {
   auto made = own(X509_new(), X509_free);
   require(X509_set_version(made.get(), X509_VERSION_3) == 1);
   require(ASN1_INTEGER_set_uint64(X509_get_serialNumber(made.get()), util::random_u64()) == 1);
-  require(X509_gmtime_adj(X509_getm_notBefore(made.get()), -backdate_s) != nullptr);
-  require(X509_gmtime_adj(X509_getm_notAfter(made.get()), lifetime_s) != nullptr);
+  require(ASN1_TIME_set_string_X509(X509_getm_notBefore(made.get()), not_before) == 1);
+  require(ASN1_TIME_set_string_X509(X509_getm_notAfter(made.get()), not_after) == 1);
   require(X509_set_pubkey(made.get(), key) == 1);
   require(X509_NAME_add_entry_by_NID(X509_get_subject_name(made.get()), NID_commonName, MBSTRING_ASC,
                                      reinterpret_cast<const unsigned char*>(name.data()),
