@@ -2,6 +2,8 @@
 
 #include <system_error>
 
+#include "io/name_cache.h"
+
 namespace touchline::io {
 namespace {
 
@@ -20,13 +22,17 @@ void dialer::dial(loop& owner, const endpoint& to, const std::string& source_hos
     connect_and_report(*address, source_host, done);
     return;
   }
+  if (const auto known = name_cache::shared().known(to); !known.empty()) {
+    connect_and_report(known[skipped_ % known.size()], source_host, done);
+    return;
+  }
   pending_ = std::make_shared<callback>(std::move(done));
   const std::weak_ptr pending = pending_;
   const auto found = std::make_shared<std::vector<socket_address>>();
   owner.name_lookups().run(
       [pending, found, to] {
         if (!pending.expired()) {
-          *found = look_up(to);
+          *found = name_cache::shared().find(to);
         }
       },
       [pending, found, to, source_host, skipped = skipped_] {

@@ -15,7 +15,8 @@ class dialer {
   /// A socket that is connecting, or the reason why there is none.
   using callback = std::function<void(unique_fd socket, const std::string& failure)>;
 
-  /// For a numeric host, `done` runs before this returns. It does not run after cancel() or destruction.
+  /// For a numeric host or a known name, `done` runs before this returns. It does not run after cancel() or
+  /// destruction.
   void dial(loop& owner, const endpoint& to, const std::string& source_host, callback done);
   void cancel() { pending_.reset(); }
   /// The address did not answer: the next dial takes the name's next one.

@@ -4,10 +4,12 @@
 
 #include <cerrno>
 
+#include "io/name_cache.h"
+
 namespace touchline::io {
 
 bool refuses_connections(const endpoint& where, std::chrono::milliseconds timeout) {
-  const auto addresses = look_up(where);
+  const auto addresses = name_cache::shared().find(where);
   if (addresses.empty()) {
     return false;
   }

@@ -31,6 +31,9 @@ constexpr auto default_environment = std::to_array<std::pair<const char*, const 
     {"ETCD_AUTO_COMPACTION_RETENTION", "30s"},
     // The most that etcd recommends, and four times its default.
     {"ETCD_QUOTA_BACKEND_BYTES", "8589934592"},
+    // etcd looks a peer's name up for each connection, and allows that under 2 s. The usual wait for a silent
+    // name server is 5 s.
+    {"RES_OPTIONS", "timeout:1"},
 });
 
 /// etcd ignores all this if it has a log.
@@ -157,6 +160,9 @@ std::vector<std::string> command_line(const cluster::node_settings& settings,
 }  // namespace
 
 int run_etcd_member(const cluster::node_settings& settings) {
+  for (const auto& [name, value] : default_environment) {
+    ::setenv(name, value, 0);  // NOLINT(concurrency-mt-unsafe): no other thread runs yet
+  }
   const etcd_membership members(settings);
   const member_disk disk(settings.data_dir);
   auto words = command_line(settings, members.self(), await_safe_start(settings, members, disk));
@@ -167,9 +173,6 @@ int run_etcd_member(const cluster::node_settings& settings) {
     argv.push_back(word.data());
   }
   argv.push_back(nullptr);
-  for (const auto& [name, value] : default_environment) {
-    ::setenv(name, value, 0);  // NOLINT(concurrency-mt-unsafe): no other thread runs
-  }
   ::execvp(argv.front(), argv.data());
   log::error("cannot run etcd",
              {{"cause", std::generic_category().message(errno)}, {"mend", "install Debian's etcd-server"}});

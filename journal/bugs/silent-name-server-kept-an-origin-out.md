@@ -1,0 +1,16 @@
+# While one of two name servers was silent, a restarted origin host did not rejoin
+
+**Found by** the install tester, a model.
+
+**How it showed.** Every look-up succeeded, after the resolver's usual 5 s. 90 s after its start, the host's etcd member still
+waited for the others, which were running. Stopping a second origin host then stopped the video.
+
+**Cause.** Every connection looked its name up afresh, within its own deadline. The member's probe allows 500 ms, and an origin's
+call to etcd 2 s, so no attempt could ever succeed.
+
+**Fix.** A process remembers each name's addresses, even from a look-up whose caller has given up. It dials them at once, and
+looks the name up again in the background. etcd does its own look-ups, so it is started with a resolver time-out of 1 s.
+
+**Options.** Starting deadlines after the look-up would make every reconnection wait 5 s, and a failover with it.
+
+**Test.** `NameCache.AKnownNameNeverWaitsAndIsRefreshedInTheBackground`.
