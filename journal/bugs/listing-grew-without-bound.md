@@ -1,11 +1,13 @@
 # A season of kept matches stopped the feed, and then the whole cluster
 
-**Found by** the origins tester, a model.
+**Found by** the origins tester, a model. The record tester, a model, found the seals.
 
 **How it showed.** With 175 large catalogues (17.5 MB), an edge that missed one match's end never got the feed again. With 150
 it did. At 679 and 932 such matches, with no fault, all three origins used a whole core each, and every node was unhealthy.
+An edge that restarted five minutes into a match of 1 s segments, with 31 KiB of sponsors and a 7 MB base, stayed out too.
 
-**Cause.** An edge that lacked any creation, end or deletion was sent every match with its whole catalogue, in one packet. The
+**Cause.** An edge that lacked any creation, end or deletion was sent every match with its whole catalogue, in one packet. Seals
+were bounded by their number alone. The
 mesh drops a packet over 16 MiB, so the edge asked again every 250 ms. For each request, and twice a second besides, the origin
 also copied every match's head on its loop.
 

@@ -11,6 +11,9 @@ call to etcd 2 s, so no attempt could ever succeed.
 **Fix.** A process remembers each name's addresses, even from a look-up whose caller has given up. It dials them at once, and
 looks the name up again in the background. etcd does its own look-ups, so it is started with a resolver time-out of 1 s.
 
+**What is left.** etcd makes about nine look-ups in a row as it starts, so the member is back 13 s after its host, and the origin
+beside it is healthy after 10 s. A second origin host that was stopped in those 3 s made one segment 2.2 s late, in 4 runs of 4.
+
 **Options.** Starting deadlines after the look-up would make every reconnection wait 5 s, and a failover with it.
 
 **Test.** `NameCache.AKnownNameNeverWaitsAndIsRefreshedInTheBackground`.

@@ -9,7 +9,9 @@
 - At such an origin, `erase` and `revoke` acted on the deleted match and exited 0. The sessions played on.
 - A cut-off edge refused a new sponsor with a final 422, and served the old catalogue.
 - After a 600 ms hiccup, a join to a new match got a final 404, 10 times of 10.
-- After a power loss, every edge answered a stock player's reload with 400 until the origins were back.
+- After a power loss, every edge answered a stock player's reload with 400 until the origins were back. So did an edge in
+  the 700 ms after a cut, if a backlog of segments had come meanwhile.
+- A join that waited for the feed to return got a session of a deleted match, and not of the live one with its name.
 
 **Cause.** Each route decided for itself whether to ask if the node was current, and most did not. The origin skipped its
 check for a deletion exactly when it had lost etcd, to keep totals readable. Being current also lasts 700 ms past the last
@@ -21,8 +23,8 @@ A request by name says how fresh a copy it needs (`match_freshness.h`), and one 
 | Request | Needs |
 |---|---|
 | Totals of a match that has not ended | A copy under 29 s old. `complete_as_of` is no later than the copy's date. |
-| Its catalogue, a 400 for a playlist or rendition, a 404 for a track or init | The live feed |
-| Anything by name about an ended match; `revoke` and `erase`; a 404 for a name; a 422 for a choice | A confirmation newer than the request |
+| Its catalogue, or a join, which looks its match up only then | The live feed |
+| Anything by name about an ended match; `revoke` and `erase`; a 404 for a name, track or init; a 400 for a reload or rendition; a 422 for a choice | A confirmation newer than the request |
 | Video, receipts, leases, and a logo by its hash | Nothing: they go on with every origin down |
 
 **Options.** Dating only the final totals leaves the writes. Waiting for a heartbeat that an origin *sent* after the request

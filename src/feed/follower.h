@@ -72,9 +72,9 @@ class follower {
   /// An origin's heartbeat has come, by any route, in the last 700 ms, and this node holds all that it named,
   /// apart from a base so large that it may still be on its way (100 ms a MiB).
   [[nodiscard]] virtual bool current() const = 0;
-  /// By the monotonic clock. Every match, end, deletion and change of sponsors that an origin confirmed
-  /// before then is known here. Nothing until this process has heard that from another node: what it has then
-  /// comes from its disk, and may be of any age.
+  /// By the monotonic clock. Every match, segment, end, deletion and change of sponsors that an origin
+  /// confirmed before then is known here. Nothing until this process has heard that from another node: what
+  /// it has then comes from its disk, and may be of any age.
   [[nodiscard]] virtual std::optional<millis> confirmed_ms() const = 0;
 
   /// A deleted match is found by its id, and not by its name.

@@ -237,14 +237,6 @@ bool match_replica::covers(const wire::position& named) const {
          std::ranges::all_of(named.running(), [&](const wire::head& at) { return covers(at); });
 }
 
-bool match_replica::covers_listing(const wire::position& named) const {
-  return listing_version_ >= named.listing_version() &&
-         std::ranges::all_of(named.running(), [&](const wire::head& at) {
-           const match* held = find(at.match());
-           return held != nullptr && held->info.choices().revision() >= at.catalogue_revision();
-         });
-}
-
 wire::request match_replica::lacking(const wire::position& named) const {
   std::set<match_id> behind;
   for (const wire::head& at : named.running()) {

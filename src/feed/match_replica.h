@@ -37,9 +37,6 @@ class match_replica final : public update_source {
   [[nodiscard]] bool covers(const wire::position& named) const;
   [[nodiscard]] wire::request lacking(const wire::position& named) const;
 
-  /// It knows the matches and their catalogues, though it may lack segments.
-  [[nodiscard]] bool covers_listing(const wire::position& named) const;
-
   [[nodiscard]] const match* find(match_id id) const;
   [[nodiscard]] const match* find(std::string_view name) const;
   /// Rises when a match is created, ended or deleted, or its sponsors change.

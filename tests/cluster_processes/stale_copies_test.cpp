@@ -48,6 +48,7 @@ TEST(stale_copies, a_choice_outside_the_catalogue_is_refused_only_by_an_edge_wit
   };
   EXPECT_EQ(statuses(), std::pair(422, 422));
   std::ranges::for_each(origins, [&](const char* name) { match.cluster.kill(name); });
+  EXPECT_EQ(match.ask("s0-m0", "GET", "/live.m3u8?_HLS_msn=9").status, 503) << "it has just lost the feed";
   EXPECT_EQ(statuses(), std::pair(503, 503));
   EXPECT_EQ(match.acknowledge("s0-m0", 1), 200) << "receipts go on with every origin down";
 }
@@ -56,14 +57,9 @@ TEST(stale_copies, a_closed_match_cannot_be_joined) {
   watched_match match({.sites = 1, .machines = 1, .capacity = 100, .steppable_clocks = true});
   match.cluster.end_match("final");
   std::ranges::for_each(origins, [&](const char* name) { match.cluster.step_clock(name, 2 * 3'600'000); });
-  ASSERT_TRUE(eventually([&] { return match.acknowledge("s0-m0", 1) == 410; }));
-  answer joined;
-  eventually([&] {
-    joined = http("POST", match.cluster.url("s0-m0") + "/v1/matches/final/sessions",
-                  match.cluster.member_token(), usual_choice);
-    return joined.status != 503;
-  });
-  EXPECT_EQ(joined.status, 410);
+  const std::string sessions = match.cluster.url("s0-m0") + "/v1/matches/final/sessions";
+  EXPECT_TRUE(eventually(
+      [&] { return http("POST", sessions, match.cluster.member_token(), usual_choice).status == 410; }));
 }
 
 TEST(stale_copies, a_master_playlist_waits_for_the_first_segment) {

@@ -81,6 +81,21 @@ TEST_P(MatchLookup, NoHiccupMakesANewMatchUnknownOrADeletedOneKnown) {
   }
 }
 
+TEST_P(MatchLookup, AConfirmedCopyHoldsEverySegmentThatWasPublishedBefore) {
+  for (segment_number published = 2; published < 10; ++published) {
+    cluster.world.isolate({edge});
+    cluster.publish(first);
+    cluster.world.run_for(cluster.world.between(60, 200));
+    cluster.world.heal();
+    std::optional<bool> right;
+    await_confirmation(cluster.world[edge], cluster.edge(edge), [&](bool confirmed) {
+      right = !confirmed || cluster.edge(edge).find(first)->next() == published;
+    });
+    cluster.world.run_for(1500);
+    EXPECT_EQ(right, true);
+  }
+}
+
 TEST_P(MatchLookup, AnOriginsLeaseIsNoConfirmation) {
   cluster.agreed.last_read_ms = -1'000'000'000;
   cluster.world.run_for(500);

@@ -76,7 +76,11 @@ class fake_feed final : public feed::follower, public feed::outage_monitor {
   [[nodiscard]] const feed::match* find(match_id id) const override {
     return matches_.contains(id) ? &matches_.at(id) : nullptr;
   }
-  [[nodiscard]] const feed::match* find(std::string_view /*name*/) const override { return nullptr; }
+  [[nodiscard]] const feed::match* find(std::string_view name) const override {
+    const auto found =
+        std::ranges::find_if(matches_, [name](const auto& each) { return each.second.info.name() == name; });
+    return found == matches_.end() ? nullptr : &found->second;
+  }
   [[nodiscard]] shared_bytes held(std::string_view /*hash*/) const override { return base; }
   void fetch(std::string_view /*hash*/, std::function<void(shared_bytes)> done) override { done(base); }
   void watch(std::function<void(const feed::match&)> on_change) override { watchers_.push_back(on_change); }

@@ -56,24 +56,33 @@ join_handler::join_handler(const edge_context& edge, std::uint32_t max_sessions)
 
 void join_handler::join(const feed::match& match, const auth::member& member, std::string_view body,
                         http::response_handle reply) {
-  const overlay::parsed_choice parsed = overlay::parse_choice(match.info.choices(), body);
-  if (parsed.status != 422 && match.as_ended().ended_ms() == 0) {
-    join_with(match, member, parsed, reply);
-    return;
+  unanswered_.park(reply, edge_.clock.now_ms());
+  // Only a current node knows the newest segment. One that has missed a heartbeat is given time for the next.
+  edge_.feed_waiters.wait([this] { return edge_.feed.current() || edge_.outage.cut_off(); },
+                          heartbeat_allowance_ms,
+                          [this, asked = join_request{match.info.name(), member, std::string(body), reply}] {
+                            choose(asked, false);
+                          });
+}
+
+void join_handler::choose(const join_request& asked, bool confirmed) {
+  const feed::match* match = edge_.feed.find(asked.match);
+  const overlay::parsed_choice parsed =
+      match == nullptr ? overlay::parsed_choice{} : overlay::parse_choice(match->info.choices(), asked.body);
+  const auto refer = [this, reply = asked.reply] {
+    refer_elsewhere(reply, "This machine has lost the feed or is catching up.");
+  };
+  if (!edge_.feed.current()) {
+    refer();
+  } else if (!confirmed && (match == nullptr || match->as_ended().ended_ms() != 0 || parsed.status == 422)) {
+    // The name may by now be another match's, or the sponsor may be new.
+    await_confirmation(edge_.clock, edge_.feed,
+                       [this, asked, refer](bool came) { came ? choose(asked, true) : refer(); });
+  } else if (match == nullptr) {
+    refuse_unknown_match(asked.reply);
+  } else if (!answered_if_closed(edge_, *match, asked.reply)) {
+    join_with(*match, asked.member, parsed, asked.reply);
   }
-  // The sponsor may be new, or the name may by now be another match's.
-  await_confirmation(
-      edge_.clock, edge_.feed,
-      [this, name = match.info.name(), member, body = std::string(body), reply](bool confirmed) {
-        const feed::match* named = edge_.feed.find(name);
-        if (!confirmed) {
-          refer_elsewhere(reply, "This machine has lost the feed or is catching up.");
-        } else if (named == nullptr) {
-          refuse_unknown_match(reply);
-        } else if (!answered_if_closed(edge_, *named, reply)) {
-          join_with(*named, member, overlay::parse_choice(named->info.choices(), body), reply);
-        }
-      });
 }
 
 void join_handler::join_with(const feed::match& match, const auth::member& member,
@@ -90,17 +99,7 @@ void join_handler::join_with(const feed::match& match, const auth::member& membe
   for (const std::string& name : member.sponsors.value_or(std::vector<std::string>())) {
     join.claims.sponsors.add(name);
   }
-  unanswered_.park(reply, edge_.clock.now_ms());
-  // Only a current node knows the newest segment. One that has missed a heartbeat is given time for the next.
-  edge_.feed_waiters.wait(
-      [this] { return edge_.feed.current() || edge_.outage.cut_off(); }, heartbeat_allowance_ms,
-      [this, join] {
-        if (edge_.feed.current()) {
-          place(join);
-        } else {
-          refer_elsewhere(join.reply, "This machine has lost the feed or is catching up.");
-        }
-      });
+  place(join);
 }
 
 void join_handler::refer_elsewhere(const http::response_handle& reply, std::string_view cause,

@@ -30,6 +30,13 @@ class join_handler {
   [[nodiscard]] std::uint64_t joins_refused() const { return std::llround(refused_.Value()); }
 
  private:
+  struct join_request {
+    std::string match;
+    auth::member member;
+    std::string body;
+    http::response_handle reply;
+  };
+
   struct pending_join {
     session_claims claims;
     http::response_handle reply;
@@ -38,6 +45,8 @@ class join_handler {
 
   void refer_elsewhere(const http::response_handle& reply, std::string_view cause, int retry_after_s = 1);
   void review(util::wait_id which);
+  /// `confirmed` says that the feed has been confirmed since the request came.
+  void choose(const join_request& asked, bool confirmed);
   void join_with(const feed::match& match, const auth::member& member, const overlay::parsed_choice& parsed,
                  http::response_handle reply);
   void place(const pending_join& join);

@@ -52,13 +52,13 @@ void refuse_unknown_match(const http::response_handle& reply) {
   reply.problem(404, "There is no such match. Check its name, or have the operator create it.");
 }
 
-void refuse_if_current(const edge_context& edge, const http::response_handle& reply, int status,
-                       std::string_view detail, std::string_view headers) {
-  if (edge.feed.current()) {
-    reply.problem(status, detail, headers);
-  } else {
-    refuse_not_current(reply);
-  }
+void refuse_once_confirmed(const edge_context& edge, const http::response_handle& reply, int status,
+                           std::string detail, std::function<bool()> still_holds) {
+  await_confirmation(
+      edge.clock, edge.feed,
+      [reply, status, detail = std::move(detail), still_holds = std::move(still_holds)](bool confirmed) {
+        confirmed&& still_holds() ? reply.problem(status, detail) : refuse_not_current(reply);
+      });
 }
 
 bool answered_if_closed(const edge_context& edge, const feed::match& match,

@@ -19,9 +19,10 @@ void with_match(util::scheduler& clock, const feed::follower& feed, std::string_
                 const http::response_handle& reply, std::function<void(const feed::match&)> found);
 
 void refuse_unknown_match(const http::response_handle& reply);
-/// For a refusal that rests on what the feed has brought. An edge without the live feed answers 503 instead.
-void refuse_if_current(const edge_context& edge, const http::response_handle& reply, int status,
-                       std::string_view detail, std::string_view headers = {});
+/// For a refusal that rests on what the feed has brought, and that a player would take as final. It is given
+/// if the copy is confirmed and `still_holds`. Otherwise the answer is 503.
+void refuse_once_confirmed(const edge_context& edge, const http::response_handle& reply, int status,
+                           std::string detail, std::function<bool()> still_holds);
 /// A match can be joined, its sessions work, and their receipts are taken, until an hour after it ends.
 bool answered_if_closed(const edge_context& edge, const feed::match& match,
                         const http::response_handle& reply);

@@ -22,6 +22,15 @@ bool satisfied(const feed::match& match, std::uint64_t until_segment, std::optio
          match.info.ended_ms() != 0;
 }
 
+bool uses_init(const feed::match& match, track_id track, const std::string& hash) {
+  return !hash.empty() && std::ranges::any_of(match.seals, [&](const auto& held) {
+    // A playlist may name another rendition's.
+    const auto is_its = [&](const model::track& each) { return each.media().init_hash() == hash; };
+    return std::ranges::any_of(held->sealed.tracks(), is_its) ||
+           (model::has_track(held->sealed, track) && model::init_hash(held->sealed, track) == hash);
+  });
+}
+
 /// ffmpeg keeps the rendition that it starts with, and ignores any later EXT-X-MAP.
 bool is_ffmpeg(const http::request& request) {
   return request.header("User-Agent").starts_with("Lavf/");
@@ -102,10 +111,14 @@ void playlist_handler::live(const session_request& request) {
     refuse_not_current(request.reply);
     return;
   }
-  if (!wanted || (edge_.feed.current() && !satisfied(match, *wanted, part) && *wanted > newest(match) + 2)) {
-    request.reply.problem(
-        400,
-        fmt::format("'_HLS_msn' must be a segment number at most two past the newest, {}.", newest(match)));
+  const auto is_out_of_reach = [&match, wanted, part] {
+    return !wanted || (!satisfied(match, *wanted, part) && *wanted > newest(match) + 2);
+  };
+  if (!wanted || is_out_of_reach()) {
+    refuse_once_confirmed(
+        edge_, request.reply, 400,
+        fmt::format("'_HLS_msn' must be a segment number at most two past the newest, {}.", newest(match)),
+        is_out_of_reach);
     return;
   }
   hold_until(match, *wanted, part, request.reply,
@@ -149,25 +162,21 @@ void playlist_handler::init(const session_request& request) {
   const auto version = request.http.parameter("v");
   const std::string hash = version ? util::from_hex(*version).value_or("")
                                    : model::init_hash(request.match.newest_seal(), request.track);
-  const auto uses_it = [&](const auto& held) {
-    // A playlist may name another rendition's.
-    const auto is_its = [&](const model::track& each) { return each.media().init_hash() == hash; };
-    return std::ranges::any_of(held->sealed.tracks(), is_its) ||
-           (model::has_track(held->sealed, request.track) &&
-            model::init_hash(held->sealed, request.track) == hash);
-  };
   if (!version && request.track == 0 && request.match.newest_init) {
     answer(request.match.newest_init);
-  } else if (!hash.empty() && std::ranges::any_of(request.match.seals, uses_it)) {
+  } else if (uses_init(request.match, request.track, hash)) {
     if (shared_bytes bytes = edge_.feed.held(hash)) {
       answer(std::move(bytes));
     } else {
       edge_.feed.fetch(hash, answer);
     }
   } else {
-    refuse_if_current(
+    refuse_once_confirmed(
         edge_, request.reply, 404,
-        "There is no such initialisation segment. Use the name in the playlist, once one is published.");
+        "There is no such initialisation segment. Use the name in the playlist, once one is published.",
+        [&match = request.match, track = request.track, hash, init = request.match.newest_init] {
+          return !uses_init(match, track, hash) && match.newest_init == init;
+        });
   }
 }
 

@@ -68,14 +68,17 @@ void put_choice(const edge_context& edge, const session_request& request,
     edge.sessions.change(request.session, std::move(change), answer_with_preferences(request));
     return;
   }
+  const auto is_unchanged = [&match = request.match, revision = request.match.info.choices().revision()] {
+    return match.info.choices().revision() == revision;
+  };
   // Nobody may choose a withdrawn sponsor, but those who had it may keep it and change the rest.
   edge.sessions.read(request.session,
-                     [&edge, session = request.session, reply = request.reply, change, parsed,
+                     [&edge, session = request.session, reply = request.reply, change, parsed, is_unchanged,
                       answer = answer_with_preferences(request)](const sessions::preferences_result& now) {
                        if (now.status != sessions::outcome::confirmed) {
                          refuse_unconfirmed(reply, now.status);
                        } else if (now.chosen.choice.sponsor != parsed.choice.sponsor) {
-                         refuse_if_current(edge, reply, parsed.status, parsed.error);
+                         refuse_once_confirmed(edge, reply, parsed.status, parsed.error, is_unchanged);
                        } else {
                          edge.sessions.change(session, change, answer);
                        }

@@ -47,6 +47,12 @@ bool spares_replicas(const session_request& request, std::string_view resource, 
          (state == availability::coming && request.http.parameter("wait") != "0");
 }
 
+std::function<bool()> gains_no_track(const feed::match& match) {
+  return [&match, tracks = match.newest_seal().tracks_size()] {
+    return match.newest_seal().tracks_size() <= tracks;
+  };
+}
+
 /// An edge that has only its disk to go by cannot tell whether the match still takes changes and receipts.
 bool writes_blindly(const http::request& request, const feed::follower& feed) {
   return !feed.confirmed_ms() && (request.verb != http::method::get || request.parameter("ack"));
@@ -91,9 +97,12 @@ void router::of_session(const http::request& request, std::string_view rest, htt
   const std::string_view token = rest.substr(0, rest.find('/'));
   const auto session = edge_.signer.read_token(token);
   // Tokens are signed for one store. With an empty or old disk, only the feed shows that this node is in it.
+  if (!session && !edge_.feed.current()) {
+    refuse_not_current(reply);
+    return;
+  }
   if (!session) {
-    refuse_if_current(edge_, reply, 401, "This cluster did not issue that session URL. Join again.",
-                      challenge);
+    reply.problem(401, "This cluster did not issue that session URL. Join again.", challenge);
     return;
   }
   if (cluster::is_revoked(edge_.view.map(), session->member)) {
@@ -137,8 +146,9 @@ void router::segment(session_request request, std::string_view name) {
     request.track = *served;
     to_.segments.get(request, *number);
   } else {
-    refuse_if_current(edge_, request.reply, 400,
-                      "'rendition' is 'any', or the number of a track. Use the names in the playlist.");
+    refuse_once_confirmed(edge_, request.reply, 400,
+                          "'rendition' is 'any', or the number of a track. Use the names in the playlist.",
+                          gains_no_track(request.match));
   }
 }
 
@@ -149,7 +159,9 @@ void router::of_track(session_request request, std::string_view rest) {
     request.track = static_cast<track_id>(track);
     dispatch(request, rest.substr(std::min(rest.size(), name.size() + 1)));
   } else {
-    refuse_if_current(edge_, request.reply, 404, "The match has no such track. Use the URLs in master.m3u8.");
+    refuse_once_confirmed(edge_, request.reply, 404,
+                          "The match has no such track. Use the URLs in master.m3u8.",
+                          gains_no_track(request.match));
   }
 }
 

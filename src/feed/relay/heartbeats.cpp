@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <limits>
 
-#include "feed/origin/source.h"
 #include "util/log.h"
 
 namespace touchline::feed {
@@ -238,15 +237,8 @@ void heartbeats::caught_up_to(millis vouched_ms) {
     current_since_ms_ = clock_.now_ms();
   }
   vouched_ms_ = vouched_ms;
-  confirmed_ms_ = confirmed_ms_.value_or(vouched_ms - origin_lease_ms);
   if (next_beat_.pending() && vouched_ms - min_advance_ms >= vouch_passed_on_ms_) {
     beat();
-  }
-}
-
-void heartbeats::confirm(const wire::beat& beat) {
-  if (beat.has_vouched_ms() && confirmed_ms_) {
-    confirmed_ms_ = std::max(*confirmed_ms_, beat.vouched_ms() - beat.confirmed_earlier_ms());
   }
 }
 

@@ -7,6 +7,7 @@
 // hops.
 #pragma once
 
+#include <algorithm>
 #include <functional>
 
 #include "feed/relay/gossip_messages.h"
@@ -39,8 +40,10 @@ class heartbeats {
   void level_with(node_id from, const wire::beat& beat);
   /// This node holds all that an origin vouched for at this time.
   void caught_up_to(millis vouched_ms);
-  /// This node knows the matches that the beat named.
-  void confirm(const wire::beat& beat);
+  /// This node holds all that etcd held at this time.
+  void confirmed_at(millis confirmed_ms) {
+    confirmed_ms_ = std::max<std::optional<millis>>(confirmed_ms_, confirmed_ms);
+  }
   [[nodiscard]] std::optional<millis> confirmed_ms() const { return confirmed_ms_; }
 
   /// These two are by the monotonic clock, and far in the past if they have never been true.

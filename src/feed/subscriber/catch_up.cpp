@@ -29,6 +29,7 @@ void catch_up::named(node_id by, const wire::beat& beat) {
   unmet_.push_back({.by = by,
                     .held = beat.held(),
                     .vouched_ms = beat.has_vouched_ms() ? std::optional(beat.vouched_ms()) : std::nullopt,
+                    .confirmed_earlier_ms = beat.confirmed_earlier_ms(),
                     .heard_ms = clock_.now_ms()});
   review();
 }
@@ -49,6 +50,9 @@ void catch_up::review() {
   std::optional<millis> vouched_ms;
   std::erase_if(unmet_, [&](const claim& made) {
     const bool done = met(made);
+    if (done && made.vouched_ms) {
+      beats_.confirmed_at(*made.vouched_ms - made.confirmed_earlier_ms);
+    }
     vouched_ms = std::max(vouched_ms, done || in_transit ? made.vouched_ms : std::nullopt);
     return done || now_ms - made.heard_ms > claim_lifetime_ms + 2 * allowed_ms;
   });

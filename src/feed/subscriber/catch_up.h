@@ -26,6 +26,7 @@ class catch_up {
     node_id by = 0;
     wire::position held;
     std::optional<millis> vouched_ms;
+    millis confirmed_earlier_ms = 0;
     millis heard_ms = 0;
   };
 

@@ -80,9 +80,6 @@ void feed_subscriber::receive(node_id from, wire::packet& packet) {
     beats_.hear(from, packet.up());
   } else if (packet.has_down() && beats_.hear(from, packet.down())) {
     replica_.trim(packet.down().held());
-    if (replica_.covers_listing(packet.down().held())) {
-      beats_.confirm(packet.down());
-    }
     catch_up_.named(from, packet.down());
     if (replica_.covers(packet.down().held())) {
       beats_.level_with(from, packet.down());
