@@ -3,6 +3,7 @@
 #include "publishing/folder_video.h"
 #include "publishing/pitch_video.h"
 #include "publishing/recorded_events.h"
+#include "support/ffmpeg.h"
 
 namespace touchline::publishing {
 namespace {
@@ -55,6 +56,20 @@ TEST(folder_video, plays_its_files_and_runs_out) {
   EXPECT_FALSE(folder.segment(3));
   EXPECT_THAT([] { return folder_video(TOUCHLINE_SOURCE_DIR "/tests/publishing"); },
               ThrowsMessage<std::runtime_error>(HasSubstr("init.mp4")));
+}
+
+TEST(folder_video, lengths_add_up_to_the_videos_own) {
+  const testing::scratch_folder scratch;
+  testing::ffmpeg(
+      "-f lavfi -i color=size=32x18:rate=30 -t 20 -g 50 -f hls -hls_time 1 -hls_segment_type fmp4 " +
+      (scratch.path() / "v.m3u8").string());
+  folder_video folder(scratch.path());
+  millis sum_ms = 0;
+  for (segment_number number = 0; number < 12; ++number) {
+    EXPECT_EQ(folder.start_ms(number), sum_ms);
+    sum_ms += folder.segment(number).value().duration_ms;
+  }
+  EXPECT_EQ(sum_ms, 20'000);
 }
 
 TEST(pitch_video, gives_small_unbroken_two_second_segments_of_h264) {

@@ -81,7 +81,8 @@ std::unique_ptr<publishing::video_source> choose_video(const feed_options& optio
 
 /// A file of events sets the length when nothing else does: long enough for a segment to show the last.
 std::optional<segment_number> choose_length(const feed_options& options,
-                                            const publishing::recorded_events* file) {
+                                            const publishing::recorded_events* file,
+                                            const publishing::video_source& video) {
   millis length_ms = options.duration_s * 1000;
   if (length_ms == 0 && file != nullptr && options.video_folder.empty()) {
     length_ms =
@@ -90,12 +91,14 @@ std::optional<segment_number> choose_length(const feed_options& options,
   if (length_ms == 0 && options.publishing.speed > 1) {
     throw std::runtime_error("--speed needs --duration, since no stamp may be in the future");
   }
-  const auto segments = static_cast<segment_number>((length_ms + segment_period_ms - 1) / segment_period_ms);
+  segment_number segments = 0;
+  while (video.start_ms(segments) < length_ms && video.start_ms(segments + 1) > video.start_ms(segments)) {
+    ++segments;
+  }
   return segments == 0 ? std::nullopt : std::optional(segments);
 }
 
-publishing::publisher_options choose_publishing(const feed_options& options,
-                                                const publishing::recorded_events* file) {
+publishing::publisher_options choose_publishing(const feed_options& options) {
   publishing::publisher_options publishing = options.publishing;
   const destination to = options.to.resolved();
   publishing.origins = to.origins;
@@ -104,7 +107,6 @@ publishing::publisher_options choose_publishing(const feed_options& options,
   publishing.match = to.match;
   publishing.choices = choose_catalogue(options);
   publishing.any_catalogue = options.catalogue_file.empty();
-  publishing.segments = choose_length(options, file);
   publishing.parts = options.generated.parts;
   publishing.end_match = !options.keep_open;
   return publishing;
@@ -149,10 +151,11 @@ int run(const feed_options& options) {
     }
     return 0;
   }
-  const publishing::publisher_options publishing = choose_publishing(options, file.get());
+  publishing::publisher_options publishing = choose_publishing(options);
+  const auto video = choose_video(options, publishing.choices);
+  publishing.segments = choose_length(options, file.get(), *video);
   publishing::match_generator generator(options.generated);
-  publish(publishing, *choose_video(options, publishing.choices),
-          file ? static_cast<publishing::event_source&>(*file) : generator);
+  publish(publishing, *video, file ? static_cast<publishing::event_source&>(*file) : generator);
   if (file && file->unplayed() != 0) {
     log::warn("the video stopped before the events did", {{"events_not_sent", file->unplayed()}});
   }

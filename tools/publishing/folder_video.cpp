@@ -44,27 +44,30 @@ folder_video::folder_video(const fs::path& folder) : files_(files_ending(folder,
         fmt::format("{} is not an fMP4 initialisation segment; {}", inits.front().string(), how_to_make));
   }
   track_ = *track;
+  std::uint64_t ticks = 0;  // lengths in whole milliseconds would drift
   for (const fs::path& file : files_) {
-    starts_ms_.push_back(starts_ms_.back() + read(file).duration_ms);
+    const auto timing = media::read_segment(util::read_file(file), track_);
+    if (!timing) {
+      throw std::runtime_error(
+          fmt::format("{} is not an fMP4 segment of this folder's video; {}", file.string(), how_to_make));
+    }
+    ticks += timing->duration;
+    starts_ms_.push_back(
+        std::max(static_cast<millis>(ticks * 1000 / track_.timescale), starts_ms_.back() + 1));
   }
 }
 
 std::optional<base_segment> folder_video::segment(segment_number number) {
-  return number < files_.size() ? std::optional(read(files_[number])) : std::nullopt;
+  if (number >= files_.size()) {
+    return std::nullopt;
+  }
+  return base_segment{.bytes = util::read_file(files_[number]),
+                      .duration_ms = starts_ms_[number + 1] - starts_ms_[number],
+                      .init = init_};
 }
 
 millis folder_video::start_ms(segment_number number) const {
   return starts_ms_[std::min<std::size_t>(number, files_.size())];
-}
-
-base_segment folder_video::read(const fs::path& file) const {
-  std::string bytes = util::read_file(file);
-  const auto timing = media::read_segment(bytes, track_);
-  if (!timing) {
-    throw std::runtime_error(
-        fmt::format("{} is not an fMP4 segment of this folder's video; {}", file.string(), how_to_make));
-  }
-  return {.bytes = std::move(bytes), .duration_ms = std::max<millis>(timing->duration_ms, 1), .init = init_};
 }
 
 }  // namespace touchline::publishing

@@ -22,8 +22,6 @@ class folder_video final : public video_source {
   [[nodiscard]] std::size_t size() const { return files_.size(); }
 
  private:
-  [[nodiscard]] base_segment read(const std::filesystem::path& file) const;
-
   shared_bytes init_;
   media::init_info track_;
   std::vector<std::filesystem::path> files_;

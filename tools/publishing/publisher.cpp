@@ -165,7 +165,8 @@ class publisher::state {
   void begin(segment_number next_segment, std::uint64_t next_seq) {
     first_segment_ = next_segment_ = confirmed_end_ = next_segment;
     draw_segment();
-    const double length_ms = static_cast<double>(options_.segments.value_or(0)) * segment_period_ms;
+    const double length_ms = static_cast<double>(
+        video_.start_ms(next_segment + options_.segments.value_or(0)) - video_.start_ms(next_segment));
     began_ms_ = loop_.now_ms();
     began_wall_ms_ = loop_.wall_ms();
     began_match_ms_ = began_wall_ms_ - static_cast<millis>(length_ms - length_ms / options_.speed);
