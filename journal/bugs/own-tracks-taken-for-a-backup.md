@@ -17,6 +17,8 @@ other encoders a shared master playlist decides, provided that the two runs live
 with either's path did. Otherwise they must keep step as before, which keeps a restarted ffmpeg's dead runs out of its
 new ladder.
 
+`ingest` also sends only the first and last versions of each playlist, which halves its round trips.
+
 **Options,** by reasoning. Sending the top rung last would let a lower one take the lead. A wait that grows with the
 segment's length would still lose to a stall. Giving up once the encoder counts as stopped would lose sound in every
 outage of over 4.5 s. The price of 30 s is that a segment whose encoder died between its files is left out if the

@@ -1,5 +1,6 @@
 // What ffmpeg writes, uploaded to three simulated origins at chosen moments.
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include <random>
 
@@ -299,6 +300,49 @@ INSTANTIATE_TEST_SUITE_P(, Backup,
                                            encoder_process{'B', 3100, "live", "init.mp4", std::nullopt, true},
                                            encoder_process{'B', 20, "backup"},
                                            encoder_process{'C', 20, "backup/live", "backup/init.mp4"}));
+
+class Takeover : public Encoder {
+ protected:
+  /// The live encoder dies after segment 9. The backup states its capture times.
+  std::string play_with_backup(const std::function<millis(int)>& lateness_ms) {
+    on_time(main, 0, 9);
+    init_at(1000, {'C', 0, "", "backup/init.mp4"});
+    for (int number = 0; number < 15; ++number) {
+      upload_at(main.due_ms(number) + lateness_ms(number), "", [=, this](const publish_queue& at) {
+        return upload_segment(at, "final",
+                              {fmt::format("backup/{}.m4s", number), {}, began_ms + (millis{2000} * number)},
+                              stream('C').segments.at(number));
+      });
+    }
+    return play();
+  }
+};
+
+TEST_F(Takeover, ByABackupWithABacklogRepeatsNothing) {
+  EXPECT_EQ(play_with_backup([this](int number) {
+              return number < 4 || number > 11
+                         ? 100
+                         : main.due_ms(11) - main.due_ms(number) + (millis{20} * number);
+            }),
+            names('A', 0, 9) + " | " + names('C', 10, 14));
+}
+
+TEST_F(Takeover, KnownIssueABackupThatIsAlwaysBehindRepeatsThePicture) {
+  const std::string played = play_with_backup([](int) { return 7000; });
+  ASSERT_THAT(played, ::testing::StartsWith(names('A', 0, 9) + " | C"));
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(played, names('A', 0, 9) + " | " + names('C', 10, 14)), "");
+}
+
+TEST_F(Encoder, KnownIssueTwoEncodersThatAreAlikeOnOneUrlCanBeSpliced) {
+  on_time(main, 0, 3);
+  on_time(main, 5, 6);
+  on_time({'B', 100}, 0, 3);
+  on_time({'B', -50}, 4, 4);
+  on_time({'B', 100}, 5, 6);
+  const std::string played = play();
+  ASSERT_THAT(played, ::testing::StartsWith(names('A', 0, 3)));
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(played, "A0 A1 A2 A3 | A5 A6"), "");
+}
 
 TEST_F(Encoder, AudioThatComesFirstGivesWayToThePicture) {
   on_time({'S', 0, "v0_", "init_0.mp4"}, 0, 3);

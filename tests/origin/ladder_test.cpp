@@ -16,7 +16,8 @@ namespace {
 using ::testing::ElementsAre;
 
 /// H, M and L are pictures from high to low, and D is one whose segments last 2.2 s. X and Y have
-/// segments of 6 s, and V starts 1.9 s late. E and S are sound, as are the letters from a to o.
+/// segments of 6 s, and V starts 1.9 s late. G has a key frame every 1.92 s, so ffmpeg's first segment of
+/// each 48 s has two. E, F and S are sound, as are the letters from a to o.
 const testing::hls_output& stream(char name) {
   static const auto picture = [](std::string_view size, std::string_view rate = "5") {
     return testing::encode_hls(fmt::format(
@@ -37,6 +38,9 @@ const testing::hls_output& stream(char name) {
       {'V',
        testing::encode_hls("-itsoffset 1.9 -f lavfi -i testsrc=size=64x36:rate=10 -t 60 -vsync passthrough "
                            "-preset ultrafast")},
+      {'G',
+       testing::encode_hls_every(1.92, "-f lavfi -i testsrc=size=32x18:rate=25 -t 60 -preset ultrafast")},
+      {'F', testing::encode_hls("-f lavfi -i sine=r=48000 -t 60 -c:a aac")},
       {'E', sound(440)},
       {'S', sound(880)}};
   static std::map<char, testing::hls_output> more;
@@ -94,7 +98,7 @@ class Ladder : public ::testing::Test {
     for (int number = 0; (number + 1) * period_ms <= seconds * 1000; ++number) {
       playlist.segment_uris.push_back(from.file(track, number));
       playlist.ended = from.ends && (number + 2) * period_ms > seconds * 1000;
-      const millis due_ms = first_ms + number * period_ms;
+      const millis due_ms = first_ms + (number * period_ms) + (name == 'G' ? 1840 - (80 * (number % 24)) : 0);
       if (const auto late_ms = from.lateness_ms(name, number)) {
         upload_at(due_ms + *late_ms, [=](const publish_queue& at) {
           return upload_segment(at, "final",
@@ -113,7 +117,7 @@ class Ladder : public ::testing::Test {
     for (std::size_t track = 0; track < from.streams.size(); ++track) {
       encode_track(from, track, seconds);
       const char name = from.streams[track];
-      master += name == 'E' || name == 'S' || name >= 'a'
+      master += name == 'E' || name == 'F' || name == 'S' || name >= 'a'
                     ? fmt::format("#EXT-X-MEDIA:LANGUAGE=\"{}\",URI=\"live_{}.m3u8\"\n",
                                   name == 'E' ? "ENG" : "ger", track)
                     : fmt::format("#EXT-X-STREAM-INF:BANDWIDTH=1\nlive_{}.m3u8\n", track);
@@ -149,7 +153,7 @@ class Ladder : public ::testing::Test {
     std::string label;
     for (const std::string& hash : model::base_hashes(sealed, id)) {
       for (const char name :
-           "HMLDXYES" + main.streams.substr(std::min(main.streams.find('a'), main.streams.size()))) {
+           "HMLDXYGEFS" + main.streams.substr(std::min(main.streams.find('a'), main.streams.size()))) {
         const auto& segments = stream(name).segments;
         if (const auto found = std::ranges::find(segments, rig.read(0, hash)); found != segments.end()) {
           label += fmt::format("{}{}{}{}", label.empty() ? "" : " ", name, found - segments.begin(),
@@ -377,6 +381,20 @@ TEST_F(Ladder, ARestartWithTheVerySameBytesIsPlayed) {
 TEST_F(Ladder, SoundThatIsCutMoreOftenThanThePictureLosesNothing) {
   encode({.streams = "DE"}, 44);
   EXPECT_THAT(play(), ElementsAre(names('D', 0, 19), names('E', 0, 21)));
+}
+
+TEST_F(Ladder, EachPictureHasItsOwnSoundThoughKeyFramesComeMoreOftenThanTheSoundIsCut) {
+  encode({.streams = "GF"}, 48);
+  EXPECT_EQ(play(), whole("GF", 23));
+}
+
+TEST_F(Ladder, AnEncoderThatDeliversInBurstsIsNotReplacedBetweenThem) {
+  encode({.streams = "H",
+          .folder = "main/",
+          .lateness_ms = [](char, int number) { return (2 - (number % 3)) * 1900; }},
+         36);
+  encode({.streams = "M", .started_ms = 9100, .folder = "backup/"}, 24);
+  EXPECT_EQ(play(), whole("H", 17));
 }
 
 class BackupLadder : public Ladder, public ::testing::WithParamInterface<std::tuple<millis, bool>> {};

@@ -5,6 +5,13 @@
 #include "util/log.h"
 
 namespace touchline::ingest {
+namespace {
+
+bool is_playlist(const hls_file& file) {
+  return file.name.ends_with(".m3u8");
+}
+
+}  // namespace
 
 uploader::uploader(util::scheduler& clock, publishing::origin_client& origins, upload_options options,
                    callback done)
@@ -19,7 +26,11 @@ void uploader::add(hls_file file) {
     continue_file(file);
     return;
   }
-  drop_stale_files(file.name);
+  drop_stale_files();
+  if (is_playlist(file) && !playlists_.insert(file.name).second &&
+      file.bytes.find("#EXT-X-ENDLIST") == std::string::npos) {
+    return;
+  }
   queue_.push_back({std::move(file), clock_.now_ms()});
   send_next();
 }
@@ -44,15 +55,10 @@ void uploader::finish() {
   send_next();
 }
 
-/// A playlist keeps its place behind its segment while that waits, since the origins go by the order.
-void uploader::drop_stale_files(const std::string& superseded) {
-  const auto is_stale = [this](const waiting_file& each) {
-    return clock_.now_ms() - each.since_ms > max_backlog_ms;
-  };
-  const std::size_t dropped = std::erase_if(
-      queue_, [&](const waiting_file& each) { return each.file.captured_ms && is_stale(each); });
-  std::erase_if(queue_,
-                [&](const waiting_file& each) { return each.file.name == superseded && is_stale(each); });
+void uploader::drop_stale_files() {
+  const std::size_t dropped = std::erase_if(queue_, [this](const waiting_file& each) {
+    return each.file.captured_ms && clock_.now_ms() - each.since_ms > max_backlog_ms;
+  });
   if (dropped > 0) {
     log::warn("segments were dropped, as no origin took them in time", {{"files", dropped}});
   }
@@ -79,7 +85,7 @@ void uploader::send_next() {
     return [name = std::move(name)](const waiting_file& each) { return each.file.name == name; };
   };
   const std::string init = file.name.substr(0, file.name.find('_')) + "_init.mp4";
-  if (file.name == init || file.name == "master.m3u8") {
+  if (file.name == init || is_playlist(file)) {
     std::erase_if(setup_files_, is_called(file.name));
     setup_files_.push_back({file});
   } else if (std::ranges::any_of(setup_files_, is_called(init))) {

@@ -1,11 +1,13 @@
 // Sends an encoder's files to the origins, one at a time and in order, each until an origin has answered.
-// Each segment names its init. Origins that lack that, having been restored from a backup, answer 412, and
-// get the files that an encoder writes only once again, and then that segment.
+// Each segment names its init, so only the first and last versions of a playlist are sent. Origins that lack
+// that, having been restored from a backup, answer 412, and get the files that an encoder writes only once
+// again, and then that segment.
 #pragma once
 
 #include <deque>
 #include <functional>
 #include <optional>
+#include <set>
 #include <string>
 
 #include "ingest/hls_file.h"
@@ -41,7 +43,7 @@ class uploader {
   };
 
   void continue_file(const hls_file& more);
-  void drop_stale_files(const std::string& superseded);
+  void drop_stale_files();
   void send_next();
   void on_answer(int status, const std::string& body);
   void conclude(std::string error);
@@ -52,7 +54,8 @@ class uploader {
   callback done_;
   std::deque<waiting_file> queue_;
   waiting_file sending_;                  // the last file to leave the queue
-  std::deque<waiting_file> setup_files_;  // the inits and the master playlist that have left it
+  std::deque<waiting_file> setup_files_;  // the inits and playlists that have left it
+  std::set<std::string> playlists_;       // whose first version has been queued
   util::timer final_timeout_;
   role role_ = role::unknown;
 };

@@ -222,4 +222,16 @@ bool is_behind(const media_span& span, millis start_ms) {
   return span.end_ms() <= start_ms + std::min(media::max_hole_ms, duration_ms(span) / 2);
 }
 
+millis cut_tolerance_ms(const encoder_run& run) {
+  constexpr std::uint64_t longest_sound_frame = 1536;  // AC-3's, in samples
+  return run.init().video()
+             ? media::max_hole_ms
+             : std::min(media::to_millis(longest_sound_frame, run.init().timescale()), media::max_hole_ms);
+}
+
+bool is_passed(const encoder_run& run, const media_span& span, millis start_ms) {
+  return is_behind(span, start_ms) && (!run.has_sealed() || !adjoins(run.sealed(), span) ||
+                                       span.end_ms() <= start_ms + cut_tolerance_ms(run));
+}
+
 }  // namespace touchline::origin::encoder

@@ -29,5 +29,11 @@ bool has_waited_for_tracks(const encoder_state& state, const queued_segment& led
 
 /// Whether a follower's segment lies before the leader's, which starts at `start_ms`.
 bool is_behind(const media_span& span, millis start_ms);
+/// By how much a follower's segment may end after a cut, and still be meant to end there. Sound is cut at the
+/// end of one of its frames.
+millis cut_tolerance_ms(const encoder_run& run);
+/// Whether the leader's segment that starts at `start_ms` is too late to take it. Sound that carries on from
+/// its run's last is, only if the leader's previous segment would have taken it.
+bool is_passed(const encoder_run& run, const media_span& span, millis start_ms);
 
 }  // namespace touchline::origin::encoder

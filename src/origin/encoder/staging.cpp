@@ -104,7 +104,7 @@ std::optional<drop_cause> cause_to_drop_track(const encoder_state& state, const 
                                               millis now_ms) {
   const encoder_run* leader = find_run(state, state.active_run());
   if (leader != &run && in_active_ladder(state, run) && leader->has_sealed() &&
-      is_behind(span, leader->sealed().end_ms())) {
+      is_passed(run, span, leader->sealed().end_ms())) {
     return drop_cause::too_late;
   }
   if (is_separate_audio(state, run.init()) &&
@@ -113,6 +113,13 @@ std::optional<drop_cause> cause_to_drop_track(const encoder_state& state, const 
     return drop_cause::no_video;
   }
   return std::nullopt;
+}
+
+/// Had it come at its run's quickest, it would have been here before the live encoder's newest. Without
+/// capture times a run that has paused would look like that for good.
+bool is_backlog_behind(const encoder_run& active, const encoder_run& run, const media_span& span) {
+  return run.has_capture_offset_ms() &&
+         span.end_ms() + run.anchor_ms() <= newest_span(active).end_ms() + active.anchor_ms() + jitter_ms;
 }
 
 std::optional<drop_cause> cause_to_drop(encoder_state& state, const staged_segment& segment, millis now_ms) {
@@ -135,9 +142,9 @@ std::optional<drop_cause> cause_to_drop(encoder_state& state, const staged_segme
        now_ms - std::max(run->created_ms(), active->created_ms()) > track_wait_ms)) {
     run->set_standby(true);
   }
-  return run->standby() && segment.arrived_ms() <= active->newest().arrived_ms() + max_takeover_gap_ms
-             ? std::optional(drop_cause::standby)
-             : std::nullopt;
+  const bool is_covered = segment.arrived_ms() <= active->newest().arrived_ms() + max_takeover_gap_ms ||
+                          is_backlog_behind(*active, *run, *span);
+  return run->standby() && is_covered ? std::optional(drop_cause::standby) : std::nullopt;
 }
 
 void drop_unwanted(encoder_state& state, millis now_ms, std::vector<dropped_segment>& dropped) {
@@ -193,7 +200,7 @@ bool stands_by(const encoder_state& state, const staged_segment& segment) {
   const encoder_run* run = find_run(state, segment.run());
   const encoder_run* active = find_run(state, state.active_run());
   return run != nullptr && active != nullptr && run->standby() && !in_active_ladder(state, *run) &&
-         segment.arrived_ms() <= active->newest().arrived_ms() + period_ms(*active) + jitter_ms;
+         segment.arrived_ms() <= active->newest().arrived_ms() + due_after_ms(*active);
 }
 
 std::vector<dropped_segment> settle(encoder_state& state, millis now_ms) {

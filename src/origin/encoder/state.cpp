@@ -79,8 +79,20 @@ millis period_ms(const encoder_run& run) {
   return longest_ms;
 }
 
+millis due_after_ms(const encoder_run& run) {
+  millis burst_ms = duration_ms(newest_span(run));
+  for (int index = run.spans_size() - 1; index > 0 && burst_ms < max_burst_ms; --index) {
+    const media_span& earlier = run.spans(index - 1);
+    if (2 * (run.spans(index).arrived_ms() - earlier.arrived_ms()) > duration_ms(earlier)) {
+      break;
+    }
+    burst_ms += duration_ms(earlier);
+  }
+  return std::max(burst_ms, period_ms(run)) + jitter_ms;
+}
+
 millis max_silence_ms(const encoder_run& run) {
-  return (2 * period_ms(run)) + jitter_ms;
+  return due_after_ms(run) + period_ms(run);
 }
 
 bool has_stopped(const encoder_run& run, millis now_ms) {

@@ -35,6 +35,8 @@ constexpr millis track_wait_ms = 1500;
 /// How long an encoder that sends in order may be silent, and still deliver the rest of a segment.
 constexpr millis max_stall_ms = 30'000;
 constexpr millis max_segment_ms = 6000;
+/// The most that a source delivers at once in its ordinary course, as one that is itself HLS does.
+constexpr millis max_burst_ms = 10'000;
 /// Of one encoder.
 constexpr int max_tracks = 16;
 constexpr std::size_t max_path_bytes = 256;
@@ -128,6 +130,8 @@ bool adjoins(const media_span& earlier, const media_span& later);
 
 /// How often its segments are due.
 millis period_ms(const encoder_run& run);
+/// How long after its newest segment the next is overdue. Those that came in a burst take longer to play.
+millis due_after_ms(const encoder_run& run);
 /// After that it has missed a segment, and the next one too.
 millis max_silence_ms(const encoder_run& run);
 /// It has ended, or has been silent for that long.

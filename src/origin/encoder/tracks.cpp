@@ -20,9 +20,9 @@ std::vector<queued_segment> share_of(const encoder_state& state, const encoder_r
   const millis last_start_ms = led.end_ms() - std::min(media::max_hole_ms, duration_ms(led) / 2);
   std::vector<queued_segment> share;
   for (const queued_segment& next : staged_in(state, run)) {
-    const bool fits = share.empty()
-                          ? !is_behind(next.span, led.start_ms())
-                          : adjoins(share.back().span, next.span) && is_behind(next.span, led.end_ms());
+    const bool fits = share.empty() ? !is_passed(run, next.span, led.start_ms())
+                                    : adjoins(share.back().span, next.span) &&
+                                          next.span.end_ms() <= led.end_ms() + cut_tolerance_ms(run);
     if (fits && next.span.start_ms() < last_start_ms) {
       share.push_back(next);
     }
@@ -269,9 +269,10 @@ void fill_gaps(const encoder_state& state, const std::vector<supplier>& supplier
 
 bool followers_are_ready(encoder_state& state, const media_span& led) {
   const encoder_run& leader = *find_run(state, state.active_run());
-  // An encoder that sends in order sends its master playlist after each track's first segment.
-  if (is_in_order(leader) && !is_multiplex(leader) && !leader.has_sealed() &&
-      master_entries(state, leader.init()).empty()) {
+  // An encoder that sends in order sends its master playlist after each track's first segment. In
+  // parts, all its tracks are in one stream.
+  if (is_in_order(leader) && !is_multiplex(leader) && leader.newest().planned_parts() == 0 &&
+      !leader.has_sealed() && master_entries(state, leader.init()).empty()) {
     return false;
   }
   return std::ranges::all_of(active_ladder(state), [&](const encoder_run* run) {
@@ -286,6 +287,7 @@ bool followers_are_ready(encoder_state& state, const media_span& led) {
     }
     const media_span& last = share.back().span;
     return last.end_ms() >= led.end_ms() - media::max_hole_ms ||
+           (adjoins(last, newest_span(*run)) && newest_span(*run).end_ms() > led.end_ms()) ||
            last.end_ms() + duration_ms(last) > led.end_ms() + media::max_hole_ms;
   });
 }
