@@ -1,5 +1,9 @@
 """`touchline ingest` with sources as they really arrive. Most are sent all at once, to save time."""
+import functools
+import http.server
 import re
+import subprocess
+import threading
 import time
 from typing import Any
 from urllib.parse import urljoin
@@ -20,7 +24,7 @@ from .contribution import (
     ts_without,
     with_captions,
 )
-from .rig import CATALOGUE, until
+from .rig import CATALOGUE, now_ms, until
 from .test_ingest import streams_of
 from .test_parts import PatientCase
 
@@ -95,6 +99,33 @@ class OwnTimes(SourceCase):
         errors_ms = self.errors_ms(filmed_ms)
         self.assertLessEqual(max(errors_ms), 0)
         self.assertGreater(errors_ms[-1], -4000)
+
+    def test_a_live_playlist_is_never_ahead_though_it_is_polled_late(self) -> None:
+        self.make("all.m3u8", f"{PICTURE} -t 20 {H264} -hls_time 4 -hls_list_size 0")
+        start_ms = now_ms() - 7000
+        playlist = self.folder / "live.m3u8"
+
+        class Packager(http.server.SimpleHTTPRequestHandler):
+            def do_GET(self) -> None:
+                listed = min((now_ms() - start_ms) // 4000, 5)
+                playlist.write_text(
+                    "#EXTM3U\n#EXT-X-TARGETDURATION:4\n#EXT-X-MEDIA-SEQUENCE:0\n"
+                    + "".join(f"#EXTINF:4,\nall{number}.ts\n" for number in range(listed))
+                    + ("#EXT-X-ENDLIST\n" if listed == 5 else "")
+                )
+                super().do_GET()
+
+            def log_message(self, *_: Any) -> None:
+                pass
+
+        server = self.enterContext(
+            http.server.HTTPServer(("127.0.0.1", 0), functools.partial(Packager, directory=str(self.folder)))
+        )
+        threading.Thread(target=server.serve_forever, daemon=True).start()
+        self.addCleanup(server.shutdown)
+        url = f"http://127.0.0.1:{server.server_port}/live.m3u8"
+        self.expect_exit(self.ingest(url, "--end", "--input-option=live_start_index=0"), 0)
+        self.assertLessEqual(max(self.errors_ms([start_ms + 40 * number for number in range(500)])), 0)
 
     def test_a_recording_in_a_stream_is_played_at_its_own_pace(self) -> None:
         source, process = self.start(scheme="http")
@@ -172,11 +203,47 @@ class Timestamps(SourceCase):
         self.assertEqual(self.commentaries(), ["#" * 20])
         self.assertEqual(frame_counts(self.media()), counts(500))
 
+    def test_a_recording_whose_pids_change(self) -> None:
+        source = self.folder / "two.ts"
+        source.write_bytes(
+            b"".join(
+                ffmpeg(f"{PICTURE} {TONE} -t 4 {H264} -output_ts_offset {at} -mpegts_start_pid {pid} {TS}")
+                for at, pid in ((0, 256), (4, 512))
+            )
+        )
+        self.expect_exit(self.ingest(str(source), "--end"), 0)
+        self.assertEqual(frame_counts(self.media())[-100:], counts(100))
+        self.assertEqual(self.commentaries(), ["#" * 8])
+
+    def test_a_start_between_key_frames(self) -> None:
+        source = self.make("long-gop.mp4", f"{PICTURE} {TONE} -t 4 {H264} -g 250")
+        self.expect_exit(self.ingest(source, "--end", "--input-option=ss=2", "--input-option=t=1"), 0)
+        self.assertEqual(frame_counts(self.media())[:25], counts(75)[50:])
+
+    def test_sound_that_outlasts_the_picture(self) -> None:
+        source = self.make("tail.mkv", f"-t 1 {PICTURE} -t 2 {TONE} {H264} -c:a aac")
+        self.expect_exit(self.ingest(source, "--end"), 0)
+        self.assertEqual(self.commentaries(), ["##"])
+
+    def test_a_master_playlist_gives_its_largest_variant_and_that_ones_sound(self) -> None:
+        variants = ["-var_stream_map", "v:0,a:0 v:1,a:1", "-master_pl_name", "master.m3u8"]
+        options = f"{PICTURE} {TONE} -t 2 -map 0 -map 0 -map 1 -map 1 -s:v:1 128x72 {H264} -c:a aac"
+        subprocess.run(
+            ["ffmpeg", "-v", "error", *options.split(), *variants, self.folder / "%v.m3u8"], check=True
+        )
+        self.expect_exit(self.ingest(str(self.folder / "master.m3u8"), "--end"), 0)
+        self.assertEqual(streams_of(self.media())[0]["height"], 72)
+        self.assertEqual(self.commentaries(), ["##"])
+
     def test_a_file_in_a_loop(self) -> None:
         source = self.make("loop.mp4", f"{PICTURE} {TONE} -t 1 -c:v libx264 -crf 1")
         self.expect_exit(self.ingest(source, "--end", "--input-option=stream_loop=2"), 0)
         self.assertEqual(frame_counts(self.media()), 3 * counts(25))
         self.assertEqual(self.commentaries(), ["###"])
+
+    def test_one_segment_of_one_track_in_parts(self) -> None:
+        self.publish(ffmpeg(f"{PICTURE} -t 2 {H264} {TS}"), "--parts=5")
+        self.assertEqual(frame_counts(self.media()), counts(50))
 
     def test_a_file_of_one_segment_keeps_every_track(self) -> None:
         picture = "-f lavfi -i color=size=426x240"
@@ -249,8 +316,9 @@ class Dropouts(SourceCase):
     def test_a_dead_connection_is_given_up_and_the_match_stays_open(self) -> None:
         for scheme, container in (("tcp", TS), ("http", "-f flv")):
             self.new_match()
-            source, process = self.start("--input-option=rw_timeout=1000000", scheme=scheme)
-            source.send(ffmpeg(f"{PICTURE} -t 8 {H264} {container}"))
+            stream = ffmpeg(f"{PICTURE} -t 8 {H264} {container}")
+            source, process = self.start("--input-option=rw_timeout=3000000", scheme=scheme)
+            source.send(stream)
             self.expect_exit(process, 2, "its connection is given up")
             until(lambda: self.published() == 4)
             self.assertNotIn(b"ENDLIST", self.get(self.session + "/live.m3u8"))

@@ -2,6 +2,7 @@
 
 extern "C" {
 #include <libavdevice/avdevice.h>
+#include <libavutil/avstring.h>
 #include <libavutil/display.h>
 #include <libavutil/opt.h>
 #include <libavutil/parseutils.h>
@@ -16,7 +17,9 @@ extern "C" {
 #include <cmath>
 #include <filesystem>
 #include <map>
+#include <ranges>
 #include <span>
+#include <utility>
 
 #include "ingest/source_timeline.h"
 #include "media/language.h"
@@ -72,6 +75,10 @@ std::string language_of(const AVStream& stream) {
 /// The same for each way to write one language.
 std::string tag_of(const AVStream& stream) {
   return media::canonical_language(language_of(stream));
+}
+
+bool may_carry(const std::string& track_language, const AVStream& stream) {
+  return track_language.empty() || tag_of(stream).empty() || track_language == tag_of(stream);
 }
 
 /// FLV's header announces sound, whose stream does not exist until its first packet.
@@ -217,22 +224,65 @@ void demuxer::limit_silence(const input_options& input, av::dictionary& options)
   }
 }
 
+bool demuxer::polls() const {
+  return av_match_name(context_->iformat->name, "hls,dash") != 0;
+}
+
+const AVProgram* demuxer::programme_of(int stream) const {
+  return av_find_program_from_stream(context_.get(), nullptr, stream);
+}
+
+/// The first. Of a playlist's variants, the largest.
+const AVStream* demuxer::choose_picture() const {
+  const AVStream* best = nullptr;
+  for (const AVStream* stream : std::span(context_->streams, context_->nb_streams)) {
+    if (is_picture(*stream) &&
+        (best == nullptr || (polls() && stream->codecpar->height > best->codecpar->height))) {
+      best = stream;
+    }
+  }
+  return best;
+}
+
+/// It goes with a picture, but not with the one that is published.
+bool demuxer::is_of_another_programme(const AVStream& stream) const {
+  bool has_picture = false;
+  for (AVProgram* programme = nullptr;
+       (programme = av_find_program_from_stream(context_.get(), programme, stream.index)) != nullptr;) {
+    for (const unsigned index : std::span(programme->stream_index, programme->nb_stream_indexes)) {
+      if (std::cmp_equal(index, tracks_[picture_track].stream)) {
+        return false;
+      }
+      has_picture = has_picture || is_picture(*context_->streams[index]);
+    }
+  }
+  return has_picture;
+}
+
 void demuxer::choose_streams(const input_options& input, std::size_t commentaries) {
-  tracks_.resize(1);
+  const AVStream* picture = choose_picture();
+  if (picture == nullptr) {
+    throw std::runtime_error(fmt::format("{} has no video", input.shown()));
+  }
+  tracks_ = {{picture->index}};
   first_streams_ = static_cast<int>(context_->nb_streams);
+  // Probing adds each version of a programme map to the last. So what follows a picture, its sound and
+  // another picture is of a later version.
+  bool is_later = false;
   for (AVStream* stream : std::span(context_->streams, context_->nb_streams)) {
-    if (is_picture(*stream) && tracks_[picture_track].stream < 0) {
-      tracks_[picture_track].stream = stream->index;
+    is_later =
+        is_later || (is_picture(*stream) && stream->index > picture->index && !languages_.empty() &&
+                     !polls() && programme_of(stream->index) != nullptr && !is_of_another_programme(*stream));
+    if (stream == picture) {
       rate_ = plausible_rate(av_guess_frame_rate(context_.get(), stream, nullptr));
+    } else if (is_later || is_of_another_programme(*stream) || is_picture(*stream)) {
+      stream->discard = polls() ? AVDISCARD_ALL : stream->discard;  // otherwise its first packet reports it
     } else if (is_sound(*stream)) {
       tracks_.push_back({stream->index, tag_of(*stream)});
       languages_.push_back(language_of(*stream));
-    } else if (stream->codecpar->codec_type != AVMEDIA_TYPE_VIDEO || is_picture(*stream)) {
+    } else if (stream->codecpar->codec_type != AVMEDIA_TYPE_VIDEO) {
       left_out_.add(omission_of(*stream));
     }
-  }
-  if (tracks_[picture_track].stream < 0) {
-    throw std::runtime_error(fmt::format("{} has no video", input.shown()));
   }
   if (awaits_sound(*context_) && input.is_always_live()) {
     languages_.emplace_back();
@@ -240,80 +290,84 @@ void demuxer::choose_streams(const input_options& input, std::size_t commentarie
   tracks_.resize(1 + (commentaries != 0 ? commentaries : languages_.size()));
 }
 
-/// Commentaries that are new in a programme map take those that have left it, in order. That gives one track
-/// at most. Without a map, any of the stream's kind may do.
-std::vector<demuxer::track*> demuxer::tracks_open_to(const AVStream& stream) {
-  if (!is_sound(stream)) {
-    return is_picture(stream) ? std::vector{&tracks_[picture_track]} : std::vector<track*>{};
+/// Streams that are new in a programme map take the tracks that have left it: by language, or else in order.
+demuxer::track* demuxer::track_by_programme_map(const AVStream& stream) {
+  const AVProgram* programme = programme_of(stream.index);
+  if (programme == nullptr) {
+    return nullptr;
   }
-  std::vector<track*> open;
+  const auto has_left = [this](const track& each) { return programme_of(each.stream) == nullptr; };
+  if (is_picture(stream)) {
+    return has_left(tracks_[picture_track]) ? &tracks_[picture_track] : nullptr;
+  }
   std::vector<track*> vacated;
-  for (track& each : std::span(tracks_).subspan(picture_track + 1)) {
-    open.push_back(&each);
-    if (av_find_program_from_stream(context_.get(), nullptr, each.stream) == nullptr) {
-      vacated.push_back(&each);
-    }
-  }
-  const AVProgram* programme = av_find_program_from_stream(context_.get(), nullptr, stream.index);
-  if (programme == nullptr || vacated.empty()) {
-    return open;
+  for (track& each : std::span(tracks_).subspan(picture_track + 1) | std::views::filter(has_left)) {
+    vacated.push_back(&each);
   }
   std::vector<const AVStream*> added;
   for (const unsigned index : std::span(programme->stream_index, programme->nb_stream_indexes)) {
-    if (is_sound(*context_->streams[index]) && std::ranges::count(tracks_, index, &track::stream) == 0) {
-      added.push_back(context_->streams[index]);
+    const AVStream* each = context_->streams[index];
+    if (is_sound(*each) && !further_.contains(each->index) &&
+        std::ranges::count(tracks_, each->index, &track::stream) == 0) {
+      added.push_back(each);
     }
   }
-  for (const bool by_language : {true, false}) {
-    for (const AVStream*& each : added) {
-      const auto match = std::ranges::find_if(vacated, [&](const track* one) {
-        return each != nullptr &&
-               (!by_language || (!one->language.empty() && one->language == tag_of(*each)));
-      });
-      if (match != vacated.end() && each == &stream) {
-        return {*match};
-      }
-      if (match != vacated.end()) {
-        vacated.erase(match);
-        each = nullptr;
-      }
+  const auto has_its_language = [&](const AVStream* each) {
+    return !tag_of(*each).empty() && std::ranges::count(vacated, tag_of(*each), &track::language) > 0;
+  };
+  std::ranges::stable_partition(added, has_its_language);
+  for (const AVStream* each : added) {
+    const auto match = has_its_language(each) ? std::ranges::find(vacated, tag_of(*each), &track::language)
+                                              : vacated.begin();
+    if (match == vacated.end() || each == &stream) {
+      return match != vacated.end() && may_carry((*match)->language, stream) ? *match : nullptr;
     }
+    vacated.erase(match);
   }
-  return {};
+  return nullptr;
+}
+
+/// For a stream of which no programme map says what it replaces.
+demuxer::track* demuxer::stopped_track_for(const AVStream& stream) {
+  const auto found = std::ranges::find_if(tracks_, [&](const track& each) {
+    const bool of_its_kind = &each == &tracks_[picture_track] ? is_picture(stream) : is_sound(stream);
+    const bool map_decides = programme_of(stream.index) != nullptr && programme_of(each.stream) == nullptr;
+    return of_its_kind && !map_decides && may_carry(each.language, stream) &&
+           (each.stream < 0 || av_gettime_relative() - each.heard_us > stopped_after_us);
+  });
+  return found == tracks_.end() ? nullptr : &*found;
 }
 
 demuxer::track* demuxer::track_of(const AVStream& stream) {
-  const std::int64_t now_us = av_gettime_relative();
-  auto found = std::ranges::find(tracks_, stream.index, &track::stream);
-  if (found == tracks_.end() && (stream.index >= first_streams_ || replaced_.contains(stream.index))) {
-    const std::vector<track*> open = tracks_open_to(stream);
-    const std::string language = is_sound(stream) ? tag_of(stream) : "";
-    found = std::ranges::find_if(tracks_, [&](const track& each) {
-      return std::ranges::count(open, &each) > 0 &&
-             (each.stream < 0 || now_us - each.heard_us > stopped_after_us) &&
-             (language.empty() || each.language.empty() || language == each.language);
-    });
-    if (found != tracks_.end() && !language.empty()) {
-      found->language = language;
-    }
+  const auto own = std::ranges::find(tracks_, stream.index, &track::stream);
+  track* found = own == tracks_.end() ? nullptr : &*own;
+  if (found == nullptr && !further_.contains(stream.index)) {
+    found = track_by_programme_map(stream);
   }
-  if (found == tracks_.end()) {
+  if (found == nullptr && (stream.index >= first_streams_ || replaced_.contains(stream.index))) {
+    found = stopped_track_for(stream);
+  } else if (found == nullptr) {
+    further_.insert(stream.index);
+  }
+  if (found == nullptr) {
     return nullptr;
   }
   if (found->stream != stream.index) {
     replaced_.insert(std::exchange(found->stream, stream.index));
     found->format.reset();
+    found->language = is_sound(stream) && found->language.empty() ? tag_of(stream) : found->language;
   }
   if (!found->format || found->format->codec->codec_id != stream.codecpar->codec_id) {
     found->format = format_of(stream);
   }
-  found->heard_us = now_us;
-  return &*found;
+  found->heard_us = av_gettime_relative();
+  return found;
 }
 
 bool demuxer::rewind() {
   const std::int64_t start_us =
       (context_->start_time == AV_NOPTS_VALUE ? 0 : context_->start_time) + skip_us_;
+  start_us_ = skip_us_ != 0 && tracks_[picture_track].heard_us == 0 ? std::optional(start_us) : std::nullopt;
   // MPEG-TS is searched by decoding time, and its first picture is decoded before the stream's start.
   const std::int64_t target_us = skip_us_ == 0 ? start_us - AV_TIME_BASE : start_us;
   return avformat_seek_file(context_.get(), -1, INT64_MIN, target_us, target_us, 0) >= 0 ||
@@ -339,6 +393,7 @@ void demuxer::start_afresh() {
   }
   first_streams_ = 0;
   replaced_.clear();
+  further_.clear();
 }
 
 /// A demuxer or a protocol may report it as the end, or as any other error.
@@ -348,6 +403,22 @@ void demuxer::throw_if_timed_out(std::int64_t waited_us) const {
     throw std::runtime_error(
         fmt::format("nothing has come from the input for {} s, so its connection is given up",
                     *max_silence_us_ / AV_TIME_BASE));
+  }
+}
+
+/// A seek ends at a key frame. The pictures from there to the start are decoded, but not shown.
+void demuxer::count_picture(AVPacket& data) {
+  data.duration =
+      data.duration > 0 ? data.duration : std::llround(1e6 / rate_.value_or(frame_rate{}).value());
+  if (start_us_ && data.pts != AV_NOPTS_VALUE && data.pts + (data.duration / 2) < *start_us_) {
+    data.flags |= AV_PKT_FLAG_DISCARD;
+    return;
+  }
+  if (start_us_ && data.dts >= *start_us_) {
+    start_us_.reset();
+  }
+  if (remaining_us_) {
+    *remaining_us_ -= data.duration;
   }
 }
 
@@ -383,9 +454,7 @@ std::optional<source_packet> demuxer::read() {
     }
     av_packet_rescale_ts(data.get(), stream.time_base, av::microseconds);
     if (is_picture(stream)) {
-      data->duration =
-          data->duration > 0 ? data->duration : std::llround(1e6 / rate_.value_or(frame_rate{}).value());
-      remaining_us_ = remaining_us_ ? std::optional(*remaining_us_ - data->duration) : std::nullopt;
+      count_picture(*data);
     }
     return source_packet{static_cast<std::size_t>(owner - tracks_.data()), std::move(data), owner->format};
   }

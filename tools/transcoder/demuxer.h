@@ -47,6 +47,8 @@ class demuxer {
 
   /// It can be read at any speed: it is a file with an end, or is generated.
   [[nodiscard]] bool is_recording() const { return recording_; }
+  /// It asks for a playlist every so often, and so learns of a segment some time after it could have.
+  [[nodiscard]] bool polls() const;
   /// Nothing if the picture has not started.
   [[nodiscard]] std::optional<frame_rate> rate() const { return rate_; }
   /// Of the audio streams that there were at the start.
@@ -65,7 +67,12 @@ class demuxer {
   void throw_if_timed_out(std::int64_t waited_us) const;
   void limit_silence(const input_options& input, av::dictionary& options);
   void choose_streams(const input_options& input, std::size_t commentaries);
-  std::vector<track*> tracks_open_to(const AVStream& stream);
+  [[nodiscard]] const AVStream* choose_picture() const;
+  [[nodiscard]] bool is_of_another_programme(const AVStream& stream) const;
+  [[nodiscard]] const AVProgram* programme_of(int stream) const;
+  track* track_by_programme_map(const AVStream& stream);
+  track* stopped_track_for(const AVStream& stream);
+  void count_picture(AVPacket& data);
   track* track_of(const AVStream& stream);
   bool rewind();
   void start_afresh();
@@ -80,8 +87,10 @@ class demuxer {
   bool recording_ = false;
   std::optional<std::int64_t> max_silence_us_;  // of an input that has a connection
   int first_streams_ = 0;
-  std::set<int> replaced_;  // streams that had a track, and may come back
-  std::int64_t loops_ = 0;  // negative for ever
+  std::set<int> further_;  // of those first streams, the ones that have been heard with no track
+  std::optional<std::int64_t> start_us_;  // that was asked for, until the input loops
+  std::set<int> replaced_;                // streams that had a track, and may come back
+  std::int64_t loops_ = 0;                // negative for ever
   std::int64_t skip_us_ = 0;
   std::optional<std::int64_t> remaining_us_;
 };

@@ -20,6 +20,8 @@ constexpr double max_decoding_in_parts_s = 0.12;
 /// Those that reordering and deinterlacing hold back.
 constexpr std::int64_t frames_in_hand = 4;
 constexpr std::int64_t max_interleave_us = 1'000'000;
+/// Sound that outlasts the picture by no more is only its codec's padding.
+constexpr std::int64_t max_padding_us = 200'000;
 
 void log_plan(const ladder& plan) {
   const auto describe = [](std::string* text, const rung& each) {
@@ -79,6 +81,9 @@ void pipeline::run() {
   std::ranges::for_each(decoders_, &decoder::flush);
   filter(nullptr);
   if (muxer_) {
+    if (sound_end_us_ > start_us_ + length_us() + max_padding_us) {
+      repeat_until(sound_end_us_);
+    }
     encode_sound(true);
     muxer_->finish();
   }
@@ -97,6 +102,7 @@ void pipeline::add(const timed_packet& next) {
     repeat_until(next.time_us - max_decoder_delay_us());
   }
   if (muxer_ && next.packet.track != picture_track) {
+    sound_end_us_ = std::max(sound_end_us_, next.time_us + next.packet.data->duration);
     if (next.position_us - next.picture_us > picture_wait_us()) {
       repeat_until(std::min(next.time_us, next.position_us) - picture_wait_us());
     }

@@ -3,6 +3,7 @@
 #pragma once
 
 #include <deque>
+#include <limits>
 
 #include "ingest/transcoding.h"
 #include "transcoder/caption_queue.h"
@@ -49,6 +50,7 @@ class pipeline {
   rung_frames shown_;
   std::int64_t start_us_ = 0;     // of the output, on the source's timeline
   std::int64_t position_us_ = 0;  // of that timeline
+  std::int64_t sound_end_us_ = std::numeric_limits<std::int64_t>::min();  // on it
   std::int64_t frames_ = 0;
   std::int64_t undecoded_us_ = 0;  // of the pictures that have gone into the decoder since one last came out
 };

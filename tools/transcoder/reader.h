@@ -39,7 +39,7 @@ class reader {
   std::optional<timed_packet> next();
   /// After the end: throws if that was not the input's own.
   void check_end() const;
-  /// The Unix time by which that moment of the timeline had reached this host.
+  /// The Unix time by which that moment of the timeline had reached this host, or could have been fetched.
   [[nodiscard]] millis arrival_ms(std::int64_t time_us) const;
 
  private:
@@ -48,6 +48,7 @@ class reader {
   std::int64_t place(const source_packet& packet, std::int64_t now_us);
   [[nodiscard]] bool is_full() const;
   [[nodiscard]] std::int64_t lead_us() const;
+  [[nodiscard]] std::int64_t unheard_us() const;
   std::deque<timed_packet>* earliest_queue();
   /// For a moment at most, or until something changes.
   void wait(std::unique_lock<std::mutex>& lock);
@@ -70,6 +71,7 @@ class reader {
       0};  // the latest last, and before it those that a demuxer holds back
   std::int64_t warned_us_ = 0;
   std::optional<std::int64_t> play_offset_us_;  // from the timeline, if it were played from its first picture
+  std::optional<std::int64_t> poll_period_us_;  // of an input that polls: its longest wait so far
   std::int64_t picture_us_ = 0;                 // the newest, on the timeline
   std::int64_t given_us_ = 0;
 };
