@@ -68,6 +68,19 @@ struct signed_receipt {
   mac signature{};
 };
 
+/// What a reservation's MAC covers. It shares a key with receipts, and differs from them in length.
+struct bound_reservation {
+  session_fields session;
+  big_uint64_t choice = 0;
+  big_uint64_t version = 0;
+};
+
+struct signed_reservation {
+  big_uint64_t version = 0;
+  mac signature{};
+};
+
+static_assert(sizeof(bound_reservation) != sizeof(bound_receipt));
 static_assert(8 * sizeof(sponsor_field) == sponsor_filter::hash_bits);
 static_assert((sizeof(token_fields) + sizeof(mac)) % 3 == 0 && sizeof(member_fields) % 3 == 0 &&
                   sizeof(sponsor_field) % 3 == 0 && sizeof(signed_receipt) % 3 == 0,
@@ -170,6 +183,24 @@ std::optional<impression> credentials::read_receipt(const session_id& session,
     return std::nullopt;
   }
   return impression{fields.segment, fields.sponsor, fields.preference_version};
+}
+
+std::string credentials::reservation_for(const session_id& session, combination choice,
+                                         std::uint64_t version) const {
+  const bound_reservation bound{session_fields(session), choice.packed(), version};
+  return util::to_base64url(
+      bytes_of(signed_reservation{version, sign(bytes_of(bound), keys_.front(), key_half::receipt)}));
+}
+
+std::optional<std::uint64_t> credentials::read_reservation(const session_id& session, combination choice,
+                                                           std::string_view reservation) const {
+  const std::string bytes = decode(reservation);
+  std::string_view rest = bytes;
+  const auto [version, signature] = take<signed_reservation>(rest);
+  const bound_reservation bound{session_fields(session), choice.packed(), version};
+  return is_signed(bytes_of(bound), signature, keys_, key_half::receipt)
+             ? std::optional<std::uint64_t>(version)
+             : std::nullopt;
 }
 
 }  // namespace touchline::auth

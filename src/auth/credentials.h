@@ -1,5 +1,5 @@
-// The two things that a viewer holds and cannot forge: the token in its session's URL, and receipts.
-// Both are a few fields and a 128-bit MAC under the session key, so any edge can check them with no lookup.
+// What a viewer holds and cannot forge: the token in its session's URL, receipts, and reserved versions.
+// Each is a few fields and a 128-bit MAC under the session key, so any edge can check them with no lookup.
 #pragma once
 
 #include <optional>
@@ -25,6 +25,13 @@ class credentials {
   /// Nothing unless it was made for this session.
   [[nodiscard]] std::optional<impression> read_receipt(const session_id& session,
                                                        std::string_view receipt) const;
+
+  /// Lets a later request write this choice, and no other, under a version that has been reserved for it.
+  [[nodiscard]] std::string reservation_for(const session_id& session, combination choice,
+                                            std::uint64_t version) const;
+  /// The version, if it was reserved for this session and choice.
+  [[nodiscard]] std::optional<std::uint64_t> read_reservation(const session_id& session, combination choice,
+                                                              std::string_view reservation) const;
 
  private:
   const std::vector<std::string>& keys_;

@@ -39,6 +39,9 @@ struct change_request {
   millis arrived_ms = 0;  // monotonic: when it reached this machine, however long it then lay unread
   std::function<bool()> client_gone = [] { return false; };
   millis client_known_ms = 0;  // monotonic: until then, a client that has gone may not look it
+  /// Nothing shows that the request is recent, so it gets `reserved` if it would replace another choice.
+  bool may_be_old = false;
+  std::optional<std::uint64_t> reserved_version;  // for this very choice, by an earlier request
 };
 
 enum class outcome : std::uint8_t {
@@ -46,12 +49,13 @@ enum class outcome : std::uint8_t {
   no_quorum,      // a write may yet take effect, but never over a change that starts later
   too_late,       // dropped: its deadline passed, or its client went
   superseded,     // dropped: its sender has made a later attempt
+  reserved,       // not written: its client must ask again, under the version that is given
   session_ended,  // or the match takes no more receipts
 };
 
 struct preferences_result {
   outcome status = outcome::no_quorum;
-  preferences chosen;  // only if confirmed
+  preferences chosen;  // only if confirmed or reserved
 };
 using preferences_callback = std::function<void(const preferences_result&)>;
 

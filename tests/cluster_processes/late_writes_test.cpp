@@ -24,7 +24,13 @@ std::string numbered(std::string_view choice, const util::json& attempt) {
 /// As a player does: a change that took too long is repeated.
 answer change(const watched_match& match, const std::string& edge, std::string_view body) {
   answer got;
-  eventually([&] { return (got = match.ask(edge, "PUT", "/preferences", body)).status != 503; });
+  eventually([&] {
+    got = match.ask(edge, "PUT", "/preferences", body);
+    if (got.status == 307) {
+      got = match.ask(edge, "PUT", "/" + got.headers.at("Location"), body);
+    }
+    return got.status != 503;
+  });
   return got;
 }
 
@@ -60,6 +66,21 @@ TEST(late_writes, a_change_or_a_delete_that_lay_in_a_frozen_edge_is_dropped) {
   EXPECT_EQ(leave.get().status, 503);
   match.cluster.wait_until_healthy();
   EXPECT_EQ(match.sponsor_at("s0-m0"), "kestrel");
+}
+
+TEST(late_writes, a_change_that_waited_in_a_proxy_never_replaces_a_later_one) {
+  const watched_match match(3, 1);
+  ASSERT_EQ(change(match, "s0-m0", other_choice).status, 200);
+  const answer first_half = match.ask("s1-m0", "PUT", "/preferences", usual_choice);
+  ASSERT_EQ(first_half.status, 307);
+  EXPECT_EQ(match.sponsor_at("s2-m0"), "kestrel");
+
+  const std::string second_half = "/" + first_half.headers.at("Location");
+  const answer later = change(match, "s0-m0", other_choice);
+  EXPECT_LT(match.ask("s1-m0", "PUT", second_half, usual_choice).json()["version"], later.json()["version"]);
+  EXPECT_EQ(match.sponsor_at("s2-m0"), "kestrel");
+  EXPECT_GT(match.ask("s1-m0", "PUT", second_half, other_choice).json()["version"], later.json()["version"])
+      << "a version is reserved for one choice";
 }
 
 TEST(late_writes, a_numbered_attempt_never_replaces_a_later_one) {

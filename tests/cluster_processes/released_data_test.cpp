@@ -119,7 +119,8 @@ void released_data::expect_to_play_on() {
   EXPECT_TRUE(segment.body.ends_with(fmt::format("live video {}", next))) << segment.body;
   EXPECT_THAT(segment.body, HasSubstr(R"("sponsor":"kestrel")"));
   EXPECT_THAT(segment.body, HasSubstr(R"("home":1)"));
-  const answer changed = settled("PUT", url + "/preferences", {}, usual_choice);
+  const answer redirect = settled("PUT", url + "/preferences", {}, usual_choice);
+  const answer changed = settled("PUT", url + "/" + redirect.headers.at("Location"), {}, usual_choice);
   EXPECT_GT(changed.json()["version"], live["sessions"][0]["preferences"]["version"]) << changed.body;
 
   reopen();  // whatever the first opening migrated is read again

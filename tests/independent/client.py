@@ -7,7 +7,7 @@ import json
 import ssl
 from dataclasses import dataclass
 from typing import Callable
-from urllib.parse import SplitResult, urlsplit
+from urllib.parse import SplitResult, urljoin, urlsplit
 
 from .record import Entry, Exchange, Json, now_ms
 
@@ -85,7 +85,12 @@ class Client:
 
         try:
             async with asyncio.timeout(patience_ms / 1000) as timeout:
-                await self._converse(exchange, token, upload, on_progress)
+                await self._converse(exchange, url, token, upload, on_progress)
+                if exchange.status == 307 and url.endswith("/preferences"):  # As a browser does.
+                    exchange.status = 0
+                    await self._converse(
+                        exchange, urljoin(url, exchange.headers["location"]), token, upload, on_progress
+                    )
             exchange.error = ""
         except (OSError, EOFError) as error:
             exchange.error = type(error).__name__
@@ -110,9 +115,9 @@ class Client:
         return _Connection(*streams, next(_serials))
 
     async def _converse(
-        self, exchange: Exchange, token: str, upload: Upload | None, on_progress: Callable[[], None]
+        self, exchange: Exchange, url: str, token: str, upload: Upload | None, on_progress: Callable[[], None]
     ) -> None:
-        target = urlsplit(exchange.url)
+        target = urlsplit(url)
         connection = await self._connect(target)
         exchange.connection = connection.serial
         reusable = False

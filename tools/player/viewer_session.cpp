@@ -170,6 +170,11 @@ void viewer_session::send(const write& request) {
       return;
     }
     const std::string location = http::split_url(response.header("Location")).origin;
+    if (response.status == 307 && location.empty()) {  // another route of the same session
+      again.route = "/" + std::string(response.header("Location"));
+      persist(again);
+      return;
+    }
     again.origin = location.empty() ? routes_.after(again.origin) : location;
     const auto urls = static_cast<unsigned>(routes_.count());
     const millis delay_ms = ++again.failures % urls == 0 ? group_.backoff_ms(again.failures / urls) : 0;
@@ -182,7 +187,7 @@ void viewer_session::send(const write& request) {
   }
   group_.network().send(request.origin,
                         {.verb = request.verb,
-                         .target = path_ + std::string(request.route),
+                         .target = path_ + request.route,
                          .headers = json_header,
                          .body = util::dump(body),
                          .timeout_ms = write_timeout_ms},

@@ -58,7 +58,7 @@ class viewer_session {
   };
   struct write {
     std::string_view verb;
-    std::string_view route;
+    std::string route;
     util::json body;
     /// Says whether the body of a 200 was understood.
     std::function<bool(std::string_view body)> accept;

@@ -1,5 +1,7 @@
 #include "edge/routes/preference_routes.h"
 
+#include <fmt/format.h>
+
 #include <limits>
 
 #include "edge/delivery/response_builder.h"
@@ -31,9 +33,18 @@ bool read_attempt(const util::json& body, std::optional<sessions::attempt_id>& o
   return true;
 }
 
-sessions::preferences_callback answer_with_preferences(const session_request& request) {
-  return [reply = request.reply, match = &request.match](const sessions::preferences_result& result) {
-    if (result.status != sessions::outcome::confirmed) {
+sessions::preferences_callback answer_with_preferences(const edge_context& edge,
+                                                       const session_request& request) {
+  return [&signer = edge.signer, session = request.session.session, reply = request.reply,
+          match = &request.match](const sessions::preferences_result& result) {
+    if (result.status == sessions::outcome::reserved) {
+      reply.problem(307,
+                    "Nothing has changed yet. Send the same request to Location, or number your attempts "
+                    "with 'sender' and 'attempt'.",
+                    fmt::format("Location: preferences?reserved={}\r\n{}",
+                                signer.reservation_for(session, result.chosen.choice, result.chosen.version),
+                                http::no_store));
+    } else if (result.status != sessions::outcome::confirmed) {
       refuse_unconfirmed(reply, result.status);
     } else if (!overlay::in_catalogue(match->info.choices(), result.chosen.choice)) {
       refuse_not_current(reply);
@@ -63,32 +74,35 @@ void put_choice(const edge_context& edge, const session_request& request,
   }
   if (!change.attempt) {
     change.client_known_ms = request.reply.probe_client();
+    change.may_be_old = true;
+    change.reserved_version = edge.signer.read_reservation(request.session.session, parsed.choice,
+                                                           request.http.parameter("reserved").value_or(""));
   }
   if (!parsed.withdrawn) {
-    edge.sessions.change(request.session, std::move(change), answer_with_preferences(request));
+    edge.sessions.change(request.session, std::move(change), answer_with_preferences(edge, request));
     return;
   }
   const auto is_unchanged = [&match = request.match, revision = request.match.info.choices().revision()] {
     return match.info.choices().revision() == revision;
   };
   // Nobody may choose a withdrawn sponsor, but those who had it may keep it and change the rest.
-  edge.sessions.read(request.session,
-                     [&edge, session = request.session, reply = request.reply, change, parsed, is_unchanged,
-                      answer = answer_with_preferences(request)](const sessions::preferences_result& now) {
-                       if (now.status != sessions::outcome::confirmed) {
-                         refuse_unconfirmed(reply, now.status);
-                       } else if (now.chosen.choice.sponsor != parsed.choice.sponsor) {
-                         refuse_once_confirmed(edge, reply, parsed.status, parsed.error, is_unchanged);
-                       } else {
-                         edge.sessions.change(session, change, answer);
-                       }
-                     });
+  edge.sessions.read(request.session, [&edge, session = request.session, reply = request.reply, change,
+                                       parsed, is_unchanged, answer = answer_with_preferences(edge, request)](
+                                          const sessions::preferences_result& now) {
+    if (now.status != sessions::outcome::confirmed) {
+      refuse_unconfirmed(reply, now.status);
+    } else if (now.chosen.choice.sponsor != parsed.choice.sponsor) {
+      refuse_once_confirmed(edge, reply, parsed.status, parsed.error, is_unchanged);
+    } else {
+      edge.sessions.change(session, change, answer);
+    }
+  });
 }
 
 }  // namespace
 
 void get_preferences(const edge_context& edge, const session_request& request) {
-  edge.sessions.read(request.session, answer_with_preferences(request));
+  edge.sessions.read(request.session, answer_with_preferences(edge, request));
 }
 
 void put_preferences(const edge_context& edge, const session_request& request) {

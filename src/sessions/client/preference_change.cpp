@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "sessions/client/batches.h"
+#include "sessions/client/session_client.h"
 #include "sessions/edge_metrics.h"
 
 namespace touchline::sessions {
@@ -24,6 +25,16 @@ class preference_change : public std::enable_shared_from_this<preference_change>
         request_id_(context.random() | 1U),
         done_(std::move(done)) {}
 
+  void start(std::uint64_t known_version) {
+    if (request_.reserved_version) {
+      version_ = *request_.reserved_version;
+      write_choice();
+    } else {
+      reserve(known_version + 1);
+    }
+  }
+
+ private:
   void reserve(std::uint64_t version) {
     version_ = version;
     granted_in_time_ = false;
@@ -43,7 +54,6 @@ class preference_change : public std::enable_shared_from_this<preference_change>
          .on_conflict = [self](const wire::conflict& conflict) { self->on_conflict(conflict); }});
   }
 
- private:
   [[nodiscard]] bool still_wanted() const {
     const millis deadline_ms = request_.attempt ? numbered_attempt_deadline_ms : unnumbered_write_deadline_ms;
     return context_.clock.now_ms() - request_.arrived_ms <= deadline_ms && !request_.client_gone();
@@ -67,6 +77,19 @@ class preference_change : public std::enable_shared_from_this<preference_change>
       done_({outcome::no_quorum});
     } else if (!granted_in_time_) {
       drop_as_late();
+    } else if (request_.may_be_old && version_ > 1) {
+      session_client(context_.quorum)
+          .read(session_, std::bind_front(&preference_change::on_read, shared_from_this()));
+    } else {
+      write_once_client_is_known();
+    }
+  }
+
+  void on_read(const preferences_result& now) {
+    if (now.status != outcome::confirmed) {
+      done_({now.status});
+    } else if (now.chosen.version != 0 && now.chosen.choice != request_.choice) {
+      done_({outcome::reserved, {version_, request_.choice}});
     } else {
       write_once_client_is_known();
     }
@@ -113,7 +136,7 @@ class preference_change : public std::enable_shared_from_this<preference_change>
 void change_preferences(const change_context& context, const session_claims& session, change_request request,
                         std::uint64_t known_version, preferences_callback done) {
   std::make_shared<preference_change>(context, session, std::move(request), std::move(done))
-      ->reserve(known_version + 1);
+      ->start(known_version);
 }
 
 }  // namespace touchline::sessions

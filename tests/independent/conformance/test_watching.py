@@ -155,7 +155,9 @@ class Watching(Case):
 
     def test_a_change_is_read_everywhere_and_shown_after_4_s(self) -> None:
         first = self.expect(200, "PUT", f"{self.url}/preferences", CHOICES).json()
-        second = self.expect(200, "PUT", f"{self.joined['urls'][1]}/preferences", OTHER_CHOICES).json()
+        other = self.joined["urls"][1]
+        location = self.expect(307, "PUT", f"{other}/preferences", OTHER_CHOICES).headers["location"]
+        second = self.expect(200, "PUT", f"{other}/{location}", OTHER_CHOICES).json()
         self.assertEqual(second, {"version": second["version"], **OTHER_CHOICES})
         self.assertTrue(0 < first["version"] < second["version"] < 2**53)
         self.assertEqual(self.expect(200, "GET", f"{self.url}/preferences").json(), second)
