@@ -74,15 +74,16 @@ TEST_F(listing, a_missed_segment_is_asked_for_however_many_heartbeats_come) {
   const match_id large = cluster.create("large");
   const match_id quiet = cluster.create("quiet");
   const match_id busy = cluster.create("busy");
-  cluster.publish(large, 8 << 20);
+  ASSERT_TRUE(catches_up());
+  cluster.publish(large, 15 << 20);
   ASSERT_TRUE(catches_up());
   cluster.world.isolate({edge});
   cluster.publish(quiet);
   cluster.world.run_for(20);
   cluster.world.heal();
-  for (int beat = 0; beat < 400; ++beat) {
+  for (int beat = 0; beat < 1000; ++beat) {
     cluster.publish(busy, 10);
-    cluster.world.run_for(6);
+    cluster.world.run_for(3);
   }
   EXPECT_EQ(cluster.edge(edge).find(quiet)->next(), 1);
 }

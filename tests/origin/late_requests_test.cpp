@@ -70,6 +70,38 @@ TEST(LateRequests, NoneActsOnALaterMatchOfTheSameName) {
   }
 }
 
+/// The request is held up before origin 0 reads it, or on its way to etcd, while the name changes hands.
+void replace_the_match_behind_a_late_request(three_origins& origins) {
+  testing::fake_world& world = origins.world;
+  const publish_queue& at = origins.at(0);
+  const std::array jobs{end_match(at, "final"), post_events(at, "final", note(1, origins.wall_ms())),
+                        put_segment(at, "final", 0, origins.wall_ms(), "video"),
+                        put_init(at, "final", "init"), sponsor(origins, 0, "zest")};
+  const submission job = sent_at(world[0].now_ms(), jobs.at(world.between(0, std::ssize(jobs) - 1)));
+  origins.etcd(0).one_way_ms = world.between(1, 900);
+  world.at(world.now_ms() + world.between(0, 1800), [&origins, job] { origins.send(0, job); });
+  world.run_for(world.between(500, 900));
+  delete_final(origins, 1);
+  ASSERT_EQ(origins.create(2, "final").status, 201);
+  world.run_for(2000);
+  origins.etcd(0).one_way_ms = 1;
+  world.run_for(4000);
+}
+
+TEST(LateRequests, AMatchIsUntouchedByItsNamesakesRequestsWhateverTheirDelays) {
+  for (std::uint64_t seed = 1; seed <= 40; ++seed) {
+    three_origins origins(seed);
+    if (seed % 2 == 0) {
+      origins.drop_commit_notices();
+    }
+    ASSERT_NO_FATAL_FAILURE(replace_the_match_behind_a_late_request(origins));
+    const match_metadata& later = *origins.feed(1).match("final");
+    EXPECT_TRUE(later.video().edited_by().empty() && later.video().next() == 0 &&
+                later.stored_through() == 0 && later.video().info().ended_ms() == 0)
+        << "seed " << seed;
+  }
+}
+
 TEST(LateRequests, AnOriginThatSeesAMatchLateStillTakesItsUploads) {
   three_origins origins;
   origins.kill(0);

@@ -31,6 +31,9 @@ class creation final : public operation {
     }
   }
 
+  /// That the match exists is all that the answer says, and it may just have been deleted.
+  [[nodiscard]] freshness needs() const override { return freshness::since_request; }
+
   /// Ids are taken in order, and all below the free one have other names or are deleted: so names are unique.
   void step_without_match() override {
     if (const match_metadata* deleted = context().feed.last_named(match_name());
