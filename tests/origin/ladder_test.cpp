@@ -18,36 +18,54 @@ using ::testing::ElementsAre;
 /// H, M and L are pictures from high to low, and D is one whose segments last 2.2 s. X and Y have
 /// segments of 6 s, and V starts 1.9 s late. G has a key frame every 1.92 s, so ffmpeg's first segment of
 /// each 48 s has two. E, F and S are sound, as are the letters from a to o.
-const testing::hls_output& stream(char name) {
-  static const auto picture = [](std::string_view size, std::string_view rate = "5") {
-    return testing::encode_hls(fmt::format(
-        "-f lavfi -i testsrc=size={}:rate={} -t 60 -c:v libx264 -preset ultrafast -pix_fmt yuv420p", size,
-        rate));
+testing::hls_output encode_stream(char name) {
+  const auto picture = [](std::string_view source, double segment_s = 2) {
+    return testing::encode_hls_every(
+        segment_s,
+        fmt::format("-f lavfi {} -t 60 -vsync passthrough -c:v libx264 -preset ultrafast -pix_fmt yuv420p",
+                    source));
   };
-  static const auto sound = [](int hertz) {
-    return testing::encode_hls(fmt::format("-f lavfi -i sine=f={}:r=16000 -t 60 -c:a aac", hertz));
+  const auto sound = [](int hertz, int rate = 16'000, int seconds = 60) {
+    return testing::encode_hls(
+        fmt::format("-f lavfi -i sine=f={}:r={} -t {} -c:a aac", hertz, rate, seconds));
   };
-  static const std::map<char, testing::hls_output> streams{
-      {'H', picture("256x144")},
-      {'M', picture("128x72")},
-      {'L', picture("64x36")},
-      {'D', testing::encode_hls_every(
-                2.2, "-f lavfi -i testsrc=size=64x36:rate=5 -t 60 -c:v libx264 -preset ultrafast")},
-      {'X', testing::encode_hls_every(6, "-f lavfi -i testsrc=size=64x36:rate=5 -t 60 -preset ultrafast")},
-      {'Y', testing::encode_hls_every(6, "-f lavfi -i testsrc2=size=64x36:rate=5 -t 60 -preset ultrafast")},
-      {'V',
-       testing::encode_hls("-itsoffset 1.9 -f lavfi -i testsrc=size=64x36:rate=10 -t 60 -vsync passthrough "
-                           "-preset ultrafast")},
-      {'G',
-       testing::encode_hls_every(1.92, "-f lavfi -i testsrc=size=32x18:rate=25 -t 60 -preset ultrafast")},
-      {'F', testing::encode_hls("-f lavfi -i sine=r=48000 -t 60 -c:a aac")},
-      {'E', sound(440)},
-      {'S', sound(880)}};
-  static std::map<char, testing::hls_output> more;
-  if (!streams.contains(name) && !more.contains(name)) {
-    more[name] = sound(10 * name);
+  switch (name) {
+    case 'H':
+      return picture("-i testsrc=size=256x144:rate=5");
+    case 'M':
+      return picture("-i testsrc=size=128x72:rate=5");
+    case 'L':
+      return picture("-i testsrc=size=64x36:rate=5");
+    case 'D':
+      return picture("-i testsrc=size=64x36:rate=5", 2.2);
+    case 'X':
+      return picture("-i testsrc=size=64x36:rate=5", 6);
+    case 'Y':
+      return picture("-i testsrc2=size=64x36:rate=5", 6);
+    case 'V':
+      return picture("-itsoffset 1.9 -i testsrc=size=64x36:rate=10");
+    case 'G':
+      return picture("-i testsrc=size=32x18:rate=25", 1.92);
+    case 'E':
+      return sound(440);
+    case 'S':
+      return sound(880);
+    case 'F':
+      return sound(440, 48'000, 50);
+    default:
+      return sound(10 * name, 16'000, 30);
   }
-  return streams.contains(name) ? streams.at(name) : more.at(name);
+}
+
+/// Those that have been asked for.
+std::map<char, testing::hls_output>& encoded_streams() {
+  static std::map<char, testing::hls_output> streams;
+  return streams;
+}
+
+const testing::hls_output& stream(char name) {
+  const auto found = encoded_streams().find(name);
+  return found != encoded_streams().end() ? found->second : encoded_streams()[name] = encode_stream(name);
 }
 
 constexpr auto names = testing::segment_names;
@@ -152,10 +170,10 @@ class Ladder : public ::testing::Test {
   std::string label_of(const model::seal& sealed, track_id id) {
     std::string label;
     for (const std::string& hash : model::base_hashes(sealed, id)) {
-      for (const char name :
-           "HMLDXYGEFS" + main.streams.substr(std::min(main.streams.find('a'), main.streams.size()))) {
-        const auto& segments = stream(name).segments;
-        if (const auto found = std::ranges::find(segments, rig.read(0, hash)); found != segments.end()) {
+      const std::string bytes = rig.read(0, hash);
+      for (const auto& [name, output] : encoded_streams()) {
+        const auto& segments = output.segments;
+        if (const auto found = std::ranges::find(segments, bytes); found != segments.end()) {
           label += fmt::format("{}{}{}{}", label.empty() ? "" : " ", name, found - segments.begin(),
                                rig.read(0, model::init_hash(sealed, id)) == stream(name).init ? "" : "!");
         }
