@@ -16,7 +16,7 @@ match ids and segment numbers that the restored one will give out again, and any
 that store ids exist to stop. So a restore founds a new store. Its id is drawn when the backup is made, because hosts are restored one by one with nobody to ask.
 
 A test that restored one backup twice then failed: both restores had the same id, so a session URL from the first was valid in the second. The id now
-also depends on `--attempt`, and a host that has seen an attempt refuses it again. What remains: on emptied disks, only the operator knows the count.
+also depends on `--attempt`, and a host that has seen an attempt refuses it again. On emptied disks only the operator knows the count, so session keys are also [bound to each restore](bugs/restored-twice.md).
 
 ## What "complete" has to mean
 

@@ -8,7 +8,7 @@
   three replicas in one site. That site's fault lost 7 to 16 of 48 confirmed impressions, unreported.
 - On five sites, an `undrain` made every edge fail `/readyz` for 5 to 7 s. With another site just dead it was 20 s, shards stayed at
   three replicas, and a second death stopped them for good.
-- One full disk stopped the repair of a dead machine: after 30 s it still kept all its 40 shards.
+- One full disk stopped the repair of a dead machine: after 30 s it still kept all its 40 shards. So did a second death that was not yet declared.
 - With under three sites, `init` accepted two edges on one host, which can be a shard's majority.
 
 **Cause.** The only sign was an edge's health, which failed while a shard lacked that edge. It counted replicas and not sites, and it

@@ -60,7 +60,6 @@ std::optional<cluster::store_id> run_in_store(cluster::node_settings settings) {
   cluster::require_keeper(settings.data_dir, settings.name, settings.self);
   backup::note_start(settings.data_dir);
   io::loop loop;
-  const cluster::key_reloader keys(loop, settings);
   bool signalled = false;
   for (const int signal : {SIGINT, SIGTERM}) {
     loop.on_signal(signal, [&] {
@@ -75,6 +74,7 @@ std::optional<cluster::store_id> run_in_store(cluster::node_settings settings) {
   };
   const bool is_origin = settings.role == cluster::process_role::origin;
   cluster::map_view view(settings.self, settings.roster);
+  const cluster::key_reloader keys(loop, settings, view);
   view.watch([&settings] { cluster::mark_keeper(settings.data_dir, settings.name, settings.self); });
   cluster::store_follower follower(view, settings.owner.store, change_store);
   rpc::mesh_options options = mesh_options(settings, view);

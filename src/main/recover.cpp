@@ -36,8 +36,9 @@ action declare(CLI::App& app) {
 Example:
   sudo touchline recover trust-disk /var/lib/touchline/etcd0)");
   return [options] {
-    origin::request_recovery(options->data_dir, recoveries().at(options->how));
-    fmt::print("The member acts on this now if it is waiting, or else when it next starts.\n");
+    fmt::print("{}\n", origin::request_recovery(options->data_dir, recoveries().at(options->how))
+                           ? "The member acts on this now if it is waiting, or else when it next starts."
+                           : "The member already runs etcd, so there is nothing to recover.");
     return 0;
   };
 }

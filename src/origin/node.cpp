@@ -10,6 +10,7 @@
 #include "origin/ingest/publishing.h"
 #include "origin/ingest/requests/requests.h"
 #include "origin/ingest/routes/routes.h"
+#include "origin/lost_matches.h"
 #include "origin/totals_finalizer.h"
 #include "origin/totals_floor.h"
 #include "placement/load_aggregator.h"
@@ -46,6 +47,7 @@ class node {
                      onto(checkpoint_worker_), onto(verifiers_)}),
         shipper_(context, publishing_.feed()),
         ledger_(sessions::make_origin_sessions(context, shipper_)),
+        lost_(context.loop, context.time, publishing_.feed(), [this] { return ledger_->highest_match(); }),
         finalizer_(context.loop, publishing_.feed(), publishing_.requests(), *ledger_),
         floor_(context.loop, context.time, etcd_, publishing_.feed(), *ledger_),
         loads_(context.loop, context.view, shipper_),
@@ -155,6 +157,7 @@ class node {
   publishing publishing_;
   feed::feed_publisher shipper_;
   std::unique_ptr<sessions::origin_sessions> ledger_;
+  lost_matches lost_;
   totals_finalizer finalizer_;
   totals_floor floor_;
   placement::load_aggregator loads_;

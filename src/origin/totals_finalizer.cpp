@@ -75,7 +75,9 @@ void totals_finalizer::check_matches() {
     const video_head& head = match.video();
     if (head.info().deleted()) {
       attempts_.erase(id);
-      sessions_.erase(id);
+      if (!head.lost()) {
+        sessions_.erase(id);
+      }
     } else if (head.has_final_totals()) {
       attempts_.erase(id);
       sessions_.set_final(id, totals_in(head.final_totals()));

@@ -35,7 +35,7 @@ class edge_sessions_impl final : public edge_sessions {
         posted_(context.clock, channel_, shards_, context.view, leases_, client_),
         random_(context.random),
         replicas_(closing_final_matches(context), shards_, channel_, quorum_, *disk_, limits),
-        reporter_(replicas_, context.view, context.time, gossip),
+        reporter_(replicas_, context.view, context.time, gossip, context.highest_match),
         accounts_(context, quorum_, reporter_.totals()),
         timer_(context.clock) {
     metrics();
@@ -155,13 +155,20 @@ std::unique_ptr<edge_sessions> make_edge_sessions(const session_context& context
 std::unique_ptr<edge_sessions> make_edge_sessions(
     const cluster::node_context& node, cluster::gossip& gossip,
     std::function<const model::match_info*(match_id)> find_match) {
+  const auto highest = [find_match, known = match_id{0}]() mutable {
+    while (find_match(known + 1) != nullptr) {
+      ++known;
+    }
+    return known;
+  };
   const auto closed = [&time = node.time, find_match = std::move(find_match)](match_id id) {
     const model::match_info* match = find_match(id);
     return match != nullptr && receipts_closed(*match, time.earliest_ms().value_or(0));
   };
-  return make_edge_sessions({node.loop, node.peers, node.view, node.time, util::random_u64(), closed}, gossip,
-                            store::make_sqlite_disk(node.loop, node.settings.data_dir / "ledger.db",
-                                                    claim_of(node.settings.owner)));
+  return make_edge_sessions(
+      {node.loop, node.peers, node.view, node.time, util::random_u64(), closed, highest}, gossip,
+      store::make_sqlite_disk(node.loop, node.settings.data_dir / "ledger.db",
+                              claim_of(node.settings.owner)));
 }
 
 }  // namespace touchline::sessions

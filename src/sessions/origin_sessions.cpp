@@ -7,6 +7,7 @@
 #include "sessions/replica/handover_planner.h"
 #include "sessions/totals/accounts_reader.h"
 #include "sessions/totals/bill_writer.h"
+#include "sessions/totals/match_census.h"
 #include "sessions/totals/totals_aggregator.h"
 #include "util/bytes.h"
 #include "util/log.h"
@@ -55,6 +56,8 @@ class origin_sessions_impl final : public origin_sessions {
     return record_losses(next) || erased || planned;
   }
 
+  std::optional<match_id> highest_match() override { return census_.highest(context_.view.map()); }
+
   std::shared_ptr<void> write_bill(match_id match, std::uint32_t number,
                                    std::function<void(const totals&)> done) override {
     return sessions::write_bill(quorum_, match, {number, accounts_.shard_count({})}, std::move(done));
@@ -96,6 +99,7 @@ class origin_sessions_impl final : public origin_sessions {
     if (!report.ParseFromArray(bytes.data(), static_cast<int>(bytes.size()))) {
       return;
     }
+    census_.take(report);
     for (const auto& [shard, term] : report.ready_terms()) {
       planner_.note_ready(shard, term, from, context_.clock.now_ms());
     }
@@ -145,6 +149,7 @@ class origin_sessions_impl final : public origin_sessions {
   totals_aggregator aggregator_;
   accounts_reader accounts_;
   handover_planner planner_;
+  match_census census_;
   loss_list noticed_;  // by this origin
   std::set<match_id> erased_;
   util::timer timer_;

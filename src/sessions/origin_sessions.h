@@ -23,6 +23,9 @@ class origin_sessions {
   /// and a lost race does no harm.
   virtual bool revise(cluster::cluster_map& next) = 0;
 
+  /// The highest match id that the edges know of. Nothing until every shard has reported since the start.
+  [[nodiscard]] virtual std::optional<match_id> highest_match() = 0;
+
   /// As in totals/bill_writer.h. No other call for the match, at any origin, may have the same number.
   [[nodiscard]] virtual std::shared_ptr<void> write_bill(match_id match, std::uint32_t number,
                                                          std::function<void(const totals&)> done) = 0;

@@ -18,6 +18,8 @@ struct session_context {
   std::uint64_t random = 0;  // drawn afresh at each start
   /// True once the match takes no more receipts. Edges only.
   std::function<bool(match_id)> receipts_closed = [](match_id) { return false; };
+  /// The highest match id that the feed has named. Edges only.
+  std::function<match_id()> highest_match = [] { return match_id{0}; };
 };
 
 struct storage_limits {

@@ -13,6 +13,8 @@ namespace {
 
 /// Format 2 has the same table, and values that a reader of format 1 would misread.
 constexpr int format_version = 2;
+constexpr std::string_view items_columns = "(key BLOB PRIMARY KEY, checksum, value)";
+constexpr std::string_view owner_columns = "(label)";
 
 std::int64_t checksum(std::string_view key, std::string_view value) {
   return static_cast<std::int64_t>(util::stable_hash(value, util::stable_hash(key)));
@@ -53,27 +55,51 @@ sqlite_file::sqlite_file(const std::filesystem::path& path) {
                                    SQLITE_OPEN_READWRITE | SQLITE_OPEN_CREATE | SQLITE_OPEN_NOMUTEX, nullptr);
   database_.reset(opened);
   check(code);
+  const bool writable = sqlite3_db_readonly(opened, "main") == 0;
   execute(
       "PRAGMA locking_mode = EXCLUSIVE; PRAGMA page_size = 8192; PRAGMA journal_mode = WAL;"
       "PRAGMA synchronous = FULL; PRAGMA cache_size = -512; PRAGMA secure_delete = OFF;"
       "PRAGMA journal_size_limit = 16777216");
 
-  statement version = prepare("PRAGMA user_version");
-  const int stored = step(version) ? sqlite3_column_int(version.get(), 0) : 0;
-  version.reset();
+  // The header has no checksum, so the format is written twice.
+  const int stored = pragma("PRAGMA user_version");
+  const int copy = pragma("PRAGMA application_id");
+  if (writable && sqlite3_db_readonly(opened, "main") != 0) {
+    throw file_error("its header forbids writing", true);
+  }
+  if (stored > format_version && copy > 0 && copy <= format_version) {
+    throw file_error("the two copies of its format differ", true);
+  }
   if (stored > format_version) {
     throw file_error(fmt::format("it has format {}, and this release reads format {}: run the newer release",
                                  stored, format_version),
                      false);
   }
-  if (stored < format_version) {
-    execute(fmt::format("BEGIN; CREATE TABLE IF NOT EXISTS items (key BLOB PRIMARY KEY, checksum, value);"
-                        "PRAGMA user_version = {}; COMMIT",
-                        format_version)
+  if (stored < format_version || copy != format_version) {
+    execute(fmt::format("BEGIN; CREATE TABLE IF NOT EXISTS items {0};"
+                        "PRAGMA user_version = {1}; PRAGMA application_id = {1}; COMMIT",
+                        items_columns, format_version)
                 .c_str());
   }
+  check_schema();
   put_ = prepare("INSERT OR REPLACE INTO items VALUES (?1, ?2, ?3)");
   erase_ = prepare("DELETE FROM items WHERE key >= ?1 AND key < ?2");
+}
+
+int sqlite_file::pragma(const char* sql) {
+  const statement query = prepare(sql);
+  return step(query) ? sqlite3_column_int(query.get(), 0) : 0;
+}
+
+/// Every known format defines its tables in the same words.
+void sqlite_file::check_schema() {
+  const statement query = prepare("SELECT sql FROM sqlite_schema WHERE name IN ('items', 'owner')");
+  while (step(query)) {
+    if (const std::string sql = column(query.get(), 0);
+        !sql.ends_with(items_columns) && !sql.ends_with(owner_columns)) {
+      throw file_error("a table's definition has been altered", true);
+    }
+  }
 }
 
 void sqlite_file::commit(std::span<const edit> edits) {
@@ -112,7 +138,8 @@ std::string sqlite_file::owner() {
 }
 
 void sqlite_file::set_owner(std::string_view label) {
-  execute("BEGIN; CREATE TABLE IF NOT EXISTS owner (label); DELETE FROM owner");
+  execute(
+      fmt::format("BEGIN; CREATE TABLE IF NOT EXISTS owner {}; DELETE FROM owner", owner_columns).c_str());
   const statement insert = prepare("INSERT INTO owner VALUES (?1)");
   bind(insert, 1, label);
   step(insert);

@@ -44,6 +44,8 @@ class sqlite_file {
   };
   using statement = std::unique_ptr<sqlite3_stmt, closer>;
 
+  int pragma(const char* sql);
+  void check_schema();
   void check(int code) const;
   void execute(const char* sql);
   statement prepare(const char* sql);

@@ -122,6 +122,14 @@ TEST_F(backups, known_issue_a_member_who_was_revoked_after_the_backup_stays_out)
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(status, 403), "201");
 }
 
+TEST_F(backups, a_session_of_one_restore_is_refused_after_another_on_empty_disks) {
+  ASSERT_EQ(back_up().status, 0);
+  restart_from_backup(true);
+  const std::string session = earn_an_impression(cluster);
+  restart_from_backup(true);
+  EXPECT_EQ(http("GET", cluster.url("s0-m0") + session + "/preferences").status, 401);
+}
+
 TEST_F(backups, nothing_from_after_the_backup_leaks_into_the_restored_store) {
   ASSERT_EQ(back_up().status, 0);
   for (const std::string attempt : {"1", "2"}) {

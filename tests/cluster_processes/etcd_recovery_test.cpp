@@ -117,6 +117,8 @@ TEST_F(etcd_recovery, two_untouched_disks_go_on_without_the_third_and_a_doubtful
   start({"etcd0"});
   ASSERT_EQ(run_program({"recover", "trust-disk", disk("etcd0")}).status, 0);
   EXPECT_EQ(put(2, "third"), 201);
+  EXPECT_THAT(run_program({"recover", "trust-disk", disk("etcd0")}).output, HasSubstr("nothing to recover"));
+  EXPECT_FALSE(fs::exists(disk("etcd0") + "/recover-trust-disk"));
 }
 
 TEST_F(etcd_recovery, two_replaced_machines_found_nothing_and_the_survivor_keeps_its_log) {

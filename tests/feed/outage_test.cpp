@@ -6,6 +6,19 @@
 namespace touchline::feed {
 namespace {
 
+TEST(feed_map, origins_that_have_lost_the_newest_get_it_back_from_the_edges) {
+  simulated_feed cluster(3, 2);
+  cluster.publish_map();
+  cluster.world.run_for(1000);
+  cluster.map.set_epoch(1);
+  for (const node_id origin : cluster.origins) {
+    cluster.kill(origin);
+    cluster.start(origin);
+  }
+  cluster.world.run_for(900);
+  EXPECT_EQ(cluster.view(0).map().epoch(), 2);
+}
+
 struct network_shape {
   site_id sites = 0;
   node_id machines = 0;

@@ -51,7 +51,8 @@ class keeping_the_map : public ::testing::Test {
         [this](node_id edge) {
           return silent_since_ms.contains(edge) ? world.now_ms() - silent_since_ms[edge] : 0;
         },
-        [](cluster_map& next) {
+        [this](cluster_map& next) {
+          ++plans;
           return next.shards().empty() && (next.add_shards()->add_replicas(3), true);
         });
   }
@@ -82,6 +83,7 @@ class keeping_the_map : public ::testing::Test {
   testing::fake_world world{1};
   testing::fake_etcd_data data;
   std::map<node_id, millis> silent_since_ms;
+  int plans = 0;
   std::array<running, 3> origins;
 };
 
@@ -186,6 +188,34 @@ TEST_F(keeping_the_map, a_new_site_is_in_service_once_it_is_heard) {
   cluster_map shuffled = roster;
   shuffled.mutable_nodes()->SwapElements(3, 4);
   EXPECT_EQ(send_roster(shuffled), 409);
+}
+
+TEST_F(keeping_the_map, a_machine_cannot_change_its_site) {
+  cluster_map moved = roster_with(2);
+  moved.mutable_nodes(3)->set_site(1);
+  EXPECT_EQ(send_roster(moved), 409);
+}
+
+TEST_F(keeping_the_map, a_map_that_etcd_has_lost_is_stored_again_before_anything_is_planned) {
+  const testing::fake_etcd_data copy = data;
+  ASSERT_EQ(command(map_command::drain, map_scope::machine, "n3"), 200);
+  const cluster_map at_edges = map();
+  for (running& origin : origins) {
+    origin.controller.reset();
+  }
+  world.run_for(1000);
+  data = copy;
+  for (node_id id = 0; id < origins.size(); ++id) {
+    start(id, roster_with(2));
+  }
+  const int plans_before = plans;
+  world.run_for(600);
+  ASSERT_EQ(state(3), cluster::active);
+  EXPECT_EQ(plans, plans_before);
+  origins[0].view->adopt(at_edges);
+  world.run_for(2000);
+  EXPECT_EQ(state(3), cluster::draining);
+  EXPECT_GT(map().epoch(), at_edges.epoch());
 }
 
 TEST_F(keeping_the_map, a_restarted_origin_brings_changed_addresses) {

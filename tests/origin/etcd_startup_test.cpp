@@ -1,5 +1,6 @@
 #include "origin/etcd/etcd_startup.h"
 
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <algorithm>
@@ -36,6 +37,10 @@ void expect_started(members all, const std::string& names) {
   do {
     EXPECT_EQ(started(all), names);
   } while (std::ranges::next_permutation(all, {}, &member_report::name).found);
+}
+
+TEST(KnownIssue, TwoEtcdMembersGoOnAfterAPowerLossWithoutTheThird) {
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(started({{"a", doubtful}, {"b", doubtful}, {"c", stopped}}), "ab"), "");
 }
 
 TEST(etcd_startup, founding_needs_every_member_present_and_unused) {

@@ -150,6 +150,28 @@ TEST(Invariant, EveryMatchThatExistsIsDatedAfterDeletionsAndFailedJoins) {
   }
 }
 
+TEST(Invariant, AnOriginNeverNamesAHighestMatchBelowOneThatWasPlayedBeforeItStarted) {
+  for (std::uint64_t seed = 1; seed <= usual_seeds / 30; ++seed) {
+    SCOPED_TRACE(seed);
+    faulty_cluster cluster(seed);
+    cluster.world.run_for(5000);
+    constexpr match_id played = 7;
+    const auto last_shard = static_cast<shard_id>(cluster.map().shards_size() - 1);
+    cluster[0].edge->record({.session = {last_shard, 1, 2}, .match = played}, {{5, 0, 0}},
+                            [](const auto&) {});
+    cluster.world.run_for(20'000);  // longer than any report is delayed
+    const node_id origin = cluster.origins()[0];
+    cluster.kill(origin);
+    cluster.start(origin);
+    EXPECT_EQ(cluster[origin].origin->highest_match(), std::nullopt);
+    cluster.act_under_faults([&](node_id) {
+      EXPECT_TRUE(!cluster.running(origin) ||
+                  cluster[origin].origin->highest_match().value_or(played) == played);
+    });
+    EXPECT_EQ(cluster[origin].origin->highest_match(), played);
+  }
+}
+
 /// No edge ever finds by its clock that the match has closed.
 TEST(Invariant, ABillHoldsEveryReceiptThatIsEverConfirmed) {
   const std::uint64_t first = setting("TOUCHLINE_FIRST_SEED", 1);

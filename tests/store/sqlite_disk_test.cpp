@@ -3,6 +3,8 @@
 #include <gtest/gtest.h>
 #include <sqlite3.h>
 
+#include <fstream>
+
 #include "support/scratch_folder.h"
 #include "util/files.h"
 
@@ -97,6 +99,23 @@ TEST_F(SqliteDisk, EveryDamagedCopyIsKept) {
   EXPECT_EQ(util::read_file(path.string() + ".damaged.3").back(), '3');
 }
 
+TEST_F(SqliteDisk, NoFlippedBitInTheHeaderOrTheSchemaLeavesItFailing) {
+  commit({{action::put, "a", "x"}});
+  const std::string sound = util::read_file(path);
+  const std::size_t schema = sound.find("CREATE TABLE items");
+  for (const auto& [first, end] : {std::pair<std::size_t, std::size_t>{16, 72}, {schema, schema + 58}}) {
+    for (std::size_t at = first; at < end; ++at) {
+      std::string bytes = sound;
+      bytes[at] = static_cast<char>(bytes[at] ^ 4);
+      std::filesystem::remove_all(path.parent_path());
+      std::filesystem::create_directory(path.parent_path());
+      std::ofstream(path) << bytes;
+      const outcome result = commit({{action::put, "b", "y"}});
+      EXPECT_NE(result.state, health::failed) << at << ": " << result.cause;
+    }
+  }
+}
+
 TEST_F(SqliteDisk, AnErrorThatIsNotCorruptionLeavesTheFileAlone) {
   commit({{action::put, "a", "x"}});
   execute("ALTER TABLE items RENAME TO elsewhere");
@@ -107,7 +126,7 @@ TEST_F(SqliteDisk, AnErrorThatIsNotCorruptionLeavesTheFileAlone) {
 
 TEST_F(SqliteDisk, ANewerFormatIsRefusedAndLeftAlone) {
   commit({{action::put, "a", "x"}});
-  execute("PRAGMA user_version = 3");
+  execute("PRAGMA user_version = 3; PRAGMA application_id = 3");
   EXPECT_NE(read("", health::failed).find("run the newer release"), std::string::npos);
   EXPECT_FALSE(exists(path.parent_path() / "test.db.damaged"));
 }

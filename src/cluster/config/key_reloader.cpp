@@ -1,5 +1,6 @@
 #include "cluster/config/key_reloader.h"
 
+#include <algorithm>
 #include <utility>
 
 #include "cluster/config/secrets_file.h"
@@ -15,9 +16,10 @@ constexpr millis check_period_ms = 1000;
 
 }  // namespace
 
-key_reloader::key_reloader(util::scheduler& clock, node_settings& settings)
-    : settings_(settings), timer_(clock) {
+key_reloader::key_reloader(util::scheduler& clock, node_settings& settings, map_view& view)
+    : settings_(settings), view_(view), timer_(clock) {
   reload_if_changed();
+  view.watch([this] { bind_session_keys(); });
   util::gauge("touchline_keys_generation_at_start", "The generation of the keys that this node started with.")
       .Set(settings_.secrets.generation);
   timer_.every(check_period_ms, [this] {
@@ -29,6 +31,13 @@ key_reloader::key_reloader(util::scheduler& clock, node_settings& settings)
   });
 }
 
+void key_reloader::bind_session_keys() {
+  std::ranges::transform(
+      unbound_keys_, settings_.secrets.session_keys.begin(), [this](const std::string& key) {
+        return key_for_store(key_for_store(key, settings_.owner.store), view_.map().restore_id());
+      });
+}
+
 void key_reloader::reload_if_changed() {
   std::string digest = util::sha256(util::read_file(secrets_file::path_in(settings_.keys_dir)));
   if (digest == loaded_digest_) {
@@ -38,11 +47,9 @@ void key_reloader::reload_if_changed() {
   if (file.cluster_id() != settings_.owner.cluster_id) {
     throw std::runtime_error("secrets.json now belongs to another cluster; put this cluster's back");
   }
-  keys loaded = file.for_node(settings_.self);
-  for (std::string& key : loaded.session_keys) {
-    key = key_for_store(key, settings_.owner.store);
-  }
-  settings_.secrets = std::move(loaded);
+  settings_.secrets = file.for_node(settings_.self);
+  unbound_keys_ = settings_.secrets.session_keys;
+  bind_session_keys();
   loaded_digest_ = std::move(digest);
   util::gauge("touchline_keys_generation", "The generation of the keys in use, which each rotation raises.")
       .Set(settings_.secrets.generation);

@@ -87,7 +87,7 @@ constexpr auto node_settings_table = std::to_array<setting<node_section>>({
     {"id", &node_section::id, "",
      "Its place among the edges and origins, or among the etcd members, from 0. Checked as a site's is."},
     {"role", &node_section::role, "", "edge, origin or etcd. Etcd member k belongs beside origin k."},
-    {"site", &node_section::site, "", "The site of an edge."},
+    {"site", &node_section::site, "", "The site of an edge. It cannot change."},
     {"host", &node_section::host, "", "The name or IP address by which other nodes reach it."},
     {"port", &node_section::port, "port", "For viewers, publishers and operators, or for etcd's clients.",
      true},

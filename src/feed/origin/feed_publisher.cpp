@@ -133,6 +133,9 @@ class feed_publisher::state final : public update_source {
     if (pulse.has_cluster_ms()) {
       clock_sync_.on_edge_time(pulse.cluster_ms());
     }
+    if (pulse.map_epoch() > view_.map().epoch()) {
+      ask_for_map(from);
+    }
     heard_here_.heard(from);
     heard_here_.merge(pulse.last_seen());
     if (subscribers_.admit(from, pulse)) {
@@ -143,6 +146,16 @@ class feed_publisher::state final : public update_source {
       if (view_.knows(report.from())) {
         reports_.deliver(report);
       }
+    }
+  }
+
+  /// Only etcd makes maps, so a newer one at an edge is either on its way here, or one that etcd has lost.
+  void ask_for_map(node_id edge) {
+    if (view_.map().epoch() > 0 && !map_request_.pending()) {
+      wire::packet packet;
+      packet.mutable_wanted()->set_map(true);
+      send(peers_, std::span(&edge, 1), packet);
+      map_request_.once(heartbeat_period_ms, [] {});
     }
   }
 
@@ -266,6 +279,7 @@ class feed_publisher::state final : public update_source {
   util::timer beats_{clock_};
   util::timer extra_beat_{clock_};
   util::timer upkeep_{clock_};
+  util::timer map_request_{clock_};  // pending while an answer is awaited
 
   prometheus::Counter& shipped_ =
       util::counter("touchline_base_segments_shipped_total", "Base segments pushed to sites.");

@@ -139,6 +139,7 @@ void heartbeats::pulse_upstreams(wire::packet packet) {
   if (const std::optional<millis> cluster_ms = time_.now_ms()) {
     pulse.set_cluster_ms(*cluster_ms);
   }
+  pulse.set_map_epoch(view_.map().epoch());
   wire::packet bare = packet;
   *pulse.mutable_last_seen() = heard_.last_seen();
   *pulse.mutable_reports() = reports_up_.take();

@@ -14,6 +14,8 @@ constexpr millis step_period_ms = 500;
 constexpr std::size_t max_requests = 256;
 /// Longer than an etcd election. After a gap like this, the origin itself may be why machines seem silent.
 constexpr millis max_observation_gap_ms = 3000;
+/// Time for the edges to show a newer map than etcd's, so that no term is planned twice.
+constexpr millis hearing_before_planning_ms = 1000;
 
 prometheus::Counter& changes_to(cluster::node_state state) {
   return util::counter("touchline_machine_changes_total", "Machines that entered each state.",
@@ -104,10 +106,13 @@ std::optional<std::string> cluster_controller::propose() {
   for (admitted& each : admitted_) {
     each.refusal = each.wanted.change(next, each.follows);
   }
-  update_liveness(next, silence_ms_, watched_ms());
-  const bool edited = stored_at_ == 0 || next.SerializeAsString() != view_.map().SerializeAsString();
+  const millis watched = watched_ms();
+  update_liveness(next, silence_ms_, watched);
+  const bool edited = stored_at_ == 0 || stored_epoch_ < next.epoch() ||
+                      next.SerializeAsString() != view_.map().SerializeAsString();
   next.set_epoch(next.epoch() + 1);
-  return revise_(next) || edited ? std::optional(next.SerializeAsString()) : std::nullopt;
+  const bool may_plan = next.shards().empty() || watched >= hearing_before_planning_ms;
+  return (may_plan && revise_(next)) || edited ? std::optional(next.SerializeAsString()) : std::nullopt;
 }
 
 // Silence counts only while this origin has been awake, in touch with etcd, and hearing of some machine.
@@ -181,6 +186,7 @@ bool cluster_controller::adopt(const key_value& stored) {
     log::error("the map in etcd cannot be used", {{"cause", fault}});
     return false;
   }
+  stored_epoch_ = map.epoch();
   log_changes(view_.map(), map);
   view_.adopt(std::move(map));
   return true;

@@ -1,5 +1,6 @@
 // One origin's share in keeping the cluster map: twice a second it reads the map from etcd, works out what
 // should change, and tries to store that as the next epoch. The origins race, and a loser starts again.
+// If etcd has gone back in time, the newer map that the edges hold is stored again.
 #pragma once
 
 #include <vector>
@@ -60,6 +61,7 @@ class cluster_controller {
   std::optional<cluster::cluster_map> roster_;  // until it has been merged into the stored map
 
   std::optional<revision> stored_at_;  // nothing until etcd has been read
+  std::uint64_t stored_epoch_ = 0;
   bool in_flight_ = false;
   std::vector<request> arrived_;
   std::vector<admitted> admitted_;

@@ -107,6 +107,21 @@ std::optional<map_refusal> misplaced(const Entries& in_map, const Entries& in_ro
   return std::nullopt;
 }
 
+/// Shards are spread by the map's sites, so a machine that stood elsewhere would void the fault table.
+std::optional<map_refusal> moved(const cluster::cluster_map& map, const cluster::cluster_map& roster) {
+  for (int id = 0; id < std::min(map.nodes_size(), roster.nodes_size()); ++id) {
+    const cluster::node_entry& node = map.nodes(id);
+    if (node.state() != cluster::removed &&
+        (node.role() != roster.nodes(id).role() || node.site() != roster.nodes(id).site())) {
+      return map_refusal{409,
+                         fmt::format("The settings give {} another site or role than it has. Put that back, "
+                                     "remove it, and add it again under a new name.",
+                                     node.name())};
+    }
+  }
+  return std::nullopt;
+}
+
 }  // namespace
 
 std::optional<map_refusal> apply_command(cluster::cluster_map& map, map_command command, map_scope scope,
@@ -170,7 +185,7 @@ std::optional<map_refusal> apply_revocation(cluster::cluster_map& map, member_id
 
 std::optional<map_refusal> extend(cluster::cluster_map& map, const cluster::cluster_map& roster) {
   for (const auto& refusal :
-       {misplaced(map.nodes(), roster.nodes()), misplaced(map.sites(), roster.sites())}) {
+       {misplaced(map.nodes(), roster.nodes()), misplaced(map.sites(), roster.sites()), moved(map, roster)}) {
     if (refusal) {
       return refusal;
     }

@@ -4,7 +4,9 @@
 #include <fmt/format.h>
 #include <sys/file.h>
 #include <sys/stat.h>
+#include <unistd.h>
 
+#include <algorithm>
 #include <array>
 #include <chrono>
 #include <fstream>
@@ -49,16 +51,39 @@ void make_private_folder(const fs::path& folder) {
   fs::permissions(folder, fs::perms::owner_all);
 }
 
+bool has_log(const fs::path& data_dir) {
+  return !log_files(data_dir / "member" / "wal").empty();
+}
+
+bool fits(recovery wanted, const fs::path& data_dir) {
+  return has_log(data_dir) == (wanted == recovery::trust_disk);
+}
+
+/// etcd locks its log while it runs. A member that only waits does not.
+bool runs_etcd(const fs::path& data_dir) {
+  return std::ranges::any_of(log_files(data_dir / "member" / "wal"), [](const fs::path& file) {
+    struct flock wanted{};
+    wanted.l_type = F_WRLCK;
+    const int opened = ::open(file.c_str(), O_RDONLY | O_CLOEXEC);
+    const bool locked = ::fcntl(opened, F_OFD_GETLK, &wanted) == 0 && wanted.l_type != F_UNLCK;
+    ::close(opened);
+    return locked;
+  });
+}
+
 }  // namespace
 
-void request_recovery(const fs::path& data_dir, recovery wanted) {
-  if (const bool has_log = !log_files(data_dir / "member" / "wal").empty();
-      has_log != (wanted == recovery::trust_disk)) {
+bool request_recovery(const fs::path& data_dir, recovery wanted) {
+  if (!fits(wanted, data_dir)) {
     throw std::runtime_error(data_dir.string() +
-                             (has_log ? " holds a log; run this on a host that has lost its own"
-                                      : " holds no log; run this on a host that has one"));
+                             (has_log(data_dir) ? " holds a log; run this on a host that has lost its own"
+                                                : " holds no log; run this on a host that has one"));
+  }
+  if (runs_etcd(data_dir)) {
+    return false;
   }
   util::write_file(data_dir / recovery_names.at(static_cast<std::size_t>(wanted)), "");
+  return true;
 }
 
 member_disk::member_disk(const fs::path& data_dir) : folder_((fs::absolute(data_dir) / "").parent_path()) {
@@ -102,7 +127,7 @@ std::uint64_t member_disk::founding_id() const {
 
 std::optional<recovery> member_disk::take_recovery() const {
   for (std::size_t each = 0; each < recovery_names.size(); ++each) {
-    if (fs::remove(folder_ / recovery_names.at(each))) {
+    if (fs::remove(folder_ / recovery_names.at(each)) && fits(static_cast<recovery>(each), folder_)) {
       return static_cast<recovery>(each);
     }
   }
@@ -110,6 +135,9 @@ std::optional<recovery> member_disk::take_recovery() const {
 }
 
 void member_disk::mark_unused() const {
+  for (const char* name : recovery_names) {
+    fs::remove(folder_ / name);
+  }
   fs::remove(enrolled_);
 }
 

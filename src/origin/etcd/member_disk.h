@@ -17,7 +17,8 @@ namespace touchline::origin {
 enum class recovery : std::uint8_t { trust_disk, follow_survivor, empty };
 
 /// The member acts on it if it is waiting, or else when it next starts. Throws.
-void request_recovery(const std::filesystem::path& data_dir, recovery wanted);
+/// False if etcd already runs there: the request would lie in wait for a later, different disk.
+bool request_recovery(const std::filesystem::path& data_dir, recovery wanted);
 
 class member_disk {
  public:

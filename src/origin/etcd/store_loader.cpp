@@ -14,6 +14,15 @@ namespace {
 constexpr std::size_t max_batch_keys = 100;
 constexpr std::size_t max_batch_bytes = std::size_t{512} << 10;
 
+/// Two restores of one backup on empty disks have one store id, and give out the same match ids.
+void draw_restore_id(stored_keys& keys) {
+  const auto stored = keys.find(map_key);
+  if (cluster::cluster_map map; stored != keys.end() && map.ParseFromString(stored->second)) {
+    map.set_restore_id(cluster::random_store_id());
+    stored->second = map.SerializeAsString();
+  }
+}
+
 }  // namespace
 
 void write_keys(const std::filesystem::path& file, const stored_keys& keys) {
@@ -48,6 +57,7 @@ store_loader::store_loader(util::scheduler& clock, etcd& root, cluster::data_own
       retry_(clock, root.retries()) {
   if (loading_) {
     unwritten_ = read_keys(file_);
+    draw_restore_id(unwritten_);
     write_batch();
   }
 }

@@ -79,7 +79,12 @@ const match_metadata* metadata_cache::last_named(std::string_view name) const {
   return found == ids_.end() ? nullptr : &matches_.at(found->second);
 }
 
-match_id metadata_cache::free_id() const {
+std::optional<match_id> metadata_cache::free_id() const {
+  const match_id gap_id = first_gap();
+  return highest_at_edges_ && gap_id > *highest_at_edges_ ? std::optional(gap_id) : std::nullopt;
+}
+
+match_id metadata_cache::first_gap() const {
   match_id free = 1;
   for (const auto& [id, copy] : matches_) {
     free += id == free && copy.exists() ? 1 : 0;
@@ -149,7 +154,8 @@ void metadata_cache::note_write(revision at) {
 /// Absorbs what the transaction read.
 void metadata_cache::run(const transaction& work, etcd::callback done) {
   store_.run(work, [this, known = newest_, done = std::move(done)](outcome result) {
-    if (result.answered() && result.at < known) {
+    gone_back_ |= result.answered() && result.at < known;
+    if (gone_back_) {
       log::error("etcd has gone back in time",
                  {{"mend", "if it was restored on purpose, restart every node"}});
       result = {.error = "etcd has gone back in time"};

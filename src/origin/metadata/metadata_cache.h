@@ -43,8 +43,12 @@ class metadata_cache final : public feed::source {
   [[nodiscard]] const match_metadata* last_named(std::string_view name) const;
   /// Deleted ones too.
   [[nodiscard]] const std::map<match_id, match_metadata>& matches() const { return matches_; }
-  /// The lowest id that is not known to be taken.
-  [[nodiscard]] match_id free_id() const;
+  /// The lowest id that is not known to have a record.
+  [[nodiscard]] match_id first_gap() const;
+  /// That id, unless the edges may have used it.
+  [[nodiscard]] std::optional<match_id> free_id() const;
+  /// Nothing if it is not known yet.
+  void set_highest_at_edges(std::optional<match_id> id) { highest_at_edges_ = id; }
   /// Nothing unless it is current and knows every record.
   [[nodiscard]] std::optional<std::set<std::string>> needed_blobs() const;
 
@@ -88,6 +92,8 @@ class metadata_cache final : public feed::source {
   bool expects_unknown_writes_ = true;  // the last read found some, as every read of a shared etcd may
   std::optional<millis> polled_ms_;
   std::optional<millis> complete_poll_ms_;  // the last poll all of whose seals are held
+  std::optional<match_id> highest_at_edges_ = 0;
+  bool gone_back_ = false;  // for good, since other users of etcd can raise its revision again
   bool unreadable_ = false;
   bool was_current_ = false;
 

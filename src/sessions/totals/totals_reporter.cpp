@@ -44,8 +44,13 @@ wire::statement statement_of(const summaries& partitions, millis as_of_ms, std::
 }  // namespace
 
 totals_reporter::totals_reporter(replica_server& server, cluster::map_view& view,
-                                 const cluster::cluster_clock& time, cluster::gossip& gossip)
-    : server_(server), clock_(server.context().clock), time_(time), gossip_(gossip) {
+                                 const cluster::cluster_clock& time, cluster::gossip& gossip,
+                                 std::function<match_id()> highest_match)
+    : server_(server),
+      clock_(server.context().clock),
+      time_(time),
+      gossip_(gossip),
+      highest_match_(std::move(highest_match)) {
   server_.on_loss([this](shard_id shard) { shards_.erase(shard); });
   server_.on_reporter([this](shard_id shard, node_id other) { on_other_reporter(shard, other); });
   gossip_.on_broadcast(cluster::topic::sessions,
@@ -151,6 +156,7 @@ void totals_reporter::forget_old(shard_state& state) {
 void totals_reporter::report() {
   wire::report note;
   note.set_shard_count(server_.context().view.map().shards_size());
+  note.set_highest_match(highest_match_());
   for (const auto& [shard, state] : shards_) {
     if (state.row) {
       (*note.mutable_shards())[shard] = *state.row;

@@ -19,7 +19,7 @@ namespace touchline::sessions {
 class totals_reporter {
  public:
   totals_reporter(replica_server& server, cluster::map_view& view, const cluster::cluster_clock& time,
-                  cluster::gossip& gossip);
+                  cluster::gossip& gossip, std::function<match_id()> highest_match);
 
   /// The whole network's, as the origins have broadcast them.
   [[nodiscard]] const monotonic_totals& totals() const { return totals_; }
@@ -51,6 +51,7 @@ class totals_reporter {
   util::scheduler& clock_;
   const cluster::cluster_clock& time_;
   cluster::gossip& gossip_;
+  std::function<match_id()> highest_match_;
   std::map<shard_id, shard_state> shards_;
   millis repairs_due_ms_ = 0;
   millis reported_ms_ = 0;

@@ -43,7 +43,11 @@ class creation final : public operation {
     if (context().view.map().shards_size() == 0) {
       return;  // members' records are placed by that count for ever
     }
-    const match_id id = context().feed.free_id();
+    const std::optional<match_id> free = context().feed.free_id();
+    if (!free) {
+      return;
+    }
+    const match_id id = *free;
     video_head head;
     head.set_format(stored_format);
     head.set_created_by(signature());
