@@ -13,10 +13,11 @@ also copied every match's head on its loop.
 
 **Fix.** The request says, in a byte for each match, how much of its life the edge knows. The answer holds only the rest, in
 packets of about 2 MiB, and at most 16 MiB at a time. Seals are bounded in bytes too. The origin no longer copies the heads,
-since it is told of each change anyway. An older edge sends no such list, and gets everything, as before.
+since it is told of each change anyway. An older edge sends no such list, and gets everything, as before. An origin that
+starts reads the heads 128 at a time, since 45 MB of them had already taken the 2 s that one call to etcd may last.
 
 **Options.** Splitting the listing alone leaves each small gap costing the whole season. Leaving out ended matches' catalogues
 would break their totals and pages at edges.
 
-**Tests.** `listing.reaches_an_empty_edge_whatever_its_size`, `holds_only_what_the_edge_lacks` and
+**Tests.** `Season.AnOriginThatStartsReadsTheHeadsAPageAtATime`, `listing.reaches_an_empty_edge_whatever_its_size`, `holds_only_what_the_edge_lacks` and
 `seals_are_sent_in_packets_of_bounded_size`.

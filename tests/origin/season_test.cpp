@@ -51,6 +51,24 @@ TEST(Season, ADeletedMatchsNameStartsAfreshEvenAtAnOriginThatWasNotTold) {
   EXPECT_EQ(list(rig, 1).size(), 1U);
 }
 
+TEST(Season, AnOriginThatStartsReadsTheHeadsAPageAtATime) {
+  three_origins rig;
+  for (int match = 0; match < 500; ++match) {
+    ASSERT_EQ(rig.create(0, fmt::format("match{}", match)).status, 201);
+  }
+  rig.kill(1);
+  rig.world.run_for(1000);
+  rig.drop_commit_notices();
+  rig.stored.largest_read = 0;
+  rig.start(1);
+  rig.etcd(1).one_way_ms = 20;
+  rig.world.run_for(50);
+  ASSERT_EQ(rig.end(0).status, 200) << "its head is on a page that has been read";
+  EXPECT_EQ(list(rig, 1).size(), 501U);
+  EXPECT_EQ(list(rig, 1).at(0).at("state"), "ended");
+  EXPECT_LE(rig.stored.largest_read, 128U);
+}
+
 TEST(Season, OtherMatchesCostTheLiveOneNoReads) {
   three_origins rig;
   for (int match = 0; match < 500; ++match) {

@@ -1,6 +1,7 @@
 // etcd's transactions over a map in memory, with the delays, repeats and silences that a client can see.
 #pragma once
 
+#include <algorithm>
 #include <map>
 #include <memory>
 #include <string>
@@ -14,8 +15,9 @@ namespace touchline::testing {
 struct fake_etcd_data {
   std::map<std::string, origin::key_value> keys;
   origin::revision at = 1;
-  std::size_t keys_walked = 0;  // etcd reads all of a range, whatever it then leaves out
-  std::size_t writes = 0;       // transactions that tried to write
+  std::size_t keys_walked = 0;   // etcd reads all of a range, whatever it then leaves out
+  std::size_t largest_read = 0;  // in keys
+  std::size_t writes = 0;        // transactions that tried to write
 
   origin::outcome apply(const origin::transaction& work) {
     origin::outcome result{.held = true};
@@ -38,6 +40,7 @@ struct fake_etcd_data {
     result.at = at;
     for (const auto& range : work.reads) {
       result.reads.push_back(read(range));
+      largest_read = std::max(largest_read, result.reads.back().size());
       keys_walked += read({range.first, range.end}).size();
     }
     if (!result.held) {

@@ -14,6 +14,7 @@ constexpr millis retry_ms = 50;
 /// Bounds on one read. etcd walks all of a range's keys whatever the limit, so the range is bounded too.
 constexpr std::uint64_t indexes_a_read = 1024;
 constexpr std::int64_t records_a_read = 256;
+constexpr std::int64_t heads_a_read = 128;
 constexpr std::size_t ranges_a_read = 100;
 /// Only an origin that cannot reach etcd gathers this many.
 constexpr std::size_t max_known_writes = 4096;
@@ -122,6 +123,11 @@ void metadata_cache::commit(match_id id, transaction work, etcd::callback done) 
 }
 
 void metadata_cache::refresh(std::vector<key_range> also, etcd::callback done) {
+  if (unread_heads_) {
+    clock_.after(0,
+                 [done = std::move(done)] { done({.error = "this origin is still reading the matches"}); });
+    return;
+  }
   const bool scans = expects_unknown_writes_;
   also.push_back(scans ? all_heads(polled_at_) : key_range{.first = key_of(record::video_head, 0)});
   run({.reads = also}, [this, also, scans, done = std::move(done)](outcome result) mutable {
@@ -168,7 +174,31 @@ void metadata_cache::run(const transaction& work, etcd::callback done) {
   });
 }
 
+void metadata_cache::load_page_of_heads(key_range rest) {
+  rest.limit = heads_a_read;
+  run({.reads = {rest}}, [this, rest, sent_ms = clock_.now_ms()](const outcome& result) mutable {
+    if (!result.answered()) {
+      on_polled(sent_ms, result);
+      return;
+    }
+    const bool is_first = polled_at_ == 0;
+    if (is_first) {
+      polled_at_ = result.at;  // the next poll reads what has changed since
+    }
+    unread_heads_.reset();
+    if (const std::vector<key_value>& page = result.reads.front(); std::ssize(page) == heads_a_read) {
+      rest.first = page.back().key + '\0';
+      unread_heads_ = rest;
+    }
+    is_first && !unread_heads_ ? on_polled(sent_ms, result) : poll();
+  });
+}
+
 void metadata_cache::poll() {
+  if (unread_heads_) {
+    load_page_of_heads(*unread_heads_);
+    return;
+  }
   refresh({}, [this, sent_ms = clock_.now_ms()](const outcome& result) { on_polled(sent_ms, result); });
 }
 

@@ -63,6 +63,7 @@ class metadata_cache final : public feed::source {
  private:
   enum class gap : std::uint8_t { seals, batches, batch_blob };
 
+  void load_page_of_heads(key_range rest);
   void poll();
   void on_polled(millis sent_ms, const outcome& result);
   void run(const transaction& work, etcd::callback done);
@@ -90,6 +91,7 @@ class metadata_cache final : public feed::source {
   revision polled_at_ = 0;              // every head has been read as of this
   std::set<revision> known_writes_;     // later ones, that have been absorbed whole
   bool expects_unknown_writes_ = true;  // the last read found some, as every read of a shared etcd may
+  std::optional<key_range> unread_heads_ = all_heads(0);  // at the start
   std::optional<millis> polled_ms_;
   std::optional<millis> complete_poll_ms_;  // the last poll all of whose seals are held
   std::optional<match_id> highest_at_edges_ = 0;
