@@ -202,12 +202,14 @@ export function play({ Hls, video, session, onSegment, onError, config }) {
   };
   session.events.addEventListener("preferences", followPreferences, { signal: stopped.signal });
 
-  // hls.js counts in target durations, which leave room for a long segment.
-  hls.once(Hls.Events.LEVEL_LOADED, (_, { details: { averagetargetduration: segmentS } }) => {
-    if (segmentS && !config?.liveSyncDuration && !config?.liveSyncDurationCount) {
-      hls.targetLatency = SEGMENTS_BEHIND * segmentS;
+  // hls.js counts in target durations, which leave room for a long segment. It picks its start as it gets the first
+  // playlist, so this must come before.
+  const setLatency = () => {
+    if (session.segmentS && !config?.liveSyncDuration && !config?.liveSyncDurationCount) {
+      hls.targetLatency = SEGMENTS_BEHIND * session.segmentS;
     }
-  });
+  };
+  session.events.addEventListener("playlist", setLatency, { once: true, signal: stopped.signal });
   hls.on(Hls.Events.FRAG_CHANGED, (_, { frag }) => {
     session.playing = Number(frag.sn);
     const metadata = buffered.metadataOf(session.playing);

@@ -2,6 +2,8 @@
 
 /** Edges keep five minutes of segments. */
 const MAX_LISTED_S = 270;
+/** hls.js starts at least a target duration behind, and only the last few segments before a join have receipts. */
+const MAX_TARGET_SEGMENTS = 3;
 const END = "#EXT-X-ENDLIST";
 
 /**
@@ -53,7 +55,7 @@ export const reaches = (text, segment) =>
 export class MediaPlaylist {
   /** @type {Entry[]} Their numbers are consecutive. */
   #entries = [];
-  #target = "";
+  #targetS = 0;
   ended = false;
 
   get oldest() {
@@ -62,6 +64,14 @@ export class MediaPlaylist {
 
   get newest() {
     return this.#entries.at(-1)?.number ?? -1;
+  }
+
+  get meanS() {
+    return this.#listedS / this.#entries.length;
+  }
+
+  get #listedS() {
+    return this.#entries.reduce((sum, { seconds }) => sum + seconds, 0);
   }
 
   /** @param {number} number */
@@ -81,9 +91,9 @@ export class MediaPlaylist {
     if (first > this.newest + 1) this.#entries = [];
     for (const entry of this.#entries) entry.init ||= latest.at(0)?.init ?? ""; // it was published late
     this.#entries.push(...latest.filter(({ number }) => number > this.newest));
-    this.#target = text.match(/^#EXT-X-TARGETDURATION:.*/m)?.[0] ?? this.#target;
+    this.#targetS = Number(text.match(/^#EXT-X-TARGETDURATION:(.*)/m)?.[1] ?? this.#targetS);
     this.ended ||= text.includes(END);
-    let listedS = this.#entries.reduce((sum, { seconds }) => sum + seconds, 0);
+    let listedS = this.#listedS;
     while (this.oldest < Math.min(first, needed) || listedS > MAX_LISTED_S) {
       listedS -= this.#entries.shift()?.seconds ?? listedS;
     }
@@ -91,8 +101,15 @@ export class MediaPlaylist {
 
   toString() {
     const [first] = this.#entries;
+    const longestS = Math.max(0, ...this.#entries.map(({ seconds }) => seconds));
+    const targetS = Math.round(Math.min(this.#targetS, MAX_TARGET_SEGMENTS * longestS)) || 1;
     const lines = [
-      ...["#EXTM3U", "#EXT-X-VERSION:6", this.#target, "#EXT-X-SERVER-CONTROL:CAN-BLOCK-RELOAD=YES"],
+      ...[
+        "#EXTM3U",
+        "#EXT-X-VERSION:6",
+        `#EXT-X-TARGETDURATION:${targetS}`,
+        "#EXT-X-SERVER-CONTROL:CAN-BLOCK-RELOAD=YES",
+      ],
       `#EXT-X-MEDIA-SEQUENCE:${first?.number ?? 0}`,
       `#EXT-X-DISCONTINUITY-SEQUENCE:${first?.discontinuities ?? 0}`,
     ];

@@ -150,6 +150,11 @@ export class Session {
     };
   }
 
+  /** The mean length of the listed segments. NaN if there are none. */
+  get segmentS() {
+    return this.#playlistOf(0).meanS;
+  }
+
   /**
    * The master playlist, once the match has a segment, since that shows which tracks there are.
    * @param {AbortSignal} signal

@@ -14,6 +14,11 @@ language changes the commentary.
 Two reads can now be open at once. The later answer from the old edge used to move the viewer back, so an answer moves the
 viewer only if no other has done so meanwhile.
 
+**A mistake in the first fix.** With a master, the distance from live was set only after hls.js had picked its start, at three target
+durations. Viewers began 18 s behind, on segments that had no receipt. Every test joined near the first segment, so none saw it. A run of the
+whole job did: the page had shown 63 segments and was billed for 61. "starts two segments behind the newest…" now tests it. That test
+showed an older fault too: with 1 s segments, hls.js kept the edge's target duration of 5 s behind. The module now states at most three segments.
+
 **Options.** Handing hls.js the whole ladder would let it choose by the viewer's line. But each rendition would need its own
 `wait`, and the edge already puts a lower one in the top one's place when it must.
 

@@ -76,6 +76,16 @@ test("the player module", async (t) => {
     assertConsecutive((await played(page)).map(({ segment }) => segment));
   });
 
+  await t.test("starts two segments behind the newest, where there are receipts", async (t) => {
+    const match = await createMatch(cluster, "begun", video);
+    await match.publish(20);
+    await eventually("the edge", async () => (await cluster.join("begun")).next_segment === 19);
+    const page = await startPlaying(t, cluster, "begun");
+    await plays(page, 0);
+    const [{ segment }] = await played(page);
+    assert.ok(segment >= 16, `it started at ${segment}`);
+  });
+
   await t.test("shows and counts every segment after a pause of over 200", async (t) => {
     const page = await pausedMatch(t, "long", 210);
     await page.evaluate(() => window.video.play());
