@@ -179,6 +179,21 @@ class Inputs(Case):
         self.assertEqual(sorted(set(frame_numbers(init + b"".join(segments)))), list(camera.numbers))
         self.assertNotIn("secret-key", self.log(process))
 
+    def test_an_rtmp_caller_that_dies_does_not_end_the_match(self) -> None:
+        port = reserve_ports()
+        url = f"rtmp://127.0.0.1:{port}/live/key"
+        process = self.ingest(url, "--listen", "--end")
+        until(lambda: is_bound(port, "tcp"))
+        command = f"ffmpeg -nostdin -v fatal -re -f lavfi -i color=size=64x36 -t 100 -f flv {url}"
+        with subprocess.Popen(command.split()) as caller:
+            try:
+                until(self.published)
+            finally:
+                caller.kill()
+        self.expect_exit(process, 0, "Connection reset")
+        answer = self.rig.request_anywhere("GET", self.match, None, self.rig.cluster.publisher_token)
+        self.assertEqual(answer.headers["Touchline-State"], "open")
+
 
 class Pixels(Case):
     def test_sound_may_arrive_before_any_picture(self) -> None:

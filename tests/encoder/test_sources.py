@@ -102,12 +102,12 @@ class OwnTimes(SourceCase):
 
     def test_a_live_playlist_is_never_ahead_though_it_is_polled_late(self) -> None:
         self.make("all.m3u8", f"{PICTURE} -t 20 {H264} -hls_time 4 -hls_list_size 0")
-        start_ms = now_ms() - 7000
+        start_ms = functools.cache(lambda: now_ms() - 7000)  # so the first request is 3 s after a listing
         playlist = self.folder / "live.m3u8"
 
         class Packager(http.server.SimpleHTTPRequestHandler):
             def do_GET(self) -> None:
-                listed = min((now_ms() - start_ms) // 4000, 5)
+                listed = min((now_ms() - start_ms()) // 4000, 5)
                 playlist.write_text(
                     "#EXTM3U\n#EXT-X-TARGETDURATION:4\n#EXT-X-MEDIA-SEQUENCE:0\n"
                     + "".join(f"#EXTINF:4,\nall{number}.ts\n" for number in range(listed))
@@ -125,7 +125,7 @@ class OwnTimes(SourceCase):
         self.addCleanup(server.shutdown)
         url = f"http://127.0.0.1:{server.server_port}/live.m3u8"
         self.expect_exit(self.ingest(url, "--end", "--input-option=live_start_index=0"), 0)
-        self.assertLessEqual(max(self.errors_ms([start_ms + 40 * number for number in range(500)])), 0)
+        self.assertLessEqual(max(self.errors_ms([start_ms() + 40 * number for number in range(500)])), 0)
 
     def test_a_recording_in_a_stream_is_played_at_its_own_pace(self) -> None:
         source, process = self.start(scheme="http")

@@ -462,6 +462,22 @@ TEST_P(Drift, OfAClockIsFollowedOrReported) {
 
 INSTANTIATE_TEST_SUITE_P(, Drift, ::testing::Values(1990, 2010, 2100));
 
+/// Its uploads come exactly as those of a backlog that drains, so events are shown late.
+TEST_F(Encoder, KnownIssueAClockThatIsFivePerCentFastIsNotFollowed) {
+  std::mt19937 random(1);  // NOLINT(cert-msc32-c,cert-msc51-cpp): the test is to repeat
+  init_at(0, main);
+  for (int number = 0; number < 60; ++number) {
+    segment_at((millis{1900} * (number + 1)) + static_cast<millis>(random() % 150), main, number);
+  }
+  ASSERT_EQ(play(), names('A', 0, 59));
+  millis worst_ms = 0;
+  for (segment_number number = 0; number < 60; ++number) {
+    EXPECT_LE(own_time_ms(number), millis{1900} * number);
+    worst_ms = std::max(worst_ms, std::abs(own_time_ms(number) - ((millis{1900} * number) - 350)));
+  }
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(worst_ms, 250), "");
+}
+
 TEST_F(Encoder, ALastingLagShowsEventsLateAndIsReportedUntilCorrected) {
   on_time(main, 0, 3);
   on_time({'A', 3000}, 4, 19);

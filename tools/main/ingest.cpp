@@ -103,7 +103,7 @@ bool publish(const ingest_options& options, const destination& to, const ingest:
   if (!failure.empty()) {
     throw std::runtime_error(failure);
   }
-  return !interrupted;
+  return !interrupted && !transcoder.was_cut_off();
 }
 
 int run(const ingest_options& options) {

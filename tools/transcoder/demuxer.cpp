@@ -396,14 +396,16 @@ void demuxer::start_afresh() {
   further_.clear();
 }
 
-/// A demuxer or a protocol may report it as the end, or as any other error.
-void demuxer::throw_if_timed_out(std::int64_t waited_us) const {
-  if (max_silence_us_ && (waited_us >= *max_silence_us_ ||
-                          (context_->pb != nullptr && context_->pb->error == AVERROR(ETIMEDOUT)))) {
+/// A demuxer or a protocol may report a time-out as the end, or as any other error.
+void demuxer::note_end(int result, std::int64_t waited_us) {
+  const int cause = context_->pb != nullptr && context_->pb->error < 0 ? context_->pb->error : result;
+  if (max_silence_us_ && (waited_us >= *max_silence_us_ || cause == AVERROR(ETIMEDOUT))) {
     throw std::runtime_error(
         fmt::format("nothing has come from the input for {} s, so its connection is given up",
                     *max_silence_us_ / AV_TIME_BASE));
   }
+  cut_off_ = cause == AVERROR(ECONNRESET);
+  log::info("the input has ended", {{"cause", av::describe(cause)}});
 }
 
 /// A seek ends at a key frame. The pictures from there to the start are decoded, but not shown.
@@ -440,8 +442,7 @@ std::optional<source_packet> demuxer::read() {
       continue;
     }
     if (result < 0) {
-      throw_if_timed_out(av_gettime_relative() - began_us);
-      log::info("the input has ended", {{"cause", av::describe(result)}});
+      note_end(result, av_gettime_relative() - began_us);
       break;
     }
     const AVStream& stream = *context_->streams[data->stream_index];

@@ -45,6 +45,8 @@ class demuxer {
   /// Nothing at the end. Throws if the connection has been silent for so long that it must be dead.
   std::optional<source_packet> read();
 
+  /// The end was a broken connection, and not the source's own.
+  [[nodiscard]] bool was_cut_off() const { return cut_off_; }
   /// It can be read at any speed: it is a file with an end, or is generated.
   [[nodiscard]] bool is_recording() const { return recording_; }
   /// It asks for a playlist every so often, and so learns of a segment some time after it could have.
@@ -64,7 +66,7 @@ class demuxer {
 
   void open(const input_options& input);
   const AVInputFormat* read_options(const input_options& input, av::dictionary& options);
-  void throw_if_timed_out(std::int64_t waited_us) const;
+  void note_end(int result, std::int64_t waited_us);
   void limit_silence(const input_options& input, av::dictionary& options);
   void choose_streams(const input_options& input, std::size_t commentaries);
   [[nodiscard]] const AVStream* choose_picture() const;
@@ -85,6 +87,7 @@ class demuxer {
   std::vector<std::string> languages_;
   std::optional<frame_rate> rate_;
   bool recording_ = false;
+  bool cut_off_ = false;
   std::optional<std::int64_t> max_silence_us_;  // of an input that has a connection
   int first_streams_ = 0;
   std::set<int> further_;  // of those first streams, the ones that have been heard with no track

@@ -22,8 +22,7 @@ void send(transcoding_report report) {
   av::log_errors(job.input.url, job.input.shown());
   pipeline work(job, [] { return stopping.load(); }, [](hls_file file) { send({.file = std::move(file)}); });
   try {
-    work.run();
-    std::quick_exit(0);
+    std::quick_exit(work.run() ? 0 : cut_off_status);
   } catch (const std::runtime_error& error) {
     send({.failure = error.what()});
     std::quick_exit(2);

@@ -58,10 +58,10 @@ pipeline::pipeline(transcoding_job job, std::function<bool()> stopping, std::fun
       on_file_(std::move(on_file)),
       reader_(job_.input, job_.ladder.languages.size(), left_out_, stopping_) {}
 
-void pipeline::run() {
+bool pipeline::run() {
   const std::optional<source_info> started = reader_.await_start();
   if (!started) {
-    return;
+    return true;
   }
   source_ = *started;
   decoders_.emplace_back(decoder_threads(job_, source_.rate), left_out_,
@@ -87,11 +87,12 @@ void pipeline::run() {
     encode_sound(true);
     muxer_->finish();
   }
-  reader_.check_end();
+  const bool cut_off = reader_.was_cut_off();
   if (is_undecodable || (!muxer_ && !stopping_())) {
     throw std::runtime_error(fmt::format("no picture of {} could be decoded{}", job_.input.shown(),
                                          is_undecodable ? " for 30 s" : ""));
   }
+  return !cut_off;
 }
 
 void pipeline::add(const timed_packet& next) {

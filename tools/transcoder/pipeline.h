@@ -17,8 +17,8 @@ class pipeline {
  public:
   pipeline(transcoding_job job, std::function<bool()> stopping, std::function<void(hls_file)> on_file);
 
-  /// Until the input ends or is closed. Throws if it cannot go on.
-  void run();
+  /// Until the input ends or is closed. False if its connection broke. Throws if it cannot go on.
+  bool run();
 
  private:
   void add(const timed_packet& next);

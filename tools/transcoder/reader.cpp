@@ -46,6 +46,7 @@ reader::reader(input_options input, std::size_t commentaries, omissions& left_ou
 
 void reader::run(std::size_t commentaries, omissions& left_out) {
   std::string failure;
+  bool cut_off = false;
   try {
     demuxer source(input_, commentaries, left_out);
     {
@@ -61,11 +62,13 @@ void reader::run(std::size_t commentaries, omissions& left_out) {
     for (std::optional<source_packet> packet; !stopping_() && (packet = source.read());) {
       add(std::move(*packet));
     }
+    cut_off = source.was_cut_off();
   } catch (const std::runtime_error& error) {
     failure = error.what();
   }
   const std::scoped_lock lock(mutex_);
   failure_ = failure;
+  cut_off_ = cut_off;
   ended_ = true;
   changed_.notify_all();
 }
@@ -200,11 +203,12 @@ std::optional<timed_packet> reader::next() {
   }
 }
 
-void reader::check_end() const {
+bool reader::was_cut_off() const {
   const std::scoped_lock lock(mutex_);
   if (!failure_.empty()) {
     throw std::runtime_error(failure_);
   }
+  return cut_off_;
 }
 
 /// How long a segment may have been on offer before it was asked for.

@@ -37,8 +37,8 @@ class reader {
   std::optional<source_info> await_start();
   /// Blocks for the earliest of any track. Nothing at the end.
   std::optional<timed_packet> next();
-  /// After the end: throws if that was not the input's own.
-  void check_end() const;
+  /// After the end. Throws if the input failed.
+  [[nodiscard]] bool was_cut_off() const;
   /// The Unix time by which that moment of the timeline had reached this host, or could have been fetched.
   [[nodiscard]] millis arrival_ms(std::int64_t time_us) const;
 
@@ -61,6 +61,7 @@ class reader {
   std::optional<bool> live_;
   std::string failure_;
   bool ended_ = false;
+  bool cut_off_ = false;
   source_timeline timeline_;
   capture_clock clock_;
   std::map<std::size_t, std::deque<timed_packet>> queues_;

@@ -69,7 +69,7 @@ int rtmp_listener::read(std::uint8_t* out, int size) {
     if (poll(&awaited, 1, static_cast<int>(max_silence_ms_)) == 0) {
       end_ = AVERROR(ETIMEDOUT);
     } else if (!source_.hear()) {
-      end_ = AVERROR_EOF;
+      end_ = source_.session.current() == rtmp_session::stage::finished ? AVERROR_EOF : AVERROR(ECONNRESET);
     }
     flv_ = source_.session.take_flv();
   }

@@ -18,7 +18,8 @@ class rtmp_listener {
   rtmp_listener& operator=(const rtmp_listener&) = delete;
   ~rtmp_listener() = default;
 
-  /// For a demuxer to read. It fails with ETIMEDOUT once the caller has been silent for too long.
+  /// For a demuxer to read. It fails with ETIMEDOUT once the caller has been silent for too long, and with
+  /// ECONNRESET if it has gone without ending its stream.
   [[nodiscard]] AVIOContext* stream() const { return stream_.get(); }
 
  private:
