@@ -128,6 +128,7 @@ TEST(ShardRepair, FiveSitesRecoverWithoutOneThatDiedWhileItDrained) {
   cluster[0].wanted_state = cluster::draining;
   cluster.restart_all_but({0});
   EXPECT_TRUE(cluster.settles());
+  EXPECT_EQ(cluster.refused_at(1), 0);
   EXPECT_TRUE(cluster.counts_all_that_was_confirmed());
 }
 
@@ -162,6 +163,7 @@ TEST(ShardRepair, EdgesThatStartOnceOnEachOthersDisksEraseNothing) {
   }
   cluster.world.heal();
   ASSERT_TRUE(cluster.settles());
+  EXPECT_EQ(cluster.refused_at(1), 0);  // so that totals from before cannot pass
   EXPECT_TRUE(cluster.counts_all_that_was_confirmed());
 }
 
