@@ -11,6 +11,7 @@ namespace {
 // The messages of the health channel. Part of the wire format.
 constexpr std::string_view keepalive = "k";
 constexpr std::string_view keepalive_overloaded = "o";
+constexpr std::string_view keepalives_end = "e";
 constexpr std::string_view ping = "?";
 constexpr std::string_view pong = "!";
 
@@ -68,7 +69,7 @@ bool peer_health::just_cut_off() const {
   for (const auto& [peer, run] : keepalives_) {
     const site_id site = view_.node(peer).site();
     const millis silent_ms = clock_.running_ms() - run.last_ms;
-    if (site == view_.own_site() || silent_ms > segment_period_ms / 2) {
+    if (site == view_.own_site() || run.ended || silent_ms > segment_period_ms / 2) {
       continue;
     }
     if (silent_ms < alarm_after_ms(peer)) {
@@ -109,8 +110,16 @@ void peer_health::tick() {
   due_ms_ = now_ms + clock_.next_tick_in_ms(period_ms);
   ticker_.once(due_ms_ - now_ms, [this] { tick(); });
 
-  for (const node_id fallback : fallbacks_) {
-    if (in_service(fallback) && !peers_.congested(fallback, rpc::channel::health)) {
+  std::vector<node_id> to_tell;
+  std::ranges::copy_if(fallbacks_, std::back_inserter(to_tell),
+                       [this](node_id each) { return in_service(each); });
+  for (const node_id before : std::exchange(told_, std::move(to_tell))) {
+    if (std::ranges::find(told_, before) == told_.end() && !peers_.unreachable(before)) {
+      peers_.send(before, rpc::channel::health, keepalives_end);
+    }
+  }
+  for (const node_id fallback : told_) {
+    if (!peers_.congested(fallback, rpc::channel::health)) {
       peers_.send(fallback, rpc::channel::health, overloaded_() ? keepalive_overloaded : keepalive);
     }
   }
@@ -130,6 +139,9 @@ void peer_health::receive(node_id from, std::string_view message) {
   heard(from);
   if (message == ping) {
     peers_.send(from, rpc::channel::health, pong);
+  } else if (const auto known = keepalives_.find(from);
+             message == keepalives_end && known != keepalives_.end()) {
+    known->second.ended = true;
   } else if (message == keepalive || message == keepalive_overloaded) {
     const millis running_ms = clock_.running_ms();
     const millis first_ms = running_ms - keepalives_unbroken_ms(from);
@@ -137,6 +149,7 @@ void peer_health::receive(node_id from, std::string_view message) {
     const auto overloaded_since_ms = run.overloaded_since_ms.value_or(running_ms);
     run.gaps.add(running_ms - std::exchange(run.last_ms, running_ms), running_ms);
     run.first_ms = first_ms;
+    run.ended = false;
     run.overloaded_since_ms =
         message == keepalive_overloaded ? std::optional(overloaded_since_ms) : std::nullopt;
     if (on_keepalive_) {

@@ -37,8 +37,8 @@ class peer_health {
   [[nodiscard]] std::optional<millis> last_keepalive_ms(node_id peer) const;
   /// A gap between its keepalives that is clearly longer than those which recur.
   [[nodiscard]] millis alarm_after_ms(node_id peer) const;
-  /// Keepalives were coming from several other sites, and all have just stopped. So it is this site that has
-  /// been cut off, which the feed takes longer to show.
+  /// Keepalives were coming from several other sites, and all have just stopped unannounced. So it is this
+  /// site that has been cut off, which the feed takes longer to show.
   [[nodiscard]] bool just_cut_off() const;
   /// For how long it has been in service with its keepalives coming, and not overloaded.
   [[nodiscard]] millis keepalives_unbroken_ms(node_id peer) const;
@@ -71,9 +71,11 @@ class peer_health {
     millis last_ms = 0;
     std::optional<millis> overloaded_since_ms;
     keepalive_gaps gaps;
+    bool ended = false;  // on purpose
   };
   absl::flat_hash_map<node_id, keepalive_run> keepalives_;
   std::vector<node_id> fallbacks_;
+  std::vector<node_id> told_;  // those of them that were in service at the last tick
   std::function<void(node_id)> on_keepalive_;
   std::function<bool()> overloaded_ = [] { return false; };
   util::timer ticker_;

@@ -9,6 +9,7 @@
 #include "edge/routes/match_lookup.h"
 #include "edge/routes/router.h"
 #include "feed/subscriber/edge_feed.h"
+#include "io/processor_time.h"
 #include "render/match_compositor.h"
 #include "render/thread_executor.h"
 #include "sessions/edge_sessions.h"
@@ -96,6 +97,9 @@ class node final : viewer_link {
   void limit_backlog(int connections, millis for_ms) override { server_.limit_backlog(connections, for_ms); }
   [[nodiscard]] bool writers_busy() const override { return server_.writers_busy(); }
   http::send_window& window() override { return server_.window(); }
+  [[nodiscard]] millis accept_wait_ms() const override { return server_.accept_wait_ms(); }
+  [[nodiscard]] double processor_ms() const override { return io::thread_cpu_ms(); }
+  [[nodiscard]] std::uint64_t connections_accepted() const override { return server_.connections_accepted(); }
 
   admin::node_facts facts(const cluster::cluster_clock& time) {
     return {.problem =

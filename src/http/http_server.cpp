@@ -59,6 +59,7 @@ struct http_server::state {
   }
 
   void admit(io::unique_fd socket, bool out_of_files) {
+    ++accepted;
     if (out_of_files || context.open_connections >= context.options.max_connections) {
       if (context.standbys.empty()) {
         reject(socket);
@@ -112,6 +113,7 @@ struct http_server::state {
   std::deque<server_connection> connections;
   std::optional<write_threads> writers;  // after the connections, so that it stops before they go
   io::listener listener;
+  std::uint64_t accepted = 0;
   util::timer sweeper;
   util::timer deferral;
   prometheus::Gauge& connections_gauge = util::gauge("touchline_http_connections", "Open HTTP connections.");
@@ -167,6 +169,14 @@ bool http_server::writers_busy() const {
 
 send_window& http_server::window() {
   return state_->context.window;
+}
+
+std::uint64_t http_server::connections_accepted() const {
+  return state_->accepted;
+}
+
+millis http_server::accept_wait_ms() const {
+  return state_->listener.backlogged_ms();
 }
 
 std::uint16_t http_server::port() const {

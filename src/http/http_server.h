@@ -90,6 +90,9 @@ class http_server {
   [[nodiscard]] bool writers_busy() const;
   /// Every response counts against it. It is for the handler to hold back those that can wait.
   send_window& window();
+  [[nodiscard]] std::uint64_t connections_accepted() const;
+  /// For how long callers have been waiting to be accepted, without a break.
+  [[nodiscard]] millis accept_wait_ms() const;
 
   [[nodiscard]] std::uint16_t port() const;
 

@@ -25,6 +25,7 @@ unique_fd copy_of(const unique_fd& fd) {
 
 listener::listener(loop& owner, util::priority level, const std::string& host_and_port, acceptor on_accept)
     : watcher(level),
+      clock_(owner),
       events_(level == util::priority::peers ? owner.peer_poller() : owner.client_poller()),
       socket_(listen_on(host_and_port)),
       reserve_(copy_of(socket_)),
@@ -45,12 +46,18 @@ void listener::limit_backlog(int connections, millis for_ms) {
   backlog_limit_.once(for_ms, [this] { listen(socket_.get(), listen_backlog); });
 }
 
+millis listener::backlogged_ms() const {
+  return backlogged_since_ms_ ? clock_.running_ms() - *backlogged_since_ms_ : 0;
+}
+
 void listener::on_ready(std::uint32_t /*events*/) {
   for (int accepted = 0; accepted < accepts_per_turn; ++accepted) {
     if (!accept_one()) {
+      backlogged_since_ms_.reset();
       return;
     }
   }
+  backlogged_since_ms_ = backlogged_since_ms_.value_or(clock_.running_ms());
   events_.revisit(*this);
 }
 

@@ -3,6 +3,7 @@
 #pragma once
 
 #include <functional>
+#include <optional>
 #include <string>
 
 #include "io/loop.h"
@@ -22,6 +23,8 @@ class listener final : public watcher {
   [[nodiscard]] int fd() const { return socket_.get(); }
   /// For that long, the kernel ignores new callers while this many wait to be accepted.
   void limit_backlog(int connections, millis for_ms);
+  /// For how long it has been accepting callers without coming to the last of them.
+  [[nodiscard]] millis backlogged_ms() const;
 
  private:
   void on_ready(std::uint32_t events) override;
@@ -29,6 +32,8 @@ class listener final : public watcher {
   bool accept_one();
   bool reject_one();
 
+  const util::scheduler& clock_;
+  std::optional<millis> backlogged_since_ms_;
   poller& events_;
   unique_fd socket_;
   unique_fd reserve_;

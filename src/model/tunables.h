@@ -163,6 +163,9 @@ inline duration max_write_ms({"max_write_ms", segment_period_ms / 2.0, "ms", 100
 inline ratio max_link_fill(
     {"max_link_fill", 0.92, "of the link", 0.1, 1,
      "Joins stop where the link would be this full once the sites that may be lost have been."});
+inline ratio max_loop_fill(
+    {"max_loop_fill", 0.7, "of the time", 0.1, 10,
+     "The same for the event loop. The rest is for the connections and hedges of those who are displaced."});
 inline ratio lower_rendition_above({"lower_rendition_above", 0.85, "of the link", 0.1, 10,
                                     "A ladder's top rung is withdrawn when the link is this full."});
 inline ratio raise_rendition_below({"raise_rendition_below", 0.75, "of the link", 0.05, 10,

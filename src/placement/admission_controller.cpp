@@ -42,7 +42,7 @@ admission_controller::admission_controller(util::scheduler& clock, cluster::map_
 }
 
 std::optional<session_id> admission_controller::admit(const admission_request& viewer, need wanted) {
-  if (own_load().room_for(wanted) == 0) {
+  if (own_load().room_for(wanted) == 0 || !(viewer.connected || machine_.accepts_promptly())) {
     return std::nullopt;
   }
   if (wanted == need::roomy) {

@@ -21,6 +21,7 @@ struct admission_request {
   session_claims session;  // a joiner's has no id yet
   combination choice;
   bool joining = false;
+  bool connected = false;        // to this machine
   std::uint64_t key = 0;         // orders the sites, and for a move the machines
   std::optional<node_id> owner;  // of a joiner's combination: there its composite need not travel
   std::optional<site_id> avoids;

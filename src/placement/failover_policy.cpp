@@ -130,14 +130,14 @@ std::optional<node_id> failover_policy::next_replica(const session_id& session) 
   std::rotate(others.begin(), ahead, others.end());
   std::erase_if(others,
                 [this](node_id replica) { return replica == map_.self() || !in_service(map_, replica); });
-  if (others.empty() || !count_redirect(session, 1, wrap_span_ms)) {
+  if (others.empty() || !count_redirect(session, 0, 1, wrap_span_ms)) {
     return std::nullopt;
   }
   return std::ranges::min(others, {}, [this](node_id replica) { return !works(replica); });
 }
 
-bool failover_policy::may_redirect(const session_id& session) {
-  return count_redirect(session, max_redirects, redirect_span_ms);
+bool failover_policy::may_redirect(const session_id& session, std::uint64_t resource) {
+  return count_redirect(session, resource, max_redirects, redirect_span_ms);
 }
 
 bool failover_policy::works(node_id machine) const {
@@ -145,11 +145,12 @@ bool failover_policy::works(node_id machine) const {
          (map_.node(machine).site() == map_.own_site() || !loads_.site_missing(map_.node(machine).site()));
 }
 
-bool failover_policy::count_redirect(const session_id& session, int limit, millis span_ms) {
+bool failover_policy::count_redirect(const session_id& session, std::uint64_t resource, int limit,
+                                     millis span_ms) {
   if (recent_.size() >= max_remembered) {
     recent_.clear();
   }
-  redirects& lately = recent_[session];
+  redirects& lately = recent_[{session, resource}];
   if (lately.forget_ms <= clock_.now_ms()) {
     lately = {.count = 0, .forget_ms = clock_.now_ms() + span_ms};
   }

@@ -42,8 +42,9 @@ class failover_policy {
   /// Another machine that is in service and not known to be down.
   [[nodiscard]] bool works(node_id machine) const;
 
-  /// Counts a redirect of a viewer who has no place here. False if it has been coming straight back.
-  bool may_redirect(const session_id& session);
+  /// Counts a redirect of a viewer who has no place here. False if it has been coming straight back for that
+  /// resource, or with 0 for any.
+  bool may_redirect(const session_id& session, std::uint64_t resource = 0);
 
  private:
   struct redirects {
@@ -51,13 +52,13 @@ class failover_policy {
     millis forget_ms = 0;
   };
 
-  bool count_redirect(const session_id& session, int limit, millis span_ms);
+  bool count_redirect(const session_id& session, std::uint64_t resource, int limit, millis span_ms);
 
   util::scheduler& clock_;
   const cluster::peer_health& health_;
   const cluster::map_view& map_;
   const load_table& loads_;
-  absl::flat_hash_map<session_id, redirects> recent_;
+  absl::flat_hash_map<std::pair<session_id, std::uint64_t>, redirects> recent_;
   util::timer forgetter_;
 };
 

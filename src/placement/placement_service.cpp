@@ -80,15 +80,17 @@ class bounded_placement final : public placement_service {
   }
 
   std::optional<node_id> redirect_unplaced(const session_claims& session, std::optional<site_id> avoids,
-                                           bool redirected) override {
+                                           bool redirected, std::uint64_t resource) override {
     const cluster::node_state state = map_.node(map_.self()).state();
     std::optional<node_id> to;
-    if (state == cluster::draining || state == cluster::removed) {
+    const bool leaving = state == cluster::draining || state == cluster::removed;
+    if (leaving) {
       to = failover_.successor(session.session);
     } else if (!redirected && machine_.viewer_count() >= tune::reserve_factor() * limit()) {
       to = failover_.overflow(session.session, avoids, need::slot);
     }
-    if (to && failover_.may_redirect(session.session)) {
+    // A stock player brings every part back here, and only the same request coming back is a loop.
+    if (to && failover_.may_redirect(session.session, leaving ? resource : 0)) {
       log::info("redirecting a displaced viewer", {{"to", map_.node(*to).name()}});
       return to;
     }
@@ -157,6 +159,7 @@ class bounded_placement final : public placement_service {
         .session = {.match = join.match, .nearest_site = map_.own_site(), .first_choice = join.choice},
         .choice = join.choice,
         .joining = true,
+        .connected = true,
         .key = random_(),
         .owner = machine_.owner_of(join.match, join.choice)};
     const plan passes =

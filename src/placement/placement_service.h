@@ -53,6 +53,8 @@ class viewer_host {
   virtual void set_others_link_room(std::int64_t /*viewers*/) {}
   /// It takes nobody new until those who have just joined are being served, and a join may wait for that.
   [[nodiscard]] virtual bool joins_must_wait() const { return false; }
+  /// A viewer who is sent here could connect in time for its next segment.
+  [[nodiscard]] virtual bool accepts_promptly() const { return true; }
   /// Since the last call.
   virtual pressure take_window() = 0;
   /// The machine of this site that renders that combination, if it is known.
@@ -99,9 +101,10 @@ class placement_service {
 
   /// A viewer has turned up with no place. Nothing means serve it here; else redirect it to that machine.
   /// Hints of room can be wrong everywhere at once, so one who was `redirected` here is sent on only by a
-  /// drain.
+  /// drain. `resource` tells a session's requests apart.
   virtual std::optional<node_id> redirect_unplaced(const session_claims& session,
-                                                   std::optional<site_id> avoids, bool redirected) = 0;
+                                                   std::optional<site_id> avoids, bool redirected,
+                                                   std::uint64_t resource) = 0;
   /// Where to send a viewer whom this machine cannot serve rightly just now, if anywhere.
   virtual std::optional<node_id> alternative(const session_claims& session) = 0;
 

@@ -31,8 +31,9 @@ class delivery_sink {
   [[nodiscard]] virtual bool waiting(waiter who) const = 0;
   /// Must not call the cache before it returns.
   virtual void deliver(const object_key& key, delivery ready) = 0;
-  /// How long it would take to answer everyone who waits for a segment that exists.
-  [[nodiscard]] virtual millis time_to_answer_ms() const = 0;
+  /// How long before their deadline composites must be given up, for everyone who waits to be answered in
+  /// time. `slowdown` is that of this machine's compositing.
+  [[nodiscard]] virtual millis plain_lead_ms(double slowdown) const = 0;
   /// While it is, old segments are not rendered.
   [[nodiscard]] virtual bool overloaded() const = 0;
 };

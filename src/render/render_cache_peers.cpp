@@ -148,7 +148,7 @@ void render_cache::review_soon() {
 
 /// Looks at every object that somebody waits for, for as long as there are any.
 void render_cache::review() {
-  const millis plain_by_ms = clock_.now_ms() + viewers_.time_to_answer_ms();
+  const millis plain_by_ms = clock_.now_ms() + viewers_.plain_lead_ms(scheduler_.slowdown());
   std::vector<object_key> overdue;
   std::vector<std::pair<std::uint32_t, object_key>> late;
   boost::unordered_flat_set<node_id> owed;

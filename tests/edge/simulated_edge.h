@@ -182,15 +182,20 @@ class simulated_edge final : public cluster::gossip, public edge::viewer_link {
       });
       return;
     }
+    backlogged_since_ms_ = accepts_.unread.empty() ? host.now_ms() : backlogged_since_ms_;
     reader& reading = kind == input::prompt_request ? prompt_reads_ : reads_;
     (new_connection ? accepts_ : reading)
         .unread.emplace_back([this, new_connection, handle = std::move(handle)] {
+          accepted_ += new_connection ? 1 : 0;
           spend(costs.read_us + (new_connection ? costs.connection_us : 0));
           handle();
         });
     read_soon();
   }
-  void spend(double microseconds) { host.spend_cpu(std::lround(microseconds * costs.slowdown)); }
+  void spend(double microseconds) {
+    spent_us_ += microseconds;
+    host.spend_cpu(std::lround(microseconds * costs.slowdown));
+  }
   /// Work that other nodes' messages bring.
   void spend_later(double microseconds) {
     if (microseconds > 0) {
@@ -231,6 +236,11 @@ class simulated_edge final : public cluster::gossip, public edge::viewer_link {
   }
   [[nodiscard]] bool writers_busy() const override { return false; }
   http::send_window& window() override { return window_; }
+  [[nodiscard]] millis accept_wait_ms() const override {
+    return accepts_.unread.empty() ? 0 : host.now_ms() - backlogged_since_ms_;
+  }
+  [[nodiscard]] double processor_ms() const override { return spent_us_ / 1000; }
+  [[nodiscard]] std::uint64_t connections_accepted() const override { return accepted_; }
 
   void tell_site(cluster::topic about, std::string bytes) override {
     spoke_ms_ = world_.now_ms();
@@ -300,6 +310,9 @@ class simulated_edge final : public cluster::gossip, public edge::viewer_link {
   reader prompt_reads_;
   reader reads_;
   reader accepts_;
+  double spent_us_ = 0;
+  std::uint64_t accepted_ = 0;
+  millis backlogged_since_ms_ = 0;
   int max_backlog_ = 0;
   millis backlog_limited_until_ms_ = 0;
   bottleneck own_link_;

@@ -115,5 +115,18 @@ TEST_F(standby, a_site_knows_that_it_is_cut_off_only_when_several_others_fall_si
   EXPECT_TRUE(health.just_cut_off());
 }
 
+TEST_F(standby, sites_whose_last_viewers_have_left_are_not_taken_for_a_cut) {
+  for (simulated_network::viewer& who : net.viewers) {
+    who.connection.on_response = [&who] { ++who.connection.serial; };
+  }
+  int cut_off = 0;
+  for (int step = 0; step < 800; ++step) {
+    net.world.run_for(50);
+    cut_off += net.edges[0].core.context().health.just_cut_off() ? 1 : 0;
+  }
+  ASSERT_EQ(net.edges[1].core.context().viewers.count() + net.edges[2].core.context().viewers.count(), 0);
+  EXPECT_EQ(cut_off, 0);
+}
+
 }  // namespace
 }  // namespace touchline::testing

@@ -141,6 +141,58 @@ TEST_P(starvation, slow_writes_cost_no_overlay_and_no_join_while_everyone_is_ans
   EXPECT_GT(seen.longest_ms, answer_within_ms);
 }
 
+TEST_P(starvation,
+       joins_leave_the_loop_room_for_a_lost_site_whatever_the_capacity_and_however_cheap_a_write_is) {
+  net.set_costs({.read_us = 500, .write_us = 40, .render_ms = 0.1, .connection_us = 100});
+  net.join(1, 9000, 90'000);
+  EXPECT_EQ(net.run_s(92).late, 0);
+  // A loop carries 3,700, so two carry 7,400.
+  EXPECT_LT(net.viewers.size(), 0.8 * 7400);
+  EXPECT_GT(net.viewers.size(), 4000);
+}
+
+TEST_P(starvation, compositing_that_has_lost_its_processor_is_given_up_before_the_simplest_player_leaves) {
+  fill(2000);
+  edge_costs costs = costs_at(10);
+  costs.render_ms = 4;
+  net.set_costs(costs);
+  const auto seen = net.run_s(4);
+  EXPECT_EQ(seen.late + seen.abandoned, 0);
+}
+
+TEST_P(starvation, nobody_is_sent_to_a_machine_that_a_crowd_keeps_from_accepting_connections) {
+  fill(100);
+  simulated_edge& crowded = net.edges[0];
+  crowded.costs.connection_us = 2000;
+  for (int caller = 0; caller < 2000; ++caller) {
+    crowded.enqueue(input::new_connection, [] {});
+  }
+  net.run_s(1);
+  const std::uint32_t before = crowded.core.context().viewers.count();
+  int placed = 0;
+  for (const node_id other : {1, 2}) {
+    net.edges[other].feed.set_state(false, true);
+  }
+  for (int person = 0; person < 20; ++person) {
+    net.edges[1].receive_join(1, {}, [&placed](const auto& place) { placed += place ? 1 : 0; });
+  }
+  net.run_s(2);
+  EXPECT_EQ(placed, 20);
+  EXPECT_EQ(crowded.core.context().viewers.count(), before);
+}
+
+TEST_P(starvation, a_lost_sites_viewers_are_not_turned_away_by_a_machine_that_is_only_slow) {
+  fill(1500);
+  net.set_costs(costs_at(10));
+  net.run_s(6);
+  int accepted = 0;
+  for (int viewer = 0; viewer < 750; ++viewer) {
+    net.edges[0].enqueue(input::new_connection, [&accepted] { ++accepted; }, [] { return false; });
+  }
+  net.run_s(4);
+  EXPECT_EQ(accepted, 750);
+}
+
 TEST_P(starvation, people_who_join_and_do_not_watch_keep_nobody_out) {
   net.set_costs({.write_us = 100, .join_us = 100});
   fill(500);

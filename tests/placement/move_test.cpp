@@ -245,7 +245,7 @@ TEST(redirects, end_when_two_machines_each_think_only_itself_drained) {
   int hops = 0;
   for (std::optional<node_id> at = 0; at && hops < 100; ++hops) {
     at = day.sites[*at].service->redirect_unplaced(day.audience.viewers.front().session, std::nullopt,
-                                                   hops > 0);
+                                                   hops > 0, 1);
   }
   EXPECT_GT(hops, 1);
   EXPECT_LE(hops, 7);
@@ -260,8 +260,19 @@ TEST(redirects, for_want_of_room_end_after_one) {
     day.sites[0].reserve({.session = session, .choice = session.first_choice}, false);
   }
   ++session.session.random_low;
-  EXPECT_EQ(day.sites[0].service->redirect_unplaced(session, std::nullopt, false), 1);
-  EXPECT_EQ(day.sites[0].service->redirect_unplaced(session, std::nullopt, true), std::nullopt);
+  EXPECT_EQ(day.sites[0].service->redirect_unplaced(session, std::nullopt, false, 1), 1);
+  EXPECT_EQ(day.sites[0].service->redirect_unplaced(session, std::nullopt, true, 1), std::nullopt);
+}
+
+TEST(redirects, from_a_drained_machine_go_on_however_fast_a_player_asks_for_parts) {
+  match_day day({.sites = 1, .machines = 2});
+  day.fill(1);
+  day.sites.set_state({0}, cluster::draining);
+  for (std::uint64_t part = 1; part <= 14; ++part) {
+    EXPECT_EQ(day.sites[0].service->redirect_unplaced(day.audience.viewers.front().session, std::nullopt,
+                                                      false, part),
+              1);
+  }
 }
 
 TEST(redirects, try_every_replica_and_then_end_when_none_can_serve) {

@@ -62,7 +62,7 @@ class fake_machine final : public cluster::gossip, public delivery_sink {
           who, answered{key.source.sequence, key.variant, ready.body, !ready.variant, host_.now_ms()});
     }
   }
-  [[nodiscard]] millis time_to_answer_ms() const override { return 0; }
+  [[nodiscard]] millis plain_lead_ms(double /*slowdown*/) const override { return 0; }
   [[nodiscard]] bool overloaded() const override { return false; }
 
  private:

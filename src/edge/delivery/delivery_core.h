@@ -49,6 +49,7 @@ class delivery_core final : placement::viewer_host {
   [[nodiscard]] std::int64_t link_room() const override { return load_.link_room(); }
   void set_others_link_room(std::int64_t viewers) override { load_.set_others_link_room(viewers); }
   [[nodiscard]] bool joins_must_wait() const override { return load_.joins_must_wait(); }
+  [[nodiscard]] bool accepts_promptly() const override { return load_.accepts_promptly(); }
   placement::pressure take_window() override;
   [[nodiscard]] std::optional<node_id> owner_of(match_id match, combination choice) const override {
     return segments_.cache().owner_of(match, choice);

@@ -72,11 +72,15 @@ void delivery_queue::wake() {
 }
 
 void delivery_queue::write_urgent() {
-  const millis from_ms = std::exchange(held_back_, false) ? clock_.running_ms() : counted_until_ms_;
+  if (std::exchange(held_back_, false)) {
+    counted_until_ms_ = clock_.running_ms();
+    counted_processor_ms_ = link_.processor_ms();
+  }
   std::uint32_t written = waiting_for_link_ ? write_slice(lane::expired, lane::expired) : 0;
   written += write_slice(lane::resident, lane::expired);
-  counted_until_ms_ = clock_.running_ms();
-  load_.wrote(written, counted_until_ms_ - from_ms);
+  const millis from_ms = std::exchange(counted_until_ms_, clock_.running_ms());
+  const double from_processor_ms = std::exchange(counted_processor_ms_, link_.processor_ms());
+  load_.wrote(written, counted_until_ms_ - from_ms, counted_processor_ms_ - from_processor_ms);
   if (has_urgent()) {
     urgent_timer_.once(held_back_ ? 1 : 0, [this] { write_urgent(); });
   } else {

@@ -84,6 +84,7 @@ class delivery_queue {
   util::timer urgent_timer_;
   util::timer behind_timer_;
   millis counted_until_ms_ = 0;  // on the clock that leaves out stalls
+  double counted_processor_ms_ = 0;
   bool held_back_ = false;
   bool waiting_for_link_ = false;  // at some time since the urgent lanes were empty
   std::optional<millis> deferring_since_ms_;

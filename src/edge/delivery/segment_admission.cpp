@@ -1,5 +1,6 @@
 #include "edge/delivery/segment_admission.h"
 
+#include <absl/hash/hash.h>
 #include <fmt/format.h>
 
 #include "model/tunables.h"
@@ -74,7 +75,7 @@ bool segment_admission::hold_hedge(const session_request& request,
 }
 
 viewer_slot* segment_admission::admit(const session_request& request, segment_number number,
-                                      bool redirected) {
+                                      std::uint16_t part, bool redirected) {
   viewer_slot* viewer = edge_.viewers.find(request.session.session);
   std::optional<node_id> elsewhere;
   node_id previous = 0;
@@ -84,7 +85,8 @@ viewer_slot* segment_admission::admit(const session_request& request, segment_nu
     if (const site_id site = edge_.view.node(previous).site(); site != edge_.view.own_site()) {
       avoids = site;
     }
-    elsewhere = edge_.placement.redirect_unplaced(request.session, avoids, redirected);
+    elsewhere = edge_.placement.redirect_unplaced(request.session, avoids, redirected,
+                                                  absl::HashOf(request.track, number, part));
   } else if (viewer->place.movable && !viewer->moving_to && !redirected && load_.overfull()) {
     elsewhere = edge_.placement.relief(request.session);
   } else if (number >= request.match.next() || !viewer->place.movable) {  // a move waits for the live edge

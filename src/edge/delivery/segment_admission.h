@@ -21,7 +21,8 @@ class segment_admission {
   /// machine's next keepalive, or handed to `retry` if none comes.
   bool hold_hedge(const session_request& request, std::function<void(const session_request&)> retry);
   /// The viewer's slot, which is made if need be. Null if the viewer has been redirected.
-  viewer_slot* admit(const session_request& request, segment_number number, bool redirected);
+  viewer_slot* admit(const session_request& request, segment_number number, std::uint16_t part,
+                     bool redirected);
 
   /// Answers 307, and frees the viewer's slot if it has one.
   void redirect(const http::response_handle& reply, const session_claims& session, node_id to, track_id track,

@@ -50,7 +50,8 @@ void segment_handler::get(const session_request& request, std::uint64_t number) 
       admission_.hold_hedge(request, [this, number](const session_request& again) { get(again, number); })) {
     return;
   }
-  viewer_slot* viewer = admission_.admit(request, static_cast<segment_number>(number), query->hops > 0);
+  viewer_slot* viewer =
+      admission_.admit(request, static_cast<segment_number>(number), query->part, query->hops > 0);
   if (viewer == nullptr) {
     return;
   }

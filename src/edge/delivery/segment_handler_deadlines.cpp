@@ -11,13 +11,14 @@ constexpr millis starting_ms = 10'000;
 
 }  // namespace
 
-millis segment_handler::time_to_answer_ms() const {
-  return load_.time_to_write_ms(held_.size() - early_.count());
+millis segment_handler::plain_lead_ms(double slowdown) const {
+  return load_.plain_lead_ms(held_.size() - early_.count(), slowdown);
 }
 
 answer_deadlines segment_handler::deadlines() const {
-  return {load_.short_of_processor(), time_to_answer_ms(), load_.saturated(),
-          load_.time_to_carry_ms(held_.size() - early_.count()), load_.queue_ms()};
+  const std::size_t waiting = held_.size() - early_.count();
+  return {load_.short_of_processor(), load_.time_to_write_ms(waiting), load_.saturated(),
+          load_.time_to_carry_ms(waiting), load_.queue_ms()};
 }
 
 /// A starved loop cannot afford one every few hundred milliseconds for everyone who is behind.

@@ -16,7 +16,7 @@ double share_after_worst_loss(const cluster::map_view& view) {
   const auto sites = static_cast<double>(view.map().sites_size());
   const auto machines = static_cast<double>(view.machines_of(view.own_site()).size()) * sites;
   const double lost = sites >= 5 ? 2 / sites : 1 / (sites >= 3 ? sites : std::max(machines, 1.0));
-  return tune::max_link_fill() * (lost < 1 ? 1 - lost : 1);
+  return lost < 1 ? 1 - lost : 1;
 }
 
 }  // namespace
@@ -34,10 +34,13 @@ load_controller::load_controller(util::scheduler& clock, const cluster::map_view
   downloads_timer_.every(segment_period_ms / 4, [this] { network_.review_downloads(); });
 }
 
-void load_controller::wrote(std::uint32_t responses, millis elapsed_ms) {
+void load_controller::wrote(std::uint32_t responses, millis elapsed_ms, double processor_ms) {
   write_ms_ += elapsed_ms;
+  loop_.wrote(responses, elapsed_ms, processor_ms);
   writes_.record(responses, elapsed_ms, viewers_.watching());
-  if (short_of_processor()) {
+  // A lost site's viewers come in one wave that can still be served, and each who is turned away loses
+  // seconds.
+  if (plain_only() || (short_of_processor() && !accepts_promptly())) {
     limit_backlog();
   }
 }
@@ -52,11 +55,25 @@ void load_controller::limit_backlog() {
 
 void load_controller::segment_sent(millis duration_ms, std::optional<millis> wait_ms, bool plain) {
   segment_ms_ = duration_ms;
+  loop_.segment_sent(duration_ms);
   network_.segment_sent(duration_ms, viewers_.watching());
   if (wait_ms) {
     ++waits_.at(static_cast<std::size_t>(std::min(*wait_ms, promised_ms) / bucket_ms));
     sending_plain_until_ms_ = plain ? clock_.now_ms() + lasts_ms : sending_plain_until_ms_;
   }
+}
+
+millis load_controller::plain_lead_ms(std::size_t responses, double slowdown) const {
+  const millis write_ms = time_to_write_ms(responses);
+  if (slowdown < tune::outlier_ratio()) {
+    return write_ms;
+  }
+  // Compositing shows that the processor has been taken before any write does.
+  const millis slowed_ms =
+      std::max<millis>(write_ms, std::lround(static_cast<double>(responses) * loop_.write_ms() * slowdown));
+  // To wait longer, the loop would have to send each viewer a 204, and read its next request, as well.
+  const bool can_answer_twice = 3 * slowed_ms <= answer_within_ms;
+  return slowed_ms + (can_answer_twice ? 0 : tune::render_deadline_ms() - on_time_ms - answer_within_ms);
 }
 
 millis load_controller::time_to_carry_ms(std::size_t responses) const {
@@ -88,16 +105,20 @@ bool load_controller::more_than_fit() const {
 
 std::uint32_t load_controller::viewers_to_admit() const {
   // Joins go by the renditions that viewers want, or they would use up the room that a lower one makes.
-  return viewers_that_fit(network_.worst_ms_per_viewer() * wanted_over_served_ / share_after_loss_);
+  return viewers_that_fit(network_.worst_ms_per_viewer() * wanted_over_served_ / link_share());
 }
 
 std::int64_t load_controller::link_room() const {
   return network_.bytes_per_ms() > 0 ? std::int64_t{viewers_to_admit()} - viewers_.count() : 0;
 }
 
+std::uint32_t load_controller::viewers_for_loop() const {
+  return loop_.viewers_in(tune::max_loop_fill() * share_after_loss_);
+}
+
 bool load_controller::downloads_fill_link() const {
   return static_cast<double>(network_.shared_download_ms()) * wanted_over_served_ >
-         share_after_loss_ * static_cast<double>(std::max(segment_ms_, segment_period_ms));
+         link_share() * static_cast<double>(std::max(segment_ms_, segment_period_ms));
 }
 
 std::uint32_t load_controller::limit() const {
@@ -106,7 +127,7 @@ std::uint32_t load_controller::limit() const {
   const auto owed = std::clamp<std::int64_t>(-others_link_room_, 0, std::max<std::int64_t>(link_room(), 0));
   const auto fitting = static_cast<std::uint32_t>(viewers_to_admit() - owed);
   // What fits is known only once those admitted have had a burst, so a period fills a third of it at most.
-  const std::uint32_t shown = std::min(fitting, served_ + (fitting / 3) + 1);
+  const std::uint32_t shown = std::min({fitting, served_ + (fitting / 3) + 1, viewers_for_loop()});
   // Slow writes alone keep nobody out, until they cost an overlay.
   const bool losing_overlays =
       short_of_processor() && (clock_.now_ms() < sending_plain_until_ms_ || plain_only());
@@ -129,6 +150,9 @@ shortage load_controller::short_of() const {
   }
   const millis write_ms = time_to_write_ms(viewers_.watching());
   const millis carry_ms = time_to_carry_ms(viewers_.watching()) + queue_ms();
+  if (viewers_for_loop() <= std::min(viewers_.count(), viewers_to_admit())) {
+    return shortage::processor;
+  }
   if (!short_of_processor() && 4 * std::max(write_ms, carry_ms) < measured_ms_) {
     return shortage::compositing;
   }
@@ -166,6 +190,10 @@ bool load_controller::saturated() const {
   return busy_.share(segment_period_ms) > tune::saturated_above();
 }
 
+bool load_controller::accepts_promptly() const {
+  return link_.accept_wait_ms() <= tune::join_wait_ms();
+}
+
 bool load_controller::joins_must_wait() const {
   // Some who join do not begin to watch at once. If the loop and the link have time, it is not they who wait.
   constexpr double mostly = 0.75;
@@ -200,6 +228,7 @@ placement::pressure load_controller::end_period() {
     limit_backlog();
   }
   served_ = viewers_.watching();
+  loop_.end_period(link_.processor_ms(), link_.connections_accepted(), served_);
   was_overfull_ = more_than_fit();
   report();
   return {.write_ms = std::exchange(write_ms_, 0), .late_ms = measured_ms_ + queue_ms()};

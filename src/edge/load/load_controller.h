@@ -3,7 +3,7 @@
 //
 //   signal  the delay from a base's arrival until the slowest 1% of viewers have it: as measured, or as a
 //           viewer's cost to the loop and to the network predicts, whichever is longer
-//   limit   the viewers that the loop can write to and the network can carry, with room for lost sites
+//   limit   the viewers that the loop can serve and the network can carry, with room for lost sites
 //   state   on time, slow, or full at the limit
 //
 // Costs are elapsed time and not processor time, so they rise when a neighbour takes the processor away.
@@ -14,6 +14,7 @@
 
 #include "cluster/map_view.h"
 #include "edge/delivery/viewer_table.h"
+#include "edge/load/loop_cost.h"
 #include "edge/load/network_cost.h"
 #include "edge/load/rendition_cap.h"
 #include "edge/load/viewer_link.h"
@@ -30,7 +31,7 @@ class load_controller {
                   const viewer_table& viewers, rendition_cap& renditions);
 
   /// The delivery queue had work for that long, and wrote that many responses.
-  void wrote(std::uint32_t responses, millis elapsed_ms);
+  void wrote(std::uint32_t responses, millis elapsed_ms, double processor_ms);
   /// A viewer has been sent the last of a segment. One who was waiting for it at the live edge has a
   /// `wait_ms`.
   void segment_sent(millis duration_ms, std::optional<millis> wait_ms, bool plain);
@@ -60,6 +61,9 @@ class load_controller {
   [[nodiscard]] millis time_to_write_ms(std::size_t responses) const {
     return writes_.time_for_ms(responses);
   }
+  /// How long before their deadline composites are given up, if that many wait and compositing is that many
+  /// times slower than it should be.
+  [[nodiscard]] millis plain_lead_ms(std::size_t responses, double slowdown) const;
   [[nodiscard]] millis time_to_carry_ms(std::size_t responses) const;
   [[nodiscard]] millis queue_ms() const { return link_.window().queue_ms(); }
   /// Writing alone takes so long that the loop can afford nothing optional.
@@ -68,6 +72,8 @@ class load_controller {
   [[nodiscard]] bool plain_only() const;
   /// The loop has hardly been idle for a whole period. A burst alone can fill any shorter span.
   [[nodiscard]] bool saturated() const;
+  /// A new connection does not have to wait long.
+  [[nodiscard]] bool accepts_promptly() const;
   /// More who joined would give up before they were served: too many have just joined.
   [[nodiscard]] bool joins_must_wait() const;
 
@@ -78,6 +84,8 @@ class load_controller {
   [[nodiscard]] std::uint32_t viewers_that_fit(double network_ms) const;
   /// By its own measures, with room for lost sites.
   [[nodiscard]] std::uint32_t viewers_to_admit() const;
+  [[nodiscard]] std::uint32_t viewers_for_loop() const;
+  [[nodiscard]] double link_share() const { return tune::max_link_fill() * share_after_loss_; }
   /// They leave no room for the viewers of the sites that may be lost.
   [[nodiscard]] bool downloads_fill_link() const;
   [[nodiscard]] bool more_than_fit() const;
@@ -92,6 +100,7 @@ class load_controller {
   rendition_cap& renditions_;
   util::utilisation_meter busy_;
   write_cost writes_;
+  loop_cost loop_;
   network_cost network_;
   util::timer downloads_timer_;
 

@@ -5,7 +5,7 @@
 
 namespace touchline::edge {
 
-/// Each function is that of http::http_server.
+/// The first five functions are those of http::http_server.
 class viewer_link {
  public:
   virtual ~viewer_link() = default;
@@ -14,6 +14,10 @@ class viewer_link {
   virtual void limit_backlog(int connections, millis for_ms) = 0;
   [[nodiscard]] virtual bool writers_busy() const = 0;
   virtual http::send_window& window() = 0;
+  [[nodiscard]] virtual millis accept_wait_ms() const = 0;
+  /// These two are since the start: the loop's own processor time, and the connections that it has accepted.
+  [[nodiscard]] virtual double processor_ms() const = 0;
+  [[nodiscard]] virtual std::uint64_t connections_accepted() const = 0;
 };
 
 }  // namespace touchline::edge
