@@ -39,4 +39,3 @@ while it has requests.
 - `overlay/hls/playlists.h` includes `feed/follower.h`, though the library does not link the feed.
 - `session_routes` forwards two calls to `preference_routes`.
 - An object's state is five flags and three counts, which each path resets by hand. The second bug came from that.
-- A waiter whose source is still being fetched is answered when the fetch ends, which can be after its deadline.

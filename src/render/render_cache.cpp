@@ -65,8 +65,10 @@ bool render_cache::get(const object_key& key, waiter who, bool over_quota, milli
   return is_new;
 }
 
-void render_cache::get_plain(const object_key& key, waiter who) {
-  deliver_plain(key, open_source(key.source), {who});
+bool render_cache::get_plain(const object_key& key, waiter who) {
+  source& from = open_source(key.source);
+  deliver_plain(key, from, {who});
+  return from.arrived() && from.now != source::state::preparing;
 }
 
 void render_cache::give_up(const object_key& key) {

@@ -58,8 +58,8 @@ class render_cache final : peer_channel::receiver {
   /// True if nobody here had asked for this object, so that the waiter is the cause of work.
   /// For a waiter who is `over_quota` it is rendered only when there is time to spare.
   bool get(const object_key& key, waiter who, bool over_quota, millis requested_ms);
-  /// If the source has not arrived, it is delivered then.
-  void get_plain(const object_key& key, waiter who);
+  /// False if the source has not arrived, or is being fetched. It is delivered then.
+  bool get_plain(const object_key& key, waiter who);
   /// Gives this machine's waiters the plain segment now, and cancels the work that only they wanted.
   void give_up(const object_key& key);
   void match_changed(const feed::match& match);

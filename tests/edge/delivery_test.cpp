@@ -40,6 +40,23 @@ TEST_P(delivery, a_quiet_site_answers_each_viewer_once_a_segment) {
   EXPECT_LT(seen.longest_ms, 100);
 }
 
+TEST_P(delivery, a_wait_ends_in_time_although_the_base_is_still_being_fetched) {
+  simulated_network& net = start({}, 1);
+  const node_id at = net.viewers.front().at;
+  net.edges[at].feed.fetch_ms = 8000;
+  const millis asked_ms = net.world.now_ms();
+  constexpr millis step_ms = 200;
+  for (millis wait_ms = step_ms; wait_ms <= 4000; wait_ms += step_ms) {
+    request(at, fmt::format("wait={}", wait_ms));
+  }
+  net.run_s(5);
+  for (millis wait_ms = 0; const simulated_connection& each : by_hand) {
+    wait_ms += step_ms;
+    ASSERT_TRUE(each.last) << wait_ms;
+    EXPECT_LE(each.last.value().first_byte_ms - asked_ms, wait_ms + answer_within_ms);
+  }
+}
+
 TEST_P(delivery, eight_matches_at_other_phases_cost_the_main_one_nothing) {
   simulated_network& net = start({}, 1200);
   for (match_id match = 2; match <= 9; ++match) {

@@ -69,6 +69,7 @@ class fake_feed final : public feed::follower, public feed::outage_monitor {
   }
 
   shared_bytes base = share("base");  // null if it cannot be had
+  millis fetch_ms = 0;
 
   [[nodiscard]] bool current() const override { return current_; }
   [[nodiscard]] std::optional<millis> confirmed_ms() const override { return clock_.now_ms(); }
@@ -81,8 +82,14 @@ class fake_feed final : public feed::follower, public feed::outage_monitor {
         std::ranges::find_if(matches_, [name](const auto& each) { return each.second.info.name() == name; });
     return found == matches_.end() ? nullptr : &found->second;
   }
-  [[nodiscard]] shared_bytes held(std::string_view /*hash*/) const override { return base; }
-  void fetch(std::string_view /*hash*/, std::function<void(shared_bytes)> done) override { done(base); }
+  [[nodiscard]] shared_bytes held(std::string_view /*hash*/) const override { return fetch_ms > 0 ? nullptr : base; }
+  void fetch(std::string_view /*hash*/, std::function<void(shared_bytes)> done) override {
+    if (fetch_ms > 0) {
+      clock_.after(fetch_ms, [this, done = std::move(done)] { done(base); });
+    } else {
+      done(base);
+    }
+  }
   void watch(std::function<void(const feed::match&)> on_change) override { watchers_.push_back(on_change); }
   void watch_feed(std::function<void()> on_change) override { feed_watchers_.push_back(on_change); }
 

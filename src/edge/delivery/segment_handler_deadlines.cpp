@@ -89,8 +89,9 @@ void segment_handler::on_wait_over(id which) {
   }
   if (deadlines().needs_plain(request.waiting(edge_.clock.now_ms()))) {
     cache_.give_up(request.key());
-    cache_.get_plain(request.key(), which);
-    return;
+    if (cache_.get_plain(request.key(), which)) {
+      return;
+    }
   }
   request.viewer->told_to_retry = request.segment_exists();
   if (request.now == step::send) {
