@@ -1,4 +1,6 @@
 // The real player, session client and delivery core behind one queue, where slowness can feed on itself.
+#include <gtest/gtest-spi.h>
+
 #include "edge/simulated_crowd.h"
 
 namespace touchline::testing {
@@ -59,6 +61,14 @@ TEST_P(shared_queue, a_squeeze_to_half_the_need_keeps_the_link_busy_with_video_a
   EXPECT_LE(before.connections + squeezed.connections + relieved.connections, 4 * fit);
   EXPECT_EQ(relieved.behind, 0);
   EXPECT_LT(std::max(squeezed.totals_age_ms, relieved.totals_age_ms), 5000);
+}
+
+TEST_P(shared_queue, known_issue_a_clear_link_that_drops_to_120_percent_of_the_need_makes_video_late) {
+  crowd.join(fit, 8000);
+  ASSERT_EQ(crowd.run_s(14).late, 0);
+  carry(1.2 * fit);
+  const auto seen = crowd.run_s(16);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(seen.late, 0), "");
 }
 
 TEST_P(shared_queue, a_site_that_goes_silent_while_the_network_is_at_its_limit_makes_nobody_late) {

@@ -1,4 +1,6 @@
 // Edges that are short of processor, with a cost for each connection, overlay and join as well.
+#include <gtest/gtest-spi.h>
+
 #include "edge/simulated_network.h"
 
 namespace touchline::testing {
@@ -191,6 +193,28 @@ TEST_P(starvation, a_lost_sites_viewers_are_not_turned_away_by_a_machine_that_is
   }
   net.run_s(4);
   EXPECT_EQ(accepted, 750);
+}
+
+/// Reading and writing seven segments for everyone takes 2.2 s, though one a period takes 0.3.
+TEST_P(starvation, known_issue_a_long_stalls_backlog_is_late_on_slow_hosts) {
+  fill(1200);
+  net.set_costs(costs_at(6));
+  ASSERT_EQ(net.run_s(6).late, 0);
+  net.stalled = true;
+  net.run_s(12);
+  net.stalled = false;
+  const auto seen = net.run_s(10);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(seen.late, 0), "");
+}
+
+TEST_P(starvation, a_long_stalls_backlog_is_on_time_if_the_loop_can_write_it) {
+  fill(1200);
+  net.set_costs(costs_at(5));
+  net.run_s(6);
+  net.stalled = true;
+  net.run_s(12);
+  net.stalled = false;
+  EXPECT_EQ(net.run_s(10).late, 0);
 }
 
 TEST_P(starvation, people_who_join_and_do_not_watch_keep_nobody_out) {

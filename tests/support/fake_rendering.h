@@ -82,7 +82,9 @@ class fake_feed final : public feed::follower, public feed::outage_monitor {
         std::ranges::find_if(matches_, [name](const auto& each) { return each.second.info.name() == name; });
     return found == matches_.end() ? nullptr : &found->second;
   }
-  [[nodiscard]] shared_bytes held(std::string_view /*hash*/) const override { return fetch_ms > 0 ? nullptr : base; }
+  [[nodiscard]] shared_bytes held(std::string_view /*hash*/) const override {
+    return fetch_ms > 0 ? nullptr : base;
+  }
   void fetch(std::string_view /*hash*/, std::function<void(shared_bytes)> done) override {
     if (fetch_ms > 0) {
       clock_.after(fetch_ms, [this, done = std::move(done)] { done(base); });
