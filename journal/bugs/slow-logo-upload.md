@@ -13,8 +13,11 @@ logo that was slow to try out lost to the video.
 each such edit. A request is late only if its own subject was edited more than 500 ms after its first byte, or its client
 has gone. For an init, a new segment counts as an edit.
 
+The first form of this fix went by signatures alone, which an origin of 0.4.0 does not write. The bills tester, a model, showed a
+held `DELETE` undoing a `PUT` that such an origin had confirmed. A changed record now counts as an edit too.
+
 **Options.** Dating the body by its last byte lets an upload that lay in a frozen origin win
 ([request-arrival](../request-arrival.md)). Noting the record when the request's head is read misses a confirmed write that
 changed nothing. One counter for all sponsors would make several slow logos, sent at once, refuse each other.
 
-**Test.** `LateRequests.ASlowEditLosesOnlyToAnEditOfTheSameThing`.
+**Tests.** `LateRequests.ASlowEditLosesOnlyToAnEditOfTheSameThing` and `AnEditLosesToOneThatAnOlderReleaseDidNotSign`.

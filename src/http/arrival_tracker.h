@@ -3,7 +3,7 @@
 // The kernel says how long ago the socket's newest bytes came. That dates a request that was read whole and
 // alone, and is only asked if the handler wants to know and the loop did not see it come. For one that was
 // not:
-// - one that is read in pieces is dated when its first piece is read;
+// - one that is read in pieces is dated when its first piece is read, or after a stall, just before that;
 // - one that has others behind it, or had one in front, is dated by when the socket was last seen empty
 //   before its own first byte was read;
 // - the first on a TLS connection also waited for as long as the client's hello lay unread.
@@ -21,6 +21,13 @@ namespace touchline::http {
 class arrival_tracker {
  public:
   void client_hello_read(int fd) { handshake_delay_ms_ = io::ms_since_input(fd); }
+
+  /// A request may begin in what is read next, which came no earlier than `since_ms`. If that has filled the
+  /// socket, reading lets more come, and the kernel then knows only of those.
+  void before_read(int fd, millis since_ms, millis now_ms) {
+    unread_since_ms_ =
+        now_ms - since_ms > stall_ms ? std::optional(now_ms - io::ms_since_input(fd)) : std::nullopt;
+  }
 
   /// This many bytes are kept for requests that have not begun. Any that are new came no earlier than this.
   void input_left_over(std::size_t bytes, millis since_ms) {
@@ -45,6 +52,13 @@ class arrival_tracker {
     first_bytes_ms_ = pipelined_ ? left_over_.front().since_ms : earliest_ms;
     extra_wait_ms_ = std::exchange(handshake_delay_ms_, 0);
     bytes_read(now_ms);
+  }
+
+  /// Only a first piece of the current request has been read.
+  void request_is_partial() {
+    if (!first_bytes_ms_) {
+      first_bytes_ms_ = unread_since_ms_;
+    }
   }
 
   /// The loop saw the current request come, so the kernel need not be asked.
@@ -84,10 +98,13 @@ class arrival_tracker {
     millis since_ms = 0;
   };
 
+  /// A shorter wait is not worth a system call.
+  static constexpr millis stall_ms = 100;
   /// Later reads share the date of the last of these, which errs early.
   static constexpr std::size_t max_dated_reads = 32;
 
   std::optional<millis> first_bytes_ms_;
+  std::optional<millis> unread_since_ms_;
   std::vector<dated_read> left_over_;  // oldest first
   millis last_bytes_ms_ = 0;
   millis handshake_delay_ms_ = 0;

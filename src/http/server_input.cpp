@@ -58,6 +58,9 @@ void server_connection::read_requests() {
     if (stream_.awaits_client_hello()) {
       arrival_.client_hello_read(stream_.fd());
     }
+    if (phase_ != phase::receiving) {
+      arrival_.before_read(stream_.fd(), input_after_ms_, now_ms());
+    }
     input = stream_.read(buffer.first(std::min(buffer.size(), max_input_bytes() - input_.size())));
   }
   if (stream_.ended() && stream_.fall_back_to_plain_text()) {
@@ -120,6 +123,9 @@ void server_connection::begin_request(const http_message& head, bool whole, bool
   set_standby(false);
   phase_ = whole ? phase::held : phase::receiving;
   arrival_.request_began(more_follows ? std::optional(input_after_ms_) : std::nullopt, now_ms());
+  if (!whole) {
+    arrival_.request_is_partial();
+  }
   is_get_ = method_named(head.method) == method::get;
   if (is_get_ && whole && input_seen_ms_) {
     arrival_.request_seen(*input_seen_ms_);

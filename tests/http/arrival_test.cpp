@@ -65,6 +65,21 @@ TEST_F(Arrival, TellsTheFirstBytesOfAnUploadFromTheLast) {
   EXPECT_GE(held[0].completed_ms(), last_sent_ms - tick_error_ms);
 }
 
+TEST_F(Arrival, IsNotMadeYoungerByTheRestOfAnUploadThatHadFilledTheSocket) {
+  constexpr std::size_t body_bytes = 1 << 20;
+  start({.max_body_bytes = body_bytes});
+  auto client = client_that_sent(put);
+  ASSERT_TRUE(holds(1));
+  held[0].json(200, "{}");
+  harness::run_for(events, 20);
+  client.send(fmt::format("PUT /v1/hold HTTP/1.1\r\nContent-Length: {}\r\n\r\n{}", body_bytes,
+                          std::string(body_bytes, 'x')));
+  freeze();
+  freeze();
+  ASSERT_TRUE(holds(2));
+  EXPECT_GE(events.now_ms() - held[1].arrived_ms(), frozen_ms);
+}
+
 TEST_F(Arrival, BlamesTheServerForARequestThatLayUnread) {
   start();
   auto client = client_that_sent(put);

@@ -137,6 +137,22 @@ TEST(LateRequests, ASlowEditLosesOnlyToAnEditOfTheSameThing) {
   EXPECT_EQ(origins.ask(0, sent_at(sent_ms, correct_delay(origins.at(0), "final", 100))).status, 200);
 }
 
+TEST(LateRequests, AnEditLosesToOneThatAnOlderReleaseDidNotSign) {
+  three_origins origins;
+  ASSERT_EQ(origins.ask(1, sponsor(origins, 1, "zest")).status, 201);
+  const millis sent_ms = origins.world[0].now_ms();
+  origins.world.run_for(600);
+  video_head head = origins.feed(1).match("final")->video();
+  model::catalogue& choices = *head.mutable_info()->mutable_choices();
+  choices.mutable_sponsor_records(0)->set_text("Kept");
+  choices.set_revision(choices.revision() + 1);
+  head.mutable_encoders()->set_delay_ms(500);
+  origins.stored.apply(
+      {.puts = {{key_of(record::video_head, three_origins::first_match), head.SerializeAsString()}}});
+  EXPECT_EQ(origins.ask(0, sent_at(sent_ms, sponsor(origins, 0, "zest", std::nullopt))).status, 503);
+  EXPECT_EQ(origins.ask(0, sent_at(sent_ms, correct_delay(origins.at(0), "final", 100))).status, 503);
+}
+
 TEST(LateRequests, AWriteThatChangesNothingStillDefeatsAnOlderOneOnItsWayToEtcd) {
   for (const bool of_sponsor : {true, false}) {
     three_origins origins;

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <stdexcept>
+#include <utility>
 
 #include "model/tracks.h"
 #include "origin/metadata/stretch_times.h"
@@ -54,6 +55,23 @@ void match_metadata::note_edits(const video_head& newer, millis now_ms) {
         known == video_.edited_by().end() || known->second != request) {
       edits_seen_ms_[edited] = now_ms;
     }
+  }
+  // An origin of an older release does not sign its edits.
+  const model::catalogue& choices = newer.info().choices();
+  if (choices.revision() != video_.info().choices().revision()) {
+    std::set<std::string> before;
+    for (const model::sponsor& record : video_.info().choices().sponsor_records()) {
+      before.insert(record.SerializeAsString());
+    }
+    for (const model::sponsor& record : choices.sponsor_records()) {
+      if (std::cmp_less(record.index(), choices.sponsors_size()) &&
+          !before.contains(record.SerializeAsString())) {
+        edits_seen_ms_[subject::sponsor(choices.sponsors(static_cast<int>(record.index())))] = now_ms;
+      }
+    }
+  }
+  if (newer.encoders().delay_ms() != video_.encoders().delay_ms()) {
+    edits_seen_ms_[subject::delay] = now_ms;
   }
   if (newer.init().count() != video_.init().count() || next_number(newer) != next_number(video_)) {
     edits_seen_ms_[subject::init] = now_ms;
