@@ -171,6 +171,12 @@ class Ladder(unittest.TestCase):
         def variants(headers: dict[str, str]) -> int:
             return self.rig.request("GET", self.joined["playlist"], headers=headers).body.count(b"STREAM-INF")
 
+        # A master playlist waits for the first segment.
+        for name, body in sorted(encoded().items(), key=lambda file: not file[0].startswith("init")):
+            self.rig.request_anywhere(
+                "PUT", f"{self.match}/hls/{name}", body, self.rig.cluster.publisher_token
+            )
+        self.get(f"{self.session}/master.m3u8")
         chromium = {"User-Agent": "Mozilla/5.0 Chrome/156.0.0.0 Safari/537.36"}
         self.assertEqual(variants(chromium), 3)
         self.assertEqual(variants(chromium | {"Range": "bytes=0-"}), 1)
