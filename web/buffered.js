@@ -9,8 +9,8 @@ const KEPT_S = 3;
 export class BufferedSegments {
   /** @type {Map<number, {metadata: import('./metadata.js').Metadata, startS: number, taken?: boolean}>} */
   #segments = new Map();
-  /** The newest version of the preferences that any segment has had. Another device may have made it. */
-  #version = 0;
+  /** @type {import('./session.js').Preferences | undefined} The newest that any segment has had. */
+  #seen;
   #Hls;
   #hls;
   #video;
@@ -32,7 +32,7 @@ export class BufferedSegments {
       if (!metadata) return;
       const { segment, preferences } = metadata.viewer;
       this.#segments.set(segment, { ...this.#segments.get(segment), metadata, startS: frag.start });
-      this.#version = Math.max(this.#version, preferences?.version ?? 0);
+      if (preferences && preferences.version > (this.#seen?.version ?? -1)) this.#seen = preferences;
     });
     hls.on(Hls.Events.BACK_BUFFER_REACHED, (_, { bufferEnd }) => {
       const longestS = hls.latestLevelDetails?.targetduration ?? Infinity;
@@ -40,6 +40,12 @@ export class BufferedSegments {
         if (startS + longestS < bufferEnd) this.#segments.delete(number);
       }
     });
+  }
+
+  /** The newest known. Another device may have chosen them. */
+  get preferences() {
+    const own = this.#session.preferences;
+    return this.#seen && this.#seen.version > (own?.version ?? -1) ? this.#seen : own;
   }
 
   /** @param {number} number */
@@ -60,7 +66,7 @@ export class BufferedSegments {
 
   /** Empties the buffer from the first segment with old preferences that there is time to fetch again. */
   replaceStale() {
-    const version = Math.max(this.#version, this.#session.preferences?.version ?? 0);
+    const version = this.preferences?.version ?? 0;
     const listedFrom = this.#hls.latestLevelDetails?.startSN ?? Infinity;
     const ahead = [...this.#segments].filter(
       ([number, { startS }]) => number > listedFrom && startS > this.#video.currentTime + KEPT_S,

@@ -143,6 +143,23 @@ function catchUpAfterStalls(video, hls, signal) {
 }
 
 /**
+ * Turns to the commentary in this language, or else to the encoder's first. False if that must wait, because the
+ * picture is from before what is listed.
+ * @param {import('hls.js').default} hls
+ * @param {HTMLMediaElement} video
+ * @param {string} lang
+ */
+function changeCommentary(hls, video, lang) {
+  if (video.currentTime < (hls.latestLevelDetails?.fragmentStart ?? Infinity)) return false;
+  const before = hls.audioTrack;
+  const [first] = [...hls.audioTracks].sort((a, b) => a.url.localeCompare(b.url, "en", { numeric: true }));
+  if (first && !hls.setAudioOption({ lang })) hls.setAudioOption(first);
+  // Left to itself, hls.js may begin a new track at the live edge.
+  if (hls.audioTrack !== before) hls.startLoad(video.currentTime, true);
+  return true;
+}
+
+/**
  * Says whether the picture can be seen, and runs `onChange` when that may have changed.
  * @param {HTMLMediaElement} video
  * @param {() => void} onChange
@@ -194,10 +211,10 @@ export function play({ Hls, video, session, onSegment, onError, config }) {
   const isVisible = watchVisibility(video, acknowledgeIfVisible, stopped.signal);
   catchUpAfterStalls(video, hls, stopped.signal);
 
-  let { language } = session.preferences ?? {};
+  let { language } = buffered.preferences ?? {};
   const followPreferences = () => {
-    if (session.preferences.language !== language) hls.setAudioOption({ lang: session.preferences.language });
-    language = session.preferences.language;
+    const wanted = buffered.preferences?.language;
+    if (wanted !== language && changeCommentary(hls, video, wanted)) language = wanted;
     buffered.replaceStale();
   };
   session.events.addEventListener("preferences", followPreferences, { signal: stopped.signal });
@@ -214,7 +231,7 @@ export function play({ Hls, video, session, onSegment, onError, config }) {
     session.playing = Number(frag.sn);
     const metadata = buffered.metadataOf(session.playing);
     acknowledgeIfVisible();
-    buffered.replaceStale();
+    followPreferences();
     if (metadata) onSegment?.(metadata);
   });
   hls.on(Hls.Events.ERROR, (_, { fatal, error, response }) => {

@@ -19,6 +19,10 @@ durations. Viewers began 18 s behind, on segments that had no receipt. Every tes
 whole job did: the page had shown 63 segments and was billed for 61. "starts two segments behind the newest…" now tests it. That test
 showed an older fault too: with 1 s segments, hls.js kept the edge's target duration of 5 s behind. The module now states at most three segments.
 
+The tester of these fixes, a model, found two more. A change of language froze a viewer who was 70 s behind, since hls.js began the new
+track at the live edge. It is now told to load from the playhead. And the commentary ignored a change from another device. It now follows the
+newest preferences that any segment states.
+
 **Options.** Handing hls.js the whole ladder would let it choose by the viewer's line. But each rendition would need its own
 `wait`, and the edge already puts a lower one in the top one's place when it must.
 

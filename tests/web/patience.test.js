@@ -174,7 +174,7 @@ test("a playlist is waited for as patiently, until the alarm", async (t) => {
   assert.deepEqual(hedges(), []);
   await answer("b standby", ALARM);
   await answer("b live.m3u8 hedge=1", {}, "7.m4s\n");
-  assert.deepEqual(numbersIn(await playlist), [7]);
+  assert.ok((await playlist).endsWith("SEQUENCE:7\n#EXT-X-DISCONTINUITY-SEQUENCE:0\n#EXTINF:0,\n7.m4s\n"));
 });
 
 test("a stay with a wait is not overruled until that ends, and the request stays open", async (t) => {
@@ -279,7 +279,8 @@ test("it reads the playlist even if a slow machine holds the next segment back",
     await answer("a 7.m4s", SLOW);
   }
   await answer("a live.m3u8", {}, playlistFrom(0));
-  assert.deepEqual(numbersIn(await playlist), numbersIn(playlistFrom(0)));
+  const body = (await playlist).replace("#EXT-X-DISCONTINUITY-SEQUENCE:0\n", "");
+  assert.equal(body.slice(body.indexOf("#EXT-X-MEDIA-SEQUENCE")), playlistFrom(0));
 });
 
 test("it tells the app when its machine is full, and when that is over", async (t) => {

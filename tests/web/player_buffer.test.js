@@ -74,6 +74,17 @@ test("the player module", async (t) => {
     await page.waitForFunction(() => window.heard.at(-1) === "en");
     await plays(page, (await played(page)).at(-1).segment + 3);
     assertConsecutive((await played(page)).map(({ segment }) => segment));
+
+    // A change from elsewhere, while it is well behind.
+    await page.evaluate(() => window.video.pause());
+    await page.waitForFunction(() => window.video.buffered.end(0) - window.video.currentTime > 12);
+    const { urls } = await page.evaluate(() => window.session.toJSON());
+    const body = JSON.stringify({ ...CHOICES, language: "es", sender: "another device", attempt: 1 });
+    assert.ok((await fetch(`${urls[0]}/preferences`, { method: "PUT", body })).ok);
+    await page.evaluate(() => window.video.play());
+    await page.waitForFunction(() => window.heard.at(-1) === "es");
+    await plays(page, (await played(page)).at(-1).segment + 4);
+    assertConsecutive((await played(page)).map(({ segment }) => segment));
   });
 
   await t.test("starts two segments behind the newest, where there are receipts", async (t) => {
