@@ -20,7 +20,7 @@ struct backup_folder {
 
   [[nodiscard]] std::filesystem::path keys() const { return path / "keys.json"; }
   /// Marks a folder as a backup's own until the manifest takes its place.
-  [[nodiscard]] std::filesystem::path unfinished() const { return path / "unfinished"; }
+  [[nodiscard]] std::filesystem::path unfinished() const { return path / "touchline-backup.unfinished"; }
   [[nodiscard]] std::filesystem::path blobs() const { return path / "blobs"; }
   [[nodiscard]] std::filesystem::path edges() const { return path / "edges"; }
   [[nodiscard]] std::filesystem::path edge(const std::string& name) const { return edges() / (name + ".db"); }

@@ -273,12 +273,14 @@ backup_gaps copy_cluster(copier& from) {
   }
 }
 
-/// The mark goes last, so that the folder stays a backup's own if this is interrupted.
+/// Removes only what a backup writes. The mark goes last, so that the folder stays a backup's own if this is
+/// interrupted.
 void clear(const backup_folder& folder) {
-  for (const fs::directory_entry& part : fs::directory_iterator(folder.path)) {
-    if (part.path() != folder.unfinished()) {
-      fs::remove_all(part);
-    }
+  for (const fs::path& part : {folder.edges(), folder.blobs(), folder.keys()}) {
+    fs::remove_all(part);
+  }
+  for (const fs::path& file : {folder.keys(), folder.unfinished()}) {
+    fs::remove(file.string() + ".draft");
   }
   fs::remove(folder.unfinished());
 }
@@ -291,7 +293,8 @@ backup_gaps take_backup(const ctl::cluster_file& cluster, const fs::path& folder
   const util::file_lock lock(folder, {}, fmt::format("{} is in use by another command", folder.string()));
   if (fs::exists(to.unfinished())) {
     clear(to);
-  } else if (!fs::is_empty(folder)) {
+  }
+  if (!fs::is_empty(folder)) {
     throw std::runtime_error(fmt::format("{} is not empty; name a new folder", folder.string()));
   }
   fs::permissions(folder, fs::perms::owner_all);

@@ -71,6 +71,9 @@ cluster::settings_file create(const init_options& options, const ctl::host_plan&
   }
   file.https = !options.plain_http && !file.listen.empty() && !cluster::is_loopback(file.listen) &&
                file.certificate_file.empty();
+  std::filesystem::create_directories(options.dir);
+  const util::file_lock lock(
+      options.dir, {}, fmt::format("{} exists, and is in use; use another --dir", options.dir.string()));
   if (!std::filesystem::exists(path)) {
     ctl::create_cluster(file);
   } else if (std::filesystem::exists(options.dir / "cluster.json") ||
@@ -81,12 +84,17 @@ cluster::settings_file create(const init_options& options, const ctl::host_plan&
   return file;
 }
 
-/// Whether the nodes that have been appended to `before` are on the same hosts and sites as its last ones.
-bool repeats_last_addition(const cluster::settings_file& before, const cluster::settings_file& after) {
-  const auto added = std::span(after.nodes).subspan(before.nodes.size());
+/// Whether the nodes that have been appended to `before` are on the same hosts and sites as an earlier
+/// addition. Those follow the origins.
+bool repeats_an_addition(const cluster::settings_file& before, const cluster::settings_file& after) {
+  const auto origins_end =
+      std::ranges::find_if(before.nodes.rbegin(), before.nodes.rend(), [](const auto& node) {
+        return node.role != cluster::process_role::edge;
+      }).base();
   const auto place = [](const cluster::node_section& node) { return std::tie(node.site, node.host); };
-  return added.size() <= before.nodes.size() &&
-         std::ranges::equal(added, std::span(before.nodes).last(added.size()), {}, place, place);
+  return !std::ranges::search(std::span(origins_end, before.nodes.end()),
+                              std::span(after.nodes).subspan(before.nodes.size()), {}, place, place)
+              .empty();
 }
 
 /// Appends, so that the operator's own edits and comments stay as they are.
@@ -96,8 +104,8 @@ cluster::settings_file extend(const init_options& options, const ctl::host_plan&
   cluster::settings_file before = cluster::parse_settings_file(text, path);
   cluster::settings_file file = before;
   ctl::apply_plan(plan, file);
-  if (!options.again && repeats_last_addition(before, file)) {
-    fmt::print("These machines were the last to be added. To put more on the same hosts, add --again.\n");
+  if (!options.again && repeats_an_addition(before, file)) {
+    fmt::print("These machines have been added already. To put more on the same hosts, add --again.\n");
     return before;
   }
   check_spread(options, file);
@@ -199,7 +207,7 @@ action declare(CLI::App& app) {
   app.add_flag("--shared-hosts", options->shared_hosts,
                "Let one host hold a majority of a shard or of the origins, to rehearse on few hosts");
   CLI::Option* add = app.add_flag("--add", options->add, "Add sites or machines to the settings in --dir");
-  app.add_flag("--again", options->again, "Add them although the last addition was the same")->needs(add);
+  app.add_flag("--again", options->again, "Add them although an earlier addition was the same")->needs(add);
   declare_new_cluster_options(app, *options, add->excludes(sites));
   app.footer(R"(Examples:
   touchline init --dir live --origins o1,o2,o3 --site london=a1,a2@0,0 --site paris=b1,b2@8,-6 --site oslo=c1,c2@9,22

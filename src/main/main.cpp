@@ -1,10 +1,8 @@
 #include <sodium.h>
 
-#include <cerrno>
 #include <csignal>
 #include <cstdio>
 #include <iostream>
-#include <system_error>
 
 #include "main/command.h"
 #include "model/tunables.h"
@@ -46,7 +44,7 @@ int main(int argc, char** argv) {
     }
     const int status = run(argc, argv);
     if (std::fflush(stdout) != 0 || std::ferror(stdout) != 0) {
-      throw std::system_error(errno, std::generic_category(), "the output is not complete");
+      throw std::runtime_error("the output is not complete: its disk is full, or its reader has gone");
     }
     return status;
   } catch (const std::exception& error) {

@@ -121,6 +121,11 @@ TEST_F(ScriptedBackup, OneThatWasInterruptedIsTakenAgainButNoOtherFolderIsEmptie
 
   after_copying_edge = [] {};
   to.path = interrupted;
+  util::write_file(interrupted / "notes", "the operator's");
+  EXPECT_THROW(back_up(), std::runtime_error);
+  ASSERT_TRUE(std::filesystem::remove(interrupted / "notes"));
+  std::filesystem::create_directory(to.blobs());
+  util::write_file(to.unfinished(), "");
   back_up();
   EXPECT_EQ(to.verify().cluster_id, "c");
 }

@@ -8,6 +8,7 @@
 #include "cluster/config/settings_file.h"
 #include "support/program.h"
 #include "support/running_cluster.h"
+#include "util/file_lock.h"
 
 namespace touchline::testing {
 namespace {
@@ -79,6 +80,8 @@ TEST_F(OperatorsFolder, InitCanBeRepeated) {
     ASSERT_EQ(run_program(add).status, 0);
     EXPECT_EQ(ctl::read_cluster_file(live).machines_of("lisbon").size(), 2U);
   }
+  ASSERT_EQ(run_program({"init", "--dir", live, "--add", "--site", "oslo=c1", "--shared-hosts"}).status, 0);
+  ASSERT_EQ(run_program(add).status, 0);
   add.emplace_back("--again");
   ASSERT_EQ(run_program(add).status, 0);
   EXPECT_EQ(ctl::read_cluster_file(live).machines_of("lisbon").size(), 4U);
@@ -91,6 +94,14 @@ TEST_F(OperatorsFolder, InitThatStoppedAfterTheKeysStartsAfresh) {
   ASSERT_EQ(init().status, 2);
   fs::remove(in_the_way);
   EXPECT_EQ(init().status, 0);
+}
+
+TEST_F(OperatorsFolder, InitRefusesAFolderThatAnotherIsWriting) {
+  live = folder.path() / "other";
+  fs::create_directory(live);
+  const util::file_lock other(live, {}, "");
+  EXPECT_THAT(init().output, HasSubstr("in use"));
+  EXPECT_TRUE(fs::is_empty(live));
 }
 
 TEST_F(OperatorsFolder, OutputThatCouldNotBeWrittenIsAFailure) {

@@ -123,7 +123,11 @@ class console final : public player::viewer_observer {
     if (output_.is_open() && response.parts) {
       save(response);
     }
-    if (++watched_ == options_.segments || std::fflush(stdout) != 0) {
+    const bool unread = std::fflush(stdout) != 0;
+    if (unread && errno == EPIPE) {
+      std::clearerr(stdout);  // `head` has seen enough
+    }
+    if (++watched_ == options_.segments || unread) {
       leave();
     }
   }
