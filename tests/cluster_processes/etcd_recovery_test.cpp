@@ -1,5 +1,6 @@
 // etcd's members after restored disks and replaced machines, and an etcd that is full.
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include <csignal>
 
@@ -136,6 +137,15 @@ TEST_F(etcd_recovery, two_replaced_machines_found_nothing_and_the_survivor_keeps
   await_members({"etcd0", "etcd1", "etcd2"});
   EXPECT_EQ(put(0, "rival"), 409);
   EXPECT_EQ(put(1, "second"), 201);
+}
+
+TEST_F(etcd_recovery, known_issue_three_replaced_machines_found_no_store_unasked) {
+  for (const char* name : {"origin0", "origin1", "origin2", "etcd0", "etcd1", "etcd2"}) {
+    replace_machine(name);
+  }
+  start({"etcd0", "etcd1", "etcd2", "origin0", "origin1", "origin2"});
+  const bool set_aside = eventually([&] { return fs::exists(disk("s0-m0") + "/set-aside"); });
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(set_aside), "");
 }
 
 TEST_F(etcd_recovery, a_log_of_an_earlier_founding_is_kept_when_its_member_joins_the_new_one) {
