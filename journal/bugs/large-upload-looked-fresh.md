@@ -9,9 +9,12 @@ way. With 100 KB neither happened.
 **Cause.** The kernel dates only a socket's newest bytes, and was asked just after the first read. The body had filled the receive
 buffer, so that read opened the window, and more had come by then.
 
-**Fix.** If the loop has not looked at the socket for over 100 ms, the kernel is asked before the read.
+**Fix.** If the loop has not looked at the socket for over 100 ms, the kernel is asked before the read. That left 1 logo of 6
+wrong on a busy host. By reading, the process had frozen between the end of its wait and its look at the clock, and so took the
+socket for just seen empty. A wait now counts as over by its time-out at the latest, and 0 of 24 were wrong. No test forces that moment.
 
-**Options.** Dating every such request by the loop's last look needs no system call, but errs early by however long the loop was
+**Options.** Using that date only for a request that is read in pieces left 2 logos of 3 wrong, since one read can take all that
+comes while it copies. Dating every such request by the loop's last look needs no system call, but errs early by however long the loop was
 idle, and takes that from each write's 500 ms.
 
 **Test.** `Arrival.IsNotMadeYoungerByTheRestOfAnUploadThatHadFilledTheSocket`.

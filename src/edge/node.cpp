@@ -54,7 +54,7 @@ class node final : viewer_link {
         session_store_(sessions::make_edge_sessions(context, *feed_,
                                                     [this](match_id id) {
                                                       const feed::match* match = feed_->find(id);
-                                                      return match != nullptr ? &match->info : nullptr;
+                                                      return match != nullptr ? &match->as_ended() : nullptr;
                                                     })),
         signer_(context.settings.secrets.session_keys),
         status_(context.loop, *feed_, [this] { return figures(); }),

@@ -50,15 +50,11 @@ class arrival_tracker {
   void request_began(std::optional<millis> earliest_ms, millis now_ms) {
     pipelined_ = !left_over_.empty();
     first_bytes_ms_ = pipelined_ ? left_over_.front().since_ms : earliest_ms;
-    extra_wait_ms_ = std::exchange(handshake_delay_ms_, 0);
-    bytes_read(now_ms);
-  }
-
-  /// Only a first piece of the current request has been read.
-  void request_is_partial() {
     if (!first_bytes_ms_) {
       first_bytes_ms_ = unread_since_ms_;
     }
+    extra_wait_ms_ = std::exchange(handshake_delay_ms_, 0);
+    bytes_read(now_ms);
   }
 
   /// The loop saw the current request come, so the kernel need not be asked.

@@ -123,9 +123,6 @@ void server_connection::begin_request(const http_message& head, bool whole, bool
   set_standby(false);
   phase_ = whole ? phase::held : phase::receiving;
   arrival_.request_began(more_follows ? std::optional(input_after_ms_) : std::nullopt, now_ms());
-  if (!whole) {
-    arrival_.request_is_partial();
-  }
   is_get_ = method_named(head.method) == method::get;
   if (is_get_ && whole && input_seen_ms_) {
     arrival_.request_seen(*input_seen_ms_);

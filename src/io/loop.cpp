@@ -108,6 +108,8 @@ struct loop::state {
   ready_flag clients_ready;
   bool clients_muted = false;
   util::priority_set paused;
+  millis polled_ms =
+      monotonic_ms();  // the last wait ended by then, though the process may have frozen before it woke
   millis clients_polled_ms = monotonic_ms();
   millis started_ms = monotonic_ms();
   millis woke_ms = monotonic_ms();
@@ -193,6 +195,7 @@ void loop::state::wait_for_input() {
   peers.collect(wait_ms, woke_ms);
   charged_until_us = monotonic_us();
   woke_ms = charged_until_us / 1000;
+  polled_ms = std::min(woke_ms, began_ms + wait_ms);
   running.check_in(woke_ms);
   idle_ms += wait_ms > 0 && paused.none() ? running.read(woke_ms) - idle_from_ms : 0;
   lags[index_of(priority::peers)].record(woke_ms, std::max(last_turn_ms, woke_ms - began_ms - wait_ms));
@@ -249,7 +252,7 @@ int loop::state::run_turn() {
   const int served = serve_peers(added_before_input);
   collect_clients();
   if (polls_clients) {
-    clients_polled_ms = woke_ms;
+    clients_polled_ms = polled_ms;
   }
   charge(priority::peers);
   // One slice, and then whatever minimum shares the peers have held up.
