@@ -128,6 +128,23 @@ TEST_F(measured_link, all_that_is_remembered_of_a_squeeze_is_that_nobody_more_fi
   EXPECT_LE(100 * cost.worst_ms_per_viewer(), 1.25 * segment_period_ms);
 }
 
+TEST_F(measured_link, one_quick_burst_does_not_undo_slow_downloads_but_ten_seconds_of_them_do) {
+  add_clients(4);
+  play(2);
+  link.mbit_s = 10;
+  play(1);
+  cost.review_downloads();
+  ASSERT_GT(cost.shared_download_ms(), 1000);
+  link.mbit_s = 400;
+  play(2);
+  cost.review_downloads();
+  EXPECT_GT(cost.shared_download_ms(), 1000);
+  for (int review = 0; review < 20; ++review) {
+    cost.review_downloads();
+  }
+  EXPECT_EQ(cost.shared_download_ms(), 0);
+}
+
 TEST_F(measured_link, time_for_which_the_machine_is_cut_off_is_no_download) {
   add_clients(20);
   play(3);

@@ -42,7 +42,8 @@ double network_cost::ms_per_viewer() const {
 void network_cost::review_downloads() {
   // Of downloads that share a link, the fastest quarter take about two thirds as long as the last.
   const http::download_stats downloads = window_.downloads();
-  shared_download_ms_ = downloads.slowed ? downloads.fastest_quarter_ms * 3 / 2 : 0;
+  std::shift_right(shared_downloads_ms_.begin(), shared_downloads_ms_.end(), 1);
+  shared_downloads_ms_.front() = downloads.slowed ? downloads.fastest_quarter_ms * 3 / 2 : 0;
 }
 
 link_use network_cost::end_period(std::uint32_t viewers) {

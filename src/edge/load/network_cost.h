@@ -2,6 +2,9 @@
 // machine's share of the narrowest link, which measures it. A link for which nothing waits costs nothing.
 #pragma once
 
+#include <algorithm>
+#include <array>
+
 #include "http/send_window.h"
 #include "model/types.h"
 
@@ -32,8 +35,8 @@ class network_cost {
   [[nodiscard]] double worst_ms_per_viewer() const { return std::max(ms_per_viewer(), worst_ms_per_viewer_); }
   /// How long a burst takes to cross the network, if even the fastest viewers have slowed. Else 0. Large
   /// segments can fill a link while none waits, since TCP then holds them in their sockets.
-  [[nodiscard]] millis shared_download_ms() const { return shared_download_ms_; }
-  /// Several times a period, so that joins stop before the next burst.
+  [[nodiscard]] millis shared_download_ms() const { return std::ranges::max(shared_downloads_ms_); }
+  /// Four times a period, so that joins stop before the next burst.
   void review_downloads();
 
  private:
@@ -49,7 +52,8 @@ class network_cost {
   double bytes_while_waiting_ = 0;
   double drain_factor_ = 1;
   double worst_ms_per_viewer_ = 0;
-  millis shared_download_ms_ = 0;
+  /// Of the last reviews, newest first. A share of a link varies, and whoever has been admitted stays.
+  std::array<millis, 20> shared_downloads_ms_{};
 };
 
 }  // namespace touchline::edge
